@@ -242,6 +242,20 @@ impl Catalog {
         self.backlog.newest()
     }
 
+    /// The last change that concerned every shard, such as a topic's creation, growth or deletion.
+    pub fn assignments_version(&self) -> CatalogVersion {
+        self.assignments_version
+    }
+
+    /// The size of the partition's sealed batches, as a fetch returns them. It counts whole roots of
+    /// the index, so the oldest of those may have some that retention has released.
+    pub fn sealed_bytes(&self, partition: PartitionId) -> u64 {
+        let (history, start) = (self.history(), self.start(partition).unwrap_or_default());
+        let roots = history.holdings_of(partition).iter().flat_map(|it| history.roots(it.shard));
+        let extents = roots.flat_map(|root| root.table.extents_of(partition));
+        extents.filter(|extent| extent.end > start).map(|extent| extent.bytes).sum()
+    }
+
     /// What the commands that wait to be archived are charged.
     pub fn unarchived_bytes(&self) -> u64 {
         self.backlog.bytes() as u64

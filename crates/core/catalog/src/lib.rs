@@ -52,6 +52,9 @@ pub use disaster::{ANSWER_ROLL_CALL_EVERY, FinalSeals, HEARTBEAT_EVERY};
 pub use format::{CatalogHeader, Notice, pack_unarchived_topics, unpack_unarchived_topics};
 pub use moves::{EpochShift, HandOver, MAX_MOVES, Move, MoveId, PlacementEpoch};
 pub use revival::{TopicOutline, UnarchivedTopics};
-pub use settings::{BadSetting, Setting, SettingKind, TimestampType, TopicSettings};
+pub use settings::{
+    BadSetting, REPLICATION_FACTOR, Setting, SettingKind, TimestampType, TopicSettings,
+    items as list_items,
+};
 pub use shards::{Seed, ShardInfo};
 pub use topics::Topic;

@@ -76,7 +76,7 @@ impl Catalog {
     ) -> Result<Accepted, Rejection> {
         let topic = self.topics.existing(name)?;
         let id = topic.id;
-        let base = if replace { &TopicSettings::default() } else { &topic.settings };
+        let base = if replace { &topic.settings.reset() } else { &topic.settings };
         let settings = base.altered(changes, self.cluster_version)?;
         if validate_only || settings == topic.settings {
             return Ok(Accepted::Unchanged);

@@ -19,7 +19,7 @@ impl BatchView<'_> {
             return None;
         }
         let mut found = None;
-        self.walk(Effort::FULL, |delta, written| {
+        self.walk(Effort::FULL, |delta, written, _| {
             let offset = self.base_offset() + delta.into();
             let timestamp = self.time_of_record(written);
             if found.is_none() && offset >= from && timestamp >= time {
@@ -33,7 +33,7 @@ impl BatchView<'_> {
     /// The first record among `offsets` that has their highest timestamp.
     pub fn newest_among(self, offsets: Range<Offset>) -> Option<RecordTime> {
         let mut newest: Option<RecordTime> = None;
-        self.walk(Effort::FULL, |delta, written| {
+        self.walk(Effort::FULL, |delta, written, _| {
             let offset = self.base_offset() + delta.into();
             let timestamp = self.time_of_record(written);
             if offsets.contains(&offset) && newest.is_none_or(|it| timestamp > it.timestamp) {
@@ -44,12 +44,12 @@ impl BatchView<'_> {
         newest
     }
 
-    /// Shows `visit` each record's offset delta and written timestamp. Fails unless the batch holds
-    /// exactly the well-formed, densely numbered records that its header counts.
+    /// Shows `visit` each record's offset delta, its written timestamp and whether it has a key.
+    /// Fails unless the batch holds exactly the well-formed, densely numbered records that its header counts.
     pub(crate) fn walk(
         self,
         effort: Effort,
-        mut visit: impl FnMut(u32, Timestamp),
+        mut visit: impl FnMut(u32, Timestamp, bool),
     ) -> Result<(), BadBatch> {
         let codec = usize::from(self.attributes() & attribute::COMPRESSION);
         let compression = Compression::ALL.get(codec).ok_or(BadBatch::UnknownCompression)?;
@@ -58,8 +58,8 @@ impl BatchView<'_> {
 
         let mut fields = Fields(&records);
         for delta in 0..self.record_count() {
-            let time_delta = fields.record(delta).ok_or(BadBatch::LiesAboutRecords)?;
-            visit(delta, Timestamp(base_time.wrapping_add(time_delta)));
+            let (time_delta, has_key) = fields.record(delta).ok_or(BadBatch::LiesAboutRecords)?;
+            visit(delta, Timestamp(base_time.wrapping_add(time_delta)), has_key);
         }
         if fields.0.is_empty() { Ok(()) } else { Err(BadBatch::LiesAboutRecords) }
     }
@@ -69,8 +69,8 @@ impl BatchView<'_> {
 struct Fields<'a>(&'a [u8]);
 
 impl<'a> Fields<'a> {
-    /// Reads a whole record, and returns its timestamp delta.
-    fn record(&mut self, offset_delta: u32) -> Option<i64> {
+    /// Reads a whole record, and returns its timestamp delta and whether it has a key.
+    fn record(&mut self, offset_delta: u32) -> Option<(i64, bool)> {
         let size = self.int()?;
         let mut record = Fields(self.take(size)?);
         let _attributes = record.take(1)?;
@@ -78,7 +78,7 @@ impl<'a> Fields<'a> {
         if i64::from(record.int()?) != i64::from(offset_delta) {
             return None;
         }
-        let _key = record.nullable()?;
+        let key = record.nullable()?;
         let _value = record.nullable()?;
         let headers = u32::try_from(record.int()?).ok()?;
         for _ in 0..headers {
@@ -86,13 +86,13 @@ impl<'a> Fields<'a> {
             let _name = record.take(name_size)?;
             let _value = record.nullable()?;
         }
-        record.0.is_empty().then_some(time_delta)
+        record.0.is_empty().then_some((time_delta, key.is_some()))
     }
 
-    fn nullable(&mut self) -> Option<&'a [u8]> {
+    fn nullable(&mut self) -> Option<Option<&'a [u8]>> {
         match self.int()? {
-            -1 => Some(&[]),
-            size => self.take(size),
+            -1 => Some(None),
+            size => self.take(size).map(Some),
         }
     }
 

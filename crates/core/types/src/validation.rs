@@ -16,6 +16,7 @@ pub struct BatchRules {
     pub max_bytes: usize,
     /// Whether its records carry the broker's time instead of the producer's.
     pub append_time: bool,
+    pub needs_keys: bool,
     /// How far a producer's timestamp may lie before the broker's clock, and how far after it.
     pub most_before: Duration,
     pub most_after: Duration,
@@ -26,6 +27,7 @@ impl BatchRules {
     pub const LAX: Self = Self {
         max_bytes: usize::MAX,
         append_time: false,
+        needs_keys: false,
         most_before: Duration::MAX,
         most_after: Duration::MAX,
     };
@@ -69,6 +71,8 @@ pub enum BadBatch {
     LiesAboutRecords,
     #[error("the batch has a producer id, but a negative epoch or sequence number")]
     NegativeSequence,
+    #[error("a record in a compacted topic must have a key")]
+    NoKey,
     #[error("Weir does not support transactions")]
     Transactional,
     #[error("the timestamp {} is more than message.timestamp.after.max.ms ahead of the broker's clock", .0.0)]
@@ -101,10 +105,15 @@ impl Batch {
         check_header(batch)?;
 
         let (mut oldest, mut newest) = (wall, Timestamp::MIN);
-        batch.walk(effort, |_, timestamp| {
+        let mut lacks_a_key = false;
+        batch.walk(effort, |_, timestamp, has_key| {
+            lacks_a_key |= !has_key;
             newest = newest.max(timestamp);
             oldest = if timestamp == Timestamp::UNSET { oldest } else { oldest.min(timestamp) };
         })?;
+        if rules.needs_keys && lacks_a_key {
+            return Err(BadBatch::NoKey);
+        }
         if !rules.append_time {
             rules.check_times(oldest, newest, wall)?;
         }

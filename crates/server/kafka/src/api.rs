@@ -69,14 +69,17 @@ apis! {
     DeleteGroups:            0..=2,   2,   MIB;
     IncrementalAlterConfigs: 0..=1,   1,   MIB;
     OffsetDelete:            0..=0,   i16::MAX, MIB;
+    DescribeCluster:         0..=2,   0,  64 * KIB;
+    DescribeLogDirs:         1..=4,   2,   MIB;
+    ListPartitionReassignments: 0..=0, 0,  MIB;
+    DescribeAcls:            1..=3,   2,  64 * KIB;
+    CreateAcls:              1..=3,   2,   MIB;
+    DeleteAcls:              1..=3,   2,   MIB;
     // Only ever refused. If it is not advertised, librdkafka waits for it in silence.
     ConsumerGroupHeartbeat:  0..=1,   0,   MIB;
     // From here on, advertised only where clients log in.
     SaslHandshake:           0..=1,   i16::MAX, 64 * KIB;
     SaslAuthenticate:        0..=2,   2,  64 * KIB;
-    DescribeAcls:            1..=3,   2,  64 * KIB;
-    CreateAcls:              1..=3,   2,   MIB;
-    DeleteAcls:              1..=3,   2,   MIB;
     DescribeClientQuotas:    0..=1,   1,  64 * KIB;
     DescribeUserScramCredentials: 0..=0, 0, MIB;
     AlterUserScramCredentials:    0..=0, 0, MIB;

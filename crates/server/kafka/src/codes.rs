@@ -120,6 +120,7 @@ fn batch(bad: BadBatch) -> Code {
         | BadBatch::Unreadable
         | BadBatch::LiesAboutRecords
         | BadBatch::NegativeSequence
+        | BadBatch::NoKey
         | BadBatch::Transactional => Code::InvalidRecord,
     }
 }

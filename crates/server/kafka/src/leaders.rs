@@ -6,6 +6,7 @@ use weir_catalog::{BrokerInfo, Topic};
 use weir_node::{Leader, View};
 use weir_types::{BrokerId, LeaderEpoch, ShardId};
 
+use crate::call::distinct;
 use crate::codec::Writer;
 use crate::codes::Code;
 use crate::names::{epoch, locate};
@@ -17,6 +18,26 @@ const ADDRESSES_TAG: usize = 0;
 pub fn reachable(view: &View, shard: ShardId) -> Option<(Leader, &BrokerInfo)> {
     let leader = view.leader(shard).filter(|leader| view.is_up(leader.broker))?;
     Some((leader, view.catalog.brokers().get(&leader.broker)?))
+}
+
+/// The replicas that clients are told of: the leader, and no more in all than the topic asked for.
+pub fn listed_replicas(view: &View, shard: ShardId, at_most: Option<u8>) -> Vec<BrokerId> {
+    let leader = reachable(view, shard).map(|(leader, _)| leader.broker);
+    // While a shard moves, those who hold it may not yet be those who should.
+    let all = view.replicas(shard).iter().chain(view.in_sync(shard)).chain(&leader);
+    let mut replicas = distinct(all.copied().collect(), |&id| id);
+    if let Some(count) = at_most {
+        // Such a topic has all its copies too, and should not look short of them for one that is down.
+        replicas.sort_by_key(|&id| (Some(id) != leader, !view.in_sync(shard).contains(&id)));
+        replicas.truncate(count.into());
+    }
+    replicas
+}
+
+/// Any broker serves admin calls. This choice only has to be up, and to change rarely.
+pub fn controller(view: &View, me: BrokerId) -> BrokerId {
+    let is_ready = |id: &BrokerId| view.brokers.get(id).is_some_and(|broker| broker.ready);
+    view.catalog.brokers().keys().copied().find(is_ready).unwrap_or(me)
 }
 
 /// Where a refused client should go (KIP-951). Without it some clients wait seconds for their next

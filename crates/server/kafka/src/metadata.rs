@@ -9,13 +9,15 @@ use std::time::Duration;
 use futures::future::join_all;
 use kafka_protocol::messages::MetadataRequest;
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use uuid::Uuid;
 use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Topic};
 use weir_node::View;
 use weir_types::{BrokerId, ShardId, Term};
 
+use crate::admin::acls::{NO_OPERATIONS, authorized};
+use crate::admin::wait_until_topics_have_spread;
 use crate::call::{Call, distinct};
 use crate::codec::{LONGEST_TOPIC_NAME, Writer};
 use crate::codes::{self, Code};
@@ -26,22 +28,19 @@ use crate::{Backend, Closed, leaders};
 /// Clients need Metadata to fail over, so it does not wait long for a catalog that is down.
 const CREATION_WAIT: Duration = Duration::from_secs(1);
 
-/// A new topic's leaders hear of it a few milliseconds after this broker may. kafka-go's `Conn` writes
-/// as soon as it is answered, and does not retry.
-const TIME_TO_SPREAD: Duration = Duration::from_millis(25);
-
 /// The rest are created when the client asks again.
 const CREATIONS_PER_REQUEST: usize = 64;
 
 const FEW_TOPICS: usize = 16;
 const FEW_PARTITIONS: usize = 1024;
 
-/// Kafka's way of saying that it was not asked, or will not tell, what the client may do.
-const NO_OPERATIONS: i32 = i32::MIN;
-
 pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let request: MetadataRequest = call.decode()?;
     let may_create = request.allow_auto_topic_creation && call.wire.config.auto_create_topics;
+    let on_cluster =
+        authorized(call, request.include_cluster_authorized_operations, Resource::Cluster);
+    let asks_for_operations = request.include_topic_authorized_operations;
+    let on = |topic: &Topic| authorized(call, asks_for_operations, Resource::Topic(&topic.name));
     let asked = topics_asked(request, call.version());
     let rejected = match &asked {
         Some(asked) if may_create => create_missing(call, asked).await,
@@ -67,7 +66,7 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
         None => {
             let seen: Vec<_> = view.catalog.topics().filter(|t| may_see(&t.name).is_ok()).collect();
             answer.writer.count(seen.len());
-            seen.into_iter().for_each(|topic| answer.topic(topic));
+            seen.into_iter().for_each(|topic| answer.topic(topic, on(topic)));
         }
         Some(asked) => {
             answer.writer.count(asked.len());
@@ -77,13 +76,13 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
                 let name = topic.map(|topic| &*topic.name).or(name_of(asked));
                 match (name.map_or(Ok(()), may_see), topic) {
                     (Err(forbidden), _) => answer.missing(asked, forbidden),
-                    (Ok(()), Some(topic)) => answer.topic(topic),
+                    (Ok(()), Some(topic)) => answer.topic(topic, on(topic)),
                     (Ok(()), None) => answer.missing(asked, why_missing(asked)),
                 }
             }
         }
     }
-    answer.end();
+    answer.end(on_cluster);
     Ok(finish(out))
 }
 
@@ -143,7 +142,7 @@ async fn create_missing<B: Backend>(
         match timeout(CREATION_WAIT, call.ask_catalog(command)).await {
             Ok(Ok(Err(rejection))) => Some((name.to_owned(), codes::auto_creation(&rejection))),
             Ok(Ok(Ok(_created))) => {
-                sleep(TIME_TO_SPREAD).await;
+                wait_until_topics_have_spread(call).await;
                 None
             }
             // The catalog did not answer.
@@ -158,7 +157,8 @@ struct Answer<'a> {
     writer: Writer<'a>,
     version: i16,
     view: &'a View,
-    shards: BTreeMap<ShardId, EncodedShard>,
+    /// By shard and replication factor.
+    shards: BTreeMap<(ShardId, Option<u8>), EncodedShard>,
 }
 
 /// What is the same for all the partitions of one shard.
@@ -183,24 +183,22 @@ impl Answer<'_> {
         writer.count(listed().count());
         listed().for_each(|(&id, broker)| leaders::write_broker(writer, id, broker, *version >= 1));
         if *version >= 2 {
-            writer.string(format!("weir-{:016x}", view.catalog.cluster().0));
+            writer.string(names::cluster_id(view));
         }
         if *version >= 1 {
-            // Any broker serves admin calls. This choice only has to be up, and to change rarely.
-            let is_ready = |id: &BrokerId| view.brokers.get(id).is_some_and(|broker| broker.ready);
-            let controller = listed().map(|(&id, _)| id).find(is_ready).unwrap_or(me);
-            writer.i32(controller.0.into());
+            writer.i32(leaders::controller(view, me).0.into());
         }
     }
 
-    fn topic(&mut self, topic: &Topic) {
+    fn topic(&mut self, topic: &Topic, operations: i32) {
+        let replicas = topic.settings.replication_factor;
         self.begin_topic(0, Some(&topic.name), topic_uuid(self.view, topic.id));
         self.writer.count(topic.shards.len());
         for (index, (&id, placement_epoch)) in
             topic.shards.iter().zip(&topic.placement_epochs).enumerate()
         {
-            let encode = || encode_shard(self.view, id, self.version);
-            let shard = self.shards.entry(id).or_insert_with(encode);
+            let encode = || encode_shard(self.view, id, replicas, self.version);
+            let shard = self.shards.entry((id, replicas)).or_insert_with(encode);
             self.writer.i16(shard.code);
             self.writer.i32(index as i32);
             self.writer.i32(shard.leader);
@@ -209,7 +207,7 @@ impl Answer<'_> {
             }
             self.writer.raw(&shard.rest);
         }
-        self.end_topic();
+        self.end_topic(operations);
     }
 
     fn missing(&mut self, asked: &MetadataRequestTopic, code: Code) {
@@ -219,7 +217,7 @@ impl Answer<'_> {
             asked.topic_id,
         );
         self.writer.count(0);
-        self.end_topic();
+        self.end_topic(NO_OPERATIONS);
     }
 
     fn begin_topic(&mut self, code: i16, name: Option<&str>, id: Uuid) {
@@ -237,27 +235,24 @@ impl Answer<'_> {
         }
     }
 
-    fn end_topic(&mut self) {
+    fn end_topic(&mut self, operations: i32) {
         if self.version >= 8 {
-            self.writer.i32(NO_OPERATIONS);
+            self.writer.i32(operations);
         }
         self.writer.end_struct();
     }
 
-    fn end(mut self) {
+    fn end(mut self, operations: i32) {
         if (8..=10).contains(&self.version) {
-            self.writer.i32(NO_OPERATIONS);
+            self.writer.i32(operations);
         }
         self.writer.end_struct();
     }
 }
 
-fn encode_shard(view: &View, shard: ShardId, version: i16) -> EncodedShard {
+fn encode_shard(view: &View, shard: ShardId, replicas: Option<u8>, version: i16) -> EncodedShard {
     let leader = leaders::reachable(view, shard).map(|(leader, _)| leader.broker);
-    // While a shard moves, those who hold it may not yet be those who should.
-    let mut replicas = view.replicas(shard).to_vec();
-    replicas.extend(view.in_sync(shard).iter().chain(&leader));
-    let replicas = distinct(replicas, |&id| id);
+    let replicas = leaders::listed_replicas(view, shard, replicas);
     let in_sync = replicas.iter().filter(|id| view.is_up(**id) && view.in_sync(shard).contains(id));
     let offline = replicas.iter().filter(|id| !view.is_up(**id));
 

@@ -64,3 +64,7 @@ pub fn topic_by_uuid(view: &View, uuid: Uuid) -> Option<&Topic> {
     let id = TopicId(uuid.as_u64_pair().1 as u32);
     view.catalog.topic_by_id(id).filter(|_| topic_uuid(view, id) == uuid)
 }
+
+pub fn cluster_id(view: &View) -> String {
+    format!("weir-{:016x}", view.catalog.cluster().0)
+}

@@ -1,6 +1,8 @@
 use std::time::Duration;
 
-use weir_catalog::{Catalog, Command, Outcome, Rejection, TimestampType, TopicSettings};
+use weir_catalog::{
+    Catalog, Command, Outcome, REPLICATION_FACTOR, Rejection, TimestampType, TopicSettings,
+};
 use weir_types::{ClusterVersion, LogId, Offset, PartitionId, ShardId, TopicId};
 
 use crate::commands::{SHARD, create, grow};
@@ -100,13 +102,16 @@ fn a_log_start_never_falls_and_changes_only_its_own_shards_assignment() {
 #[test]
 fn a_setting_that_weir_would_not_honour_is_refused_by_name() {
     for (name, value) in [
-        ("cleanup.policy", "compact"),
-        ("cleanup.policy", "compact,delete"),
+        ("cleanup.policy", "squash"),
         ("compression.type", "zstd"),
         ("min.insync.replicas", "3"),
         ("max.message.bytes", "8388609"),
         ("retention.ms", "-2"),
-        ("segment.ms", "1000"),
+        ("segment.ms", "0"),
+        ("segment.bytes", "2147483648"),
+        ("min.cleanable.dirty.ratio", "1.5"),
+        ("leader.replication.throttled.replicas", "0:1,2"),
+        ("max.decompressed.message.bytes", "1000"),
     ] {
         let message =
             TopicSettings::parse([(name, value)], ClusterVersion::NEWEST).unwrap_err().to_string();
@@ -117,6 +122,57 @@ fn a_setting_that_weir_would_not_honour_is_refused_by_name() {
         ClusterVersion::NEWEST,
     )
     .unwrap();
+}
+
+#[test]
+fn every_default_may_be_set() {
+    let (defaults, newest) = (TopicSettings::default(), ClusterVersion::NEWEST);
+    let all = defaults.describe(newest).map(|it| (it.name, it.default));
+    assert_eq!(TopicSettings::parse(all, newest).unwrap().retention, defaults.retention);
+}
+
+#[test]
+fn a_compacted_topic_needs_keys_and_has_retention_only_if_it_also_deletes() {
+    let parse = |policy, more| {
+        let given = [("cleanup.policy", policy), ("retention.bytes", "5"), more];
+        TopicSettings::parse(given, ClusterVersion::NEWEST)
+    };
+    let in_force = |policy| {
+        let settings = parse(policy, ("retention.ms", "7")).unwrap();
+        (settings.batch_rules().needs_keys, settings.retention.is_some(), settings.retention_bytes)
+    };
+    assert_eq!(in_force("compact"), (true, false, None));
+    assert_eq!(in_force("compact, delete"), (true, true, Some(5)));
+    assert_eq!(in_force("delete"), (false, true, Some(5)));
+
+    let deadline = ("max.compaction.lag.ms", "86400000");
+    assert!(parse("delete", deadline).is_ok());
+    assert!(parse("compact", deadline).unwrap_err().to_string().contains("never compacts"));
+}
+
+#[test]
+fn a_cluster_that_may_be_rolled_back_refuses_what_the_oldest_build_would() {
+    for given in [("cleanup.policy", "compact"), ("segment.ms", "1000"), (REPLICATION_FACTOR, "1")]
+    {
+        assert!(TopicSettings::parse([given], ClusterVersion::FIRST).is_err(), "{given:?}");
+    }
+    let delete =
+        |version| TopicSettings::default().altered(&[("unheard.of".into(), None)], version);
+    assert!(delete(ClusterVersion::FIRST).is_err());
+    assert_eq!(delete(ClusterVersion::SECOND), Ok(TopicSettings::default()));
+}
+
+#[test]
+fn a_replication_factor_is_never_described_and_outlives_the_other_settings() {
+    let mut catalog = placed(3, 1, 3);
+    catalog.apply(create("scans", 1, &[(REPLICATION_FACTOR, "1")])).unwrap();
+    let (name, changes) = ("scans".into(), Vec::new());
+    catalog
+        .apply(Command::AlterTopic { name, changes, replace: true, validate_only: false })
+        .unwrap();
+    let settings = &catalog.topic("scans").unwrap().settings;
+    assert_eq!(settings.replication_factor, Some(1));
+    assert!(settings.describe(ClusterVersion::NEWEST).all(|it| it.is_default));
 }
 
 #[test]

@@ -19,7 +19,7 @@ use kafka_protocol::messages::{
 use kafka_protocol::protocol::StrBytes;
 use tokio::time::Instant;
 use weir_access::{
-    AccessChange, Acl, Filter, Naming, Operation, Pattern, Permission, ResourceKind,
+    AccessChange, Acl, Filter, Naming, Operation, Pattern, Permission, Resource, ResourceKind,
 };
 use weir_catalog::{Command, Outcome};
 
@@ -67,8 +67,31 @@ const OPERATIONS: Numbers<Operation> = Numbers {
     otherwise: "no request to Weir needs that operation",
 };
 
+/// Kafka's way of saying that it was not asked, or will not tell, what the client may do.
+pub const NO_OPERATIONS: i32 = i32::MIN;
+
 const CLUSTER_NAME: &str = "kafka-cluster";
 const USER: &str = "User:";
+
+/// What the client may do there, as a bit for each operation's number.
+pub fn authorized<B: Backend>(call: &Call<B>, is_asked: bool, on: Resource) -> i32 {
+    use Operation::*;
+    let possible: &[_] = match on {
+        _ if !is_asked => return NO_OPERATIONS,
+        Resource::Topic(_) => {
+            &[Read, Write, Create, Delete, Alter, Describe, DescribeConfigs, AlterConfigs]
+        }
+        Resource::Group(_) => &[Read, Delete, Describe],
+        Resource::Cluster => {
+            &[Create, Alter, Describe, DescribeConfigs, AlterConfigs, IdempotentWrite]
+        }
+    };
+    let allowed = OPERATIONS
+        .known
+        .iter()
+        .filter(|(_, it)| possible.contains(it) && call.may(*it, on).is_ok());
+    allowed.map(|(number, _)| 1 << number).sum()
+}
 
 pub async fn create<B: Backend>(
     call: &Call<'_, B>,

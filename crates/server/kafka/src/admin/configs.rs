@@ -1,5 +1,7 @@
 //! Describing and altering settings. A topic's can be altered; a broker's are in its own file.
 
+use std::collections::BTreeSet;
+
 use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::describe_configs_response::{
     DescribeConfigsResourceResult, DescribeConfigsResult, DescribeConfigsSynonym,
@@ -12,7 +14,8 @@ use kafka_protocol::messages::{
 use kafka_protocol::protocol::StrBytes;
 use tokio::time::Instant;
 use weir_access::{Operation, Resource};
-use weir_catalog::{Command, Rejection, Setting, SettingKind, TopicSettings};
+use weir_catalog::{Command, Rejection, Setting, SettingKind, Topic, TopicSettings, list_items};
+use weir_node::View;
 use weir_types::ClusterVersion;
 
 use super::{Failure, USUAL_WAIT, authorize, code_and_message, each, submit};
@@ -32,6 +35,8 @@ const DEFAULT: i8 = 5;
 /// What IncrementalAlterConfigs can do to a setting.
 const SET: i8 = 0;
 const DELETE: i8 = 1;
+const APPEND: i8 = 2;
+const SUBTRACT: i8 = 3;
 
 pub async fn describe<B: Backend>(
     call: &Call<'_, B>,
@@ -68,11 +73,7 @@ fn describe_one<B: Backend>(
     authorize(call, Operation::DescribeConfigs, guarded_by(resource.resource_type, name))?;
     match resource.resource_type {
         TOPIC => {
-            let topic = view.catalog.topic(name).ok_or_else(|| {
-                let rejection = Rejection::UnknownTopic(name.to_owned());
-                Failure::new(codes::catalog(&rejection), rejection)
-            })?;
-            let settings = topic.settings.describe(view.catalog.cluster_version());
+            let settings = existing(&view, name)?.settings.describe(view.catalog.cluster_version());
             Ok(settings.map(|setting| of_topic(setting, documented)).collect())
         }
         // The defaults that are set across all brokers while they run, of which Weir has none.
@@ -109,7 +110,12 @@ fn of_topic(setting: Setting, documented: bool) -> DescribeConfigsResourceResult
         .with_config_source(source(&setting))
         .with_config_type(config_type(setting.kind))
         .with_synonyms(given.into_iter().chain([synonym(setting.default, DEFAULT)]).collect())
-        .with_documentation(documented.then(|| text(format!("Must be {}.", setting.allowed))))
+        .with_documentation(documented.then(|| text(documentation(setting))))
+}
+
+fn documentation(Setting { allowed, has_effect, .. }: Setting) -> String {
+    let effect = if has_effect { "" } else { " It has no effect in Weir." };
+    format!("Must be {allowed}.{effect}")
 }
 
 fn of_broker(
@@ -136,6 +142,7 @@ fn config_type(kind: SettingKind) -> i8 {
         SettingKind::String => 2,
         SettingKind::Int => 3,
         SettingKind::Long => 5,
+        SettingKind::Double => 6,
         SettingKind::List => 7,
     }
 }
@@ -147,13 +154,18 @@ pub async fn alter<B: Backend>(
 ) -> IncrementalAlterConfigsResponse {
     let how = Alteration::new(false, request.validate_only);
     let responses = request.resources.into_iter().map(async |resource| {
-        let changes = resource.configs.iter().map(|config| match config.config_operation {
-            SET => Ok((config.name.to_string(), Some(value_of(&config.name, &config.value)?))),
-            DELETE => Ok((config.name.to_string(), None)),
-            _ => Err(Failure::new(
-                Code::InvalidConfig,
-                "no setting of Weir's takes several values; set it or delete it",
-            )),
+        let changes = resource.configs.iter().map(|config| {
+            let (name, given) = (&config.name, || value_of(&config.name, &config.value));
+            let value = match config.config_operation {
+                SET => Some(given()?),
+                DELETE => None,
+                operation @ (APPEND | SUBTRACT) => {
+                    let list = present_list(call, &resource.resource_name, name)?;
+                    Some(changed_list(&list, &given()?, operation == APPEND))
+                }
+                _ => return Err(Failure::new(Code::InvalidRequest, "no such operation")),
+            };
+            Ok((name.to_string(), value))
         });
         let altered = how.apply(call, resource.resource_type, &resource.resource_name, changes);
         let (code, message) = code_and_message(&altered.await);
@@ -164,6 +176,29 @@ pub async fn alter<B: Backend>(
             .with_error_message(message)
     });
     IncrementalAlterConfigsResponse::default().with_responses(each(responses).await)
+}
+
+fn present_list<B: Backend>(call: &Call<B>, topic: &str, name: &str) -> Result<String, Failure> {
+    let view = call.view();
+    let mut settings = existing(&view, topic)?.settings.describe(ClusterVersion::NEWEST);
+    let list = settings.find(|it| it.name == name && it.kind == SettingKind::List);
+    let no_list =
+        || Failure::new(Code::InvalidConfig, format!("{name} is no list; set or delete it"));
+    list.map(|it| it.value.to_owned()).ok_or_else(no_list)
+}
+
+fn changed_list(list: &str, given: &str, is_added: bool) -> String {
+    let given = BTreeSet::from_iter(list_items(given));
+    let mut items = Vec::from_iter(list_items(list).filter(|item| !given.contains(item)));
+    items.extend(given.iter().filter(|_| is_added));
+    items.join(",")
+}
+
+fn existing<'v>(view: &'v View, name: &str) -> Result<&'v Topic, Failure> {
+    view.catalog.topic(name).ok_or_else(|| {
+        let rejection = Rejection::UnknownTopic(name.to_owned());
+        Failure::new(codes::catalog(&rejection), rejection)
+    })
 }
 
 /// AlterConfigs: also puts the settings that it does not name back to their defaults.

@@ -1,9 +1,9 @@
 //! Requests that change the catalog. Any broker takes them, and the node carries them to its leader.
 //!
-//! Invariant: nothing is accepted and ignored. What Weir would not honour is refused at once, with
-//! a message that says why.
+//! Invariant: whatever would mislead is refused at once, with a message that says why.
 
 pub mod acls;
+pub mod cluster;
 pub mod configs;
 pub mod records;
 pub mod topics;
@@ -15,7 +15,7 @@ use kafka_protocol::protocol::StrBytes;
 use tokio::time::{Instant, sleep, timeout_at};
 use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Outcome};
-use weir_node::Refusal;
+use weir_node::{BrokerReport, Refusal};
 use weir_types::format::encode;
 
 use crate::call::{Call, millis, side_by_side, text};
@@ -29,6 +29,9 @@ const USUAL_WAIT: Duration = Duration::from_secs(5);
 const LONGEST_WAIT: Duration = Duration::from_secs(25);
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// A broker that takes longer to learn of a change is not waited for.
+const SPREADS_WITHIN: Duration = Duration::from_secs(2);
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(2);
 const COMMANDS_AT_ONCE: usize = 32;
 const LARGEST_COMMAND: usize = 4 << 10;
 
@@ -117,4 +120,15 @@ async fn submit<B: Backend>(
         sleep(RETRY_PAUSE).await;
     }
     Err(Failure::new(codes::CATALOG_DOWN, format!("{trouble}; the change may yet take effect")))
+}
+
+/// Returns once every broker that follows the catalog has the topics that this one has. A client's
+/// next request may go to any of them, and some clients take "unknown topic" as final.
+pub(crate) async fn wait_until_topics_have_spread<B: Backend>(call: &Call<'_, B>) {
+    let version = call.view().catalog.assignments_version();
+    let lags = |broker: &BrokerReport| broker.reaches_catalog && broker.catalog_version < version;
+    let deadline = Instant::now() + SPREADS_WITHIN;
+    while call.view().brokers.values().any(lags) && Instant::now() < deadline {
+        sleep(LOOK_AGAIN_AFTER).await;
+    }
 }

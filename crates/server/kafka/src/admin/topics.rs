@@ -16,14 +16,16 @@ use kafka_protocol::messages::{
 use tokio::time::Instant;
 use uuid::Uuid;
 use weir_access::{Operation, Resource};
-use weir_catalog::{Command, Outcome, TopicSettings};
+use weir_catalog::{Command, Outcome, REPLICATION_FACTOR, Rejection, TopicSettings};
 use weir_types::ClusterVersion;
 
 use super::configs::{source, value_of};
-use super::{Failure, authorize, code_and_message, deadline, each, submit};
+use super::{
+    Failure, authorize, code_and_message, deadline, each, submit, wait_until_topics_have_spread,
+};
 use crate::Backend;
 use crate::call::{Call, distinct, text};
-use crate::codes::Code;
+use crate::codes::{self, Code};
 use crate::names::{topic_by_uuid, topic_uuid};
 
 pub async fn create<B: Backend>(
@@ -56,34 +58,19 @@ async fn create_one<B: Backend>(
 ) -> Result<CreatableTopicResult, Failure> {
     let forbidden = |code| Failure::new(code, "no ACL allows this user to create that topic");
     call.may_create(&topic.name).map_err(forbidden)?;
-    if !topic.assignments.is_empty() {
-        return Err(no_assignments());
-    }
-    // Fewer copies than every shard has are granted, and more; the response gives the true number.
-    let replicas = i16::from(call.view().catalog.founding().replicas);
-    if topic.replication_factor != -1 && !(1..=replicas).contains(&topic.replication_factor) {
-        let message =
-            format!("every topic of this cluster has {replicas} replicas; ask for that, or -1");
-        return Err(Failure::new(Code::InvalidReplicationFactor, message));
-    }
-    let partitions = match topic.num_partitions {
-        -1 => call.wire.config.default_partitions,
-        count => count.try_into().unwrap_or(0),
-    };
-    let mut settings = Vec::new();
-    for config in &topic.configs {
-        settings.push((config.name.to_string(), value_of(&config.name, &config.value)?));
-    }
-    // The catalog checks these too, but only if it is up.
-    let given = settings.iter().map(|(name, value)| (&**name, &**value));
-    let parsed = TopicSettings::parse(given, ClusterVersion::NEWEST);
-    let parsed = parsed.map_err(|bad| Failure::new(Code::InvalidConfig, bad))?;
-
+    let NewTopic { partitions, replicas, settings, parsed } =
+        judge(call, topic).map_err(|failure| {
+            // Tools create their topics at every start, and carry on only if told that they exist.
+            let exists = Rejection::TopicExists(topic.name.to_string());
+            let is_known = call.view().catalog.topic(&topic.name).is_some();
+            if is_known { Failure::new(codes::catalog(&exists), exists) } else { failure }
+        })?;
     let name = topic.name.to_string();
     let command = Command::CreateTopic { name, partitions, settings, validate_only };
     let mut created = CreatableTopicResult::default();
     if let Outcome::Created(id) = submit(call, command, deadline).await? {
         created.topic_id = topic_uuid(&call.view(), id);
+        wait_until_topics_have_spread(call).await;
     }
     let configs = parsed.describe(call.view().catalog.cluster_version()).map(|setting| {
         CreatableTopicConfigs::default()
@@ -97,6 +84,58 @@ async fn create_one<B: Backend>(
         .with_configs(Some(configs.collect())))
 }
 
+struct NewTopic {
+    partitions: u32,
+    /// As many as clients will be told of.
+    replicas: i16,
+    settings: Vec<(String, String)>,
+    parsed: TopicSettings,
+}
+
+/// The catalog checks most of this too, but only if it is up.
+fn judge<B: Backend>(call: &Call<B>, topic: &CreatableTopic) -> Result<NewTopic, Failure> {
+    let (partitions, asked) = shape(topic)?;
+    let partitions = match partitions {
+        -1 => call.wire.config.default_partitions,
+        count => count.try_into().unwrap_or(0),
+    };
+    let catalog = call.view().catalog.clone();
+    let kept = i16::from(catalog.founding().replicas);
+    if asked != -1 && !(1..=kept).contains(&asked) {
+        let message =
+            format!("every topic of this cluster has {kept} replicas; ask for that, or -1");
+        return Err(Failure::new(Code::InvalidReplicationFactor, message));
+    }
+    let mut settings = Vec::new();
+    for config in &topic.configs {
+        settings.push((config.name.to_string(), value_of(&config.name, &config.value)?));
+    }
+    // A lower factor costs no copy. But it must read back, or Terraform recreates the topic.
+    let is_lower =
+        (1..kept).contains(&asked) && catalog.cluster_version() >= ClusterVersion::SECOND;
+    settings.extend(is_lower.then(|| (REPLICATION_FACTOR.to_owned(), asked.to_string())));
+    let given = settings.iter().map(|(name, value)| (&**name, &**value));
+    let parsed = TopicSettings::parse(given, ClusterVersion::NEWEST);
+    let parsed = parsed.map_err(|bad| Failure::new(Code::InvalidConfig, bad))?;
+    Ok(NewTopic { partitions, replicas: if is_lower { asked } else { kept }, settings, parsed })
+}
+
+/// The count of partitions and of replicas. Weir places partitions itself, so that is all that it
+/// takes from an assignment.
+fn shape(topic: &CreatableTopic) -> Result<(i32, i16), Failure> {
+    let counts = (topic.num_partitions, topic.replication_factor);
+    let Some(first) = topic.assignments.first() else { return Ok(counts) };
+    if counts != (-1, -1) {
+        return Err(Failure::new(Code::InvalidRequest, "give an assignment or counts, not both"));
+    }
+    let replicas = first.broker_ids.len();
+    if replicas == 0 || topic.assignments.iter().any(|it| it.broker_ids.len() != replicas) {
+        let message = "give every partition the same number of replicas";
+        return Err(Failure::new(Code::InvalidReplicaAssignment, message));
+    }
+    Ok((topic.assignments.len() as i32, replicas.try_into().unwrap_or(i16::MAX)))
+}
+
 pub async fn grow<B: Backend>(
     call: &Call<'_, B>,
     request: CreatePartitionsRequest,
@@ -105,12 +144,16 @@ pub async fn grow<B: Backend>(
     let validate_only = request.validate_only;
     let grow_one = async |topic: &CreatePartitionsTopic| {
         authorize(call, Operation::Alter, Resource::Topic(&topic.name))?;
-        if topic.assignments.as_ref().is_some_and(|assignments| !assignments.is_empty()) {
-            return Err(no_assignments());
+        let (name, partitions) = (topic.name.to_string(), topic.count.try_into().unwrap_or(0));
+        let has = call.view().catalog.topic(&name).map_or(u32::MAX, |it| it.shards.len() as u32);
+        let assigned = topic.assignments.as_ref().map_or(0, Vec::len) as u32;
+        if assigned > 0 && partitions > has && assigned != partitions - has {
+            let message = "the assignment must have a row for each new partition";
+            return Err(Failure::new(Code::InvalidReplicaAssignment, message));
         }
-        let name = topic.name.to_string();
-        let partitions = topic.count.try_into().unwrap_or(0);
-        submit(call, Command::GrowTopic { name, partitions, validate_only }, deadline).await
+        submit(call, Command::GrowTopic { name, partitions, validate_only }, deadline).await?;
+        wait_until_topics_have_spread(call).await;
+        Ok(())
     };
     let results = request.topics.into_iter().map(async |topic| {
         let (code, message) = code_and_message(&grow_one(&topic).await);
@@ -165,11 +208,7 @@ async fn delete_one<B: Backend>(
     // The message leaves out the name, which whoever gave an id may not be allowed to learn.
     let forbidden = |code| Failure::new(code, "no ACL allows this user to delete that topic");
     call.may(Operation::Delete, Resource::Topic(&name)).map_err(forbidden)?;
-    submit(call, command, deadline).await
-}
-
-fn no_assignments() -> Failure {
-    let message =
-        "Weir places partitions itself, on shards; give a partition count and no replicas";
-    Failure::new(Code::InvalidReplicaAssignment, message)
+    let outcome = submit(call, command, deadline).await?;
+    wait_until_topics_have_spread(call).await;
+    Ok(outcome)
 }

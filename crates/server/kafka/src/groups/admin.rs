@@ -15,6 +15,7 @@ use weir_types::ShardId;
 
 use super::{ResponseSize, ask, each_group, make_room};
 use crate::Backend;
+use crate::admin::acls::authorized;
 use crate::call::{Call, distinct, mismatched, text};
 use crate::codes::{self, Code};
 
@@ -97,7 +98,11 @@ pub async fn describe<B: Backend>(
     };
     let groups = distinct(request.groups, GroupId::clone).into_iter().map(async |group| {
         let described = match describe(&group).await {
-            Ok(description) => described(description),
+            Ok(description) => {
+                let on = Resource::Group(&group);
+                let operations = authorized(call, request.include_authorized_operations, on);
+                described(description).with_authorized_operations(operations)
+            }
             Err(code) => DescribedGroup::default().with_error_code(code.code()),
         };
         described.with_group_id(group)

@@ -109,12 +109,15 @@ fn needs(api: ApiKey) -> Vec<(ResourceKind, Operation)> {
         Api::OffsetCommit => vec![(Group, Read), (Topic, Read)],
         Api::OffsetFetch => vec![(Group, Describe), (Topic, Describe)],
         Api::OffsetDelete => vec![(Group, Delete), (Topic, Read)],
-        Api::DescribeAcls | Api::DescribeUserScramCredentials => vec![(Cluster, Describe)],
+        Api::DescribeAcls
+        | Api::DescribeUserScramCredentials
+        | Api::DescribeLogDirs
+        | Api::ListPartitionReassignments => vec![(Cluster, Describe)],
         Api::CreateAcls | Api::DeleteAcls | Api::AlterUserScramCredentials => {
             vec![(Cluster, Alter)]
         }
         Api::DescribeClientQuotas => vec![(Cluster, DescribeConfigs)],
-        Api::ConsumerGroupHeartbeat => Vec::new(),
+        Api::ConsumerGroupHeartbeat | Api::DescribeCluster => Vec::new(),
         other => panic!("say what {other:?} needs"),
     }
 }

@@ -1,20 +1,26 @@
 //! A topic's settings, under Kafka's names.
 //!
-//! Invariant: nothing is accepted and ignored. A setting is one that Weir honours, or a statement
-//! that is true of Weir anyway, or it is refused with the reason.
+//! Invariant: no setting that is accepted misleads. It is `honoured`, or it is `inert` in a way that no
+//! client could observe, or it is refused with the reason.
 //!
 //! Only what the operator gave is stored, so a new setting is one more [`Rule`] and no new field.
 //! Every build must accept the same ones, and so each rule names the cluster version that brings it.
+
+mod honoured;
+mod inert;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use weir_types::{BatchRules, ClusterVersion, crc32c};
 
-/// The most that `max.message.bytes` may be. A batch is never split between log entries.
-const MAX_MESSAGE_BYTES: usize = 8 << 20;
+/// Kafka has no such setting, so it is never described or altered. It is kept among the others, and
+/// goes wherever they do.
+pub const REPLICATION_FACTOR: &str = "replication.factor";
+
 /// Values are kept as they were written, and a number can have any length of leading zeros.
 const MAX_VALUE_LENGTH: usize = 64;
+const MAX_LIST_LENGTH: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TopicSettings {
@@ -27,6 +33,12 @@ pub struct TopicSettings {
     /// How far a record's own timestamp may lie before the broker's clock, and how far after it.
     timestamp_before_max: Duration,
     timestamp_after_max: Duration,
+    /// Its records must have keys. None is ever removed for a later one with the same key.
+    is_compacted: bool,
+    has_retention: bool,
+    has_compaction_deadline: bool,
+    /// How many replicas clients are told of, if fewer were asked for than the topic has.
+    pub replication_factor: Option<u8>,
     /// What the operator set, as they wrote it.
     given: BTreeMap<String, String>,
 }
@@ -48,6 +60,7 @@ pub struct Setting<'a> {
     pub kind: SettingKind,
     /// The values that it may take, in words.
     pub allowed: &'static str,
+    pub has_effect: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,21 +69,19 @@ pub enum SettingKind {
     String,
     Int,
     Long,
+    Double,
     List,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadSetting {
-    #[error("Weir would not honour the topic setting {name}; remove it (it honours {HONOURED})")]
+    #[error("Weir knows no topic setting {name}; it has those of Kafka 4.4")]
     Unsupported { name: String },
     #[error("Weir would not honour {name}={value}; it must be {allowed}")]
     Value { name: String, value: String, allowed: String },
     #[error("the topic setting {name} needs cluster version {since}; run `weir upgrade finish`")]
     NeedsUpgrade { name: String, since: ClusterVersion },
 }
-
-const HONOURED: &str = "retention.ms, retention.bytes, max.message.bytes, message.timestamp.type, \
-    message.timestamp.before.max.ms and message.timestamp.after.max.ms";
 
 /// Once released, a rule never changes. To allow a setting more values, add a second rule of its
 /// name after the first, with the same default.
@@ -84,119 +95,17 @@ struct Rule {
     set: fn(&mut TopicSettings, &str) -> Option<()>,
 }
 
-/// By name, and then by version.
-const RULES: &[Rule] = &[
-    Rule {
-        name: "cleanup.policy",
-        since: ClusterVersion::FIRST,
-        default: "delete",
-        kind: SettingKind::List,
-        allowed: "delete: compacted topics are not supported",
-        set: |_, value| (value == "delete").then_some(()),
+const REPLICATION_FACTOR_RULE: Rule = Rule {
+    name: REPLICATION_FACTOR,
+    since: ClusterVersion::SECOND,
+    default: "-1",
+    kind: SettingKind::Int,
+    allowed: "at least 1",
+    set: |settings, value| {
+        settings.replication_factor = Some(value.parse().ok().filter(|&count| count > 0)?);
+        Some(())
     },
-    Rule {
-        name: "compression.type",
-        since: ClusterVersion::FIRST,
-        default: "producer",
-        kind: SettingKind::String,
-        allowed: "producer: batches are stored as they were sent",
-        set: |_, value| (value == "producer").then_some(()),
-    },
-    Rule {
-        name: "max.message.bytes",
-        since: ClusterVersion::FIRST,
-        default: "1048588",
-        kind: SettingKind::Int,
-        allowed: "from 0 to 8388608 (8 MiB)",
-        set: |settings, value| {
-            settings.max_message_bytes = value.parse().ok().filter(|n| *n <= MAX_MESSAGE_BYTES)?;
-            Some(())
-        },
-    },
-    Rule {
-        name: "message.timestamp.after.max.ms",
-        since: ClusterVersion::FIRST,
-        default: "3600000",
-        kind: SettingKind::Long,
-        allowed: "a number of milliseconds, or 9223372036854775807 for no limit",
-        set: |settings, value| {
-            settings.timestamp_after_max = Duration::from_millis(limit(value)??);
-            Some(())
-        },
-    },
-    Rule {
-        name: "message.timestamp.before.max.ms",
-        since: ClusterVersion::FIRST,
-        default: "9223372036854775807",
-        kind: SettingKind::Long,
-        allowed: "a number of milliseconds, or 9223372036854775807 for no limit",
-        set: |settings, value| {
-            settings.timestamp_before_max = Duration::from_millis(limit(value)??);
-            Some(())
-        },
-    },
-    Rule {
-        name: "message.timestamp.type",
-        since: ClusterVersion::FIRST,
-        default: "CreateTime",
-        kind: SettingKind::String,
-        allowed: "CreateTime or LogAppendTime",
-        set: |settings, value| {
-            settings.timestamp_type = match value {
-                "CreateTime" => TimestampType::CreateTime,
-                "LogAppendTime" => TimestampType::LogAppendTime,
-                _ => return None,
-            };
-            Some(())
-        },
-    },
-    Rule {
-        name: "min.insync.replicas",
-        since: ClusterVersion::FIRST,
-        default: "2",
-        kind: SettingKind::Int,
-        allowed: "1 or 2: every record is acknowledged by a majority, never by all",
-        set: |_, value| matches!(value, "1" | "2").then_some(()),
-    },
-    Rule {
-        name: "retention.bytes",
-        since: ClusterVersion::FIRST,
-        default: "-1",
-        kind: SettingKind::Long,
-        allowed: "a number of bytes for each partition, or -1 for no limit",
-        set: |settings, value| {
-            settings.retention_bytes = limit(value)?;
-            Some(())
-        },
-    },
-    Rule {
-        name: "retention.ms",
-        since: ClusterVersion::FIRST,
-        default: "7776000000",
-        kind: SettingKind::Long,
-        allowed: "a number of milliseconds, or -1 for ever",
-        set: |settings, value| {
-            settings.retention = limit(value)?.map(Duration::from_millis);
-            Some(())
-        },
-    },
-    Rule {
-        name: "unclean.leader.election.enable",
-        since: ClusterVersion::FIRST,
-        default: "false",
-        kind: SettingKind::Boolean,
-        allowed: "false: a replica that lacks acknowledged records never leads",
-        set: |_, value| value.eq_ignore_ascii_case("false").then_some(()),
-    },
-];
-
-/// Kafka writes "no limit" as -1, which gives `Some(None)`. What is not a limit gives `None`.
-fn limit(value: &str) -> Option<Option<u64>> {
-    match value.parse::<i64>().ok()? {
-        -1 => Some(None),
-        number => u64::try_from(number).ok().map(Some),
-    }
-}
+};
 
 impl TopicSettings {
     /// The defaults, overridden by `given`, in a cluster of that version.
@@ -206,16 +115,21 @@ impl TopicSettings {
     ) -> Result<Self, BadSetting> {
         let mut settings = Self::default();
         for (name, value) in given {
-            let value = value.trim();
-            let rule = rule(name, version)?;
-            if value.len() > MAX_VALUE_LENGTH || (rule.set)(&mut settings, value).is_none() {
-                return Err(BadSetting::Value {
-                    name: name.to_owned(),
-                    value: value.to_owned(),
-                    allowed: rule.allowed.to_owned(),
-                });
+            let (rule, value) = (rule(name, version)?, value.trim());
+            let is_list = rule.kind == SettingKind::List;
+            let longest = if is_list { MAX_LIST_LENGTH } else { MAX_VALUE_LENGTH };
+            if value.len() > longest || (rule.set)(&mut settings, value).is_none() {
+                return Err(rule.refuse(value));
             }
             settings.given.insert(name.to_owned(), value.to_owned());
+        }
+        // People set that deadline so that what a tombstone deletes is gone by then.
+        if settings.is_compacted && settings.has_compaction_deadline {
+            let name = "max.compaction.lag.ms";
+            return Err(rule(name, version)?.refuse(&settings.given[name]));
+        }
+        if !settings.has_retention {
+            (settings.retention, settings.retention_bytes) = (None, None);
         }
         Ok(settings)
     }
@@ -229,7 +143,13 @@ impl TopicSettings {
         let mut given: BTreeMap<&str, &str> =
             self.given.iter().map(|(name, value)| (name.as_str(), value.as_str())).collect();
         for (name, value) in changes {
-            rule(name, version)?;
+            if name == REPLICATION_FACTOR {
+                return Err(BadSetting::Unsupported { name: name.clone() });
+            }
+            // MirrorMaker deletes every setting that its source leaves unset, whatever Kafka that is.
+            if version < ClusterVersion::SECOND {
+                rule(name, version)?;
+            }
             match value {
                 Some(value) => given.insert(name, value),
                 None => given.remove(name.as_str()),
@@ -238,13 +158,21 @@ impl TopicSettings {
         Self::parse(given, version)
     }
 
+    /// With every setting that can be altered back at its default.
+    pub(crate) fn reset(&self) -> Self {
+        let kept = self.given.get(REPLICATION_FACTOR).map(|it| (REPLICATION_FACTOR, it.as_str()));
+        Self::parse(kept, ClusterVersion::NEWEST).expect("it was accepted before")
+    }
+
     pub(crate) fn given(&self) -> &BTreeMap<String, String> {
         &self.given
     }
 
-    /// Every setting that a cluster of that version has, by name.
+    /// Every setting that a cluster of that version has.
     pub fn describe(&self, version: ClusterVersion) -> impl Iterator<Item = Setting<'_>> {
-        rules(version).map(|rule| {
+        let honoured = in_force(honoured::RULES, version).map(|rule| (rule, true));
+        let inert = in_force(inert::RULES, version).map(|rule| (rule, false));
+        honoured.chain(inert).map(|(rule, has_effect)| {
             let given = self.given.get(rule.name);
             Setting {
                 name: rule.name,
@@ -253,6 +181,7 @@ impl TopicSettings {
                 is_default: given.is_none(),
                 kind: rule.kind,
                 allowed: rule.allowed,
+                has_effect,
             }
         })
     }
@@ -261,6 +190,7 @@ impl TopicSettings {
         BatchRules {
             max_bytes: self.max_message_bytes,
             append_time: self.timestamp_type == TimestampType::LogAppendTime,
+            needs_keys: self.is_compacted,
             most_before: self.timestamp_before_max,
             most_after: self.timestamp_after_max,
         }
@@ -284,28 +214,46 @@ impl Default for TopicSettings {
             timestamp_type: TimestampType::CreateTime,
             timestamp_before_max: Duration::ZERO,
             timestamp_after_max: Duration::ZERO,
+            is_compacted: false,
+            has_retention: true,
+            has_compaction_deadline: false,
+            replication_factor: None,
             given: BTreeMap::new(),
         };
         // Taken from the rules, so that what is described and what is in force cannot differ.
-        for rule in RULES {
+        for rule in honoured::RULES {
             (rule.set)(&mut settings, rule.default).expect("every default is allowed");
         }
         settings
     }
 }
 
-/// Those in force: of each name, the last that is old enough.
-fn rules(version: ClusterVersion) -> impl Iterator<Item = &'static Rule> {
-    let by_name = RULES.chunk_by(|a, b| a.name == b.name);
+impl Rule {
+    fn refuse(&self, value: &str) -> BadSetting {
+        let [name, value, allowed] = [self.name, value, self.allowed].map(str::to_owned);
+        BadSetting::Value { name, value, allowed }
+    }
+}
+
+/// Of a setting that is a list.
+pub fn items(list: &str) -> impl Iterator<Item = &str> {
+    list.split(',').map(str::trim).filter(|item| !item.is_empty())
+}
+
+/// Of each name, the last that is old enough.
+fn in_force(
+    rules: &'static [Rule],
+    version: ClusterVersion,
+) -> impl Iterator<Item = &'static Rule> {
+    let by_name = rules.chunk_by(|a, b| a.name == b.name);
     by_name.filter_map(move |rules| rules.iter().rfind(|rule| rule.since <= version))
 }
 
 fn rule(name: &str, version: ClusterVersion) -> Result<&'static Rule, BadSetting> {
-    rules(version).find(|rule| rule.name == name).ok_or_else(|| {
-        let (later, name) = (RULES.iter().find(|rule| rule.name == name), name.to_owned());
-        match later {
-            Some(rule) => BadSetting::NeedsUpgrade { name, since: rule.since },
-            None => BadSetting::Unsupported { name },
-        }
+    let all = honoured::RULES.iter().chain(inert::RULES).chain([&REPLICATION_FACTOR_RULE]);
+    let mut named = all.filter(|rule| rule.name == name);
+    named.clone().rfind(|rule| rule.since <= version).ok_or_else(|| match named.next() {
+        Some(later) => BadSetting::NeedsUpgrade { name: name.to_owned(), since: later.since },
+        None => BadSetting::Unsupported { name: name.to_owned() },
     })
 }

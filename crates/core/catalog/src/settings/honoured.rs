@@ -1,0 +1,162 @@
+//! The settings that Weir acts on, and those that may only say what is true of it anyway.
+
+use std::time::Duration;
+
+use weir_types::ClusterVersion;
+
+use super::{Rule, SettingKind, TimestampType, items};
+
+/// The most that `max.message.bytes` may be. A batch is never split between log entries.
+const MAX_MESSAGE_BYTES: usize = 8 << 20;
+/// No batch may inflate to more, whatever its topic says.
+const INFLATED_LIMIT: i32 = 64 << 20;
+
+/// By name, and then by version.
+pub(super) const RULES: &[Rule] = &[
+    Rule {
+        name: "cleanup.policy",
+        since: ClusterVersion::FIRST,
+        default: "delete",
+        kind: SettingKind::List,
+        allowed: "delete, until `weir upgrade finish` has been run",
+        set: |_, value| (value == "delete").then_some(()),
+    },
+    Rule {
+        name: "cleanup.policy",
+        since: ClusterVersion::SECOND,
+        default: "delete",
+        kind: SettingKind::List,
+        allowed: "delete, compact, or both. Weir never compacts: a compacted topic requires keys \
+            and keeps every record, a tombstone erases nothing, and whoever reads it from the start \
+            reads all that was ever written. Retention applies only with delete",
+        set: |settings, value| {
+            settings.is_compacted = items(value).any(|it| it == "compact");
+            settings.has_retention = items(value).any(|it| it == "delete");
+            items(value).all(|it| matches!(it, "compact" | "delete")).then_some(())
+        },
+    },
+    Rule {
+        name: "compression.type",
+        since: ClusterVersion::FIRST,
+        default: "producer",
+        kind: SettingKind::String,
+        allowed: "producer: consumers get each batch as it was sent, and Weir compresses what it stores by itself",
+        set: |_, value| (value == "producer").then_some(()),
+    },
+    Rule {
+        name: "max.compaction.lag.ms",
+        since: ClusterVersion::SECOND,
+        default: "9223372036854775807",
+        kind: SettingKind::Long,
+        allowed: "at least 1, and the default in a compacted topic: Weir never compacts",
+        set: |settings, value| {
+            let lag = value.parse::<i64>().ok().filter(|&lag| lag >= 1)?;
+            settings.has_compaction_deadline = lag < i64::MAX;
+            Some(())
+        },
+    },
+    Rule {
+        name: "max.decompressed.message.bytes",
+        since: ClusterVersion::SECOND,
+        default: "2147483639",
+        kind: SettingKind::Int,
+        allowed: "from 67108864 to 2147483639: every topic refuses a batch that inflates to over 64 MiB",
+        set: |_, value| {
+            (INFLATED_LIMIT..=i32::MAX - 8).contains(&value.parse().ok()?).then_some(())
+        },
+    },
+    Rule {
+        name: "max.message.bytes",
+        since: ClusterVersion::FIRST,
+        default: "1048588",
+        kind: SettingKind::Int,
+        allowed: "from 0 to 8388608 (8 MiB)",
+        set: |settings, value| {
+            settings.max_message_bytes = value.parse().ok().filter(|n| *n <= MAX_MESSAGE_BYTES)?;
+            Some(())
+        },
+    },
+    Rule {
+        name: "message.timestamp.after.max.ms",
+        since: ClusterVersion::FIRST,
+        default: "3600000",
+        kind: SettingKind::Long,
+        allowed: "a number of milliseconds, or 9223372036854775807 for no limit",
+        set: |settings, value| {
+            settings.timestamp_after_max = Duration::from_millis(limit(value)??);
+            Some(())
+        },
+    },
+    Rule {
+        name: "message.timestamp.before.max.ms",
+        since: ClusterVersion::FIRST,
+        default: "9223372036854775807",
+        kind: SettingKind::Long,
+        allowed: "a number of milliseconds, or 9223372036854775807 for no limit",
+        set: |settings, value| {
+            settings.timestamp_before_max = Duration::from_millis(limit(value)??);
+            Some(())
+        },
+    },
+    Rule {
+        name: "message.timestamp.type",
+        since: ClusterVersion::FIRST,
+        default: "CreateTime",
+        kind: SettingKind::String,
+        allowed: "CreateTime or LogAppendTime",
+        set: |settings, value| {
+            settings.timestamp_type = match value {
+                "CreateTime" => TimestampType::CreateTime,
+                "LogAppendTime" => TimestampType::LogAppendTime,
+                _ => return None,
+            };
+            Some(())
+        },
+    },
+    Rule {
+        name: "min.insync.replicas",
+        since: ClusterVersion::FIRST,
+        default: "2",
+        kind: SettingKind::Int,
+        allowed: "1 or 2: every record is acknowledged by a majority, never by all",
+        set: |_, value| matches!(value, "1" | "2").then_some(()),
+    },
+    Rule {
+        name: "retention.bytes",
+        since: ClusterVersion::FIRST,
+        default: "-1",
+        kind: SettingKind::Long,
+        allowed: "a number of bytes for each partition, or -1 for no limit",
+        set: |settings, value| {
+            settings.retention_bytes = limit(value)?;
+            Some(())
+        },
+    },
+    Rule {
+        name: "retention.ms",
+        since: ClusterVersion::FIRST,
+        default: "7776000000",
+        kind: SettingKind::Long,
+        allowed: "a number of milliseconds, or -1 for ever",
+        set: |settings, value| {
+            settings.retention = limit(value)?.map(Duration::from_millis);
+            Some(())
+        },
+    },
+    Rule {
+        name: "unclean.leader.election.enable",
+        since: ClusterVersion::FIRST,
+        default: "false",
+        kind: SettingKind::Boolean,
+        allowed: "false: a replica that lacks acknowledged records never leads",
+        set: |_, value| value.eq_ignore_ascii_case("false").then_some(()),
+    },
+];
+
+/// Kafka writes "no limit" as -1, which gives `Some(None)`. What is not a limit gives `None`.
+fn limit(value: &str) -> Option<Option<u64>> {
+    match value.parse::<i64>().ok()? {
+        -1 => Some(None),
+        number => u64::try_from(number).ok().map(Some),
+    }
+}
