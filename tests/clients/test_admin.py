@@ -4,6 +4,7 @@ import pytest
 from confluent_kafka import Consumer, KafkaError, KafkaException, Producer
 from confluent_kafka.admin import ConfigResource, NewTopic
 
+import raw_kafka
 from cluster import wait_until
 from stock import LIBRDKAFKA, each_client
 from topic import PARTITIONS, check_read_once
@@ -63,10 +64,9 @@ def test_the_new_group_protocol_is_refused_and_not_left_to_wait(topic):
 @pytest.mark.parametrize(
     "name, value",
     [
-        ("cleanup.policy", "compact"),
-        ("cleanup.policy", "compact,delete"),
+        ("min.insync.replicas", "3"),
         ("compression.type", "zstd"),
-        ("segment.bytes", "1048576"),
+        ("segment.bytes", "1"),
         ("unclean.leader.election.enable", "true"),
     ],
 )
@@ -94,6 +94,28 @@ def test_a_batch_over_max_message_bytes_is_refused(absent_topic):
     assert deliver(topic, "x" * 3000)[0].code() == KafkaError.MSG_SIZE_TOO_LARGE
     assert deliver(topic, "x" * 1000)[0] is None
     assert [len(record.value) for record in topic.observer.stored(topic.name)[0]] == [1000]
+
+
+def test_a_compacted_topic_refuses_a_record_without_a_key(absent_topic):
+    topic, errors = absent_topic.create(**{"cleanup.policy": "compact"}), []
+    producer = Producer({"bootstrap.servers": topic.bootstrap})
+    for key in [None, "", "k"]:
+        producer.produce(topic.name, "v", key, partition=0, on_delivery=lambda e, _: errors.append(e and e.code()))
+        producer.flush()
+    assert errors == [KafkaError.INVALID_RECORD, None, None]
+
+
+@pytest.mark.weir_only
+def test_every_broker_knows_a_topic_once_its_creation_is_answered(absent_topic):
+    addresses, admin = absent_topic.bootstrap.split(","), absent_topic.observer.admin
+    for number in range(20):
+        name = f"{absent_topic.name}-{number}"
+        admin.create_topics([NewTopic(name, 1)])[name].result()
+        for address in addresses:
+            with raw_kafka.connect(address) as connection, connection.makefile("rb") as answers:
+                # Metadata v0 for every topic, which creates none.
+                connection.sendall(raw_kafka.frame(3, 0, bytes(4)))
+                assert raw_kafka.string(name) in raw_kafka.receive(answers)
 
 
 def test_log_append_time_replaces_the_producers_time(absent_topic):

@@ -80,12 +80,24 @@ def test_configs_sets_describes_and_removes(topic):
 
 
 @pytest.mark.weir_only
-def test_tools_are_told_why_compaction_and_transactions_are_refused(topic):
+def test_log_dirs_gives_the_size_of_what_was_written(topic):
+    topic.produce(LIBRDKAFKA)
+    written = sum(len(record["value"].encode()) for record in topic.given.values())
+
+    def sizes_of_copies():
+        said = re.search(r"^\{.*", tool(topic, "log-dirs --describe --topic-list TOPIC"), re.MULTILINE)[0]
+        return [sum(it["size"] for it in broker["logDirs"][0]["partitions"]) for broker in json.loads(said)["brokers"]]
+
+    wait_until(lambda: all(written < size < 2 * written for size in sizes_of_copies()), "the sizes")
+
+
+@pytest.mark.weir_only
+def test_tools_are_told_why_a_deadline_for_compaction_and_transactions_are_refused(topic):
     for line in (
-        "topics --create --topic TOPIC-compact --config cleanup.policy=compact",
-        "configs --topic TOPIC --alter --add-config cleanup.policy=compact",
+        "topics --create --topic TOPIC-compact --config cleanup.policy=compact --config max.compaction.lag.ms=1000",
+        "configs --topic TOPIC --alter --add-config cleanup.policy=compact,max.compaction.lag.ms=1000",
     ):
-        assert "compacted topics are not supported" in tool(topic, line, succeeds=False)
+        assert "Weir never compacts" in tool(topic, line, succeeds=False)
     line = "producer-perf --topic TOPIC --num-records 1 --record-size 1 --throughput -1 --transactional-id t"
     assert "Weir does not support transactions" in tool(topic, line, succeeds=False)
 

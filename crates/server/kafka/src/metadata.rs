@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use kafka_protocol::messages::MetadataRequest;
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use uuid::Uuid;
 use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Topic};
@@ -27,6 +27,10 @@ use crate::{Backend, Closed, leaders};
 
 /// Clients need Metadata to fail over, so it does not wait long for a catalog that is down.
 const CREATION_WAIT: Duration = Duration::from_secs(1);
+
+/// A shard's log has a new topic a moment after its broker does. kafka-go's `Conn` writes as soon as
+/// it is answered, and does not retry.
+const TIME_TO_REACH_THE_SHARDS: Duration = Duration::from_millis(25);
 
 /// The rest are created when the client asks again.
 const CREATIONS_PER_REQUEST: usize = 64;
@@ -143,6 +147,7 @@ async fn create_missing<B: Backend>(
             Ok(Ok(Err(rejection))) => Some((name.to_owned(), codes::auto_creation(&rejection))),
             Ok(Ok(Ok(_created))) => {
                 wait_until_topics_have_spread(call).await;
+                sleep(TIME_TO_REACH_THE_SHARDS).await;
                 None
             }
             // The catalog did not answer.

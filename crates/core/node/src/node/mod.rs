@@ -254,7 +254,9 @@ impl Node {
             }
             Body::Heartbeat(heartbeat) => {
                 self.follow_catalog(now, heartbeat.incarnation);
+                let lacked_topics = self.lacks_our_topics(from);
                 self.peer_table.hear(now, from, heartbeat);
+                self.peer_table.has_news |= lacked_topics && !self.lacks_our_topics(from);
             }
             Body::Propose(forwarded) => self.copy.take(forwarded),
             Body::Probe(probe) => {

@@ -15,6 +15,8 @@ impl Node {
         let mut is_due = now >= self.announce_at || self.announced_leading != self.copy.leading;
         is_due |= std::mem::take(&mut self.bucket_check.has_news);
         is_due |= std::mem::take(&mut self.health.has_news);
+        // Whoever created a topic waits to hear that every broker has it.
+        is_due |= self.caught_up && self.lacks_our_topics(self.config.me);
         if is_due {
             self.announce(now);
         }
@@ -27,6 +29,12 @@ impl Node {
             self.start_new_shards(now, &view);
             self.out.outbox.view = Some(view);
         }
+    }
+
+    /// By that broker's last heartbeat.
+    pub(super) fn lacks_our_topics(&self, broker: BrokerId) -> bool {
+        let said = self.peer_table.brokers.get(&broker);
+        said.is_some_and(|it| it.catalog_version < self.copy.catalog.assignments_version())
     }
 
     pub(super) fn view(&self) -> View {

@@ -59,6 +59,23 @@ pub fn delete_records(offset: i64) -> DeleteRecordsRequest {
     DeleteRecordsRequest::default().with_topics(vec![topic])
 }
 
+/// With so many replicas for each partition.
+fn assigned(replicas: &[usize]) -> CreatableTopic {
+    let row = |&count| CreatableReplicaAssignment::default().with_broker_ids(vec![7.into(); count]);
+    let counts = topic("new").with_num_partitions(-1).with_replication_factor(-1);
+    counts.with_assignments(replicas.iter().map(row).collect())
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn an_assignment_counts_for_its_lengths_and_a_low_replication_factor_reads_back() {
+    let mut client = Client::of(&Fake::new());
+    let said = client.call(&create(assigned(&[1; 5])), 5).await.topics.remove(0);
+    assert_eq!((said.error_code, said.num_partitions, said.replication_factor), (0, 5, 1));
+    let partitions = client.call(&metadata(&["new"]), 9).await.topics.remove(0).partitions;
+    assert_eq!(partitions.len(), 5);
+    assert!(partitions.iter().all(|it| it.replica_nodes == [it.leader_id]));
+}
+
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn what_weir_would_not_honour_is_refused_at_once_and_in_words() {
     let fake = Fake::by_hand();
@@ -69,11 +86,13 @@ async fn what_weir_would_not_honour_is_refused_at_once_and_in_words() {
         topic("new").with_configs(vec![config])
     };
     for (topic, code, words) in [
-        (with("cleanup.policy", "compact"), 40, "compacted"),
+        (with("compression.type", "zstd"), 40, "as it was sent"),
         (with("segment.bytes", "1"), 40, "segment.bytes"),
-        (with(&"x".repeat(32_767), "1"), 40, "honour"),
+        (with(&"x".repeat(32_767), "1"), 40, "knows no"),
         (topic("new").with_replication_factor(5), 38, "3 replicas"),
-        (topic("new").with_assignments(vec![CreatableReplicaAssignment::default()]), 39, "places"),
+        (assigned(&[3, 2]), 39, "same number"),
+        (assigned(&[3]).with_num_partitions(1), 42, "not both"),
+        (with("segment.bytes", "1").with_name(name("scans")), 36, "exists"),
     ] {
         let said = client.call(&create(topic), 4).await.topics.remove(0);
         assert_eq!(said.error_code, code);
@@ -153,13 +172,33 @@ async fn metadata_creates_a_topic_only_if_broker_and_client_both_allow_it() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
-async fn a_topic_that_is_created_on_first_use_is_given_time_to_reach_its_leaders() {
+async fn a_new_topic_is_answered_for_once_every_broker_that_follows_the_catalog_has_it() {
+    let (fake, lag) = (Fake::new(), std::time::Duration::from_millis(300));
     let config = WireConfig { auto_create_topics: true, ..WireConfig::default() };
-    let mut client = Client::on(&Wire::new(Fake::new(), config));
-    for is_new in [true, false] {
+    let mut client = Client::on(&Wire::new(fake.clone(), config));
+    let catch_up = || {
+        fake.edit(|view| {
+            let laggard = view.brokers.get_mut(&BrokerId(2)).unwrap();
+            (laggard.reaches_catalog, laggard.catalog_version) = (true, view.catalog.version());
+        })
+    };
+    catch_up();
+    for is_on_first_use in [true, false] {
         let asked = tokio::time::Instant::now();
-        client.call(&metadata(&["new"]).with_allow_auto_topic_creation(true), 9).await;
-        assert_eq!(asked.elapsed().as_millis() >= 10, is_new);
+        let creation = async {
+            match is_on_first_use {
+                true => drop(
+                    client.call(&metadata(&["a"]).with_allow_auto_topic_creation(true), 9).await,
+                ),
+                false => drop(client.call(&create(topic("b")), 5).await),
+            }
+            asked.elapsed()
+        };
+        let (took, ()) = tokio::join!(creation, async {
+            tokio::time::sleep(lag).await;
+            catch_up();
+        });
+        assert!((lag..lag * 2).contains(&took), "{took:?}");
     }
 }
 

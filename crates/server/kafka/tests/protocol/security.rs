@@ -61,13 +61,8 @@ async fn response(client: &mut Client, frame: &[u8]) -> Bytes {
 /// A request of every API but those that log in, most at every version.
 async fn every_request() -> Vec<(ApiKey, Vec<u8>)> {
     let mut frames = Tour::take().await.frames;
-    let creation = create_acls_request::AclCreation::default();
-    let filter = delete_acls_request::DeleteAclsFilter::default();
     let deletion = alter_user_scram_credentials_request::ScramCredentialDeletion::default();
     frames.extend([
-        frame(&DescribeAclsRequest::default(), 3, 0),
-        frame(&CreateAclsRequest::default().with_creations(vec![creation]), 3, 0),
-        frame(&DeleteAclsRequest::default().with_filters(vec![filter]), 3, 0),
         frame(&DescribeClientQuotasRequest::default(), 1, 0),
         frame(
             &DescribeUserScramCredentialsRequest::default().with_users(Some(vec![

@@ -24,6 +24,7 @@ impl Tour {
         tour.partitions().await;
         tour.groups().await;
         tour.admin().await;
+        tour.consoles().await;
         tour
     }
 
@@ -137,6 +138,21 @@ impl Tour {
             |r| r.results[0].error_code == 0,
         )
         .await;
+    }
+
+    async fn consoles(&mut self) {
+        self.visit(0..=2, DescribeClusterRequest::default(), |r| r.brokers.len() == 3).await;
+        let every_partition = DescribeLogDirsRequest::default().with_topics(None);
+        self.visit(1..=4, every_partition, |r| r.results[0].topics.len() == 1).await;
+        self.visit([0], ListPartitionReassignmentsRequest::default(), |r| r.error_code == 0).await;
+
+        const SECURITY_DISABLED: i16 = 54;
+        self.visit(1..=3, DescribeAclsRequest::default(), |r| r.error_code == SECURITY_DISABLED)
+            .await;
+        let creation = CreateAclsRequest::default().with_creations(vec![Default::default()]);
+        self.visit(1..=3, creation, |r| r.results[0].error_code == SECURITY_DISABLED).await;
+        let deletion = DeleteAclsRequest::default().with_filters(vec![Default::default()]);
+        self.visit(1..=3, deletion, |r| r.filter_results[0].error_code == SECURITY_DISABLED).await;
     }
 
     async fn admin(&mut self) {

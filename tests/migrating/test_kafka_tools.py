@@ -1,0 +1,170 @@
+"""MirrorMaker 2, Kafka Connect and Kafka Streams, from Maven Central and on their defaults."""
+
+import contextlib
+import os
+import subprocess
+import time
+from pathlib import Path
+
+from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, Producer, TopicPartition
+from confluent_kafka.admin import AdminClient, ConfigResource, NewTopic
+
+from cluster import ROOT, SMALL_LOG, claim_ports, http, wait_until
+
+KAFKA = ROOT / "scripts/kafka"
+# scripts/test downloads what pom.xml names.
+JARS = ROOT / "target/kafka-tools/*"
+SMALL_JVM = ["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmx768m", "-Dlog4j2.level=WARN"]
+PARTITIONS = 3
+# Java programs start slowly, and there may be only two cores.
+PATIENCE_S = 400
+
+
+@contextlib.contextmanager
+def java(*arguments):
+    """Stops the program as an operator would, so that it saves what it has."""
+    program = subprocess.Popen(["java", *SMALL_JVM, "-cp", JARS, *arguments])
+    try:
+        yield
+        program.terminate()
+        program.wait(PATIENCE_S)
+    finally:
+        program.kill()
+
+
+def properties(path, settings):
+    path.write_text("".join(f"{key}={value}\n" for key, value in settings.items()))
+    return path
+
+
+class Broker:
+    """A cluster of either kind, as a client sees it."""
+
+    def __init__(self, bootstrap):
+        self.bootstrap, self.settings = bootstrap, {"bootstrap.servers": bootstrap}
+        self.admin = AdminClient(self.settings)
+
+    def create(self, topic, **settings):
+        self.admin.create_topics([NewTopic(topic, PARTITIONS, config=settings)])[topic].result()
+
+    def write(self, topic, pairs, **fields):
+        producer = Producer(self.settings | {"enable.idempotence": True})
+        for key, value in pairs:
+            producer.produce(topic, value, key, **fields)
+        assert producer.flush(PATIENCE_S) == 0
+
+    def read(self, topic):
+        """Each partition's keys, values and timestamps. Nothing if there is no such topic."""
+        known = self.admin.list_topics(timeout=60).topics.get(topic)
+        partitions = {index: [] for index in known.partitions} if known else {}
+        reader = Consumer(self.settings | {"group.id": "none", "enable.auto.commit": False, "enable.partition.eof": True})
+        with contextlib.closing(reader):
+            reader.assign([TopicPartition(topic, index, -2) for index in partitions])
+            unfinished = set(partitions)
+            while unfinished:
+                record = reader.poll(PATIENCE_S)
+                if record.error():
+                    unfinished.discard(record.partition())
+                else:
+                    partitions[record.partition()].append((record.key(), record.value(), record.timestamp()[1]))
+        return partitions
+
+    def settings_of(self, topic):
+        (described,) = self.admin.describe_configs([ConfigResource("topic", topic)]).values()
+        return {name: it.value for name, it in described.result().items()}
+
+    def committed(self, group):
+        asked = self.admin.list_consumer_group_offsets([ConsumerGroupTopicPartitions(group)])
+        return {it.partition: it.offset for it in asked[group].result().topic_partitions}
+
+
+@contextlib.contextmanager
+def apache_kafka(directory):
+    claim, port = claim_ports()
+    with claim:
+        try:
+            up = [KAFKA, "up", directory, "1", str(port)]
+            yield Broker(subprocess.check_output(up, text=True, env=os.environ | {"KAFKA_HEAP": "512m"}).strip())
+        finally:
+            subprocess.run([KAFKA, "down", directory], check=True)
+
+
+def test_mirror_maker_copies_records_settings_and_group_offsets_from_kafka(start_cluster, tmp_path):
+    weir = Broker(start_cluster(settings=SMALL_LOG).bootstrap)
+    settings = {"cleanup.policy": "compact", "segment.ms": "3600000", "min.cleanable.dirty.ratio": "0.1"}
+    with apache_kafka(tmp_path / "kafka") as kafka:
+        kafka.create("scans", **settings)
+        kafka.write("scans", ((f"parcel {n}", f"scan {n}") for n in range(3000)))
+        written = kafka.read("scans")
+        ends = {index: len(records) for index, records in written.items()}
+        offsets = [TopicPartition("scans", index, end) for index, end in ends.items()]
+        kafka.admin.alter_consumer_group_offsets([ConsumerGroupTopicPartitions("billing", offsets)])["billing"].result()
+
+        # As in docs/migration.md, and quicker. This Kafka has only one broker to hold a topic.
+        mirror = {
+            "clusters": "kafka, weir",
+            "kafka.bootstrap.servers": kafka.bootstrap,
+            "weir.bootstrap.servers": weir.bootstrap,
+            "kafka->weir.enabled": "true",
+            "weir->kafka.emit.heartbeats.enabled": "false",
+            "replication.policy.class": "org.apache.kafka.connect.mirror.IdentityReplicationPolicy",
+            "offset-syncs.topic.location": "target",
+            "sync.group.offsets.enabled": "true",
+            "offset.lag.max": "0",
+            "emit.checkpoints.interval.seconds": "2",
+            "sync.group.offsets.interval.seconds": "2",
+        }
+        with java("org.apache.kafka.connect.mirror.MirrorMaker", properties(tmp_path / "mm2.properties", mirror)):
+            wait_until(lambda: weir.read("scans") == written, "every record", PATIENCE_S)
+            wait_until(lambda: weir.committed("billing") == ends, "the group's offsets", PATIENCE_S)
+    assert weir.settings_of("scans").items() >= settings.items()
+
+
+def test_distributed_connect_carries_on_from_where_it_was_after_a_restart(start_cluster, tmp_path):
+    weir, source, sink = Broker(start_cluster(settings=SMALL_LOG).bootstrap), tmp_path / "in", tmp_path / "out"
+    lines = [f"scan {n}\n" for n in range(2000)]
+    sink.touch()
+
+    def add_connector(port, name, settings):
+        with contextlib.suppress(OSError):
+            return http(f"http://127.0.0.1:{port}/connectors/{name}/config", "PUT", settings)
+
+    def wait_for_lines(count):
+        wait_until(lambda: sink.read_text().count("\n") >= count, f"{count} lines", PATIENCE_S)
+
+    claim, port = claim_ports()
+    with claim:
+        worker = {"bootstrap.servers": weir.bootstrap, "group.id": "connect", "listeners": f"http://127.0.0.1:{port}"}
+        worker |= {f"{kind}.storage.topic": f"connect-{kind}" for kind in ["config", "offset", "status"]}
+        worker |= {f"{part}.converter": "org.apache.kafka.connect.storage.StringConverter" for part in ["key", "value"]}
+        connect = ["org.apache.kafka.connect.cli.ConnectDistributed", properties(tmp_path / "worker.properties", worker)]
+        source.write_text("".join(lines[:1000]))
+        with java(*connect):
+            for name, settings in {
+                "in": {"connector.class": "FileStreamSource", "file": str(source), "topic": "lines"},
+                "out": {"connector.class": "FileStreamSink", "file": str(sink), "topics": "lines"},
+            }.items():
+                wait_until(lambda: add_connector(port, name, settings), "Connect", PATIENCE_S)
+            wait_for_lines(1000)
+
+        # It has nothing but its topics to tell it of the connectors, and of how far they had come.
+        source.write_text("".join(lines))
+        with java(*connect):
+            wait_for_lines(2000)
+    assert sorted(sink.read_text().splitlines(keepends=True)) == sorted(lines)
+
+
+def test_streams_repartitions_counts_in_windows_and_restores_from_its_changelog(start_cluster, tmp_path):
+    weir, now = Broker(start_cluster(settings=SMALL_LOG).bootstrap), int(time.time() * 1000)
+    weir.create("scans")
+    weir.create("counts")
+
+    def counts():
+        return {hub: int(count) for records in weir.read("counts").values() for hub, count, _ in records}
+
+    for run in [1, 2]:
+        weir.write("scans", ((f"parcel {n}", f"hub {n % 10}") for n in range(1000)), timestamp=now)
+        expected = {f"hub {n}".encode(): 100 * run for n in range(10)}
+        # Each run has an empty folder for its state.
+        with java(Path(__file__).with_name("ScanCounts.java"), weir.bootstrap, tmp_path / f"state-{run}"):
+            wait_until(lambda: counts() == expected, f"the counts of run {run}", PATIENCE_S)
