@@ -66,6 +66,7 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [Gaps after a refusal](gaps-after-a-refusal.md): how Kafka's own error code made duplicates.
 - [Retries across leaders](retries-across-leaders.md): why Java stalled or wrote duplicates after a failover.
 - [Forgotten producers](forgotten-producers.md): where an unknown producer may begin, and whom to evict.
+- [Compacted topics that never compact](compacted-topics-that-never-compact.md): what MirrorMaker, Connect and Streams needed.
 - [Stock clients](stock-clients.md): what nine of them turned up.
 
 ## Running it

@@ -23,7 +23,7 @@ A broker reads its TOML file, then `WEIR_*` variables, then `--set KEY=VALUE`; t
 The variable for `log.capacity` is `WEIR_LOG_CAPACITY`. Sizes are written like `64GB` or `256MiB`, and
 times like `500ms` or `5m`. A change takes effect when the broker next starts.
 
-Topics have Kafka's own settings, changed with Kafka's tools: `retention.ms` (90 days by default),
+Topics have [Kafka's own settings](topics.md), changed with Kafka's tools: `retention.ms` (90 days by default),
 `retention.bytes`, `max.message.bytes` and `message.timestamp.type`. A batch is refused with INVALID_TIMESTAMP if one of its
 records is dated more than `message.timestamp.after.max.ms` (an hour) ahead of the broker's clock, or more than
 `message.timestamp.before.max.ms` (no limit) behind it. Neither applies under `LogAppendTime`.
