@@ -12,7 +12,7 @@
 //! | applying it, on every replica | `shard`, `ledger`, `checkpoint` |
 //! | commands and checkpoints as bytes | `format` |
 //! | what a client is told | `answer` |
-//! | the leader's records in memory | `tail` |
+//! | the leader's records in memory, and a follower's for its readers | `tail` |
 //! | the way to the bucket | `sealer` |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
@@ -43,6 +43,7 @@ pub use salvage::{Certainty, RangeEnd, Salvage, Salvaged};
 pub use sealer::{SealRules, SealStep, Sealer};
 pub use shard::{Applied, Range, Shard};
 pub use tail::contents::Contents;
+pub use tail::follower::FollowerTail;
 pub use tail::read_back::ReadBack;
 pub use tail::recent::RecentEntries;
 pub use tail::stock::{Slab, SlabOrder};

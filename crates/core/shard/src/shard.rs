@@ -224,6 +224,12 @@ impl Shard {
         LedgerCopy(Box::new(self.ledger.clone()))
     }
 
+    /// The checkpoint with which an unsealed range begins, or the open one, once it is encoded.
+    pub(crate) fn checkpoint_at(&self, from: LogIndex) -> Option<Bytes> {
+        let closed = self.unsealed.iter().map(|range| (range.from, &range.before));
+        closed.chain([(self.open.from, &self.open.before)]).find(|it| it.0 == from)?.1.clone()
+    }
+
     /// The ledger at a committed entry is the same whenever it was copied (I1), so this may come at
     /// any time, and in any order.
     pub fn checkpoint_encoded(&mut self, cut: LogIndex, state: &Bytes) {

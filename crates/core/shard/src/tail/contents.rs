@@ -2,7 +2,7 @@
 
 use rustc_hash::FxHashMap;
 use weir_index::FinishedRun;
-use weir_types::{PartitionId, Stripped, Term, TopicId};
+use weir_types::{Offset, PartitionId, Stripped, Term, TopicId};
 
 use super::run::Run;
 use super::stock::Stock;
@@ -51,6 +51,10 @@ impl Contents {
 
     pub(crate) fn run(&self, partition: PartitionId) -> Option<&Run> {
         self.runs.get(&partition)
+    }
+
+    pub(crate) fn run_holding(&self, partition: PartitionId, offset: Offset) -> Option<&Run> {
+        self.run(partition).filter(|run| run.holds(offset))
     }
 
     /// The ledger gave the offsets, and these records will be served and sealed under them (I1).

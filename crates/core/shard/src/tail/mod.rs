@@ -5,6 +5,7 @@
 
 mod closed;
 pub(crate) mod contents;
+pub(crate) mod follower;
 pub(crate) mod read_back;
 pub(crate) mod recent;
 mod run;
@@ -24,7 +25,9 @@ use weir_types::{
 use self::closed::{ClosedRanges, Need};
 use self::run::{Run, Scraps};
 use self::wanted::Wanted;
-use crate::{AppendOutcome, Contents, ReadBack, RecentEntries, Records, Shard, Slab, SlabOrder};
+use crate::{
+    AppendOutcome, Contents, FollowerTail, ReadBack, RecentEntries, Records, Shard, Slab, SlabOrder,
+};
 
 /// The open one, two that are being uploaded, the next to be, and one for readers.
 const RANGES_IN_A_BUDGET: u64 = 5;
@@ -41,6 +44,8 @@ pub struct Tail {
     open: Contents,
     closed: ClosedRanges,
     inherited: Inherited,
+    /// What this replica kept for its readers while it followed, and until when.
+    warm: (Vec<Contents>, Moment),
     wanted: Wanted,
     /// `NEVER` while a range is being read back.
     read_back_at: Moment,
@@ -66,7 +71,7 @@ pub struct Loading;
 impl Tail {
     pub fn new(budget: u64, seal_size: u64, recent: RecentEntries) -> Self {
         let inherited = if recent.is_empty() { Inherited::Gone } else { Inherited::Packed(recent) };
-        let (open, closed, wanted, reserved, alive, scraps) = Default::default();
+        let (open, closed, warm, wanted, reserved, alive, scraps) = Default::default();
         let read_back_at = Moment::START;
         Self {
             budget,
@@ -74,12 +79,23 @@ impl Tail {
             open,
             closed,
             inherited,
+            warm,
             wanted,
             read_back_at,
             reserved,
             alive,
             scraps,
         }
+    }
+
+    /// Takes as much as two ranges. The rest of the budget is the sealer's.
+    pub fn inherit(&mut self, now: Moment, follower: FollowerTail) {
+        let mut memory = 0;
+        let fits = |contents: &Contents| {
+            memory += contents.memory();
+            memory <= 2 * self.largest_range()
+        };
+        self.warm = (follower.into_contents().take_while(fits).collect(), now + INHERITANCE_LASTS);
     }
 
     /// The most memory that one range should take.
@@ -127,6 +143,9 @@ impl Tail {
     pub fn poll(&mut self, now: Moment, shard: &Shard) -> Option<ReadBack> {
         if matches!(self.inherited, Inherited::Ready { until, .. } if now >= until) {
             self.inherited = Inherited::Gone;
+        }
+        if now >= self.warm.1 {
+            self.warm.0.clear();
         }
         self.closed.drop_sealed(now, shard.sealed_through());
         let room = self.budget.saturating_sub(self.memory_beside_closed());
@@ -271,8 +290,8 @@ impl Tail {
         if holds(&self.open) {
             return Ok(self.open.run(partition));
         }
-        if self.inherited().is_some_and(holds) {
-            return Ok(self.inherited().and_then(|contents| contents.run(partition)));
+        if self.inherited().any(holds) {
+            return Ok(self.inherited().find_map(|it| it.run_holding(partition, offset)));
         }
         let in_memory = self.closed.iter().find(|range| holds(&range.contents)).map(|r| r.to);
         let in_log = || shard.spans(partition).find(|(_, s)| (s.base..s.end).contains(&offset))?.0;
@@ -304,15 +323,15 @@ impl Tail {
         Ok(&range.contents)
     }
 
-    fn inherited(&self) -> Option<&Contents> {
-        match &self.inherited {
+    fn inherited(&self) -> impl Iterator<Item = &Contents> {
+        self.warm.0.iter().chain(match &self.inherited {
             Inherited::Ready { contents, .. } => Some(contents),
             _ => None,
-        }
+        })
     }
 
     fn memory_beside_closed(&self) -> u64 {
-        self.open.memory() + self.reserved + self.inherited().map_or(0, Contents::memory)
+        self.open.memory() + self.reserved + self.inherited().map(Contents::memory).sum::<u64>()
     }
 
     fn unpack_inherited(&mut self) -> Option<ReadBack> {

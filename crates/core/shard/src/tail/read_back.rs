@@ -4,12 +4,13 @@
 //! ledger is a pure function of the log (I1), starting from the checkpoint before the range gives
 //! exactly the records that were served the first time.
 
-use bytes::Bytes;
 use std::sync::{Arc, Weak};
-use weir_log::Entry;
 
-use weir_types::LogIndex;
+use bytes::Bytes;
+use rustc_hash::FxHashSet;
+use weir_log::Entry;
 use weir_types::format::Undecodable;
+use weir_types::{LogIndex, PartitionId};
 
 use crate::{Contents, Range, RecentEntries, Shard};
 
@@ -22,7 +23,12 @@ pub struct ReadBack {
 
 #[derive(Debug)]
 enum Source {
-    Log { from: LogIndex, before: Bytes },
+    /// With `only`, it is a follower's, and may end before its range does.
+    Log {
+        from: LogIndex,
+        before: Bytes,
+        only: Option<FxHashSet<PartitionId>>,
+    },
     Recent(RecentEntries),
 }
 
@@ -30,8 +36,20 @@ impl ReadBack {
     /// It is wanted for as long as `tail` lives. `None` until the checkpoint before the range has been
     /// encoded.
     pub(super) fn of(range: &Range, tail: &Arc<()>) -> Option<Self> {
-        let source = Source::Log { from: range.from, before: range.before.clone()? };
+        let source = Source::Log { from: range.from, before: range.before.clone()?, only: None };
         Some(Self { to: range.to.index, source, tail: Arc::downgrade(tail) })
+    }
+
+    /// Some partitions' records, from the start of a range through the entry at `to`.
+    pub(super) fn of_some(
+        from: LogIndex,
+        before: Bytes,
+        to: LogIndex,
+        only: FxHashSet<PartitionId>,
+        tail: &Arc<()>,
+    ) -> Self {
+        let source = Source::Log { from, before, only: Some(only) };
+        Self { to, source, tail: Arc::downgrade(tail) }
     }
 
     pub(super) fn of_recent(recent: RecentEntries, tail: &Arc<()>) -> Self {
@@ -39,13 +57,13 @@ impl ReadBack {
     }
 
     /// `read` gives one or more entries of the log, from an index on and no further than `to`.
-    /// `None` if the leader that wanted the range has gone, and the disk is better left to others.
+    /// `None` if the tail that wanted the range has gone, and the disk is better left to others.
     pub fn run<E: From<Undecodable>>(
         self,
         mut read: impl FnMut(LogIndex) -> Result<Vec<Entry>, E>,
     ) -> Result<Option<Contents>, E> {
-        let (from, before) = match self.source {
-            Source::Log { from, before } => (from, before),
+        let (from, before, only) = match self.source {
+            Source::Log { from, before, only } => (from, before, only),
             Source::Recent(recent) => return Ok(Some(recent.into_contents()?)),
         };
         let mut shard = Shard::restore(from, before)?;
@@ -58,12 +76,16 @@ impl ReadBack {
             for entry in read(done.next())? {
                 assert_eq!(entry.position.index, done.next(), "the log is read without gaps");
                 let term = entry.position.term;
-                shard
-                    .apply(&entry, |id, batch, outcome| contents.keep(id, batch, outcome, term))?;
+                shard.apply(&entry, |id, batch, outcome| {
+                    if only.as_ref().is_none_or(|only| only.contains(&id)) {
+                        contents.keep(id, batch, outcome, term);
+                    }
+                })?;
                 done = entry.position.index;
             }
         }
-        assert_eq!(shard.last_cut(), self.to, "a range ends in its cut, as it did the first time");
+        let ends_right = only.is_some() || shard.last_cut() == self.to;
+        assert!(ends_right, "a range ends in its cut, as it did the first time");
         Ok(Some(contents.finish()))
     }
 }

@@ -130,3 +130,15 @@ fn a_replica_goes_by_the_latest_leaders_word_on_whether_it_is_dismissed() {
     assert!(is_dismissed_after(3, true));
     assert!(!is_dismissed_after(4, true));
 }
+
+#[test]
+fn a_request_for_a_read_index_confirms_only_the_leader_of_its_own_term() {
+    let answers =
+        |said: Vec<Rpc>| said.iter().any(|it| matches!(it, Rpc::ReadIndexResponse { .. }));
+    let request = |term| Rpc::ReadIndexRequest { term: Term(term), round: ReadRound(1) };
+    for (term, is_answered) in [(2, false), (3, true), (4, false)] {
+        assert_eq!(answers(settled_leader_of(THREE).hear(1, request(term))), is_answered);
+    }
+    assert!(!answers(settled_leader_of(FIVE).hear(1, request(3))), "two of five are no quorum");
+    assert!(!answers(Subject::leader_of(THREE).hear(1, request(3))), "it may not know all commits");
+}
