@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use weir_archive::MaintenanceConfig;
 use weir_bucket::S3Bucket;
 use weir_cold::{ColdConfig, ColdReader};
-use weir_kafka::{Fairness, Security, WireConfig};
+use weir_kafka::{BytesByRack, Fairness, Security, WireConfig};
 use weir_node::{Event, LogReport, Machine, Node, NodeConfig, SealRules, View};
 use weir_types::{BootId, BrokerId};
 use weir_wal::{Log, LogReader};
@@ -131,6 +131,7 @@ struct Broker<'a> {
     /// It has its own connections, so that no upload waits behind a download (I10).
     cold_bucket: Arc<S3Bucket>,
     cold: ColdReader,
+    bytes_by_rack: BytesByRack,
     /// `None` on an open cluster.
     security: Option<Arc<Security>>,
 }
@@ -148,7 +149,17 @@ impl<'a> Broker<'a> {
         let cold = ColdReader::new(cold_bucket.clone(), cold_threads, cold_config(settings))
             .with_searches_on(pools.inflating.handle().clone());
         let security = settings.logins(pools.logins.handle())?;
-        Ok(Self { security, settings, config, pools, node, bucket, cold_bucket, cold })
+        Ok(Self {
+            security,
+            settings,
+            config,
+            pools,
+            node,
+            bucket,
+            cold_bucket,
+            cold,
+            bytes_by_rack: BytesByRack::default(),
+        })
     }
 
     fn start_client_threads(&self) -> Result<Acceptor> {
@@ -157,7 +168,12 @@ impl<'a> Broker<'a> {
         let threads = ClientThreads {
             node: node.clone(),
             cold: self.cold.clone(),
-            wire: WireConfig { security: security.clone(), fairness, ..wire_config(settings) },
+            wire: WireConfig {
+                security: security.clone(),
+                fairness,
+                bytes_by_rack: self.bytes_by_rack.clone(),
+                ..wire_config(settings)
+            },
             coalescing: PollCoalescing(settings.tuning.client_nap),
         };
         let threads = threads.spawn(settings.tuning.client_threads.into())?;
@@ -173,6 +189,7 @@ impl<'a> Broker<'a> {
             bucket: self.bucket.clone(),
             cold_bucket: self.cold_bucket.clone(),
             cold: self.cold.clone(),
+            bytes_by_rack: self.bytes_by_rack.clone(),
             secret: self.settings.secret()?,
         })?;
         Ok(admin::routes(self.node.clone()).merge(observed))

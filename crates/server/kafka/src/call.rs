@@ -16,7 +16,7 @@ use weir_types::{PartitionId, ProducerId, ShardId};
 
 use crate::budget::Headroom;
 use crate::codes::Code;
-use crate::fetch::Session;
+use crate::fetch::{Redirects, Session};
 use crate::frame::Frame;
 use crate::names::NamedTopic;
 use crate::pass::Pass;
@@ -33,6 +33,7 @@ pub struct Client {
     /// The sum of the partitions' ends in its last fetch. If the next asks for offsets with the same
     /// sum, the client keeps up.
     pub ends_told: Cell<Option<u64>>,
+    pub redirects: RefCell<Redirects>,
     /// A member has been given its partitions on this connection.
     pub is_assigned: Cell<bool>,
     pub rewinds: Rewinds,
@@ -59,6 +60,7 @@ impl Client {
             peer,
             session: RefCell::default(),
             ends_told: Cell::new(None),
+            redirects: RefCell::default(),
             is_assigned: Cell::new(false),
             rewinds: Rewinds::default(),
             unsent: Unsent::default(),

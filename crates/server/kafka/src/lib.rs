@@ -59,6 +59,7 @@ pub use backend::{Backend, ConnectionId};
 pub use closed::Closed;
 pub use connection::{AdmissionControl, Arrival};
 pub use fairness::Fairness;
+pub use fetch::{BytesByRack, ReaderRack};
 pub use quirks::hang_ups::HangUps;
 pub use routing::{Forwarded, Routes};
 pub use security::{Security, log_in};
@@ -90,6 +91,7 @@ pub struct WireConfig {
     pub admission: AdmissionControl,
     pub fairness: Arc<Fairness>,
     pub routes: Routes,
+    pub bytes_by_rack: BytesByRack,
 }
 
 impl Default for WireConfig {
@@ -108,6 +110,7 @@ impl Default for WireConfig {
             admission: AdmissionControl::default(),
             fairness: Fairness::new(None),
             routes: Routes::default(),
+            bytes_by_rack: BytesByRack::default(),
         }
     }
 }

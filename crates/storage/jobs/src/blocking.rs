@@ -2,7 +2,7 @@
 
 use weir_catalog::Catalog;
 use weir_log::{Entry, ReadError};
-use weir_node::job::{BlockingJob, Done, Finished, ForLeader, ForRevival, ReadBackError};
+use weir_node::job::{BlockingJob, Done, Finished, ForRevival, ForTail, ReadBackError};
 use weir_types::{LogId, LogIndex};
 use weir_wal::LogReader;
 
@@ -13,10 +13,10 @@ pub fn run_blocking(job: BlockingJob, reader: &LogReader) -> Done {
         BlockingJob::Entries { log, id, from, through, max_bytes } => {
             Done(log, Finished::Entries(id, reader.read(log, from, through, max_bytes)))
         }
-        BlockingJob::ReadBack { log, term, range } => {
+        BlockingJob::ReadBack { log, owner, range } => {
             let to = range.to;
             let contents = range.run(|from| Ok(reader.read(log, from, to, READ_BACK_STEP)?));
-            Done(log, Finished::ForLeader(term, ForLeader::ReadBack { to, contents }))
+            Done(log, Finished::ForTail(owner, ForTail::ReadBack { to, contents }))
         }
         BlockingJob::Salvage { log, range } => {
             let through = range.through;
@@ -26,8 +26,8 @@ pub fn run_blocking(job: BlockingJob, reader: &LogReader) -> Done {
         BlockingJob::Scrub { log, from, bytes } => {
             Done(log, Finished::Scrubbed(reader.scrub(log, from, bytes)))
         }
-        BlockingJob::TouchSlab { log, term, order } => {
-            Done(log, Finished::ForLeader(term, ForLeader::Slab(order.fill())))
+        BlockingJob::TouchSlab { log, owner, order } => {
+            Done(log, Finished::ForTail(owner, ForTail::Slab(order.fill())))
         }
         BlockingJob::EncodeCheckpoint { log, at, ledger } => {
             Done(log, Finished::CheckpointEncoded(at, ledger.encode()))

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use weir_archive::revive;
 use weir_bucket::{Bucket, Pacer, UploadWindow, download_checkpoint, run_upload};
 use weir_index::{BucketError, Layout, ObjectRef, ReadFailure, Seal, Upload};
-use weir_node::job::{BucketJob, Done, Finished, ForLeader, ForRevival, Uploaded};
+use weir_node::job::{BucketJob, Done, Finished, ForRevival, ForTail, TailOwner, Uploaded};
 use weir_shard::Shard;
 use weir_types::{LogId, ShardId, Timestamp};
 
@@ -83,7 +83,7 @@ impl AdmittedJob {
                     seal.cut_at = since_cut.map(|time| wall - time);
                 }
                 let (log, uploaded) = (log_of(&upload), Box::new(Uploaded { upload, seal }));
-                Done(log, Finished::ForLeader(term, ForLeader::Uploaded(uploaded)))
+                Done(log, Finished::ForTail(TailOwner::Leader(term), ForTail::Uploaded(uploaded)))
             }
             BucketJob::UploadSalvaged { mut upload, runs, checkpoint, version } => {
                 let lay_out = || Layout::new(runs, None).packed(version);

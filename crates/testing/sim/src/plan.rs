@@ -51,6 +51,8 @@ pub struct Plan {
     pub max_producers: Option<usize>,
     /// Besides the one or two that every run has.
     pub more_stock_producers: usize,
+    /// One more consumer reads from whichever replica it likes.
+    pub reads_from_followers: bool,
     /// The longest that a client rests between two requests.
     pub client_rest_ms: u64,
     pub network_latency: Duration,
@@ -149,6 +151,7 @@ impl Plan {
             },
             max_producers: dice.chance(0.4).then_some(128),
             more_stock_producers: 0,
+            reads_from_followers: Dice::new(seed.rotate_left(32) ^ 30).chance(0.5),
             scrub_rate: dice.pick(&[0, 2 << 20, 16 << 20]),
             memory: ShardMemory(dice.pick(&[256 << 10, 1 << 20, 1 << 30])),
         }

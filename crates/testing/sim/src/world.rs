@@ -72,6 +72,8 @@ pub struct Counts {
     pub late_retries: u64,
     pub evictions: u64,
     pub tail_reads: u64,
+    /// Those of them that a broker answered which knew of another leader.
+    pub follower_reads: u64,
     pub cold_reads: u64,
     pub searches: u64,
     pub commits: u64,
@@ -201,6 +203,7 @@ impl AddAssign for Counts {
         self.late_retries += more.late_retries;
         self.evictions += more.evictions;
         self.tail_reads += more.tail_reads;
+        self.follower_reads += more.follower_reads;
         self.cold_reads += more.cold_reads;
         self.searches += more.searches;
         self.commits += more.commits;

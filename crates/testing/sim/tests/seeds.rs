@@ -23,6 +23,7 @@ fn every_promise_holds_through_hundreds_of_storms() {
     assert!(of_groups.iter().all(|&done| done > SEEDS / 2), "groups had it easy: {counts:?}");
     let trouble = [counts.uploads_interrupted, counts.disks_harmed, counts.disasters];
     assert!(trouble.iter().all(|&done| done > SEEDS / 10), "little went wrong: {counts:?}");
+    assert!(counts.follower_reads > SEEDS * 2, "followers served little: {counts:?}");
     assert!(counts.upgrades > SEEDS / 10, "few clusters were upgraded: {counts:?}");
 }
 

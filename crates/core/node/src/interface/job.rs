@@ -35,7 +35,7 @@ pub enum BlockingJob {
     },
     ReadBack {
         log: LogId,
-        term: Term,
+        owner: TailOwner,
         range: ReadBack,
     },
     Salvage {
@@ -49,7 +49,7 @@ pub enum BlockingJob {
     },
     TouchSlab {
         log: LogId,
-        term: Term,
+        owner: TailOwner,
         order: SlabOrder,
     },
     EncodeCheckpoint {
@@ -129,8 +129,8 @@ pub enum Finished {
     CheckpointDownloaded(Source, Result<Bytes, ReadFailure>),
     SeedDownloaded(Result<Bytes, ReadFailure>),
     Checked(Checked),
-    /// Of use only to the shard leader of this term, which may have ended meanwhile.
-    ForLeader(Term, ForLeader),
+    /// Of use only to that owner, which may have ended meanwhile.
+    ForTail(TailOwner, ForTail),
     ForRevival(ForRevival),
 }
 
@@ -140,8 +140,15 @@ pub enum ForRevival {
     Catalog(Result<Box<Catalog>, ArchiveError>),
 }
 
+#[derive(Clone, Copy, Debug)]
+pub enum TailOwner {
+    /// The shard leader of this term, or a replica that drains its log under it.
+    Leader(Term),
+    Follower,
+}
+
 /// A range is named by its cut, `to`.
-pub enum ForLeader {
+pub enum ForTail {
     ReadBack { to: LogIndex, contents: Result<Option<Contents>, ReadBackError> },
     Slab(Slab),
     Uploaded(Box<Uploaded>),

@@ -42,6 +42,8 @@ pub struct Fetch {
     /// It goes on from the very ends that its client was last told. This decides only when it is
     /// answered, so it need not be true.
     pub keeps_up: bool,
+    /// Its client is in this broker's rack, so a follower may answer it.
+    pub may_follow: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

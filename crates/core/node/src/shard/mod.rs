@@ -1,12 +1,13 @@
 //! One shard on one broker, as a state machine of its own.
 //!
 //! Every broker has one for each shard of the cluster. It sleeps while the broker has no part in the
-//! shard. Otherwise it holds the replica, and answers the shard's clients if that leads.
+//! shard. Otherwise it holds the replica, and answers the shard's clients if that leads, or some fetches if it follows.
 //!
 //! | module | its job |
 //! |---|---|
 //! | `replica` | the Raft replica and its ledger, and the batches on their way through them |
 //! | `leader` | what only the leader does; its fetches and lookups wait in `reads` |
+//! | `follower` | what a follower does while it has readers; their fetches wait in `reads` too |
 //! | `groups`, `commits` | a group's request on its way to the coordinator |
 //! | `placement`, `seeds`, `tombstones` | starts, steers and drops the replica as the catalog says |
 //! | `revival` | goes on from this broker's log when the majority is lost |
@@ -17,6 +18,7 @@
 
 pub(crate) mod commits;
 mod credit;
+mod follower;
 mod groups;
 pub(crate) mod leader;
 mod placement;
@@ -178,8 +180,8 @@ impl ShardMachine {
             (Finished::CheckpointEncoded(at, state), Some(replica)) => {
                 replica.checkpoint_encoded(at, state);
             }
-            (Finished::ForLeader(term, finished), Some(replica)) => {
-                replica.finished(now, term, finished);
+            (Finished::ForTail(owner, finished), Some(replica)) => {
+                replica.finished(now, owner, finished);
             }
             (Finished::SeedDownloaded(state), _) => {
                 self.placement.seeds.downloaded(now, log, state)

@@ -3,6 +3,7 @@
 //! Invariant: the number of series is bounded. No label names a topic, a partition or a client.
 
 use weir_bucket::BucketCounts;
+use weir_kafka::ReaderRack;
 use weir_node::{Refusal, View};
 
 use super::Parts;
@@ -20,6 +21,7 @@ pub(super) fn render(parts: &Parts, own: &Reading, others: &[Reading]) -> String
     let status = Status::of(parts.node.me, &view);
     health(&mut out, &view, &status);
     requests(&mut out, own);
+    racks(&mut out, parts);
     logs(&mut out, parts, &status, own);
     bucket(&mut out, parts);
     cold_reads(&mut out, parts);
@@ -60,6 +62,17 @@ fn requests(out: &mut Exposition, own: &Reading) {
     let refusals = names.map(|name| (name, metrics.refusals.get(name).unwrap_or(&0)));
     out.family("weir_refusals_total", "Batches, fetched partitions and other requests refused.")
         .by("reason", refusals);
+}
+
+fn racks(out: &mut Exposition, parts: &Parts) {
+    let racks = [
+        ("same", ReaderRack::Same),
+        ("other", ReaderRack::Other),
+        ("unknown", ReaderRack::Unknown),
+    ];
+    let help = "Batches sent to consumers, by their client.rack. Other racks' bytes cross zones.";
+    out.family("weir_fetched_bytes_by_rack_total", help)
+        .by("rack", racks.map(|(name, rack)| (name, parts.bytes_by_rack.to(rack))));
 }
 
 /// Every broker says whether each log has a leader. Only that leader says the rest.

@@ -24,6 +24,7 @@ use tokio::sync::Mutex;
 use weir_access::Secret;
 use weir_bucket::S3Bucket;
 use weir_cold::ColdReader;
+use weir_kafka::BytesByRack;
 use weir_wal::LogReader;
 
 use self::overview::Overview;
@@ -44,6 +45,7 @@ pub(crate) struct Parts {
     pub bucket: Arc<S3Bucket>,
     pub cold_bucket: Arc<S3Bucket>,
     pub cold: ColdReader,
+    pub bytes_by_rack: BytesByRack,
     /// For asking the other brokers.
     pub secret: Option<Secret>,
 }

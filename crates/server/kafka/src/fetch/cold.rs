@@ -6,12 +6,16 @@ use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
 use tokio::time::sleep_until;
-use weir_types::Limit;
+use weir_types::{Limit, PartitionId};
 
 use super::{Limits, Part, Served, take_warm, warm};
 use crate::Backend;
 use crate::budget::Headroom;
 use crate::call::Call;
+use crate::codes::Code;
+
+/// A failure has a code if the client is to hear of it.
+type ColdRead = Result<Vec<Bytes>, Option<Code>>;
 
 /// Takes the cold reads that are ready. If that leaves the client with nothing, waits for
 /// whichever comes first: one of them, news of a warm partition, or the deadline.
@@ -30,6 +34,8 @@ pub(super) async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], lim
         let max_bytes = asked.max_bytes.min(portions.left());
         let read =
             backend.read_cold(call.client.connection, asked.partition, asked.offset, max_bytes);
+        let read =
+            async move { read.await.ok_or_else(|| code_for_a_failure(call, asked.partition)) };
         // Even if we do not wait for it, this poll starts the download for the client's next fetch.
         let mut read = Box::pin(read);
         match read.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
@@ -38,7 +44,7 @@ pub(super) async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], lim
         }
     }
     portions.take_back_the_excess(parts);
-    if portions.taken > 0 || parts.iter().any(|part| part.outcome.is_err()) {
+    if portions.taken > 0 || parts.iter().any(Part::needs_action) {
         return;
     }
 
@@ -58,10 +64,17 @@ pub(super) async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], lim
     take_warm(parts, answers);
 }
 
-/// Ready once any read has brought records. One that fails is forgotten.
+/// A failure may be this broker's alone, so a follower lets the leader try. A leader has no news.
+fn code_for_a_failure<B: Backend>(call: &Call<B>, partition: PartitionId) -> Option<Code> {
+    let view = call.view();
+    let leader = view.catalog.shard_of(partition).and_then(|shard| view.leader(shard))?;
+    (leader.broker != call.wire.config.me).then_some(Code::NotLeaderOrFollower)
+}
+
+/// Ready once any read has brought records or a refusal. One that merely fails is forgotten.
 fn poll_reads(
     cx: &mut Context,
-    reads: &mut Vec<(usize, Pin<Box<impl Future<Output = Option<Vec<Bytes>>>>>)>,
+    reads: &mut Vec<(usize, Pin<Box<impl Future<Output = ColdRead>>>)>,
     parts: &mut [Part],
     portions: &mut Portions,
 ) -> Poll<()> {
@@ -72,7 +85,8 @@ fn poll_reads(
         }
         Poll::Pending => true,
     });
-    if portions.taken > 0 { Poll::Ready(()) } else { Poll::Pending }
+    let has_news = portions.taken > 0 || parts.iter().any(Part::needs_action);
+    if has_news { Poll::Ready(()) } else { Poll::Pending }
 }
 
 /// The bytes of records that one response may still take.
@@ -110,7 +124,10 @@ impl Portions<'_> {
 
     /// Gives the part the whole batches that fit. The first of a response always does, or a
     /// consumer whose limit is smaller than a batch would never get past it.
-    fn give(&mut self, place: usize, part: &mut Part, records: Option<Vec<Bytes>>) {
+    fn give(&mut self, place: usize, part: &mut Part, records: ColdRead) {
+        if let Err(Some(code)) = records {
+            part.outcome = Err(code);
+        }
         let Ok(served) = &mut part.outcome else { return };
         let mut left = served.asked.max_bytes.min(self.left());
         for mut piece in records.into_iter().flatten() {

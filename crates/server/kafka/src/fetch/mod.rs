@@ -1,10 +1,11 @@
 //! Fetch: the node serves the tail, the cold reader the rest, and a session spares both ends from
-//! repeating what has not changed.
+//! repeating what has not changed. A consumer that names its rack may be sent to another replica.
 //!
 //! Invariant: a cold partition never holds up a warm one, and a failed cold read looks to the
-//! client like no news, so that it asks again at the same offset.
+//! client like no news, so that it asks again at the same offset. A follower sends it to the leader.
 
 mod cold;
+mod racks;
 mod request;
 mod response;
 mod session;
@@ -17,8 +18,9 @@ use tokio::time::{Instant, sleep_until};
 use weir_access::{Operation, Resource};
 use weir_catalog::Topic;
 use weir_node::{Fetch, FetchPartition, Fetched, Records, Refusal, Slices, View};
-use weir_types::{Offset, empty_batch_before};
+use weir_types::{BrokerId, Offset, empty_batch_before};
 
+pub use racks::{BytesByRack, ReaderRack, Redirects};
 pub use session::{Session, Sessions};
 
 use crate::call::{Call, Client};
@@ -36,6 +38,8 @@ struct Part {
     topic: TopicKey,
     wanted: Wanted,
     outcome: Result<Served, Code>,
+    /// The replica that the client should ask instead.
+    preferred: Option<BrokerId>,
 }
 
 struct Served {
@@ -48,20 +52,32 @@ struct Served {
 }
 
 pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
-    let request = FetchRequest::decode(&call.frame).map_err(|_| call.malformed())?;
+    let mut request = FetchRequest::decode(&call.frame).map_err(|_| call.malformed())?;
     let max_wait = if request.only_ends_a_session() { Duration::ZERO } else { request.max_wait };
     let deadline = Instant::now() + max_wait.min(LONGEST_WAIT);
     let room = call.room().for_response();
     let max_bytes = request.max_bytes.min(call.wire.config.fetch_bytes).min(room);
-    let limits = Limits { min_bytes: request.min_bytes.min(max_bytes), max_bytes, deadline };
+    let (me, rack) = (call.wire.config.me, request.rack.take());
+    let reader_rack = ReaderRack::of(&call.view(), me, rack.as_deref());
+    let may_follow = reader_rack == ReaderRack::Same && call.view().may_serve_as_follower(me);
+    let min_bytes = request.min_bytes.min(max_bytes);
+    let limits = Limits { min_bytes, max_bytes, deadline, may_follow };
 
     let wanted = match call.wire.sessions.expand(&mut call.client.session.borrow_mut(), request) {
         Ok(wanted) => wanted,
         Err(code) => return Ok(response::refuse(&call.frame, code)),
     };
     let mut parts = resolve(&call.view(), call.client, wanted);
+    // Boxed, or every fetch would carry room for their state.
+    if let Some(rack) = rack.as_deref().filter(|_| reader_rack != ReaderRack::Same) {
+        Box::pin(racks::send_to_followers(call, &mut parts, rack)).await;
+    }
     fill(call, &mut parts, limits).await;
+    if rack.is_some() && parts.iter().any(|part| part.outcome.is_err()) {
+        Box::pin(racks::send_back(call, &mut parts, deadline)).await;
+    }
     parts.iter_mut().for_each(Part::lead_out_of_a_hole);
+    call.wire.config.bytes_by_rack.add(reader_rack, parts.iter().map(Part::record_bytes).sum());
 
     let mut session_id = 0;
     if let Some(session) = &mut *call.client.session.borrow_mut() {
@@ -76,6 +92,7 @@ struct Limits {
     min_bytes: usize,
     max_bytes: usize,
     deadline: Instant,
+    may_follow: bool,
 }
 
 impl Limits {
@@ -87,6 +104,7 @@ impl Limits {
             max_bytes: self.max_bytes,
             max_wait,
             keeps_up: false,
+            may_follow: self.may_follow,
         }
     }
 }
@@ -111,7 +129,7 @@ fn resolve(view: &View, client: &Client, wanted: Vec<(TopicKey, Wanted)>) -> Vec
         });
         let is_repeat = outcome.as_ref().is_ok_and(|served| !named.insert(served.asked.partition));
         if !is_repeat {
-            parts.push(Part { topic, wanted, outcome });
+            parts.push(Part { topic, wanted, outcome, preferred: None });
         }
     }
     parts.shrink_to_fit();
@@ -134,8 +152,8 @@ fn readable<'a>(
 
 /// Gives the parts their records: first from the node, then from the bucket.
 async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], mut limits: Limits) {
-    if parts.iter().any(|part| part.outcome.is_err()) {
-        // The client has to act on the error, and should not learn of it half a second late.
+    if parts.iter().any(Part::needs_action) {
+        // The client has to act on that, and should not learn of it half a second late.
         limits.deadline = Instant::now();
     }
     let partitions = warm(parts);
@@ -155,9 +173,9 @@ async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], mut limits: Li
     }
 }
 
-/// The parts that have not been refused.
+/// The parts that have been neither refused nor sent elsewhere.
 fn served(parts: &[Part]) -> impl Iterator<Item = &Served> {
-    parts.iter().filter_map(|part| part.outcome.as_ref().ok())
+    parts.iter().filter(|part| !part.needs_action()).filter_map(|part| part.outcome.as_ref().ok())
 }
 
 /// One number that stands for an offset in each partition.
@@ -175,7 +193,7 @@ fn warm(parts: &[Part]) -> Vec<FetchPartition> {
 /// Takes the node's answer for the partitions that [`warm`] listed.
 fn take_warm(parts: &mut [Part], answers: Vec<Result<Fetched, Refusal>>) {
     let mut answers = answers.into_iter();
-    for part in parts.iter_mut().filter(|part| !part.is_cold()) {
+    for part in parts.iter_mut().filter(|part| !part.is_cold() && !part.needs_action()) {
         let Ok(served) = &mut part.outcome else { continue };
         match answers.next().expect("one answer for each partition") {
             Ok(Fetched { start, end, records }) => {
@@ -199,9 +217,13 @@ impl Part {
         let Ok(served) = &mut self.outcome else { return };
         let hole_end = served.asked.offset;
         let is_in_a_hole = hole_end.0 != self.wanted.offset as u64;
-        if is_in_a_hole && served.end == hole_end {
+        if is_in_a_hole && served.end == hole_end && self.preferred.is_none() {
             served.records = [empty_batch_before(hole_end)].into();
         }
+    }
+
+    fn needs_action(&self) -> bool {
+        self.outcome.is_err() || self.preferred.is_some()
     }
 
     fn is_cold(&self) -> bool {

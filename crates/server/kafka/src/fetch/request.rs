@@ -22,6 +22,8 @@ pub struct FetchRequest {
     pub has_topic_ids: bool,
     pub wanted: Vec<(TopicKey, Wanted)>,
     pub forgotten: Vec<(TopicKey, i32)>,
+    /// The consumer's `client.rack`.
+    pub rack: Option<String>,
 }
 
 /// A topic, in the client's words. An id is never taken for a later topic of the same name.
@@ -54,9 +56,9 @@ impl FetchRequest {
         let wanted = by_topic(body, has_topic_ids, |body| Wanted::decode(body, version))?;
         let forgotten =
             if version >= 7 { by_topic(body, has_topic_ids, Reader::i32)? } else { Vec::new() };
-        if version >= 11 {
-            let _rack = body.string()?;
-        }
+        let rack = if version >= 11 { body.string()? } else { None };
+        let rack = rack.filter(|it| !it.is_empty()).map(|it| &frame.bytes[it]);
+        let rack = rack.map(|it| String::from_utf8_lossy(it).into_owned());
         body.end_struct()?;
         Ok(Self {
             max_wait,
@@ -67,6 +69,7 @@ impl FetchRequest {
             has_topic_ids,
             wanted,
             forgotten,
+            rack,
         })
     }
 

@@ -109,7 +109,7 @@ fn write_fields(writer: &mut Writer, part: &Part, version: i16) {
     }
     writer.count(0); // Aborted transactions.
     if version >= 11 {
-        writer.i32(-1); // No preferred replica: only leaders serve.
+        writer.i32(part.preferred.map_or(-1, |replica| replica.0.into()));
     }
 }
 

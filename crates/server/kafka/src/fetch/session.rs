@@ -151,7 +151,10 @@ impl Session {
             };
             let bounds = part.outcome.as_ref().ok().map(|served| (served.start, served.end));
             let told = std::mem::replace(&mut self.followed[place].told, bounds);
-            bounds.is_none() || told != bounds || !part.records().is_empty()
+            bounds.is_none()
+                || told != bounds
+                || !part.records().is_empty()
+                || part.preferred.is_some()
         });
     }
 }

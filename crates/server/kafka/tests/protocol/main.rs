@@ -13,5 +13,6 @@ mod groups;
 mod memory;
 mod offsets;
 mod produce;
+mod racks;
 mod security;
 mod versions;

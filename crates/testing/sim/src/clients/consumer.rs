@@ -11,7 +11,7 @@ use weir_node::{Fetch, FetchPartition, Fetched, Found, Lookup, Records, Refusal,
 use weir_types::{Offset, PartitionId, Timestamp};
 
 use super::member::groups;
-use super::{leader_of, next_turn, patiently, some_partitions};
+use super::{leader_of, next_turn, patiently, replica_of, some_partitions};
 use crate::oracle::{Era, Expected, Stay};
 use crate::process::Process;
 use crate::world::World;
@@ -21,6 +21,7 @@ pub struct Reader {
     id: ConsumerId,
     places: BTreeMap<PartitionId, Place>,
     follows_the_tail: bool,
+    may_follow: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -31,10 +32,20 @@ enum Place {
 }
 
 pub async fn run(world: Rc<World>) {
+    consume(world, false).await;
+}
+
+/// It asks replicas that no leader would send it to, since P6 must not rest on any view.
+pub async fn run_at_any_replica(world: Rc<World>) {
+    consume(world, true).await;
+}
+
+async fn consume(world: Rc<World>, may_follow: bool) {
     while next_turn(&world).await {
         let Some(partitions) = some_partitions(&world, &world.cluster(), 3) else { continue };
         let follows_the_tail = world.dice.chance(0.5);
-        let mut consumer = Reader { follows_the_tail, ..Reader::new(&world, partitions) };
+        let mut consumer =
+            Reader { follows_the_tail, may_follow, ..Reader::new(&world, partitions) };
         while next_turn(&world).await && world.dice.chance(0.97) {
             consumer.advance().await;
         }
@@ -131,7 +142,7 @@ impl Reader {
     pub fn new(world: &Rc<World>, partitions: Vec<PartitionId>) -> Self {
         let places = partitions.into_iter().map(|id| (id, Place::Unknown)).collect();
         let id = ConsumerId(world.dice.within(0..1000));
-        Self { world: world.clone(), id, places, follows_the_tail: false }
+        Self { world: world.clone(), id, places, follows_the_tail: false, may_follow: false }
     }
 
     pub fn has_read_everything(&self) -> bool {
@@ -162,14 +173,17 @@ impl Reader {
 
     async fn fetch(&mut self, first: PartitionId) -> Option<()> {
         let (world, dice) = (&self.world, &self.world.dice);
-        let broker = leader_of(world, &world.cluster(), first)?;
+        let source = if self.may_follow { replica_of } else { leader_of };
+        let broker = source(world, &world.cluster(), first)?;
         let view = broker.node_client.view();
-        let is_led =
-            |id| view.catalog.shard_of(id).and_then(|shard| view.leader(shard)).map(|l| l.broker);
+        let is_served = |shard| match self.may_follow {
+            true => view.replicas(shard).contains(&broker.id),
+            false => view.leader(shard).is_some_and(|leader| leader.broker == broker.id),
+        };
         let (mut partitions, mut expectations) = (Vec::new(), Vec::new());
         for (&partition, &place) in &self.places {
             let Place::At { offset: from, .. } = place else { continue };
-            if partition == first || is_led(partition) == Some(broker.id) {
+            if partition == first || view.catalog.shard_of(partition).is_some_and(is_served) {
                 let offset = view.catalog.past_holes(partition, from);
                 let records = &mut world.oracle.borrow_mut().records;
                 records.skip(partition, from..offset);
@@ -184,6 +198,7 @@ impl Reader {
             max_bytes: dice.pick(&[1, 5000, 1 << 20, 1 << 20]),
             max_wait: if world.is_closing.get() { Duration::ZERO } else { dice.millis(0..=300) },
             keeps_up: dice.pick(&[false, true]),
+            may_follow: self.may_follow,
         };
         world.note(format_args!("{} is asked {fetch:?}", broker.id));
         let reply = broker.node_client.ask(Request::Fetch(fetch.clone()));
@@ -227,6 +242,10 @@ async fn take(
     let pieces = match records {
         Records::Tail(pieces) => {
             world.counts.borrow_mut().tail_reads += u64::from(!pieces.is_empty());
+            let view = broker.node_client.view();
+            let leader = view.catalog.shard_of(partition).and_then(|shard| view.leader(shard));
+            let follows = leader.is_some_and(|leader| leader.broker != broker.id);
+            world.counts.borrow_mut().follower_reads += u64::from(follows && !pieces.is_empty());
             pieces.into_vec()
         }
         Records::Cold => {

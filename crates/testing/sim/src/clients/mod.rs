@@ -34,6 +34,9 @@ pub fn start(world: &Rc<World>) -> Vec<JoinHandle<()>> {
         spawn_local(stock_producer::run(world.clone()));
         spawn_local(consumer::run(world.clone()));
     }
+    if world.plan.reads_from_followers {
+        spawn_local(consumer::run_at_any_replica(world.clone()));
+    }
     for _ in 0..world.plan.more_stock_producers {
         spawn_local(stock_producer::run(world.clone()));
     }
@@ -83,6 +86,14 @@ fn leader(
 
 fn leader_of(world: &World, cluster: &Cluster, partition: PartitionId) -> Option<Rc<Process>> {
     leader(world, cluster, |catalog| catalog.shard_of(partition))
+}
+
+/// Any broker that some view takes for one of the partition's replicas, in sync or not.
+fn replica_of(world: &World, cluster: &Cluster, partition: PartitionId) -> Option<Rc<Process>> {
+    let view = any_broker(world, cluster)?.node_client.view();
+    let replicas = view.replicas(view.catalog.shard_of(partition)?);
+    let serving = cluster.serving().filter(|it| replicas.contains(&it.id) && !it.is_long_gone());
+    world.dice.shuffled(serving).pop()
 }
 
 /// Between one and `most`, if there are any.

@@ -36,9 +36,9 @@ use self::read_index::ReadIndexQueue;
 pub(crate) use self::read_index::Reader;
 use self::sealing::Sealing;
 use self::traffic::TrafficGauge;
-use crate::interface::job::{BlockingJob, ForLeader};
+use crate::interface::job::{BlockingJob, ForTail, TailOwner};
 use crate::interface::message::Body;
-use crate::shard::reads::query::Source;
+use crate::shard::reads::query::{ReplicaTail, Source};
 use crate::shard::reads::{Reads, WORK_IN_A_TURN};
 use crate::shard::turn::Turn;
 use crate::{Refusal, Reply};
@@ -118,13 +118,13 @@ impl ShardLeader {
         }
     }
 
-    pub fn finished(&mut self, now: Moment, finished: ForLeader) {
+    pub fn finished(&mut self, now: Moment, finished: ForTail) {
         match finished {
-            ForLeader::ReadBack { to, contents } => {
+            ForTail::ReadBack { to, contents } => {
                 self.tail.read_back(now, to, contents.ok().flatten())
             }
-            ForLeader::Slab(slab) => self.tail.add_slab(slab),
-            ForLeader::Uploaded(uploaded) => self.sealing.uploaded(now, *uploaded),
+            ForTail::Slab(slab) => self.tail.add_slab(slab),
+            ForTail::Uploaded(uploaded) => self.sealing.uploaded(now, *uploaded),
         }
     }
 
@@ -166,10 +166,9 @@ impl ShardLeader {
         reads.poll(&mut Source {
             now: *now,
             id: *id,
-            term: *term,
             catalog,
             shard,
-            tail,
+            tail: ReplicaTail::Leader(*term, tail),
             out,
             work_left,
         });
@@ -202,7 +201,7 @@ impl ShardLeader {
     }
 
     /// Answers everyone who was waiting for this leader.
-    pub fn abdicate(self, turn: &mut Turn) {
+    pub fn abdicate(mut self, turn: &mut Turn) {
         self.coordination.abdicate(turn.out);
         for reader in self.read_index.abdicate() {
             match reader {
@@ -213,7 +212,7 @@ impl ShardLeader {
             }
         }
         turn.out.refuse(self.mover.abdicate(), Refusal::NotLeader);
-        self.reads.abdicate(turn.out);
+        self.reads.refuse_all(turn.out);
     }
 
     fn admit_confirmed_readers(&mut self, turn: &mut Turn, shard: &Shard, replica: &Replica) {
@@ -245,12 +244,12 @@ impl ShardLeader {
 
     /// Starts the jobs that bring it a range from the log, and fresh memory.
     fn supply_the_tail(&mut self, turn: &mut Turn, shard: &Shard) {
-        let (log, term) = (LogId::Shard(self.id, self.incarnation), self.term);
+        let (log, owner) = (LogId::Shard(self.id, self.incarnation), TailOwner::Leader(self.term));
         if let Some(range) = self.tail.poll(turn.now, shard) {
-            turn.out.start(BlockingJob::ReadBack { log, term, range });
+            turn.out.start(BlockingJob::ReadBack { log, owner, range });
         }
         if let Some(order) = self.tail.order_slab() {
-            turn.out.start(BlockingJob::TouchSlab { log, term, order });
+            turn.out.start(BlockingJob::TouchSlab { log, owner, order });
         }
     }
 }

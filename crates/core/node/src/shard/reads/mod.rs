@@ -1,4 +1,4 @@
-//! A leader's fetches and lookups that are waiting: first for it to be confirmed, then for records.
+//! A replica's fetches and lookups that are waiting: first for its leader to be confirmed, then for records.
 //!
 //! Invariant (I4): no partition is looked at before a quorum has confirmed its leader since the
 //! read arrived. So a read sees everything that was acknowledged before it began (P6).
@@ -102,9 +102,11 @@ impl Reads {
         }
     }
 
-    /// Sends every reader to look for the new leader.
-    pub fn abdicate(self, out: &mut Output) {
-        self.reads.into_iter().for_each(|(ticket, read)| read.query.refuse(ticket, out));
+    /// Sends every reader to look for the leader.
+    pub fn refuse_all(&mut self, out: &mut Output) {
+        self.reads.drain().for_each(|(ticket, read)| read.query.refuse(ticket, out));
+        self.due.clear();
+        self.watchers.clear();
     }
 
     pub fn next_wake(&self) -> Moment {

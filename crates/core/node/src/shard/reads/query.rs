@@ -1,10 +1,10 @@
-//! Answers a fetch or a lookup from a shard that this broker leads, or says what it waits for.
+//! Answers a fetch or a lookup from this broker's replica of a shard, or says what it waits for.
 
 use std::time::Duration;
 
-use weir_catalog::Catalog;
-use weir_shard::{Bounds, Loading, Shard, Slices, Tail};
-use weir_types::{LeaderEpoch, Limit, Moment, Offset, PartitionId, ShardId, Term, Ticket};
+use weir_catalog::{Catalog, EpochShift};
+use weir_shard::{Bounds, FollowerTail, Loading, Shard, Slices, Tail};
+use weir_types::{Limit, Moment, Offset, PartitionId, ShardId, Term, Ticket};
 
 use super::fetch_pace::FetchTick;
 use crate::output::Output;
@@ -43,20 +43,17 @@ pub(crate) enum Wait {
 pub(crate) struct Source<'a> {
     pub now: Moment,
     pub id: ShardId,
-    pub term: Term,
     pub catalog: &'a Catalog,
     pub shard: &'a Shard,
-    pub tail: &'a mut Tail,
+    pub tail: ReplicaTail<'a>,
     pub out: &'a mut Output,
     /// What is left of this turn, in looks at a partition.
     pub work_left: usize,
 }
 
-struct Led<'a> {
-    shard: &'a Shard,
-    tail: &'a mut Tail,
-    epoch: LeaderEpoch,
-    bounds: Bounds,
+pub(crate) enum ReplicaTail<'a> {
+    Leader(Term, &'a mut Tail),
+    Follower(&'a mut FollowerTail),
 }
 
 impl Query {
@@ -115,6 +112,10 @@ impl Query {
         }
     }
 
+    pub(crate) fn may_follow(&self) -> bool {
+        matches!(self, Self::Fetch(fetch, _) if fetch.may_follow)
+    }
+
     /// Whether it will be held until its fetch tick, whatever has come since it was last answered.
     pub(crate) fn keeps_up(&self) -> bool {
         matches!(self, Self::Fetch(fetch, _) if fetch.keeps_up && fetch.min_bytes > 0 && !fetch.max_wait.is_zero())
@@ -169,14 +170,14 @@ impl Source<'_> {
     fn has_enough(&mut self, fetch: &Fetch, paced: bool) -> Result<(), Wait> {
         let plenty = fetch.min_bytes.max(PLENTY.min(fetch.max_bytes));
         let mut enough = if paced { plenty } else { fetch.min_bytes };
-        let (now, mut bytes, mut wait) = (self.now, 0, Wait::Records);
+        let (mut bytes, mut wait) = (0, Wait::Records);
         for wanted in &fetch.partitions {
             // A refusal is news that should not wait.
-            let Ok(led) = self.led_at(wanted) else { return Ok(()) };
-            if wanted.offset >= led.bounds.end {
+            let Ok(bounds) = self.bounds_around(wanted) else { return Ok(()) };
+            if wanted.offset >= bounds.end {
                 continue;
             }
-            match led.tail.bytes_from(now, led.shard, wanted.partition, wanted.offset, plenty) {
+            match self.bytes_ready(wanted, plenty) {
                 Ok(ready) if ready >= wanted.max_bytes => {
                     (bytes, enough) = (bytes + ready, fetch.min_bytes);
                 }
@@ -191,10 +192,10 @@ impl Source<'_> {
     }
 
     fn fetch(&mut self, fetch: &Fetch) -> Vec<Result<Fetched, Refusal>> {
-        let (now, mut taken) = (self.now, 0);
+        let mut taken = 0;
         let fetch_one = |wanted: &FetchPartition| {
-            let Led { shard, tail, bounds: Bounds { start, end }, .. } = match self.led_at(wanted) {
-                Ok(led) => led,
+            let Bounds { start, end } = match self.bounds_around(wanted) {
+                Ok(bounds) => bounds,
                 Err(why) => {
                     self.out.metrics.refused(why);
                     return Err(why);
@@ -203,7 +204,7 @@ impl Source<'_> {
             let bytes = wanted.max_bytes.min(fetch.max_bytes.saturating_sub(taken));
             let limit = Limit { bytes, at_least_one: taken == 0 };
             let records = (wanted.offset < end)
-                .then(|| tail.read(now, shard, wanted.partition, wanted.offset, limit).ok())
+                .then(|| self.read(wanted, limit).ok())
                 .flatten()
                 .unwrap_or(Records::Tail(Slices::new()));
             if let Records::Tail(slices) = &records {
@@ -219,8 +220,11 @@ impl Source<'_> {
 
     /// `None` while a range is loading.
     fn look_up(&mut self, id: PartitionId, lookup: Lookup) -> Result<Option<Found>, Refusal> {
-        let now = self.now;
-        let Led { shard, tail, epoch, bounds: Bounds { start, end } } = self.led(id)?;
+        let (now, shard, (Bounds { start, end }, shift)) = (self.now, self.shard, self.place(id)?);
+        let ReplicaTail::Leader(term, tail) = &mut self.tail else {
+            unreachable!("a follower takes only fetches");
+        };
+        let epoch = shift.epoch(*term);
         let batches = match lookup {
             Lookup::Bounds => Ok(Vec::new()),
             Lookup::Time(time) => tail.batches_since(now, shard, id, start, time),
@@ -230,25 +234,44 @@ impl Source<'_> {
         Ok(batches.ok().map(|batches| Found { start, sealed_end, end, epoch, batches }))
     }
 
-    fn led_at(&mut self, wanted: &FetchPartition) -> Result<Led<'_>, Refusal> {
-        let led = self.led(wanted.partition)?;
-        // After a restore, a consumer may be past the end because it read records that are now
-        // lost. Its offset is about to fall in a hole, so it must wait rather than be reset.
-        let end = if led.shard.is_writable() { led.bounds.end } else { Offset(u64::MAX) };
-        (led.bounds.start..=end).contains(&wanted.offset).then_some(led).ok_or(Refusal::OutOfRange)
+    fn bytes_ready(&mut self, wanted: &FetchPartition, enough: usize) -> Result<usize, Loading> {
+        let (now, shard, FetchPartition { partition, offset, .. }) =
+            (self.now, self.shard, *wanted);
+        match &mut self.tail {
+            ReplicaTail::Leader(_, tail) => tail.bytes_from(now, shard, partition, offset, enough),
+            ReplicaTail::Follower(tail) => tail.bytes_from(now, shard, partition, offset, enough),
+        }
     }
 
-    fn led(&mut self, partition: PartitionId) -> Result<Led<'_>, Refusal> {
+    fn read(&mut self, wanted: &FetchPartition, limit: Limit) -> Result<Records, Loading> {
+        let (now, shard, FetchPartition { partition, offset, .. }) =
+            (self.now, self.shard, *wanted);
+        match &mut self.tail {
+            ReplicaTail::Leader(_, tail) => tail.read(now, shard, partition, offset, limit),
+            ReplicaTail::Follower(tail) => tail.read(now, shard, partition, offset, limit),
+        }
+    }
+
+    fn bounds_around(&self, wanted: &FetchPartition) -> Result<Bounds, Refusal> {
+        let (bounds, _) = self.place(wanted.partition)?;
+        // After a restore, a consumer may be past the end because it read records that are now
+        // lost. Its offset is about to fall in a hole, so it must wait rather than be reset.
+        let end = if self.shard.is_writable() { bounds.end } else { Offset(u64::MAX) };
+        match self.tail {
+            _ if (bounds.start..=end).contains(&wanted.offset) => Ok(bounds),
+            ReplicaTail::Leader(..) => Err(Refusal::OutOfRange),
+            // It would be true here too, but clients doubt a follower that says so, each in its own way.
+            ReplicaTail::Follower(_) => Err(Refusal::NotLeader),
+        }
+    }
+
+    fn place(&self, partition: PartitionId) -> Result<(Bounds, EpochShift), Refusal> {
         if self.catalog.shard_of(partition).ok_or(Refusal::UnknownPartition)? != self.id {
             return Err(Refusal::NotLeader);
         }
-        let shard = self.shard;
         // Unless the ledger and the catalog agree, one of them has yet to hear of a move.
-        let placement_epoch = shard
-            .placement_epoch(partition)
-            .filter(|&it| Some(it) == self.catalog.placement_epoch(partition));
-        let (placement_epoch, bounds) =
-            placement_epoch.zip(shard.bounds(partition)).ok_or(Refusal::NotLeader)?;
-        Ok(Led { shard, tail: self.tail, epoch: placement_epoch.shift.epoch(self.term), bounds })
+        let agrees = |it: &_| Some(*it) == self.catalog.placement_epoch(partition);
+        let shift = self.shard.placement_epoch(partition).filter(agrees).map(|it| it.shift);
+        self.shard.bounds(partition).zip(shift).ok_or(Refusal::NotLeader)
     }
 }

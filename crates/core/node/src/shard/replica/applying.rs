@@ -24,6 +24,7 @@ impl ShardReplica {
                 Committed::Apply(entry) => self.apply(turn, &entry),
                 Committed::Restore(checkpoint) => {
                     self.step_down(turn);
+                    self.stop_following(turn);
                     self.in_flight.lose_track(turn);
                     self.shard = Shard::restore(checkpoint.position.index, checkpoint.state)
                         .unwrap_or_else(|error| panic!("the checkpoint of {log} is {error}"));
@@ -59,6 +60,10 @@ impl ShardReplica {
             } else {
                 self.recent.note(outcome);
             }
+            if let Some(follower) = &mut self.follower {
+                follower.tail.keep(partition, batch, outcome, position.term);
+                follower.reads.wake_watchers(partition);
+            }
             if is_own {
                 let slot = slots.next().expect("an entry has one reply slot for each batch");
                 answer(turn, self.leader.as_mut(), slot, partition, outcome);
@@ -71,6 +76,9 @@ impl ShardReplica {
         self.has_news |= self.leader.is_some() && self.shard.topic_count() < topics;
 
         self.recent.push(entry, turn.config.seal.size, self.raft.memory().applied);
+        if let Some(follower) = &mut self.follower {
+            follower.tail.applied(turn.now, &self.shard, position.index);
+        }
         self.keep_checkpoints(turn, &applied);
         let opens_a_term = entry.kind == EntryKind::Command && entry.data.is_empty();
         if let Some(leader) = &mut self.leader {
@@ -119,7 +127,10 @@ impl ShardReplica {
         turn.out.metrics.elections += 1;
         self.proposal_queue.forget_refusals();
         let recent = std::mem::take(&mut self.recent);
-        let tail = Tail::new(self.raft.memory().applied, turn.config.seal.size, recent);
+        let mut tail = Tail::new(self.raft.memory().applied, turn.config.seal.size, recent);
+        if let Some(warm) = self.stop_following(turn) {
+            tail.inherit(turn.now, warm);
+        }
         let leader = ShardLeader::new(turn, self.id, self.incarnation, term, &self.shard, tail);
         let leader = self.leader.insert(leader);
         leader.coordination.follow_quota(&self.raft);

@@ -15,7 +15,7 @@ use weir_shard::{Applied, RecentEntries, Shard, Tail};
 use weir_types::{Moment, Term};
 
 use super::ShardReplica;
-use crate::interface::job::{BlockingJob, ForLeader};
+use crate::interface::job::{BlockingJob, ForTail, TailOwner};
 use crate::shard::leader::sealing::Sealing;
 use crate::shard::turn::Turn;
 
@@ -76,7 +76,11 @@ impl ShardReplica {
                 let Drain { term, tail, sealing } = &mut **drain;
                 sealing.upload_and_record(turn, self.id, self.incarnation, shard, tail);
                 if let Some(range) = tail.poll(turn.now, shard) {
-                    turn.out.start(BlockingJob::ReadBack { log, term: *term, range });
+                    turn.out.start(BlockingJob::ReadBack {
+                        log,
+                        owner: TailOwner::Leader(*term),
+                        range,
+                    });
                 }
             }
         }
@@ -98,13 +102,13 @@ impl Drain {
 }
 
 impl Draining {
-    pub fn finished(&mut self, now: Moment, term: Term, finished: ForLeader) {
+    pub fn finished(&mut self, now: Moment, term: Term, finished: ForTail) {
         match (self, finished) {
             (Self::UnderWay(drain), _) if drain.term != term => {}
-            (Self::UnderWay(drain), ForLeader::ReadBack { to, contents }) => {
+            (Self::UnderWay(drain), ForTail::ReadBack { to, contents }) => {
                 drain.tail.read_back(now, to, contents.ok().flatten());
             }
-            (Self::UnderWay(drain), ForLeader::Uploaded(uploaded)) => {
+            (Self::UnderWay(drain), ForTail::Uploaded(uploaded)) => {
                 drain.sealing.uploaded(now, *uploaded);
             }
             _ => {}

@@ -1,10 +1,12 @@
 //! This broker's replica of a shard: its Raft state, its ledger, and the batches on their way through it.
 //!
 //! A batch goes into the log in `proposing`, and comes out of it in `applying`. What only the
-//! shard's leader needs is kept apart, in a [`ShardLeader`].
+//! shard's leader needs is kept apart, in a [`ShardLeader`]. A follower that has readers has a
+//! [`ShardFollower`], which `following` begins and ends.
 
 mod applying;
 mod draining;
+mod following;
 mod in_flight;
 pub(crate) mod lost_checkpoint;
 mod proposing;
@@ -20,9 +22,10 @@ use weir_types::{BrokerId, Incarnation, LogId, LogIndex, Moment, ShardId, Term, 
 use self::draining::Draining;
 use self::in_flight::InFlight;
 use self::lost_checkpoint::CheckpointDownload;
-use crate::interface::job::{ForLeader, ReadBackError};
+use crate::interface::job::{ForTail, ReadBackError, TailOwner};
 use crate::interface::outbox::ReplySlot;
 use crate::shard::commits::EndsRequest;
+use crate::shard::follower::ShardFollower;
 use crate::shard::leader::{Reader, ShardLeader};
 use crate::shard::reads::query::Query;
 use crate::shard::turn::Turn;
@@ -40,6 +43,7 @@ pub(crate) struct ShardReplica {
     shard: Shard,
     recent: RecentEntries,
     leader: Option<ShardLeader>,
+    follower: Option<ShardFollower>,
     draining: Draining,
     proposal_queue: ProposalQueue<ReplySlot>,
     in_flight: InFlight,
@@ -64,6 +68,7 @@ impl ShardReplica {
             shard: Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("just encoded"),
             recent: RecentEntries::default(),
             leader: None,
+            follower: None,
             draining: Draining::NotNeeded,
             proposal_queue: ProposalQueue::default(),
             in_flight: InFlight::default(),
@@ -92,7 +97,9 @@ impl ShardReplica {
     pub fn read(&mut self, turn: &mut Turn, ticket: Ticket, query: Query) {
         // One that would be held until its fetch tick anyway is in no hurry.
         let may_wait = query.keeps_up() || self.is_busy(turn.now);
-        let Some(leader) = &mut self.leader else { return query.refuse(ticket, turn.out) };
+        let Some(leader) = &mut self.leader else {
+            return self.read_as_follower(turn, ticket, query);
+        };
         leader.read_index.wait(turn.now, may_wait, Reader::Records(ticket));
         leader.reads.arrive(turn.now, ticket, query);
     }
@@ -100,6 +107,8 @@ impl ShardReplica {
     pub fn end_wait(&mut self, now: Moment, ticket: Ticket) {
         if let Some(leader) = &mut self.leader {
             leader.reads.end_wait(now, ticket);
+        } else if let Some(follower) = &mut self.follower {
+            follower.reads.end_wait(now, ticket);
         }
     }
 
@@ -125,21 +134,27 @@ impl ShardReplica {
         Some(format!("on shard {}, {trouble}", self.id))
     }
 
-    pub fn finished(&mut self, now: Moment, term: Term, finished: ForLeader) {
-        if let ForLeader::ReadBack { contents: Err(ReadBackError::Log(error)), .. } = finished
+    pub fn finished(&mut self, now: Moment, owner: TailOwner, finished: ForTail) {
+        if let ForTail::ReadBack { contents: Err(ReadBackError::Log(error)), .. } = finished
             && let ReadError::Damaged { first, last } = error
         {
             self.raft.report_damage(now, Damage::of_entries(first, last));
         }
-        if let Some(leader) = self.leader.as_mut().filter(|leader| leader.term == term) {
-            leader.finished(now, finished);
-        } else {
-            self.draining.finished(now, term, finished);
+        match (owner, &mut self.leader, &mut self.follower) {
+            (TailOwner::Leader(term), Some(leader), _) if leader.term == term => {
+                leader.finished(now, finished);
+            }
+            (TailOwner::Leader(term), ..) => self.draining.finished(now, term, finished),
+            (TailOwner::Follower, _, Some(follower)) => follower.finished(now, finished),
+            (TailOwner::Follower, _, None) => {}
         }
     }
 
     /// Applies twice, because polling the replica is also what sends the entries just proposed.
     pub fn poll(&mut self, turn: &mut Turn) {
+        if let Some(follower) = &mut self.follower {
+            follower.ask_if_due(turn.now, &mut self.raft);
+        }
         self.download_checkpoint_if_it_helps(turn);
         self.apply_committed(turn);
         self.step_down_if_outdated(turn);
@@ -160,12 +175,14 @@ impl ShardReplica {
         if let Some(leader) = &mut self.leader {
             leader.answer_reads(turn, &self.shard);
         }
+        self.serve_as_follower(turn);
     }
 
     pub fn next_wake(&self, now: Moment) -> Moment {
         let leader =
             self.leader.as_ref().map_or(Moment::NEVER, |leader| leader.next_wake(&self.raft));
-        self.raft.next_wake().min(leader).min(self.next_entry_wake(now))
+        let follower = self.follower.as_ref().map_or(Moment::NEVER, ShardFollower::next_wake);
+        self.raft.next_wake().min(leader).min(follower).min(self.next_entry_wake(now))
     }
 
     /// What to announce, if this broker leads.
@@ -209,6 +226,7 @@ impl ShardReplica {
     /// This broker no longer holds the replica.
     pub fn close(mut self, turn: &mut Turn) {
         self.step_down(turn);
+        self.stop_following(turn);
         self.in_flight.lose_track(turn);
         turn.out.refuse(self.proposal_queue.expire(turn.now, Duration::ZERO), Refusal::NotLeader);
         turn.out.disown_writes(self.log());

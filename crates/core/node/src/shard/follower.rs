@@ -1,0 +1,134 @@
+//! What a broker does for a shard only while it follows it and has readers (KIP-392).
+//!
+//! Invariant (I4): no partition is looked at before this replica has applied all that its leader,
+//! asked after the fetch arrived, said was committed. So P6 holds here as it does on a leader.
+//!
+//! A follower that cannot do that promptly refuses its readers, which sends them to the leader.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use weir_raft::{ReadRound, Replica};
+use weir_shard::{FollowerTail, Shard};
+use weir_types::{LogId, Moment, ShardId, Ticket};
+
+use crate::interface::job::{BlockingJob, ForTail, TailOwner};
+use crate::shard::reads::query::{Query, ReplicaTail, Source};
+use crate::shard::reads::{Reads, WORK_IN_A_TURN};
+use crate::shard::turn::Turn;
+
+/// A fetch that waits for its fetch tick anyway lets others share its request to the leader.
+const WAIT_FOR_OTHERS: Duration = Duration::from_millis(2);
+/// As long as it takes to give up on a leader. Sending readers away costs some of them seconds, so
+/// it is not worth doing for less.
+const WAIT_FOR_THE_LEADER: Duration = Duration::from_millis(500);
+
+pub(crate) struct ShardFollower {
+    pub tail: FollowerTail,
+    pub reads: Reads,
+    /// Those for whom the leader has not been asked, and when it must be.
+    unasked: Vec<Ticket>,
+    ask_at: Moment,
+    asked: VecDeque<Asked>,
+}
+
+struct Asked {
+    round: ReadRound,
+    at: Moment,
+    tickets: Vec<Ticket>,
+}
+
+impl ShardFollower {
+    pub fn new(turn: &Turn, raft: &Replica) -> Self {
+        Self {
+            tail: FollowerTail::new(turn.now, raft.memory().applied, raft.applied()),
+            reads: Reads::new(turn.config.fetch_pace),
+            unasked: Vec::new(),
+            ask_at: Moment::NEVER,
+            asked: VecDeque::new(),
+        }
+    }
+
+    pub fn fetch(&mut self, turn: &mut Turn, ticket: Ticket, query: Query) {
+        let now = turn.now;
+        if now >= self.overdue_at() {
+            return query.refuse(ticket, turn.out);
+        }
+        query.partitions().for_each(|partition| self.tail.note_fetch(now, partition));
+        self.ask_at = self.ask_at.min(if query.keeps_up() { now + WAIT_FOR_OTHERS } else { now });
+        self.unasked.push(ticket);
+        self.reads.arrive(now, ticket, query);
+    }
+
+    /// Call before the replica is polled, which sends the request.
+    pub fn ask_if_due(&mut self, now: Moment, raft: &mut Replica) {
+        if now >= self.ask_at {
+            let (round, tickets) =
+                (raft.ask_leader_for_read_index(), std::mem::take(&mut self.unasked));
+            self.asked.push_back(Asked { round, at: now, tickets });
+            self.ask_at = Moment::NEVER;
+        }
+    }
+
+    /// Call once `shard` has been given all that the replica has applied.
+    pub fn poll(
+        &mut self,
+        turn: &mut Turn,
+        id: ShardId,
+        log: LogId,
+        shard: &Shard,
+        raft: &Replica,
+    ) {
+        let (now, confirmed) = (turn.now, raft.confirmed_by_leader());
+        while let Some(asked) = self.asked.pop_front_if(|asked| asked.round <= confirmed) {
+            asked.tickets.into_iter().for_each(|ticket| self.reads.confirmed(now, ticket));
+        }
+        if now >= self.overdue_at() {
+            self.refuse_all(turn);
+        }
+        let (catalog, tail) = (turn.catalog, ReplicaTail::Follower(&mut self.tail));
+        let (out, work_left) = (&mut *turn.out, WORK_IN_A_TURN);
+        self.reads.poll(&mut Source { now, id, catalog, shard, tail, out, work_left });
+
+        let owner = TailOwner::Follower;
+        self.tail.budget = raft.memory().applied;
+        if let Some(range) = self.tail.poll(now, shard, raft.persisted()) {
+            turn.out.start(BlockingJob::ReadBack { log, owner, range });
+        }
+        if let Some(order) = self.tail.order_slab(turn.config.seal.size) {
+            turn.out.start(BlockingJob::TouchSlab { log, owner, order });
+        }
+    }
+
+    pub fn finished(&mut self, now: Moment, finished: ForTail) {
+        match finished {
+            ForTail::ReadBack { to, contents } => {
+                self.tail.read_back(now, to, contents.ok().flatten())
+            }
+            ForTail::Slab(slab) => self.tail.add_slab(slab),
+            ForTail::Uploaded(_) => unreachable!("a follower's tail is never uploaded"),
+        }
+    }
+
+    /// Its last round stays, so that it takes no readers until it has caught up that far.
+    pub fn refuse_all(&mut self, turn: &mut Turn) {
+        self.reads.refuse_all(turn.out);
+        self.unasked.clear();
+        self.ask_at = Moment::NEVER;
+        if let Some(Asked { at, .. }) = self.asked.front()
+            && let Some(&Asked { round, .. }) = self.asked.back()
+        {
+            self.asked = [Asked { round, at: *at, tickets: Vec::new() }].into();
+        }
+    }
+
+    pub fn next_wake(&self) -> Moment {
+        let has_waiters = self.asked.iter().any(|asked| !asked.tickets.is_empty());
+        let overdue_at = if has_waiters { self.overdue_at() } else { Moment::NEVER };
+        self.ask_at.min(self.reads.next_wake()).min(overdue_at)
+    }
+
+    fn overdue_at(&self) -> Moment {
+        self.asked.front().map_or(Moment::NEVER, |asked| asked.at + WAIT_FOR_THE_LEADER)
+    }
+}

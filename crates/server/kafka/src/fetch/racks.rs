@@ -1,0 +1,166 @@
+//! Sends a consumer that names its rack to the replica there, and back again (KIP-392).
+//!
+//! Invariant: a consumer makes progress although its follower does not serve it. One that returns
+//! at the offset at which it was sent away is served by the leader for a while.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tokio::time::{Instant, sleep_until};
+use weir_node::{Lookup, View};
+use weir_types::{BrokerId, ClusterVersion, Offset, PartitionId, ShardId};
+
+use super::Part;
+use crate::Backend;
+use crate::call::Call;
+use crate::codec::MAX_ELEMENTS;
+use crate::codes::Code;
+use crate::names::locate;
+
+/// A round trip to a follower that refuses costs a reader up to 2.5 s, so it loses a fifth at most.
+const STAYS_FOR: Duration = Duration::from_secs(10);
+/// A reader that is away for longer has met no refusal, or none worth remembering.
+const REMEMBERED_FOR: Duration = Duration::from_secs(60);
+/// franz-go goes wherever it is sent without a pause, and would spin while no replica has a leader.
+const PAUSE_WITHOUT_A_LEADER: Duration = Duration::from_millis(100);
+
+/// Where a consumer is, seen from this broker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReaderRack {
+    Same,
+    Other,
+    /// The consumer or the broker names none.
+    Unknown,
+}
+
+impl ReaderRack {
+    pub(super) fn of(view: &View, me: BrokerId, rack: Option<&str>) -> Self {
+        match rack.and_then(|rack| Some(rack == view.rack(me)?)) {
+            Some(true) => Self::Same,
+            Some(false) => Self::Other,
+            None => Self::Unknown,
+        }
+    }
+}
+
+/// The bytes of records that a broker has served, by where their readers are.
+#[derive(Clone, Debug, Default)]
+pub struct BytesByRack(Arc<[AtomicU64; 3]>);
+
+impl BytesByRack {
+    pub fn to(&self, rack: ReaderRack) -> u64 {
+        self.0[rack as usize].load(Relaxed)
+    }
+
+    pub(super) fn add(&self, rack: ReaderRack, bytes: usize) {
+        self.0[rack as usize].fetch_add(bytes as u64, Relaxed);
+    }
+}
+
+/// The partitions for which one connection was lately sent to a follower.
+#[derive(Default)]
+pub struct Redirects(FxHashMap<PartitionId, Redirect>);
+
+#[derive(Clone, Copy)]
+enum Redirect {
+    Sent { offset: Offset, at: Instant },
+    Returned { at: Instant },
+}
+
+impl Redirect {
+    fn is_current(self, now: Instant) -> bool {
+        match self {
+            Self::Sent { at, .. } => now - at < REMEMBERED_FOR,
+            Self::Returned { at } => now - at < STAYS_FOR,
+        }
+    }
+}
+
+impl Redirects {
+    fn should_stay(&mut self, now: Instant, partition: PartitionId, asked: Offset) -> bool {
+        let Some(last) = self.0.get_mut(&partition).filter(|it| it.is_current(now)) else {
+            return false;
+        };
+        if matches!(*last, Redirect::Sent { offset, .. } if offset == asked) {
+            *last = Redirect::Returned { at: now };
+        }
+        matches!(last, Redirect::Returned { .. })
+    }
+
+    fn note(&mut self, now: Instant, partition: PartitionId, offset: Offset) {
+        if self.0.len() < MAX_ELEMENTS {
+            self.0.insert(partition, Redirect::Sent { offset, at: now });
+        }
+    }
+}
+
+/// Names a follower in `rack` for each part that this broker leads, if there is one.
+///
+/// Such an answer has no records, but it has bounds, so the leader is confirmed first (P6). An offset
+/// that is out of them stays here, since only a leader says so.
+pub(super) async fn send_to_followers<B: Backend>(
+    call: &Call<'_, B>,
+    parts: &mut [Part],
+    rack: &str,
+) {
+    let (view, now) = (call.view(), Instant::now());
+    let mut leaving = Vec::new();
+    for part in parts {
+        let Ok(served) = &mut part.outcome else { continue };
+        let (partition, offset) = (served.asked.partition, served.asked.offset);
+        let shard = view.catalog.shard_of(partition).filter(|&it| leads(call, &view, it));
+        if let Some(follower) = shard.and_then(|shard| view.read_replica(shard, rack))
+            && !call.client.redirects.borrow_mut().should_stay(now, partition, offset)
+        {
+            leaving.push((served, &mut part.preferred, follower));
+        }
+    }
+    if leaving.is_empty() {
+        return;
+    }
+    let lookups = leaving.iter().map(|(served, ..)| (served.asked.partition, Lookup::Bounds));
+    let bounds = call.ask_lookup(lookups.collect()).await;
+    let redirects = &mut *call.client.redirects.borrow_mut();
+    redirects.0.retain(|_, redirect| redirect.is_current(now));
+    for ((served, preferred, follower), found) in leaving.into_iter().zip(bounds) {
+        let Ok(found) = found else { continue };
+        if (found.start..=found.end).contains(&served.asked.offset) {
+            (served.start, served.end, *preferred) = (found.start, found.end, Some(follower));
+            redirects.note(now, served.asked.partition, served.asked.offset);
+        }
+    }
+}
+
+/// Names another replica for each part that was refused here for not being the leader.
+///
+/// The error alone sends Java, librdkafka and sarama back to the leader. franz-go would only fetch
+/// metadata, find the same leader in it, and stay for half an hour.
+pub(super) async fn send_back<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], by: Instant) {
+    let is_refused = |part: &&mut Part| matches!(part.outcome, Err(Code::NotLeaderOrFollower));
+    let mut is_a_guess = false;
+    for part in parts.iter_mut().filter(is_refused) {
+        let view = call.view();
+        let Some((_, shard)) = locate(part.topic.find(&view), part.wanted.index) else { continue };
+        if view.catalog.cluster_version() >= ClusterVersion::SECOND && !leads(call, &view, shard) {
+            let leader = view.leader(shard).map(|leader| leader.broker);
+            is_a_guess |= leader.is_none();
+            part.preferred = leader.or_else(|| next_replica(&view, shard, call.wire.config.me));
+        }
+    }
+    if is_a_guess && parts.iter().all(|part| part.records().is_empty()) {
+        sleep_until(by.min(Instant::now() + PAUSE_WITHOUT_A_LEADER)).await;
+    }
+}
+
+fn leads<B: Backend>(call: &Call<B>, view: &View, shard: ShardId) -> bool {
+    view.leader(shard).is_some_and(|leader| leader.broker == call.wire.config.me)
+}
+
+/// A broker that is cut off knows no leader. Any other replica does, and will send the reader on.
+fn next_replica(view: &View, shard: ShardId, me: BrokerId) -> Option<BrokerId> {
+    let others = view.replicas(shard).iter().copied().filter(|&it| it != me);
+    others.min_by_key(|&it| (!view.is_up(it), it < me, it))
+}

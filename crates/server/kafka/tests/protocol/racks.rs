@@ -1,0 +1,118 @@
+//! KIP-392. The test's broker is 0, and broker N is in `rack-N`.
+
+use std::time::Duration;
+
+use kafka_protocol::messages::{FetchRequest, FetchResponse};
+use tokio::time::sleep;
+use weir_catalog::{BrokerInfo, Command};
+use weir_kafka::{Backend, ReaderRack, Wire, WireConfig};
+use weir_node::{BucketStanding, Condition, Refusal, Reply, Request, View};
+use weir_types::{BrokerId, Moment};
+
+use crate::client::{Client, fetch};
+use crate::fake::{Fake, TERM, batch, cold, tail};
+
+fn in_racks(fake: Fake) -> Fake {
+    for (&broker, info) in fake.view().catalog.brokers() {
+        let info = BrokerInfo { rack: Some(format!("rack-{broker}")), ..info.clone() };
+        fake.apply(Command::Register { broker, info }).unwrap();
+    }
+    fake
+}
+
+fn from(rack: &'static str, offsets: &[(i32, i64)]) -> FetchRequest {
+    fetch(offsets).with_rack_id(rack.into())
+}
+
+/// The error code, high watermark and preferred replica of each partition.
+fn said(response: FetchResponse) -> Vec<(i16, i64, i32)> {
+    let partitions = response.responses.iter().flat_map(|topic| &topic.partitions);
+    partitions.map(|p| (p.error_code, p.high_watermark, p.preferred_read_replica.0)).collect()
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_leader_sends_a_reader_to_its_rack_with_a_true_high_watermark_unless_it_is_out_of_range()
+{
+    let fake = in_racks(Fake::new());
+    for version in 11..=17 {
+        for (rack, follower) in [("rack-2", 2), ("rack-0", -1), ("elsewhere", -1), ("", -1)] {
+            let response = Client::of(&fake).call(&from(rack, &[(0, 60), (1, 91)]), version).await;
+            assert_eq!(said(response), [(0, 90, follower), (0, 90, -1)]);
+        }
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn no_reader_is_sent_to_a_follower_that_is_not_fit() {
+    const IT: BrokerId = BrokerId(2);
+    let harms: [fn(&mut View); 6] = [
+        |view| view.health.unfit = [(IT, Condition { symptom: None, since: Moment::START })].into(),
+        |view| view.logs.values_mut().for_each(|log| log.in_sync.retain(|&it| it != IT)),
+        |view| drop(view.brokers.remove(&IT)),
+        |view| view.brokers.get_mut(&IT).unwrap().ready = false,
+        |view| view.brokers.get_mut(&IT).unwrap().bucket.standing = BucketStanding::Wrong,
+        |view| view.brokers.iter_mut().for_each(|(&id, it)| it.reaches_catalog = id != IT),
+    ];
+    for harm in harms {
+        let fake = in_racks(Fake::new());
+        fake.edit(harm);
+        let response = Client::of(&fake).call(&from("rack-2", &[(0, 60)]), 12).await;
+        assert_eq!(said(response), [(0, 90, -1)]);
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_reader_that_comes_back_empty_handed_is_served_by_the_leader_for_a_while() {
+    let fake = in_racks(Fake::new());
+    let mut client = Client::of(&fake);
+    for (after_s, offset, follower) in
+        [(0, 60, 2), (1, 70, 2), (1, 70, -1), (5, 80, -1), (6, 80, 2)]
+    {
+        sleep(Duration::from_secs(after_s)).await;
+        let response = client.call(&from("rack-2", &[(0, offset)]), 12).await;
+        assert_eq!(said(response), [(0, 90, follower)]);
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_follower_serves_only_its_own_rack_and_names_another_replica_when_it_refuses() {
+    let fake = in_racks(Fake::by_hand());
+    let mut client = Client::of(&fake);
+    for (leader, rack, may_follow, preferred) in [
+        (Some(2), "rack-0", true, 2),
+        (Some(2), "rack-1", false, 2),
+        (Some(2), "", false, -1),
+        (None, "rack-0", true, 1),
+    ] {
+        fake.move_leaders(leader.map(BrokerId), TERM);
+        client.send(&from(rack, &[(0, 60)]), 12).await;
+        let asked = fake.answer(Reply::Fetched(vec![Err(Refusal::NotLeader)])).await;
+        assert!(matches!(asked, Request::Fetch(fetch) if fetch.may_follow == may_follow));
+        assert_eq!(said(client.receive().await), [(6, -1, preferred)]);
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_follower_that_cannot_read_the_bucket_sends_its_reader_to_the_leader() {
+    let fake = in_racks(Fake::by_hand());
+    fake.move_leaders(Some(BrokerId(2)), TERM);
+    *fake.cold_read.borrow_mut() = (Duration::from_millis(50), None);
+    let mut client = Client::of(&fake);
+    client.send(&from("rack-0", &[(0, 20)]), 12).await;
+    fake.answer(Reply::Fetched(vec![cold()])).await;
+    assert_eq!(said(client.receive().await), [(6, -1, 2)]);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn served_bytes_are_counted_by_the_readers_rack() {
+    let (fake, config) = (in_racks(Fake::by_hand()), WireConfig::default());
+    let bytes = config.bytes_by_rack.clone();
+    let mut client = Client::on(&Wire::new(fake.clone(), config));
+    for (rack, size) in [("rack-0", 100), ("elsewhere", 200), ("", 300)] {
+        client.send(&from(rack, &[(0, 60)]), 12).await;
+        fake.answer(Reply::Fetched(vec![tail(&[batch(size)])])).await;
+        client.receive::<FetchResponse>().await;
+    }
+    let counted = [ReaderRack::Same, ReaderRack::Other, ReaderRack::Unknown].map(|it| bytes.to(it));
+    assert_eq!(counted, [100, 200, 300].map(|size| batch(size).len() as u64));
+}
