@@ -15,3 +15,8 @@ TRIMMED = "trimmed/0"
 CONSUMER_GROUPS = ["sorters", "billing"]
 # Groups without members, whose offsets only probes commit. Enough of them to land on every shard.
 LEDGERS = [f"ledger-{index}" for index in range(10)]
+
+
+def rack_of(broker):
+    """Each broker has a rack to itself, which puts no constraint on where replicas go."""
+    return f"rack-{broker}"

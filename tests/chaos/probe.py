@@ -73,8 +73,9 @@ def decode_batches(data):
 
 
 class Probe:
-    def __init__(self, target, broker, recorder, client):
+    def __init__(self, target, broker, recorder, client, rack=""):
         self.target, self.broker, self.recorder, self.client = target, broker, recorder, client
+        self.rack = rack
         self.socket = None
         self.correlation_ids = itertools.count()
 
@@ -200,6 +201,7 @@ class Probe:
             max_bytes=max_bytes,
             topics=[Topic(topic=topic, topic_id=topic_id, partitions=[wanted])],
             forgotten_topics_data=[],
+            rack_id=self.rack,
         )
         asked = {"partition": partition, "offset": offset, "wait": wait_ms / 1000}
         return self.attempt(op, request, FetchResponse, outcome, **asked)

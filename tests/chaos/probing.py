@@ -12,7 +12,7 @@ import time
 from functools import partial
 
 from chaos import van
-from chaos.plan import CONSUMER_GROUPS, LEDGERS, SCANS
+from chaos.plan import CONSUMER_GROUPS, LEDGERS, SCANS, rack_of
 from chaos.probe import EARLIEST, Probe, Router, Target, new_records
 
 
@@ -25,6 +25,9 @@ def clients(target, recorder, stop):
         yield partial(stay, probe("tailer"), led_partitions, partial(read_tail, ends), stop)
         yield partial(stay, probe("digger"), led_partitions, partial(read_history, ends), stop)
         yield partial(stay, probe("searcher"), led_partitions, partial(search, began), stop)
+        local = partial(probe, rack=rack_of(broker))
+        yield partial(stay, local("neighbour"), followed_partitions, partial(follow, ends), stop)
+        yield partial(stay, local("lodger"), followed_partitions, partial(read_history, ends), stop)
         yield partial(stay, probe("clerk"), coordinated_groups, partial(commit, offsets), stop)
         yield partial(stay, probe("auditor"), coordinated_groups, read_commits, stop)
     for _ in range(2):
@@ -55,6 +58,13 @@ def led_partitions(probe):
     return mine + random.sample(SCANS, random.random() < 0.1)
 
 
+def followed_partitions(probe):
+    """What this broker says it has a replica of, and does not lead."""
+    placed = probe.placement(["scans"]).items()
+    here = probe.broker
+    return [name for name, (leader, replicas) in placed if here in replicas and here != leader]
+
+
 def coordinated_groups(probe):
     groups = random.sample(LEDGERS + CONSUMER_GROUPS, 6)
     mine = [group for group in groups if probe.coordinator(group) == probe.broker]
@@ -77,9 +87,15 @@ def read_tail(ends, probe, partition):
     return probe.fetch(partition, latest["offset"], 10_000) if latest["error"] == 0 else latest
 
 
+def follow(ends, probe, partition):
+    """Asks a follower for the last record that anyone was acknowledged, or for the one after it."""
+    offset = max(ends[partition] - random.randint(0, 1), 0)
+    return probe.fetch(partition, offset, 10_000, random.choice([0, 0, 50]))
+
+
 def read_history(ends, probe, partition):
     time.sleep(0.1)
-    if random.random() < 0.1:
+    if random.random() < 0.1 and not probe.rack:
         return probe.list_offset(partition, EARLIEST)
     # Half of the reads fall near the end, where the log gives way to the bucket.
     span = random.choice([ends[partition], min(ends[partition], 500)])

@@ -14,6 +14,7 @@ import time
 from functools import partial
 
 from chaos.network import BUCKET, Network, owner
+from chaos.plan import rack_of
 from chaos.probe import Target
 from cluster import ROOT, WEIR, basic_login, http, wait_until
 
@@ -91,6 +92,7 @@ class Broker(Process):
     def configure(self, brokers, settings):
         own = {
             "id": self.id,
+            "rack": rack_of(self.id),
             "data_dir": str(self.data_dir),
             "log.mark_dir": str(self.mark_dir),
             "join": [f"127.0.0.1:{broker.peer_relay}" for broker in brokers],

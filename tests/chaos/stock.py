@@ -8,8 +8,8 @@ from functools import partial
 from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
 
 from chaos.history import fingerprint
-from chaos.plan import CONSUMER_GROUPS, SCANS
-from chaos.probe import new_records, split
+from chaos.plan import CONSUMER_GROUPS, SCANS, rack_of
+from chaos.probe import Target, new_records, split
 
 CODECS = ["none", "lz4", "zstd"]
 RECORDS_A_SECOND = 100  # For each producer.
@@ -24,6 +24,9 @@ def consumers(target, recorder, stop):
     for group, member in itertools.product(CONSUMER_GROUPS, range(2)):
         yield partial(consume_in_group, target, recorder, group, f"{group}-{member}", stop)
     yield partial(replay, target, recorder, stop)
+    for broker, group in enumerate(CONSUMER_GROUPS):
+        local = Target(target.addresses, {**target.settings, "client.rack": rack_of(broker)})
+        yield partial(consume_in_group, local, recorder, group, f"{group}-local", stop)
 
 
 def produce(target, recorder, codec, stop):

@@ -4,6 +4,7 @@ import contextlib
 
 import pytest
 
+from chaos.history import read
 from chaos.report import report
 from chaos.run import Stuck, run
 from cluster import claim_ports
@@ -15,3 +16,5 @@ def test_every_promise_holds_through_a_minute_of_faults(tmp_path):
     with claim, contextlib.suppress(Stuck):
         run(tmp_path, port, seconds=60, seed=1)
     assert report(tmp_path / "history"), f"the history and the brokers' logs are in {tmp_path}"
+    served = (it.get("client") for it in read(tmp_path / "history") if it.get("records"))
+    assert "neighbour" in served, "no follower served a probe"

@@ -27,7 +27,7 @@ class Client:
     # Of: admin, transactions, cooperative, static, timestamps (it takes them from its caller),
     # patience (on default settings it retries for as long as a leader change may take),
     # idempotence (its program turns that on if asked),
-    # replay (a member of a group can seek), and
+    # replay (a member of a group can seek), racks (its program takes one), and
     # recreated_topics (it goes on in a topic that has taken the name of the one that it was using).
     lacks: str = ""
     codecs: tuple = ("gzip", "snappy", "lz4", "zstd")
@@ -49,16 +49,16 @@ JAVA = ["sh", "-c", f'exec java {SMALL_JVM} -cp "$1:$("$0" classpath)" JavaClien
 CLIENTS = [
     JAVA_CLIENT := Client("java", [*JAVA, ROOT / "scripts/kafka", BUILT], idempotent=True),
     LIBRDKAFKA := Client("confluent-kafka", python("with_confluent_kafka.py")),
-    Client("kcat", python("with_kcat.py"), lacks="admin transactions timestamps replay idempotence"),
-    Client("kafka-python", python("with_kafka_python.py"), idempotent=True),
-    Client("aiokafka", python("with_aiokafka.py"), lacks="cooperative"),
+    Client("kcat", python("with_kcat.py"), lacks="admin transactions timestamps replay idempotence racks"),
+    Client("kafka-python", python("with_kafka_python.py"), lacks="racks", idempotent=True),
+    Client("aiokafka", python("with_aiokafka.py"), lacks="cooperative racks"),
     Client("franz-go", go("franz-go"), lacks="recreated_topics", idempotent=True),
     SARAMA := Client("sarama", go("sarama"), lacks="replay patience"),
-    Client("kafka-go", go("kafka-go"), lacks="transactions cooperative static patience replay idempotence"),
+    Client("kafka-go", go("kafka-go"), lacks="transactions cooperative static patience replay idempotence racks"),
     KAFKAJS := Client(
         "kafkajs",
         ["node", PROGRAMS / "node/with_kafkajs.js"],
-        lacks="cooperative static patience idempotence",
+        lacks="cooperative static patience idempotence racks",
         codecs=("gzip",),
     ),
 ]

@@ -78,6 +78,7 @@ func franzConsume() {
 	options := []kgo.Opt{
 		kgo.ConsumerGroup(job.Group),
 		kgo.ConsumeTopics(job.Topic),
+		kgo.Rack(job.Rack),
 		kgo.OnPartitionsRevoked(func(_ context.Context, client *kgo.Client, revoked map[string][]int32) {
 			// Setting this hook replaces the default one, which commits.
 			client.CommitUncommittedOffsets(background)

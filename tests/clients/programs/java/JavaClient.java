@@ -79,6 +79,7 @@ public class JavaClient {
     static void consume() {
         settings.put("group.id", job.get("group").asText());
         settings.put("auto.offset.reset", "earliest");
+        if (job.has("rack")) settings.put("client.rack", job.get("rack").asText());
         if (job.has("instance")) settings.put("group.instance.id", job.get("instance").asText());
         if (job.path("assignor").asText().equals("cooperative")) {
             settings.put("partition.assignment.strategy", CooperativeStickyAssignor.class.getName());

@@ -45,6 +45,8 @@ def produce():
 
 def consume():
     settings.update({"group.id": job.group, "auto.offset.reset": "earliest"})
+    if job.rack:
+        settings["client.rack"] = job.rack
     if job.instance:
         settings["group.instance.id"] = job.instance
     if job.assignor == "cooperative":
