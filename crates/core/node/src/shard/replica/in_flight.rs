@@ -23,6 +23,8 @@ pub(crate) struct OwnEntry {
     /// One for each of its batches.
     pub slots: Vec<ReplySlot>,
     pub proposed: Proposed,
+    /// Since when its oldest batch has waited for this machine, and not for room in the log.
+    pub strains_since: Moment,
 }
 
 impl InFlight {
@@ -34,9 +36,8 @@ impl InFlight {
         self.0.iter().map(|own| own.bytes).sum()
     }
 
-    /// When its oldest batch arrived.
     pub fn waits_since(&self) -> Option<Moment> {
-        self.0.front().map(|own| own.proposed.since)
+        self.0.front().map(|own| own.strains_since)
     }
 
     pub fn push(&mut self, own: OwnEntry) {
@@ -62,9 +63,9 @@ impl InFlight {
             return Vec::new();
         };
         turn.out.metrics.committed(turn.now, own.proposed, own.slots.len(), own.bytes);
-        turn.out.activity.committed(turn.now - own.proposed.since, own.bytes);
+        turn.out.activity.committed(turn.now - own.strains_since, own.bytes);
         if let Some(gauge) = gauge.filter(|_| turn.out.version >= ClusterVersion::SECOND) {
-            gauge.committed(own.bytes, turn.now - own.proposed.since);
+            gauge.committed(own.bytes, turn.now - own.strains_since);
         }
         own.slots
     }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use weir_shard::Packed;
+use weir_shard::{Packed, Room};
 use weir_types::{Batch, Moment, PartitionId};
 
 use super::ShardReplica;
@@ -77,8 +77,17 @@ impl ShardReplica {
 
             let bytes = data.len() as u64;
             let proposed = Proposed { since, at: turn.now };
+            // A log that fills holds producers back. That is no load on this machine, and the cause
+            // may be a catalog's leader that limps, which an overloaded broker would not suspect.
+            let strains_since = if fullness < Room::SLOW_FROM / 2.0 { since } else { turn.now };
             match self.raft.propose(data) {
-                Ok(position) => self.in_flight.push(OwnEntry { position, bytes, slots, proposed }),
+                Ok(position) => self.in_flight.push(OwnEntry {
+                    position,
+                    bytes,
+                    slots,
+                    proposed,
+                    strains_since,
+                }),
                 Err(_) => turn.out.refuse(slots, Refusal::NotLeader),
             }
         }
