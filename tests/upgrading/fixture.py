@@ -9,7 +9,7 @@ import tarfile
 import tempfile
 from pathlib import Path
 
-from confluent_kafka import TopicPartition
+from confluent_kafka import TextTopic, TopicPartition
 
 from cluster import ROOT, Cluster, wait_until, weir
 from traffic import Topic
@@ -29,7 +29,7 @@ def unpack(fixture, cluster):
 
 
 def topic_of(cluster, account, which):
-    topic = Topic(cluster, **TOPIC, exists=True)
+    topic = (TextTopic if account.get("is_text") else Topic)(cluster, **TOPIC, exists=True)
     for partition, pairs in account[which].items():
         topic.acknowledged[int(partition)] = dict(pairs)
     topic.serials = iter(range(account["next_serial"], 1 << 40))
@@ -38,13 +38,13 @@ def topic_of(cluster, account, which):
 
 def write_history(cluster):
     """A little of everything that can be in a bucket: a fold, a move, a start and a deletion."""
-    topic, doomed = Topic(cluster, **TOPIC, config=FOR_EVER), Topic(cluster, "doomed", 1, 40)
+    topic, doomed = TextTopic(cluster, **TOPIC, config=FOR_EVER), Topic(cluster, "doomed", 1, 40)
     doomed.write(10)
     with topic.writing(per_second=100):
         wait_until(lambda: cluster.bucket.files("*.index-*"), "a fold")
         for shard in (0, 1):
             weir("move", f"--dir={cluster.dir}", "--topic=scans", "--partition=1", f"--to={shard}")
-    for codec in ("gzip", "snappy", "lz4", "zstd"):
+    for codec in ("none", "gzip", "snappy", "lz4", "zstd"):
         topic.write(40, **{"compression.type": codec})
     admin = topic.admin()
     admin.delete_topics([doomed.name])[doomed.name].result()
@@ -64,7 +64,7 @@ def make(folder):
     with Cluster(folder, shards=2, settings=SETTINGS) as cluster:
         cluster.start("--set=seal.interval=100ms", "--set=tuning.chore_interval=1s")
         topic = write_history(cluster)
-        account = {"sealed": pairs(), "sealed_commit": 7, "commit": 9}
+        account = {"sealed": pairs(), "sealed_commit": 7, "commit": 9, "is_text": True}
         cluster.stop()
 
         # What follows is only in the logs. One broker stops cleanly, and then two crash.

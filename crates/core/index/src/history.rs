@@ -209,6 +209,17 @@ impl History {
         self.shards.get(&shard).map_or(&[], |shard| &shard.roots)
     }
 
+    /// The bucket's bytes for each byte of batches, in the newest range that has records and is not
+    /// yet folded.
+    pub fn stored_ratio(&self, shard: ShardId) -> Option<f64> {
+        let has_records = |root: &&Root| root.name.level == 0 && !root.table.rows().is_empty();
+        let table = &self.roots(shard).iter().rfind(has_records)?.table;
+        let (stored, batches) = table.extents().fold((0.0, 0.0), |(stored, batches), extent| {
+            (stored + f64::from(extent.place.length), batches + extent.bytes as f64)
+        });
+        Some(stored / batches)
+    }
+
     pub fn superseded_checkpoints(&self, shard: ShardId) -> Vec<ObjectKey> {
         self.shards.get(&shard).map_or(Vec::new(), |shard| shard.superseded.clone().into())
     }

@@ -77,8 +77,10 @@ fn round(producers: u32, first: i32) -> Vec<Bytes> {
         let to = partition(pair as u32 % PARTITIONS);
         queue.push(Moment::START, to, batch, ()).expect("the proposal queue has room");
     }
-    std::iter::from_fn(|| Some(queue.pack(Moment::START, 0.0, 1 << 30, |_| Some(1 << 30))?.data))
-        .collect()
+    std::iter::from_fn(|| {
+        Some(queue.pack(Moment::START, 0.0, 1 << 30, None, |_| Some(1 << 30))?.data)
+    })
+    .collect()
 }
 
 fn apply(shard: &mut Shard, data: Bytes) {

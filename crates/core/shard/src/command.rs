@@ -11,10 +11,14 @@ use weir_types::format::Undecodable;
 use weir_types::{PartitionId, format};
 
 use crate::Rows;
+use crate::packing::Body;
 
 const COMMAND: u8 = 1;
 /// Tag 0 held batches with whole headers, before any release.
 pub(crate) const BATCHES: u8 = 2;
+/// Since cluster version 2.
+pub(crate) const ZSTD_BATCHES: u8 = 3;
+pub(crate) const LZ4_BATCHES: u8 = 4;
 
 /// Everything that a shard's leader proposes, other than batches.
 #[derive(Debug)]
@@ -42,16 +46,24 @@ impl ShardCommand {
 
 pub(crate) enum Decoded<'a> {
     NewLeader,
-    Batches(&'a [u8]),
+    Batches(Body<'a>),
     Command(ShardCommand),
 }
 
 pub(crate) fn decode(data: &[u8]) -> Result<Decoded<'_>, Undecodable> {
     match data.split_first() {
         None => Ok(Decoded::NewLeader),
-        Some((&BATCHES, body)) => Ok(Decoded::Batches(body)),
+        Some((&tag @ BATCHES..=LZ4_BATCHES, body)) => Body::parse(tag, body).map(Decoded::Batches),
         Some((&COMMAND, body)) => format::decode(body).map(Decoded::Command),
         Some((0, _)) => Err(Undecodable::Malformed),
         Some((&tag, _)) => Err(Undecodable::OtherFormat(tag)),
+    }
+}
+
+/// Like [`decode`], but passes over a command unread.
+pub(crate) fn batches_in(data: &[u8]) -> Result<Option<Body<'_>>, Undecodable> {
+    match data.split_first() {
+        Some((&tag @ BATCHES..=LZ4_BATCHES, body)) => Body::parse(tag, body).map(Some),
+        _ => Ok(None),
     }
 }

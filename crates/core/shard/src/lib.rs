@@ -8,7 +8,7 @@
 //!
 //! | subject | modules |
 //! |---|---|
-//! | making an entry | `proposal_queue`, `refused`, `packing`, `command`, `room` |
+//! | making an entry | `proposal_queue`, `refused`, `packing`, `compressing`, `command`, `room` |
 //! | applying it, on every replica | `shard`, `ledger`, `checkpoint` |
 //! | commands and checkpoints as bytes | `format` |
 //! | what a client is told | `answer` |
@@ -20,6 +20,7 @@
 mod answer;
 mod checkpoint;
 mod command;
+mod compressing;
 mod format;
 mod ledger;
 mod packing;
@@ -37,6 +38,7 @@ pub use checkpoint::LedgerCopy;
 pub use command::ShardCommand;
 pub use ledger::eviction::Rows;
 pub use ledger::outgoing_moves::{MoveStage, OutgoingMoves};
+pub use packing::EntryRecords;
 pub use proposal_queue::{Packed, ProposalQueue};
 pub use room::Room;
 pub use salvage::{Certainty, RangeEnd, Salvage, Salvaged};

@@ -1,11 +1,19 @@
 //! How an entry holds its batches: all their records, then a table with a row for each batch, then
-//! the size of that table.
+//! the size of that table. `compressing` may then make the records smaller.
 //!
-//! A follower needs only the rows to keep its ledger. They lie together, so it never has to bring
-//! the records into its processor's cache.
+//! A follower needs only the rows to keep its ledger. They lie together and are never compressed, so
+//! it neither inflates the records nor brings them into its processor's cache.
 
-use weir_types::format::Undecodable;
+use bytes::Bytes;
+use weir_log::{Entry, EntryKind};
+use weir_types::format::Decoded;
+use weir_types::format::Undecodable::Malformed;
 use weir_types::{Batch, Header, PartitionId, Stripped, Timestamp, TopicId, varint};
+
+use crate::command::{self, BATCHES};
+use crate::compressing::Compressed;
+
+const TABLE_SIZE_BYTES: usize = 4;
 
 pub(crate) struct Packer {
     entry: Vec<u8>,
@@ -15,9 +23,9 @@ pub(crate) struct Packer {
 
 impl Packer {
     /// `batch_bytes` is about how much will be pushed.
-    pub fn new(tag: u8, batch_bytes: usize) -> Self {
+    pub fn new(batch_bytes: usize) -> Self {
         let mut entry = Vec::with_capacity(batch_bytes + 16);
-        entry.push(tag);
+        entry.push(BATCHES);
         Self { entry, table: Vec::with_capacity(batch_bytes / 8), last_time: Timestamp(0) }
     }
 
@@ -38,35 +46,103 @@ impl Packer {
     }
 }
 
-/// Reads the batches of an entry, in order.
-pub(crate) struct Unpacker<'a> {
-    records: &'a [u8],
+/// An entry of batches, taken apart but not yet read.
+pub(crate) struct Body<'a> {
+    pub records: Stored<'a>,
     table: &'a [u8],
+}
+
+pub(crate) enum Stored<'a> {
+    Plain(&'a [u8]),
+    Compressed(Compressed<'a>),
+}
+
+impl<'a> Body<'a> {
+    /// `bytes` is the entry after its tag.
+    pub fn parse(tag: u8, bytes: &'a [u8]) -> Decoded<Self> {
+        let (rest, table_bytes) = bytes.split_last_chunk::<TABLE_SIZE_BYTES>().ok_or(Malformed)?;
+        let table_at = rest.len().checked_sub(u32::from_le_bytes(*table_bytes) as usize);
+        let (records, table) = rest.split_at(table_at.ok_or(Malformed)?);
+        let records = match tag {
+            BATCHES => Stored::Plain(records),
+            _ => Stored::Compressed(Compressed::parse(tag, records)?),
+        };
+        Ok(Self { records, table })
+    }
+
+    /// The size of the entry before it was compressed.
+    pub fn plain_size(&self) -> usize {
+        1 + self.records_bytes() + self.table.len() + TABLE_SIZE_BYTES
+    }
+
+    pub fn rows(&self) -> RowReader<'a> {
+        RowReader { table: self.table, records_left: self.records_bytes(), last_time: Timestamp(0) }
+    }
+
+    fn records_bytes(&self) -> usize {
+        match &self.records {
+            Stored::Plain(records) => records.len(),
+            Stored::Compressed(records) => records.plain_size,
+        }
+    }
+}
+
+/// Reads the rows of an entry's table, in order.
+pub(crate) struct RowReader<'a> {
+    table: &'a [u8],
+    records_left: usize,
     last_time: Timestamp,
 }
 
-impl<'a> Unpacker<'a> {
-    /// `body` is the entry after its tag.
-    pub fn new(body: &'a [u8]) -> Result<Self, Undecodable> {
-        let (rest, table_bytes) = body.split_last_chunk().ok_or(Undecodable::Malformed)?;
-        let table_at = rest.len().checked_sub(u32::from_le_bytes(*table_bytes) as usize);
-        let (records, table) = rest.split_at(table_at.ok_or(Undecodable::Malformed)?);
-        Ok(Self { records, table, last_time: Timestamp(0) })
-    }
-
+impl RowReader<'_> {
     pub fn is_done(&self) -> bool {
-        self.table.is_empty() && self.records.is_empty()
+        self.table.is_empty() && self.records_left == 0
     }
 
     /// `None` if there is no next row, or it is malformed.
     #[inline]
-    pub fn next(&mut self) -> Option<(PartitionId, Stripped<'a>)> {
+    pub fn next(&mut self) -> Option<(PartitionId, Header)> {
         let mut number = || u32::try_from(varint::take(&mut self.table)?).ok();
         let topic = TopicId(number()?);
         let partition = PartitionId::new(topic, number()?);
         let header = Header::decode(self.last_time, &mut self.table)?;
         self.last_time = header.max_timestamp;
-        let records = self.records.split_off(..header.records_bytes as usize)?;
-        Some((partition, Stripped { header, records }))
+        self.records_left = self.records_left.checked_sub(header.records_bytes as usize)?;
+        Some((partition, header))
+    }
+}
+
+/// The records of an entry, for whoever needs more than its table.
+#[derive(Default)]
+pub struct EntryRecords {
+    records: Bytes,
+    taken: usize,
+}
+
+impl EntryRecords {
+    /// Inflates them if need be. An entry that holds no batches has none.
+    pub fn of(entry: &Entry) -> Decoded<Self> {
+        if entry.kind == EntryKind::Command {
+            Self::in_data(&entry.data)
+        } else {
+            Ok(Self::default())
+        }
+    }
+
+    pub(crate) fn in_data(data: &Bytes) -> Decoded<Self> {
+        let records = match command::batches_in(data)?.map(|body| body.records) {
+            None => Bytes::new(),
+            Some(Stored::Plain(records)) => data.slice_ref(records),
+            Some(Stored::Compressed(records)) => records.inflate()?.into(),
+        };
+        Ok(Self { records, taken: 0 })
+    }
+
+    /// The batch of the entry's next row. Every row must be given, in order.
+    #[inline]
+    pub fn next(&mut self, header: &Header) -> Stripped<'_> {
+        let start = self.taken;
+        self.taken += header.records_bytes as usize;
+        Stripped { header: *header, records: &self.records[start..self.taken] }
     }
 }

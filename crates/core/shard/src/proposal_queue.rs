@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_log::footprint;
-use weir_types::{Batch, Moment, PartitionId};
+use weir_types::{Batch, Codec, Moment, PartitionId};
 
 use crate::Room;
-use crate::command::BATCHES;
-use crate::packing::Packer;
+use crate::compressing::Compressor;
+use crate::packing::{EntryRecords, Packer};
 use crate::prefetch::prefetch;
 use crate::refused::Refused;
 
@@ -38,6 +38,7 @@ pub struct ProposalQueue<T> {
     bytes: usize,
     slowed_until: Moment,
     refused: Refused,
+    compressor: Compressor,
 }
 
 struct Waiting<T> {
@@ -56,6 +57,10 @@ impl<T> Waiting<T> {
 /// One entry, and who asked for each of its batches.
 pub struct Packed<T> {
     pub data: Bytes,
+    /// Its size before it was compressed.
+    pub plain_bytes: u64,
+    /// Kept until it is applied, so that its leader need not inflate them.
+    pub records: EntryRecords,
     /// If there are none, the entry is not worth proposing.
     pub slots: Vec<T>,
     /// Their batches were left out, because each follows one that was refused.
@@ -66,8 +71,8 @@ pub struct Packed<T> {
 
 impl<T> Default for ProposalQueue<T> {
     fn default() -> Self {
-        let refused = Refused::default();
-        Self { queue: VecDeque::new(), bytes: 0, slowed_until: Moment::START, refused }
+        let (refused, compressor) = Default::default();
+        Self { queue: VecDeque::new(), bytes: 0, slowed_until: Moment::START, refused, compressor }
     }
 }
 
@@ -106,6 +111,7 @@ impl<T> ProposalQueue<T> {
         now: Moment,
         fullness: f64,
         quota: u64,
+        codec: Option<Codec>,
         disk_room: impl FnOnce(u64) -> Option<u64>,
     ) -> Option<Packed<T>> {
         let room = Room::Records.left(fullness) * quota as f64;
@@ -117,7 +123,7 @@ impl<T> ProposalQueue<T> {
         let fits = disk_room(footprint(first_size + ENTRY_OVERHEAD))? - footprint(ENTRY_OVERHEAD);
         let most =
             ENTRY_BYTES.min((room * SHARE_OF_ROOM).min(fits as f64) as usize).max(first_size);
-        let mut packer = Packer::new(BATCHES, most.min(self.bytes));
+        let mut packer = Packer::new(most.min(self.bytes));
         let mut slots = Vec::with_capacity(self.queue.len().min(most / first_size));
         let (mut size, mut behind_refusals) = (0, Vec::new());
         while let Some(next) = self.queue.pop_front_if(|next| size + next.size() <= most) {
@@ -131,11 +137,15 @@ impl<T> ProposalQueue<T> {
             }
         }
         self.bytes -= size;
-        let data = packer.finish();
+        let plain = Bytes::from(packer.finish());
+        let records = EntryRecords::in_data(&plain).expect("it was just packed");
+        let plain_bytes = plain.len() as u64;
+        let compressed = codec.and_then(|codec| self.compressor.compress(codec, &plain));
+        let data = compressed.map_or(plain, Bytes::from);
         if fullness > Room::SLOW_FROM {
             self.slowed_until = now + SLOW_OVER.mul_f64(footprint(data.len()) as f64 / room);
         }
-        Some(Packed { data: data.into(), slots, behind_refusals, since })
+        Some(Packed { data, plain_bytes, records, slots, behind_refusals, since })
     }
 
     /// Gives up on the oldest batch if no amount of sealing would make room for it.
@@ -191,7 +201,7 @@ mod tests {
             queue.push(now, PartitionId::default(), batch.clone(), ()).unwrap();
             queue.expire(now, Duration::from_millis(100)).for_each(drop);
             while let Some(entry) =
-                queue.pack(now, used as f64 / QUOTA as f64, QUOTA, |_| Some(QUOTA))
+                queue.pack(now, used as f64 / QUOTA as f64, QUOTA, None, |_| Some(QUOTA))
             {
                 used += footprint(entry.data.len());
                 last_second += if ms >= 59_000 { entry.data.len() as u64 } else { 0 };
@@ -218,7 +228,7 @@ mod tests {
         for (seconds, id, first) in [(4, 7, 0), (4, 7, 1), (9, 8, 1)] {
             push(&mut queue, seconds, id, first);
         }
-        let packed = queue.pack(at(9), 0.0, QUOTA, |_| Some(QUOTA)).unwrap();
+        let packed = queue.pack(at(9), 0.0, QUOTA, None, |_| Some(QUOTA)).unwrap();
         assert_eq!(packed.behind_refusals, [(7, 1), (7, 2)]);
         assert_eq!(packed.slots, [(9, 1), (7, 0), (7, 1), (8, 1)]);
     }

@@ -13,12 +13,14 @@ use weir_catalog::{PlacementEpoch, ShardAssignment, UnarchivedTopics};
 use weir_group::{GroupOutcome, Groups};
 use weir_log::{Entry, EntryKind, footprint};
 use weir_types::format::Undecodable;
-use weir_types::{CatalogVersion, LogIndex, Offset, PartitionId, Position, Stripped, format};
+use weir_types::{
+    CatalogVersion, Header, LogIndex, Offset, PartitionId, Position, Stripped, format,
+};
 
 use crate::command::{self, Decoded};
 use crate::ledger::partition::Span;
 use crate::ledger::{LOOKED_UP_TOGETHER, Ledger};
-use crate::packing::Unpacker;
+use crate::packing::{EntryRecords, RowReader};
 use crate::{AppendOutcome, Bounds, LedgerCopy, MoveStage, OutgoingMoves, Rows, ShardCommand};
 
 pub struct Shard {
@@ -26,6 +28,8 @@ pub struct Shard {
     /// Oldest first.
     unsealed: VecDeque<Range>,
     open: OpenRange,
+    /// The room that entries of batches have taken in the log. It only rises, from no particular start.
+    entry_bytes: u64,
 }
 
 /// The entries after `from`, up to and including the cut at `to`.
@@ -51,6 +55,8 @@ struct OpenRange {
     from: LogIndex,
     before: Option<Bytes>,
     record_bytes: u64,
+    /// As if nothing were compressed. A range is cut by this, so it is no larger in memory for
+    /// having records that compress well.
     footprint: u64,
     /// The part of that which its latest assignment takes.
     last_assignment: u64,
@@ -107,7 +113,7 @@ impl Shard {
     pub fn restore(at: LogIndex, checkpoint: Bytes) -> Result<Self, Undecodable> {
         let ledger = format::decode(&checkpoint)?;
         let open = OpenRange::after(at, Some(checkpoint));
-        Ok(Self { ledger, unsealed: VecDeque::new(), open })
+        Ok(Self { ledger, unsealed: VecDeque::new(), open, entry_bytes: 0 })
     }
 
     /// Applies the next committed entry, and shows `judged` each of its batches in order.
@@ -116,14 +122,30 @@ impl Shard {
         entry: &Entry,
         mut judged: impl FnMut(PartitionId, &Stripped, AppendOutcome),
     ) -> Result<Applied, Undecodable> {
-        self.open.footprint += footprint(entry.data.len());
+        let mut records = EntryRecords::of(entry)?;
+        self.follow(entry, |id, header, outcome| judged(id, &records.next(header), outcome))
+    }
+
+    /// Likewise, for a replica that keeps no records. It reads only the entry's table.
+    pub fn follow(
+        &mut self,
+        entry: &Entry,
+        mut judged: impl FnMut(PartitionId, &Header, AppendOutcome),
+    ) -> Result<Applied, Undecodable> {
         if entry.kind == EntryKind::Membership {
+            self.open.footprint += footprint(entry.data.len());
             self.open.count_term_or_membership();
             return Ok(Applied::Nothing);
         }
-        Ok(match command::decode(&entry.data)? {
+        let decoded = command::decode(&entry.data)?;
+        self.open.footprint += footprint(match &decoded {
+            Decoded::Batches(body) => body.plain_size(),
+            _ => entry.data.len(),
+        });
+        Ok(match decoded {
             Decoded::Batches(body) => {
-                self.append_all(Unpacker::new(body)?, &mut judged)?;
+                self.entry_bytes += footprint(entry.data.len());
+                self.append_all(body.rows(), &mut judged)?;
                 Applied::Nothing
             }
             Decoded::NewLeader => self.leader_changed(entry.position),
@@ -161,19 +183,19 @@ impl Shard {
 
     fn append_all(
         &mut self,
-        mut unpacker: Unpacker,
-        judged: &mut impl FnMut(PartitionId, &Stripped, AppendOutcome),
+        mut rows: RowReader,
+        judged: &mut impl FnMut(PartitionId, &Header, AppendOutcome),
     ) -> Result<(), Undecodable> {
         let mut batches = Vec::with_capacity(LOOKED_UP_TOGETHER);
-        while !unpacker.is_done() {
-            while batches.len() < LOOKED_UP_TOGETHER && !unpacker.is_done() {
-                batches.push(unpacker.next().ok_or(Undecodable::Malformed)?);
+        while !rows.is_done() {
+            while batches.len() < LOOKED_UP_TOGETHER && !rows.is_done() {
+                batches.push(rows.next().ok_or(Undecodable::Malformed)?);
             }
             self.ledger.warm_up(&batches);
             for (partition, batch) in &batches {
                 let outcome = self.ledger.append(*partition, batch);
                 if let AppendOutcome::Appended(..) = outcome {
-                    self.open.record_bytes += batch.header.size() as u64;
+                    self.open.record_bytes += batch.size() as u64;
                     self.open.dirty = true;
                 }
                 judged(*partition, batch, outcome);
@@ -282,6 +304,10 @@ impl Shard {
     /// A count for each partition that only rises, from no particular start.
     pub fn bytes_taken(&self) -> impl Iterator<Item = (PartitionId, u64)> {
         self.ledger.bytes_taken()
+    }
+
+    pub fn entry_bytes(&self) -> u64 {
+        self.entry_bytes
     }
 
     /// The partition's first offset that is still in the log.

@@ -82,24 +82,29 @@ fn print_brokers(status: &Status) {
 }
 
 fn print_logs(status: &Status) {
-    let row = |name: &str, log: &LogStatus, unsealed: &str| {
+    let row = |name: &str, log: &LogStatus, stored: &str, unsealed: &str| {
         let leader = log.leader.map_or("none".into(), |leader| leader.to_string());
         let (replicas, in_sync) = (list(&log.replicas), list(&log.in_sync));
         let used = format!("{:.0}%", log.fullness * 100.0);
         println!(
-            "{name:<9}{leader:<8}{:<10}{replicas:<11}{in_sync:<11}{used:<10}{unsealed}",
+            "{name:<9}{leader:<8}{:<10}{replicas:<11}{in_sync:<11}{used:<10}{stored:<21}{unsealed}",
             log.term
         );
     };
-    println!("\nSHARD    LEADER  TERM      REPLICAS   IN SYNC    LOG USED  NOT YET IN THE BUCKET");
-    row("catalog", &status.catalog, "");
+    println!(
+        "\nSHARD    LEADER  TERM      REPLICAS   IN SYNC    LOG USED  SIZE IN LOG, BUCKET  NOT YET IN THE BUCKET"
+    );
+    row("catalog", &status.catalog, "", "");
     for shard in &status.shards {
         let age = humantime::format_duration(Duration::from_secs(shard.unsealed_ms / 1000));
         let unsealed = match shard.unsealed_bytes {
             0 => "nothing".into(),
             bytes => format!("{}, the oldest for {age}", ByteSize(bytes).display().si()),
         };
-        row(&shard.id.to_string(), &shard.log, &unsealed);
+        let percent =
+            |ratio: Option<f64>| ratio.map_or("-".into(), |it| format!("{:.0}%", it * 100.0));
+        let stored = format!("{}, {}", percent(shard.log_ratio), percent(shard.bucket_ratio));
+        row(&shard.id.to_string(), &shard.log, &stored, &unsealed);
     }
 }
 

@@ -100,9 +100,10 @@ impl Format for Traffic {
     type Proto = proto::Traffic;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { rate, busiest, ack_wait } = self;
+        let Self { rate, log_rate, busiest, ack_wait } = self;
         proto::Traffic {
             bytes_per_second: *rate,
+            log_bytes_per_second: *log_rate,
             busiest_topics: busiest.iter().map(|(id, _)| id.topic.to_proto()).collect(),
             busiest_indexes: busiest.iter().map(|(id, _)| id.index).collect(),
             busiest_bytes_per_second: busiest.iter().map(|&(_, rate)| rate).collect(),
@@ -121,6 +122,7 @@ impl Format for Traffic {
         let ack_wait = std::time::Duration::from_millis(proto.ack_wait_ms);
         Ok(Self {
             rate: proto.bytes_per_second,
+            log_rate: proto.log_bytes_per_second,
             busiest: busiest.collect::<Decoded<_>>()?,
             ack_wait,
         })

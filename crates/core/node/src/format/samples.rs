@@ -68,6 +68,7 @@ fn heartbeat(standing: BucketStanding) -> BrokerHeartbeat {
         fullness: 0.25,
         traffic: Some(Traffic {
             rate: 9000,
+            log_rate: 2500,
             busiest: vec![(PARTITION, 8000)],
             ack_wait: std::time::Duration::from_millis(12),
         }),

@@ -13,7 +13,6 @@ use weir_types::sample::{check_sample, check_sample_bytes};
 use weir_types::*;
 
 use super::*;
-use crate::command::BATCHES;
 use crate::ledger::Ledger;
 use crate::ledger::producers::Producers;
 use crate::packing::Packer;
@@ -51,7 +50,7 @@ fn adopt(version: u64, sealed: u64, leaving: u32) -> ShardCommand {
 
 /// Each batch is its producer, epoch and base sequence, and its number of records.
 fn batches(index: u32, batches: &[(u64, i16, i32, i64)]) -> Bytes {
-    let mut packer = Packer::new(BATCHES, 0);
+    let mut packer = Packer::new(0);
     for &(producer, epoch, first, records) in batches {
         let sequence = Sequence { producer: ProducerId(producer), epoch, first };
         let add = |batch: BatchBuilder, at| batch.record(Timestamp(5000 + at), b"scan");

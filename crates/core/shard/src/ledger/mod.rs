@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use weir_catalog::{PlacementEpoch, ShardAssignment, UnarchivedTopics};
 use weir_group::Groups;
 use weir_types::{
-    CatalogVersion, LogIndex, Offset, PartitionId, Stripped, TopicId, UNSEALED_OFFSET_LIMIT, format,
+    CatalogVersion, Header, LogIndex, Offset, PartitionId, TopicId, UNSEALED_OFFSET_LIMIT, format,
 };
 
 use self::allowance::Allowance;
@@ -67,13 +67,13 @@ impl Ledger {
     ///
     /// One append waits for memory four times in a row. In these short loops nothing depends on the
     /// step before, so the processor waits for many batches at once.
-    pub fn warm_up(&self, batches: &[(PartitionId, Stripped)]) {
+    pub fn warm_up(&self, batches: &[(PartitionId, Header)]) {
         let mut partitions = [None; LOOKED_UP_TOGETHER];
         for (partition, (id, _)) in partitions.iter_mut().zip(batches) {
             *partition = self.partitions.get(id);
         }
         for (partition, (_, batch)) in partitions.iter().zip(batches) {
-            if let (Some(partition), Some(sequence)) = (partition, batch.header.sequence()) {
+            if let (Some(partition), Some(sequence)) = (partition, batch.sequence()) {
                 std::hint::black_box((partition.open.end, partition.bytes_taken));
                 partition.producers.warm_up(sequence.producer);
             }
@@ -81,7 +81,7 @@ impl Ledger {
     }
 
     #[inline]
-    pub fn append(&mut self, id: PartitionId, batch: &Stripped) -> AppendOutcome {
+    pub fn append(&mut self, id: PartitionId, batch: &Header) -> AppendOutcome {
         let Some(partition) = self.partitions.get_mut(&id) else {
             // If its topic is alive, it has moved away or is about to arrive.
             let is_alive = self.topics.binary_search(&id.topic).is_ok();
@@ -89,7 +89,7 @@ impl Ledger {
             return AppendOutcome::Refused(refusal);
         };
         let (start, base) = (partition.start, partition.open.end);
-        let count = batch.header.record_count;
+        let count = batch.record_count;
         let unjudged = if self.outgoing_moves.is_frozen(id) {
             Some(Refusal::NotLeader)
         } else if !self.writable {
@@ -99,12 +99,12 @@ impl Ledger {
         };
         let rows = &mut self.producer_rows;
         if let Some(refusal) = unjudged {
-            if let Some(sequence) = batch.header.sequence() {
+            if let Some(sequence) = batch.sequence() {
                 partition.producers.passed_over(sequence.producer, rows);
             }
             return AppendOutcome::Refused(refusal);
         }
-        if let Some(sequence) = batch.header.sequence() {
+        if let Some(sequence) = batch.sequence() {
             match partition.producers.admit(sequence, count, base, self.uptime, rows) {
                 SequenceCheck::New => {}
                 SequenceCheck::Duplicate(base) => {
@@ -114,9 +114,9 @@ impl Ledger {
             }
         }
         partition.open.end = base + count.into();
-        partition.open.newest = partition.open.newest.max(batch.header.max_timestamp);
+        partition.open.newest = partition.open.newest.max(batch.max_timestamp);
         self.allowance.take(count);
-        partition.bytes_taken += batch.header.size() as u64;
+        partition.bytes_taken += batch.size() as u64;
         AppendOutcome::Appended(Appended { base, start }, partition.placement_epoch.shift)
     }
 

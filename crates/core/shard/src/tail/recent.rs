@@ -8,12 +8,12 @@
 
 use std::collections::VecDeque;
 
-use weir_log::Entry;
+use weir_log::{Entry, footprint};
 use weir_types::format::Undecodable;
 
 use super::RANGES_IN_A_BUDGET;
 use crate::command::{self, Decoded};
-use crate::packing::Unpacker;
+use crate::packing::EntryRecords;
 use crate::{AppendOutcome, Contents};
 
 #[derive(Debug, Default)]
@@ -57,17 +57,19 @@ impl RecentEntries {
             let Decoded::Batches(body) = command::decode(&entry.data)? else {
                 unreachable!("only batches have outcomes")
             };
-            let mut unpacker = Unpacker::new(body)?;
+            let (mut rows, mut records) = (body.rows(), EntryRecords::of(&entry)?);
             for outcome in outcomes {
-                let (partition, batch) = unpacker.next().ok_or(Undecodable::Malformed)?;
+                let (partition, header) = rows.next().ok_or(Undecodable::Malformed)?;
                 contents.start_over_at_a_gap(partition, outcome);
-                contents.keep(partition, &batch, outcome, entry.position.term);
+                contents.keep(partition, &records.next(&header), outcome, entry.position.term);
             }
         }
         Ok(contents.finish())
     }
 }
 
+/// An entry counts as it will be once it is inflated.
 fn weight((entry, outcomes): &(Entry, Vec<AppendOutcome>)) -> u64 {
-    entry.footprint() + size_of_val(&outcomes[..]) as u64
+    let body = command::batches_in(&entry.data).ok().flatten().expect("it has been applied");
+    footprint(body.plain_size()) + size_of_val(&outcomes[..]) as u64
 }

@@ -10,7 +10,6 @@ use weir_types::format::Undecodable;
 use weir_types::{BatchBuilder, CatalogVersion, Position, TopicId, batches};
 
 use super::*;
-use crate::command::BATCHES;
 use crate::packing::Packer;
 use crate::{Applied, Range, SealRules, SealStep, Sealer, ShardCommand};
 
@@ -150,7 +149,7 @@ fn assignment(version: u64, floor: Offset) -> Bytes {
 }
 
 fn one_record() -> Bytes {
-    let mut packer = Packer::new(BATCHES, 0);
+    let mut packer = Packer::new(0);
     packer.push(SCANS, &BatchBuilder::default().record(Timestamp(1), &[0; 10_000]).build());
     packer.finish().into()
 }

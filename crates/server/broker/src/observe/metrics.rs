@@ -103,6 +103,10 @@ fn logs(out: &mut Exposition, parts: &Parts, status: &Status, own: &Reading) {
         .by("shard", led_shards().map(|shard| (shard.id, shard.unsealed_bytes)));
     out.family("weir_shard_unsealed_age_seconds", "The age of the oldest unsealed byte.")
         .by("shard", led_shards().map(|shard| (shard.id, shard.unsealed_ms as f64 / 1e3)));
+    out.family("weir_shard_log_bytes_ratio", "Written to one log, for each byte of batches.")
+        .by("shard", led_shards().filter_map(|shard| Some((shard.id, shard.log_ratio?))));
+    out.family("weir_shard_bucket_bytes_ratio", "Likewise to the bucket, in the last range.")
+        .by("shard", led_shards().filter_map(|shard| Some((shard.id, shard.bucket_ratio?))));
 
     out.family("weir_log_used_bytes", "Segments that hold something live.")
         .is(parts.log.used_bytes());

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_access::Secret;
-use weir_node::{LogReport, NodeMetrics, Sample};
+use weir_node::{LogReport, NodeMetrics, Sample, Traffic};
 use weir_types::{BrokerId, Offset, PartitionId, ShardId};
 
 use super::Parts;
@@ -108,5 +108,6 @@ impl Reading {
 /// What is unsealed came in since its oldest record, which gives the rate with no history kept.
 fn full_in(room: u64, log: &LogReport) -> Option<f64> {
     let seconds = (log.unsealed_ms as f64 / 1000.0).max(1.0);
-    (log.unsealed_bytes > 0).then(|| room as f64 * seconds / log.unsealed_bytes as f64)
+    let ratio = log.traffic.as_ref().and_then(Traffic::log_ratio).unwrap_or(1.0);
+    (log.unsealed_bytes > 0).then(|| room as f64 * seconds / (log.unsealed_bytes as f64 * ratio))
 }

@@ -6,7 +6,7 @@ pub(crate) mod troubles;
 
 use serde::{Deserialize, Serialize};
 use weir_catalog::Rejection;
-use weir_node::{Advice, LogReport, View};
+use weir_node::{Advice, LogReport, Traffic, View};
 use weir_types::{
     BrokerId, ClusterId, ClusterVersion, Generation, Incarnation, LogId, ShardId, Term,
 };
@@ -64,6 +64,10 @@ pub struct ShardStatus {
     pub members: Vec<BrokerId>,
     /// Produced, over the last few seconds.
     pub bytes_per_s: u64,
+    /// The bytes that one replica's log took for each of those.
+    pub log_ratio: Option<f64>,
+    /// Likewise in the bucket, for the last range that was sealed.
+    pub bucket_ratio: Option<f64>,
     pub unsealed_bytes: u64,
     /// The age of the oldest unsealed record.
     pub unsealed_ms: u64,
@@ -97,6 +101,8 @@ impl Status {
                 incarnation: info.incarnation,
                 members: report.members.clone(),
                 bytes_per_s: report.traffic.as_ref().map_or(0, |traffic| traffic.rate),
+                log_ratio: report.traffic.as_ref().and_then(Traffic::log_ratio),
+                bucket_ratio: catalog.history().stored_ratio(id),
                 unsealed_bytes: report.unsealed_bytes,
                 unsealed_ms: report.unsealed_ms,
                 log: LogStatus::of(view, LogId::Shard(id, info.incarnation), info.replicas.clone()),

@@ -1,10 +1,11 @@
 //! A shard's entries and checkpoints. After the changed one, the true entries are applied too.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use weir_group::{Committed, GroupChange};
 use weir_log::{Entry, EntryKind};
-use weir_shard::{Shard, ShardCommand};
+use weir_shard::{ProposalQueue, Shard, ShardCommand};
 use weir_types::*;
 
 use crate::Target;
@@ -21,10 +22,14 @@ pub fn start(_: u64) -> Box<dyn Target> {
     let adopt = |catalog: &weir_catalog::Catalog| {
         ShardCommand::Adopt(catalog.assignment(SHARD)).encode().to_vec()
     };
-    let produce = |first| {
-        let (mut queue, now) = (weir_shard::ProposalQueue::default(), weir_types::Moment::START);
-        let queued = queue.push(now, PartitionId::default(), batch(Compression::None, first), ());
-        let packed = queued.ok().and_then(|()| queue.pack(now, 0.0, 1 << 30, |_| Some(1 << 30)));
+    let produce = |firsts: Range<i32>| {
+        let (mut queue, now) = (ProposalQueue::default(), Moment::START);
+        for first in firsts.step_by(2) {
+            let queued =
+                queue.push(now, PartitionId::default(), batch(Compression::None, first), ());
+            queued.expect("the queue is empty");
+        }
+        let packed = queue.pack(now, 0.0, 1 << 30, Some(Codec::Zstd), |_| Some(1 << 30));
         packed.expect("an empty log has room").data.to_vec()
     };
     let committed = Committed { offset: Offset(1), leader_epoch: Some(1), metadata: "m".into() };
@@ -32,7 +37,7 @@ pub fn start(_: u64) -> Box<dyn Target> {
     let change = |change| ShardCommand::Group(change).encode().to_vec();
     let entries = vec![
         adopt(&sealed.past[4].0),
-        produce(0),
+        produce(0..2),
         change(GroupChange::Commit {
             group: group(),
             charge: Default::default(),
@@ -45,7 +50,9 @@ pub fn start(_: u64) -> Box<dyn Target> {
             group_metadata: Default::default(),
         }),
         ShardCommand::Cut { age: Duration::from_secs(1) }.encode().to_vec(),
-        produce(2),
+        produce(2..4),
+        // Enough to be compressed.
+        produce(4..40),
         change(GroupChange::DeleteOffsets { group: group(), partitions: vec![SCANS] }),
         adopt(
             sealed

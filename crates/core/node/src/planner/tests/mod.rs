@@ -71,7 +71,7 @@ impl Stage {
             let mut report = self.report(&info.replicas, None);
             let is_behind = report.leader.is_some_and(|it| self.behind.contains(&it.0));
             let ack_wait = Duration::from_millis(if is_behind { 900 } else { 5 });
-            report.traffic = Some(Traffic { rate, busiest, ack_wait });
+            report.traffic = Some(Traffic { rate, log_rate: rate, busiest, ack_wait });
             (LogId::Shard(id, info.incarnation), report)
         });
         let own = self.report(&Vec::from_iter(self.catalog.voters()), None);

@@ -18,6 +18,8 @@ const BEHIND_FROM: Duration = Duration::from_millis(150);
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Traffic {
     pub rate: u64,
+    /// What that takes in the log. An older build says 0.
+    pub log_rate: u64,
     pub busiest: Vec<(PartitionId, u64)>,
     /// The mean time from an entry's oldest batch's arrival to its commit, weighted by bytes.
     pub ack_wait: Duration,
@@ -30,6 +32,11 @@ impl Traffic {
         let excess = |it: &Self| it.ack_wait.as_secs_f64() - BEHIND_FROM.as_secs_f64();
         shards.map(|it| excess(it) * it.rate as f64).sum::<f64>() > 0.0
     }
+
+    /// The log's bytes for each byte of batches. `None` if there were none.
+    pub fn log_ratio(&self) -> Option<f64> {
+        (self.rate > 0 && self.log_rate > 0).then(|| self.log_rate as f64 / self.rate as f64)
+    }
 }
 
 pub(crate) struct TrafficGauge {
@@ -40,12 +47,20 @@ pub(crate) struct TrafficGauge {
     committed_bytes: u64,
     /// Each entry's wait, times its bytes.
     byte_seconds: f64,
+    entry_bytes: u64,
 }
 
 impl TrafficGauge {
     pub fn new(now: Moment, shard: &Shard) -> Self {
-        let counts = shard.bytes_taken().collect();
-        Self { traffic: None, since: now, counts, committed_bytes: 0, byte_seconds: 0.0 }
+        let (counts, entry_bytes) = (shard.bytes_taken().collect(), shard.entry_bytes());
+        Self {
+            traffic: None,
+            since: now,
+            counts,
+            entry_bytes,
+            committed_bytes: 0,
+            byte_seconds: 0.0,
+        }
     }
 
     pub fn committed(&mut self, bytes: u64, waited: Duration) {
@@ -60,6 +75,7 @@ impl TrafficGauge {
         }
         let ack_wait =
             Duration::from_secs_f64(self.byte_seconds / self.committed_bytes.max(1) as f64);
+        let log_rate = (shard.entry_bytes() - self.entry_bytes) * 1000 / window.as_millis() as u64;
         let before = std::mem::replace(self, Self::new(now, shard)).counts;
         let rate = |(&partition, count): (&PartitionId, &u64)| {
             let bytes = count.saturating_sub(before.get(&partition).copied().unwrap_or(0));
@@ -69,6 +85,6 @@ impl TrafficGauge {
         let rate = busiest.iter().map(|(_, rate)| rate).sum();
         busiest.sort_unstable_by_key(|&(partition, rate)| (std::cmp::Reverse(rate), partition));
         busiest.truncate(BUSIEST);
-        self.traffic = Some(Traffic { rate, busiest, ack_wait });
+        self.traffic = Some(Traffic { rate, log_rate, busiest, ack_wait });
     }
 }

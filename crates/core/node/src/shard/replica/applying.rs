@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use weir_log::{Entry, EntryKind};
-use weir_shard::{AppendOutcome, Applied, Shard, Tail};
+use weir_shard::{AppendOutcome, Applied, EntryRecords, Shard, Tail};
 use weir_types::{PartitionId, Position, Term};
 
 use super::ShardReplica;
@@ -48,29 +48,39 @@ impl ShardReplica {
         if self.leader.as_ref().is_some_and(|leader| leader.term != position.term) {
             self.step_down(turn);
         }
+        let unreadable = |error| -> ! { panic!("entry {} of {log} is {error}", position.index) };
+        let keeps_records = self.leader.is_some() || self.follower.is_some();
         let gauge = self.leader.as_mut().map(|leader| &mut leader.gauge);
-        let mut slots = self.in_flight.committed(turn, position, gauge).into_iter();
+        let (slots, mut records) = match self.in_flight.committed(turn, position, gauge) {
+            Some(own) => (own.slots, own.records),
+            None if !keeps_records => Default::default(),
+            None => (Vec::new(), EntryRecords::of(entry).unwrap_or_else(|e| unreadable(e))),
+        };
+        let mut slots = slots.into_iter();
         let is_own = slots.len() > 0;
 
         let topics = self.shard.topic_count();
-        let applied = self.shard.apply(entry, |partition, batch, outcome| {
-            if let Some(leader) = &mut self.leader {
-                leader.tail.keep(partition, batch, outcome, position.term);
-                leader.reads.wake_watchers(partition);
-            } else {
-                self.recent.note(outcome);
+        let applied = self.shard.follow(entry, |partition, header, outcome| {
+            if keeps_records {
+                let batch = records.next(header);
+                if let Some(leader) = &mut self.leader {
+                    leader.tail.keep(partition, &batch, outcome, position.term);
+                    leader.reads.wake_watchers(partition);
+                }
+                if let Some(follower) = &mut self.follower {
+                    follower.tail.keep(partition, &batch, outcome, position.term);
+                    follower.reads.wake_watchers(partition);
+                }
             }
-            if let Some(follower) = &mut self.follower {
-                follower.tail.keep(partition, batch, outcome, position.term);
-                follower.reads.wake_watchers(partition);
+            if self.leader.is_none() {
+                self.recent.note(outcome);
             }
             if is_own {
                 let slot = slots.next().expect("an entry has one reply slot for each batch");
                 answer(turn, self.leader.as_mut(), slot, partition, outcome);
             }
         });
-        let applied =
-            applied.unwrap_or_else(|e| panic!("entry {} of {log} is {e}", position.index));
+        let applied = applied.unwrap_or_else(|e| unreadable(e));
         assert_eq!(slots.len(), 0, "an entry has one batch for each reply slot");
         // A deleted topic's name is held back until the catalog's leader hears of this.
         self.has_news |= self.leader.is_some() && self.shard.topic_count() < topics;

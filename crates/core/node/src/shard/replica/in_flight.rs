@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use weir_shard::EntryRecords;
 use weir_types::{ClusterVersion, Moment, Position};
 
 use crate::Refusal;
@@ -19,7 +20,9 @@ pub(crate) struct InFlight(VecDeque<OwnEntry>);
 
 pub(crate) struct OwnEntry {
     pub position: Position,
+    /// Before it was compressed.
     pub bytes: u64,
+    pub records: EntryRecords,
     /// One for each of its batches.
     pub slots: Vec<ReplySlot>,
     pub proposed: Proposed,
@@ -48,26 +51,24 @@ impl InFlight {
         self.0.push_back(own);
     }
 
-    /// Those who wait for the entry at `position`: nobody, unless it is one of ours.
+    /// The entry at `position`, if it is one of ours.
     pub fn committed(
         &mut self,
         turn: &mut Turn,
         position: Position,
         gauge: Option<&mut TrafficGauge>,
-    ) -> Vec<ReplySlot> {
+    ) -> Option<OwnEntry> {
         // Terms only rise along a log, so whatever this entry has overtaken can never commit.
         while let Some(lost) = self.0.pop_front_if(|own| own.position < position) {
             turn.out.refuse(lost.slots, Refusal::NotLeader);
         }
-        let Some(own) = self.0.pop_front_if(|own| own.position == position) else {
-            return Vec::new();
-        };
+        let own = self.0.pop_front_if(|own| own.position == position)?;
         turn.out.metrics.committed(turn.now, own.proposed, own.slots.len(), own.bytes);
         turn.out.activity.committed(turn.now - own.strains_since, own.bytes);
         if let Some(gauge) = gauge.filter(|_| turn.out.version >= ClusterVersion::SECOND) {
             gauge.committed(own.bytes, turn.now - own.strains_since);
         }
-        own.slots
+        Some(own)
     }
 
     pub fn lose_track(&mut self, turn: &mut Turn) {

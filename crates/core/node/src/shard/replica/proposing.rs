@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use weir_shard::{Packed, Room};
-use weir_types::{Batch, Moment, PartitionId};
+use weir_types::{Batch, ClusterVersion, Moment, PartitionId};
 
 use super::ShardReplica;
 use super::in_flight::OwnEntry;
@@ -57,11 +57,15 @@ impl ShardReplica {
                 continue;
             }
             let disk_room = |at_least| self.raft.room_to_propose(at_least);
-            let Some(packed) = self.proposal_queue.pack(turn.now, fullness, quota, disk_room)
+            let codec =
+                turn.config.log_codec.filter(|_| turn.out.version >= ClusterVersion::SECOND);
+            let Some(packed) =
+                self.proposal_queue.pack(turn.now, fullness, quota, codec, disk_room)
             else {
                 break;
             };
-            let Packed { data, slots, behind_refusals, since } = packed;
+            let Packed { data, plain_bytes: bytes, records, slots, behind_refusals, since } =
+                packed;
             turn.out.refuse(behind_refusals, Refusal::LogFull);
             if slots.is_empty() {
                 continue;
@@ -75,7 +79,6 @@ impl ShardReplica {
             self.next_entry_at =
                 if is_shared { turn.now + turn.config.entry_pace } else { turn.now };
 
-            let bytes = data.len() as u64;
             let proposed = Proposed { since, at: turn.now };
             // A log that fills holds producers back. That is no load on this machine, and the cause
             // may be a catalog's leader that limps, which an overloaded broker would not suspect.
@@ -84,6 +87,7 @@ impl ShardReplica {
                 Ok(position) => self.in_flight.push(OwnEntry {
                     position,
                     bytes,
+                    records,
                     slots,
                     proposed,
                     strains_since,

@@ -7,7 +7,6 @@ use weir_types::format::Undecodable;
 use weir_types::{BatchBuilder, CatalogVersion, Position, Timestamp, TopicId, batches};
 
 use super::*;
-use crate::command::BATCHES;
 use crate::packing::Packer;
 use crate::{Applied, RecentEntries, ShardCommand, Tail};
 
@@ -60,7 +59,7 @@ impl Follower {
     fn write(&mut self, records: usize) {
         let batch = BatchBuilder::default().record(Timestamp(1), &[0; 10_000]).build();
         for _ in 0..records {
-            let mut packer = Packer::new(BATCHES, 0);
+            let mut packer = Packer::new(0);
             [SCANS, OTHER].into_iter().for_each(|id| packer.push(id, &batch));
             self.apply(packer.finish().into());
         }

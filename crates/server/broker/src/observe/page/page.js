@@ -184,8 +184,9 @@ function drawShards({ status, full_in }) {
     log.unsealed_bytes ? bytes(log.unsealed_bytes) : "–",
     log.unsealed_bytes ? period(log.unsealed_ms / 1000) : "–",
     log.id in full_in ? period(full_in[log.id]) : "–",
+    ...[log.log_ratio, log.bucket_ratio].map((ratio) => (ratio ? `${Math.round(ratio * 100)}%` : "–")),
   ];
-  const headings = ["Shard", "Leader", "Replicas", "Log used", "Unsealed", "Oldest", "Full in, if sealing stops"];
+  const headings = ["Shard", "Leader", "Replicas", "Log used", "Unsealed", "Oldest", "Full in, if sealing stops", "Size in log", "In bucket"];
   table("shards", 4, headings, [...status.shards.map((it) => row(it.id, it)), row("catalog", status.catalog)]);
 }
 
