@@ -15,7 +15,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_types::{BatchView, ClusterVersion, Medium, Offset, PartitionId, Timestamp, TopicId};
 
-use crate::{Draft, Extent, packed_extent};
+use crate::packed_extent::{Guess, pack};
+use crate::{Draft, Extent};
 
 /// An extent is read and checked whole, so this bounds what a reader fetches in vain.
 const EXTENT_BYTES: usize = 1 << 20;
@@ -95,8 +96,10 @@ impl Layout {
     /// Packs each extent that gains by it, if `version` allows. That takes up to 3 ms for each MB.
     pub fn packed(mut self, version: ClusterVersion) -> Self {
         if version >= ClusterVersion::SECOND {
+            let mut guesses: BTreeMap<TopicId, Guess> = BTreeMap::new();
             for extent in self.objects.iter_mut().flatten() {
-                if let Some(packed) = packed_extent::pack(&extent.pieces, extent.offsets.start) {
+                let guess = guesses.entry(extent.partition.topic).or_default();
+                if let Some(packed) = pack(&extent.pieces, extent.offsets.start, guess) {
                     extent.pieces = vec![packed.into()];
                 }
             }

@@ -27,11 +27,33 @@ const CHECKSUM_BYTES: usize = 4;
 const LARGEST: usize = 9 << 20;
 /// So much of an extent's records is compressed first, to see whether the rest is worth it.
 const SAMPLE_BYTES: usize = 8 << 10;
+/// A sample speaks for this many times its size, so that small extents are not mostly sample.
+const SAMPLE_REACH: usize = 64;
 /// Unless its records compress, an extent is copied only if its headers are one part in so many.
 const LEAST_HEADERS: usize = 32;
 
+/// Whether one topic's records compress, going by the last sample of them.
+#[derive(Default)]
+pub(crate) struct Guess {
+    compresses: bool,
+    /// Another sample is taken after so many more bytes.
+    holds_for: usize,
+}
+
+impl Guess {
+    fn about(&mut self, bytes: usize, sample: impl FnOnce() -> Vec<u8>) -> bool {
+        if self.holds_for < bytes {
+            let sample = sample();
+            self.compresses = CODEC.compress(&sample).is_some();
+            self.holds_for = sample.len() * SAMPLE_REACH;
+        }
+        self.holds_for = self.holds_for.saturating_sub(bytes);
+        self.compresses
+    }
+}
+
 /// `None` if the extent is better left as it is. The chunks hold whole batches from `base` on.
-pub(crate) fn pack(chunks: &[Bytes], base: Offset) -> Option<Vec<u8>> {
+pub(crate) fn pack(chunks: &[Bytes], base: Offset, guess: &mut Guess) -> Option<Vec<u8>> {
     let all = || chunks.iter().flat_map(|chunk| batches(chunk));
     let size: usize = chunks.iter().map(Bytes::len).sum();
     if size > LARGEST {
@@ -46,7 +68,7 @@ pub(crate) fn pack(chunks: &[Bytes], base: Offset) -> Option<Vec<u8>> {
     assert_eq!(table.batch_bytes, size, "a chunk holds whole batches");
 
     let headers = table.count() * HEADER_BYTES;
-    let compresses = CODEC.compress(&records_of(all(), SAMPLE_BYTES)).is_some();
+    let compresses = guess.about(size, || records_of(all(), SAMPLE_BYTES));
     if !compresses && headers < size / LEAST_HEADERS {
         return None;
     }

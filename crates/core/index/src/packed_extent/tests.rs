@@ -29,6 +29,10 @@ fn chunks(batches: u64, value: impl Fn(u64) -> Vec<u8>) -> Vec<Bytes> {
     Vec::from_iter(0..batches).chunks(40).map(&mut chunk).collect()
 }
 
+fn pack(chunks: &[Bytes], base: Offset) -> Option<Vec<u8>> {
+    super::pack(chunks, base, &mut Guess::default())
+}
+
 fn scan(n: u64) -> Vec<u8> {
     format!(r#"{{"parcel":"QM{:010}GB","event":"SORTED","lane":{}}}"#, n * 7919, n % 64).into()
 }
@@ -60,6 +64,23 @@ fn large_batches_that_do_not_compress_are_left_alone() {
 #[test]
 fn records_that_stop_compressing_after_the_sample_are_kept_plain() {
     round_trip(&chunks(300, |n| if n < 30 { vec![0; 1000] } else { noise(n, 1000) }));
+}
+
+#[test]
+fn a_topic_is_sampled_seldom_and_a_tiny_extent_decides_little() {
+    let (mut guess, mut samples) = (Guess::default(), 0);
+    for n in 0..1000 {
+        let sample = || {
+            samples += 1;
+            noise(n, SAMPLE_BYTES)
+        };
+        assert!(!guess.about(SAMPLE_BYTES, sample));
+    }
+    assert_eq!(samples, 1000_usize.div_ceil(SAMPLE_REACH));
+
+    let mut guess = Guess::default();
+    assert!(!guess.about(100, || scan(0)));
+    assert!(guess.about(SAMPLE_BYTES, || (0..100).flat_map(scan).collect()));
 }
 
 #[test]
