@@ -45,7 +45,8 @@ const TASKS_PER_SEARCH_FOR_ORPHANS: u32 = 6;
 
 /// Runs a broker until it is told to stop by SIGTERM or Ctrl-C. `build` is its release and commit.
 pub fn run(settings: &Settings, build: &str) -> Result<()> {
-    let pools = Pools::start()?;
+    settings.check()?;
+    let pools = Pools::start(settings)?;
     let entered = pools.background.enter();
 
     let boot_id = BootId(rand::random());
@@ -91,10 +92,10 @@ struct Pools {
 }
 
 impl Pools {
-    fn start() -> Result<Self> {
+    fn start(settings: &Settings) -> Result<Self> {
         Ok(Self {
             background: threads::pool("background", POOL_WORKERS, A_LITTLE_NICER)?,
-            cold: threads::pool("cold", POOL_WORKERS, MUCH_NICER)?,
+            cold: threads::pool("cold", settings.cold.threads.into(), MUCH_NICER)?,
             logins: threads::pool("logins", POOL_WORKERS, A_LITTLE_NICER)?,
             peer_logins: threads::pool("peer-logins", 1, A_LITTLE_NICER)?,
             admin: threads::pool("admin-port", POOL_WORKERS, A_LITTLE_NICER)?,

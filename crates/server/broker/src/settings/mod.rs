@@ -102,7 +102,7 @@ pub struct Seal {
     pub interval: Duration,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Cold {
     /// The part of `memory` that is for cold reads, cache included. By default an eighth. Below 128MB
@@ -110,6 +110,8 @@ pub struct Cold {
     pub memory: Option<ByteSize>,
     /// The most that cold reads may download in a second.
     pub bandwidth: Option<ByteSize>,
+    /// Threads that download and inflate. By default a quarter of the cores, at least 2 and at most 8.
+    pub threads: u8,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -207,6 +209,12 @@ impl Default for Seal {
     }
 }
 
+impl Default for Cold {
+    fn default() -> Self {
+        Self { memory: None, bandwidth: None, threads: (cores() / 4).clamp(2, 8) as u8 }
+    }
+}
+
 impl Default for RepairSettings {
     fn default() -> Self {
         Self { after: PlanRules::default().repair_after }
@@ -228,10 +236,9 @@ impl Default for Topics {
 
 impl Default for Tuning {
     fn default() -> Self {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
-            client_threads: (cores / 4).clamp(1, 8) as u8,
-            shard_threads: (cores / 2).clamp(1, 8) as u8,
+            client_threads: (cores() / 4).clamp(1, 8) as u8,
+            shard_threads: (cores() / 2).clamp(1, 8) as u8,
             client_nap: Duration::from_micros(500),
             entry_pace: Duration::from_micros(900),
             fetch_pace: Duration::from_millis(8),
@@ -241,6 +248,10 @@ impl Default for Tuning {
             newest_version: None,
         }
     }
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 impl Settings {
@@ -271,6 +282,7 @@ impl Settings {
             "set tuning.client_threads to 1-64"
         );
         ensure!((1..=64).contains(&self.tuning.shard_threads), "set tuning.shard_threads to 1-64");
+        ensure!((1..=64).contains(&self.cold.threads), "set cold.threads to 1-64");
         // With no room to count its attempts, a forgotten producer would be refused for ever.
         ensure!(self.tuning.max_producers >= 100, "set tuning.max_producers to 100 or more");
         ensure!(!self.tuning.chore_interval.is_zero(), "set tuning.chore_interval above zero");
