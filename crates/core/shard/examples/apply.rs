@@ -78,7 +78,7 @@ fn round(producers: u32, first: i32) -> Vec<Bytes> {
         queue.push(Moment::START, to, batch, ()).expect("the proposal queue has room");
     }
     std::iter::from_fn(|| {
-        Some(queue.pack(Moment::START, 0.0, 1 << 30, None, |_| Some(1 << 30))?.data)
+        Some(queue.pack(Moment::START, 0.0, 1 << 30, false, |_| Some(1 << 30))?.data)
     })
     .collect()
 }

@@ -17,8 +17,7 @@ const COMMAND: u8 = 1;
 /// Tag 0 held batches with whole headers, before any release.
 pub(crate) const BATCHES: u8 = 2;
 /// Since cluster version 2.
-pub(crate) const ZSTD_BATCHES: u8 = 3;
-pub(crate) const LZ4_BATCHES: u8 = 4;
+pub(crate) const COMPRESSED_BATCHES: u8 = 3;
 
 /// Everything that a shard's leader proposes, other than batches.
 #[derive(Debug)]
@@ -53,7 +52,9 @@ pub(crate) enum Decoded<'a> {
 pub(crate) fn decode(data: &[u8]) -> Result<Decoded<'_>, Undecodable> {
     match data.split_first() {
         None => Ok(Decoded::NewLeader),
-        Some((&tag @ BATCHES..=LZ4_BATCHES, body)) => Body::parse(tag, body).map(Decoded::Batches),
+        Some((&tag @ (BATCHES | COMPRESSED_BATCHES), body)) => {
+            Body::parse(tag, body).map(Decoded::Batches)
+        }
         Some((&COMMAND, body)) => format::decode(body).map(Decoded::Command),
         Some((0, _)) => Err(Undecodable::Malformed),
         Some((&tag, _)) => Err(Undecodable::OtherFormat(tag)),
@@ -63,7 +64,7 @@ pub(crate) fn decode(data: &[u8]) -> Result<Decoded<'_>, Undecodable> {
 /// Like [`decode`], but passes over a command unread.
 pub(crate) fn batches_in(data: &[u8]) -> Result<Option<Body<'_>>, Undecodable> {
     match data.split_first() {
-        Some((&tag @ BATCHES..=LZ4_BATCHES, body)) => Body::parse(tag, body).map(Some),
+        Some((&tag @ (BATCHES | COMPRESSED_BATCHES), body)) => Body::parse(tag, body).map(Some),
         _ => Ok(None),
     }
 }

@@ -9,9 +9,9 @@
 
 use weir_types::format::Decoded;
 use weir_types::format::Undecodable::Malformed;
-use weir_types::{Codec, varint};
+use weir_types::{codec, varint};
 
-use crate::command::{BATCHES, LZ4_BATCHES, ZSTD_BATCHES};
+use crate::command::{BATCHES, COMPRESSED_BATCHES};
 use crate::packing::{Body, Stored};
 
 /// Records that shrink further are padded. Without that, a topic of zeros could leave thousands of
@@ -32,7 +32,7 @@ pub(crate) struct Compressor {
 
 impl Compressor {
     /// `plain` is an entry that a `Packer` made. `None` if it is to go to the log as it is.
-    pub fn compress(&mut self, codec: Codec, plain: &[u8]) -> Option<Vec<u8>> {
+    pub fn compress(&mut self, plain: &[u8]) -> Option<Vec<u8>> {
         let body = Body::parse(BATCHES, &plain[1..]).map(|body| body.records);
         let Ok(Stored::Plain(records)) = body else { unreachable!("it was just packed") };
         if records.len() < SMALLEST {
@@ -42,7 +42,7 @@ impl Compressor {
             self.rest_left -= 1;
             return None;
         }
-        let Some(compressed) = codec.compress(records) else {
+        let Some(compressed) = codec::compress(records) else {
             self.rest = (self.rest * 2).clamp(1, LONGEST_REST);
             self.rest_left = self.rest;
             return None;
@@ -52,10 +52,7 @@ impl Compressor {
         let table = &plain[1 + records.len()..];
         let room = compressed.len().max(records.len().div_ceil(MOST_RATIO));
         let mut entry = Vec::with_capacity(1 + 2 * varint::LONGEST + room + table.len());
-        entry.push(match codec {
-            Codec::Lz4 => LZ4_BATCHES,
-            Codec::Zstd => ZSTD_BATCHES,
-        });
+        entry.push(COMPRESSED_BATCHES);
         varint::put(&mut entry, records.len() as u64);
         varint::put(&mut entry, compressed.len() as u64);
         entry.extend_from_slice(&compressed);
@@ -68,24 +65,22 @@ impl Compressor {
 
 /// An entry's records, not yet inflated.
 pub(crate) struct Compressed<'a> {
-    codec: Codec,
     pub plain_size: usize,
     bytes: &'a [u8],
 }
 
 impl<'a> Compressed<'a> {
     /// `stored` is what lies between the entry's tag and its table.
-    pub fn parse(tag: u8, mut stored: &'a [u8]) -> Decoded<Self> {
-        let codec = if tag == LZ4_BATCHES { Codec::Lz4 } else { Codec::Zstd };
+    pub fn parse(mut stored: &'a [u8]) -> Decoded<Self> {
         let mut size = || usize::try_from(varint::take(&mut stored)?).ok();
         let (plain_size, size) = size().zip(size()).ok_or(Malformed)?;
         let bytes = stored.get(..size).filter(|_| plain_size <= stored.len() * MOST_RATIO);
-        Ok(Self { codec, plain_size, bytes: bytes.ok_or(Malformed)? })
+        Ok(Self { plain_size, bytes: bytes.ok_or(Malformed)? })
     }
 
     pub fn inflate(&self) -> Decoded<Vec<u8>> {
         let mut plain = vec![0; self.plain_size];
-        self.codec.inflate(self.bytes, &mut plain)?;
+        codec::inflate(self.bytes, &mut plain)?;
         Ok(plain)
     }
 }
@@ -117,9 +112,9 @@ mod tests {
 
     #[test]
     fn a_compressed_entry_gives_back_the_batches_that_were_packed() {
-        for (codec, sent) in [(Codec::Zstd, scans()), (Codec::Lz4, batches(|_| vec![0; 9000]))] {
+        for sent in [scans(), batches(|_| vec![0; 9000])] {
             let plain = packed(&sent);
-            let entry = Bytes::from(Compressor::default().compress(codec, &plain).unwrap());
+            let entry = Bytes::from(Compressor::default().compress(&plain).unwrap());
             let body = Body::parse(entry[0], &entry[1..]).unwrap();
             assert_eq!(body.plain_size(), plain.len());
 
@@ -134,7 +129,7 @@ mod tests {
     #[test]
     fn no_entry_inflates_beyond_the_ratio_whatever_it_holds_or_claims() {
         let plain = packed(&batches(|_| vec![0; 20_000]));
-        let entry = Compressor::default().compress(Codec::Zstd, &plain).unwrap();
+        let entry = Compressor::default().compress(&plain).unwrap();
         assert!((plain.len() / MOST_RATIO..plain.len() / (MOST_RATIO - 1)).contains(&entry.len()));
 
         let unpadded = [&entry[..5000], &entry[entry.len() - 1000..]].concat();
@@ -147,11 +142,11 @@ mod tests {
         let (mut compressor, mut tries) = (Compressor::default(), 0);
         for _ in 0..1000 {
             tries += u32::from(compressor.rest_left == 0);
-            assert_eq!(compressor.compress(Codec::Zstd, &random), None);
+            assert_eq!(compressor.compress(&random), None);
         }
         assert!(tries < 25, "{tries}");
 
-        let is_compressed = |_| compressor.compress(Codec::Zstd, &scans).is_some();
+        let is_compressed = |_| compressor.compress(&scans).is_some();
         let outcomes = Vec::from_iter((0..100).map(is_compressed));
         assert!(outcomes[LONGEST_REST as usize..].iter().all(|&it| it));
     }

@@ -65,7 +65,7 @@ impl<'a> Body<'a> {
         let (records, table) = rest.split_at(table_at.ok_or(Malformed)?);
         let records = match tag {
             BATCHES => Stored::Plain(records),
-            _ => Stored::Compressed(Compressed::parse(tag, records)?),
+            _ => Stored::Compressed(Compressed::parse(records)?),
         };
         Ok(Self { records, table })
     }

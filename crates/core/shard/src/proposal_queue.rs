@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_log::footprint;
-use weir_types::{Batch, Codec, Moment, PartitionId};
+use weir_types::{Batch, Moment, PartitionId};
 
 use crate::Room;
 use crate::compressing::Compressor;
@@ -111,7 +111,7 @@ impl<T> ProposalQueue<T> {
         now: Moment,
         fullness: f64,
         quota: u64,
-        codec: Option<Codec>,
+        may_compress: bool,
         disk_room: impl FnOnce(u64) -> Option<u64>,
     ) -> Option<Packed<T>> {
         let room = Room::Records.left(fullness) * quota as f64;
@@ -140,7 +140,7 @@ impl<T> ProposalQueue<T> {
         let plain = Bytes::from(packer.finish());
         let records = EntryRecords::in_data(&plain).expect("it was just packed");
         let plain_bytes = plain.len() as u64;
-        let compressed = codec.and_then(|codec| self.compressor.compress(codec, &plain));
+        let compressed = may_compress.then(|| self.compressor.compress(&plain)).flatten();
         let data = compressed.map_or(plain, Bytes::from);
         if fullness > Room::SLOW_FROM {
             self.slowed_until = now + SLOW_OVER.mul_f64(footprint(data.len()) as f64 / room);
@@ -201,7 +201,7 @@ mod tests {
             queue.push(now, PartitionId::default(), batch.clone(), ()).unwrap();
             queue.expire(now, Duration::from_millis(100)).for_each(drop);
             while let Some(entry) =
-                queue.pack(now, used as f64 / QUOTA as f64, QUOTA, None, |_| Some(QUOTA))
+                queue.pack(now, used as f64 / QUOTA as f64, QUOTA, false, |_| Some(QUOTA))
             {
                 used += footprint(entry.data.len());
                 last_second += if ms >= 59_000 { entry.data.len() as u64 } else { 0 };
@@ -228,7 +228,7 @@ mod tests {
         for (seconds, id, first) in [(4, 7, 0), (4, 7, 1), (9, 8, 1)] {
             push(&mut queue, seconds, id, first);
         }
-        let packed = queue.pack(at(9), 0.0, QUOTA, None, |_| Some(QUOTA)).unwrap();
+        let packed = queue.pack(at(9), 0.0, QUOTA, false, |_| Some(QUOTA)).unwrap();
         assert_eq!(packed.behind_refusals, [(7, 1), (7, 2)]);
         assert_eq!(packed.slots, [(9, 1), (7, 0), (7, 1), (8, 1)]);
     }

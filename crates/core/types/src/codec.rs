@@ -1,7 +1,7 @@
-//! Weir's own compression of many batches' records together, which no client ever sees.
+//! Weir's own compression of many batches' records together, with zstd. No client ever sees it.
 //! `compression` has the codecs that producers use.
 //!
-//! Invariant: [`Codec::inflate`] writes only into the space that it is given. So what stored bytes
+//! Invariant: [`inflate`] writes only into the space that it is given. So what stored bytes
 //! can inflate to is bounded by whoever makes that space, before any of them is read.
 
 use std::cell::RefCell;
@@ -10,7 +10,7 @@ use zstd::bulk::{Compressor, Decompressor};
 
 use crate::format::{Decoded, Undecodable};
 
-/// On small JSON records, level 3 is a third slower and no smaller (journal/compressing-the-bucket.md).
+/// On small JSON records, level 3 is slower and no smaller (journal/packing-extents.md).
 const ZSTD_LEVEL: i32 = 1;
 /// Saving less than this share is not worth the processor time of every later reader.
 const LEAST_SAVING: usize = 6;
@@ -22,33 +22,17 @@ thread_local! {
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Codec {
-    Lz4,
-    Zstd,
+/// `None` if that would save too little.
+pub fn compress(plain: &[u8]) -> Option<Vec<u8>> {
+    let compressed = COMPRESSOR.with_borrow_mut(|context| context.compress(plain));
+    let compressed = compressed.expect("it has room for the worst case");
+    (compressed.len() + plain.len() / LEAST_SAVING < plain.len()).then_some(compressed)
 }
 
-impl Codec {
-    /// `None` if that would save too little.
-    pub fn compress(self, plain: &[u8]) -> Option<Vec<u8>> {
-        let compressed = match self {
-            Self::Lz4 => lz4_flex::block::compress(plain),
-            Self::Zstd => COMPRESSOR
-                .with_borrow_mut(|context| context.compress(plain))
-                .expect("it has room for the worst case"),
-        };
-        (compressed.len() + plain.len() / LEAST_SAVING < plain.len()).then_some(compressed)
-    }
-
-    /// Fails unless the result fills `plain` exactly.
-    pub fn inflate(self, compressed: &[u8], plain: &mut [u8]) -> Decoded<()> {
-        let size = match self {
-            Self::Lz4 => lz4_flex::block::decompress_into(compressed, plain).ok(),
-            Self::Zstd => DECOMPRESSOR
-                .with_borrow_mut(|context| context.decompress_to_buffer(compressed, plain).ok()),
-        };
-        (size == Some(plain.len())).then_some(()).ok_or(Undecodable::Malformed)
-    }
+/// Fails unless the result fills `plain` exactly.
+pub fn inflate(compressed: &[u8], plain: &mut [u8]) -> Decoded<()> {
+    let size = DECOMPRESSOR.with_borrow_mut(|it| it.decompress_to_buffer(compressed, plain).ok());
+    (size == Some(plain.len())).then_some(()).ok_or(Undecodable::Malformed)
 }
 
 #[cfg(test)]
@@ -58,21 +42,17 @@ mod tests {
     #[test]
     fn what_was_compressed_inflates_to_its_own_size_and_no_other() {
         let plain = b"parcel, ".repeat(100);
-        for codec in [Codec::Lz4, Codec::Zstd] {
-            let compressed = codec.compress(&plain).unwrap();
-            let inflated = |size| {
-                let mut space = vec![0; size];
-                codec.inflate(&compressed, &mut space).ok().map(|()| space)
-            };
-            assert_eq!([799, 801, 800].map(inflated), [None, None, Some(plain.clone())]);
-        }
+        let compressed = compress(&plain).unwrap();
+        let inflated = |size| {
+            let mut space = vec![0; size];
+            inflate(&compressed, &mut space).ok().map(|()| space)
+        };
+        assert_eq!([799, 801, 800].map(inflated), [None, None, Some(plain)]);
     }
 
     #[test]
     fn what_would_not_shrink_is_left_alone() {
-        for codec in [Codec::Lz4, Codec::Zstd] {
-            assert_eq!(codec.compress(&Vec::from_iter(0..=255)), None);
-            assert_eq!(codec.compress(&[]), None);
-        }
+        assert_eq!(compress(&Vec::from_iter(0..=255)), None);
+        assert_eq!(compress(&[]), None);
     }
 }

@@ -6,7 +6,7 @@
 
 mod batch;
 mod builder;
-mod codec;
+pub mod codec;
 mod compression;
 pub mod format;
 mod ids;
@@ -22,7 +22,6 @@ mod version;
 
 pub use batch::{Batch, BatchView, Sequence, batches, empty_batch_before, stamp};
 pub use builder::BatchBuilder;
-pub use codec::Codec;
 pub use compression::{Compression, Effort};
 pub use ids::*;
 pub use limit::Limit;

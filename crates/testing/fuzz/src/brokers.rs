@@ -146,7 +146,7 @@ fn start(me: BrokerId, boot_id: BootId, founding: Option<Founding>) -> (Lockstep
         max_producers: 100,
         memory: weir_node::ShardMemory(1 << 20),
         scrub_rate: 0,
-        log_codec: Some(weir_types::Codec::Zstd),
+        compresses_log: true,
     };
     (Lockstep::new(Moment::START, config, recovered), log)
 }

@@ -88,7 +88,7 @@ impl Process {
             log_capacity,
             memory: world.plan.memory,
             scrub_rate: world.plan.scrub_rate,
-            log_codec: Some(weir_types::Codec::Zstd),
+            compresses_log: true,
             seal: world.plan.seal,
             timing: Timing::default(),
             tolerated_delay: Duration::from_millis(10),

@@ -16,10 +16,9 @@ use bytes::Bytes;
 use weir_types::format::Decoded;
 use weir_types::format::Undecodable::{Malformed, OtherFormat};
 use weir_types::varint::{self, put_signed, take_signed};
-use weir_types::{BatchView, Codec, HEADER_BYTES, Header, LeaderEpoch, Offset, Timestamp, batches};
+use weir_types::{BatchView, HEADER_BYTES, Header, LeaderEpoch, Offset, Timestamp, batches, codec};
 
 const TAG: u8 = 1;
-const CODEC: Codec = Codec::Zstd;
 const COLUMNS: usize = 9;
 const CHECKSUM_BYTES: usize = 4;
 
@@ -44,7 +43,7 @@ impl Guess {
     fn about(&mut self, bytes: usize, sample: impl FnOnce() -> Vec<u8>) -> bool {
         if self.holds_for < bytes {
             let sample = sample();
-            self.compresses = CODEC.compress(&sample).is_some();
+            self.compresses = codec::compress(&sample).is_some();
             self.holds_for = sample.len() * SAMPLE_REACH;
         }
         self.holds_for = self.holds_for.saturating_sub(bytes);
@@ -132,7 +131,7 @@ fn records_of<'a>(batches: impl Iterator<Item = BatchView<'a>>, bytes: usize) ->
 }
 
 fn put_block(out: &mut Vec<u8>, plain: &[u8]) {
-    let compressed = CODEC.compress(plain);
+    let compressed = codec::compress(plain);
     let stored = compressed.as_deref().unwrap_or(plain);
     varint::put(out, stored.len() as u64);
     out.reserve_exact(stored.len());
@@ -143,7 +142,7 @@ fn take_block(packed: &mut &[u8], plain: &mut [u8]) -> Decoded<()> {
     let size = take_size(packed, plain.len())?;
     let stored = packed.split_off(..size).ok_or(Malformed)?;
     if size < plain.len() {
-        return CODEC.inflate(stored, plain);
+        return codec::inflate(stored, plain);
     }
     plain.copy_from_slice(stored);
     Ok(())

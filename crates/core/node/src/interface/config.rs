@@ -6,7 +6,7 @@ use weir_catalog::BrokerInfo;
 use weir_group::ExpiryRules;
 use weir_raft::{Memory, ReplicaConfig, Timing};
 use weir_shard::SealRules;
-use weir_types::{BootId, BrokerId, Codec};
+use weir_types::{BootId, BrokerId};
 
 use crate::{PlanRules, ShardMemory};
 
@@ -20,8 +20,8 @@ pub struct NodeConfig {
     pub memory: ShardMemory,
     /// How many bytes of the log are read each second in search of damage.
     pub scrub_rate: u64,
-    /// What the shards that this broker leads compress their entries with.
-    pub log_codec: Option<Codec>,
+    /// Whether the shards that this broker leads compress their entries.
+    pub compresses_log: bool,
     pub seal: SealRules,
     pub timing: Timing,
     /// A peer that takes no longer over a round trip and a write never limps, however quick the rest.

@@ -113,7 +113,7 @@ impl Broker {
             fetch_pace: Duration::ZERO,
             max_producers: 500_000,
             scrub_rate: 0,
-            log_codec: Some(Codec::Zstd),
+            compresses_log: true,
         };
         Self {
             disk,

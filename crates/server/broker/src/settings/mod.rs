@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use weir_bucket::BucketConfig;
 use weir_catalog::{Address, BrokerInfo};
 use weir_node::{ExpiryRules, NodeConfig, PlanRules, SealRules, Timing};
-use weir_types::{BootId, BrokerId, ClusterVersion, Codec};
+use weir_types::{BootId, BrokerId, ClusterVersion};
 
 pub use overrides::Overrides;
 pub use reference::settings_reference;
@@ -80,16 +80,8 @@ pub struct LogSettings {
     pub mark_dir: Option<PathBuf>,
     /// How much of the log is read each second in search of damage. 0 turns that off.
     pub scrub_rate: ByteSize,
-    /// How a leader compresses the records that it writes and replicates: `zstd`, `lz4` or `none`.
-    pub compression: LogCompression,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum LogCompression {
-    None,
-    Lz4,
-    Zstd,
+    /// A leader compresses the records that it writes and replicates. The bucket's are compressed regardless.
+    pub compress: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -198,7 +190,7 @@ impl Default for LogSettings {
             capacity: ByteSize::gb(64),
             mark_dir: None,
             scrub_rate: ByteSize::mib(1),
-            compression: LogCompression::Zstd,
+            compress: true,
         }
     }
 }
@@ -308,11 +300,7 @@ impl Settings {
             log_capacity: self.log.capacity.0,
             memory: self.shard_memory(),
             scrub_rate: self.log.scrub_rate.0,
-            log_codec: match self.log.compression {
-                LogCompression::None => None,
-                LogCompression::Lz4 => Some(Codec::Lz4),
-                LogCompression::Zstd => Some(Codec::Zstd),
-            },
+            compresses_log: self.log.compress,
             seal: SealRules { size: self.seal.size.0, interval: self.seal.interval },
             timing: Timing::default(),
             tolerated_delay: self.tuning.tolerated_delay,

@@ -29,7 +29,7 @@ pub fn start(_: u64) -> Box<dyn Target> {
                 queue.push(now, PartitionId::default(), batch(Compression::None, first), ());
             queued.expect("the queue is empty");
         }
-        let packed = queue.pack(now, 0.0, 1 << 30, Some(Codec::Zstd), |_| Some(1 << 30));
+        let packed = queue.pack(now, 0.0, 1 << 30, true, |_| Some(1 << 30));
         packed.expect("an empty log has room").data.to_vec()
     };
     let committed = Committed { offset: Offset(1), leader_epoch: Some(1), metadata: "m".into() };

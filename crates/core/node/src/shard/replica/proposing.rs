@@ -57,10 +57,9 @@ impl ShardReplica {
                 continue;
             }
             let disk_room = |at_least| self.raft.room_to_propose(at_least);
-            let codec =
-                turn.config.log_codec.filter(|_| turn.out.version >= ClusterVersion::SECOND);
+            let compress = turn.config.compresses_log && turn.out.version >= ClusterVersion::SECOND;
             let Some(packed) =
-                self.proposal_queue.pack(turn.now, fullness, quota, codec, disk_room)
+                self.proposal_queue.pack(turn.now, fullness, quota, compress, disk_room)
             else {
                 break;
             };
