@@ -133,8 +133,10 @@ impl Sealer {
             self.dirty_since.get_or_insert(now);
         }
         let age = self.dirty_since.map(|since| now - since);
-        // Several ranges must fit in the quota, so that some can fill while others upload.
-        let large = shard.open_footprint(an_assignment_waits) >= self.rules.size.min(quota / 16);
+        // Several ranges must fit in the quota, so that some can fill while others upload. But in
+        // memory a range is as large as before it was compressed.
+        let footprint = shard.open_footprint(an_assignment_waits);
+        let large = footprint >= quota / 16 || footprint + shard.open_saving() >= self.rules.size;
         // Behind a backlog, cutting by age would only pile up small ranges and their checkpoints.
         let old = age.is_some_and(|age| age >= self.rules.interval) && shard.unsealed().is_empty();
         if self.cut_proposed.is_some() || !(large || old || self.is_urgent) {

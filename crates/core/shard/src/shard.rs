@@ -55,11 +55,11 @@ struct OpenRange {
     from: LogIndex,
     before: Option<Bytes>,
     record_bytes: u64,
-    /// As if nothing were compressed. A range is cut by this, so it is no larger in memory for
-    /// having records that compress well.
     footprint: u64,
     /// The part of that which its latest assignment takes.
     last_assignment: u64,
+    /// How much smaller its entries are for being compressed.
+    saved: u64,
     /// It holds something that a restore would miss. Assignments do not count: sealing a range
     /// brings a new assignment, so an idle shard would seal for ever.
     dirty: bool,
@@ -74,6 +74,7 @@ impl OpenRange {
             record_bytes: 0,
             footprint: 0,
             last_assignment: 0,
+            saved: 0,
             dirty: false,
             terms_and_memberships: 0,
         }
@@ -132,18 +133,14 @@ impl Shard {
         entry: &Entry,
         mut judged: impl FnMut(PartitionId, &Header, AppendOutcome),
     ) -> Result<Applied, Undecodable> {
+        self.open.footprint += footprint(entry.data.len());
         if entry.kind == EntryKind::Membership {
-            self.open.footprint += footprint(entry.data.len());
             self.open.count_term_or_membership();
             return Ok(Applied::Nothing);
         }
-        let decoded = command::decode(&entry.data)?;
-        self.open.footprint += footprint(match &decoded {
-            Decoded::Batches(body) => body.plain_size(),
-            _ => entry.data.len(),
-        });
-        Ok(match decoded {
+        Ok(match command::decode(&entry.data)? {
             Decoded::Batches(body) => {
+                self.open.saved += body.plain_size().saturating_sub(entry.data.len()) as u64;
                 self.entry_bytes += footprint(entry.data.len());
                 self.append_all(body.rows(), &mut judged)?;
                 Applied::Nothing
@@ -367,6 +364,11 @@ impl Shard {
     /// assignment, so a large one would make an idle shard seal for ever.
     pub(crate) fn open_footprint(&self, an_assignment_waits: bool) -> u64 {
         self.open.footprint - if an_assignment_waits { 0 } else { self.open.last_assignment }
+    }
+
+    /// What its footprint would be more, if nothing were compressed.
+    pub(crate) fn open_saving(&self) -> u64 {
+        self.open.saved
     }
 
     pub(crate) fn is_dirty(&self) -> bool {
