@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use weir_catalog::Command;
 use weir_log::Space;
 use weir_node::*;
+use weir_types::sample::noise;
 use weir_types::*;
 
 use crate::broker::*;
@@ -19,13 +20,17 @@ async fn with_large_assignments_and_no_bucket() -> Broker {
     broker
 }
 
-fn batch(size: usize) -> Batch {
-    BatchBuilder::default().record(Timestamp(1), &vec![0; size]).build()
+fn batch_of(value: &[u8]) -> Batch {
+    BatchBuilder::default().record(Timestamp(1), value).build()
 }
 
-async fn fill_with_records(broker: &mut Broker) {
-    for size in [50_000, 2000] {
-        while broker.send(batch(size)).await.is_ok() {}
+fn batch(size: usize) -> Batch {
+    batch_of(&noise(1, size))
+}
+
+async fn fill_with(broker: &mut Broker, large: Batch) {
+    for batch in [large, batch(2000)] {
+        while broker.send(batch.clone()).await.is_ok() {}
     }
 }
 
@@ -48,22 +53,25 @@ async fn topics_that_are_created_while_the_bucket_is_down_do_not_fill_the_log_fo
 
 #[tokio::test(start_paused = true)]
 async fn assignments_that_free_less_than_they_take_do_not_fill_the_log_for_good() {
-    let mut broker = with_large_assignments_and_no_bucket().await;
-    // Each new leader cuts a small range.
-    for boot_id in 3..8 {
-        broker.produce().await.unwrap();
-        broker = Broker::new(broker.disk, BootId(boot_id));
-        broker.held_uploads = Some(VecDeque::new());
-        broker.run().await;
+    // The smaller entries leave just room for the first checkpoint, which is not the largest.
+    for large in [batch(50_000), batch(3000), batch_of(&[0; 50_000])] {
+        let mut broker = with_large_assignments_and_no_bucket().await;
+        // Each new leader cuts a small range.
+        for boot_id in 3..8 {
+            broker.produce().await.unwrap();
+            broker = Broker::new(broker.disk, BootId(boot_id));
+            broker.held_uploads = Some(VecDeque::new());
+            broker.run().await;
+        }
+        fill_with(&mut broker, large).await;
+        assert_that_it_drains(broker).await;
     }
-    fill_with_records(&mut broker).await;
-    assert_that_it_drains(broker).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn one_large_commit_does_not_fill_the_log_for_good() {
     let mut broker = with_large_assignments_and_no_bucket().await;
-    fill_with_records(&mut broker).await;
+    fill_with(&mut broker, batch(50_000)).await;
     let partitions: Vec<_> = (0..12).map(|index| PartitionId::new(WIDE, index)).collect();
     broker.commit(&partitions, 4000).await;
     assert!(broker.commit(&partitions[..1], 0).await, "a small one still has room");

@@ -63,6 +63,8 @@ pub(crate) struct RaftCore {
     pub dismissed_at: Position,
     /// The quota kept out some of the last entries that a peer sent.
     pub is_full: bool,
+    /// The size of the newest checkpoint that is known to be coming.
+    pub coming_checkpoint: u64,
     /// The size of the last entries or checkpoint that it had no room for, until the node has seen it.
     pub lacks: u64,
     pub disks: Disks,
@@ -103,6 +105,7 @@ impl RaftCore {
             standing: Standing::Current,
             dismissed_at: Position::default(),
             is_full: false,
+            coming_checkpoint: 0,
             lacks: 0,
             disks: Disks::new(config.me, OwnDisk::default(), Registry::default()),
             clean_stop: None,

@@ -31,7 +31,9 @@ impl RaftCore {
         let LogStore { checkpoint: last, space, .. } = self.store();
         let (size, last_size) = (checkpoint.state.len() as u64, last.state.len() as u64);
         let freed = last_size + space.through(checkpoint.position.index);
-        let needed_after = if size > last_size { size + space.quota.left_to_others } else { 0 };
+        let next_size = size.max(self.coming_checkpoint);
+        let needed_after =
+            if size > last_size { next_size + space.quota.left_to_others } else { 0 };
         self.has_room_for_state(size + needed_after.saturating_sub(freed))
     }
 

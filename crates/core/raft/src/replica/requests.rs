@@ -56,6 +56,11 @@ impl Replica {
         }
     }
 
+    /// A later truncation will bring a checkpoint of this size. No earlier one takes the room for it.
+    pub fn expect_checkpoint(&mut self, bytes: usize) {
+        self.raft.coming_checkpoint = bytes as u64;
+    }
+
     /// Campaigns at once and keeps trying for a while: for the preferred leader of a new log.
     pub fn campaign(&mut self) {
         if self.leader().is_none() {

@@ -117,6 +117,7 @@ impl ShardReplica {
 
     pub fn checkpoint_encoded(&mut self, at: Position, state: Bytes) {
         self.shard.checkpoint_encoded(at.index, &state);
+        self.raft.expect_checkpoint(state.len());
         // Not at an earlier cut, which would displace a later truncation that waits for room.
         if at.index == self.truncate_at {
             self.raft.truncate(at, state);
