@@ -9,10 +9,10 @@ import tarfile
 import tempfile
 from pathlib import Path
 
-from confluent_kafka import TextTopic, TopicPartition
+from confluent_kafka import TopicPartition
 
 from cluster import ROOT, Cluster, wait_until, weir
-from traffic import Topic
+from traffic import TextTopic, Topic
 
 FIXTURES = sorted(ROOT.glob("fixtures/v*/cluster.tar.xz"))
 SETTINGS = {"log.capacity": "16MiB", "seal.interval": "1h"}
