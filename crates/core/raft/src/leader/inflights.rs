@@ -6,7 +6,7 @@
 //!
 //! A follower that is far behind is paced, or it would take from the producers whatever share of
 //! the links and disks it could get. It has a small piece on its way, and more only as the log
-//! grows.
+//! grows: twice as much, or little more than as much once its pieces begin to queue.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -19,12 +19,14 @@ use crate::Lane;
 const MAX_INFLIGHT_BYTES: u64 = 16 << 20;
 /// Little enough for a switch's queue to hold beside the live traffic.
 const SMALL_PIECE_BYTES: u64 = 256 << 10;
-/// A laggard may be sent entries this many times as fast as the log grows, so it always gains.
-const CATCH_UP_FACTOR: u64 = 2;
+/// A laggard may be sent entries this much faster than the log grows, in percent. So it always gains.
+const GAIN: u64 = 100;
+/// Whatever its pieces wait in, a link or a disk, live entries wait in too. That must soon carry the
+/// log's own rate in any case, but may have little more to give.
+const GAIN_IN_A_QUEUE: u64 = 20;
 
 pub(crate) struct Inflights {
-    /// The last index and the size of each unacknowledged append.
-    appends: VecDeque<(LogIndex, u64)>,
+    appends: VecDeque<Unacknowledged>,
     bytes: u64,
     lane: Lane,
     /// What a laggard may be sent without waiting for it to acknowledge the rest.
@@ -33,6 +35,12 @@ pub(crate) struct Inflights {
     owing_since: Moment,
     /// The follower has been asked whether these appends reached it.
     is_queried: bool,
+}
+
+struct Unacknowledged {
+    last: LogIndex,
+    bytes: u64,
+    sent_at: Moment,
 }
 
 impl Inflights {
@@ -66,8 +74,9 @@ impl Inflights {
     }
 
     /// Earns a laggard more than the log has grown by.
-    pub fn log_grew(&mut self, bytes: u64) {
-        self.allow(bytes * CATCH_UP_FACTOR);
+    pub fn log_grew(&mut self, now: Moment, round_trip: Duration, bytes: u64) {
+        let is_queueing = self.appends.front().is_some_and(|it| now - it.sent_at > round_trip);
+        self.allow(bytes + bytes * if is_queueing { GAIN_IN_A_QUEUE } else { GAIN } / 100);
     }
 
     /// Lifts a laggard's pace for as much as may be in flight.
@@ -87,15 +96,15 @@ impl Inflights {
             self.owing_since = now;
             self.is_queried = false;
         }
-        self.appends.push_back((last, bytes));
+        self.appends.push_back(Unacknowledged { last, bytes, sent_at: now });
         self.bytes += bytes;
         self.allowance = self.allowance.saturating_sub(bytes);
     }
 
     /// The follower has acknowledged this far.
     pub fn land(&mut self, now: Moment, through: LogIndex) {
-        while let Some((_, bytes)) = self.appends.pop_front_if(|(last, _)| *last <= through) {
-            self.bytes -= bytes;
+        while let Some(append) = self.appends.pop_front_if(|append| append.last <= through) {
+            self.bytes -= append.bytes;
             self.owing_since = now;
         }
     }
@@ -117,7 +126,7 @@ impl Inflights {
 
     /// Not always the latest append's: a probe that was taken in part is followed by its own rest.
     fn furthest(&self) -> Option<LogIndex> {
-        self.appends.iter().map(|&(last, _)| last).max()
+        self.appends.iter().map(|append| append.last).max()
     }
 
     /// Takes all that is on its way for lost.
@@ -130,6 +139,27 @@ impl Inflights {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The laggard's disk takes one and a half times what the log grows by, a millisecond at a time.
+    #[test]
+    fn a_laggard_gets_all_of_a_disk_that_has_little_to_spare_and_does_not_fill_its_queue() {
+        const GROWTH: u64 = 40_000;
+        let mut inflights = Inflights::new(Moment::START);
+        let (mut sent, mut written) = (0, 0);
+        for ms in 0..5000 {
+            let now = Moment::START + Duration::from_millis(ms);
+            inflights.log_grew(now, Duration::from_millis(10), GROWTH);
+            while inflights.has_room_on(Lane::Bulk) {
+                let bytes = inflights.piece_bytes_on(Lane::Bulk);
+                sent += bytes;
+                inflights.book(now, Lane::Bulk, LogIndex(sent), bytes);
+            }
+            written = sent.min(written + GROWTH * 3 / 2);
+            inflights.land(now, LogIndex(written));
+            assert!(sent - written < 1 << 20, "{} bytes wait after {ms} ms", sent - written);
+        }
+        assert!(written > 5000 * GROWTH * 14 / 10);
+    }
 
     /// A follower took only the start of a long append, and was then sent a shorter one.
     #[test]

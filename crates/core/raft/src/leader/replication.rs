@@ -46,7 +46,8 @@ impl Replication {
 
     /// The leader has added an entry of this kind and footprint to its log.
     pub(super) fn on_proposal(&mut self, raft: &mut RaftCore, kind: EntryKind, bytes: u64) {
-        self.followers.all_mut().for_each(|follower| follower.inflights.log_grew(bytes));
+        let (now, round_trip) = (raft.now, raft.config.timing.round_trip());
+        self.followers.all_mut().for_each(|it| it.inflights.log_grew(now, round_trip, bytes));
         if kind == EntryKind::Membership {
             self.followers.enrol(raft);
         }
