@@ -4,8 +4,9 @@
 //! ranges and the catalog's recorded end, so a new leader simply starts over. Its uploads then get
 //! new names, and the catalog records whichever `Seal` reaches it first.
 //!
-//! Only the newest range goes up at a [`Pace`], and only if the sealer cut it itself. So a backlog
-//! drains as fast as the bucket allows, and a partition that is moving never waits for a pace.
+//! An upload has a [`Pace`], since a burst would delay acknowledgements. That of a backlog is several
+//! times the shard's rate, and there is none once producers are waiting for room, or for a range that a
+//! move has cut.
 //!
 //! Ranges are recorded in order, but need not be uploaded so. While the oldest is being read back,
 //! any that is in memory goes up. Otherwise a new range would leave memory while it waited its turn,
@@ -48,6 +49,12 @@ impl SealRules {
         let at_slowest = Duration::from_secs_f64(bytes as f64 / SLOWEST_UPLOAD);
         Pace { bytes, over: (age * 3 / 4).min(at_slowest).min(self.longest_pace()) }
     }
+
+    /// Three times as fast as the range filled, and two go at once.
+    fn pace_in_a_backlog(self, range: &Range) -> Option<Pace> {
+        let Pace { bytes, over } = self.pace(range.record_bytes, range.age?);
+        Some(Pace { bytes, over: over * 4 / 9 })
+    }
 }
 
 pub struct Sealer {
@@ -68,9 +75,11 @@ pub struct Sealer {
     pacing: Pacing,
     /// A cut has come while an upload was keeping to its pace.
     must_hurry: bool,
+    /// Producers are not being held back for want of room.
+    pub has_time: bool,
 }
 
-/// Of the newest range's upload. Each earlier one has been hurried.
+/// Of the newest range's upload, if it is the only one. The next cut hurries it.
 #[derive(Clone, Copy, Default, PartialEq)]
 enum Pacing {
     #[default]
@@ -118,6 +127,7 @@ impl Sealer {
             uploaded: BTreeMap::new(),
             pacing: Pacing::None,
             must_hurry: false,
+            has_time: false,
         }
     }
 
@@ -228,7 +238,11 @@ impl Sealer {
         });
         upload.retry_at = Moment::NEVER;
         let runs = upload.runs.clone();
-        let pace = if to == shard.last_cut() { self.take_pace() } else { None };
+        let is_alone = range.from == recorded && to == shard.last_cut();
+        let pace = match is_alone {
+            true => self.take_pace(),
+            false => self.rules.pace_in_a_backlog(range).filter(|_| self.has_time),
+        };
         Some(SealStep::Upload { range, runs, checkpoint, pace })
     }
 

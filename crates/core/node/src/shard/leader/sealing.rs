@@ -7,7 +7,7 @@ use std::time::Duration;
 use weir_catalog::{Catalog, Command as CatalogCommand};
 use weir_index::{Attempt, BucketError, RangeName, Upload};
 use weir_raft::Replica;
-use weir_shard::{SealStep, Sealer, Shard, Tail};
+use weir_shard::{Room, SealStep, Sealer, Shard, Tail};
 use weir_types::{Incarnation, LogIndex, Moment, ShardId, Term};
 
 use crate::catalog_copy::proposals::Purpose;
@@ -38,6 +38,7 @@ impl Sealing {
         shard: &Shard,
         replica: &mut Replica,
     ) {
+        self.sealer.has_time = replica.fullness() < Room::SLOW_FROM;
         // No disk can give these records back, so this leader's memory has the only copy.
         if replica.damage_to_outlive().is_some_and(|index| index > shard.last_cut()) {
             self.sealer.cut_soon();
