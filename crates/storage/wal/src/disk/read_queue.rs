@@ -3,34 +3,45 @@
 //! On a cloud volume reads and writes share one queue, so a write waits for every byte that was asked
 //! for before it. Readers therefore wait here, where they delay nobody, and not in the disk.
 //!
-//! Invariant: however many threads read, a write finds at most [`BYTES_IN_FLIGHT`] of theirs ahead of
-//! it. So they get the bandwidth that the writes leave, and nobody need know how much that is.
+//! Invariant: however many threads read, a write finds few of their bytes ahead of it: one small read on
+//! a quick disk, and [`MOST_IN_FLIGHT`] more on any. So they get the bandwidth that the writes leave, and
+//! nobody need know how much that is.
 
 #![expect(clippy::disallowed_methods, reason = "this is the real disk")]
 
 use std::io;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
 use super::{BlockRead, DiskFile, SMALL_READ};
 
-/// This takes half a millisecond of a disk of 250 MB/s. And on one that needs a millisecond for any
-/// request, it still lets 130 MB/s through.
-const BYTES_IN_FLIGHT: usize = 2 * SMALL_READ;
-/// Enough to keep that much in flight, in the fragments of a busy log.
-const THREADS_PER_READER: usize = 4;
+/// In bytes a second. Enough is kept in flight for this rate, at the latency of the disk when it is idle.
+/// More would only wait in its queue.
+const WANTED_RATE: f64 = 128e6;
+const MOST_IN_FLIGHT: usize = 256 << 10;
+const MOST_THREADS_PER_READER: usize = 8;
 
+/// Reads do not start in order of arrival. On a busy machine, all would then wait for the thread that is
+/// next to be given a processor.
 #[derive(Default)]
 pub struct ReadQueue {
-    turns: Mutex<Turns>,
-    changed: Condvar,
+    state: Mutex<InFlight>,
+    has_room: Condvar,
 }
 
-/// Reads start in order of arrival, so that small ones cannot starve a large one.
 #[derive(Default)]
-struct Turns {
-    arrived: u64,
-    started: u64,
-    bytes_in_flight: usize,
+struct InFlight {
+    bytes: usize,
+    /// Of all reads so far. Recent ones would tell of the queue that they made themselves.
+    quickest: Option<Duration>,
+}
+
+impl InFlight {
+    /// No read starts while this much is in flight.
+    fn limit(&self) -> usize {
+        let latency = self.quickest.unwrap_or_default().as_secs_f64();
+        ((latency * WANTED_RATE) as usize).clamp(1, MOST_IN_FLIGHT)
+    }
 }
 
 impl ReadQueue {
@@ -40,8 +51,10 @@ impl ReadQueue {
         reads: Vec<BlockRead>,
         read: impl Fn(BlockRead) -> io::Result<()> + Sync,
     ) -> io::Result<()> {
-        let (helpers, left) =
-            (1..reads.len().min(THREADS_PER_READER), Mutex::new(reads.into_iter()));
+        let bytes: usize = reads.iter().map(|it| it.buffer.len()).sum();
+        let to_keep_busy = (lock(&self.state).limit() * reads.len()).div_ceil(bytes.max(1));
+        let helpers = 1..to_keep_busy.min(reads.len()).min(MOST_THREADS_PER_READER);
+        let left = Mutex::new(reads.into_iter());
         let work = || {
             let mut next = std::iter::from_fn(|| lock(&left).next());
             next.try_for_each(|it| self.in_turn(it.buffer.len(), || read(it)))
@@ -57,20 +70,15 @@ impl ReadQueue {
 
     fn in_turn<T>(&self, bytes: usize, read: impl FnOnce() -> T) -> T {
         assert!(bytes <= SMALL_READ, "a read is cut into parts before it is queued");
-        let mut turns = lock(&self.turns);
-        let mine = turns.arrived;
-        turns.arrived += 1;
-        while turns.started != mine || turns.bytes_in_flight + bytes > BYTES_IN_FLIGHT {
-            turns = self.changed.wait(turns).unwrap_or_else(PoisonError::into_inner);
-        }
-        turns.started += 1;
-        turns.bytes_in_flight += bytes;
-        drop(turns);
-        self.changed.notify_all();
-
+        let waited = self.has_room.wait_while(lock(&self.state), |it| it.bytes >= it.limit());
+        waited.unwrap_or_else(PoisonError::into_inner).bytes += bytes;
+        let began = Instant::now();
         let outcome = read();
-        lock(&self.turns).bytes_in_flight -= bytes;
-        self.changed.notify_all();
+        let (took, mut state) = (began.elapsed(), lock(&self.state));
+        state.bytes -= bytes;
+        state.quickest = Some(state.quickest.map_or(took, |quickest| quickest.min(took)));
+        drop(state);
+        self.has_room.notify_all();
         outcome
     }
 }
@@ -114,22 +122,29 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 #[cfg(test)]
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-    use std::time::Duration;
 
     use super::*;
+
+    #[test]
+    fn a_disk_has_no_more_in_flight_than_its_latency_calls_for() {
+        let limit =
+            |micros| InFlight { bytes: 0, quickest: Some(Duration::from_micros(micros)) }.limit();
+        assert!(limit(100) < 16 << 10 && limit(1000) > 100 << 10);
+        assert_eq!(limit(50_000), MOST_IN_FLIGHT);
+    }
 
     #[test]
     fn many_readers_together_keep_within_the_bytes_in_flight_and_all_get_through() {
         let (queue, in_flight) = (ReadQueue::default(), AtomicUsize::new(0));
         let read = |BlockRead { buffer, .. }: BlockRead| {
-            assert!(in_flight.fetch_add(buffer.len(), SeqCst) + buffer.len() <= BYTES_IN_FLIGHT);
-            std::thread::sleep(Duration::from_micros(200));
+            assert!(in_flight.fetch_add(buffer.len(), SeqCst) < MOST_IN_FLIGHT);
+            std::thread::sleep(Duration::from_millis(3));
             buffer.fill(1);
             in_flight.fetch_sub(buffer.len(), SeqCst);
             Ok(())
         };
         std::thread::scope(|scope| {
-            for size in [4096, 20_000, 40_000, SMALL_READ, SMALL_READ] {
+            for size in [12_000, 20_000, 40_000, SMALL_READ, SMALL_READ] {
                 let (queue, read) = (&queue, &read);
                 scope.spawn(move || {
                     let mut memory = vec![0; 1 << 20];
