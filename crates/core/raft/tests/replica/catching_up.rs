@@ -101,3 +101,34 @@ fn a_follower_with_a_stalled_disk_is_sent_nothing_twice() {
     (0..100).for_each(|_| load(&mut cluster, 60));
     assert!(sent_to(&cluster, B) < 101 * ENTRY_BYTES + 20_000);
 }
+
+#[test]
+fn a_restart_is_caught_up_with_from_memory_on_both_sides() {
+    let mut cluster = Cluster::with_quota(1, 3, &[A, B, C], 1 << 30);
+    (0..500).for_each(|_| load(&mut cluster, 1));
+    cluster.kill(C);
+    (0..500).for_each(|_| load(&mut cluster, 2));
+    cluster.brokers[C].disk.hands_over_entries = true;
+    cluster.start(C);
+    cluster.run(1);
+    assert!(cluster.replica(C).applied().0 < 250, "it applies a little at a time");
+    let x = cluster.commit(10);
+    cluster.run_until(1000, |cluster| cluster.has_applied(C, x));
+    assert_eq!(cluster.tally.reads, 0);
+}
+
+#[test]
+fn a_replica_that_applies_from_a_slow_disk_skips_what_is_sealed() {
+    let mut cluster = Cluster::with_quota(1, 3, &[A, B, C], 1 << 30);
+    (0..500).for_each(|_| load(&mut cluster, 1));
+    cluster.run(200);
+    let sealed = cluster.brokers[A].machine.clone();
+    cluster.kill(C);
+    cluster.start(C);
+    cluster.brokers[C].reads_stalled_until = u64::MAX;
+    let x = cluster.commit(10);
+    cluster.run(200);
+    assert!(!cluster.has_applied(C, x));
+    cluster.replica(C).replace_checkpoint(sealed.position, sealed.digest);
+    cluster.run_until(100, |cluster| cluster.has_applied(C, x));
+}

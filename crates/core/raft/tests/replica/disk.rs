@@ -20,6 +20,8 @@ pub struct Disk {
     /// Lost with the power, and never part of an image.
     pub is_marked: bool,
     pub damage: Damage,
+    /// Recovery has the memory to hand over every entry.
+    pub hands_over_entries: bool,
 }
 
 impl Disk {
@@ -131,7 +133,7 @@ impl Disk {
             footprints: (self.entries.chunks(3))
                 .map(|run| (run[run.len() - 1].position.index, used(run)))
                 .collect(),
-            newest_entries: Vec::new(),
+            newest_entries: if self.hands_over_entries { self.entries.clone() } else { Vec::new() },
             damage: self.damage.clone(),
             checkpoint,
             dismissed_at: self.dismissed_at,

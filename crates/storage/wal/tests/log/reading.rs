@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Mutex;
 
 use weir_log::{Damage, ReadError};
-use weir_wal::{Disk, DiskFile, LogError};
+use weir_wal::{Disk, DiskFile, LogError, LogMemory};
 
 use super::*;
 
@@ -220,5 +220,20 @@ fn a_replica_is_read_back_without_the_bytes_of_those_that_it_shares_the_disk_wit
         let needed: usize = read.iter().map(|entry| entry.data.len()).sum();
         let ratio = (disk.bytes_read() - before) as f64 / needed as f64;
         assert!(ratio < 1.05, "{ratio} bytes were read for each, in pieces of {piece}");
+    }
+}
+
+#[test]
+fn recovery_hands_over_the_newest_entries_that_it_has_memory_for() {
+    let (disk, mut log) = seeded();
+    append(&mut log, B, 1, 1..=10, 1000);
+    drop(log);
+    // Each start begins a live range.
+    append(&mut open(&disk).0, B, 1, 11..=20, 1000);
+    for (memory, first) in [(0, 21), (5500, 16), (15_500, 6), (1 << 20, 1)] {
+        let memory = LogMemory { newest_entries: memory, ..LogMemory::default() };
+        let config = LogConfig { memory, ..config(CAPACITY) };
+        let (_, recovered) = Log::open(Arc::new(disk.clone()), config).unwrap();
+        assert_eq!(recovered[&B].newest_entries, entries(B, 1, first..=20, 1000));
     }
 }
