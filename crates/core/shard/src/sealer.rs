@@ -21,7 +21,7 @@ use weir_types::{LogIndex, Moment, TopicId};
 
 use crate::{Range, Shard, ShardCommand, Tail};
 
-/// A backlog drains several ranges at a time, within two ranges' worth of memory.
+/// A backlog drains several ranges at a time, if the tail has the memory.
 const UPLOADS_AT_ONCE: usize = 8;
 /// A small range takes as long as a large one, the slowest of its PUTs, so more must go at once.
 const LEAST_UPLOAD_MEMORY: u64 = 4 << 20;
@@ -50,10 +50,10 @@ impl SealRules {
         Pace { bytes, over: (age * 3 / 4).min(at_slowest).min(self.longest_pace()) }
     }
 
-    /// Three times as fast as the range filled, and two go at once.
+    /// Four times as fast as the range filled.
     fn pace_in_a_backlog(self, range: &Range) -> Option<Pace> {
         let Pace { bytes, over } = self.pace(range.record_bytes, range.age?);
-        Some(Pace { bytes, over: over * 4 / 9 })
+        Some(Pace { bytes, over: over / 3 })
     }
 }
 
@@ -270,12 +270,16 @@ impl Sealer {
     /// The `oldest` that has not begun, if it is in memory. A later one goes only while the bucket has
     /// nothing else to do, since it frees no room in the log.
     fn next_to_begin(&self, tail: &Tail, oldest: LogIndex) -> Option<LogIndex> {
-        let most =
-            LEAST_UPLOAD_MEMORY.max(self.rules.size * 3 / 2).min(tail.largest_range() * 3 / 2);
-        let has_room = self.uploading.values().map(|upload| upload.bytes).sum::<u64>() <= most;
-        let may_skip = self.uploading.is_empty() && self.uploaded.len() < MOST_UPLOADED_AHEAD;
         let ready = tail.in_memory().filter(|&to| to >= oldest && !self.has_begun(to));
-        ready.min().filter(|&to| if to == oldest { has_room } else { may_skip })
+        let to = ready.min()?;
+        let under_way: u64 = self.uploading.values().map(|upload| upload.bytes).sum();
+        let has_room = under_way <= LEAST_UPLOAD_MEMORY.max(self.rules.size * 3 / 2)
+            && under_way + tail.memory_of(to)? <= tail.largest_range();
+        let may_begin = match to == oldest {
+            true => self.uploading.is_empty() || has_room,
+            false => self.uploading.is_empty() && self.uploaded.len() < MOST_UPLOADED_AHEAD,
+        };
+        may_begin.then_some(to)
     }
 }
 

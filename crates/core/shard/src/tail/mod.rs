@@ -29,7 +29,7 @@ use crate::{
     AppendOutcome, Contents, FollowerTail, ReadBack, RecentEntries, Records, Shard, Slab, SlabOrder,
 };
 
-/// The open one, two that are being uploaded, the next to be, and one for readers.
+/// The open one, one that is being uploaded, its packed copy, the next to be, and one for readers.
 const RANGES_IN_A_BUDGET: u64 = 5;
 /// In multiples of `seal.size`. Holding more would save little, whatever the budget.
 const MOST_HELD: u64 = 12;
@@ -51,6 +51,8 @@ pub struct Tail {
     read_back_at: Moment,
     /// What that range will take.
     reserved: u64,
+    /// The most that the packed copies of the ranges that are being uploaded take.
+    packed: u64,
     /// Tells a read-back that this tail is still there.
     alive: Arc<()>,
     scraps: Scraps,
@@ -71,7 +73,7 @@ pub struct Loading;
 impl Tail {
     pub fn new(budget: u64, seal_size: u64, recent: RecentEntries) -> Self {
         let inherited = if recent.is_empty() { Inherited::Gone } else { Inherited::Packed(recent) };
-        let (open, closed, warm, wanted, reserved, alive, scraps) = Default::default();
+        let (open, closed, warm, wanted, reserved, packed, alive, scraps) = Default::default();
         let read_back_at = Moment::START;
         Self {
             budget,
@@ -83,6 +85,7 @@ impl Tail {
             wanted,
             read_back_at,
             reserved,
+            packed,
             alive,
             scraps,
         }
@@ -181,13 +184,19 @@ impl Tail {
         next: Option<LogIndex>,
     ) {
         self.closed.held.clear();
-        self.closed.held.extend(uploading.chain(next));
+        self.closed.held.extend(uploading);
+        self.packed = self.closed.held.iter().filter_map(|&to| self.memory_of(to)).sum();
+        self.closed.held.extend(next);
         self.wanted.by_sealer = next;
     }
 
     /// The closed ranges that are in memory, in no order.
     pub(crate) fn in_memory(&self) -> impl Iterator<Item = LogIndex> {
         self.closed.iter().map(|range| range.to)
+    }
+
+    pub(crate) fn memory_of(&self, to: LogIndex) -> Option<u64> {
+        Some(self.closed.get(to)?.contents.memory())
     }
 
     /// The range must be in memory.
@@ -331,7 +340,8 @@ impl Tail {
     }
 
     fn memory_beside_closed(&self) -> u64 {
-        self.open.memory() + self.reserved + self.inherited().map(Contents::memory).sum::<u64>()
+        let inherited: u64 = self.inherited().map(Contents::memory).sum();
+        self.open.memory() + self.reserved + self.packed + inherited
     }
 
     fn unpack_inherited(&mut self) -> Option<ReadBack> {

@@ -167,7 +167,7 @@ fn seal_of(range: &Range) -> Seal {
 #[test]
 fn an_outage_that_fits_in_memory_costs_no_read_of_the_log() {
     let mut leader = Leader::new(1.0);
-    leader.run(4 * RANGE);
+    leader.run(3 * RANGE);
     leader.bucket_speed = 10.0;
     leader.run(4 * RANGE);
     assert!(leader.backlog() < 2 * RANGE);
