@@ -2,6 +2,7 @@
 
 mod file;
 mod memory;
+mod read_limit;
 mod read_queue;
 
 use std::io;

@@ -3,9 +3,8 @@
 //! On a cloud volume reads and writes share one queue, so a write waits for every byte that was asked
 //! for before it. Readers therefore wait here, where they delay nobody, and not in the disk.
 //!
-//! Invariant: however many threads read, a write finds few of their bytes ahead of it: one small read on
-//! a quick disk, and [`MOST_IN_FLIGHT`] more on any. So they get the bandwidth that the writes leave, and
-//! nobody need know how much that is.
+//! Invariant: however many threads read, together they keep within one [`ReadLimit`]. So they get the
+//! bandwidth that the writes leave, and nobody need know how much that is. A write never waits here.
 
 #![expect(clippy::disallowed_methods, reason = "this is the real disk")]
 
@@ -13,35 +12,28 @@ use std::io;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
+use super::read_limit::ReadLimit;
 use super::{BlockRead, DiskFile, SMALL_READ};
 
-/// In bytes a second. Enough is kept in flight for this rate, at the latency of the disk when it is idle.
-/// More would only wait in its queue.
-const WANTED_RATE: f64 = 128e6;
-const MOST_IN_FLIGHT: usize = 256 << 10;
 const MOST_THREADS_PER_READER: usize = 8;
+/// With no write for this long, as in a full log, reads have the disk to themselves.
+const IDLE_AFTER: Duration = Duration::from_millis(20);
 
 /// Reads do not start in order of arrival. On a busy machine, all would then wait for the thread that is
 /// next to be given a processor.
 #[derive(Default)]
 pub struct ReadQueue {
-    state: Mutex<InFlight>,
+    traffic: Mutex<Traffic>,
     has_room: Condvar,
 }
 
 #[derive(Default)]
-struct InFlight {
-    bytes: usize,
-    /// Of all reads so far. Recent ones would tell of the queue that they made themselves.
-    quickest: Option<Duration>,
-}
-
-impl InFlight {
-    /// No read starts while this much is in flight.
-    fn limit(&self) -> usize {
-        let latency = self.quickest.unwrap_or_default().as_secs_f64();
-        ((latency * WANTED_RATE) as usize).clamp(1, MOST_IN_FLIGHT)
-    }
+struct Traffic {
+    limit: ReadLimit,
+    /// The bytes of the reads.
+    in_flight: usize,
+    last_read_ended: Option<Instant>,
+    last_write_ended: Option<Instant>,
 }
 
 impl ReadQueue {
@@ -52,7 +44,7 @@ impl ReadQueue {
         read: impl Fn(BlockRead) -> io::Result<()> + Sync,
     ) -> io::Result<()> {
         let bytes: usize = reads.iter().map(|it| it.buffer.len()).sum();
-        let to_keep_busy = (lock(&self.state).limit() * reads.len()).div_ceil(bytes.max(1));
+        let to_keep_busy = (lock(&self.traffic).limit.bytes() * reads.len()).div_ceil(bytes.max(1));
         let helpers = 1..to_keep_busy.min(reads.len()).min(MOST_THREADS_PER_READER);
         let left = Mutex::new(reads.into_iter());
         let work = || {
@@ -70,16 +62,32 @@ impl ReadQueue {
 
     fn in_turn<T>(&self, bytes: usize, read: impl FnOnce() -> T) -> T {
         assert!(bytes <= SMALL_READ, "a read is cut into parts before it is queued");
-        let waited = self.has_room.wait_while(lock(&self.state), |it| it.bytes >= it.limit());
-        waited.unwrap_or_else(PoisonError::into_inner).bytes += bytes;
-        let began = Instant::now();
+        let is_full = |traffic: &mut Traffic| traffic.in_flight >= traffic.limit.bytes();
+        let waited = self.has_room.wait_while(lock(&self.traffic), is_full);
+        waited.unwrap_or_else(PoisonError::into_inner).in_flight += bytes;
         let outcome = read();
-        let (took, mut state) = (began.elapsed(), lock(&self.state));
-        state.bytes -= bytes;
-        state.quickest = Some(state.quickest.map_or(took, |quickest| quickest.min(took)));
-        drop(state);
+
+        let (now, mut traffic) = (Instant::now(), lock(&self.traffic));
+        let Traffic { limit, in_flight, last_read_ended, last_write_ended } = &mut *traffic;
+        if last_write_ended.is_none_or(|ended| now - ended > IDLE_AFTER) {
+            limit.delayed_nobody(*in_flight);
+        }
+        (*in_flight, *last_read_ended) = (*in_flight - bytes, Some(now));
+        drop(traffic);
         self.has_room.notify_all();
         outcome
+    }
+
+    fn note_write(&self, began: Instant) {
+        // A reader that has the lock may be waiting for a processor, and one write more tells little.
+        let Ok(mut traffic) = self.traffic.try_lock() else { return };
+        let (now, in_flight) = (Instant::now(), traffic.in_flight);
+        traffic.last_write_ended = Some(now);
+        if in_flight > 0 || traffic.last_read_ended > Some(began) {
+            traffic.limit.wrote_among_reads(now - began, in_flight);
+        } else {
+            traffic.limit.wrote_alone(now - began);
+        }
     }
 }
 
@@ -103,7 +111,8 @@ impl<F: DiskFile> DiskFile for QueuedFile<F> {
     }
 
     fn write_at(&self, at: u64, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_at(at, bytes)
+        let began = Instant::now();
+        self.file.write_at(at, bytes).inspect(|()| self.queue.note_write(began))
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -124,20 +133,13 @@ mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
     use super::*;
-
-    #[test]
-    fn a_disk_has_no_more_in_flight_than_its_latency_calls_for() {
-        let limit =
-            |micros| InFlight { bytes: 0, quickest: Some(Duration::from_micros(micros)) }.limit();
-        assert!(limit(100) < 16 << 10 && limit(1000) > 100 << 10);
-        assert_eq!(limit(50_000), MOST_IN_FLIGHT);
-    }
+    use crate::disk::read_limit::MOST_BYTES;
 
     #[test]
     fn many_readers_together_keep_within_the_bytes_in_flight_and_all_get_through() {
         let (queue, in_flight) = (ReadQueue::default(), AtomicUsize::new(0));
         let read = |BlockRead { buffer, .. }: BlockRead| {
-            assert!(in_flight.fetch_add(buffer.len(), SeqCst) < MOST_IN_FLIGHT);
+            assert!(in_flight.fetch_add(buffer.len(), SeqCst) < MOST_BYTES);
             std::thread::sleep(Duration::from_millis(3));
             buffer.fill(1);
             in_flight.fetch_sub(buffer.len(), SeqCst);
