@@ -86,7 +86,11 @@ impl<M: Machine<Event: Send> + Send + 'static> Driver<M> {
                 return self.run_on(&thread);
             }
 
-            let wake = self.machine.next_wake(now);
+            let (mut wake, paced_until) = (self.machine.next_wake(now), self.machine.paced_until());
+            if paced_until > now {
+                self.inbox.promise_a_look(paced_until);
+                wake = wake.min(paced_until);
+            }
             // The thread's other tasks and sockets are served only while this task waits.
             if wake <= now || !self.inbox.is_empty() {
                 tokio::task::yield_now().await;

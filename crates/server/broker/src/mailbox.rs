@@ -7,16 +7,20 @@ use std::future::poll_fn;
 use std::sync::{Mutex, MutexGuard};
 use std::task::{Poll, Waker};
 
+use weir_types::Moment;
+
 pub(crate) struct Mailbox<T>(Mutex<Contents<T>>);
 
 struct Contents<T> {
     items: Vec<T>,
     receiver: Option<Waker>,
+    /// The receiver has promised to look then, whether it is woken or not.
+    next_look: Moment,
 }
 
 impl<T> Default for Mailbox<T> {
     fn default() -> Self {
-        Self(Mutex::new(Contents { items: Vec::new(), receiver: None }))
+        Self(Mutex::new(Contents { items: Vec::new(), receiver: None, next_look: Moment::START }))
     }
 }
 
@@ -34,6 +38,20 @@ impl<T> Mailbox<T> {
     /// For what can wait until the receiver wakes for another reason.
     pub fn post_quietly(&self, item: T) {
         self.lock().items.push(item);
+    }
+
+    /// For what can wait for the look that the receiver has promised, if that is still to come.
+    pub fn post_for_next_look(&self, now: Moment, item: T) {
+        let mut contents = self.lock();
+        if now < contents.next_look {
+            return contents.items.push(item);
+        }
+        drop(contents);
+        self.post([item]);
+    }
+
+    pub fn promise_a_look(&self, at: Moment) {
+        self.lock().next_look = at;
     }
 
     pub fn is_empty(&self) -> bool {
@@ -62,5 +80,42 @@ impl<T> Mailbox<T> {
 
     fn lock(&self) -> MutexGuard<'_, Contents<T>> {
         self.0.lock().expect("a panic ends the process")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+    use std::task::{Context, Wake};
+    use std::time::Duration;
+
+    use super::*;
+
+    #[derive(Default)]
+    struct Wakes(AtomicUsize);
+
+    impl Wake for Wakes {
+        fn wake(self: Arc<Self>) {
+            self.0.fetch_add(1, Relaxed);
+        }
+    }
+
+    #[test]
+    fn only_what_comes_before_a_promised_look_wakes_nobody() {
+        let (mailbox, wakes) = (Mailbox::default(), Arc::<Wakes>::default());
+        let (waker, look) = (wakes.clone().into(), Moment::START + Duration::from_millis(1));
+        let arrival = std::pin::pin!(mailbox.arrival());
+        assert!(arrival.poll(&mut Context::from_waker(&waker)).is_pending());
+        mailbox.promise_a_look(look);
+
+        mailbox.post_for_next_look(Moment::START, "early");
+        assert_eq!(wakes.0.load(Relaxed), 0);
+        mailbox.post_for_next_look(look, "late");
+        assert_eq!(wakes.0.load(Relaxed), 1);
+
+        let mut taken = Vec::new();
+        mailbox.take(&mut taken);
+        assert_eq!(taken, ["early", "late"]);
     }
 }

@@ -36,6 +36,12 @@ pub trait Machine {
 
     fn next_wake(&self, now: Moment) -> Moment;
 
+    /// Until then it would only queue an event that [waits for the pace](ShardEvent::waits_for_the_pace).
+    /// So a driver need not wake it for one, if it gives it a turn then.
+    fn paced_until(&self) -> Moment {
+        Moment::START
+    }
+
     /// Its part of the broker's sample.
     fn sample(&mut self) -> Sample;
 }
@@ -97,6 +103,11 @@ impl From<Event> for Envelope {
 }
 
 impl ShardEvent {
+    /// A batch waits for the next entry, and so does a read, which that entry's commit confirms.
+    pub fn waits_for_the_pace(&self) -> bool {
+        matches!(self, Self::Produce(_) | Self::Read(..))
+    }
+
     pub(crate) fn to(self, shard: ShardId) -> Envelope {
         Envelope::Shard(shard, self)
     }

@@ -337,6 +337,10 @@ impl Machine for ShardMachine {
         replica.min(self.housekeeping_at).min(self.commits.next_wake())
     }
 
+    fn paced_until(&self) -> Moment {
+        self.placement.replica.as_ref().map_or(Moment::START, |it| it.next_entry_at)
+    }
+
     fn sample(&mut self) -> Sample {
         let Surroundings { view, out, .. } = &self.around;
         Sample::of_shard(&out.metrics, &view.catalog, self.placement.replica.as_ref())

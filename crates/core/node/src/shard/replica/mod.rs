@@ -40,6 +40,8 @@ pub(crate) struct ShardReplica {
     pub raft: Replica,
     /// Something changed that the other brokers should hear of at once.
     pub has_news: bool,
+    /// When `entry_pace` allows the next entry.
+    pub next_entry_at: Moment,
     shard: Shard,
     recent: RecentEntries,
     leader: Option<ShardLeader>,
@@ -47,8 +49,6 @@ pub(crate) struct ShardReplica {
     draining: Draining,
     proposal_queue: ProposalQueue<ReplySlot>,
     in_flight: InFlight,
-    /// When `entry_pace` allows the next entry.
-    next_entry_at: Moment,
     stepped_down_at: Moment,
     /// A term that it won with a log that ends before the shard's recorded history.
     outdated_in: Option<Term>,
@@ -64,6 +64,7 @@ impl ShardReplica {
             incarnation,
             raft,
             has_news: false,
+            next_entry_at: Moment::START,
             // A stand-in: the replica hands over its checkpoint before its first entry.
             shard: Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("just encoded"),
             recent: RecentEntries::default(),
@@ -72,7 +73,6 @@ impl ShardReplica {
             draining: Draining::NotNeeded,
             proposal_queue: ProposalQueue::default(),
             in_flight: InFlight::default(),
-            next_entry_at: Moment::START,
             stepped_down_at: Moment::START,
             outdated_in: None,
             download: CheckpointDownload::default(),
