@@ -80,6 +80,11 @@ pub async fn lose_the_catalog(world: &Rc<World>, fate: Fate) {
     world.note(format_args!("{victims:?} will be {fate:?}"));
     world.oracle.borrow_mut().lose_the_catalog();
     let lasts = run_ahead(world, &cluster, &victims).await;
+    // The planner may have replaced one that was cut off meanwhile, and the rest be no majority.
+    let mut wanted = cluster.processes().map(|it| it.node_client.view().catalog.voters());
+    if wanted.any(|it| it != catalog.voters() && it.intersection(&victims).count() <= it.len() / 2) {
+        return faults::calm(world);
+    }
     note_lost_logs(&cluster, &victims, fate);
 
     let strike = |machine| Strike { world, cluster: cluster.clone(), machine, lasts };
