@@ -47,6 +47,9 @@ pub(crate) fn place(
         ring.iter_mut().filter(|broker| broker.id == id).for_each(|broker| broker.load += 1);
     }
     let replicas = replicas.min(ring.len());
+    if replicas == 0 {
+        return vec![Vec::new(); shards.len()];
+    }
     // Cluster version 1 deals them all in one round.
     let round_of =
         |shard| if version >= ClusterVersion::SECOND { shard / brokers.len() } else { 0 };

@@ -82,7 +82,8 @@ pub async fn lose_the_catalog(world: &Rc<World>, fate: Fate) {
     let lasts = run_ahead(world, &cluster, &victims).await;
     // The planner may have replaced one that was cut off meanwhile, and the rest be no majority.
     let mut wanted = cluster.processes().map(|it| it.node_client.view().catalog.voters());
-    if wanted.any(|it| it != catalog.voters() && it.intersection(&victims).count() <= it.len() / 2) {
+    if wanted.any(|it| it != catalog.voters() && it.intersection(&victims).count() <= it.len() / 2)
+    {
         return faults::calm(world);
     }
     note_lost_logs(&cluster, &victims, fate);
