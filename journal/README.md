@@ -27,6 +27,7 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [The baseline](baseline.md): the untuned version beside Kafka, and how little tuning added.
 - [Trade-offs](trade-offs.md): a log for each shard, buffered writes, reading ranges back, and the size of a range.
 - [Making a small produce cheap](the-produce-path.md): naps, bundles and stripped headers, and why threads are not tied to processors.
+- [Compressing the log](compressing-the-log.md): zstd against LZ4 and nothing, on full links, full disks and neither.
 - [Threads for clients](threads-for-clients.md): against work stealing, io_uring and priorities.
 - [First touches](first-touches.md): page faults and new segments on the way to an acknowledgement, and what else the disk cost.
 - [Producers with keys](producers-with-keys.md): 1.2 million live producers against a bound of 100,000, and a checkpoint that is encoded late.
@@ -39,6 +40,7 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [Seeking into history](seeking-into-history.md): why a replay began late with big ranges.
 - [Pacing uploads](pacing-uploads.md): a range leaves as slowly as it came, and what else a real network put in the tail.
 - [The object format](object-format.md): checksums live in the index.
+- [Packing extents](packing-extents.md): a fifth of the bytes, and the same ones back.
 - [Who shares an object](sharing-objects.md): a deleted topic that never left, and what it costs to let it.
 - [The tiered index](tiered-index.md): billions of extents, three reads away.
 - [Cold reads](cold-reads.md): 200 readers in 1 GiB.

@@ -21,6 +21,8 @@ without a batch being parsed. Index pages and checkpoints use the same layout (`
 every checksum is reached from the catalog. A list of contents at the end lets an object describe itself; lookups
 never need it.
 
+Since cluster version 2, most extents are [packed](packing-extents.md).
+
 It costs more index rows (we size for 800 a range instead of 400), and up to 1 MiB fetched in vain after a seek.
 
 **Checked** by flipping a bit in every byte of every object of a small history, and by putting each object in every

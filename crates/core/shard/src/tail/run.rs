@@ -1,6 +1,6 @@
 //! One partition's batches from one range, stamped and laid end to end in memory.
 //!
-//! The same bytes serve tail reads and become the range's objects, with no further copy.
+//! The same bytes serve tail reads and are what the range's objects are made from.
 //! Invariant (I5): only the two newest chunks have a row for each batch.
 
 use std::cell::Cell;
