@@ -1,5 +1,8 @@
 //! Runs whose faults are scripted. Each is told with several seeds, which draw all the rest.
+//!
+//! `WEIR_SEEDS=100..400` tells them with those seeds instead. With only one, as in `7..8`, it prints all that happens.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use weir_node::SealRules;
@@ -24,13 +27,21 @@ fn story(seed: u64, acts: &[Act]) -> Plan {
 
 /// Fails unless every promise holds, and returns how much happened.
 fn tell(tellings: u64, plan: impl Fn(u64) -> Plan) -> Counts {
-    let mut counts = Counts::default();
-    for seed in 0..tellings {
-        let run = run(plan(seed), false);
-        assert_eq!(run.failure, None, "with seed {seed}");
+    let (mut counts, mut failures, asked) = (Counts::default(), Vec::new(), seeds_asked_for());
+    let is_traced = asked.as_ref().is_some_and(|seeds| seeds.end == seeds.start + 1);
+    for seed in asked.unwrap_or(0..tellings) {
+        let run = run(plan(seed), is_traced);
+        failures.extend(run.failure.map(|failure| format!("seed {seed} {failure}")));
         counts += run.counts;
     }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
     counts
+}
+
+fn seeds_asked_for() -> Option<Range<u64>> {
+    let asked = std::env::var("WEIR_SEEDS").ok()?;
+    let (from, to) = asked.split_once("..").expect("WEIR_SEEDS is FROM..TO");
+    Some(from.parse().expect("a number")..to.parse().expect("a number"))
 }
 
 fn stop_a_leader_of_400_partitions(between_upload_and_record: Fault) {
