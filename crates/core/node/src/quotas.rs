@@ -31,6 +31,8 @@ const LARGEST_CATALOG_QUOTA: u64 = 1 << 30;
 const CATALOG_IN_AN_OUTAGE: u64 = 48 << 20;
 /// A few new leaders' first entries. A replica that has no room must still be able to vote and lead.
 const ROOM_FOR_ELECTIONS: u64 = 3;
+/// A second, for a shard that is stuck.
+const LACK_LASTS_RENEWALS: u32 = 20;
 /// A short disk is worth a word once the shards have filled this share of it.
 const SHORT_MATTERS_FROM: f64 = 0.5;
 
@@ -105,6 +107,15 @@ struct Account {
     ceiling: u64,
     /// By the last grant or the one before it, whichever is more.
     credit: u64,
+    lack: Lack,
+}
+
+/// What a replica last had no room for. Its peer sends that again only after a pause, so the credit
+/// for it must outlast several renewals.
+#[derive(Clone, Copy, Default)]
+struct Lack {
+    bytes: u64,
+    renewals_left: u32,
 }
 
 /// What the shards' replicas add up to, against an even share each.
@@ -166,16 +177,20 @@ impl Quotas {
         // of the room to the catalog, and to those that are not.
         let last_of_it = self.catalogs_share().min(self.space.usable / 3);
         let left_alone = if usage.used > self.even_share() { last_of_it } else { 0 };
-        let share = room.saturating_sub(left_alone) / self.shares;
+        let open = room.saturating_sub(left_alone);
+        let share = open / self.shares;
         // If quiet shards held whole shares, a busy one would starve whenever the room shrank.
         let wanted = if is_busy { share } else { share / 2 };
+        // On a full disk one entry can be larger than a share. The log could never go on without it.
+        let lack = before.as_ref().map(|it| it.lack).unwrap_or_default().renewed(usage.lacks);
+        let wanted = wanted.max((lack.bytes * 2).min(open / 4 * 3));
         let credit = if has_replica { wanted.min(room.saturating_sub(totals.credit)) } else { 0 };
 
         let ceiling = appended + credit;
         // A shard without a replica has given its credit back, and may never ask again.
         let before = before.filter(|_| has_replica);
         let credit = credit.max(before.map_or(0, |it| it.ceiling.saturating_sub(appended)));
-        self.accounts.insert(shard, Account { usage, ceiling, credit });
+        self.accounts.insert(shard, Account { usage, ceiling, credit, lack });
         self.grant_of(usage.used, ceiling)
     }
 
@@ -281,6 +296,16 @@ impl Quotas {
     /// Each is written before the last is let go of, so at a third of the log none could be.
     pub fn is_crowded_by_checkpoints(&self) -> bool {
         self.space.checkpoints > self.space.short_at.unwrap_or(self.log_capacity) / 4
+    }
+}
+
+impl Lack {
+    fn renewed(self, lacks: u64) -> Self {
+        match (lacks, self.renewals_left) {
+            (1.., _) => Self { bytes: lacks, renewals_left: LACK_LASTS_RENEWALS },
+            (0, 0) => Self::default(),
+            (0, left) => Self { renewals_left: left - 1, ..self },
+        }
     }
 }
 
