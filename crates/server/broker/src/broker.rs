@@ -22,6 +22,7 @@ use crate::accepting::Acceptor;
 use crate::admin_port::{self, Hosts, Logins};
 use crate::client_threads::ClientThreads;
 use crate::clock::Clock;
+use crate::descriptors::threads_within_limit;
 use crate::driver::{Driver, Outlets};
 use crate::node_handle::NodeHandle;
 use crate::peers::{Links, Peers, PeersConfig, Trust};
@@ -177,7 +178,7 @@ impl<'a> Broker<'a> {
             },
             coalescing: PollCoalescing(settings.tuning.client_nap),
         };
-        let threads = threads.spawn(settings.tuning.client_threads.into())?;
+        let threads = threads.spawn(threads_within_limit(settings.tuning.client_threads))?;
         let tls = ClientTls::start(&settings.tls, pools.logins.handle(), node.clone())?;
         Ok(Acceptor::new(node.clone(), tls, security.clone(), threads))
     }
@@ -213,7 +214,7 @@ impl<'a> Broker<'a> {
         log: Log,
         hand_back: oneshot::Sender<Log>,
     ) -> Result<Arc<Outlets>> {
-        let count = self.settings.tuning.shard_threads.into();
+        let count = threads_within_limit(self.settings.tuning.shard_threads);
         let outlets = Arc::new(Outlets {
             node: self.node.clone(),
             links: Links::default(),

@@ -15,11 +15,20 @@ const KEPT: u64 = 2048;
 /// The unauthenticated clients on one port may have this fraction of what is kept.
 const UNAUTHENTICATED_SHARE: u64 = 8;
 
+/// Every thread that waits for sockets or timers takes four, and there are three kinds that can be many.
+/// So this leaves them a quarter of what is kept.
+const KEPT_FOR_EACH_THREAD: u64 = 48;
+
 /// After a failure to accept, which would otherwise repeat at once.
 pub(crate) const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(10);
 
 pub(crate) fn for_clients() -> usize {
     (weir_process::allow_many_files() - kept()) as usize
+}
+
+/// As many threads of one kind as are wanted, or as a low limit on open files allows.
+pub(crate) fn threads_within_limit(wanted: u8) -> usize {
+    u64::from(wanted).min(kept() / KEPT_FOR_EACH_THREAD).max(1) as usize
 }
 
 /// Accepts for ever on a port that anybody may dial. `start` spawns the task that owns a connection.
