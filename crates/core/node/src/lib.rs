@@ -69,6 +69,6 @@ pub use router::{RequestKey, Router};
 pub use shard::ShardMachine;
 pub use shard::leader::traffic::Traffic;
 pub use weir_group::ExpiryRules;
-pub use weir_health::Condition;
+pub use weir_health::{Condition, Symptom};
 pub use weir_raft::{Lane, Timing};
 pub use weir_shard::{Appended, Records, Refusal, SealRules, Slices};

@@ -29,7 +29,7 @@ impl View {
             !report.reaches_catalog && self.brokers.values().any(|other| other.reaches_catalog);
         self.catalog.cluster_version() >= ClusterVersion::SECOND
             && report.ready
-            && self.health.is_fit_to_lead(broker)
+            && !self.health.limps(broker)
             && report.bucket.standing != BucketStanding::Wrong
             && !is_left_out
     }

@@ -6,7 +6,7 @@ use kafka_protocol::messages::{FetchRequest, FetchResponse};
 use tokio::time::sleep;
 use weir_catalog::{BrokerInfo, Command};
 use weir_kafka::{Backend, ReaderRack, Wire, WireConfig};
-use weir_node::{BucketStanding, Condition, Refusal, Reply, Request, View};
+use weir_node::{BucketStanding, Condition, Refusal, Reply, Request, Symptom, View};
 use weir_types::{BrokerId, Moment};
 
 use crate::client::{Client, fetch};
@@ -46,7 +46,10 @@ async fn a_leader_sends_a_reader_to_its_rack_with_a_true_high_watermark_unless_i
 async fn no_reader_is_sent_to_a_follower_that_is_not_fit() {
     const IT: BrokerId = BrokerId(2);
     let harms: [fn(&mut View); 6] = [
-        |view| view.health.unfit = [(IT, Condition { symptom: None, since: Moment::START })].into(),
+        |view| {
+            view.health.unfit =
+                [(IT, Condition { symptom: Some(Symptom::SlowDisk), since: Moment::START })].into()
+        },
         |view| view.logs.values_mut().for_each(|log| log.in_sync.retain(|&it| it != IT)),
         |view| drop(view.brokers.remove(&IT)),
         |view| view.brokers.get_mut(&IT).unwrap().ready = false,
