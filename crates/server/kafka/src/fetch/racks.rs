@@ -18,6 +18,7 @@ use crate::Backend;
 use crate::call::Call;
 use crate::codec::MAX_ELEMENTS;
 use crate::codes::Code;
+use crate::leaders::listed_replicas;
 use crate::names::locate;
 
 /// A round trip to a follower that refuses costs a reader up to 2.5 s, so it loses a fifth at most.
@@ -111,8 +112,7 @@ pub(super) async fn send_to_followers<B: Backend>(
     for part in parts {
         let Ok(served) = &mut part.outcome else { continue };
         let (partition, offset) = (served.asked.partition, served.asked.offset);
-        let shard = view.catalog.shard_of(partition).filter(|&it| leads(call, &view, it));
-        if let Some(follower) = shard.and_then(|shard| view.read_replica(shard, rack))
+        if let Some(follower) = follower_for(call, &view, partition, rack)
             && !call.client.redirects.borrow_mut().should_stay(now, partition, offset)
         {
             leaving.push((served, &mut part.preferred, follower));
@@ -153,6 +153,20 @@ pub(super) async fn send_back<B: Backend>(call: &Call<'_, B>, parts: &mut [Part]
     if is_a_guess && parts.iter().all(|part| part.records().is_empty()) {
         sleep_until(by.min(Instant::now() + PAUSE_WITHOUT_A_LEADER)).await;
     }
+}
+
+/// Java goes only to a replica that Metadata lists, and a topic may have asked for fewer than it has.
+fn follower_for<B: Backend>(
+    call: &Call<B>,
+    view: &View,
+    partition: PartitionId,
+    rack: &str,
+) -> Option<BrokerId> {
+    let shard = view.catalog.shard_of(partition).filter(|&shard| leads(call, view, shard))?;
+    let follower = view.read_replica(shard, rack)?;
+    let factor = view.catalog.topic_by_id(partition.topic)?.settings.replication_factor;
+    (factor.is_none() || listed_replicas(view, shard, factor).contains(&follower))
+        .then_some(follower)
 }
 
 fn leads<B: Backend>(call: &Call<B>, view: &View, shard: ShardId) -> bool {

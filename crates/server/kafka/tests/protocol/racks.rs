@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use kafka_protocol::messages::{FetchRequest, FetchResponse};
 use tokio::time::sleep;
-use weir_catalog::{BrokerInfo, Command};
+use weir_catalog::{BrokerInfo, Command, REPLICATION_FACTOR};
 use weir_kafka::{Backend, ReaderRack, Wire, WireConfig};
 use weir_node::{BucketStanding, Condition, Refusal, Reply, Request, Symptom, View};
 use weir_types::{BrokerId, Moment};
 
-use crate::client::{Client, fetch};
+use crate::client::{Client, fetch, name};
 use crate::fake::{Fake, TERM, batch, cold, tail};
 
 fn in_racks(fake: Fake) -> Fake {
@@ -62,6 +62,15 @@ async fn no_reader_is_sent_to_a_follower_that_is_not_fit() {
         let response = Client::of(&fake).call(&from("rack-2", &[(0, 60)]), 12).await;
         assert_eq!(said(response), [(0, 90, -1)]);
     }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn no_reader_is_sent_to_a_replica_that_metadata_does_not_list() {
+    let fake = in_racks(Fake::new());
+    fake.create("single", &[(REPLICATION_FACTOR, "1")]);
+    let mut request = from("rack-2", &[(0, 60)]);
+    request.topics[0].topic = name("single");
+    assert_eq!(said(Client::of(&fake).call(&request, 12).await), [(0, 90, -1)]);
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
