@@ -2,7 +2,7 @@
 //!
 //! Every shard begins on the first thread, beside the node and the sockets to peers. There a message
 //! wakes nobody, so a small load pays nothing for the other threads. When a thread is nearly always
-//! busy, its busiest shard moves to the idlest one, and it moves back when it would fit with ease.
+//! busy, its busiest shard moves to the idlest one, and it moves back when it would fit.
 //! Between moves a shard stays where it is, because its speed depends on its processor's cache.
 //!
 //! Invariant: where a shard runs changes only how fast it is.
@@ -21,10 +21,11 @@ use crate::node_handle::{Input, NodeHandle};
 use crate::threads;
 
 /// One shard may move this often.
-const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// These are shares of a thread's time.
-const SPREAD_ABOVE: f64 = 0.8;
-const GATHER_BELOW: f64 = 0.5;
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// These are shares of a thread's time. They are high because a busy thread does more in each turn, and
+/// so keeps up until it is nearly never idle. For the same reason two loads together are less than their sum.
+const SPREAD_ABOVE: f64 = 0.92;
+const GATHER_BELOW: f64 = 0.87;
 /// A move must relieve its thread by this much, and leave the new one that much less busy than the old.
 const WORTH_A_MOVE: f64 = 0.05;
 /// Loads are averaged over about this many looks, so that one slow turn moves nothing.
@@ -180,9 +181,9 @@ mod tests {
 
     #[test]
     fn a_small_load_stays_on_one_thread_and_comes_back_to_it() {
-        assert_eq!(moved(&[0.7, 0.0], &[(0, 0.3), (0, 0.2)]), None);
+        assert_eq!(moved(&[0.85, 0.0], &[(0, 0.3), (0, 0.2)]), None);
         assert_eq!(moved(&[0.2, 0.2], &[(0, 0.1), (1, 0.2)]), Some((1, 0)));
-        assert_eq!(moved(&[0.4, 0.3], &[(0, 0.1), (1, 0.3)]), None);
+        assert_eq!(moved(&[0.5, 0.4], &[(0, 0.1), (1, 0.4)]), None);
     }
 
     #[test]
