@@ -69,4 +69,4 @@ against 0.26 and 0.26 without packing. That is 1.4% of the 8.4 cores above, but 
 - **Reading.** A GET reserves its extents' inflated and stored sizes together, and gives the second back once they are inflated.
   Nothing is inflated before its checksum holds, and then only into a buffer of the size that the index gives, 9 MiB at most.
 - **Cold threads** now inflate as well as download, so there are more than two of them on a large machine (`cold.threads`).
-  How fast one broker serves packed history was not measured on a quiet machine. From the table above, each thread should give some 700 MB/s.
+  How fast one broker serves packed history was not measured: on a busy machine the cold threads were starved, packed or not. From the table above, each thread should give some 700 MB/s.

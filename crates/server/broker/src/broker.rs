@@ -96,7 +96,7 @@ impl Pools {
     fn start(settings: &Settings) -> Result<Self> {
         Ok(Self {
             background: threads::pool("background", POOL_WORKERS, A_LITTLE_NICER)?,
-            cold: threads::pool("cold", settings.cold.threads.into(), MUCH_NICER)?,
+            cold: threads::pool("cold", settings.cold_threads(), MUCH_NICER)?,
             logins: threads::pool("logins", POOL_WORKERS, A_LITTLE_NICER)?,
             peer_logins: threads::pool("peer-logins", 1, A_LITTLE_NICER)?,
             admin: threads::pool("admin-port", POOL_WORKERS, A_LITTLE_NICER)?,

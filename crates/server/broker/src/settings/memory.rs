@@ -26,6 +26,12 @@ impl Settings {
         self.cold.memory.map_or(self.memory() / 8, |size| size.0)
     }
 
+    /// The allocator keeps part-used pages for each thread, which a small memory cannot pay for.
+    pub(crate) fn cold_threads(&self) -> usize {
+        let affordable = (self.cold_memory() / bytesize::ByteSize::mib(64).0).max(2);
+        affordable.min(self.cold.threads.into()) as usize
+    }
+
     pub(crate) fn log_memory(&self) -> LogMemory {
         let newest_entries = self.shard_memory().for_entries();
         LogMemory { newest_entries, segment_map: self.memory() / 16 }

@@ -103,6 +103,7 @@ pub struct Cold {
     /// The most that cold reads may download in a second.
     pub bandwidth: Option<ByteSize>,
     /// Threads that download and inflate. By default a quarter of the cores, at least 2 and at most 8.
+    /// Beyond two, each needs 64 MiB of `cold.memory`.
     pub threads: u8,
 }
 
