@@ -88,7 +88,7 @@ impl<M: Machine<Event: Send> + Send + 'static> Driver<M> {
 
             let (mut wake, paced_until) = (self.machine.next_wake(now), self.machine.paced_until());
             if paced_until > now {
-                self.inbox.promise_a_look(paced_until);
+                self.inbox.promise_a_look();
                 wake = wake.min(paced_until);
             }
             // The thread's other tasks and sockets are served only while this task waits.

@@ -7,20 +7,18 @@ use std::future::poll_fn;
 use std::sync::{Mutex, MutexGuard};
 use std::task::{Poll, Waker};
 
-use weir_types::Moment;
-
 pub(crate) struct Mailbox<T>(Mutex<Contents<T>>);
 
 struct Contents<T> {
     items: Vec<T>,
     receiver: Option<Waker>,
-    /// The receiver has promised to look then, whether it is woken or not.
-    next_look: Moment,
+    /// The receiver has promised to look again soon, whether it is woken or not.
+    is_look_promised: bool,
 }
 
 impl<T> Default for Mailbox<T> {
     fn default() -> Self {
-        Self(Mutex::new(Contents { items: Vec::new(), receiver: None, next_look: Moment::START }))
+        Self(Mutex::new(Contents { items: Vec::new(), receiver: None, is_look_promised: false }))
     }
 }
 
@@ -40,18 +38,18 @@ impl<T> Mailbox<T> {
         self.lock().items.push(item);
     }
 
-    /// For what can wait for the look that the receiver has promised, if that is still to come.
-    pub fn post_for_next_look(&self, now: Moment, item: T) {
+    /// For what can wait for the look that the receiver has promised, if it has.
+    pub fn post_for_next_look(&self, item: T) {
         let mut contents = self.lock();
-        if now < contents.next_look {
+        if contents.is_look_promised {
             return contents.items.push(item);
         }
         drop(contents);
         self.post([item]);
     }
 
-    pub fn promise_a_look(&self, at: Moment) {
-        self.lock().next_look = at;
+    pub fn promise_a_look(&self) {
+        self.lock().is_look_promised = true;
     }
 
     pub fn is_empty(&self) -> bool {
@@ -74,7 +72,7 @@ impl<T> Mailbox<T> {
     /// Swaps the contents for `empty`, whose memory is then used again.
     pub fn take(&self, empty: &mut Vec<T>) {
         let mut contents = self.lock();
-        contents.receiver = None;
+        (contents.receiver, contents.is_look_promised) = (None, false);
         std::mem::swap(&mut contents.items, empty);
     }
 
@@ -88,7 +86,6 @@ mod tests {
     use std::sync::Arc;
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
     use std::task::{Context, Wake};
-    use std::time::Duration;
 
     use super::*;
 
@@ -104,18 +101,15 @@ mod tests {
     #[test]
     fn only_what_comes_before_a_promised_look_wakes_nobody() {
         let (mailbox, wakes) = (Mailbox::default(), Arc::<Wakes>::default());
-        let (waker, look) = (wakes.clone().into(), Moment::START + Duration::from_millis(1));
-        let arrival = std::pin::pin!(mailbox.arrival());
-        assert!(arrival.poll(&mut Context::from_waker(&waker)).is_pending());
-        mailbox.promise_a_look(look);
-
-        mailbox.post_for_next_look(Moment::START, "early");
-        assert_eq!(wakes.0.load(Relaxed), 0);
-        mailbox.post_for_next_look(look, "late");
-        assert_eq!(wakes.0.load(Relaxed), 1);
-
-        let mut taken = Vec::new();
-        mailbox.take(&mut taken);
-        assert_eq!(taken, ["early", "late"]);
+        let (waker, mut taken) = (wakes.clone().into(), Vec::new());
+        mailbox.promise_a_look();
+        for (item, wakes_so_far) in [("before the look", 0), ("after it", 1)] {
+            let arrival = std::pin::pin!(mailbox.arrival());
+            assert!(arrival.poll(&mut Context::from_waker(&waker)).is_pending());
+            mailbox.post_for_next_look(item);
+            assert_eq!(wakes.0.load(Relaxed), wakes_so_far);
+            mailbox.take(&mut taken);
+            assert_eq!(std::mem::take(&mut taken), [item]);
+        }
     }
 }

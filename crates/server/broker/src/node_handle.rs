@@ -73,7 +73,7 @@ impl NodeHandle {
             Envelope::Node(event) => self.tell(event),
             Envelope::Shard(shard, event) if event.waits_for_the_pace() => {
                 if let Some(inbox) = read(&self.mailboxes.shards).get(&shard) {
-                    inbox.post_for_next_look(self.clock.now(), Input::Event(event));
+                    inbox.post_for_next_look(Input::Event(event));
                 }
             }
             Envelope::Shard(shard, event) => self.post_to_shard(shard, Input::Event(event)),
