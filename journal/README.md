@@ -8,6 +8,8 @@ options were measured and which only reasoned about. Entries tell what was true 
 
 - [The job and the target](job-and-target.md): the load, the number that matters, and what Kafka made of it.
 - [One node on one thread](one-node-thread.md): one state machine, the leader's tail, confirmed reads, seeds and briefs.
+- [A state machine for each shard](a-state-machine-for-each-shard.md): what leaned on the one thread, credit for the log's space, and fetches that span shards.
+- [Threads for shards](threads-for-shards.md): sockets on a pool against shards that move when their thread is full; prefetching; why slabs stay.
 - [A core that links no I/O](a-core-that-links-no-io.md): splitting the index and the catalog, the state that the node shared with its jobs, and seals that outran the archive.
 
 ## Replication and the disk

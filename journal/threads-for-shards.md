@@ -1,0 +1,73 @@
+# Threads for shards
+
+**Problem.** One thread ran all of a broker's shards, and its sockets to peers. With three brokers at full `peak` it was 96% busy, and p99 was 45 ms,
+while half of the machine idled. In `bulk` it spent its time on copies and sockets. In `peak` it spent it on each small batch, mostly waiting for memory.
+
+All figures are from a 32-core AMD EPYC that ran nothing else, with the files in memory and `log.capacity=4GB`. Runs are short: 4 or 5 s after a warm-up of 3 or 4.
+The old commit is b583c67, and every comparison alternates with it. `scripts/ceiling` searches for the highest rate under a p99.
+
+## (a) One machine, and its sockets elsewhere
+
+In 5d918dd the node is still one state machine. It and each connection to a peer are tasks on a pool of five work-stealing threads, so checksums and
+system calls leave its way. Three brokers, one run each unless there are three figures:
+
+| | b583c67 | (a) |
+|---|---|---|
+| half `peak`: ack p99, ms | 9.4, 9.9, 8.8 | 15.4, 28.0, 11.0 |
+| half `peak`: cores | 7.8, 8.2, 7.7 | 9.1, 9.1, 8.4 |
+| `peak`: ack p99, ms | 45 | 32 |
+| twice `peak`: ack p99, ms | 1,313 | 95 |
+| `bulk` saturates at, MB/s | 949, 939 | 1,184, 1,190 |
+| one broker at 1.3 times `peak`: ack p99, ms | 65 | 146 |
+
+It helps `bulk` by a quarter, and then the log's thread is full. It cannot help `peak`, whose work is in the machine, and it made small loads worse.
+One broker has no peers, and still slowed down. We think that this is the task wandering between processors and leaving its cache behind, though the
+host was busier in that run. Sockets on one fixed thread were not tried alone. They are part of (b).
+
+## (b) A machine for each shard, on threads as they are needed
+
+[Each shard became a machine](a-state-machine-for-each-shard.md) in 398b73e. That left the question of where each runs.
+
+| option | verdict |
+|---|---|
+| tasks on a work-stealing pool | The least code, but (a) had just lost that way. |
+| a fixed thread for each, by its number | Every write and message would wake another thread, also at a tenth of `peak`. And two leaders can share a thread while others idle. Reasoned only. |
+| **all on one thread until it is full** | Chosen. A small load runs as it did before. A shard that moves leaves the sockets behind, so under load this is (a) as well. |
+
+Three alternating rounds, on three brokers with three shards. The build was 8637b32 with the packing of extents turned off, since that then
+cost a core for each 250 MB/s of random records. Shards still spread from 80%.
+
+| | b583c67 | (b) | ratio of medians | wanted |
+|---|---|---|---|---|
+| the highest rate of `peak` with p99 under 30 ms, MB/s | 237, 352, 352 | 587, 587, 587 | 1.67 | 1.5 |
+| `bulk` saturates at, MB/s | 872, 1,119, 1,106 | 1,174, 1,174, 1,256 | 1.06 | 1.5: **missed** |
+
+The search steps by 30%, so the first ratio is coarse. The old commit failed at 459 MB/s with a p99 of 39 and 60 ms, and the new one at 765 with 37 to 53.
+
+**The wrong guess** was that a thread which is busy 80% of the time needs help. At half `peak` that moved a shard away in two runs of three, which took 9.1
+and 9.4 cores and gave a p99 of 12.4 and 11.0 ms. Kept on one thread it took 8.1, 8.1 and 7.9, with 9.2, 8.9 and 8.8. A busier thread takes more
+batches in a turn, so it has more left than it seems. Shards now spread from 92%.
+
+## What limits it now
+
+- **`bulk`: the sockets.** They all stay on the first thread, which is 90% busy at 1,200 MB/s. The log's thread is at 70%, so moving them too
+  would gain a third at most. To go beyond that, the log must build one write while it makes another. Neither was built.
+- **One shard: its leader.** A batch costs it 0.6 to 1 µs, and the profile is flat. A broker that leads one shard can use one core for that, so more shards are the remedy.
+- **A slow step of the node** still delays the sockets, and the shards that share its thread.
+
+## Smaller trials
+
+These ran on a busy machine, so they count samples or time a loop.
+
+**Prefetching was kept.** A fifth of a leader's samples fell on one small store, which waited behind the copies to the partitions' chunks. In a loop of
+packing and applying alone, prefetching took packing from 120 to 95 ns a batch, and applying from 660 to 590. In a whole broker that was lost in the noise.
+
+**Slabs stay in the core.** We hoped to replace [them](first-touches.md) with a task in the broker, which allocated 64 MiB every 50 ms, touched it and freed it.
+It was not kept. The shards' threads spent this long on page faults, in ms, over the first 6.5 s of load on three brokers:
+
+| | slabs | nothing | the task |
+|---|---|---|---|
+| half `peak` | 839, 1,089 | 2,367, 1,800 | 819, 1,688 |
+| twice `bulk` | 882 | 3,349 | 3,695 |
+
+Memory that is handed to the tail is there when the tail needs it. What is left with the allocator goes to whoever asks first.
