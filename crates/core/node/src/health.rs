@@ -7,14 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_catalog::Catalog;
-use weir_health::{Condition, Detector, Quarantines, Suspects, TICK, limping_among};
+use weir_health::{Condition, Detector, Quarantines, Suspects, Symptom, TICK, limping_among};
 use weir_raft::Replica;
 use weir_types::{BrokerId, ClusterVersion, LogId, Moment};
 
-use crate::NodeConfig;
 use crate::interface::message::Body;
 use crate::output::Output;
 use crate::peer_table::PeerTable;
+use crate::{NodeConfig, PlanRules};
 
 /// When a limping broker hangs up on its clients, after it last led a shard. By the first, the others
 /// know its successor and it has answered what it could. The second is for those that came straight back.
@@ -37,6 +37,7 @@ pub(crate) struct HealthMonitor {
     /// Its suspects have changed, and the other brokers should hear of that at once.
     pub has_news: bool,
     me: BrokerId,
+    plan: PlanRules,
     quarantines: Quarantines,
     tick_at: Moment,
     /// When this broker last led a shard, and how often it has hung up since.
@@ -69,6 +70,7 @@ impl HealthMonitor {
             detector: Detector::new(config.tolerated_delay),
             has_news: false,
             me: config.me,
+            plan: config.plan,
             quarantines: Quarantines::default(),
             tick_at: now,
             led: None,
@@ -104,7 +106,12 @@ impl HealthMonitor {
         let (mut limping, mut everywhere) = (BTreeMap::new(), Suspects::new());
         if peers.brokers.values().any(|report| !report.suspects.is_empty()) {
             for Jury { log, voters, members } in juries(catalog, peers) {
-                let here = limping_among(&members, &voters, suspects_of);
+                let mut here = limping_among(&members, &voters, suspects_of);
+                // Its load has filled its link, and would fill its successor's too.
+                here.retain(|&broker, symptom| {
+                    *symptom != Symptom::SlowLargeMessages
+                        || !self.plan.will_relieve(&peers.logs, broker)
+                });
                 limping.insert(log, here.keys().copied().collect());
                 everywhere.extend(here);
             }

@@ -16,17 +16,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_catalog::Command;
-use weir_types::{BrokerId, Moment};
+use weir_types::{BrokerId, LogId, Moment};
 
 use self::load::Balancer;
 use self::replicas::Layout;
-use crate::View;
+use crate::{LogReport, View};
 
 const PLAN_EVERY: Duration = Duration::from_millis(250);
 /// A new leader may have been the one that was cut off. It first listens for this long.
 const LISTEN_FIRST: Duration = Duration::from_secs(2);
 /// A broker is given its share only once it has been ready for this long.
 const STEADY_AFTER: Duration = Duration::from_secs(3);
+/// In hundredths of the mean load. Skewed traffic alone makes about 135.
+const FAR_MORE: u64 = 150;
 
 #[derive(Clone, Copy, Debug)]
 pub struct PlanRules {
@@ -47,6 +49,24 @@ impl Default for PlanRules {
             balance_after: Duration::from_secs(5 * 60),
             balance_above: 5_000_000,
         }
+    }
+}
+
+impl PlanRules {
+    /// Whether the broker leads far more than the others, in partitions that can be shared out.
+    pub(crate) fn will_relieve(&self, logs: &BTreeMap<LogId, LogReport>, broker: BrokerId) -> bool {
+        let (mut rates, mut busiest_partition) = (BTreeMap::<_, u64>::new(), 0);
+        for report in logs.values() {
+            let (Some(leader), Some(traffic)) = (report.leader, &report.traffic) else { continue };
+            *rates.entry(leader).or_default() += traffic.rate;
+            if let Some(&(_, rate)) = traffic.busiest.first().filter(|_| leader == broker) {
+                busiest_partition = busiest_partition.max(rate);
+            }
+        }
+        let mean = rates.values().sum::<u64>() / rates.len().max(1) as u64;
+        let rate = rates.get(&broker).copied().unwrap_or(0);
+        let floor = (mean * FAR_MORE / 100).max(self.balance_above).max(busiest_partition * 2);
+        self.moves_partitions && rate > floor
     }
 }
 

@@ -25,8 +25,8 @@ use weir_types::{BrokerId, Moment, ShardId};
 use self::loads::{Loads, START_ABOVE, STOP_BELOW};
 use self::streaks::Streaks;
 use super::PlanRules;
-use crate::View;
 use crate::shard::leader::traffic::WINDOW;
+use crate::{Traffic, View};
 
 /// Just long enough to have been measured in two windows, and in three.
 const BEHIND_FOR: Duration = Duration::from_millis(WINDOW.as_millis() as u64 + 250);
@@ -52,6 +52,7 @@ pub(super) struct Balancer {
 struct Symptoms {
     behind: Streaks<BrokerId>,
     overloaded: Streaks<BrokerId>,
+    standing_in: Streaks<BrokerId>,
     underused: Streaks<ShardId>,
     /// Since when transfers have looked a gain at every look. Shards are measured at different
     /// moments, so any change in the cluster's traffic makes some look one for a window.
@@ -106,8 +107,11 @@ impl Symptoms {
         let behind = busy().filter(|(_, it)| it.is_behind && it.rate > loads.share(STOP_BELOW));
         self.behind.update(now, behind.map(|(&broker, _)| broker).collect());
 
+        let standing_in = loads.brokers.iter().filter(|(_, load)| load.stands_in);
+        self.standing_in.update(now, standing_in.map(|(&broker, _)| broker).collect());
+
         let overloaded = busy().filter(|&(&broker, load)| {
-            let is_shedding = self.is_overloaded_for_long(now, broker, loads, rules);
+            let is_shedding = self.is_overloaded_for_long(now, broker, rules);
             load.rate > loads.share(if is_shedding { STOP_BELOW } else { START_ABOVE })
         });
         self.overloaded.update(now, overloaded.map(|(&broker, _)| broker).collect());
@@ -128,6 +132,17 @@ impl Symptoms {
         loads: &Loads,
         rules: &PlanRules,
     ) -> Vec<Command> {
+        // A shard that is too much for one broker would be too much for the next.
+        let is_beyond_transfers = |broker: &BrokerId| {
+            let too_much = |(_, it): &(_, &Traffic)| it.rate > loads.share(START_ABOVE);
+            loads.brokers[broker].shards.iter().any(too_much)
+        };
+        let urgent = self.behind.lasting(now, BEHIND_FOR).filter(is_beyond_transfers);
+        let moves = first_relief(view, loads, urgent);
+        if rules.moves_partitions && !moves.is_empty() {
+            return moves;
+        }
+
         let needs_relief = |it| self.behind.contains(it) || self.overloaded.contains(it);
         let transfers = leads::shed(view, loads, needs_relief);
         let since = self.transfers_help_since.take().unwrap_or(now);
@@ -148,24 +163,29 @@ impl Symptoms {
 
     fn moves(&self, now: Moment, view: &View, loads: &Loads, rules: &PlanRules) -> Vec<Command> {
         let is_behind = |broker| self.behind.has_lasted(now, broker, BEHIND_FOR);
-        let relieve = loads
-            .busiest_first()
-            .filter(|&it| is_behind(it) || self.is_overloaded_for_long(now, it, loads, rules))
-            .map(|source| partitions::relieve(view, loads, source));
+        let is_due = |&it: &_| is_behind(it) || self.is_overloaded_for_long(now, it, rules);
+        let moves = first_relief(view, loads, loads.busiest_first().filter(is_due));
+        if !moves.is_empty() {
+            return moves;
+        }
         let underused = self.underused.lasting(now, rules.balance_after);
-        let fill = underused.map(|shard| partitions::fill(view, loads, shard));
-        relieve.chain(fill).find(|moves| !moves.is_empty()).unwrap_or_default()
+        let mut fills = underused.map(|shard| partitions::fill(view, loads, shard));
+        fills.find(|moves| !moves.is_empty()).unwrap_or_default()
     }
 
-    fn is_overloaded_for_long(
-        &self,
-        now: Moment,
-        broker: BrokerId,
-        loads: &Loads,
-        rules: &PlanRules,
-    ) -> bool {
-        let has_lasted = |long| self.overloaded.has_lasted(now, broker, long);
-        has_lasted(rules.balance_after)
-            || (loads.brokers[&broker].stands_in && has_lasted(STANDING_IN_FOR))
+    fn is_overloaded_for_long(&self, now: Moment, broker: BrokerId, rules: &PlanRules) -> bool {
+        let is_stuck = self.standing_in.has_lasted(now, broker, STANDING_IN_FOR);
+        let long = if is_stuck { BEHIND_FOR } else { rules.balance_after };
+        self.overloaded.has_lasted(now, broker, long.min(rules.balance_after))
     }
+}
+
+/// The moves for the first of these brokers that any would help.
+fn first_relief(
+    view: &View,
+    loads: &Loads,
+    sources: impl Iterator<Item = BrokerId>,
+) -> Vec<Command> {
+    let mut reliefs = sources.map(|source| partitions::relieve(view, loads, source));
+    reliefs.find(|moves| !moves.is_empty()).unwrap_or_default()
 }

@@ -93,6 +93,20 @@ fn a_broker_that_is_behind_sheds_partitions_in_seconds_to_those_that_keep_up() {
 }
 
 #[test]
+fn a_full_link_is_put_down_to_load_only_if_that_is_far_above_the_mean_and_can_be_shared_out() {
+    let will_relieve = |rate: fn(u64, u16) -> u64| {
+        let mut stage = Stage::new(9, 3, 9);
+        stage.produce(180, rate);
+        let view = stage.view();
+        stage.planner.rules.will_relieve(&view.logs, view.leader(ShardId(0)).unwrap().broker)
+    };
+    assert!(will_relieve(|_, shard| if shard == 0 { 3_000_000 } else { 1_000_000 }));
+    assert!(!will_relieve(|_, shard| if shard == 0 { 1_400_000 } else { 1_000_000 }));
+    assert!(!will_relieve(|_, shard| if shard == 0 { 3_000 } else { 1_000 }));
+    assert!(!will_relieve(|index, _| if index == 0 { 90_000_000 } else { 1_000_000 }));
+}
+
+#[test]
 fn a_hot_shards_leader_gives_its_other_shards_away_until_it_has_cooled() {
     let mut stage = Stage::new(9, 3, 27);
     stage.produce(270, |_, shard| if shard == 3 { 3_000_000 } else { 1_000_000 });
