@@ -2,5 +2,96 @@
 
 ## The problem
 
-Nine brokers had nine shards, on three closed triples. So whoever took over from a lost broker led twice its share, and a broker could be no more than half full.
-The balancer waited five minutes, and did nothing at all while a broker was down. After all nine had lost power, one shard stayed 30 s behind for two minutes, beside others with room.
+Nine brokers had nine shards, on three closed triples. Whoever took over from a lost broker led two, and carried 1.6 to 2.2 times the survivors' mean.
+More shards did not help: 27 sat on the same triples, and the lowest id won every election. The balancer waited five minutes, and did nothing at all
+while a broker was down. After all nine had lost power, one shard stayed 30 s behind for two minutes, beside others with room.
+
+There are two ways to divide a broker's load. Give it several shards, whose leads can go to different survivors. Or keep one, and move partitions. Both were built.
+
+## More shards, on more copysets
+
+Shards are dealt in rounds of one for each broker, and each round groups the brokers into other triples, still one to a zone. So the shards that a broker leads have no follower in common.
+After three rounds the triples repeat. Nine shards lie as they always did, and 18 need only two rounds. That is the idea of copysets (Cidon et al., ATC '13): spread no wider than is of use.
+
+**Who wins the election** was left alone. The plan had been to steer it to the lighter follower. But with no follower in common, no survivor can win twice, whichever wins.
+What is left is skew, and only the planner knows all the loads. So it evens out afterwards, with one transfer or two in a row, each of which must gain 5% of the mean.
+That also evens out a healthy cluster: `peak` starts at 1.34 times the mean on nine shards, and is at 1.18 within seconds on 18 or 27.
+
+The busiest survivor against their mean, in the planner's model (`planner/tests/`): Zipf 0.8, ten orders of the ranks, eight victims. Each cell is the median and the worst.
+
+| shards | placement | pairs of 36 that stop a shard | just after the elections | 12 s later |
+|---|---|---|---|---|
+| 9 | closed triples | 9 | 1.76, 2.14 | 1.67, 1.84 |
+| 18 | closed triples | 9 | 1.76, 2.14 | 1.36, 1.57 |
+| 27 | closed triples | 9 | 1.78, 2.08 | 1.38, 1.54 |
+| 18 | two rounds | 18 | 1.45, 1.77 | 1.19, 1.25 |
+| 27 | three rounds | 27 | 1.31, 1.66 | 1.17, 1.24 |
+| 36 | three rounds | 27 | 1.33, 1.70 | 1.17, 1.24 |
+
+So it takes both. Two partners cannot get below 1.33 however the leads are dealt, and wide placement alone leaves 1.7 at worst.
+
+Real processes agree. `scripts/spread lose`, at a tenth of `peak`, killing broker 1, 4 and 8:
+
+| build | shards | after 4 s | after 12 s | after 29 s |
+|---|---|---|---|---|
+| b583c67 | 9 | 1.91, 1.67, 2.29 | 1.87, 1.61, 2.19 | 1.88, 1.62, 2.19 |
+| b583c67 | 27 | 1.87, 1.57, 2.08 | 1.86, 1.57, 1.99 | 1.86, 1.55, 2.01 |
+| this | 9 | 1.92, 1.67, 2.31 | 1.56, 1.60, 1.84 | 1.15, 1.19, 1.17 |
+| this | 18 | 1.48, 1.42, 1.66 | 1.24, 1.23, 1.17 | 1.24, 1.23, 1.18 |
+| this | 27 | 1.21, 1.23, 1.67 | 1.16, 1.20, 1.13 | 1.18, 1.20, 1.12 |
+
+What shards cost, at 052c87b. `scripts/spread steady`, 0.4 of `peak`, nine brokers on one quiet machine of 32 cores, three runs:
+
+| shards | brokers' cores | ack p50, ms | ack p99, ms |
+|---|---|---|---|
+| 9 | 17.4, 17.4, 17.6 | 8.4, 8.4, 8.2 | 16, 71, 63 |
+| 18 | 19.6, 20.4, 20.9 | 8.9, 10.2, 9.6 | 16, 77, 54 |
+| 27 | 21.7, 22.1, 22.9 | 12.1, 14.8, 14.2 | 27, 89, 75 |
+
+That machine was nearly full, which overstates the latencies. Objects were not counted. A range is cut by size, so under load they should be no more; an idle shard's are cut by time, and double.
+
+## Moving partitions sooner
+
+A move pauses its partition, so it needs a better reason than a transfer does. There are two new ones. A broker is *behind*: its mean acknowledgement has taken over 150 ms in two windows,
+and it carries more than most. Or it has stood in for another for 20 s, which a restart does not take. One round now deals up to 32 partitions to all the brokers that keep up, where it had one target.
+That is the nine shards' 1.15 to 1.19 above. Nothing moves back when the lost broker returns, since nobody is then above 1.25.
+
+## One shard at three times its load
+
+`scripts/spread surge`, for 20 s, on links that one of nine shards then just overfills. A small topic on all the other shards is timed, before and during. With more shards the surge is smaller too.
+Two clusters ran at a time, so the ratios are rough.
+
+| build | shards | machine | the others' p99, against before | its own p99, s | its own at the end, s |
+|---|---|---|---|---|---|
+| b583c67 | 9 | quiet | 1.42, 1.37, 1.56 | 1.3, 1.5, 1.8 | 1.3, 1.6, 1.5 |
+| 052c87b | 9 | quiet | 2.91, 3.79, 5.69 | 6.4, 4.3, 3.1 | 6.3, 4.0, 2.9 |
+| 052c87b | 18 | quiet | 0.85, 0.84, 2.02 | 0.05, 0.19, 0.14 | 0.04, 0.05, 0.11 |
+| 052c87b | 27 | quiet | 1.11, 1.05, 1.68 | 0.04, 0.14, 0.11 | 0.03, 0.04, 0.08 |
+| b583c67 | 9 | very busy | 2.36, 1.70, 1.61 | 2.4, 0.9, 1.8 | 2.6, 0.2, 1.2 |
+| this | 9 | very busy | 1.43, 0.94, 0.96, 1.85 | 2.7, 3.1, 5.9, 3.3 | 0.2, 1.6, 5.0, 0.1 |
+
+**The first build was worse than doing nothing.** The hot leader's link filled, so it was found to limp. Its successor then had four times its share, and the planner spent ten seconds on transfers that could not help.
+Now a broker above 1.5 times the mean, whose partitions can be shared out, is not blamed for a full link. And a shard that is too much for any broker sheds partitions first.
+That was measured only on a machine with a load average of 150. In two of those runs the p99 was 300 ms before the surge, so their ratios say little.
+
+The hot shard's own p99 is still worse than b583c67's. The likely cause, not tested: a move first seals all that the shard has, through the link that is already full.
+Opening the partition at its target before sealing would avoid that. [Moving partitions](moving-partitions.md) says what that costs.
+
+## The choice
+
+The default stays at one shard for each broker. It is the cheapest, only a quarter of all pairs of disks stop a shard, and shards can be added but never removed. It gets even in half a minute.
+Two for each broker is for a cluster that is more than half full: even in 12 s, with no partition paused, for about 17% more CPU and twice the pairs. A third buys little.
+
+An existing cluster gets there with `weir add-shards`. The balancer would have left the new shards empty, since the brokers were even. So a shard with under a quarter of its leader's mean is now filled from that leader's busiest.
+Shards that version 1 placed are not placed again.
+
+## What else went wrong
+
+- **Overload moved leads, and it was not the planner.** With every link at half its need, 27 shards had 13 and 21 elections in 18 s. The catalog's entries waited behind the shards',
+  so each broker in turn thought itself out of touch, and gave way. It no longer does if both it and the other are behind.
+- **A plan made of two moments.** Shards are measured at different times, so when all traffic changes, some transfer looks a gain for a window. Now the gain itself must last.
+  Two more runs each had one plan, of two transfers, in the overload's first 2 s. It was the second round of evening out a fresh cluster, so the script now waits for that. OVERLOAD
+- **Filling fought relieving.** Relief took seven of one shard's twelve partitions, and it then counted as underused. Hence a quarter, where it was a half.
+- **Leads that went round for ever.** The simulator had a cluster whose archive had stopped. The catalog's leader left its seals unanswered, and each shard's leader took that for a bad link: 139 terms in 80 s.
+
+Not run: separate machines, stock clients, and the power loss itself.

@@ -15,6 +15,7 @@ use weir_types::{
     ShardId, Term,
 };
 
+use crate::shard::leader::traffic::Strain;
 use crate::{BucketReport, BucketStanding, Health, Holding, Traffic};
 
 #[derive(Clone)]
@@ -161,10 +162,9 @@ impl View {
         self.brokers.get(&broker).is_some_and(|report| report.ready)
     }
 
-    /// The producers of the shards that it leads wait in a queue.
-    pub(crate) fn is_behind(&self, broker: BrokerId) -> bool {
+    pub(crate) fn strain(&self, broker: BrokerId) -> Strain {
         let led = self.logs.values().filter(|report| report.leader == Some(broker));
-        Traffic::is_behind(led.filter_map(|report| report.traffic.as_ref()))
+        Strain::of(led.filter_map(|report| report.traffic.as_ref()))
     }
 
     pub(crate) fn reaches_catalog(&self, broker: BrokerId) -> bool {

@@ -129,10 +129,11 @@ impl Planner {
             return layout.steps;
         }
         let is_allowed = |steps: &[_]| !self.balancer.would_overload(view, &self.rules, steps);
-        if !health.is_unsteady
-            && let chain = leaders::even_out(view, &health.fit, is_allowed)
-            && !chain.is_empty()
-        {
+        let chain = match health.is_unsteady {
+            true => Vec::new(),
+            false => leaders::even_out(view, &health.fit, is_allowed),
+        };
+        if self.balancer.lets_counts_be_evened(now, view, &health.fit, &self.rules, &chain) {
             return chain;
         }
         // Also while a broker is away, since that is when its survivors need it.

@@ -13,6 +13,7 @@ use weir_log::{Membership, Recovered};
 use weir_raft::{Quota, Replica, ReplicaConfig, TransferReason};
 use weir_types::{BootId, BrokerId, Incarnation, LogId, ShardId};
 
+use super::leader::traffic::Strain;
 use super::replica::ShardReplica;
 use super::seeds::{Claim, Seeds};
 use super::tombstones::Tombstones;
@@ -223,7 +224,7 @@ fn transfer_to_better_connected(turn: &Turn, raft: &mut Replica) {
     let is_better = |&voter: &BrokerId| {
         // Under overload the catalog's entries wait in the same queues as the shards', so each
         // broker in turn seems out of touch.
-        let is_overload = view.is_behind(me) && view.is_behind(voter);
+        let is_overload = view.strain(me).min(view.strain(voter)) > Strain::Coping;
         voter != me && view.is_ready(voter) && view.reaches_catalog(voter) && !is_overload
     };
     let better = raft.in_sync(turn.now).into_iter().filter(is_better);

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use weir_types::{BrokerId, ShardId};
 
+use crate::shard::leader::traffic::Strain;
 use crate::{Traffic, View};
 
 /// In hundredths of the mean. Evening out starts a little below the 130 that is promised, and goes
@@ -23,7 +24,7 @@ pub(super) struct Loads<'a> {
 pub(super) struct Load<'a> {
     pub rate: u64,
     pub shards: Vec<(ShardId, &'a Traffic)>,
-    pub is_behind: bool,
+    pub strain: Strain,
     /// It leads a shard that has a replica on a broker that is down or unfit.
     pub stands_in: bool,
     /// It is fit, is not behind, and has no shard of its own still to take back.
@@ -53,8 +54,9 @@ impl<'a> Loads<'a> {
             }
         }
         for (broker, load) in &mut brokers {
-            load.is_behind = Traffic::is_behind(load.shards.iter().map(|&(_, traffic)| traffic));
-            load.takes_more = fit.contains(broker) && !load.is_behind && !owed.contains(broker);
+            load.strain = view.strain(*broker);
+            load.takes_more =
+                fit.contains(broker) && load.strain < Strain::Behind && !owed.contains(broker);
         }
         let total: u64 = brokers.values().map(|load| load.rate).sum();
         let leaders = brokers.values().filter(|load| !load.shards.is_empty()).count();
@@ -66,10 +68,10 @@ impl<'a> Loads<'a> {
         self.mean * hundredths / 100
     }
 
-    /// The cluster has more than it can take, and a move would only add its own cost.
-    pub fn are_mostly_behind(&self) -> bool {
+    /// Whether most of the brokers that lead are at least that strained.
+    pub fn are_mostly(&self, strain: Strain) -> bool {
         let leaders = self.brokers.values().filter(|load| !load.shards.is_empty());
-        leaders.clone().filter(|load| load.is_behind).count() * 2 > leaders.count()
+        leaders.clone().filter(|load| load.strain >= strain).count() * 2 > leaders.count()
     }
 
     pub fn busiest_first(&self) -> impl Iterator<Item = BrokerId> {

@@ -8,6 +8,8 @@
 //! | It carries too much. | `balance.after` | partition moves |
 //! | A shard has far less than its share, as a new one does. | `balance.after` | moves from its leader's other shards |
 //!
+//! The first two wait while most brokers are strained.
+//!
 //! Invariant: nothing moves while most brokers are behind, or by rates that were measured before the
 //! last step. A step leaves its target with less than its source had, so steady traffic comes to rest.
 
@@ -22,10 +24,10 @@ use std::time::Duration;
 use weir_catalog::Command;
 use weir_types::{BrokerId, Moment, ShardId};
 
-use self::loads::{Loads, START_ABOVE, STOP_BELOW};
+use self::loads::{Load, Loads, START_ABOVE, STOP_BELOW};
 use self::streaks::Streaks;
 use super::PlanRules;
-use crate::shard::leader::traffic::WINDOW;
+use crate::shard::leader::traffic::{Strain, WINDOW};
 use crate::{Traffic, View};
 
 /// Just long enough to have been measured in two windows, and in three.
@@ -44,6 +46,8 @@ pub(super) struct Balancer {
     /// Each shard's rate when it was last measured, which a new leader has yet to do.
     rates: BTreeMap<ShardId, u64>,
     symptoms: Symptoms,
+    /// Since when more even counts of leads have looked harmless at every look.
+    harmless_since: Option<Moment>,
     look_at: Moment,
     looked_at: Moment,
 }
@@ -70,6 +74,27 @@ impl Balancer {
         leads::would_overload(view, &self.rates, rules.balance_above, steps)
     }
 
+    /// Under load, a chain that evens out the counts of leads must have looked harmless for a while.
+    /// When traffic changes, the rates of a moment may let one through that undoes a remedy.
+    pub fn lets_counts_be_evened(
+        &mut self,
+        now: Moment,
+        view: &View,
+        fit: &BTreeSet<BrokerId>,
+        rules: &PlanRules,
+        chain: &[Command],
+    ) -> bool {
+        let since = self.harmless_since.take().unwrap_or(now);
+        if chain.is_empty() || self.rates.values().sum::<u64>() <= rules.balance_above {
+            return !chain.is_empty();
+        }
+        if Loads::of(view, fit).is_some_and(|loads| !loads.are_mostly(Strain::Strained)) {
+            self.harmless_since = Some(since).filter(|&since| now - since < UNEVEN_FOR);
+            return self.harmless_since.is_none();
+        }
+        false
+    }
+
     pub fn plan(
         &mut self,
         now: Moment,
@@ -87,7 +112,8 @@ impl Balancer {
         if now < self.look_at {
             return Vec::new();
         }
-        let Some(loads) = Loads::of(view, fit).filter(|loads| !loads.are_mostly_behind()) else {
+        // Under overload a move would only add its own cost.
+        let Some(loads) = Loads::of(view, fit).filter(|it| !it.are_mostly(Strain::Behind)) else {
             self.symptoms = Symptoms::default();
             return Vec::new();
         };
@@ -104,7 +130,11 @@ impl Symptoms {
     fn update(&mut self, now: Moment, loads: &Loads, rules: &PlanRules) {
         let busy = || loads.brokers.iter().filter(|(_, load)| load.rate > rules.balance_above);
 
-        let behind = busy().filter(|(_, it)| it.is_behind && it.rate > loads.share(STOP_BELOW));
+        // Overload does not reach every broker alike, so a quick remedy needs most of them to cope.
+        let is_singled_out =
+            |it: &Load| it.strain == Strain::Behind && !loads.are_mostly(Strain::Strained);
+        let behind =
+            busy().filter(|(_, it)| is_singled_out(it) && it.rate > loads.share(STOP_BELOW));
         self.behind.update(now, behind.map(|(&broker, _)| broker).collect());
 
         let standing_in = loads.brokers.iter().filter(|(_, load)| load.stands_in);
@@ -143,7 +173,9 @@ impl Symptoms {
             return moves;
         }
 
-        let needs_relief = |it| self.behind.contains(it) || self.overloaded.contains(it);
+        let is_quick = !loads.are_mostly(Strain::Strained);
+        let needs_relief =
+            |it| is_quick && (self.behind.contains(it) || self.overloaded.contains(it));
         let transfers = leads::shed(view, loads, needs_relief);
         let since = self.transfers_help_since.take().unwrap_or(now);
         if transfers.is_empty() {

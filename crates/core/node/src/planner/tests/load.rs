@@ -114,6 +114,12 @@ fn a_hot_shards_leader_gives_its_other_shards_away_until_it_has_cooled() {
     assert!(stage.peak() <= 125, "{}", stage.peak());
     assert!(stage.run(BALANCE_AFTER).is_empty(), "evening out the counts would undo it");
 
+    let hot = stage.partitions.clone();
+    stage.produce(270, |_, _| 1_000_000);
+    assert!(stage.run(2).is_empty(), "not for one window");
+    stage.partitions = hot;
+    assert!(stage.run(10).is_empty());
+
     stage.produce(270, |_, _| 1_000_000);
     stage.run(20);
     stage.assert_even(3);
@@ -128,6 +134,15 @@ fn nothing_moves_while_most_brokers_are_behind() {
         stage.behind = (hot..hot + 5).map(|broker| broker % 9).collect();
         assert!(stage.run(5 * BALANCE_AFTER).is_empty());
     }
+}
+
+#[test]
+fn one_broker_that_is_behind_gets_no_quick_relief_from_others_that_are_strained() {
+    let mut stage = Stage::new(9, 3, 27);
+    stage.produce(270, |_, shard| if shard == 3 { 3_000_000 } else { 1_000_000 });
+    stage.behind.insert(stage.catalog.shards()[&ShardId(3)].replicas[0].0);
+    stage.usual_wait_ms = 100;
+    assert!(stage.run(60).is_empty());
 }
 
 #[test]

@@ -21,6 +21,7 @@ struct Stage {
     health: Health,
     /// Their producers wait for long.
     behind: BTreeSet<u16>,
+    usual_wait_ms: u64,
     /// Each partition's shard and rate. Moves take effect here.
     partitions: Vec<(ShardId, u64)>,
 }
@@ -40,8 +41,18 @@ impl Stage {
             ..PlanRules::default()
         };
         let (catalog, planner) = (Catalog::found(founding), Planner::new(BrokerId(0), rules));
-        let (now, down, unheard, health, behind, partitions) = Default::default();
-        let mut stage = Self { catalog, planner, now, down, unheard, health, behind, partitions };
+        let (now, down, unheard, health, behind, usual_wait_ms, partitions) = Default::default();
+        let mut stage = Self {
+            catalog,
+            planner,
+            now,
+            down,
+            unheard,
+            health,
+            behind,
+            usual_wait_ms,
+            partitions,
+        };
         (0..brokers).for_each(|broker| stage.join(broker, broker % racks));
         stage
     }
@@ -70,7 +81,7 @@ impl Stage {
             busiest.truncate(24);
             let mut report = self.report(&info.replicas, None);
             let is_behind = report.leader.is_some_and(|it| self.behind.contains(&it.0));
-            let ack_wait = Duration::from_millis(if is_behind { 900 } else { 5 });
+            let ack_wait = Duration::from_millis(if is_behind { 900 } else { self.usual_wait_ms });
             report.traffic = Some(Traffic { rate, log_rate: rate, busiest, ack_wait });
             (LogId::Shard(id, info.incarnation), report)
         });

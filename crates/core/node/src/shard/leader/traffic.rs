@@ -11,8 +11,6 @@ use weir_types::{Moment, PartitionId};
 pub(crate) const WINDOW: Duration = Duration::from_secs(2);
 /// Every broker is told of this many, five times a second, at about seven bytes each.
 const BUSIEST: usize = 24;
-/// Of the mean acknowledgement. A slow disk or a far zone stays well below it, and a queue does not.
-const BEHIND_FROM: Duration = Duration::from_millis(150);
 
 /// In bytes a second, over the last window.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -26,16 +24,33 @@ pub struct Traffic {
 }
 
 impl Traffic {
-    /// Whether the broker that leads these shards keeps its producers waiting. They count by their
-    /// bytes, so that one slow batch in an idle shard counts for nothing.
-    pub(crate) fn is_behind<'a>(shards: impl Iterator<Item = &'a Self>) -> bool {
-        let excess = |it: &Self| it.ack_wait.as_secs_f64() - BEHIND_FROM.as_secs_f64();
-        shards.map(|it| excess(it) * it.rate as f64).sum::<f64>() > 0.0
-    }
-
     /// The log's bytes for each byte of batches. `None` if there were none.
     pub fn log_ratio(&self) -> Option<f64> {
         (self.rate > 0 && self.log_rate > 0).then(|| self.log_rate as f64 / self.rate as f64)
+    }
+}
+
+/// How well a broker keeps up, by the mean wait of its producers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Strain {
+    #[default]
+    Coping,
+    /// Over 50 ms. It has little to spare, or else a slow disk.
+    Strained,
+    /// Over 150 ms, which is a queue.
+    Behind,
+}
+
+impl Strain {
+    /// The shards count by their bytes, so that one slow batch in an idle one counts for nothing.
+    pub fn of<'a>(shards: impl Iterator<Item = &'a Traffic> + Clone) -> Self {
+        let bytes: f64 = shards.clone().map(|it| it.rate as f64).sum();
+        let waits: f64 = shards.map(|it| it.ack_wait.as_secs_f64() * it.rate as f64).sum();
+        match waits / bytes.max(1.0) {
+            ..=0.05 => Self::Coping,
+            ..=0.15 => Self::Strained,
+            _ => Self::Behind,
+        }
     }
 }
 
