@@ -30,7 +30,8 @@ The busiest survivor against their mean, in the planner's model (`planner/tests/
 
 So it takes both. Two partners cannot get below 1.33 however the leads are dealt, and wide placement alone leaves 1.7 at worst.
 
-Real processes agree. `scripts/spread lose`, at a tenth of `peak`, killing broker 1, 4 and 8:
+Real processes agree. `scripts/spread lose`, at a tenth of `peak`, killing broker 1, 4 and 8. All but two of the new runs were at 052c87b,
+where a transfer started the 20 s again. Nine shards without broker 1 or 8 were then still at 1.52 and 1.78 after 29 s, and those two were run again.
 
 | build | shards | after 4 s | after 12 s | after 29 s |
 |---|---|---|---|---|
@@ -72,7 +73,7 @@ Two clusters ran at a time, so the ratios are rough.
 
 **The first build was worse than doing nothing.** The hot leader's link filled, so it was found to limp. Its successor then had four times its share, and the planner spent ten seconds on transfers that could not help.
 Now a broker above 1.5 times the mean, whose partitions can be shared out, is not blamed for a full link. And a shard that is too much for any broker sheds partitions first.
-That was measured only on a machine with a load average of 150. In two of those runs the p99 was 300 ms before the surge, so their ratios say little.
+That was measured only on a machine with a load average of 150, and before quick remedies learned to wait for the strained. In two of those runs the p99 was 300 ms before the surge, so their ratios say little.
 
 The hot shard's own p99 is still worse than b583c67's. The likely cause, not tested: a move first seals all that the shard has, through the link that is already full.
 Opening the partition at its target before sealing would avoid that. [Moving partitions](moving-partitions.md) says what that costs.
@@ -87,10 +88,13 @@ Shards that version 1 placed are not placed again.
 
 ## What else went wrong
 
-- **Overload moved leads, and it was not the planner.** With every link at half its need, 27 shards had 13 and 21 elections in 18 s. The catalog's entries waited behind the shards',
-  so each broker in turn thought itself out of touch, and gave way. It no longer does if both it and the other are behind.
-- **A plan made of two moments.** Shards are measured at different times, so when all traffic changes, some transfer looks a gain for a window. Now the gain itself must last.
-  Two more runs each had one plan, of two transfers, in the overload's first 2 s. It was the second round of evening out a fresh cluster, so the script now waits for that. OVERLOAD
+- **Overload moved leads.** With every link at half its need (`scripts/spread overload`), 27 shards had 13 and 21 elections in 18 s. Most were not the planner's. The catalog's entries waited behind the shards',
+  so each broker in turn thought itself out of touch, and gave way. It no longer does if both it and the other are strained.
+- **Two transfers at every onset** were left. Shards are measured at different times, so when all traffic changes, one window's rates mislead. The first guess was a false gain, so a gain must now last.
+  The second was a fresh cluster still settling, so the script waits 10 s more. The third was that overload leaves some brokers under 150 ms, so quick remedies wait while most are over 50.
+  None was it. They were the same two shards each time: the older rule that evens out the *counts* of leads was undoing the first plan. Under load it now waits too.
+  On the way, runs had 0 to 3 elections, and 21 when three clusters shared the busy machine. The last three, of 27, 18 and 27 shards, counted none.
+  But the second's log has two transfers by a broker that was out of touch, as the run ended. That rule still fires at times.
 - **Filling fought relieving.** Relief took seven of one shard's twelve partitions, and it then counted as underused. Hence a quarter, where it was a half.
 - **Leads that went round for ever.** The simulator had a cluster whose archive had stopped. The catalog's leader left its seals unanswered, and each shard's leader took that for a bad link: 139 terms in 80 s.
 
