@@ -127,3 +127,20 @@ Once disks could fill, faults could last and an operator followed the status, 6 
 
 For the leader that cannot commit, a deadline for each kind of waiter was also considered. It would let reads carry on, but takes three mechanisms where stepping down is one,
 and a coordinator cannot forget a change whose fate is unknown. The first patience, 4 s for all, deposed a leader whose only live follower had a disk that stalled for 5 s.
+
+## A removed voter that counted as a lost disk
+
+One seed said that a partition had forgotten a producer. The first guess was eviction, since that seed had a low bound on producers. In truth the
+operator had revived the shard, as the status advised, after the loss of only one disk.
+
+A replica was moving, and broker 4 was being removed from four voters. After a power cut everywhere, only broker 1 still knew that the removal had
+committed. It told 4, which went on as a learner, under a disk id that is not registered. Then 1 lost its disk. The others again took all four for
+voters, counted 1 and 4 as lost, and two of four are a lost majority (see above). The shard stopped, with all its records on three disks.
+
+| option | verdict |
+|---|---|
+| The learner stores the commit index that it was told | A crash between the new id and the copy leaves the same state. |
+| A learner that was a complete voter still answers as complete | Its disk does not record that, so this needs a new format. |
+| Two of four are no lost majority if the best log holds the change that follows those four | Chosen. The rule guards against a removal that nobody else heard of, and that cannot have committed beside this one. |
+
+The argument is at `RecoveryResponses::lost_majority`. It is reasoned and has run in the simulator, but is not model-checked: the model of rejoining loses one disk at a time.

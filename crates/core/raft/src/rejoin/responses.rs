@@ -58,7 +58,7 @@ impl RecoveryResponses {
 
     /// Empty until someone with a log has answered.
     pub fn voters(&self) -> BTreeSet<BrokerId> {
-        self.voter_sets().flatten().copied().collect()
+        self.voter_sets().flat_map(|voter_set| &voter_set.voters).copied().collect()
     }
 
     pub fn missing(&self) -> Vec<BrokerId> {
@@ -68,13 +68,20 @@ impl RecoveryResponses {
     /// The empty and damaged voters, if they are enough to have committed something by themselves.
     ///
     /// Two of four are. They are a majority of the three that remain once another is removed, and
-    /// nobody else need have heard of that.
+    /// nobody else need have heard of that. But not if the best log already holds the change that
+    /// follows those four. A leader commits in its own term before it changes the voters, so the
+    /// author of any other change had a term that a complete voter knows, and the best log is that
+    /// leader's or a later one's. If the other change had committed, it would be there instead.
     pub fn lost_majority(&self) -> Option<Vec<BrokerId>> {
-        self.voter_sets().find_map(|voters| {
+        let best = self.best_log().and_then(|(_, voter)| self.answers[&voter].pending.as_ref());
+        let is_next_change_known = best.is_some_and(|next| next.as_of > self.settled.as_of);
+        self.voter_sets().find_map(|VoterSet { as_of, voters }| {
             let is_lost =
                 |voter: &_| self.answers.get(voter).is_some_and(|answer| !answer.is_complete);
             let lost: Vec<_> = voters.iter().copied().filter(is_lost).collect();
-            let fewest = if voters.len() > 2 { voters.len() - 1 } else { voters.len() };
+            let is_succeeded = is_next_change_known && *as_of == self.settled.as_of;
+            let may_have_shrunk = voters.len() > 2 && !is_succeeded;
+            let fewest = voters.len() - usize::from(may_have_shrunk);
             (lost.len() > fewest / 2).then_some(lost)
         })
     }
@@ -108,10 +115,10 @@ impl RecoveryResponses {
         self.answers.iter().filter(move |(broker, _)| voters.contains(broker))
     }
 
-    fn voter_sets(&self) -> impl Iterator<Item = &BTreeSet<BrokerId>> {
+    fn voter_sets(&self) -> impl Iterator<Item = &VoterSet> {
         let pending = self.answers.values().filter_map(|answer| answer.pending.as_ref());
         let undecided = pending.filter(|pending| pending.as_of > self.settled.as_of);
-        undecided.chain([&self.settled]).map(|voter_set| &voter_set.voters)
+        undecided.chain([&self.settled])
     }
 }
 
@@ -120,6 +127,41 @@ mod tests {
     use weir_types::LogIndex;
 
     use super::*;
+
+    fn voters(as_of: u64, voters: &[u16]) -> VoterSet {
+        VoterSet { as_of: LogIndex(as_of), voters: voters.iter().copied().map(BrokerId).collect() }
+    }
+
+    /// Of four voters, 1 and 4 are incomplete. The last of 2's entries removes 4, in term 2.
+    fn while_a_fourth_voter_leaves(last_term_of_3: u64) -> RecoveryResponses {
+        let empty = RecoveryResponse::of(&LogStore::empty(1), Term(0), false, Position::default());
+        let complete = |term, index, pending| RecoveryResponse {
+            term: Term(term),
+            last: Some(Position { term: Term(term), index: LogIndex(index) }),
+            is_complete: true,
+            settled: voters(5, &[1, 2, 3, 4]),
+            pending,
+            ..empty.clone()
+        };
+        let mut responses = RecoveryResponses::default();
+        responses.record(BrokerId(1), empty.clone());
+        responses.record(BrokerId(2), complete(2, 7, Some(voters(7, &[1, 2, 3]))));
+        responses.record(BrokerId(3), complete(last_term_of_3, 6, None));
+        responses.record(BrokerId(4), empty);
+        responses
+    }
+
+    /// Broker 4 has heard that it was removed, and the only one who knew that has lost its disk.
+    #[test]
+    fn a_removed_voter_and_one_lost_disk_are_no_lost_majority() {
+        assert_eq!(while_a_fourth_voter_leaves(2).lost_majority(), None);
+    }
+
+    #[test]
+    fn a_removal_that_a_later_leader_lacks_does_not_rule_out_another() {
+        let lost = while_a_fourth_voter_leaves(3).lost_majority();
+        assert_eq!(lost, Some(vec![BrokerId(1), BrokerId(4)]));
+    }
 
     #[test]
     fn the_first_entry_after_a_vouch_is_not_outdated() {
