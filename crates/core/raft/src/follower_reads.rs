@@ -4,8 +4,9 @@
 //! Invariant (I4): a round is confirmed only by the answer to a request that was sent after the
 //! round was asked for. No clock takes part: the timer only repeats a request that may be lost.
 //!
-//! One request is under way at a time, and the next one serves all who came meanwhile. The leader's
-//! half is `leader/read_index_requests`.
+//! One request serves all who came since the last. While one is under way the next follows a
+//! millisecond later, so that on a long link nobody waits two round trips. The leader's half is
+//! `leader/read_index_requests`.
 
 use std::collections::VecDeque;
 
@@ -61,9 +62,10 @@ impl FollowerReads {
             return Moment::NEVER;
         };
         let patience = raft.config.timing.round_trip();
+        let gap = if self.is_wanted { patience / 10 } else { patience };
         let is_under_way = self.answered < self.sent;
-        if is_under_way && raft.now < self.sent_at + patience {
-            return self.sent_at + patience;
+        if is_under_way && raft.now < self.sent_at + gap {
+            return self.sent_at + gap;
         }
         if !is_under_way && !self.is_wanted {
             return Moment::NEVER;

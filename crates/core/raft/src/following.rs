@@ -1,4 +1,4 @@
-//! What a replica does with a leader's messages. Each function returns whether the sender is its
+//! What a replica does with a leader's messages. Most functions return whether the sender is its
 //! leader, which it is unless its term is over.
 //!
 //! Invariant: it takes no entry beyond its disk's room (I11) or backlog (I5). The leader sends
@@ -45,6 +45,15 @@ pub(crate) fn on_append(raft: &mut RaftCore, from: BrokerId, append: AppendReque
     }
     raft.step(from, term, RaftInput::AppendRequest { commit, piece });
     follows(raft, from, term)
+}
+
+/// The answer to a request for a read index may be the first news of a commit, and readers wait for
+/// it. An entry of the present term at that index can only be the one that was committed (Raft §5.3).
+pub(crate) fn on_read_index(raft: &mut RaftCore, from: BrokerId, commit: LogIndex) {
+    let term = raft.term();
+    if follows(raft, from, term) && raft.store().holds(Position { term, index: commit }) {
+        raft.step(from, term, RaftInput::HeartbeatRequest { commit });
+    }
 }
 
 /// Not left to raft-rs, which refuses a checkpoint from before its receiver was a member, and

@@ -101,6 +101,7 @@ impl Replica {
                 leader.on_read_index_request(raft, from, round);
             }
             (Rpc::ReadIndexResponse { round, commit }, _) => {
+                following::on_read_index(raft, from, commit);
                 self.follower_reads.on_response(round, commit);
             }
             // An answer to a leader that it is not. Only the term may be news.

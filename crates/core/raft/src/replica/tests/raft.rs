@@ -142,3 +142,27 @@ fn a_request_for_a_read_index_confirms_only_the_leader_of_its_own_term() {
     assert!(!answers(settled_leader_of(FIVE).hear(1, request(3))), "two of five are no quorum");
     assert!(!answers(Subject::leader_of(THREE).hear(1, request(3))), "it may not know all commits");
 }
+
+#[test]
+fn a_follower_asks_again_without_waiting_for_its_last_answer() {
+    let mut follower = Subject::open(disk(THREE));
+    follower.hear(1, heartbeat(2));
+    let rounds = [(); 2].map(|()| {
+        let round = follower.replica.ask_leader_for_read_index();
+        follower.settle();
+        follower.wait(1);
+        round
+    });
+    follower.hear(1, Rpc::ReadIndexResponse { round: rounds[1], commit: LogIndex(0) });
+    assert_eq!(follower.replica.confirmed_by_leader(), rounds[1]);
+}
+
+#[test]
+fn a_read_index_commits_only_an_entry_of_the_leaders_own_term() {
+    for (leaders_term, commit) in [(2, 4), (3, 2)] {
+        let mut follower = Subject::open(disk(THREE));
+        follower.hear(1, heartbeat(leaders_term));
+        follower.hear(1, Rpc::ReadIndexResponse { round: ReadRound(1), commit: LogIndex(4) });
+        assert_eq!(follower.commit(), commit);
+    }
+}
