@@ -57,7 +57,7 @@ def test_a_consumer_reads_in_its_rack_and_leaves_a_follower_that_is_cut_off_or_d
 
         def write_and_read():
             assert not topic.send(producer, topic.new_records(40))
-            wait_until(lambda: len(records_of(consumer)) >= len(topic.given), "the reader")
+            wait_until(lambda: len(set(records_of(consumer))) >= len(topic.given), "the reader")
 
         def wait_for_its_return():
             def is_back():
@@ -89,8 +89,18 @@ def test_a_consumer_reads_in_its_rack_and_leaves_a_follower_that_is_cut_off_or_d
         follower.start()
         wait_until(follower.ready, "the follower to return")
         wait_for_its_return()
+        check_read_once(topic.check_stored(LIBRDKAFKA), consumer)
+
+        leader = stage.brokers[follower.status()["shards"][0]["leader"]]
+        leader.stop()
+        began = time.monotonic()
+        write_and_read()
+        print(f"{client.name} went on after the leader's death in {time.monotonic() - began:.1f} s")
+        leader.start()
+        wait_until(leader.ready, "the old leader to return")
 
         producer.finish()
         # Each program ends at the first error that reaches it.
-        check_read_once(topic.check_stored(LIBRDKAFKA), consumer)
+        # One that loses its coordinator may go back to its last commit.
+        assert set(records_of(consumer)) == set(topic.check_stored(LIBRDKAFKA))
         consumer.finish()

@@ -19,7 +19,7 @@ use crate::call::Call;
 use crate::codec::MAX_ELEMENTS;
 use crate::codes::Code;
 use crate::leaders::listed_replicas;
-use crate::names::locate;
+use crate::names::locate_at;
 
 /// A round trip to a follower that refuses costs a reader up to 2.5 s, so it loses a fifth at most.
 const STAYS_FOR: Duration = Duration::from_secs(10);
@@ -143,7 +143,10 @@ pub(super) async fn send_back<B: Backend>(call: &Call<'_, B>, parts: &mut [Part]
     let mut is_a_guess = false;
     for part in parts.iter_mut().filter(is_refused) {
         let view = call.view();
-        let Some((_, shard)) = locate(part.topic.find(&view), part.wanted.index) else { continue };
+        // If the epoch has moved on, the hint of the new leader serves the client better.
+        let current =
+            locate_at(&view, part.topic.find(&view), part.wanted.index, part.wanted.epoch);
+        let Some(shard) = current.ok().and_then(|it| view.catalog.shard_of(it)) else { continue };
         if view.catalog.cluster_version() >= ClusterVersion::SECOND && !leads(call, &view, shard) {
             let leader = view.leader(shard).map(|leader| leader.broker);
             is_a_guess |= leader.is_none();
