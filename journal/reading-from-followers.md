@@ -35,12 +35,12 @@ before its own disk has them, and the disk may meanwhile hold the entries that t
 
 ## How clients leave a follower
 
-This is from their sources, and the first two rows are tested with each.
+This is from their sources. The second row and the last two are tested with each.
 
 | the follower | Java | librdkafka | franz-go | sarama |
 |---|---|---|---|---|
 | says 6, not leader | goes to the leader | goes to the leader | **stays for 30 minutes**, unless the leader changes | goes to the leader after 2 s |
-| closes the socket | goes to the leader | goes to the leader | goes to the leader | goes to the leader after 2 s |
+| closes the socket | goes to the leader | goes to the leader | goes to the leader | goes to the leader after 2 s, and reports it as it does any lost broker |
 | says 78, offset not available | goes to the leader | goes to the leader | not looked at | **tells the application** |
 | names a replica, without an error | goes there | goes there | goes there | goes there |
 | names a replica, with an error | heeds the error | goes there | goes there | heeds the error |
@@ -90,7 +90,7 @@ these machines. Or the network, being quieter, lowers the bar at which a broker 
 
 Two changes followed, and **neither has been measured on separate machines**:
 
-- Readers waited out a broker's quarantine, which is what made 14% cross zones in the last run. They now return when the verdict ends.
+- Readers waited out a broker's quarantine, which is the likely reason that 14% crossed zones in the last run. They now return when the verdict ends.
 - From acknowledgement to consumer took 11.5 ms at p50, against 6.3 from leaders, and a fetcher was answered every 14 ms in place of every 8. The likely cause is that a request waited for the one
   before it, and its answer for the next append. Requests may now overlap, and the answer itself commits the entry.
 
@@ -111,7 +111,13 @@ In single runs on links of 50 MB/s, up to 10% crossed zones once the leader's li
 
 ## Can the checks fail?
 
-@PLANT@
+Half of the simulator's seeds have a consumer that asks any replica, whatever the views say. In 2,200 seeds, followers served it 41,000 times, and none was stale. Three bugs were planted:
+
+| the bug | caught by |
+|---|---|
+| a follower serves before it has applied as far as it was told | the simulator, at seed 3: P6 |
+| a fetch shares a request that was sent before it arrived | the Raft crate's own chaos test; not by 600 seeds of the simulator |
+| a leader answers without a quorum | a scripted test of one replica; not by those seeds |
 
 ## Wrong guesses
 
