@@ -206,6 +206,7 @@ impl Cursor {
             self.planned_end = extent.end;
             self.plan.push_back(*extent);
         }
+        self.plan.shrink_to(longest);
     }
 
     /// Roughly its own size in memory.

@@ -104,8 +104,9 @@ impl Schedule {
                 return closed;
             }
         }
-        let idle =
-            consumer.find_near(key, |cursor| cursor.holds_nothing() && !cursor.is_awaited)?;
+        // What a cursor has read ahead stays in the cache for a while after it is closed.
+        let idle = (consumer.find_near(key, |cursor| !cursor.is_awaited && cursor.holds_nothing()))
+            .or_else(|| consumer.find_near(key, |cursor| !cursor.is_awaited))?;
         consumer.close(idle, &mut self.cache);
         Some(())
     }

@@ -139,3 +139,18 @@ async fn a_replay_that_is_over_gives_its_memory_back() {
     sleep(Duration::from_secs(60)).await;
     assert_eq!(stage.cold.stats().memory_bytes, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_partition_gets_a_cursor_though_all_the_others_of_its_group_are_reading_ahead() {
+    let sizes = Vec::from_iter((0..400).map(|index| (partition(1, index), 330)));
+    let stage = Stage::folded_by(FANOUT, 8, &sizes, memory(4 * MIB)).await;
+    // From its second fetch on, a cursor claims what comes next. Each partition begins a little later.
+    let begin = async |&(partition, _): &(PartitionId, u64)| {
+        sleep(Duration::from_millis(20) * partition.index).await;
+        let mut offset = 0;
+        for _ in 0..3 {
+            offset = check(partition, offset, &stage.read(0, partition, offset, 1).await.unwrap());
+        }
+    };
+    join_all(sizes.iter().map(begin)).await;
+}
