@@ -36,6 +36,10 @@ const POOL_WORKERS: usize = 2;
 const A_LITTLE_NICER: i32 = 3;
 const MUCH_NICER: i32 = 10;
 
+/// Huge pages add some 25 MB to a replay, whatever its size: the allocator has part-used pages for
+/// each size of block and each thread. A smaller `cold.memory` than this has no room for that.
+const HUGE_PAGES_FROM: u64 = 256 << 20;
+
 /// Downloads give way once an unsealed record is this much older than a cut and a paced upload
 /// would have made it.
 const SEALING_IS_BEHIND_AFTER: Duration = Duration::from_secs(5);
@@ -47,6 +51,9 @@ const TASKS_PER_SEARCH_FOR_ORPHANS: u32 = 6;
 /// Runs a broker until it is told to stop by SIGTERM or Ctrl-C. `build` is its release and commit.
 pub fn run(settings: &Settings, build: &str) -> Result<()> {
     settings.check()?;
+    if settings.cold_memory() < HUGE_PAGES_FROM {
+        weir_process::use_small_pages();
+    }
     let pools = Pools::start(settings)?;
     let entered = pools.background.enter();
 
