@@ -20,6 +20,7 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [Fencing a replaced disk](fencing-a-replaced-disk.md): disk ids that spread with every message, and two live processes with one id.
 - [A clean reboot](a-clean-reboot.md): a proof in the bucket that only one copy of a disk can claim; marks left behind; five voters.
 - [Catching up without holding up](catching-up.md): how a laggard was sent its log ten times over, and bad disks timed.
+- [A broker that limps](limping-brokers.md): peers judge a slow leader and replace it, without a storm under overload; how clients hear of it.
 - [One log per broker](one-log-per-broker.md): one fsync for all replicas.
 - [A manifest in every write](a-manifest-in-every-write.md): recovery that replays nothing.
 - [Repairing damage](repairing-damage.md): two flipped bits stopped a shard for good; entries are now put back one by one, and the logs are scrubbed.

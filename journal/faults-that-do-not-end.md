@@ -21,7 +21,7 @@ log through a third broker would keep the leaders where they are, but is a secon
 
 One more, in 200 seeds with small logs: a catalog's leader that runs for 10 ms in every 200 is never silent for a timeout, and stays. Each seal then takes 200 ms,
 and producers were slowed to that rate. The test had demanded that the log empty under load. It now has the clients hold off, and demands that it empty then, with the broker still stuttering. Handing over after repeated oversleeping would cure it,
-but on a machine that is merely busy every broker would.
+but on a machine that is merely busy every broker would. Since then [its peers replace it](limping-brokers.md), and the clients no longer hold off.
 
 ## A log that was once not in sync
 

@@ -11,7 +11,7 @@ promise is a panic. A seed simulates about 15 s and takes 105 to 130 ms of one c
     cargo run --profile sim -p weir-sim -- replay SEED
 
 `--reshaping` keeps the cluster changing shape, and `--lopsided` gives one broker a log that is 2 to 64 times smaller than the others.
-`--lasting` ends each run with [a fault that does not end](faults-that-do-not-end.md).
+`--lasting` ends each run with [a fault that does not end](faults-that-do-not-end.md). `--limping` adds [machines that are slow](limping-brokers.md).
 
 ## Counts
 
