@@ -10,12 +10,14 @@
 //! | It compares each with the others, and with itself. | `detector` |
 //! | One that is late often enough becomes a *suspect*, and every broker is told. | `slow_score` |
 //! | A broker that a majority of some log's voters suspects *limps*. | `verdict` |
+//! | That is acted on at once, unless there have been false alarms. | `caution` |
 //! | Once it is well again, it must stay so for a while before it is given a lead back. | `quarantine` |
 //!
 //! Invariant: nothing here can cost a right answer. It only decides when to hold an election.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod caution;
 mod detector;
 mod peak;
 mod probe;
@@ -25,6 +27,7 @@ mod symptom;
 mod verdict;
 mod vitals;
 
+pub use caution::Caution;
 pub use detector::{Detector, TICK};
 pub use probe::{Probe, ProbeAnswer, ProbeSize};
 pub use quarantine::{Condition, Quarantines};

@@ -59,6 +59,16 @@ impl Quarantines {
         });
     }
 
+    /// Ends quarantines until no more than so many brokers are unfit. The others could not carry
+    /// their leads too.
+    pub fn release_beyond(&mut self, now: Moment, at_most: usize) {
+        let unfit = self.conditions();
+        let well = unfit.iter().filter(|(_, condition)| condition.symptom.is_none());
+        for (&broker, _) in well.take(unfit.len().saturating_sub(at_most)) {
+            self.0.entry(broker).and_modify(|case| case.state = State::Fit { since: now });
+        }
+    }
+
     /// The brokers that limp, or are in quarantine.
     pub fn conditions(&self) -> BTreeMap<BrokerId, Condition> {
         let unfit = |(&broker, case): (&BrokerId, &Case)| match case.state {

@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_catalog::Catalog;
-use weir_health::{Condition, Detector, Quarantines, Suspects, Symptom, TICK, limping_among};
+use weir_health::{
+    Caution, Condition, Detector, Quarantines, Suspects, Symptom, TICK, limping_among,
+};
 use weir_raft::Replica;
 use weir_types::{BrokerId, ClusterVersion, LogId, Moment};
 
@@ -19,6 +21,9 @@ use crate::{NodeConfig, PlanRules};
 /// When a limping broker hangs up on its clients, after it last led a shard. By the first, the others
 /// know its successor and it has answered what it could. The second is for those that came straight back.
 const HANG_UP_AFTER: [Duration; 2] = [Duration::from_millis(250), Duration::from_millis(1000)];
+
+/// One broker in so many can do without leading, and leave the rest room.
+const BROKERS_FOR_EACH_UNFIT: usize = 9;
 
 /// The verdicts, as the rest of the broker reads them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -38,6 +43,7 @@ pub(crate) struct HealthMonitor {
     pub has_news: bool,
     me: BrokerId,
     plan: PlanRules,
+    caution: Caution,
     quarantines: Quarantines,
     tick_at: Moment,
     /// When this broker last led a shard, and how often it has hung up since.
@@ -71,6 +77,7 @@ impl HealthMonitor {
             has_news: false,
             me: config.me,
             plan: config.plan,
+            caution: Caution::default(),
             quarantines: Quarantines::default(),
             tick_at: now,
             led: None,
@@ -103,7 +110,7 @@ impl HealthMonitor {
     /// Works out the verdicts from what every broker has said.
     pub fn judge(&mut self, now: Moment, catalog: &Catalog, peers: &PeerTable) -> Health {
         let suspects_of = |broker| peers.brokers.get(&broker).map(|report| &report.suspects);
-        let (mut limping, mut everywhere) = (BTreeMap::new(), Suspects::new());
+        let (mut limping, mut everywhere) = (BTreeMap::<_, BTreeSet<_>>::new(), Suspects::new());
         if peers.brokers.values().any(|report| !report.suspects.is_empty()) {
             for Jury { log, voters, members } in juries(catalog, peers) {
                 let mut here = limping_among(&members, &voters, suspects_of);
@@ -116,7 +123,12 @@ impl HealthMonitor {
                 everywhere.extend(here);
             }
         }
-        self.quarantines.update(now, &everywhere, |broker| peers.is_ready(broker));
+        let (unfit, is_up) = (&peers.health.unfit, |broker| peers.is_ready(broker));
+        let at_most = (catalog.brokers().len() / BROKERS_FOR_EACH_UNFIT).max(1);
+        let everywhere = self.caution.confirm(now, &everywhere, unfit, at_most, is_up);
+        limping.values_mut().for_each(|here| here.retain(|it| everywhere.contains_key(it)));
+        self.quarantines.update(now, &everywhere, is_up);
+        self.quarantines.release_beyond(now, at_most);
         let hangs_up = self.is_hang_up_due(now, everywhere.contains_key(&self.me), peers);
         let hang_ups = peers.health.hang_ups + u64::from(hangs_up);
         Health { unfit: self.quarantines.conditions(), limping, hang_ups }
