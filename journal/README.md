@@ -32,6 +32,7 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [Making a small produce cheap](the-produce-path.md): naps, bundles and stripped headers, and why threads are not tied to processors.
 - [Compressing the log](compressing-the-log.md): zstd against LZ4 and nothing, on full links, full disks and neither.
 - [Threads for clients](threads-for-clients.md): against work stealing, io_uring and priorities.
+- [Counting wake-ups](wake-ups.md): what wakes each thread, the one kind that was waste, and the guess that a consumer keeps up.
 - [First touches](first-touches.md): page faults and new segments on the way to an acknowledgement, and what else the disk cost.
 - [Producers with keys](producers-with-keys.md): 1.2 million live producers against a bound of 100,000, and a checkpoint that is encoded late.
 - [Rolling restarts at full peak](rolling-restarts.md): three causes of a five-second gap.
