@@ -2,12 +2,10 @@
 
 import contextlib
 import os
-import select
 import signal
 import threading
 import time
 
-import raw_kafka
 from cluster import wait_until
 from traffic import Topic
 
@@ -44,15 +42,10 @@ def test_a_broker_that_limps_is_named_leads_nothing_and_leads_again_once_it_is_w
     witness = cluster.brokers[(victim.id + 1) % 3]
     with topic.writing(per_second=500):
         wait_until(lambda: victim.id in leaders(witness)[1:], "the victim to lead a shard")
-        # As a client whose request is stuck on the way: only a reset makes it look for another leader.
-        with raw_kafka.connect(victim.kafka) as stuck:
-            stuck.sendall(raw_kafka.sized(b"\0\x12\0\0\0\0\0\1" + raw_kafka.string("stuck")))
-            assert stuck.recv(1 << 16)
-            with stuttering(victim):
-                named = f"broker {victim.id} limps: it keeps pausing"
-                wait_until(lambda: any(named in it for it in witness.status()["troubles"]), named)
-                wait_until(lambda: not {victim.id, None} & {*leaders(witness)}, "others to lead")
-                wait_until(lambda: select.select([stuck], [], [], 0)[0], "the victim to hang up")
-                topic.wait_for_progress()
+        with stuttering(victim):
+            named = f"broker {victim.id} limps: it keeps pausing"
+            wait_until(lambda: any(named in it for it in witness.status()["troubles"]), named)
+            wait_until(lambda: not {victim.id, None} & {*leaders(witness)}, "others to lead")
+            topic.wait_for_progress()
         wait_until(lambda: victim.id in leaders(witness), "the victim to lead again")
     topic.check()

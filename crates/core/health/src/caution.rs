@@ -62,6 +62,12 @@ impl Caution {
         confirmed
     }
 
+    /// A move has done more harm than good.
+    pub fn regret(&mut self, now: Moment) {
+        self.false_alarms += 1;
+        self.hiccup_at = now;
+    }
+
     /// Learns from the verdicts that have ended. One on a broker that has died was right.
     fn close(&mut self, now: Moment, verdicts: &Suspects, is_up: impl Fn(BrokerId) -> bool) {
         let ended = self.standing.extract_if(.., |broker, _| !verdicts.contains_key(broker));

@@ -1,7 +1,7 @@
 //! The evidence against one peer: it gathers in the ticks in which the peer is late, and leaks away
 //! in the others.
 //!
-//! The worse the delay, the sooner there is enough. A stall takes about 300 ms, as an election
+//! The worse the delay, the sooner there is enough. A stall takes about 400 ms, as an election
 //! timeout does, and a delay that is just over the limit takes over a second. One hiccup is never enough.
 
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! Where a slow broker's time goes. It is only for the operator: nothing is decided by it.
+//! Where a slow broker's time goes. It has no part in finding that it limps.
 
 use std::fmt;
 use std::time::Duration;
@@ -45,6 +45,13 @@ impl Breakdown {
         } else {
             Symptom::SlowAnswers
         }
+    }
+}
+
+impl Symptom {
+    /// Whether a client's request may be stuck on the way to such a broker.
+    pub fn is_of_the_link(self) -> bool {
+        matches!(self, Self::SlowAnswers | Self::SlowLargeMessages)
     }
 }
 

@@ -18,7 +18,7 @@ use crate::output::Output;
 use crate::peer_table::PeerTable;
 use crate::{NodeConfig, PlanRules};
 
-/// When a limping broker hangs up on its clients, after it last led a shard. By the first, the others
+/// When a broker whose link limps hangs up on its clients, after it last led a shard. By the first, the others
 /// know its successor and it has answered what it could. The second is for those that came straight back.
 const HANG_UP_AFTER: [Duration; 2] = [Duration::from_millis(250), Duration::from_millis(1000)];
 
@@ -125,16 +125,34 @@ impl HealthMonitor {
         }
         let (unfit, is_up) = (&peers.health.unfit, |broker| peers.is_ready(broker));
         let at_most = (catalog.brokers().len() / BROKERS_FOR_EACH_UNFIT).max(1);
+        self.relieve_stand_in(now, &everywhere, peers);
         let everywhere = self.caution.confirm(now, &everywhere, unfit, at_most, is_up);
         limping.values_mut().for_each(|here| here.retain(|it| everywhere.contains_key(it)));
         self.quarantines.update(now, &everywhere, is_up);
         self.quarantines.release_beyond(now, at_most);
-        let hangs_up = self.is_hang_up_due(now, everywhere.contains_key(&self.me), peers);
+        let has_bad_link = everywhere.get(&self.me).is_some_and(|it| it.is_of_the_link());
+        let hangs_up = self.is_hang_up_due(now, has_bad_link, peers);
         let hang_ups = peers.health.hang_ups + u64::from(hangs_up);
         Health { unfit: self.quarantines.conditions(), limping, hang_ups }
     }
 
-    fn is_hang_up_due(&mut self, now: Moment, limps: bool, peers: &PeerTable) -> bool {
+    /// A broker that is slow under more than its share of the leads is given relief, not blame:
+    /// whoever is in quarantine takes its own back.
+    fn relieve_stand_in(&mut self, now: Moment, verdicts: &Suspects, peers: &PeerTable) {
+        let leaders = || peers.logs.iter().filter(|(log, _)| **log != LogId::Catalog);
+        let leads = |broker| leaders().filter(|(_, it)| it.leader == Some(broker)).count();
+        let is_stand_in = |&broker: &BrokerId| {
+            peers.health.is_fit_to_lead(broker)
+                && leads(broker) > leaders().count().div_ceil(peers.brokers.len().max(1))
+        };
+        let is_in_quarantine = |it: &Condition| it.symptom.is_none();
+        if peers.health.unfit.values().any(is_in_quarantine) && verdicts.keys().any(is_stand_in) {
+            self.quarantines.release_beyond(now, 0);
+            self.caution.regret(now);
+        }
+    }
+
+    fn is_hang_up_due(&mut self, now: Moment, has_bad_link: bool, peers: &PeerTable) -> bool {
         let mut shards = peers.logs.iter().filter(|(log, _)| **log != LogId::Catalog);
         if shards.any(|(_, report)| report.leader == Some(self.me)) {
             self.led = Some((now, 0));
@@ -142,7 +160,7 @@ impl HealthMonitor {
         let Some((led_at, hang_ups)) = &mut self.led else { return false };
         let is_due = HANG_UP_AFTER.get(*hang_ups).is_some_and(|&after| now - *led_at >= after);
         *hang_ups += usize::from(is_due);
-        is_due && limps
+        is_due && has_bad_link
     }
 }
 
@@ -166,4 +184,64 @@ fn juries(catalog: &Catalog, peers: &PeerTable) -> impl Iterator<Item = Jury> {
     let mut members = catalog.voters();
     members.extend(peers.leader(LogId::Catalog).map(|leader| leader.broker));
     shards.chain([Jury { log: LogId::Catalog, voters: Vec::from_iter(catalog.voters()), members }])
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_health::Symptom;
+    use weir_types::{Incarnation, ShardId};
+
+    use super::*;
+    use crate::{BrokerReport, LogReport};
+
+    fn monitor() -> HealthMonitor {
+        HealthMonitor {
+            detector: Detector::new(Duration::ZERO),
+            has_news: false,
+            me: BrokerId(0),
+            plan: PlanRules::default(),
+            caution: Caution::default(),
+            quarantines: Quarantines::default(),
+            tick_at: Moment::START,
+            led: None,
+        }
+    }
+
+    fn led_by(leaders: [u16; 3]) -> PeerTable {
+        let mut peers = PeerTable::default();
+        for (id, leader) in (0..).zip(leaders) {
+            let report = LogReport { leader: Some(BrokerId(leader)), ..LogReport::default() };
+            peers.logs.insert(LogId::Shard(ShardId(id), Incarnation(0)), report);
+            peers.brokers.insert(BrokerId(id), BrokerReport::default());
+        }
+        peers
+    }
+
+    #[test]
+    fn a_broker_hangs_up_twice_after_losing_its_shards_and_only_if_its_link_is_bad() {
+        for (has_bad_link, expected) in [(true, 2), (false, 0)] {
+            let mut monitor = monitor();
+            let is_due = |&tick: &u32| {
+                let peers = led_by([u16::from(tick > 50), 1, 2]);
+                monitor.is_hang_up_due(Moment::START + TICK * tick, has_bad_link, &peers)
+            };
+            let ticks = Vec::from_iter((0..200).filter(is_due));
+            assert!(ticks.len() == expected && ticks.iter().all(|&it| it > 50), "{ticks:?}");
+        }
+    }
+
+    #[test]
+    fn a_stand_in_that_is_found_slow_ends_the_quarantine_and_is_not_ousted() {
+        let on = |broker| Suspects::from([(BrokerId(broker), Symptom::SlowLargeMessages)]);
+        let (now, mut monitor, mut peers) = (Moment::START, monitor(), led_by([1, 1, 2]));
+        monitor.quarantines.update(now, &on(0), |_| true);
+        monitor.quarantines.update(now, &Suspects::new(), |_| true);
+        peers.health.unfit = monitor.quarantines.conditions();
+
+        monitor.relieve_stand_in(now, &on(2), &peers);
+        assert_eq!(monitor.quarantines.conditions().len(), 1);
+        monitor.relieve_stand_in(now, &on(1), &peers);
+        assert!(monitor.quarantines.conditions().is_empty());
+        assert!(monitor.caution.confirm(now, &on(1), &peers.health.unfit, 1, |_| true).is_empty());
+    }
 }

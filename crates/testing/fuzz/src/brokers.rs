@@ -138,7 +138,7 @@ fn start(me: BrokerId, boot_id: BootId, founding: Option<Founding>) -> (Lockstep
         log_capacity: CAPACITY,
         seal: SealRules { size: 1 << 20, interval: Duration::from_secs(1) },
         timing: Timing::default(),
-        tolerated_delay: Duration::from_millis(10),
+        tolerated_delay: Duration::from_millis(25),
         plan: PlanRules::default(),
         group_expiry: weir_node::ExpiryRules::default(),
         entry_pace: Duration::ZERO,

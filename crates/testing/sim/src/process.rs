@@ -91,7 +91,7 @@ impl Process {
             compresses_log: true,
             seal: world.plan.seal,
             timing: Timing::default(),
-            tolerated_delay: Duration::from_millis(10),
+            tolerated_delay: Duration::from_millis(25),
             plan: world.plan.planner,
             group_expiry: world.plan.group_expiry,
             entry_pace: world.dice.millis(0..=2),

@@ -106,7 +106,7 @@ impl Broker {
             memory: ShardMemory(64 << 20),
             seal: SealRules { size: 1 << 20, interval: Duration::from_secs(1) },
             timing: Timing::default(),
-            tolerated_delay: Duration::from_millis(10),
+            tolerated_delay: Duration::from_millis(25),
             plan: weir_node::PlanRules::default(),
             group_expiry: ExpiryRules::default(),
             entry_pace: Duration::ZERO,

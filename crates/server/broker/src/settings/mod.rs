@@ -235,7 +235,7 @@ impl Default for Tuning {
             client_nap: Duration::from_micros(500),
             entry_pace: Duration::from_micros(900),
             fetch_pace: Duration::from_millis(8),
-            tolerated_delay: Duration::from_millis(10),
+            tolerated_delay: Duration::from_millis(25),
             max_producers: 500_000,
             chore_interval: Duration::from_secs(10),
             newest_version: None,
