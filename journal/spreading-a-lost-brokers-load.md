@@ -97,5 +97,8 @@ Shards that version 1 placed are not placed again.
   But the second's log has two transfers by a broker that was out of touch, as the run ended. That rule still fires at times.
 - **Filling fought relieving.** Relief took seven of one shard's twelve partitions, and it then counted as underused. Hence a quarter, where it was a half.
 - **Leads that went round for ever.** The simulator had a cluster whose archive had stopped. The catalog's leader left its seals unanswered, and each shard's leader took that for a bad link: 139 terms in 80 s.
+- **Three faults that a review found,** each shown in the planner's model only. The rule that nothing moves under overload also kept all load from brokers that were added to cure it;
+  it now yields to a broker with plenty to spare. One stall of the busiest broker could show in two windows and move its partitions; under 1.5 times the mean it must now last 8 s.
+  And with several shards to a broker, leads chased every burst of 10 s; each broker's own excess must now last, and twice as long for each recent transfer.
 
 Not run: separate machines, stock clients, and the power loss itself.

@@ -12,6 +12,8 @@ use crate::{Traffic, View};
 /// on well past it, so that noise does not start it again.
 pub(super) const START_ABOVE: u64 = 125;
 pub(super) const STOP_BELOW: u64 = 112;
+/// A broker that copes with less than this, as a new one does, has plenty to spare.
+const SPARE_BELOW: u64 = 50;
 
 pub(super) struct Loads<'a> {
     /// Those that lead a shard, or are fit to.
@@ -68,10 +70,20 @@ impl<'a> Loads<'a> {
         self.mean * hundredths / 100
     }
 
-    /// Whether most of the brokers that lead are at least that strained.
+    /// Whether most of the brokers that lead are at least that strained, with nobody to turn to.
     pub fn are_mostly(&self, strain: Strain) -> bool {
         let leaders = self.brokers.values().filter(|load| !load.shards.is_empty());
         leaders.clone().filter(|load| load.strain >= strain).count() * 2 > leaders.count()
+            && !self.has_a_spare_broker()
+    }
+
+    /// One that leads no shard is of use only if there are enough to go round.
+    fn has_a_spare_broker(&self) -> bool {
+        let shards: usize = self.brokers.values().map(|load| load.shards.len()).sum();
+        let can_lead = |load: &&Load| !load.shards.is_empty() || shards >= self.brokers.len();
+        self.brokers.values().filter(can_lead).any(|load| {
+            load.takes_more && load.strain == Strain::Coping && load.rate < self.share(SPARE_BELOW)
+        })
     }
 
     pub fn busiest_first(&self) -> impl Iterator<Item = BrokerId> {

@@ -2,13 +2,15 @@
 //!
 //! | what has lasted | for | remedy |
 //! |---|---|---|
-//! | A broker carries too much. | 4 s | leadership transfers (`leads`) |
-//! | It carries more than most, and is behind. | 2 s | those, or else partition moves (`partitions`) |
+//! | A broker carries too much. | 4 s, doubled for each time lately | leadership transfers (`leads`) |
+//! | It carries more than most, and is behind. | 2 s | those |
+//! | The same. | 8 s, or 2 s if it carries far more | partition moves (`partitions`) |
 //! | It carries too much, as it stands in for another. | 20 s | partition moves |
 //! | It carries too much. | `balance.after` | partition moves |
 //! | A shard has far less than its share, as a new one does. | `balance.after` | moves from its leader's other shards |
 //!
-//! The first two wait while most brokers are strained.
+//! The first three wait while most brokers are strained. Nothing waits for that, or for most being
+//! behind, if some broker has plenty to spare.
 //!
 //! Invariant: nothing moves while most brokers are behind, or by rates that were measured before the
 //! last step. A step leaves its target with less than its source had, so steady traffic comes to rest.
@@ -26,17 +28,20 @@ use weir_types::{BrokerId, Moment, ShardId};
 
 use self::loads::{Load, Loads, START_ABOVE, STOP_BELOW};
 use self::streaks::Streaks;
-use super::PlanRules;
+use super::{FAR_MORE, PlanRules};
 use crate::shard::leader::traffic::{Strain, WINDOW};
 use crate::{Traffic, View};
 
 /// Just long enough to have been measured in two windows, and in three.
 const BEHIND_FOR: Duration = Duration::from_millis(WINDOW.as_millis() as u64 + 250);
 const UNEVEN_FOR: Duration = Duration::from_millis(2 * WINDOW.as_millis() as u64 + 250);
+/// Longer than one stall and its backlog show for.
+const STILL_BEHIND_FOR: Duration = Duration::from_millis(4 * WINDOW.as_millis() as u64 + 250);
 /// Longer than a restart takes.
 const STANDING_IN_FOR: Duration = Duration::from_secs(20);
 /// By then a whole window has been measured since the last step.
 const REST: Duration = Duration::from_secs(2 * WINDOW.as_secs() + 1);
+const MOST_DOUBLINGS: usize = 4;
 /// In hundredths of the mean of its leader's shards. Relieving a broker leaves no shard so empty.
 const FILL_FROM: u64 = 25;
 const FILL_TO: u64 = 85;
@@ -48,6 +53,8 @@ pub(super) struct Balancer {
     symptoms: Symptoms,
     /// Since when more even counts of leads have looked harmless at every look.
     harmless_since: Option<Moment>,
+    /// When leads were moved within the last `balance.after`.
+    transferred_at: Vec<Moment>,
     look_at: Moment,
     looked_at: Moment,
 }
@@ -118,11 +125,24 @@ impl Balancer {
             return Vec::new();
         };
         self.symptoms.update(now, &loads, rules);
-        let steps = self.symptoms.remedy(now, view, &loads, rules);
+        self.transferred_at.retain(|&at| now - at < rules.balance_after);
+        let steps = self.symptoms.remedy(now, view, &loads, rules, self.patience(&loads));
+        if matches!(steps.first(), Some(Command::Place { .. })) {
+            self.transferred_at.push(now);
+        }
         if !steps.is_empty() {
             self.look_at = now + REST;
         }
         steps
+    }
+
+    /// How long a broker that keeps up carries too much before it sheds leads. Chasing every burst
+    /// would cost more than the bursts do. A lost broker's load is no burst.
+    fn patience(&self, loads: &Loads) -> Duration {
+        match loads.brokers.values().any(|load| load.stands_in) {
+            true => UNEVEN_FOR,
+            false => UNEVEN_FOR * (1 << self.transferred_at.len().min(MOST_DOUBLINGS)),
+        }
     }
 }
 
@@ -161,13 +181,15 @@ impl Symptoms {
         view: &View,
         loads: &Loads,
         rules: &PlanRules,
+        patience: Duration,
     ) -> Vec<Command> {
         // A shard that is too much for one broker would be too much for the next.
         let is_beyond_transfers = |broker: &BrokerId| {
             let too_much = |(_, it): &(_, &Traffic)| it.rate > loads.share(START_ABOVE);
             loads.brokers[broker].shards.iter().any(too_much)
         };
-        let urgent = self.behind.lasting(now, BEHIND_FOR).filter(is_beyond_transfers);
+        let urgent = loads.busiest_first().filter(|&it| self.is_swamped(now, loads, it));
+        let urgent = urgent.filter(is_beyond_transfers);
         let moves = first_relief(view, loads, urgent);
         if rules.moves_partitions && !moves.is_empty() {
             return moves;
@@ -176,26 +198,30 @@ impl Symptoms {
         let is_quick = !loads.are_mostly(Strain::Strained);
         let needs_relief =
             |it| is_quick && (self.behind.contains(it) || self.overloaded.contains(it));
-        let transfers = leads::shed(view, loads, needs_relief);
         let since = self.transfers_help_since.take().unwrap_or(now);
-        if transfers.is_empty() {
-            return if rules.moves_partitions {
-                self.moves(now, view, loads, rules)
-            } else {
-                Vec::new()
-            };
+        if !leads::shed(view, loads, needs_relief).is_empty() {
+            self.transfers_help_since = Some(since);
+            let is_urgent = self.behind.lasting(now, BEHIND_FOR).next().is_some();
+            if now - since < if is_urgent { BEHIND_FOR } else { UNEVEN_FOR } {
+                return Vec::new();
+            }
+            // Bursts on one broker after another are a lasting gain, but no lasting load.
+            let transfers = leads::shed(view, loads, |it| {
+                self.behind.has_lasted(now, it, BEHIND_FOR)
+                    || self.overloaded.has_lasted(now, it, patience)
+            });
+            if !transfers.is_empty() {
+                self.transfers_help_since = None;
+                return transfers;
+            }
         }
-        let is_urgent = self.behind.lasting(now, BEHIND_FOR).next().is_some();
-        if now - since >= if is_urgent { BEHIND_FOR } else { UNEVEN_FOR } {
-            return transfers;
-        }
-        self.transfers_help_since = Some(since);
-        Vec::new()
+        if rules.moves_partitions { self.moves(now, view, loads, rules) } else { Vec::new() }
     }
 
     fn moves(&self, now: Moment, view: &View, loads: &Loads, rules: &PlanRules) -> Vec<Command> {
-        let is_behind = |broker| self.behind.has_lasted(now, broker, BEHIND_FOR);
-        let is_due = |&it: &_| is_behind(it) || self.is_overloaded_for_long(now, it, rules);
+        let is_due = |&it: &_| {
+            self.is_swamped(now, loads, it) || self.is_overloaded_for_long(now, it, rules)
+        };
         let moves = first_relief(view, loads, loads.busiest_first().filter(is_due));
         if !moves.is_empty() {
             return moves;
@@ -203,6 +229,14 @@ impl Symptoms {
         let underused = self.underused.lasting(now, rules.balance_after);
         let mut fills = underused.map(|shard| partitions::fill(view, loads, shard));
         fills.find(|moves| !moves.is_empty()).unwrap_or_default()
+    }
+
+    /// Behind for long enough to pause partitions. Skew alone always leaves some broker above the
+    /// mean, and a hiccup of its disk or link is no reason to.
+    fn is_swamped(&self, now: Moment, loads: &Loads, broker: BrokerId) -> bool {
+        let carries_far_more = loads.brokers[&broker].rate > loads.share(FAR_MORE);
+        let long = if carries_far_more { BEHIND_FOR } else { STILL_BEHIND_FOR };
+        self.behind.has_lasted(now, broker, long)
     }
 
     fn is_overloaded_for_long(&self, now: Moment, broker: BrokerId, rules: &PlanRules) -> bool {

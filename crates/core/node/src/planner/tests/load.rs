@@ -175,3 +175,41 @@ fn shards_that_are_added_fill_up_and_then_spread_a_lost_brokers_load() {
     assert!(are_all_transfers(&stage.run(12)));
     assert!(stage.peak() <= 135, "{}", stage.peak());
 }
+
+#[test]
+fn brokers_that_are_added_to_an_overloaded_cluster_are_given_load() {
+    for (shards, total) in [(9, 12), (27, 27)] {
+        let mut stage = Stage::new(9, 3, shards);
+        stage.produce(540, |_, _| 1_000_000);
+        stage.behind = (0..9).collect();
+        (9..12).for_each(|broker| stage.join(broker, broker % 3));
+        let among = stage.catalog.brokers().keys().copied().collect();
+        let _ = stage.catalog.apply(Command::AddShards { total, among });
+        stage.run(2 * BALANCE_AFTER);
+        let view = stage.view();
+        let is_on_new = |it: &&(ShardId, u64)| view.leader(it.0).unwrap().broker.0 >= 9;
+        let relieved = stage.partitions.iter().filter(is_on_new).count();
+        assert!(relieved >= 60, "{relieved} of 540 partitions, on {shards} shards");
+    }
+}
+
+#[test]
+fn a_hiccup_of_the_busiest_broker_moves_no_partition() {
+    let mut stage = Stage::new(9, 3, 9);
+    stage.produce(360, |_, shard| if shard == 3 { 1_400_000 } else { 1_000_000 });
+    stage.run(10);
+    stage.behind.insert(stage.catalog.shards()[&ShardId(3)].replicas[0].0);
+    assert!(stage.run(6).is_empty(), "a stall and its backlog can show in three windows");
+    assert!(!stage.run(6).is_empty(), "now it has lasted");
+}
+
+#[test]
+fn leads_do_not_chase_bursts_that_the_brokers_cope_with() {
+    let (mut stage, mut chased) = (Stage::new(9, 3, 27), 0);
+    stage.planner.rules.balance_after = PlanRules::default().balance_after;
+    for burst in 0..27 {
+        stage.produce(270, |_, shard| if shard == burst { 3_000_000 } else { 1_000_000 });
+        chased += usize::from(!stage.run(10).is_empty());
+    }
+    assert!(chased <= 5, "leads moved in {chased} of 27 bursts");
+}
