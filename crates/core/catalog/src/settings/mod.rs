@@ -21,6 +21,9 @@ pub const REPLICATION_FACTOR: &str = "replication.factor";
 /// Values are kept as they were written, and a number can have any length of leading zeros.
 const MAX_VALUE_LENGTH: usize = 64;
 const MAX_LIST_LENGTH: usize = 1024;
+/// Of one topic's names and values. Every checkpoint of the catalog holds those of all topics.
+/// Cluster version 1 has too few settings to reach it.
+const MAX_TOTAL_LENGTH: usize = 2048;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TopicSettings {
@@ -113,7 +116,7 @@ impl TopicSettings {
         given: impl IntoIterator<Item = (&'a str, &'a str)>,
         version: ClusterVersion,
     ) -> Result<Self, BadSetting> {
-        let mut settings = Self::default();
+        let (mut settings, mut total) = (Self::default(), 0);
         for (name, value) in given {
             let (rule, value) = (rule(name, version)?, value.trim());
             let is_list = rule.kind == SettingKind::List;
@@ -121,7 +124,13 @@ impl TopicSettings {
             if value.len() > longest || (rule.set)(&mut settings, value).is_none() {
                 return Err(rule.refuse(value));
             }
-            settings.given.insert(name.to_owned(), value.to_owned());
+            let replaced = settings.given.insert(name.to_owned(), value.to_owned());
+            total += name.len() + value.len();
+            total -= replaced.map_or(0, |it| name.len() + it.len());
+            if total > MAX_TOTAL_LENGTH {
+                let allowed = format!("shorter: a topic's settings have {MAX_TOTAL_LENGTH} bytes");
+                return Err(BadSetting::Value { name: name.into(), value: value.into(), allowed });
+            }
         }
         // People set that deadline so that what a tombstone deletes is gone by then.
         if settings.is_compacted && settings.has_compaction_deadline {

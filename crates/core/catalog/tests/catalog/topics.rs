@@ -125,6 +125,16 @@ fn a_setting_that_weir_would_not_honour_is_refused_by_name() {
 }
 
 #[test]
+fn a_topics_settings_are_bounded_together() {
+    let long = "0:1,".repeat(250);
+    let lists = ["leader", "follower"].map(|it| format!("{it}.replication.throttled.replicas"));
+    let parse = |names: &[String]| {
+        TopicSettings::parse(names.iter().map(|it| (&**it, &*long)), ClusterVersion::NEWEST)
+    };
+    assert!(parse(&lists[..1]).is_ok() && parse(&lists).is_err());
+}
+
+#[test]
 fn every_default_may_be_set() {
     let (defaults, newest) = (TopicSettings::default(), ClusterVersion::NEWEST);
     let all = defaults.describe(newest).map(|it| (it.name, it.default));
