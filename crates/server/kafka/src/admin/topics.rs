@@ -16,7 +16,7 @@ use kafka_protocol::messages::{
 use tokio::time::Instant;
 use uuid::Uuid;
 use weir_access::{Operation, Resource};
-use weir_catalog::{Command, Outcome, REPLICATION_FACTOR, Rejection, TopicSettings};
+use weir_catalog::{BadSetting, Command, Outcome, REPLICATION_FACTOR, Rejection, TopicSettings};
 use weir_types::ClusterVersion;
 
 use super::configs::{source, value_of};
@@ -47,7 +47,17 @@ pub async fn create<B: Backend>(
             .with_error_code(code)
             .with_error_message(message)
     });
-    CreateTopicsResponse::default().with_topics(each(results).await)
+    CreateTopicsResponse::default().with_topics(each_and_spread(call, results).await)
+}
+
+/// It waits once for the whole request, or one slow broker would use up a long request's time.
+async fn each_and_spread<B: Backend, T>(
+    call: &Call<'_, B>,
+    items: impl Iterator<Item = impl Future<Output = T>>,
+) -> Vec<T> {
+    let results = each(items).await;
+    wait_until_topics_have_spread(call).await;
+    results
 }
 
 async fn create_one<B: Backend>(
@@ -70,7 +80,6 @@ async fn create_one<B: Backend>(
     let mut created = CreatableTopicResult::default();
     if let Outcome::Created(id) = submit(call, command, deadline).await? {
         created.topic_id = topic_uuid(&call.view(), id);
-        wait_until_topics_have_spread(call).await;
     }
     let configs = parsed.describe(call.view().catalog.cluster_version()).map(|setting| {
         CreatableTopicConfigs::default()
@@ -108,6 +117,10 @@ fn judge<B: Backend>(call: &Call<B>, topic: &CreatableTopic) -> Result<NewTopic,
     }
     let mut settings = Vec::new();
     for config in &topic.configs {
+        if config.name.as_str() == REPLICATION_FACTOR {
+            let unknown = BadSetting::Unsupported { name: REPLICATION_FACTOR.to_owned() };
+            return Err(Failure::new(Code::InvalidConfig, unknown));
+        }
         settings.push((config.name.to_string(), value_of(&config.name, &config.value)?));
     }
     // A lower factor costs no copy. But it must read back, or Terraform recreates the topic.
@@ -151,9 +164,7 @@ pub async fn grow<B: Backend>(
             let message = "the assignment must have a row for each new partition";
             return Err(Failure::new(Code::InvalidReplicaAssignment, message));
         }
-        submit(call, Command::GrowTopic { name, partitions, validate_only }, deadline).await?;
-        wait_until_topics_have_spread(call).await;
-        Ok(())
+        submit(call, Command::GrowTopic { name, partitions, validate_only }, deadline).await
     };
     let results = request.topics.into_iter().map(async |topic| {
         let (code, message) = code_and_message(&grow_one(&topic).await);
@@ -162,7 +173,7 @@ pub async fn grow<B: Backend>(
             .with_error_code(code)
             .with_error_message(message)
     });
-    CreatePartitionsResponse::default().with_results(each(results).await)
+    CreatePartitionsResponse::default().with_results(each_and_spread(call, results).await)
 }
 
 pub async fn delete<B: Backend>(
@@ -182,7 +193,7 @@ pub async fn delete<B: Backend>(
             .with_error_code(code)
             .with_error_message(message)
     });
-    DeleteTopicsResponse::default().with_responses(each(results).await)
+    DeleteTopicsResponse::default().with_responses(each_and_spread(call, results).await)
 }
 
 async fn delete_one<B: Backend>(
@@ -208,7 +219,5 @@ async fn delete_one<B: Backend>(
     // The message leaves out the name, which whoever gave an id may not be allowed to learn.
     let forbidden = |code| Failure::new(code, "no ACL allows this user to delete that topic");
     call.may(Operation::Delete, Resource::Topic(&name)).map_err(forbidden)?;
-    let outcome = submit(call, command, deadline).await?;
-    wait_until_topics_have_spread(call).await;
-    Ok(outcome)
+    submit(call, command, deadline).await
 }

@@ -88,6 +88,7 @@ async fn what_weir_would_not_honour_is_refused_at_once_and_in_words() {
     for (topic, code, words) in [
         (with("compression.type", "zstd"), 40, "as it was sent"),
         (with("segment.bytes", "1"), 40, "segment.bytes"),
+        (with("replication.factor", "9"), 40, "knows no"),
         (with(&"x".repeat(32_767), "1"), 40, "knows no"),
         (topic("new").with_replication_factor(5), 38, "3 replicas"),
         (assigned(&[3, 2]), 39, "same number"),
@@ -169,6 +170,16 @@ async fn metadata_creates_a_topic_only_if_broker_and_client_both_allow_it() {
             expected
         );
     }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_slow_broker_does_not_make_a_request_for_many_topics_time_out() {
+    let fake = Fake::new();
+    fake.edit(|view| view.brokers.get_mut(&BrokerId(2)).unwrap().reaches_catalog = true);
+    let topics = (0..600).map(|number| topic(&format!("new-{number}")));
+    let request = create(topic("new")).with_topics(topics.collect());
+    let said = Client::of(&fake).call(&request, 5).await;
+    assert!(said.topics.iter().all(|it| it.error_code == 0));
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
