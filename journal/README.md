@@ -22,6 +22,8 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [Catching up without holding up](catching-up.md): how a laggard was sent its log ten times over, and bad disks timed.
 - [A broker that limps](limping-brokers.md): peers judge a slow leader and replace it, without a storm under overload; how clients hear of it.
 - [One log per broker](one-log-per-broker.md): one fsync for all replicas.
+- [Recovery that does not feed on itself](recovery-that-does-not-feed-on-itself.md): restarts and backlogs that never ended on a disk of limited bandwidth, and one setting for memory.
+- [Reading the log behind its writes](reading-behind-the-writes.md): four limits on the reads in flight, and the shared log against one for each replica.
 - [A manifest in every write](a-manifest-in-every-write.md): recovery that replays nothing.
 - [Repairing damage](repairing-damage.md): two flipped bits stopped a shard for good; entries are now put back one by one, and the logs are scrubbed.
 
