@@ -50,6 +50,8 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [Who shares an object](sharing-objects.md): a deleted topic that never left, and what it costs to let it.
 - [The tiered index](tiered-index.md): billions of extents, three reads away.
 - [Cold reads](cold-reads.md): 200 readers in 1 GiB.
+- [Searches by time in a crowd](a-crowd-that-seeks.md): why nearly all of 200 groups got an error, and a line that costs less the longer it is.
+- [Replays in a crowd](replays-in-a-crowd.md): five ways in which groups starved or downloaded in vain, and eviction by Belady's rule.
 - [The archive](archive.md): the catalog's log in the bucket, and how to prune it.
 - [Deletion by proof](deletion-by-proof.md): only what an archived catalog shows to be dead.
 - [Exact retention](exact-retention.md): one extent read for each start, within a ration.

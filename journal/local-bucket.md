@@ -71,3 +71,11 @@ is what makes create-only atomic. The costs: the keys `a` and `a/b` cannot both 
 ETag comes from the inode and the time, not from an MD5.
 
 boto3 found a bug that `object_store` could not: a PUT with its checksum in a trailer has no `Content-Length`, and we refused it.
+
+## Over several machines
+
+One machine cannot take in all of `peak`. `weir bucket-gateway` passes each request to the store that its key hashes to. Listings and deletions go to all, and listings are merged.
+It keeps nothing, so each broker runs its own, and a byte crosses the network once. It took a sixth of a core there at three quarters of `peak`, in one look.
+
+Two other ways were rejected on paper. A store could redirect to a key's owner, but the S3 client drops its signature on a redirect, and cannot send a paced body twice.
+The broker could take several endpoints, but that would put code in the product that only a benchmark uses.
