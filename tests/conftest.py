@@ -5,7 +5,7 @@ import itertools
 
 import pytest
 
-from cluster import SMALL_LOG, Cluster
+from cluster import SMALL_LOG, Cluster, claim_ports
 
 
 @pytest.fixture
@@ -21,6 +21,14 @@ def start_cluster(tmp_path):
             return cluster.start(*flags)
 
         yield start
+
+
+@pytest.fixture
+def ports():
+    """Free ports, for what a test runs beside its cluster."""
+    claim, first = claim_ports()
+    with claim:
+        yield iter(range(first, first + 100))
 
 
 @pytest.fixture(scope="session")

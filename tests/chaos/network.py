@@ -10,6 +10,7 @@ import contextlib
 import os
 import random
 import threading
+from functools import partial
 from pathlib import Path
 
 BUCKET = "bucket"
@@ -100,6 +101,19 @@ class Network:
 
         asyncio.run_coroutine_threadsafe(wind_up(), self.loop).result()
         self.loop.call_soon_threadsafe(self.loop.stop)
+
+
+def put_relays_between(network, processes, ports):
+    """A relay takes over the peer port of each of `processes`, {name: (broker, port)}."""
+
+    def caller(relay, port):
+        return owner(port, relay, {name: it.pid for name, (it, _) in processes.items() if it.pid})
+
+    for name, (broker, relay) in processes.items():
+        hidden = next(ports)
+        network.relay(relay, hidden, name, partial(caller, relay))
+        settings = [f"peer.listen=127.0.0.1:{hidden}", f"peer.advertise=127.0.0.1:{relay}"]
+        broker.command = [*broker.command, *(f"--set={setting}" for setting in settings)]
 
 
 def owner(port, to_port, pids):

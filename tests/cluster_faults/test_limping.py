@@ -2,10 +2,13 @@
 
 import contextlib
 import os
+import select
 import signal
 import threading
 import time
 
+import raw_kafka
+from chaos.network import Network, put_relays_between
 from cluster import wait_until
 from traffic import Topic
 
@@ -49,3 +52,29 @@ def test_a_broker_that_limps_is_named_leads_nothing_and_leads_again_once_it_is_w
             topic.wait_for_progress()
         wait_until(lambda: victim.id in leaders(witness), "the victim to lead again")
     topic.check()
+
+
+def test_a_broker_whose_link_is_slow_hangs_up_on_its_clients(start_cluster, ports):
+    cluster = start_cluster(shards=3)
+    topic = Topic(cluster, partitions=12, record_size=200)
+    victim, witness, _ = cluster.brokers
+    for broker in cluster.brokers:
+        broker.kill()
+    with contextlib.closing(Network()) as network:
+        processes = {it.id: (it, cluster.peer_port(it)) for it in cluster.brokers}
+        put_relays_between(network, processes, ports)
+        for broker in cluster.brokers:
+            broker.restart()
+        cluster.wait_in_sync()
+        with topic.writing(per_second=500), raw_kafka.connect(victim.kafka) as stuck:
+            wait_until(lambda: victim.id in leaders(witness)[1:], "the victim to lead a shard")
+            # As a client whose request is stuck on the way: only a reset makes it look for another leader.
+            stuck.sendall(raw_kafka.sized(b"\0\x12\0\0\0\0\0\1" + raw_kafka.string("stuck")))
+            assert stuck.recv(1 << 16)
+            network.delays[victim.id] = 0.1
+            cluster.wait_for_trouble(f"broker {victim.id} limps: .*check its link")
+            wait_until(lambda: not {victim.id, None} & {*leaders(witness)}, "others to lead")
+            wait_until(lambda: select.select([stuck], [], [], 0)[0], "the victim to hang up")
+            topic.wait_for_progress()
+            network.delays.clear()
+        topic.check()

@@ -4,24 +4,16 @@ import contextlib
 import signal
 import struct
 import time
-from functools import partial
 
 import pytest
 
 import raw_kafka
-from chaos.network import Network, owner
-from cluster import Broker, claim_ports, wait_until
+from chaos.network import Network, put_relays_between
+from cluster import Broker, wait_until
 from traffic import Topic
 
 # Nothing is sealed, so that the bucket cannot make up for what the logs lose.
 LOGS_ALONE = {"log.capacity": "256MiB", "seal.interval": "1h"}
-
-
-@pytest.fixture
-def ports():
-    claim, first = claim_ports()
-    with claim:
-        yield iter(range(first, first + 100))
 
 
 @pytest.fixture
@@ -115,19 +107,6 @@ def test_a_replaced_disk_that_comes_back_with_its_mark_elects_nobody(start_clust
     assert "superseded" not in troubles_of(old)
     topic.write(1000)
     topic.check()
-
-
-def put_relays_between(network, processes, ports):
-    """A relay takes over the peer port of each of `processes`, {name: (broker, port)}."""
-
-    def caller(relay, port):
-        return owner(port, relay, {name: it.pid for name, (it, _) in processes.items() if it.pid})
-
-    for name, (broker, relay) in processes.items():
-        hidden = next(ports)
-        network.relay(relay, hidden, name, partial(caller, relay))
-        settings = [f"peer.listen=127.0.0.1:{hidden}", f"peer.advertise=127.0.0.1:{relay}"]
-        broker.command = [*broker.command, *(f"--set={setting}" for setting in settings)]
 
 
 def between(ours, theirs):
