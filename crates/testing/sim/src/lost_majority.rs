@@ -84,7 +84,7 @@ pub async fn lose_the_catalog(world: &Rc<World>, fate: Fate) {
     let mut wanted = cluster.processes().map(|it| it.node_client.view().catalog.voters());
     if wanted.any(|it| it != catalog.voters() && it.intersection(&victims).count() <= it.len() / 2)
     {
-        return faults::calm(world);
+        return Box::pin(lose_the_catalog(world, fate)).await;
     }
     note_lost_logs(&cluster, &victims, fate);
 

@@ -25,14 +25,16 @@ fn story(seed: u64, acts: &[Act]) -> Plan {
     }
 }
 
-/// Fails unless every promise holds, and returns how much happened.
+/// Fails unless every promise holds, and returns how much happened in the first `tellings` runs.
 fn tell(tellings: u64, plan: impl Fn(u64) -> Plan) -> Counts {
     let (mut counts, mut failures, asked) = (Counts::default(), Vec::new(), seeds_asked_for());
     let is_traced = asked.as_ref().is_some_and(|seeds| seeds.end == seeds.start + 1);
-    for seed in asked.unwrap_or(0..tellings) {
+    for (seed, told) in asked.unwrap_or(0..tellings).zip(0..) {
         let run = run(plan(seed), is_traced);
         failures.extend(run.failure.map(|failure| format!("seed {seed} {failure}")));
-        counts += run.counts;
+        if told < tellings {
+            counts += run.counts;
+        }
     }
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     counts
