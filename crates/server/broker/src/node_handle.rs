@@ -46,8 +46,14 @@ struct Mailboxes {
 }
 
 impl NodeHandle {
+    /// The shards of the first view get their mailboxes at once. A broker that is its catalog's only
+    /// voter may serve a client before the node's thread has started them, and that mail would be lost.
     pub fn new(me: BrokerId, clock: Clock, views: watch::Receiver<Arc<View>>) -> Self {
-        Self { me, clock, views, mailboxes: Arc::default() }
+        let this = Self { me, clock, views, mailboxes: Arc::default() };
+        for &shard in this.view().catalog.shards().keys() {
+            this.add_shard(shard);
+        }
+        this
     }
 
     pub fn view(&self) -> Arc<View> {

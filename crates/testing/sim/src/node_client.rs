@@ -29,7 +29,6 @@ struct State {
     router: Option<Router<Requester>>,
 }
 
-#[derive(Default)]
 pub struct Mailboxes {
     pub node: Vec<Event>,
     pub shards: BTreeMap<ShardId, Vec<ShardEvent>>,
@@ -44,7 +43,10 @@ struct Requester {
 impl NodeClient {
     pub fn new(view: Arc<View>) -> Self {
         let router = Some(Router::new(RouterId(0)));
-        let state = State { mailboxes: Mailboxes::default(), view, router }.into();
+        // As in a broker, a client may come before the first view's shards have started.
+        let shards = view.catalog.shards().keys().map(|&shard| (shard, Vec::new())).collect();
+        let mailboxes = Mailboxes { node: Vec::new(), shards };
+        let state = State { mailboxes, view, router }.into();
         Self { work: Notify::new(), new_view: Notify::new(), started: Instant::now(), state }
     }
 
@@ -109,6 +111,8 @@ impl NodeClient {
         let State { mailboxes, view, router: Some(router) } = &mut *self.state() else { return };
         act(Moment::START + self.started.elapsed(), view, router);
         if router.has_mail() {
+            let has_mailbox = |shard| mailboxes.shards.contains_key(shard);
+            assert!(view.catalog.shards().keys().all(has_mailbox), "P8: a request may be lost");
             router.take_mail().for_each(|envelope| mailboxes.post(envelope));
             self.work.notify_one();
         }

@@ -68,7 +68,7 @@ impl Turns {
             }
         };
         for shard in outbox.new_shards.drain(..) {
-            client.with_mailboxes(|mail| mail.shards.insert(shard.id(), Vec::new()));
+            client.with_mailboxes(|mail| _ = mail.shards.entry(shard.id()).or_default());
             self.shards.insert(shard.id(), Running::new(shard));
         }
         if outbox.view.is_some() {
