@@ -44,6 +44,20 @@ cost a core for each 250 MB/s of random records. Shards still spread from 80%.
 
 The search steps by 30%, so the first ratio is coarse. The old commit failed at 459 MB/s with a p99 of 39 and 60 ms, and the new one at 765 with 37 to 53.
 
+Three more rounds were on 2473affa, as it is. That also has compression, probes of health and fewer wake-ups, so not every difference is from here.
+
+| | b583c67 | (b) | ratio of medians | wanted |
+|---|---|---|---|---|
+| one broker with four shards: the highest rate under 30 ms, MB/s | 271, 309, 271 | 703, at least 914, at least 916 | 3.4 | 2 |
+| one broker with one shard, at 330 MB/s: ack p99, ms | not run | 40, 36, 69 | about as before | **missed** |
+| three brokers at half `peak`: MB/s a core | 19.7, 20.6, 19.4 | 19.3, 18.2, 19.8 | 0.98 | 1: **just missed** |
+| the same: ack p99, ms | 9.0, 8.5, 10.0 | 9.5, 9.8, 9.6 | 1.07 | 1: **just missed** |
+| nine brokers at a tenth of `peak`: cores | 11.3, 11.3, 11.3 | 10.6, 10.2, 10.5 | 0.93 | 1 |
+| the same: ack p99, ms | 8.2, 8.2, 8.2 | 9.4, 9.4, 9.4 | 1.15 | |
+| three brokers at 541 MB/s: ack p99, ms | not run | 60, 21, 21 | | |
+
+At half `peak` an earlier build, on one thread, had matched the old commit (below). So we suspect a later change for the half millisecond, but have not looked.
+
 **The wrong guess** was that a thread which is busy 80% of the time needs help. At half `peak` that moved a shard away in two runs of three, which took 9.1
 and 9.4 cores and gave a p99 of 12.4 and 11.0 ms. Kept on one thread it took 8.1, 8.1 and 7.9, with 9.2, 8.9 and 8.8. A busier thread takes more
 batches in a turn, so it has more left than it seems. Shards now spread from 92%.
