@@ -30,7 +30,7 @@ The transfer is still tried first, because it leaves no batch's fate unknown.
 
 ## How clients hear of it
 
-Stock clients ask who leads only after a refusal or a closed connection. A request that is stuck on the bad link gets neither. So a limping broker resets its
+Stock clients ask who leads only after a refusal or a closed connection. A request that is stuck on the bad link gets neither. So a broker whose link limps resets its
 connections once it leads nothing. A reset is one small packet, where a close would queue behind what is stuck. Both were built.
 The slowest acknowledgement in ms, on default settings, with a fault of 12 s, one run each on a very busy machine:
 
@@ -49,7 +49,64 @@ A fixed wait either keeps a broker out for minutes after a hiccup, or lets a fau
 since the broker was last fit. A fault of 10 s in every 20 then costs one change of leader, and one more when it is over. Some faults show only under a leader's
 load, so a relapse doubles the wait.
 
-RESULTS
+## The first version made a healthy cluster worse
+
+It met every target below. Then it ran on nine separate machines at half of `peak`, with no fault. Each broker hiccuped about once a minute, and each hiccup was a verdict:
+46 in five minutes, and 127 elections. Quarantines doubled, until one broker led three shards and its link was full. The p99 sat at 2 s for 40 s, where even leads gave 55 ms.
+In another run, on quiet machines, a slow disk was found seven times in eight minutes.
+
+The comparison was right each time: that broker was slower than the rest, for a second. What was missing is that a move has a price. These were added, all reasoned from those logs:
+
+| rule | why |
+|---|---|
+| 25 ms is tolerated, not 10. | Shared machines are 10 ms late all the time. |
+| A verdict that ends within 5 s of being acted on is a false alarm. After one, a verdict must stand for 3.5 s, and up to 30 s after more. | A quiet cluster keeps its quick reaction, and a noisy one pays for one needless move. |
+| A slow disk must always last 3.5 s. | The followers commit without it. On `b583c67` it cost the clients almost nothing. |
+| One broker in nine is unfit at a time. TiKV has a like rule. | The rest must have room. |
+| If a stand-in is found slow, the quarantine ends. | It is slow because of the move. |
+| Only a bad link resets clients. | Any other broker can still refuse them. |
+
+The price is that a real fault in a noisy cluster waits 3.5 s or more. A fixed wait for every verdict was the other option, but any that rides out a hiccup misses the 2 s for an onset.
+
+RERUN
+
+## What was measured
+
+**These figures are of the first version** (`8637b32`, and `8314a19` on separate machines). The rules above add about 100 ms to an onset, and 3.5 s to naming a slow disk.
+
+Nine brokers on one quiet 32-core machine, at 0.4 of `peak`, each with a network namespace and a modelled disk: `scripts/limp --scale 0.4 --lasts 9`.
+The p99 is of the four seconds from 5 s after the onset, against a healthy run's (14.7, 12.0 and 12.5 ms; 18.2 for `b583c67`). Three runs, and one of `b583c67`:
+
+| fault | p99, against healthy | slowest, ms | named in, s | `b583c67`: p99, ms | slowest, ms |
+|---|---|---|---|---|---|
+| target; goal | 1.5; 1.1 | 2,000; 500 | 5 | | |
+| a fifth of the processor | 1.26, 1.17, 0.98 | 251, 192, 173 | 0.4 | 171 | 374 |
+| a third of the link | 1.07, 1.47, 0.95 | 660, 593, 673 | 0.5 | 6,128 | 10,666 |
+| large packets dropped | 0.94, 1.16, 0.97 | 699, 565, 560 | 0.4 to 0.5 | 10,748 | 13,861 |
+| a disk of 100 operations a second | 0.89, 1.06, 1.08 | 36, 29, 65 | 0.5 | 13 | 39 |
+
+That kernel had no `netem`, so delay and loss were measured only on nine separate machines, at a tenth of `peak` from 12 producers. Their traffic went through tunnels, and a
+healthy second's p99 was 14 to 22 ms. One run each, with the range of the seconds' p99 from 5 s after the onset:
+
+| fault | p99, ms | slowest, ms | named in, s | `b583c67`: p99, ms | slowest, ms |
+|---|---|---|---|---|---|
+| 100 ms of delay | 15 to 54 | 399 | 0.7 | 271 to 288 | 493 |
+| 5% loss, three runs | 13 to 25 | 236, 234, 361 | 1.2, 1.1, 1.9 | 16 to 154 | 650 |
+| the same, beside a voter whose disk was slow by itself | 15 to 46 | 427 | 8.0 | | |
+| a disk of 100 operations a second | 14 to 24 | 67 | 0.7 | 17 to 38 | 56 |
+| a third of the link | 14 to 22 | 636 | 0.7 | 14 to 5,448 | 5,816 |
+| a fifth of the processor | 15 to 22 | 166 | 1.1 | 82 to 93 | 1,022 |
+
+The most changes of leader that any log had. Those on one machine are from a very busy one:
+
+| | target | first version | present version | `b583c67` |
+|---|---|---|---|---|
+| two minutes of a fault that comes and goes: processor, link, packets, disk | 4 | 1, 1, 1, 3 | FLAP | |
+| the same on separate machines: delay; loss beside that slow disk | 4 | 1; **5** | | |
+| every link at half of its need | 0 | 0, 0, 0, **1**, 0 | 0, 0, 0 | 0 |
+| all lose power and start at once | 2 | 2, 2, 2, 2; 2 on separate machines | 2 | 5; 8 |
+
+Four such two-minute runs at once starved the machine, so that a healthy second's p99 was 2 s. The present version then took 24 to 30 s to name a fault, missed the disk, and changed leaders 5, 4, 13 and 1 times.
 
 ## Wrong guesses
 
@@ -66,8 +123,9 @@ RESULTS
 
 ## What is left
 
-- The onset costs what detection takes, about 300 ms for a stall, and then the 100 ms of grace, the election and the client's search.
-- The test is relative. On a machine whose own noise is 100 ms, a disk at 100 operations a second took 8 to 9 s to stand out, in two runs of three.
+- The onset costs what detection takes, about 400 ms for a stall, and then the 100 ms of grace, the election and the client's search.
+- The test is relative. On a machine whose own noise is 100 ms, a disk at 100 operations a second took up to 10 s to stand out, or never did.
 - Two that limp among three voters hide each other. On separate machines, 5% loss took 7 to 8 s to find beside a voter whose disk was slow by itself, and 1 to 2 s otherwise.
 - A broker that limps from its start, and leads clearly more than its peers and over 5 MB/s, passes for overloaded.
+- One seed of 2,200 found a voter of the catalog that never catches up after its disk was slow. The catalog was five times its log's quota, and was checkpointed again before each copy had arrived.
 - Probes do not cross the threads that serve clients, nor a network that only clients use.
