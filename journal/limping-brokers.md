@@ -68,8 +68,6 @@ The comparison was right each time: that broker was slower than the rest, for a 
 
 The price is that a real fault in a noisy cluster waits 3.5 s or more. A fixed wait for every verdict was the other option, but any that rides out a hiccup misses the 2 s for an onset.
 
-RERUN
-
 ## What was measured
 
 **These figures are of the first version** (`8637b32`, and `8314a19` on separate machines). The rules above add about 100 ms to an onset, and 3.5 s to naming a slow disk.
@@ -101,7 +99,7 @@ The most changes of leader that any log had. Those on one machine are from a ver
 
 | | target | first version | present version | `b583c67` |
 |---|---|---|---|---|
-| two minutes of a fault that comes and goes: processor, link, packets, disk | 4 | 1, 1, 1, 3 | FLAP | |
+| two minutes of a fault that comes and goes: processor, link, packets, disk | 4 | 1, 1, 1, 3 | packets: 1 | |
 | the same on separate machines: delay; loss beside that slow disk | 4 | 1; **5** | | |
 | every link at half of its need | 0 | 0, 0, 0, **1**, 0 | 0, 0, 0 | 0 |
 | all lose power and start at once | 2 | 2, 2, 2, 2; 2 on separate machines | 2 | 5; 8 |
@@ -120,6 +118,8 @@ Four such two-minute runs at once starved the machine, so that a healthy second'
 4. **"The voters are those that the catalog wants."** The planner replaced a limping broker, its peers stopped probing it, and it was elected again while it was still a member.
 5. **"The 108 changes in a second after a power cut were a storm of timeouts."** They were transfers. A broker that had not caught up handed its shards to any voter,
    and none had caught up. It now hands them only to one that has.
+6. **"The followers hear a verdict together."** Once verdicts had to wait, each follower dropped the leader's messages at a moment of its own, and no election had a majority.
+   One seed in 1,400 showed it. A follower now joins in when another campaigns.
 
 ## What is left
 

@@ -119,6 +119,11 @@ impl Election {
     /// RequestVote (Raft §5.2), with pre-vote and leader stickiness (thesis §9.6, §4.2.3).
     pub fn on_vote_request(&mut self, raft: &mut RaftCore, from: BrokerId, request: VoteRequest) {
         let VoteRequest { term, campaign, last } = request;
+        if campaign == Campaign::PreVote
+            && let Some(leader) = self.ouster.join(raft)
+        {
+            self.campaign_in_turn(raft, leader);
+        }
         let has_live_leader =
             raft.raft_rs.is_leader() || self.timer.heard_leader_recently(raft.now);
         if let Some(why) = reason_to_refuse(raft, from, request, has_live_leader) {

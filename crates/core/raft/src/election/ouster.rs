@@ -18,6 +18,7 @@ struct Attempt {
     leader: BrokerId,
     term: Term,
     began: Moment,
+    shuns_from: Moment,
     is_shunning: bool,
     /// How many have failed before it, in this term.
     failures: u32,
@@ -37,12 +38,29 @@ impl Ouster {
         let Some(attempt) = self.0.as_mut().filter(|attempt| !attempt.is_over(raft)) else {
             let failures = self.0.as_ref().map_or(0, |last| last.failures + 1);
             let (term, began) = (raft.term(), raft.now);
-            self.0 = Some(Attempt { leader, term, began, is_shunning: false, failures });
+            let shuns_from = began + raft.config.timing.ouster_grace();
+            self.0 =
+                Some(Attempt { leader, term, began, shuns_from, is_shunning: false, failures });
             return (leader == raft.config.me).then_some(OusterStep::Transfer);
         };
         let is_due = leader != raft.config.me && raft.is_voter() && attempt.may_shun(raft);
         (is_due && !std::mem::replace(&mut attempt.is_shunning, true))
             .then_some(OusterStep::Shun(leader))
+    }
+
+    /// Another voter campaigns. It takes a majority at once, and each heard the verdict in its own
+    /// time, so this one joins in unless it has just tried. Returns the leader to shun.
+    pub fn join(&mut self, raft: &RaftCore) -> Option<BrokerId> {
+        let timing = raft.config.timing;
+        let attempt = self.0.as_mut().filter(|it| it.term == raft.term())?;
+        let has_just_tried =
+            attempt.is_shunning && raft.now - attempt.began < timing.ouster_pause();
+        let limps = raft.orders.limping.contains(&attempt.leader);
+        if has_just_tried || !limps || attempt.leader == raft.config.me || !raft.is_voter() {
+            return None;
+        }
+        (attempt.began, attempt.shuns_from, attempt.is_shunning) = (raft.now, raft.now, true);
+        Some(attempt.leader)
     }
 
     /// Whether to drop this peer's entries and heartbeats.
@@ -57,9 +75,7 @@ impl Attempt {
     }
 
     fn may_shun(&self, raft: &RaftCore) -> bool {
-        let timing = raft.config.timing;
-        let grace = timing.ouster_grace();
-        self.term == raft.term()
-            && (grace..grace + timing.election_min).contains(&(raft.now - self.began))
+        let until = self.shuns_from + raft.config.timing.election_min;
+        self.term == raft.term() && (self.shuns_from..until).contains(&raft.now)
     }
 }

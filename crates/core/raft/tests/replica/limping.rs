@@ -91,3 +91,14 @@ fn a_voter_that_has_limped_lately_is_the_last_to_take_over() {
         assert_eq!(cluster.leader(), Some(well));
     }
 }
+
+#[test]
+fn followers_that_hear_the_verdict_at_different_times_still_act_together() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::new(seed, 3, &[A, B, C]);
+        say_it_limps(&mut cluster, A, &[B]);
+        cluster.run(2700 + 100 * (seed % 5));
+        say_it_limps(&mut cluster, A, &[C]);
+        cluster.run_until(3500, has_new_leader);
+    }
+}
