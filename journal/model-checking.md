@@ -53,7 +53,7 @@ The sealing model found nothing wrong.
 
 In the last rejoining run the two changes fill the log, so no later term commits after both.
 Three terms with three entries, and four commands with a restore, did not finish. `cargo test` runs smaller bounds in 38 s on
-two cores. It shows a counterexample without each of sealing's nine rules, and without ten of rejoining's fourteen.
+two cores. It shows a counterexample without each of sealing's nine rules, and without ten of rejoining's first fourteen.
 
 **The other four.**
 - *The fence* and *an answer that waits for the disk* cover for each other: only without both is a commit lost. The expectation
@@ -61,6 +61,23 @@ two cores. It shows a counterexample without each of sealing's nine rules, and w
 - *Probation* is needed, but that takes four replicas and two changes: 13 steps, found after 7,815,857 states, which is too
   many for `cargo test`.
 - *Withholding until an entry of the leader's own term* rests on an argument: the counterexample worked out by hand takes five terms.
+
+## Two wipes at once
+
+Two of four voters used to be a lost majority always. That was [relaxed](simulator.md#a-removed-voter-that-counted-as-a-lost-disk) on an argument
+about commits alone, so the model was taught to wipe two disks at once (`explore THREADS wiping 4 4 2 2 1 2 0 0`). Reading had found nothing wrong.
+The model gave a term two leaders, after 39 million states:
+
+1. A proposes to remove D. D campaigns, and C votes for it. C is wiped, and A and B tell it of the old term.
+2. B votes for D too, which wins with the vote of C's lost disk. D is wiped, and answers C that it knows nothing.
+3. C rejoins in the old term, and wins the same term as D did, with A, among the three that remain.
+
+| option | verdict |
+|---|---|
+| Take the relaxation back | One lost disk would again stop a shard whose replica is moving. |
+| A candidate gives up when a peer whose vote it counts has a new boot | Chosen. A leader already forgets that peer's acknowledgements. With three voters it never happens, since the first vote wins. |
+
+With that, nothing breaks in 172,649,353 states (4 voters, 2 terms, 2 entries, 1 change, 2 wipes, no restart). `cargo test` shows what breaks without each of the three new rules.
 
 ## Tombstones
 

@@ -143,4 +143,4 @@ voters, counted 1 and 4 as lost, and two of four are a lost majority (see above)
 | A learner that was a complete voter still answers as complete | Its disk does not record that, so this needs a new format. |
 | Two of four are no lost majority if the best log holds the change that follows those four | Chosen. The rule guards against a removal that nobody else heard of, and that cannot have committed beside this one. |
 
-The argument is at `RecoveryResponses::lost_majority`. It is reasoned and has run in the simulator, but is not model-checked: the model of rejoining loses one disk at a time.
+The argument is at `RecoveryResponses::lost_majority`. It holds for commits, but [the model](model-checking.md#two-wipes-at-once) then showed that elections needed one more rule.

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! explore THREADS rejoining REPLICAS VOTERS TERMS ENTRIES CHANGES LOSSES RESTARTS DISMISSALS [RULE...]
+//! explore THREADS wiping (the same, but the losses are wipes that may overlap)
 //! explore THREADS identity LEARNER TERMS ENTRIES REJOINS CRASHES CLEAN_STOPS WIPES [RULE...]
 //! explore THREADS sealing RANGES COMMANDS DEEDS RESTORES [RULE...]
 //! ```
@@ -18,7 +19,7 @@ fn main() {
     let number = |at: usize| words[at].parse::<u8>().expect("a bound is a small number");
     let count = |at| usize::from(number(at));
     let finding = match words.get(2).map(String::as_str) {
-        Some("rejoining") => {
+        Some(name @ ("rejoining" | "wiping")) => {
             let model = Rejoining {
                 replicas: count(3),
                 voters: count(4),
@@ -26,6 +27,7 @@ fn main() {
                 entries: number(6),
                 changes: count(7),
                 losses: number(8),
+                wipes_overlap: name == "wiping",
                 restarts: number(9),
                 dismissals: number(10),
                 without: words[11..]

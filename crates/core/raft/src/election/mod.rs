@@ -100,8 +100,12 @@ impl Election {
         self.timer.suspect(raft.now, leader, ahead as u32 + delay);
     }
 
-    /// The peer has a new boot id, so if it led, it no longer does.
+    /// The peer has a new boot id, so if it led, it no longer does. Nor does its vote count (I12): it
+    /// may rejoin without hearing of this term, if this replica loses its disk too.
     pub fn on_restart_of(&mut self, raft: &mut RaftCore, peer: BrokerId) {
+        if raft.raft_rs.has_vote_of(peer) {
+            raft.raft_rs.step_down();
+        }
         if raft.raft_rs.leader() == Some(peer) {
             self.suspect(raft, peer);
             self.timer.close_suspicion();

@@ -61,6 +61,11 @@ impl RaftRs {
         self.0.state == StateRole::Candidate
     }
 
+    /// Whether it is a candidate, and counts a vote from that peer.
+    pub fn has_vote_of(&self, peer: BrokerId) -> bool {
+        self.is_candidate() && self.0.prs().votes().get(&id_of(peer)) == Some(&true)
+    }
+
     pub fn is_log_durable(&self) -> bool {
         self.0.raft_log.persisted == self.store().last.index.0
     }

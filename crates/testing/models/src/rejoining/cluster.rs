@@ -57,6 +57,14 @@ impl Cluster {
         })
     }
 
+    /// Only two wipes at once can take the last copies of a commit, and then neither disk may get its
+    /// voice back. This shows a loss one election sooner than `keeps_commits` does.
+    pub(super) fn stops_without_a_commit(&self) -> bool {
+        let has_all = |it: &Replica| it.log.agrees_through(&self.committed) >= self.committed.end;
+        let lost = self.replicas.iter().filter(|replica| replica.is_lost).count();
+        self.replicas.iter().any(has_all) || lost >= 2
+    }
+
     pub(super) fn take(&mut self, model: &Rejoining, step: Step) -> Option<()> {
         match step {
             Step::Campaign(at) => {
@@ -231,6 +239,11 @@ impl Cluster {
         if let Some(known) = self.replicas[at].leadership().filter(|_| model.keeps(Rule::Fence)) {
             (known.matched[peer], known.may_vote) = (0, known.may_vote.without(peer));
         }
+        if let Role::Candidate(votes) = &mut self.replicas[at].role
+            && model.keeps(Rule::ForgetVote)
+        {
+            *votes = votes.without(peer);
+        }
     }
 
     fn weigh(
@@ -254,7 +267,7 @@ impl Cluster {
         let is_being_promoted = voters.has(at) && !responses.settled.voters.has(at);
         if !is_fenced && model.keeps(Rule::SecondRound) {
             replica.ask(at, responses);
-        } else if responses.has_every_commit(target)
+        } else if responses.has_every_commit(model, target, source)
             && !(is_being_promoted && model.keeps(Rule::AwaitOwnPromotion))
         {
             replica.voice = Voice::Copying { term, target, source };

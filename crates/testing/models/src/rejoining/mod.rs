@@ -5,7 +5,8 @@
 //! deposed leader goes on leading until it hears a higher term. Left out: checkpoints, pre-votes
 //! (which only prevent steps), and requests that outlive their sender's term or process.
 //!
-//! One disk is lost at a time: the next may go as soon as the last has its voice back.
+//! One disk is lost at a time: the next may go as soon as the last has its voice back. Only wipes
+//! may overlap. Those can be seen, so the log may then stop, but must not go on without a commit.
 
 mod cluster;
 pub(crate) mod log;
@@ -48,10 +49,16 @@ pub enum Rule {
     Probation,
     /// A replica that drops its log keeps how far that was committed, and nobody rejoins with less.
     Tombstone,
+    /// Two of four voters are a lost majority, since they could have removed a third.
+    TwoOfFour,
+    /// Only a change of voters in the best log shows that they have not.
+    OnlyTheBestLogExcuses,
+    /// A candidate that meets a new boot no longer counts the last one's vote.
+    ForgetVote,
 }
 
 impl Rule {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 17] = [
         Self::Mute,
         Self::SecondRound,
         Self::Fence,
@@ -66,6 +73,9 @@ impl Rule {
         Self::ElectWithOldVoters,
         Self::Probation,
         Self::Tombstone,
+        Self::TwoOfFour,
+        Self::OnlyTheBestLogExcuses,
+        Self::ForgetVote,
     ];
 }
 
@@ -80,6 +90,8 @@ pub struct Rejoining {
     pub changes: usize,
     /// Wipes and rollbacks.
     pub losses: u8,
+    /// The losses are all wipes, and need not wait for one another.
+    pub wipes_overlap: bool,
     /// Crashes and power cuts.
     pub restarts: u8,
     /// Of replicas that are no voters. Each may drop its log at any time after.
@@ -119,7 +131,9 @@ impl Rejoining {
             steps.extend([Step::Crash(at), Step::CutPower(at)]);
         }
         let others_are_whole = (0..self.replicas).all(|r| r == at || !cluster.replicas[r].is_lost);
-        if cluster.losses < self.losses && others_are_whole {
+        if cluster.losses < self.losses && self.wipes_overlap {
+            steps.push(Step::Wipe(at));
+        } else if cluster.losses < self.losses && others_are_whole {
             steps.push(Step::Wipe(at));
             let end = cluster.replicas[at].log.end;
             steps.extend((0..=end).map(|to| Step::RollBack { replica: at, to }));
@@ -183,6 +197,9 @@ impl Model for Rejoining {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always("no commit is lost (P1)", |_, c: &Cluster| c.keeps_commits()),
+            Property::always("none rejoins once a commit is gone", |model: &Self, c: &Cluster| {
+                !model.wipes_overlap || c.stops_without_a_commit()
+            }),
             Property::always("a term has one leader", |_, c: &Cluster| !c.had_two_leaders),
             Property::sometimes("every fault is survived", |model: &Self, c: &Cluster| {
                 let is_whole = c.replicas.iter().all(|replica| !replica.is_lost);

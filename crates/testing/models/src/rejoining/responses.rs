@@ -1,6 +1,7 @@
 //! What a mute replica has heard. It follows `responses.rs` of the replica.
 
 use super::log::{MOST_REPLICAS, Position, Set};
+use super::{Rejoining, Rule};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct VoterSet {
@@ -46,7 +47,7 @@ impl RecoveryResponses {
     }
 
     pub fn voters(&self) -> Set {
-        self.voter_sets().fold(Set(0), |all, voters| Set(all.0 | voters.0))
+        self.voter_sets().fold(Set(0), |all, set| Set(all.0 | set.voters.0))
     }
 
     /// The highest term, the best log and who has it. `None` until every voter has answered.
@@ -60,18 +61,33 @@ impl RecoveryResponses {
         best.map(|(last, source)| (term, last, source))
     }
 
-    pub fn has_every_commit(&self, best: Position) -> bool {
-        let is_lost = |voter: usize| self.answers[voter].is_some_and(|answer| !answer.is_whole);
-        self.last_dismissal() <= best && !self.voter_sets().any(|voters| voters.mostly(is_lost))
+    /// `source` has the best log, which ends at `best`.
+    pub fn has_every_commit(&self, model: &Rejoining, best: Position, source: usize) -> bool {
+        let is_lost = |&voter: &usize| self.answers[voter].is_some_and(|answer| !answer.is_whole);
+        let is_next_change_known = match model.keeps(Rule::OnlyTheBestLogExcuses) {
+            true => self.answers[source].is_some_and(|answer| self.undecided(&answer).is_some()),
+            false => self.voter_sets().count() > 1,
+        };
+        let is_majority_lost = |VoterSet { as_of, voters }| {
+            let is_succeeded = is_next_change_known && as_of == self.settled.as_of;
+            let may_have_shrunk =
+                model.keeps(Rule::TwoOfFour) && voters.count() > 2 && !is_succeeded;
+            let fewest = voters.count() - usize::from(may_have_shrunk);
+            voters.iter().filter(is_lost).count() > fewest / 2
+        };
+        self.last_dismissal() <= best && !self.voter_sets().any(is_majority_lost)
     }
 
     fn last_dismissal(&self) -> Position {
         self.answers.iter().flatten().map(|answer| answer.dismissed_at).max().unwrap_or_default()
     }
 
-    fn voter_sets(&self) -> impl Iterator<Item = Set> {
-        let pending = self.answers.iter().flatten().filter_map(|answer| answer.pending);
-        let undecided = pending.filter(|pending| pending.as_of > self.settled.as_of);
-        undecided.chain([self.settled]).map(|voter_set| voter_set.voters)
+    fn voter_sets(&self) -> impl Iterator<Item = VoterSet> {
+        let undecided = self.answers.iter().flatten().filter_map(|answer| self.undecided(answer));
+        undecided.chain([self.settled])
+    }
+
+    fn undecided(&self, answer: &RecoveryResponse) -> Option<VoterSet> {
+        answer.pending.filter(|pending| pending.as_of > self.settled.as_of)
     }
 }

@@ -60,6 +60,20 @@ fn a_replica_does_not_campaign_before_its_entries_and_its_term_are_durable() {
 }
 
 #[test]
+fn a_candidate_does_not_win_with_the_vote_of_a_peer_that_has_restarted() {
+    for (restarted, leading) in [(1, None), (3, Some(Term(3)))] {
+        let mut candidate = Subject::open(disk(&[0, 1, 2, 3]));
+        candidate.replica.campaign();
+        candidate.settle();
+        [1, 2].into_iter().for_each(|voter| candidate.is_granted(voter, Campaign::PreVote));
+        candidate.is_granted(1, Campaign::Election);
+        candidate.boot(restarted);
+        candidate.is_granted(2, Campaign::Election);
+        assert_eq!(candidate.replica.leading(), leading);
+    }
+}
+
+#[test]
 fn an_append_that_no_leader_could_have_sent_is_ignored() {
     let denies_a_commit = (Subject::open(disk(THREE)), at(1, 3));
     let follows_no_term = (seeded_at(at(0, 0)), at(0, 9));
