@@ -77,7 +77,8 @@ The model gave a term two leaders, after 39 million states:
 | Take the relaxation back | One lost disk would again stop a shard whose replica is moving. |
 | A candidate gives up when a peer whose vote it counts has a new boot | Chosen. A leader already forgets that peer's acknowledgements. With three voters it never happens, since the first vote wins. |
 
-With that, nothing breaks in 172,649,353 states (4 voters, 2 terms, 2 entries, 1 change, 2 wipes, no restart). `cargo test` shows what breaks without each of the three new rules.
+With that, nothing breaks in 172,649,353 states (4 voters, 2 terms, 2 entries, 1 change, 2 wipes, no restart). Nor with 3 first voters (139,087,942),
+or with 2 changes (231,401,663; too few entries for a later term to commit). `cargo test` shows what breaks without each of the three new rules.
 
 ## Tombstones
 
