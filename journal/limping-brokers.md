@@ -67,23 +67,25 @@ The comparison was right each time: that broker was slower than the rest, for a 
 | Only a bad link resets clients. | Any other broker can still refuse them. |
 
 The price is that a real fault in a noisy cluster waits 3.5 s or more. A fixed wait for every verdict was the other option, but any that rides out a hiccup misses the 2 s for an onset.
+`crates/core/health/tests/caution.rs` plays 200 such hiccups, and one lead moves.
 
 ## What was measured
 
-**These figures are of the first version** (`8637b32`, and `8314a19` on separate machines). The rules above add about 100 ms to an onset, and 3.5 s to naming a slow disk.
-
 Nine brokers on one quiet 32-core machine, at 0.4 of `peak`, each with a network namespace and a modelled disk: `scripts/limp --scale 0.4 --lasts 9`.
-The p99 is of the four seconds from 5 s after the onset, against a healthy run's (14.7, 12.0 and 12.5 ms; 18.2 for `b583c67`). Three runs, and one of `b583c67`:
+The p99 is of the four seconds from 5 s after the onset, against a healthy run's. Three runs of `22c932b`, whose healthy p99 was 22.1, 15.0 and 12.0 ms, and one of `b583c67`, at 18.2.
+A ratio below 1 is the machine's noise: the first healthy run was slow. Against the best healthy run, the worst of the twelve is 1.54, and the others are 1.42 or less.
 
 | fault | p99, against healthy | slowest, ms | named in, s | `b583c67`: p99, ms | slowest, ms |
 |---|---|---|---|---|---|
 | target; goal | 1.5; 1.1 | 2,000; 500 | 5 | | |
-| a fifth of the processor | 1.26, 1.17, 0.98 | 251, 192, 173 | 0.4 | 171 | 374 |
-| a third of the link | 1.07, 1.47, 0.95 | 660, 593, 673 | 0.5 | 6,128 | 10,666 |
-| large packets dropped | 0.94, 1.16, 0.97 | 699, 565, 560 | 0.4 to 0.5 | 10,748 | 13,861 |
-| a disk of 100 operations a second | 0.89, 1.06, 1.08 | 36, 29, 65 | 0.5 | 13 | 39 |
+| a fifth of the processor | 0.84, 0.89, 1.06 | 257, 273, 189 | 0.5 to 0.6 | 171 | 374 |
+| a third of the link | 0.74, 0.83, 1.02 | 622, 689, 699 | 0.4 to 0.5 | 6,128 | 10,666 |
+| large packets dropped | 0.77, 0.85, 1.07 | 745, 654, 735 | 0.5 | 10,748 | 13,861 |
+| a disk of 100 operations a second | 0.69, 1.03, 1.16 | 42, 42, 37 | 4.1 | 13 | 39 |
 
-That kernel had no `netem`, so delay and loss were measured only on nine separate machines, at a tenth of `peak` from 12 producers. Their traffic went through tunnels, and a
+The first version's twelve ratios were 0.89 to 1.47, its slowest was 699 ms, and it named the disk in 0.5 s.
+
+That kernel had no `netem`, so delay and loss were measured only on nine separate machines, and **only with the first version** (`8314a19`), at a tenth of `peak` from 12 producers. Their traffic went through tunnels, and a
 healthy second's p99 was 14 to 22 ms. One run each, with the range of the seconds' p99 from 5 s after the onset:
 
 | fault | p99, ms | slowest, ms | named in, s | `b583c67`: p99, ms | slowest, ms |
@@ -99,7 +101,7 @@ The most changes of leader that any log had. Those on one machine are from a ver
 
 | | target | first version | present version | `b583c67` |
 |---|---|---|---|---|
-| two minutes of a fault that comes and goes: processor, link, packets, disk | 4 | 1, 1, 1, 3 | packets: 1 | |
+| two minutes of a fault that comes and goes: processor, link, packets, disk | 4 | 1, 1, 1, 3 | processor 1, packets 1 | |
 | the same on separate machines: delay; loss beside that slow disk | 4 | 1; **5** | | |
 | every link at half of its need | 0 | 0, 0, 0, **1**, 0 | 0, 0, 0 | 0 |
 | all lose power and start at once | 2 | 2, 2, 2, 2; 2 on separate machines | 2 | 5; 8 |
