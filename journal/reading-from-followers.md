@@ -88,11 +88,44 @@ A third is more than these machines carry. In the run with racks, the consumers 
 Seven of the eight verdicts that a broker limps fell in runs with racks, each for about a second of slow writes. The cause was not found. A follower's tail touches fresh memory, which is slow on
 these machines. Or the network, being quieter, lowers the bar at which a broker counts as slow.
 
-Two changes followed, and **neither has been measured on separate machines**:
+Three changes followed:
 
 - Readers waited out a broker's quarantine, which is the likely reason that 14% crossed zones in the last run. They now return when the verdict ends.
 - From acknowledgement to consumer took 11.5 ms at p50, against 6.3 from leaders, and a fetcher was answered every 14 ms in place of every 8. The likely cause is that a request waited for the one
   before it, and its answer for the next append. Requests may now overlap, and the answer itself commits the entry.
+- The detector of [limping brokers](limping-brokers.md) became more cautious.
+
+**`fleet` again**, at 7caf32a, with all three. The share is 20%, and the layout is the same, but these are other machines, so compare only within a table.
+Their least round trip was 4 ms, and zones were set to 5. The runs are in order. The first was meant as a warm-up, and is not counted.
+Every record matched in every run, and no error would have reached an application.
+
+| reads from | across zones | ack p50, ms | p99 | end to end p50 | p99 | cores | new verdicts that a broker limps |
+|---|---|---|---|---|---|---|---|
+| its rack, to warm up | 7.1% | 22.5 | 64 | 38.1 | 534 | 10.8 | 3 |
+| leaders | 68% | 21.7 | 52 | 30.6 | 74 | 10.4 | 2 |
+| its rack | 0.05% | 19.0 | 43 | 31.7 | 84 | 11.2 | 0 |
+| leaders | 67% | 20.3 | 59 | 29.1 | 85 | 10.9 | 2 |
+| its rack | 5.8% | 19.9 | 66 | 34.6 | 4,518 | 10.8 | 3 |
+| leaders | 66% | 24.3 | 105 | 37.0 | 142 | 10.4 | 2 |
+| its rack | 1.6% | 26.6 | 77 | 45.6 | 208 | 10.3 | 1 |
+| leaders | 67% | 24.8 | 106 | 37.0 | 144 | 10.0 | 5 |
+| its rack | 0 | 22.2 | 62 | 39.3 | 1,518 | 10.3 | 0, but one still stood |
+| leaders | 67% | 22.7 | 69 | 33.0 | 96 | 10.4 | 0 |
+| its rack | 1.1% | 21.3 | 63 | 39.7 | 158 | 10.5 | 1 |
+
+| target | result | |
+|---|---|---|
+| at most 5% across zones | four runs of five; 5.8% in the other | **missed** once |
+| end-to-end p99 at most 5 ms above leaders' | 208 against 96 ms in the median runs; each run was at least 10 ms above the one before it | **missed** |
+| ack p99 within 10% | 63 against 69 ms in the median runs; one run was 10.3% above the one before it | met at the median |
+| MB/s a core within 10% | 1% worse in the median runs, and 8% in the worst pair | met |
+
+All 19 verdicts named one broker, most for slow writes. No fault was injected, so its machine was probably slow. This time they were no more common with racks.
+
+**Some readers fell 6 s behind**, in the two runs whose p99 is over a second. Only that broker's zone suffered, and both stalls came about when a 10 s verdict ended and readers could return to it.
+The cause was not found. A likely one is that the follower was reading its partitions back from a slow disk, and did not send their readers away meanwhile.
+
+Overlapping requests showed no gain. End to end exceeded the ack by 17 ms at p50, against 10 from leaders. The round trip was twice as long, though, and no run compared the two designs.
 
 **One hot partition** with six groups, three brokers on links of 100 MB/s, on one busy machine. Each row is three runs of 10 s.
 
@@ -121,6 +154,6 @@ Half of the simulator's seeds have a consumer that asks any replica, whatever th
 
 ## Wrong guesses
 
-- That followers would cost processors. They saved 8%: a consumer fetches from three brokers in place of nine, so there were 60% fewer requests.
+- That followers would cost processors. They saved 8%: a consumer fetches from three brokers in place of nine, so there were 60% fewer requests. On the second set of machines they saved nothing.
 - That a cheaper confirmation would make readers faster than at the leader. At the median they were 3 ms slower or more.
 - That a limping broker's quarantine would suit readers as it does leads.
