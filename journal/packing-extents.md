@@ -69,4 +69,6 @@ against 0.26 and 0.26 without packing. That is 1.4% of the 8.4 cores above, but 
 - **Reading.** A GET reserves its extents' inflated and stored sizes together, and gives the second back once they are inflated.
   Nothing is inflated before its checksum holds, and then only into a buffer of the size that the index gives, 9 MiB at most.
 - **Cold threads** now inflate as well as download, so there are more than two of them on a large machine (`cold.threads`).
-  How fast one broker serves packed history was not measured: on a busy machine the cold threads were starved, packed or not. From the table above, each thread should give some 700 MB/s.
+  On a quiet machine, one broker served 40 unpaced readers of events 326, 335 and 322 MB/s, against 313, 312 and 317 from the same binary at cluster version 1. It took `peak` meanwhile,
+  on 12.3, 11.9 and 12.2 cores against 9.7, 9.1 and 9.2, which includes compressing that. The runs were of 3 s, and the rates are so alike that something else may have set them.
+  With random data at half of `peak`, MB/s a core were 20.0, 18.8 and 19.9 against 20.6, 19.5 and 19.7, and ack p99 was 9.6, 9.7 and 9.5 ms against 9.4, 9.6 and 9.6.

@@ -144,3 +144,14 @@ voters, counted 1 and 4 as lost, and two of four are a lost majority (see above)
 | Two of four are no lost majority if the best log holds the change that follows those four | Chosen. The rule guards against a removal that nobody else heard of, and that cannot have committed beside this one. |
 
 The argument is at `RecoveryResponses::lost_majority`. It holds for commits, but [the model](model-checking.md#two-wipes-at-once) then showed that elections needed one more rule.
+
+## Seeds that still fail
+
+These are of `a0c8402`. None has been fixed.
+
+| seed | what happens | cause |
+|---|---|---|
+| 30008883 `--reshaping --survivors` | P2: an acknowledged record is not at its offset after a revival. | The scenario's, as far as the trace shows. The shard had just replaced a voter, so the wipe took its majority, and the revival put the uncertain entry after the hole, as it should. The scenario reads the voters from views that were a moment old, and did not count the shard as lost. It should read the disks. |
+| 30010697 `--reshaping` | A shard stays without a leader. | The scenario's, likewise. A duplicate process had superseded one voter, and was ended just as another voter was lost for good. That is two of three. |
+| 30004439 `--limping --lasting` | A broker that limps keeps a lead. | Not known. Its catalog is too large for its log. |
+| 13, 22, 40 and 42 of `a_leader_killed_between_upload_and_record` | Reading back takes over a minute. | 400 readers share 256 KiB of `cold.memory`. They do progress. |

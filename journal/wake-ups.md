@@ -50,7 +50,17 @@ each look at its sockets. Now the shard's driver promises a look when the pace e
 | `bulk` at 80 MB/s: cores | 1.01, 0.91, 1.00 | 0.94, 0.91, 0.91 |
 | the same: ack p99, ms | 7.0, 9.7, 9.7 | 7.1, 16.5, 9.4 |
 
-With three replicas the gain is smaller, since peers' messages wake the same thread.
+On a quiet machine, with three replicas and a switch in one binary (at `c45b4ef`, three rounds in turn), it turned out to be a trade-off:
+
+| | woken at once | woken at the pace |
+|---|---|---|
+| 3 brokers, half `peak`: ack p99, ms | 9.2, 9.0, 8.7 | 9.6, 9.7, 9.5 |
+| the same: cores | 8.1, 7.9, 7.8 | 7.5, 8.0, 7.5 |
+| 9 brokers, a tenth: ack p99, ms | 8.3, 8.6, 8.6 | 9.4, 9.6, 9.5 |
+| the same: cores | 12.6, 13.3, 13.3 | 10.2, 10.8, 10.4 |
+
+So we guessed wrong that it costs no latency: it costs 0.4 to 1.1 ms, and saves a fifth of the processors at a small load. It stays, since without it a small load
+takes more than it did before shards had threads (11.3 cores). It has not been compared at full `peak`, and should go if it costs as much there.
 
 The time that a batch spends in the mailbox is not in the metrics of its stages. That was always so, but it can now be most of a millisecond.
 

@@ -93,7 +93,7 @@ class Topic:
 
     def settle(self, producer):
         assert producer.flush(240) == 0, "some records were never acknowledged"
-        assert not self.failures
+        assert not self.failures, self.failures[:3]
 
     def write(self, count, **settings):
         producer = self.producer(**settings)
@@ -125,7 +125,7 @@ class Topic:
         """Waits until a record that is sent from now on has been acknowledged."""
         sent = self.sent
         wait_until(lambda: self.count() > sent or self.failures, "more acknowledgements")
-        assert not self.failures
+        assert not self.failures, self.failures[:3]
 
     def bounds(self, partition):
         def ask():
