@@ -3,6 +3,7 @@
 import contextlib
 import signal
 
+import raw_kafka
 from cluster import http, wait_until
 from traffic import Topic
 
@@ -41,3 +42,18 @@ def test_brokers_that_start_together_get_ready_though_one_shard_is_down(start_cl
     for id in voters:
         wait_until(lambda: is_ready(cluster.brokers[id]), f"broker {id} to be ready")
     assert cluster.status()["shards"][doomed]["leader"] is None
+
+
+def test_a_broker_that_is_alone_names_the_others_so_that_clients_can_leave_it(start_cluster):
+    alone, *others = start_cluster().brokers
+
+    def brokers_listed():
+        with raw_kafka.connect(alone.kafka) as client:
+            # Metadata v1, about no topic.
+            client.sendall(raw_kafka.sized(b"\0\3\0\1\0\0\0\1" + raw_kafka.string("") + bytes(4)))
+            return int.from_bytes(client.recv(1 << 16)[8:12], "big")
+
+    others[0].kill()
+    wait_until(lambda: brokers_listed() == 2, "a dead broker to be left out")
+    others[1].kill()
+    wait_until(lambda: brokers_listed() == 3, "every broker to be listed", seconds=60)

@@ -183,7 +183,10 @@ impl Answer<'_> {
         }
         // The librdkafka that needs lingering speaks v12. KafkaJS, at v6, is stalled by it.
         let lingers = |id| *version >= 12 && view.lingering.contains(&id);
-        let is_listed = |id| id == me || view.is_up(id) || lingers(id);
+        // Clients forget whoever is not listed, and would then have only this broker to ask.
+        let is_cut_off = view.brokers.len() * 2 <= view.catalog.brokers().len()
+            && view.brokers.get(&me).is_some_and(|me| !me.reaches_catalog);
+        let is_listed = |id| id == me || view.is_up(id) || lingers(id) || is_cut_off;
         let listed = || view.catalog.brokers().iter().filter(|&(&id, _)| is_listed(id));
         writer.count(listed().count());
         listed().for_each(|(&id, broker)| leaders::write_broker(writer, id, broker, *version >= 1));
