@@ -239,7 +239,9 @@ class Cluster:
 
     def leader(self, shard=0):
         def known():
-            leader = self.status()["shards"][shard]["leader"]
+            # A broker that has just started may not have read its catalog yet.
+            shards = self.status()["shards"]
+            leader = shards[shard]["leader"] if shard < len(shards) else None
             return leader is not None and self.brokers[leader].pid and self.brokers[leader]
 
         return wait_until(known, f"shard {shard} to have a leader")
