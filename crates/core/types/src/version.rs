@@ -12,8 +12,11 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 /// One row for each cluster version, from the first on. Formats before 4 were never released.
-const FORMATS: &[Formats] =
-    &[Formats { bucket: 4, log: 4, peers: 4 }, Formats { bucket: 5, log: 5, peers: 5 }];
+const FORMATS: &[Formats] = &[
+    Formats { bucket: 4, log: 4, peers: 4 },
+    Formats { bucket: 5, log: 5, peers: 5 },
+    Formats { bucket: 6, log: 6, peers: 6 },
+];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(transparent)]
@@ -38,8 +41,9 @@ impl ClusterVersion {
     /// Of a catalog or a disk that has yet to hear of any. Tests also use it for an older build.
     pub const NONE: Self = Self(0);
     pub const FIRST: Self = Self(1);
-    /// docs/upgrades.md lists what it brought.
+    /// docs/upgrades.md lists what this and each later one brought.
     pub const SECOND: Self = Self(2);
+    pub const THIRD: Self = Self(3);
     pub const NEWEST: Self = Self(FORMATS.len() as u32);
 
     /// The version of the format that such a cluster writes there.
