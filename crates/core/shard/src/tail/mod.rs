@@ -7,6 +7,7 @@ mod closed;
 pub(crate) mod contents;
 pub(crate) mod follower;
 pub(crate) mod read_back;
+pub(crate) mod reading;
 pub(crate) mod recent;
 mod run;
 pub(crate) mod stock;
@@ -18,15 +19,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_types::{
-    BatchView, Limit, LogIndex, Moment, Offset, PartitionId, Stripped, Term, Timestamp,
-};
+use weir_types::{BatchView, LogIndex, Moment, Offset, PartitionId, Stripped, Term, Timestamp};
 
 use self::closed::{ClosedRanges, Need};
+use self::reading::{Loading, Runs};
 use self::run::{Run, Scraps};
 use self::wanted::Wanted;
 use crate::{
-    AppendOutcome, Contents, FollowerTail, ReadBack, RecentEntries, Records, Shard, Slab, SlabOrder,
+    AppendOutcome, Contents, FollowerTail, ReadBack, RecentEntries, Shard, Slab, SlabOrder,
 };
 
 /// The open one, one that is being uploaded, its packed copy, the next to be, and one for readers.
@@ -65,10 +65,6 @@ enum Inherited {
     Ready { contents: Contents, until: Moment },
     Gone,
 }
-
-/// The range is being read back from the log. Ask again when it has arrived.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Loading;
 
 impl Tail {
     pub fn new(budget: u64, seal_size: u64, recent: RecentEntries) -> Self {
@@ -206,38 +202,6 @@ impl Tail {
         &range.contents
     }
 
-    /// About how many bytes wait for a reader at `offset`, which must exist. Whoever is behind the
-    /// open range has `enough`.
-    pub fn bytes_from(
-        &mut self,
-        now: Moment,
-        shard: &Shard,
-        partition: PartitionId,
-        offset: Offset,
-        enough: usize,
-    ) -> Result<usize, Loading> {
-        match self.open.run(partition) {
-            Some(run) if run.holds(offset) => Ok(run.bytes_from(offset, enough)),
-            _ => self.run_holding(now, shard, partition, offset).map(|_| enough),
-        }
-    }
-
-    /// Reads from `offset`, which must exist, to the end of its range at most.
-    pub fn read(
-        &mut self,
-        now: Moment,
-        shard: &Shard,
-        partition: PartitionId,
-        offset: Offset,
-        limit: Limit,
-    ) -> Result<Records, Loading> {
-        let mut scraps = std::mem::take(&mut self.scraps);
-        let run = self.run_holding(now, shard, partition, offset)?;
-        let slices = run.map(|run| run.read(offset, limit, &mut scraps));
-        self.scraps = scraps;
-        Ok(slices.map_or(Records::Cold, Records::Tail))
-    }
-
     /// The batches, two at most, among which is the first unsealed record at or after `from` that is
     /// no older than `time`. Only their headers are read: opening one can take most of a second.
     pub fn batches_since(
@@ -285,29 +249,6 @@ impl Tail {
             }
         }
         self.batches_since(now, shard, partition, from, newest)
-    }
-
-    /// `None` if the offset is sealed and no longer in memory.
-    fn run_holding(
-        &mut self,
-        now: Moment,
-        shard: &Shard,
-        partition: PartitionId,
-        offset: Offset,
-    ) -> Result<Option<&Run>, Loading> {
-        let holds = |contents: &Contents| contents.run(partition).is_some_and(|r| r.holds(offset));
-        if holds(&self.open) {
-            return Ok(self.open.run(partition));
-        }
-        if self.inherited().any(holds) {
-            return Ok(self.inherited().find_map(|it| it.run_holding(partition, offset)));
-        }
-        let in_memory = self.closed.iter().find(|range| holds(&range.contents)).map(|r| r.to);
-        let in_log = || shard.spans(partition).find(|(_, s)| (s.base..s.end).contains(&offset))?.0;
-        match in_memory.or_else(in_log) {
-            Some(to) => self.run_in(now, Some(to), partition),
-            None => Ok(None),
-        }
     }
 
     fn run_in(
@@ -361,5 +302,37 @@ impl Tail {
         let read_back = ReadBack::of(shard.range(to)?, &self.alive)?;
         self.reserved = size(to);
         Some(read_back)
+    }
+}
+
+impl Runs for Tail {
+    fn growing(&self) -> &Contents {
+        &self.open
+    }
+
+    fn scraps(&mut self) -> &mut Scraps {
+        &mut self.scraps
+    }
+
+    fn run_holding(
+        &mut self,
+        now: Moment,
+        shard: &Shard,
+        partition: PartitionId,
+        offset: Offset,
+    ) -> Result<Option<&Run>, Loading> {
+        let holds = |contents: &Contents| contents.run(partition).is_some_and(|r| r.holds(offset));
+        if holds(&self.open) {
+            return Ok(self.open.run(partition));
+        }
+        if self.inherited().any(holds) {
+            return Ok(self.inherited().find_map(|it| it.run_holding(partition, offset)));
+        }
+        let in_memory = self.closed.iter().find(|range| holds(&range.contents)).map(|r| r.to);
+        let in_log = || shard.spans(partition).find(|(_, s)| (s.base..s.end).contains(&offset))?.0;
+        match in_memory.or_else(in_log) {
+            Some(to) => self.run_in(now, Some(to), partition),
+            None => Ok(None),
+        }
     }
 }

@@ -7,11 +7,11 @@ use weir_catalog::{PartitionAssignment, ShardAssignment};
 use weir_index::{Attempt, Kind, ObjectKey, ObjectRef, Place, RangeName, Seal, Table};
 use weir_log::{Entry, EntryKind};
 use weir_types::format::Undecodable;
-use weir_types::{BatchBuilder, CatalogVersion, Position, TopicId, batches};
+use weir_types::{BatchBuilder, CatalogVersion, Limit, Position, TopicId, batches};
 
 use super::*;
 use crate::packing::Packer;
-use crate::{Applied, Range, SealRules, SealStep, Sealer, ShardCommand};
+use crate::{Applied, Range, ReadTail, Records, SealRules, SealStep, Sealer, ShardCommand};
 
 const SCANS: PartitionId = PartitionId::new(TopicId(0), 0);
 const TICK: Duration = Duration::from_millis(100);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use weir_catalog::{Catalog, EpochShift};
-use weir_shard::{Bounds, FollowerTail, Loading, Shard, Slices, Tail};
+use weir_shard::{Bounds, FollowerTail, Loading, ReadTail, Shard, Slices, Tail};
 use weir_types::{Limit, Moment, Offset, PartitionId, ShardId, Term, Ticket};
 
 use super::fetch_pace::FetchTick;
@@ -54,6 +54,15 @@ pub(crate) struct Source<'a> {
 pub(crate) enum ReplicaTail<'a> {
     Leader(Term, &'a mut Tail),
     Follower(&'a mut FollowerTail),
+}
+
+impl ReplicaTail<'_> {
+    fn records(&mut self) -> &mut dyn ReadTail {
+        match self {
+            Self::Leader(_, tail) => *tail,
+            Self::Follower(tail) => *tail,
+        }
+    }
 }
 
 impl Query {
@@ -170,14 +179,20 @@ impl Source<'_> {
     fn has_enough(&mut self, fetch: &Fetch, paced: bool) -> Result<(), Wait> {
         let plenty = fetch.min_bytes.max(PLENTY.min(fetch.max_bytes));
         let mut enough = if paced { plenty } else { fetch.min_bytes };
-        let (mut bytes, mut wait) = (0, Wait::Records);
+        let (now, shard, mut bytes, mut wait) = (self.now, self.shard, 0, Wait::Records);
         for wanted in &fetch.partitions {
             // A refusal is news that should not wait.
             let Ok(bounds) = self.bounds_around(wanted) else { return Ok(()) };
             if wanted.offset >= bounds.end {
                 continue;
             }
-            match self.bytes_ready(wanted, plenty) {
+            match self.tail.records().bytes_from(
+                now,
+                shard,
+                wanted.partition,
+                wanted.offset,
+                plenty,
+            ) {
                 Ok(ready) if ready >= wanted.max_bytes => {
                     (bytes, enough) = (bytes + ready, fetch.min_bytes);
                 }
@@ -192,7 +207,7 @@ impl Source<'_> {
     }
 
     fn fetch(&mut self, fetch: &Fetch) -> Vec<Result<Fetched, Refusal>> {
-        let mut taken = 0;
+        let (now, shard, mut taken) = (self.now, self.shard, 0);
         let fetch_one = |wanted: &FetchPartition| {
             let Bounds { start, end } = match self.bounds_around(wanted) {
                 Ok(bounds) => bounds,
@@ -204,7 +219,12 @@ impl Source<'_> {
             let bytes = wanted.max_bytes.min(fetch.max_bytes.saturating_sub(taken));
             let limit = Limit { bytes, at_least_one: taken == 0 };
             let records = (wanted.offset < end)
-                .then(|| self.read(wanted, limit).ok())
+                .then(|| {
+                    self.tail
+                        .records()
+                        .read(now, shard, wanted.partition, wanted.offset, limit)
+                        .ok()
+                })
                 .flatten()
                 .unwrap_or(Records::Tail(Slices::new()));
             if let Records::Tail(slices) = &records {
@@ -232,24 +252,6 @@ impl Source<'_> {
         };
         let sealed_end = shard.sealed_end(id).max(start);
         Ok(batches.ok().map(|batches| Found { start, sealed_end, end, epoch, batches }))
-    }
-
-    fn bytes_ready(&mut self, wanted: &FetchPartition, enough: usize) -> Result<usize, Loading> {
-        let (now, shard, FetchPartition { partition, offset, .. }) =
-            (self.now, self.shard, *wanted);
-        match &mut self.tail {
-            ReplicaTail::Leader(_, tail) => tail.bytes_from(now, shard, partition, offset, enough),
-            ReplicaTail::Follower(tail) => tail.bytes_from(now, shard, partition, offset, enough),
-        }
-    }
-
-    fn read(&mut self, wanted: &FetchPartition, limit: Limit) -> Result<Records, Loading> {
-        let (now, shard, FetchPartition { partition, offset, .. }) =
-            (self.now, self.shard, *wanted);
-        match &mut self.tail {
-            ReplicaTail::Leader(_, tail) => tail.read(now, shard, partition, offset, limit),
-            ReplicaTail::Follower(tail) => tail.read(now, shard, partition, offset, limit),
-        }
     }
 
     fn bounds_around(&self, wanted: &FetchPartition) -> Result<Bounds, Refusal> {

@@ -15,11 +15,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use weir_types::{Limit, LogIndex, Moment, Offset, PartitionId, Stripped, Term};
+use weir_types::{LogIndex, Moment, Offset, PartitionId, Stripped, Term};
 
+use super::reading::Runs;
 use super::run::{Run, Scraps};
 use super::{RANGES_IN_A_BUDGET, READ_BACK_AGAIN_AFTER};
-use crate::{AppendOutcome, Contents, Loading, ReadBack, Records, Shard, Slab, SlabOrder};
+use crate::{AppendOutcome, Contents, Loading, ReadBack, Shard, Slab, SlabOrder};
 
 /// Longer than a fetch can wait, and than most rebalances take.
 const READER_IS_GONE_AFTER: Duration = Duration::from_secs(60);
@@ -170,68 +171,11 @@ impl FollowerTail {
         }
     }
 
-    /// About how many bytes wait for a reader at `offset`, which must exist. Whoever is behind the
-    /// newest portion has `enough`.
-    pub fn bytes_from(
-        &mut self,
-        now: Moment,
-        shard: &Shard,
-        partition: PartitionId,
-        offset: Offset,
-        enough: usize,
-    ) -> Result<usize, Loading> {
-        match self.newest.run_holding(partition, offset) {
-            Some(run) => Ok(run.bytes_from(offset, enough)),
-            None => self.run_holding(now, shard, partition, offset).map(|_| enough),
-        }
-    }
-
-    /// Reads from `offset`, which must exist, to the end of its portion at most.
-    pub fn read(
-        &mut self,
-        now: Moment,
-        shard: &Shard,
-        partition: PartitionId,
-        offset: Offset,
-        limit: Limit,
-    ) -> Result<Records, Loading> {
-        let mut scraps = std::mem::take(&mut self.scraps);
-        let run = self.run_holding(now, shard, partition, offset)?;
-        let slices = run.map(|run| run.read(offset, limit, &mut scraps));
-        self.scraps = scraps;
-        Ok(slices.map_or(Records::Cold, Records::Tail))
-    }
-
     /// For the leader that this follower has become. What is likeliest to be read comes first.
     pub(super) fn into_contents(mut self) -> impl Iterator<Item = Contents> {
         self.earlier.sort_by_key(|portion| Reverse(portion.last_read));
         self.newest.stock = Default::default();
         [self.newest.finish()].into_iter().chain(self.earlier.into_iter().map(|it| it.contents))
-    }
-
-    /// `None` if the offset is sealed and no longer in memory.
-    fn run_holding(
-        &mut self,
-        now: Moment,
-        shard: &Shard,
-        partition: PartitionId,
-        offset: Offset,
-    ) -> Result<Option<&Run>, Loading> {
-        if self.newest.run_holding(partition, offset).is_some() {
-            return Ok(self.newest.run(partition));
-        }
-        let holds = |it: &Portion| it.contents.run_holding(partition, offset).is_some();
-        if let Some(place) = self.earlier.iter().rposition(holds) {
-            self.earlier[place].last_read = now;
-            return Ok(self.earlier[place].contents.run(partition));
-        }
-        match shard.spans(partition).find(|(_, span)| (span.base..span.end).contains(&offset)) {
-            Some((cut, _)) => {
-                self.want(shard, partition, cut);
-                Err(Loading)
-            }
-            None => Ok(None),
-        }
     }
 
     /// Asks for the partition's part of the range that ends at `cut`, or of the open one.
@@ -266,5 +210,39 @@ impl FollowerTail {
 
     fn largest_portion(&self) -> u64 {
         self.budget / RANGES_IN_A_BUDGET
+    }
+}
+
+impl Runs for FollowerTail {
+    fn growing(&self) -> &Contents {
+        &self.newest
+    }
+
+    fn scraps(&mut self) -> &mut Scraps {
+        &mut self.scraps
+    }
+
+    fn run_holding(
+        &mut self,
+        now: Moment,
+        shard: &Shard,
+        partition: PartitionId,
+        offset: Offset,
+    ) -> Result<Option<&Run>, Loading> {
+        if self.newest.run_holding(partition, offset).is_some() {
+            return Ok(self.newest.run(partition));
+        }
+        let holds = |it: &Portion| it.contents.run_holding(partition, offset).is_some();
+        if let Some(place) = self.earlier.iter().rposition(holds) {
+            self.earlier[place].last_read = now;
+            return Ok(self.earlier[place].contents.run(partition));
+        }
+        match shard.spans(partition).find(|(_, span)| (span.base..span.end).contains(&offset)) {
+            Some((cut, _)) => {
+                self.want(shard, partition, cut);
+                Err(Loading)
+            }
+            None => Ok(None),
+        }
     }
 }

@@ -4,11 +4,11 @@ use bytes::Bytes;
 use weir_catalog::{PartitionAssignment, ShardAssignment};
 use weir_log::{Entry, EntryKind};
 use weir_types::format::Undecodable;
-use weir_types::{BatchBuilder, CatalogVersion, Position, Timestamp, TopicId, batches};
+use weir_types::{BatchBuilder, CatalogVersion, Limit, Position, Timestamp, TopicId, batches};
 
 use super::*;
 use crate::packing::Packer;
-use crate::{Applied, RecentEntries, ShardCommand, Tail};
+use crate::{Applied, ReadTail, RecentEntries, Records, ShardCommand, Tail};
 
 const SCANS: PartitionId = PartitionId::new(TopicId(0), 0);
 const OTHER: PartitionId = PartitionId::new(TopicId(0), 1);

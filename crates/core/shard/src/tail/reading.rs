@@ -1,0 +1,81 @@
+//! A fetch's reads from a tail. A leader's and a follower's differ only in where they find a run.
+
+use weir_types::{Limit, Moment, Offset, PartitionId};
+
+use super::run::{Run, Scraps};
+use crate::{Contents, Records, Shard};
+
+/// The range is being read back from the log. Ask again when it has arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Loading;
+
+/// Each `offset` must exist.
+pub trait ReadTail {
+    /// About how many bytes wait for a reader at `offset`. Whoever is behind the run that is still
+    /// growing has `enough`.
+    fn bytes_from(
+        &mut self,
+        now: Moment,
+        shard: &Shard,
+        partition: PartitionId,
+        offset: Offset,
+        enough: usize,
+    ) -> Result<usize, Loading>;
+
+    /// Reads from `offset`, to the end of its run at most.
+    fn read(
+        &mut self,
+        now: Moment,
+        shard: &Shard,
+        partition: PartitionId,
+        offset: Offset,
+        limit: Limit,
+    ) -> Result<Records, Loading>;
+}
+
+pub(super) trait Runs {
+    /// Those that the next entry will add to.
+    fn growing(&self) -> &Contents;
+
+    fn scraps(&mut self) -> &mut Scraps;
+
+    /// `None` if the offset is sealed and no longer in memory.
+    fn run_holding(
+        &mut self,
+        now: Moment,
+        shard: &Shard,
+        partition: PartitionId,
+        offset: Offset,
+    ) -> Result<Option<&Run>, Loading>;
+}
+
+impl<T: Runs> ReadTail for T {
+    fn bytes_from(
+        &mut self,
+        now: Moment,
+        shard: &Shard,
+        partition: PartitionId,
+        offset: Offset,
+        enough: usize,
+    ) -> Result<usize, Loading> {
+        match self.growing().run_holding(partition, offset) {
+            Some(run) => Ok(run.bytes_from(offset, enough)),
+            None => self.run_holding(now, shard, partition, offset).map(|_| enough),
+        }
+    }
+
+    fn read(
+        &mut self,
+        now: Moment,
+        shard: &Shard,
+        partition: PartitionId,
+        offset: Offset,
+        limit: Limit,
+    ) -> Result<Records, Loading> {
+        let mut scraps = std::mem::take(self.scraps());
+        let run = self.run_holding(now, shard, partition, offset);
+        let slices = run.map(|run| run.map(|run| run.read(offset, limit, &mut scraps)));
+        *self.scraps() = scraps;
+        Ok(slices?.map_or(Records::Cold, Records::Tail))
+    }
+}
