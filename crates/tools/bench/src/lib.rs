@@ -12,7 +12,7 @@
 //! |---|---|
 //! | what to run | `args`, `workload`, `layout`, `part`, `topic_names` |
 //! | running it | `run`, `produce`, `consume`, `client`, `clock` |
-//! | the bytes | `record`, `event`, `batch`, `compression`, `primitives` |
+//! | the bytes | `record`, `event`, `batch` |
 //! | what came of it | `check`, `tally`, `observe`, `report` |
 //! | the floor to measure against | [`null_broker`] |
 
@@ -21,14 +21,12 @@ mod batch;
 mod check;
 mod client;
 mod clock;
-mod compression;
 mod consume;
 mod event;
 mod layout;
 pub mod null_broker;
 mod observe;
 mod part;
-mod primitives;
 mod produce;
 mod record;
 mod report;
@@ -36,5 +34,7 @@ mod run;
 mod tally;
 mod topic_names;
 mod workload;
+
+use weir_client::{compression, primitives};
 
 pub use args::{Args, run};

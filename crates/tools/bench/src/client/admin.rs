@@ -14,7 +14,7 @@ use kafka_protocol::messages::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Address, BrokerId, Connection, REQUEST_TIMEOUT, unless_refused};
+use super::{Address, BrokerId, REQUEST_TIMEOUT, connect, unless_refused};
 use crate::check::Offset;
 use crate::layout::Partition;
 use crate::run::Bench;
@@ -57,7 +57,7 @@ async fn persist<T>(
 /// Learns of the brokers, and returns the version of Produce to use with them.
 pub async fn discover(bench: &Bench) -> Result<i16> {
     let outcome = persist(bench, Duration::from_secs(10), async |address| {
-        let mut connection = Connection::open(&address).await?;
+        let mut connection = connect(&address).await?;
         bench.leaders.refresh(&mut connection, &bench.layout.topics).await?;
         connection.version::<ProduceRequest>()
     });
@@ -86,8 +86,7 @@ pub async fn create_topics(bench: &Bench) -> Result<()> {
         let request =
             CreateTopicsRequest::default().with_topics(some.to_vec()).with_timeout_ms(25_000);
         let created = persist(bench, PATIENCE, async |any| {
-            let mut connection =
-                Connection::open(&bench.leaders.controller().unwrap_or(any)).await?;
+            let mut connection = connect(&bench.leaders.controller().unwrap_or(any)).await?;
             for topic in connection.call(&request).await?.topics {
                 if let Some(code) = topic.error_code.err()
                     && code != ResponseError::TopicAlreadyExists
@@ -105,7 +104,7 @@ pub async fn create_topics(bench: &Bench) -> Result<()> {
 async fn await_leaders(bench: &Bench) -> Result<()> {
     let all = bench.layout.shares.len();
     let led = persist(bench, PATIENCE, async |address| {
-        let mut connection = Connection::open(&address).await?;
+        let mut connection = connect(&address).await?;
         let led = bench.leaders.refresh(&mut connection, &bench.layout.topics).await?;
         ensure!(led == all, "only {led} of {all} partitions have a leader");
         Ok(())
@@ -125,7 +124,7 @@ pub async fn delete_topics(bench: &Bench) -> Result<()> {
     let names = bench.layout.topics.all_names().collect();
     let request = DeleteTopicsRequest::default().with_topic_names(names).with_timeout_ms(25_000);
     let deleted = persist(bench, PATIENCE, async |any| {
-        let mut connection = Connection::open(&bench.leaders.controller().unwrap_or(any)).await?;
+        let mut connection = connect(&bench.leaders.controller().unwrap_or(any)).await?;
         let topics = connection.call(&request).await?.responses;
         let mut refusals = topics.iter().filter_map(|topic| topic.error_code.err());
         match refusals.find(|code| *code != ResponseError::UnknownTopicOrPartition) {
@@ -140,7 +139,7 @@ pub async fn producer_ids(bench: &Bench, count: usize) -> Result<Vec<i64>> {
     let request = InitProducerIdRequest::default().with_transactional_id(None);
     let mut ids = Vec::new();
     let granted = persist(bench, PATIENCE, async |address| {
-        let mut connection = Connection::open(&address).await?;
+        let mut connection = connect(&address).await?;
         while ids.len() < count {
             let response = connection.call(&request).await?;
             unless_refused(response.error_code)?;
@@ -180,7 +179,7 @@ pub async fn list_offsets(
                 .with_replica_id(BrokerId(-1))
                 .with_topics(nested.collect());
             let address = bench.leaders.address(broker).context("a leader has no address")?;
-            for topic in Connection::open(&address).await?.call(&request).await?.topics {
+            for topic in connect(&address).await?.call(&request).await?.topics {
                 for entry in topic.partitions {
                     let partition = topics.find(topic.name.as_bytes(), entry.partition_index);
                     if let Some(code) = entry.error_code.err() {

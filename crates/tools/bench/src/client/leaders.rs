@@ -12,7 +12,7 @@ use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use tokio::sync::{Mutex, Notify, watch};
 use tokio::time::{sleep, timeout};
 
-use super::{Address, Connection};
+use super::{Address, Connection, connect};
 use crate::layout::Partition;
 use crate::primitives::Input;
 use crate::run::Bench;
@@ -171,7 +171,7 @@ impl Leaders {
                 tokio::spawn(timeout(REFRESH_TIMEOUT, async move {
                     let mut connection = match slot.take() {
                         Some(connection) => connection,
-                        None => Connection::open(&address).await?,
+                        None => connect(&address).await?,
                     };
                     bench.leaders.refresh(&mut connection, &bench.layout.topics).await?;
                     *slot = Some(connection);

@@ -1,8 +1,6 @@
-//! The ordinary half of a Kafka client: connections, who leads what, and admin requests.
+//! The ordinary half of a Kafka client: logins, who leads what, and admin requests.
 
-mod address;
 pub mod admin;
-mod connection;
 mod leaders;
 pub mod security;
 
@@ -11,9 +9,9 @@ use std::time::Duration;
 use kafka_protocol::ResponseError;
 use kafka_protocol::error::ParseResponseErrorCode;
 
-pub use address::Address;
-pub use connection::Connection;
 pub use leaders::{BrokerId, Leader, Leaders};
+pub use security::connect;
+pub use weir_client::{Address, Connection};
 
 /// Java's `request.timeout.ms`.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);

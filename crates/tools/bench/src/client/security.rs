@@ -1,7 +1,7 @@
 //! TLS and a login, for a cluster that asks for them. They hold for the whole process.
 //!
-//! The login is PLAIN: it needs no answer to go on, so it is just bytes sent ahead of the first
-//! request. Once a client is in, a broker treats every mechanism alike.
+//! The login is PLAIN: it needs no answer to go on, so it is just bytes sent ahead of a producer's
+//! first request. Once a client is in, a broker treats every mechanism alike.
 
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
@@ -9,71 +9,58 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context, Result};
 use kafka_protocol::messages::{RequestHeader, SaslAuthenticateRequest, SaslHandshakeRequest};
 use kafka_protocol::protocol::{Encodable, Request};
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
-use rustls::{ClientConfig, ClientConnection, RootCertStore};
+use rustls::{ClientConfig, ClientConnection};
+use weir_client::{Address, Connection, Dialer, Login, Mechanism, trusting};
 
-use super::Address;
+use super::CLIENT_ID;
 use crate::primitives::put_frame;
+
+const OPEN: Dialer = Dialer { client_id: CLIENT_ID, tls: None, login: None };
 
 static SECURITY: OnceLock<Security> = OnceLock::new();
 
 #[derive(Debug, clap::Args)]
 pub struct SecurityArgs {
     /// Uses TLS, trusting these certificates.
-    #[arg(long, value_name = "FILE.pem")]
+    #[arg(long, value_name = "FILE.pem", env = "WEIR_TLS_CA")]
     pub tls_ca: Option<PathBuf>,
     /// Logs in with SASL PLAIN, and the password in this file
-    #[arg(long, value_name = "FILE", requires = "tls_ca")]
+    #[arg(long, value_name = "FILE", env = "WEIR_PASSWORD_FILE", requires = "tls_ca")]
     pub password_file: Option<PathBuf>,
     /// Whom to log in as
-    #[arg(long, default_value = "admin")]
+    #[arg(long, env = "WEIR_USER", default_value = "admin")]
     pub user: String,
 }
 
 pub struct Security {
-    pub tls: Arc<ClientConfig>,
-    pub login: Login,
-}
-
-/// Empty if there is no password.
-#[derive(Default)]
-pub struct Login {
-    pub requests: Vec<u8>,
-    /// How many responses they get.
-    pub responses: usize,
+    tls: Arc<ClientConfig>,
+    dialer: Dialer,
+    /// The requests of a login. Empty if there is no password.
+    login: Vec<u8>,
 }
 
 impl SecurityArgs {
     pub fn install(&self) -> Result<()> {
         let Some(file) = &self.tls_ca else { return Ok(()) };
-        let mut roots = RootCertStore::empty();
-        for certificate in CertificateDer::pem_file_iter(file).context("reading --tls-ca")? {
-            roots.add(certificate?)?;
-        }
-        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let tls = ClientConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots)
-            .with_no_client_auth();
-        let mut login = Login::default();
+        let tls = trusting(Some(file))?;
+        let mut dialer = Dialer { tls: Some(tls.clone()), ..OPEN };
+        let mut requests = Vec::new();
         if let Some(file) = &self.password_file {
             let password = std::fs::read_to_string(file).context("reading --password-file")?;
-            let token = format!("\0{}\0{}", self.user, password.trim());
-            put(
-                &mut login.requests,
-                SaslHandshakeRequest::default().with_mechanism("PLAIN".into()),
-            )?;
-            put(
-                &mut login.requests,
-                SaslAuthenticateRequest::default().with_auth_bytes(token.into()),
-            )?;
-            login.responses = 2;
+            let (user, password) = (self.user.clone(), password.trim().into());
+            let login = Login { user, password, mechanism: Mechanism::Plain };
+            let token = login.plain_token().into();
+            put(&mut requests, SaslHandshakeRequest::default().with_mechanism("PLAIN".into()))?;
+            put(&mut requests, SaslAuthenticateRequest::default().with_auth_bytes(token))?;
+            dialer.login = Some(login);
         }
-        SECURITY.get_or_init(|| Security { tls: Arc::new(tls), login });
+        SECURITY.get_or_init(|| Security { tls, dialer, login: requests });
         Ok(())
     }
+}
+
+pub async fn connect(address: &Address) -> Result<Connection> {
+    Security::get().map_or(&OPEN, |security| &security.dialer).connect(address).await
 }
 
 impl Security {
@@ -86,8 +73,13 @@ impl Security {
         let session = ClientConnection::new(self.tls.clone(), address.certified_name()?);
         let mut session = session.map_err(std::io::Error::other)?;
         session.set_buffer_limit(None);
-        std::io::Write::write_all(&mut session.writer(), &self.login.requests)?;
+        std::io::Write::write_all(&mut session.writer(), &self.login)?;
         Ok(Box::new(session))
+    }
+
+    /// How many responses a session gets before that to its own first request.
+    pub fn login_responses(&self) -> usize {
+        if self.login.is_empty() { 0 } else { 2 }
     }
 }
 

@@ -27,7 +27,7 @@ use rand::seq::IndexedRandom;
 use tokio::time::timeout;
 
 use crate::check::Offset;
-use crate::client::{Connection, REQUEST_TIMEOUT, unless_refused};
+use crate::client::{Connection, REQUEST_TIMEOUT, connect, unless_refused};
 use crate::layout::{Group, GroupNo, Partition};
 use crate::run::Bench;
 
@@ -193,13 +193,13 @@ impl Coordinator {
         let brokers = self.bench.leaders.brokers();
         let any = brokers.choose(&mut rand::rng()).context("no brokers")?;
         let request = FindCoordinatorRequest::default().with_key(self.group_id.0.clone());
-        let found = Connection::open(any).await?.call(&request).await?;
+        let found = connect(any).await?.call(&request).await?;
         unless_refused(found.error_code)?;
         let address = self.bench.leaders.address(found.node_id);
         if address.is_none() {
             self.bench.leaders.doubt();
         }
-        Connection::open(&address.context("the coordinator is not in Metadata yet")?).await
+        connect(&address.context("the coordinator is not in Metadata yet")?).await
     }
 
     /// Fails if there is an error, and first forgets whatever that shows to be stale.

@@ -21,9 +21,7 @@ use super::cursor::{Cursor, Pace};
 use super::request::{Answer, Position, Request};
 use super::sources::Sources;
 use crate::check::{Offset, Wrong};
-use crate::client::{
-    BACK_OFF, BrokerId, Connection, OVERDUE, REQUEST_TIMEOUT, admin, unless_refused,
-};
+use crate::client::{BACK_OFF, BrokerId, OVERDUE, REQUEST_TIMEOUT, admin, connect, unless_refused};
 use crate::clock::Time;
 use crate::layout::{GroupNo, Partition};
 use crate::tally::cause;
@@ -167,7 +165,7 @@ impl Fetcher {
         let (class, topics) = (&bench.group(self.group).class, &bench.layout.topics);
         self.asked_at.set(Time::now());
         let address = bench.leaders.address(self.broker).context("the leader has no address")?;
-        let mut connection = Connection::open(&address).await?;
+        let mut connection = connect(&address).await?;
         let version = connection.version::<FetchRequest>()?;
         let mut request = Request::new(version, class);
         request.rack = self.sources.rack.clone().filter(|_| class.client_rack).unwrap_or_default();

@@ -91,7 +91,7 @@ impl Link {
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
         if let Some(security) = Security::get() {
             self.tls = Some(security.session(address)?);
-            self.login_responses = security.login.responses;
+            self.login_responses = security.login_responses();
         }
         self.socket = Some(socket);
         Ok(())

@@ -66,7 +66,7 @@ pub fn put_varint(out: &mut Vec<u8>, mut value: u64) {
     out.push(value as u8);
 }
 
-/// Nothing that the bench writes is negative.
+/// Nothing that is written this way is negative.
 pub fn put_zigzag(out: &mut Vec<u8>, value: u64) {
     put_varint(out, value << 1);
 }
