@@ -34,6 +34,8 @@ pub struct Fairness {
     /// The node checks each offset against its partition's end as soon as it arrives.
     pub(crate) commit_bytes: PerUser<{ 128 << 10 }>,
     pub(crate) group_answers: PerUser<{ 64 << 20 }>,
+    /// Of fetches that wait for `fetch.min.bytes`. One that finds no room is answered at once.
+    pub(crate) waiting_records: PerUser<{ 64 << 20 }>,
 }
 
 impl Fairness {
@@ -51,6 +53,7 @@ impl Fairness {
             commands: PerUser::default(),
             commit_bytes: PerUser::default(),
             group_answers: PerUser::default(),
+            waiting_records: PerUser::default(),
         })
     }
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tokio::time::sleep_until;
 use weir_types::{Limit, PartitionId};
 
-use super::{Limits, Part, Served, take_warm, warm};
+use super::{Limits, Part, Served, record_bytes, take_warm, warm};
 use crate::Backend;
 use crate::budget::Headroom;
 use crate::call::Call;
@@ -20,7 +20,7 @@ type ColdRead = Result<Vec<Bytes>, Option<Code>>;
 /// Takes the cold reads that are ready. If that leaves the client with nothing, waits for
 /// whichever comes first: one of them, news of a warm partition, or the deadline.
 pub(super) async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], limits: Limits) {
-    let taken = parts.iter().map(Part::record_bytes).sum();
+    let taken = record_bytes(parts);
     let first_served = parts.iter().position(|part| !part.records().is_empty());
     let (max_bytes, room) = (limits.max_bytes, call.room());
     let mut portions = Portions { max_bytes, taken, first_served, room };

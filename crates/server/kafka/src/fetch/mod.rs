@@ -5,6 +5,7 @@
 //! client like no news, so that it asks again at the same offset. A follower sends it to the leader.
 
 mod cold;
+mod min_bytes;
 mod racks;
 mod request;
 mod response;
@@ -73,11 +74,14 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
         Box::pin(racks::send_to_followers(call, &mut parts, rack)).await;
     }
     fill(call, &mut parts, limits).await;
+    if min_bytes::falls_short(&parts, limits) {
+        Box::pin(min_bytes::read_on(call, &mut parts, limits)).await;
+    }
     if rack.is_some() && parts.iter().any(|part| part.outcome.is_err()) {
         Box::pin(racks::send_back(call, &mut parts, deadline)).await;
     }
     parts.iter_mut().for_each(Part::lead_out_of_a_hole);
-    call.wire.config.bytes_by_rack.add(reader_rack, parts.iter().map(Part::record_bytes).sum());
+    call.wire.config.bytes_by_rack.add(reader_rack, record_bytes(&parts));
 
     let mut session_id = 0;
     if let Some(session) = &mut *call.client.session.borrow_mut() {
@@ -178,6 +182,10 @@ fn served(parts: &[Part]) -> impl Iterator<Item = &Served> {
     parts.iter().filter(|part| !part.needs_action()).filter_map(|part| part.outcome.as_ref().ok())
 }
 
+fn record_bytes(parts: &[Part]) -> usize {
+    parts.iter().map(Part::record_bytes).sum()
+}
+
 /// One number that stands for an offset in each partition.
 fn sum(parts: &[Part], offset: impl Fn(&Served) -> Offset) -> Option<u64> {
     served(parts).map(|served| offset(served).0).reduce(u64::wrapping_add)
@@ -235,6 +243,12 @@ impl Part {
     }
 
     fn record_bytes(&self) -> usize {
-        self.records().iter().map(Bytes::len).sum()
+        self.outcome.as_ref().map_or(0, Served::record_bytes)
+    }
+}
+
+impl Served {
+    fn record_bytes(&self) -> usize {
+        self.records.iter().map(Bytes::len).sum()
     }
 }

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use weir_catalog::{Command, Rejection};
 use weir_kafka::{Backend, Wire, WireConfig};
 use weir_node::{Fetched, Records, Refusal, Reply, Request};
-use weir_types::{BrokerId, Offset, Term, UNSEALED_OFFSET_LIMIT};
+use weir_types::{BrokerId, LeaderEpoch, Offset, Term, UNSEALED_OFFSET_LIMIT, stamp};
 
 use crate::admin::metadata;
 use crate::client::{Client, fetch, name};
@@ -310,4 +310,39 @@ async fn a_consumer_that_closes_its_session_is_not_kept_waiting() {
     let began = Instant::now();
     assert_eq!(client.call(&in_session(id, -1, &[]), 12).await.session_id, 0);
     assert!(began.elapsed() < SLOW);
+}
+
+fn batch_at(offset: u64, size: usize) -> Bytes {
+    let mut bytes = batch(size).to_vec();
+    stamp(&mut bytes, Offset(offset), LeaderEpoch(1));
+    bytes.into()
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn sealed_records_that_fall_short_of_min_bytes_are_continued_from_the_tail() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    let records = [batch_at(49, 100), batch_at(50, 100), batch_at(51, 1000)];
+    *fake.cold_read.borrow_mut() = (Duration::ZERO, Some(vec![records[0].clone()]));
+    client.send(&fetch(&[(0, 49), (1, 90)]).with_min_bytes(1000), 12).await;
+    serve(&fake, vec![cold(), tail(&[])]).await;
+    assert_eq!(serve(&fake, vec![tail(&records[1..2]), tail(&[])]).await, [(0, 50), (1, 90)]);
+    let last = fake.answer(Reply::Fetched(vec![tail(&records[2..]), tail(&[])])).await;
+    let lacking = 1000 - 2 * records[0].len();
+    assert!(matches!(last, Request::Fetch(last) if last.min_bytes == lacking));
+    let expected = [(0, 0, 90, records.concat().into()), (1, 0, 90, Bytes::new())];
+    assert!(said(&client.receive().await) == expected);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_continued_fetch_ends_with_what_it_has_at_a_refusal_a_limit_or_no_news() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    let first = [batch_at(60, 100)];
+    for sequel in [Err(Refusal::NotLeader), tail(&[batch_at(61, 1 << 20)]), tail(&[])] {
+        client.send(&fetch(&[(0, 60)]).with_min_bytes(1000), 12).await;
+        serve(&fake, vec![tail(&first)]).await;
+        serve(&fake, vec![sequel]).await;
+        assert!(said(&client.receive().await) == [(0, 0, 90, first[0].clone())]);
+    }
 }
