@@ -128,6 +128,19 @@ def test_a_user_with_no_acl_is_told_so_by_every_admin_call(cluster):
             print(what, future.result())
 
 
+def test_a_filter_that_names_no_user_deletes_everybodys_acls_and_no_others(cluster):
+    topic, other = cluster.create_topic(), cluster.create_topic()
+    client = cluster.client()
+    on = [(name, f"User:hub-{number}") for name in (topic, other) for number in range(100)]
+    acls = [admin.AclBinding("TOPIC", name, "LITERAL", user, "*", "READ", "ALLOW") for name, user in on]
+    for created in client.create_acls(acls).values():
+        created.result()
+
+    for name, expected in [(topic, acls[:100]), (other, acls[100:]), (topic, [])]:
+        everybodys = admin.AclBindingFilter("TOPIC", name, "LITERAL", None, None, "ANY", "ANY")
+        assert sorted(client.delete_acls([everybodys])[everybodys].result()) == sorted(expected)
+
+
 def test_kafkas_own_tools_manage_users_and_acls(cluster, tmp_path):
     as_admin, as_lorry = cluster.secrets / "admin.properties", tmp_path / "lorry.properties"
     logins = as_admin.read_text().replace('"admin"', '"lorry"').replace(cluster.admin_password, "diesel")

@@ -1,7 +1,7 @@
 //! Sends each client's request to the machines that answer it, and puts their answers together.
 //!
 //! Every thread that serves clients has a router of its own, so no request passes through the node
-//! on its way to a shard. A request that spans shards is split into *parts*.
+//! on its way to a shard. A request that spans shards, or is very wide, is split into *parts*.
 //!
 //! Invariants: every request gets exactly one reply. A shard gets a router's batches in the order in
 //! which they were routed. A request's key is free again only when every part has been answered.
@@ -17,6 +17,7 @@ use weir_types::{Batch, CatalogVersion, Moment, PartitionId, ShardId, Ticket};
 use self::split_fetch::SplitFetch;
 use crate::interface::outbox::ReplySlot;
 use crate::interface::shard_event::{Produce, ShardEvent};
+use crate::shard::reads::WORK_IN_A_TURN;
 use crate::shard::reads::query::Query;
 use crate::{Answers, Envelope, Event, Fetch, Lookup, Refusal, Reply, Request, RouterId};
 
@@ -254,14 +255,15 @@ impl Part {
     }
 }
 
-/// A partition that the catalog does not know is in no part.
+/// A partition that the catalog does not know is in no part. A shard looks at a part in one step, so
+/// one with thousands of the partitions gets several parts, and takes produces between them.
 fn split(catalog: &Catalog, partitions: impl Iterator<Item = PartitionId>) -> Vec<Part> {
     let mut parts = Vec::<Part>::new();
     for (place, partition) in partitions.enumerate() {
         let Some(shard) = catalog.shard_of(partition) else { continue };
-        match parts.iter_mut().find(|part| part.shard == shard) {
-            Some(part) => part.places.push(place),
-            None => parts.push(Part { shard, places: vec![place] }),
+        match parts.iter_mut().rfind(|part| part.shard == shard) {
+            Some(part) if part.places.len() < WORK_IN_A_TURN => part.places.push(place),
+            _ => parts.push(Part { shard, places: vec![place] }),
         }
     }
     parts

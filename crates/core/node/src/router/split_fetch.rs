@@ -1,4 +1,5 @@
-//! A fetch whose partitions lie on several shards, none of which sees what the others have.
+//! A fetch whose partitions lie on several shards, none of which sees what the others have. A very wide
+//! one is split within a shard too, and each of its parts then counts as a shard here.
 //!
 //! Each shard waits for an equal share of the bytes that are missing. If all together have enough,
 //! then one of them has its share, and its answer ends the others' waits. The reverse does not hold,

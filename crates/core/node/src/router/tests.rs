@@ -162,3 +162,26 @@ fn an_abandoned_fetch_stops_waiting_and_is_not_asked_again() {
     round.into_iter().for_each(|(ticket, _)| stage.answer(ticket, 1));
     assert!(stage.asked().is_empty() && stage.fetched().is_some());
 }
+
+#[test]
+fn a_very_wide_fetch_reaches_no_shard_in_one_piece_and_is_answered_in_order() {
+    let mut stage = Stage::new();
+    let (name, settings) = ("wide".into(), Vec::new());
+    let create = Command::CreateTopic { name, partitions: 10_000, settings, validate_only: false };
+    stage.catalog.apply(create).unwrap();
+    let all = stage.catalog.topic("wide").unwrap().partitions();
+    let wanted = |partition| FetchPartition { partition, offset: Offset(0), max_bytes: 1 };
+    let fetch = Fetch { partitions: all.map(wanted).collect(), ..Fetch::default() };
+    stage.router.route(NOW, &stage.catalog, Request::Fetch(fetch), "fetch");
+    for event in stage.mail() {
+        let ShardEvent::Read(ticket, Query::Fetch(part, _)) = event else { panic!() };
+        assert!(part.partitions.len() <= WORK_IN_A_TURN);
+        let own_index = |it: &FetchPartition| Offset(it.partition.index.into());
+        let fetched =
+            |it| Ok(Fetched { start: own_index(it), end: own_index(it), records: Records::Cold });
+        let replies = vec![(ticket, Reply::Fetched(part.partitions.iter().map(fetched).collect()))];
+        stage.router.receive(NOW, Answers { replies, ..Answers::default() });
+    }
+    let Some((_, Reply::Fetched(results))) = stage.router.take_replies().next() else { panic!() };
+    assert!(results.into_iter().map(|it| it.unwrap().end.0).eq(0..10_000));
+}

@@ -116,12 +116,10 @@ pub async fn delete<B: Backend>(
     let deadline = Instant::now() + LONGEST_WAIT;
     let delete_some = async |asked| {
         secured(call, Operation::Alter)?;
-        match submit(call, Command::Access(AccessChange::RemoveAcls(filter(asked)?)), deadline)
-            .await?
-        {
-            Outcome::AccessChanged(removed) => Ok(removed.iter().map(in_numbers).collect()),
-            other => mismatched(other),
-        }
+        let filters = for_each_user(call, filter(asked)?, deadline).await?;
+        let removed = each(filters.map(|filter| remove(call, filter, deadline))).await;
+        let removed = removed.into_iter().collect::<Result<Vec<_>, _>>()?;
+        Ok(removed.iter().flatten().map(in_numbers).collect())
     };
     let results = request.filters.into_iter().map(async |asked| {
         let removed = delete_some(asked).await;
@@ -132,6 +130,35 @@ pub async fn delete<B: Backend>(
             .with_matching_acls(removed.unwrap_or_default())
     });
     DeleteAclsResponse::default().with_filter_results(each(results).await)
+}
+
+/// The same selection, as filters that each name a user. Every broker applies a filter between
+/// produces, and one that names nobody would walk all the ACLs there.
+async fn for_each_user<B: Backend>(
+    call: &Call<'_, B>,
+    filter: Filter,
+    deadline: Instant,
+) -> Result<impl Iterator<Item = Filter>, Failure> {
+    let mut users = Vec::from_iter(filter.user.clone());
+    if users.is_empty() {
+        // No user has an empty name, so this removes nothing. Once it is answered, this broker's
+        // copy of the catalog has every ACL that was added before, through whichever broker.
+        remove(call, Filter { user: Some(String::new()), ..Filter::default() }, deadline).await?;
+        users.extend(call.view().catalog.access().acls(&filter).map(|acl| acl.user.clone()));
+        users.dedup();
+    }
+    Ok(users.into_iter().map(move |user| Filter { user: Some(user), ..filter.clone() }))
+}
+
+async fn remove<B: Backend>(
+    call: &Call<'_, B>,
+    filter: Filter,
+    deadline: Instant,
+) -> Result<Vec<Acl>, Failure> {
+    match submit(call, Command::Access(AccessChange::RemoveAcls(filter)), deadline).await? {
+        Outcome::AccessChanged(removed) => Ok(removed),
+        other => mismatched(other),
+    }
 }
 
 pub async fn describe<B: Backend>(
