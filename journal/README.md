@@ -96,6 +96,7 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [What a client can cost](what-a-client-can-cost.md): batches that inflate, long lists, and which thread pays for them.
 - [The peer port, the admin port and open files](ports.md): a handshake that could be relayed, a login for a browser, and who leaves a full broker.
 - [Security](security.md): one secret, and a login before the request loop.
+- [Changing the cluster's secret](changing-the-secret.md): two rolling restarts, and passwords that are encrypted under both secrets meanwhile.
 - [Tagged formats](tagged-formats.md): why `.proto` files, and what they cost.
 - [The cluster version](the-cluster-version.md): it spreads with every message, as a term does.
 - [Observability](observability.md): latency and lag, without slowing the node.

@@ -220,6 +220,10 @@ class Cluster:
         with self.claim:
             self.stop()
 
+    def client_security(self):
+        """What librdkafka needs in order to be let in."""
+        return {}
+
     def logs(self, lines=40):
         """The end of every log, for the report of a failure."""
         paths = sorted([*self.dir.glob("*.log"), *self.dir.glob("*/*.log")])

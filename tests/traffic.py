@@ -50,7 +50,7 @@ class Topic:
 
     def client_settings(self, **more):
         quick = {"bootstrap.servers": self.cluster.bootstrap, "reconnect.backoff.max.ms": 500}
-        return quick | {"log_level": 0} | more
+        return quick | {"log_level": 0} | self.cluster.client_security() | more
 
     def admin(self):
         return AdminClient(self.client_settings())

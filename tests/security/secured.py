@@ -61,17 +61,19 @@ class Secured(Cluster):
         """In the words of the programs in tests/clients."""
         return {"user": user, "password": password, "mechanism": mechanism, "ca": str(self.certificate)}
 
-    def client(self, login=None, bootstrap=None):
+    def client_security(self, login=None):
         login = login or self.login("admin", self.admin_password)
-        return admin.AdminClient({
-            "bootstrap.servers": bootstrap or self.bootstrap,
+        return {
             "security.protocol": "SASL_SSL",
             "ssl.ca.location": login["ca"],
             "sasl.mechanism": login["mechanism"],
             "sasl.username": login["user"],
             "sasl.password": login["password"],
-            "log_level": 0,
-        })
+        }
+
+    def client(self, login=None, bootstrap=None):
+        where = {"bootstrap.servers": bootstrap or self.bootstrap, "log_level": 0}
+        return admin.AdminClient(where | self.client_security(login))
 
     def settle(self):
         """Waits until every broker has heard of all changes so far. They hear of them in order."""

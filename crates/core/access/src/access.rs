@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use crate::acl::EVERY;
 use crate::by_user::ByUser;
 use crate::{
-    ADMIN, Acl, Filter, Mechanism, Operation, Operations, Pattern, Permission, Resource,
+    ADMIN, Acl, Filter, Mechanism, Operation, Operations, Pattern, Permission, Relock, Resource,
     ResourceKind,
 };
 
@@ -36,6 +36,8 @@ pub struct Credential {
     pub iterations: u32,
     pub(crate) salt: Vec<u8>,
     pub(crate) locked_keys: Vec<u8>,
+    /// While the secret is being changed, the same keys under the old one. Otherwise empty.
+    pub(crate) old_locked_keys: Vec<u8>,
 }
 
 #[derive(Clone, Debug)]
@@ -47,6 +49,7 @@ pub enum AccessChange {
     },
     AddAcl(Acl),
     RemoveAcls(Filter),
+    Relock(Vec<Relock>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -65,7 +68,7 @@ pub enum BadChange {
 }
 
 impl Access {
-    /// Rises with every change, so that whoever remembers a verdict knows when to forget it.
+    /// Rises with every change of a user, a password or an ACL, so that whoever remembers a verdict knows when to forget it.
     pub fn version(&self) -> u64 {
         self.version
     }
@@ -155,6 +158,11 @@ impl Access {
                 removed.extend(self.acls(&filter).cloned());
                 removed.iter().for_each(|acl| self.remove(acl));
             }
+            // Nobody's rights change, so connections keep their verdicts.
+            AccessChange::Relock(relocks) => {
+                relocks.into_iter().for_each(|relock| self.relock(relock));
+                return Ok(removed);
+            }
         }
         self.version += 1;
         Ok(removed)
@@ -188,6 +196,13 @@ impl Access {
             *self.users.entry(name) = user;
         }
         Ok(())
+    }
+
+    fn relock(&mut self, Relock { user, mechanism, replaces, credential }: Relock) {
+        let stored = self.user(&user).and_then(|user| user.credentials.get(&mechanism));
+        if stored.is_some_and(|stored| stored.locked_keys == replaces) {
+            self.users.entry(&user).credentials.insert(mechanism, credential);
+        }
     }
 
     fn add(&mut self, acl: Acl) -> Result<(), BadChange> {

@@ -55,7 +55,7 @@ impl Format for AccessChange {
     type Proto = proto::Change;
 
     fn to_proto(&self) -> Self::Proto {
-        use proto::change::{Kind, Passwords};
+        use proto::change::{Kind, Passwords, Relocks};
         let kind = match self {
             Self::Passwords { user, credentials } => {
                 let mut passwords = Passwords { user: user.clone(), ..Passwords::default() };
@@ -69,12 +69,15 @@ impl Format for AccessChange {
             }
             Self::AddAcl(acl) => Kind::AddAcl(acl.to_proto()),
             Self::RemoveAcls(filter) => Kind::RemoveAcls(filter.to_proto()),
+            Self::Relock(relocks) => {
+                Kind::Relocks(Relocks { relocks: relocks.iter().map(Relock::to_proto).collect() })
+            }
         };
         proto::Change { kind: Some(kind) }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
-        use proto::change::{Kind, Passwords};
+        use proto::change::{Kind, Passwords, Relocks};
         Ok(match proto.kind.ok_or(Malformed)? {
             Kind::Passwords(Passwords { user, set, remove }) => {
                 let set = set.into_iter().map(|it| {
@@ -86,7 +89,29 @@ impl Format for AccessChange {
             }
             Kind::AddAcl(acl) => Self::AddAcl(live(acl)?),
             Kind::RemoveAcls(filter) => Self::RemoveAcls(live(filter)?),
+            Kind::Relocks(Relocks { relocks }) => {
+                Self::Relock(relocks.into_iter().map(live).collect::<Decoded<_>>()?)
+            }
         })
+    }
+}
+
+impl Format for Relock {
+    type Proto = proto::Relock;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { user, mechanism, replaces, credential } = self;
+        proto::Relock {
+            user: user.clone(),
+            replaces_encrypted_keys: Bytes::copy_from_slice(replaces),
+            credential: Some(credential_to_proto((mechanism, credential))),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let (mechanism, credential) = credential_from_proto(proto.credential.ok_or(Malformed)?)?;
+        let replaces = proto.replaces_encrypted_keys.into();
+        Ok(Self { user: proto.user, mechanism, replaces, credential })
     }
 }
 
@@ -157,12 +182,13 @@ impl Format for Filter {
 }
 
 fn credential_to_proto((mechanism, credential): (&Mechanism, &Credential)) -> proto::Credential {
-    let Credential { iterations, salt, locked_keys } = credential;
+    let Credential { iterations, salt, locked_keys, old_locked_keys } = credential;
     proto::Credential {
         mechanism: mechanism.to_proto(),
         iterations: *iterations,
         salt: Bytes::copy_from_slice(salt),
         encrypted_keys: Bytes::copy_from_slice(locked_keys),
+        old_encrypted_keys: Bytes::copy_from_slice(old_locked_keys),
     }
 }
 
@@ -171,7 +197,8 @@ fn credential_from_proto(proto: proto::Credential) -> Decoded<(Mechanism, Creden
         return Err(Malformed);
     }
     let (salt, locked_keys) = (proto.salt.into(), proto.encrypted_keys.into());
-    Ok((live(proto.mechanism)?, Credential { iterations: proto.iterations, salt, locked_keys }))
+    let (iterations, old_locked_keys) = (proto.iterations, proto.old_encrypted_keys.into());
+    Ok((live(proto.mechanism)?, Credential { iterations, salt, locked_keys, old_locked_keys }))
 }
 
 /// Refuses a mechanism that comes twice.

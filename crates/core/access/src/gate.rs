@@ -24,6 +24,12 @@ pub struct Principal {
     since: Option<u64>,
 }
 
+/// Which of a broker's secrets opened which of a password's locks.
+pub(crate) struct Opened {
+    pub by_newest_secret: bool,
+    pub is_newest_lock: bool,
+}
+
 impl Gate {
     pub fn new(secret: Secret, admin_password: Option<&str>, super_users: &[String]) -> Self {
         let (salt, iterations) =
@@ -37,8 +43,14 @@ impl Gate {
 
     /// What the catalog may hold of a password. `nonce` must be random.
     pub fn credential(&self, user: &str, verifier: Verifier, nonce: [u8; 12]) -> Credential {
-        let locked_keys = self.secret.lock(user, &verifier.keys, nonce);
-        Credential { iterations: verifier.iterations, salt: verifier.salt, locked_keys }
+        let mut locks = self.secret.and_old().map(|it| it.lock(user, &verifier.keys, nonce));
+        let [locked_keys, old_locked_keys] = [(); 2].map(|()| locks.next().unwrap_or_default());
+        let (iterations, salt) = (verifier.iterations, verifier.salt.clone());
+        Credential { iterations, salt, locked_keys, old_locked_keys }
+    }
+
+    pub fn is_changing_secret(&self) -> bool {
+        self.secret.and_old().count() > 1
     }
 
     /// Returns who the client is if it satisfies the verifier, and that verifier: the user's own
@@ -63,10 +75,25 @@ impl Gate {
         if user == ADMIN {
             return self.admin.get(&mechanism).cloned();
         }
-        let Credential { iterations, salt, locked_keys } =
-            access.user(user)?.credentials.get(&mechanism)?;
-        let keys = self.secret.unlock(user, locked_keys)?;
-        Some(Verifier { mechanism, iterations: *iterations, salt: salt.clone(), keys })
+        let credential = access.user(user)?.credentials.get(&mechanism)?;
+        self.open(user, mechanism, credential).map(|(_, verifier)| verifier)
+    }
+
+    pub(crate) fn open(
+        &self,
+        user: &str,
+        mechanism: Mechanism,
+        Credential { iterations, salt, locked_keys, old_locked_keys }: &Credential,
+    ) -> Option<(Opened, Verifier)> {
+        for (secret, by_newest_secret) in self.secret.and_old().zip([true, false]) {
+            for (locked, is_newest_lock) in [(locked_keys, true), (old_locked_keys, false)] {
+                let Some(keys) = secret.unlock(user, locked) else { continue };
+                let verifier =
+                    Verifier { mechanism, iterations: *iterations, salt: salt.clone(), keys };
+                return Some((Opened { by_newest_secret, is_newest_lock }, verifier));
+            }
+        }
+        None
     }
 }
 

@@ -16,6 +16,7 @@ mod by_user;
 mod decoy;
 mod format;
 mod gate;
+mod relocking;
 mod scram;
 mod secret;
 
@@ -24,5 +25,6 @@ pub use acl::{
     Acl, Filter, Naming, Operation, Operations, Pattern, Permission, Resource, ResourceKind,
 };
 pub use gate::{ADMIN, Gate, Principal};
+pub use relocking::{Locks, Relock};
 pub use scram::{Challenged, Denied, Hello, Mechanism, Verifier};
 pub use secret::{Purpose, Secret, TooShort};

@@ -8,7 +8,13 @@ use ring::hmac::{self, HMAC_SHA256, Key};
 const SHORTEST: usize = 32;
 
 #[derive(Clone, Debug)]
-pub struct Secret(Key); // A `Key` shows only its algorithm.
+pub struct Secret {
+    // Keys show only their algorithms.
+    key: Key,
+    cipher: LessSafeKey,
+    /// While the secret is being changed, the one that it replaces.
+    old: Option<Box<Secret>>,
+}
 
 /// Keys depend on these numbers: never change one.
 #[derive(Clone, Copy)]
@@ -30,18 +36,28 @@ impl Secret {
         if text.len() < SHORTEST {
             return Err(TooShort);
         }
-        Ok(Self(Key::new(HMAC_SHA256, text.as_bytes())))
+        let key = Key::new(HMAC_SHA256, text.as_bytes());
+        let cipher = UnboundKey::new(&CHACHA20_POLY1305, &sign(&key, Purpose::Credentials, &[]));
+        Ok(Self { key, cipher: LessSafeKey::new(cipher.expect("it takes 32 bytes")), old: None })
+    }
+
+    pub fn replacing(self, old: Self) -> Self {
+        Self { old: Some(Box::new(old)), ..self }
+    }
+
+    /// This one, and then the one that it replaces. Either proves that its holder belongs.
+    pub fn and_old(&self) -> impl Iterator<Item = &Self> {
+        std::iter::once(self).chain(self.old.as_deref())
     }
 
     pub fn sign(&self, purpose: Purpose, message: &[u8]) -> [u8; 32] {
-        let key = Key::new(HMAC_SHA256, hmac::sign(&self.0, &[purpose as u8]).as_ref());
-        hmac::sign(&key, message).as_ref().try_into().expect("SHA-256 gives 32 bytes")
+        sign(&self.key, purpose, message)
     }
 
     /// Encrypts `plain`, so that it opens only for the same `owner`. `nonce` must be random.
     pub(crate) fn lock(&self, owner: &str, plain: &[u8], nonce: [u8; NONCE_LEN]) -> Vec<u8> {
         let (once, mut locked) = (Nonce::assume_unique_for_key(nonce), plain.to_vec());
-        let done = self.cipher().seal_in_place_append_tag(once, Aad::from(owner), &mut locked);
+        let done = self.cipher.seal_in_place_append_tag(once, Aad::from(owner), &mut locked);
         done.expect("it fails only beyond 256 GB");
         [&nonce[..], &locked].concat()
     }
@@ -49,11 +65,11 @@ impl Secret {
     pub(crate) fn unlock(&self, owner: &str, locked: &[u8]) -> Option<Vec<u8>> {
         let (nonce, locked) = locked.split_first_chunk()?;
         let (once, mut plain) = (Nonce::assume_unique_for_key(*nonce), locked.to_vec());
-        Some(self.cipher().open_in_place(once, Aad::from(owner), &mut plain).ok()?.to_vec())
+        Some(self.cipher.open_in_place(once, Aad::from(owner), &mut plain).ok()?.to_vec())
     }
+}
 
-    fn cipher(&self) -> LessSafeKey {
-        let key = UnboundKey::new(&CHACHA20_POLY1305, &self.sign(Purpose::Credentials, &[]));
-        LessSafeKey::new(key.expect("it takes 32 bytes"))
-    }
+fn sign(secret: &Key, purpose: Purpose, message: &[u8]) -> [u8; 32] {
+    let key = Key::new(HMAC_SHA256, hmac::sign(secret, &[purpose as u8]).as_ref());
+    hmac::sign(&key, message).as_ref().try_into().expect("SHA-256 gives 32 bytes")
 }

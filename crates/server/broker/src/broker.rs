@@ -27,7 +27,7 @@ use crate::driver::{Driver, Outlets};
 use crate::node_handle::NodeHandle;
 use crate::peers::{Links, Peers, PeersConfig, Trust};
 use crate::poll_coalescing::PollCoalescing;
-use crate::security::ClientTls;
+use crate::security::{ClientTls, keep_passwords_open};
 use crate::shard_threads::ShardThreads;
 use crate::status::troubles;
 use crate::{Settings, admin, founding, log_thread, maintenance, observe, stopping, threads};
@@ -268,6 +268,10 @@ impl<'a> Broker<'a> {
             config,
             inflating,
         ));
+        if let Some(security) = self.security.clone() {
+            let every = self.settings.tuning.chore_interval;
+            background.spawn(keep_passwords_open(self.node.clone(), security, every));
+        }
         background.spawn(troubles::log(self.node.clone()));
         background.spawn(watch_cold_reads(self.node.clone(), self.cold.clone(), self.config.seal));
     }

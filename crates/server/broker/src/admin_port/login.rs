@@ -43,26 +43,33 @@ pub(crate) struct Logins {
     started: Instant,
 }
 
-/// Sends the request, and if that is met with a challenge, sends it again signed.
+/// Sends the request, and if that is met with a challenge, sends it again signed. While the secret
+/// is being changed, a broker that refuses the new one is given the old.
 pub async fn send_signed(
     request: reqwest::RequestBuilder,
     secret: Option<&Secret>,
 ) -> reqwest::Result<reqwest::Response> {
     let (client, request) = request.build_split();
     let mut request = request?;
-    let response = client.execute(request.try_clone().expect("its body is in memory")).await?;
-    let challenge = response.headers().get(WWW_AUTHENTICATE).and_then(|it| it.to_str().ok());
-    let Some((secret, challenge)) = secret.zip(challenge) else { return Ok(response) };
-    let (url, body) = (request.url(), request.body().and_then(|body| body.as_bytes()));
-    let call = Call {
-        method: request.method(),
-        path: url.path(),
-        query: url.query(),
-        body: body.unwrap_or_default(),
+    let send = |request: &reqwest::Request| {
+        client.execute(request.try_clone().expect("its body is in memory"))
     };
-    let signature = HeaderValue::try_from(call.signed(secret, challenge)).expect("it is ASCII");
-    request.headers_mut().insert(AUTHORIZATION, signature);
-    client.execute(request).await
+    let mut response = send(&request).await?;
+    for secret in secret.into_iter().flat_map(Secret::and_old) {
+        let challenge = response.headers().get(WWW_AUTHENTICATE).and_then(|it| it.to_str().ok());
+        let Some(challenge) = challenge else { break };
+        let (url, body) = (request.url(), request.body().and_then(|body| body.as_bytes()));
+        let call = Call {
+            method: request.method(),
+            path: url.path(),
+            query: url.query(),
+            body: body.unwrap_or_default(),
+        };
+        let signature = HeaderValue::try_from(call.signed(secret, challenge)).expect("it is ASCII");
+        request.headers_mut().insert(AUTHORIZATION, signature);
+        response = send(&request).await?;
+    }
+    Ok(response)
 }
 
 /// Goes by the method and a list of what is open, so that a new route is guarded by default.
@@ -116,7 +123,7 @@ impl Call<'_> {
     }
 
     fn is_signed(&self, secret: &Secret, challenge: &str, given: &[u8]) -> bool {
-        self.signed(secret, challenge).as_bytes().ct_eq(given).into()
+        secret.and_old().any(|it| self.signed(it, challenge).as_bytes().ct_eq(given).into())
     }
 }
 

@@ -2,17 +2,20 @@
 //!
 //! Every broker derives the same Ed25519 key from the cluster's secret, presents it as a raw public
 //! key (RFC 7250), and accepts no other from either side.
+//!
+//! While the secret is being changed, a broker has two keys. The dialler lists its own as ALPN
+//! protocols, the answerer its own as certificate authorities, and each presents one that both have.
 
 use std::io;
 use std::sync::Arc;
 
-use rustls::client::AlwaysResolvesClientRawPublicKeys;
+use rustls::client::ResolvesClientCert;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::ring::sign::any_eddsa_type;
 use rustls::crypto::verify_tls13_signature_with_raw_key;
 use rustls::pki_types::{CertificateDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
-use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use rustls::version::TLS13;
 use rustls::{
@@ -42,25 +45,19 @@ pub(super) struct Encryption {
 
 impl Encryption {
     pub fn new(secret: &Secret) -> Self {
-        let pkcs8 = [PKCS8_ED25519, &secret.sign(Purpose::PeerTls, &[])].concat();
-        let key = any_eddsa_type(&pkcs8.into()).expect("any 32 bytes are an Ed25519 seed");
-        let public = key.public_key().expect("Ed25519 keys have one").into_owned();
-        let ours = Arc::new(CertifiedKey::new(vec![public.to_vec().into()], key));
-        let only = Arc::new(OnlyOurKey(public));
-
-        let client = ClientConfig::builder_with_provider(cryptography())
+        let keys = Arc::new(OurKeys::of(secret));
+        let mut client = ClientConfig::builder_with_provider(cryptography())
             .with_protocol_versions(&[&TLS13])
             .expect("ring has TLS 1.3")
             .dangerous()
-            .with_custom_certificate_verifier(only.clone())
-            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
-                ours.clone(),
-            )));
+            .with_custom_certificate_verifier(keys.clone())
+            .with_client_cert_resolver(keys.clone());
+        client.alpn_protocols = keys.names.iter().map(|name| name.as_ref().to_vec()).collect();
         let mut server = ServerConfig::builder_with_provider(cryptography())
             .with_protocol_versions(&[&TLS13])
             .expect("ring has TLS 1.3")
-            .with_client_cert_verifier(only)
-            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(ours)));
+            .with_client_cert_verifier(keys.clone())
+            .with_cert_resolver(keys);
         server.send_tls13_tickets = 0;
         Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() }
     }
@@ -81,12 +78,59 @@ impl Encryption {
     }
 }
 
+/// One for each secret that this broker holds, the newest first.
 #[derive(Debug)]
-struct OnlyOurKey(SubjectPublicKeyInfoDer<'static>);
+struct OurKeys {
+    pairs: Vec<Arc<CertifiedKey>>,
+    /// Their public halves, which is how the two sides name them to each other.
+    names: Vec<DistinguishedName>,
+}
 
-impl OnlyOurKey {
+impl OurKeys {
+    fn of(secret: &Secret) -> Self {
+        let derive = |secret: &Secret| {
+            let pkcs8 = [PKCS8_ED25519, &secret.sign(Purpose::PeerTls, &[])].concat();
+            let key = any_eddsa_type(&pkcs8.into()).expect("any 32 bytes are an Ed25519 seed");
+            let public = key.public_key().expect("Ed25519 keys have one").to_vec();
+            (Arc::new(CertifiedKey::new(vec![public.clone().into()], key)), public.into())
+        };
+        let (pairs, names) = secret.and_old().map(derive).unzip();
+        Self { pairs, names }
+    }
+
+    /// The newest that the other side has too. A build that names none has only the oldest.
+    fn choose(&self, theirs: &[&[u8]]) -> Option<Arc<CertifiedKey>> {
+        let shared = self.names.iter().position(|name| theirs.contains(&name.as_ref()));
+        Some(self.pairs[shared.unwrap_or(self.pairs.len() - 1)].clone())
+    }
+
     fn check(&self, presented: &CertificateDer) -> Result<(), Error> {
-        (**presented == *self.0).then_some(()).ok_or(CertificateError::UnknownIssuer.into())
+        let is_ours = self.names.iter().any(|name| name.as_ref() == &**presented);
+        is_ours.then_some(()).ok_or(CertificateError::UnknownIssuer.into())
+    }
+}
+
+impl ResolvesServerCert for OurKeys {
+    fn resolve(&self, hello: ClientHello) -> Option<Arc<CertifiedKey>> {
+        self.choose(&Vec::from_iter(hello.alpn().into_iter().flatten()))
+    }
+
+    fn only_raw_public_keys(&self) -> bool {
+        true
+    }
+}
+
+impl ResolvesClientCert for OurKeys {
+    fn resolve(&self, hints: &[&[u8]], _: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
+        self.choose(hints)
+    }
+
+    fn only_raw_public_keys(&self) -> bool {
+        true
+    }
+
+    fn has_certs(&self) -> bool {
+        true
     }
 }
 
@@ -96,11 +140,13 @@ macro_rules! verify_signatures {
         fn verify_tls13_signature(
             &self,
             message: &[u8],
-            _: &CertificateDer,
+            presented: &CertificateDer,
             signed: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
             let algorithms = &cryptography().signature_verification_algorithms;
-            verify_tls13_signature_with_raw_key(message, &self.0, signed, algorithms)
+            self.check(presented)?;
+            let key = SubjectPublicKeyInfoDer::from(&**presented);
+            verify_tls13_signature_with_raw_key(message, &key, signed, algorithms)
         }
 
         fn verify_tls12_signature(
@@ -122,7 +168,7 @@ macro_rules! verify_signatures {
     };
 }
 
-impl ServerCertVerifier for OnlyOurKey {
+impl ServerCertVerifier for OurKeys {
     fn verify_server_cert(
         &self,
         presented: &CertificateDer,
@@ -137,7 +183,7 @@ impl ServerCertVerifier for OnlyOurKey {
     verify_signatures!();
 }
 
-impl ClientCertVerifier for OnlyOurKey {
+impl ClientCertVerifier for OurKeys {
     fn verify_client_cert(
         &self,
         presented: &CertificateDer,
@@ -148,7 +194,7 @@ impl ClientCertVerifier for OnlyOurKey {
     }
 
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
-        &[]
+        &self.names
     }
 
     verify_signatures!();

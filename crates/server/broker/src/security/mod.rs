@@ -1,6 +1,7 @@
 //! Who gets in: the keys that come from the files that the settings name.
 
 mod certificate;
+mod relocking;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -12,12 +13,15 @@ use weir_access::{Gate, Secret};
 use weir_kafka::Security;
 
 pub(crate) use certificate::ClientTls;
+pub(crate) use relocking::keep_passwords_open;
 
 use crate::Settings;
 
 impl Settings {
     pub(crate) fn secret(&self) -> Result<Option<Secret>> {
-        self.auth.secret_file.as_deref().map(read_secret).transpose()
+        let files = [&self.auth.secret_file, &self.auth.old_secret_file].into_iter().flatten();
+        let secrets = files.map(|file| read_secret(file)).collect::<Result<Vec<_>>>()?;
+        Ok(secrets.into_iter().reduce(Secret::replacing))
     }
 
     /// `None` on an open cluster.

@@ -17,6 +17,8 @@ pub struct Auth {
     /// A file with the cluster's secret, the same on every broker. With it, clients must log in,
     /// ACLs apply, and brokers and admin calls must prove that they hold it.
     pub secret_file: Option<PathBuf>,
+    /// While the secret is being changed, a file with the one that it replaces. Either is then accepted.
+    pub old_secret_file: Option<PathBuf>,
     /// A file with the password of the super user `admin`, who makes the first of the others.
     pub admin_password_file: Option<PathBuf>,
     /// More users who need no ACL.
@@ -50,7 +52,7 @@ impl Settings {
             return Ok(());
         }
         ensure!(
-            !has_super_user && !auth.encrypt_peers,
+            !has_super_user && !auth.encrypt_peers && auth.old_secret_file.is_none(),
             "the other auth settings need auth.secret_file"
         );
         let is_exposed = |address: &SocketAddr| !address.ip().to_canonical().is_loopback();

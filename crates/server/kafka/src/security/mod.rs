@@ -28,7 +28,7 @@ const HASHES_AT_ONCE: usize = 2;
 /// Shared by all of a broker's threads.
 #[derive(Debug)]
 pub struct Security {
-    pub(crate) gate: Gate,
+    pub gate: Gate,
     has_tls: bool,
     hashers: Handle,
     turns: Arc<Semaphore>,

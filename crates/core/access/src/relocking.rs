@@ -1,0 +1,129 @@
+//! Carries the stored passwords over to a new secret.
+//!
+//! A broker that holds two secrets locks each password under both, so that it opens on brokers that
+//! have yet to get the new one, and on those that have dropped the old. These remove the old lock.
+//!
+//! Invariant: a broker never removes a lock that is newer than its own secret, and a relock never
+//! undoes a change of password.
+
+use crate::{Access, Credential, Gate, Mechanism};
+
+/// The same password under other locks.
+#[derive(Clone, Debug)]
+pub struct Relock {
+    pub(crate) user: String,
+    pub(crate) mechanism: Mechanism,
+    /// It takes effect only if these are still the credential's locked keys.
+    pub(crate) replaces: Vec<u8>,
+    pub(crate) credential: Credential,
+}
+
+/// How the stored passwords stand with one broker's secrets.
+#[derive(Debug, Default)]
+pub struct Locks {
+    /// Only its old secret opens these, so it must keep that.
+    pub only_old: usize,
+    /// Nobody can log in there with these.
+    pub unknown: usize,
+    pub relocks: Vec<Relock>,
+}
+
+impl Gate {
+    /// Opens every password, so it is no work for a thread that acknowledges. Nonces must be random.
+    pub fn check_locks(&self, access: &Access, mut nonce: impl FnMut() -> [u8; 12]) -> Locks {
+        let mut locks = Locks::default();
+        for (user, stored) in access.users() {
+            for (&mechanism, credential) in &stored.credentials {
+                let Some((opened, verifier)) = self.open(user, mechanism, credential) else {
+                    locks.unknown += 1;
+                    continue;
+                };
+                let has_a_spent_lock = opened.is_newest_lock
+                    && !credential.old_locked_keys.is_empty()
+                    && !self.is_changing_secret();
+                locks.only_old += usize::from(!opened.by_newest_secret);
+                if has_a_spent_lock || !opened.by_newest_secret {
+                    let replaces = credential.locked_keys.clone();
+                    let credential = self.credential(user, verifier, nonce());
+                    locks.relocks.push(Relock {
+                        user: user.into(),
+                        mechanism,
+                        replaces,
+                        credential,
+                    });
+                }
+            }
+        }
+        locks
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_types::format::encode;
+    use weir_types::sample::check_sample;
+
+    use super::*;
+    use crate::Mechanism::Sha256;
+    use crate::{AccessChange, Secret, Verifier};
+
+    /// A broker with these secrets, the newest first.
+    fn gate(letters: &str) -> Gate {
+        let secrets = letters.chars().map(|it| Secret::new(&it.to_string().repeat(32)).unwrap());
+        Gate::new(secrets.reduce(Secret::replacing).unwrap(), None, &[])
+    }
+
+    fn set(access: &mut Access, secrets: &str, password: &[u8], nonce: u8) {
+        let verifier = Verifier::of_password(Sha256, password, b"salt", 4096);
+        let credential = gate(secrets).credential("van", verifier, [nonce; 12]);
+        let credentials = [(Sha256, Some(credential))].into();
+        access.apply(AccessChange::Passwords { user: "van".into(), credentials }).unwrap();
+    }
+
+    fn relock(access: &Access, secrets: &str) -> AccessChange {
+        AccessChange::Relock(gate(secrets).check_locks(access, || [9; 12]).relocks)
+    }
+
+    fn admitted_by(access: &Access, password: &[u8]) -> Vec<&'static str> {
+        let admits = |it: &&str| gate(it).claim(access, "van", &[Sha256]).1.check(password).is_ok();
+        ["a", "ba", "b"].into_iter().filter(admits).collect()
+    }
+
+    #[test]
+    fn a_password_opens_on_every_broker_that_can_be_running_as_the_secret_changes() {
+        let mut access = Access::default();
+        set(&mut access, "a", b"pencil", 1);
+        assert_eq!(gate("ba").check_locks(&access, || [2; 12]).only_old, 1);
+        assert_eq!(gate("b").check_locks(&access, || [2; 12]).unknown, 1);
+
+        let change = relock(&access, "ba");
+        check_sample("access/relock", &change);
+        access.apply(change).unwrap();
+        assert_eq!(admitted_by(&access, b"pencil"), ["a", "ba", "b"]);
+        for content in ["a", "ba"] {
+            assert!(gate(content).check_locks(&access, || [3; 12]).relocks.is_empty());
+        }
+
+        access.apply(relock(&access, "b")).unwrap();
+        assert_eq!(admitted_by(&access, b"pencil"), ["ba", "b"]);
+        for content in ["ba", "b"] {
+            assert!(gate(content).check_locks(&access, || [3; 12]).relocks.is_empty());
+        }
+    }
+
+    #[test]
+    fn a_late_relock_brings_back_neither_a_password_nor_a_user() {
+        let mut access = Access::default();
+        set(&mut access, "a", b"pencil", 1);
+        let late = relock(&access, "ba");
+        set(&mut access, "a", b"crayon", 2);
+        access.apply(late.clone()).unwrap();
+        assert_eq!(admitted_by(&access, b"crayon"), ["a", "ba"]);
+
+        let credentials = [(Sha256, None)].into();
+        access.apply(AccessChange::Passwords { user: "van".into(), credentials }).unwrap();
+        let before = encode(&access);
+        access.apply(late).unwrap();
+        assert_eq!(encode(&access), before);
+    }
+}

@@ -1,0 +1,69 @@
+//! Keeps the stored passwords locked under this broker's secrets, and says so while they are not.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+use weir_access::{AccessChange, Locks, Relock};
+use weir_catalog::Command;
+use weir_kafka::Security;
+use weir_node::{Event, Reply, Request};
+use weir_types::ClusterVersion;
+
+use crate::node_handle::NodeHandle;
+
+/// Every broker applies a command in one step, between produces.
+const RELOCKS_IN_A_COMMAND: usize = 64;
+
+/// Any broker may do this. Two at once only repeat each other's work.
+pub(crate) async fn keep_passwords_open(
+    node: NodeHandle,
+    security: Arc<Security>,
+    every: Duration,
+) {
+    node.wait_for(|view| view.caught_up).await;
+    loop {
+        let (catalog, security) = (node.view().catalog.clone(), security.clone());
+        let (version, may_relock) =
+            (catalog.access().version(), catalog.cluster_version() >= ClusterVersion::THIRD);
+        let check = move || security.gate.check_locks(catalog.access(), rand::random);
+        let locks = spawn_blocking(check).await.expect("a panic ends the process");
+        node.tell(Event::Alarm("secret", trouble(&locks, may_relock)));
+
+        let is_done = locks.relocks.is_empty();
+        if is_done || !may_relock || !relock(&node, &locks.relocks).await {
+            sleep(every).await;
+        }
+        if is_done {
+            node.wait_for(|view| view.catalog.access().version() != version).await;
+        }
+    }
+}
+
+/// False if the catalog did not take them all.
+async fn relock(node: &NodeHandle, relocks: &[Relock]) -> bool {
+    for some in relocks.chunks(RELOCKS_IN_A_COMMAND) {
+        let command = Command::Access(AccessChange::Relock(some.to_vec()));
+        if !matches!(node.ask(Request::Catalog(command)).await, Reply::Catalog(Ok(Ok(_)))) {
+            return false;
+        }
+    }
+    tracing::info!(passwords = relocks.len(), "locked the stored passwords under its secrets");
+    true
+}
+
+fn trouble(&Locks { only_old, unknown, .. }: &Locks, may_relock: bool) -> Option<String> {
+    if unknown > 0 {
+        return Some(format!(
+            "{unknown} passwords are locked under a secret that it lacks, so those users cannot \
+             log in there; restart it with that secret as auth.old_secret_file, or set them again"
+        ));
+    }
+    let advice = if may_relock { "until this ends" } else { "and run `weir upgrade finish`" };
+    (only_old > 0).then(|| {
+        format!(
+            "{only_old} passwords open only with the old secret; keep auth.old_secret_file {advice}"
+        )
+    })
+}

@@ -1,0 +1,71 @@
+"""The cluster's secret is changed by rolling restarts, under load, and every password survives."""
+
+import os
+import signal
+from concurrent.futures import wait
+
+from confluent_kafka import admin
+
+from cluster import wait_until
+from secured import MECHANISMS, Secured, weir
+from traffic import Topic
+
+
+def restart_with(cluster, broker, *secrets):
+    broker.kill(signal.SIGTERM)
+    broker.command = [word for word in broker.command if not word.startswith("--set=auth.")]
+    broker.command += [f"--set=auth.{key}={file}" for key, file in zip(["secret_file", "old_secret_file"], secrets)]
+    broker.restart()
+    cluster.wait_in_sync()
+
+
+def troubles(cluster):
+    return " ".join(str(status["troubles"]) for status in cluster.statuses())
+
+
+def assert_admitted_everywhere(cluster, logins):
+    for broker in cluster.brokers:
+        for login in logins:
+            cluster.logged_in(broker.kafka, login).close()
+
+
+def add_vans(cluster, count):
+    how, client = admin.ScramCredentialInfo(MECHANISMS[0], 4096), cluster.client()
+    vans = [admin.UserScramCredentialUpsertion(f"van-{number}", how, b"diesel") for number in range(count)]
+    assert not any(it.exception() for it in wait(client.alter_user_scram_credentials(vans).values()).done)
+    return [cluster.login(f"van-{number}", "diesel") for number in (0, count // 2, count - 1)]
+
+
+def test_the_secret_is_changed_under_load_and_passwords_survive(tmp_path):
+    with Secured(tmp_path, **{"tuning.chore_interval": "200ms"}) as cluster:
+        cluster.start()
+        old, new = cluster.secrets / "secret", tmp_path / "new-secret"
+        new.write_text(os.urandom(32).hex())
+        logins, topic = add_vans(cluster, 200), Topic(cluster)
+        with topic.writing(per_second=200):
+            for secrets in [(new, old), (new,)]:
+                for broker in cluster.brokers:
+                    restart_with(cluster, broker, *secrets)
+                    topic.wait_for_progress()
+                    logins.append(cluster.add_user())
+                    assert_admitted_everywhere(cluster, logins)
+                wait_until(lambda: "passwords" not in troubles(cluster), "the passwords to be relocked")
+        topic.check()
+
+        for secret, is_accepted in [(new, True), (old, False)]:
+            done = weir("status", f"--admin={cluster.brokers[0].admin}", f"--secret-file={secret}")
+            assert ("--secret-file" not in done.stderr) == is_accepted, done.stderr
+
+
+def test_dropping_the_old_secret_too_soon_is_a_trouble_and_can_be_undone(tmp_path):
+    with Secured(tmp_path, brokers=1, **{"tuning.chore_interval": "200ms"}) as cluster:
+        [broker] = cluster.start().brokers
+        login = cluster.add_user()
+        old, new = tmp_path / "old-secret", cluster.secrets / "secret"
+        new.rename(old)
+        new.write_text(os.urandom(32).hex())
+
+        restart_with(cluster, broker, new)
+        cluster.wait_for_trouble("2 passwords are locked under a secret that it lacks.*auth.old_secret_file")
+        restart_with(cluster, broker, new, old)
+        assert_admitted_everywhere(cluster, [login])
