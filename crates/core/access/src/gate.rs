@@ -8,6 +8,8 @@ use crate::{Access, Credential, Mechanism, Purpose, Secret, Verifier};
 
 /// The super user whose password is in a file of the broker's. It makes the first of the others.
 pub const ADMIN: &str = "admin";
+/// Kafka's name for whoever has not logged in.
+const ANONYMOUS: &str = "ANONYMOUS";
 
 pub struct Gate {
     secret: Secret,
@@ -20,7 +22,7 @@ pub struct Gate {
 pub struct Principal {
     pub user: String,
     pub is_super: bool,
-    /// `None` for [`ADMIN`], who is not in the catalog.
+    /// `None` for one who is not in the catalog, such as [`ADMIN`].
     since: Option<u64>,
 }
 
@@ -66,9 +68,18 @@ impl Gate {
         // Made for a known user too, so that the time taken is the same.
         let decoy = decoy(&self.secret, access, user, mechanisms);
         let verifier = known.unwrap_or(decoy);
+        (self.principal(access, user), verifier)
+    }
+
+    /// The client of a listener that has no logins.
+    pub fn anonymous(&self, access: &Access) -> Principal {
+        self.principal(access, ANONYMOUS)
+    }
+
+    fn principal(&self, access: &Access, user: &str) -> Principal {
         let is_super = user == ADMIN || self.super_users.contains(user);
         let since = access.user(user).map(|user| user.since);
-        (Principal { user: user.to_owned(), is_super, since }, verifier)
+        Principal { user: user.to_owned(), is_super, since }
     }
 
     fn verifier(&self, access: &Access, user: &str, mechanism: Mechanism) -> Option<Verifier> {
@@ -98,6 +109,10 @@ impl Gate {
 }
 
 impl Principal {
+    pub fn is_anonymous(&self) -> bool {
+        self.user == ANONYMOUS
+    }
+
     /// False once the user is deleted, even if another is given the name.
     pub fn exists(&self, access: &Access) -> bool {
         access.user(&self.user).map(|user| user.since) == self.since

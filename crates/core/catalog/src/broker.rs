@@ -1,6 +1,6 @@
 //! What the cluster knows about a broker, and how one joins.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -17,6 +17,8 @@ pub struct BrokerInfo {
     pub knows: ClusterVersion,
     /// What clients are told to connect to.
     pub kafka: Address,
+    /// Likewise for the clients of its other listeners, by their names.
+    pub listeners: BTreeMap<String, Address>,
     pub peer: String,
     pub admin: String,
     pub rack: Option<String>,
@@ -32,8 +34,17 @@ pub struct Address {
 
 impl Default for BrokerInfo {
     fn default() -> Self {
-        let (build, kafka, peer, admin, rack, log_capacity) = Default::default();
-        Self { build, knows: ClusterVersion::NEWEST, kafka, peer, admin, rack, log_capacity }
+        let (build, kafka, listeners, peer, admin, rack, log_capacity) = Default::default();
+        Self {
+            build,
+            knows: ClusterVersion::NEWEST,
+            kafka,
+            listeners,
+            peer,
+            admin,
+            rack,
+            log_capacity,
+        }
     }
 }
 

@@ -6,16 +6,21 @@
 //! Invariant: a client that has yet to log in never reaches a thread that acknowledges. Such clients
 //! have slots of their own, so they can put out only each other.
 
-use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use anyhow::{Context, Result};
+use futures::future::try_join_all;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
-use weir_kafka::{Arrival, Closed, ConnectionId, Security, log_in};
+use weir_catalog::BrokerInfo;
+use weir_kafka::{Arrival, Closed, ConnectionId, Listener, Security, log_in};
 use weir_node::Event;
+use weir_types::ClusterVersion;
 
 use crate::client_threads::{LoggedIn, report};
 use crate::connection_slots::ConnectionSlots;
@@ -34,9 +39,19 @@ const LEAST_GRACE: Duration = Duration::from_millis(100);
 /// In seconds.
 const ALARM_LASTS: u32 = 10;
 
+/// Bound, but it does not listen until the broker has caught up.
+pub(crate) struct Port {
+    pub socket: TcpSocket,
+    /// Where its settings are.
+    pub section: String,
+    pub listener: Listener,
+    pub tls: Option<ClientTls>,
+}
+
+/// One for all the ports, which share the limit on open files.
 pub(crate) struct Acceptor {
     node: NodeHandle,
-    tls: Option<ClientTls>,
+    accepted: AtomicU64,
     security: Option<Arc<Security>>,
     unauthenticated: ConnectionSlots,
     clients: ConnectionSlots,
@@ -46,7 +61,6 @@ pub(crate) struct Acceptor {
 impl Acceptor {
     pub fn new(
         node: NodeHandle,
-        tls: Option<ClientTls>,
         security: Option<Arc<Security>>,
         threads: Vec<mpsc::Sender<LoggedIn>>,
     ) -> Self {
@@ -56,7 +70,7 @@ impl Acceptor {
         let clients = ConnectionSlots::new(files - unauthenticated, Duration::ZERO);
         Self {
             node,
-            tls,
+            accepted: AtomicU64::new(0),
             security,
             unauthenticated: ConnectionSlots::new(unauthenticated, grace),
             clients,
@@ -65,33 +79,54 @@ impl Acceptor {
     }
 
     /// Run it on the threads for logins: a handshake takes as much processor as hundreds of produces.
-    pub async fn accept(self, socket: TcpSocket) -> io::Result<()> {
+    pub async fn accept(self, ports: Vec<Port>) -> Result<()> {
         self.node.wait_for(|view| view.caught_up).await;
-        let listener = socket.listen(BACKLOG)?;
-        tracing::info!(address = %listener.local_addr()?, "serving Kafka clients");
-
         let acceptor = Arc::new(self);
         tokio::spawn(acceptor.clone().watch_evictions());
         tokio::spawn(acceptor.clone().hang_up_when_told());
-        for id in (0..).map(ConnectionId) {
-            let Ok((stream, from)) = listener.accept().await else {
+        try_join_all(ports.into_iter().map(|port| acceptor.clone().accept_on(port))).await.map(drop)
+    }
+
+    async fn accept_on(
+        self: Arc<Self>,
+        Port { socket, section, listener, tls }: Port,
+    ) -> Result<()> {
+        if let Some(name) = &listener.name {
+            self.wait_until_advertised(name).await;
+        }
+        let advice = || format!("cannot serve Kafka clients; check {section}.listen");
+        let socket = socket.listen(BACKLOG).with_context(advice)?;
+        tracing::info!(address = %socket.local_addr()?, "serving Kafka clients");
+        loop {
+            let Ok((stream, from)) = socket.accept().await else {
                 sleep(descriptors::ACCEPT_AGAIN_AFTER).await;
                 continue;
             };
-            if acceptor.node.views.borrow().superseded {
+            if self.node.views.borrow().superseded {
                 continue;
             }
-            let mut slot = acceptor.unauthenticated.take(id, from.ip().to_string()).await;
-            let acceptor = acceptor.clone();
+            let id = ConnectionId(self.accepted.fetch_add(1, Relaxed));
+            let mut slot = self.unauthenticated.take(id, from.ip().to_string()).await;
+            let (acceptor, listener, tls) = (self.clone(), listener.clone(), tls.clone());
             tokio::spawn(async move {
-                match slot.during(acceptor.log_in(stream, id, from)).await {
+                match slot.during(acceptor.log_in(stream, id, from, listener, tls)).await {
                     Some(Ok(arrival)) => acceptor.admit(arrival, id, from).await,
                     Some(Err(why)) => report(from, why),
                     None => report(from, Closed::Evicted),
                 }
             });
         }
-        Ok(())
+    }
+
+    /// Until the catalog has this listener's address, its clients could not be told of this broker.
+    async fn wait_until_advertised(&self, name: &str) {
+        if self.node.view().catalog.cluster_version() < ClusterVersion::THIRD {
+            tracing::warn!("the listener {name} opens only after `weir upgrade finish`");
+        }
+        let has_it = |me: &BrokerInfo| me.listeners.contains_key(name);
+        self.node
+            .wait_for(|view| view.catalog.brokers().get(&self.node.me).is_some_and(has_it))
+            .await;
     }
 
     async fn log_in(
@@ -99,17 +134,20 @@ impl Acceptor {
         stream: TcpStream,
         id: ConnectionId,
         from: SocketAddr,
+        listener: Listener,
+        tls: Option<ClientTls>,
     ) -> Result<Arrival<Socket>, Closed> {
         stream.set_nodelay(true)?;
         // A van that drives into a tunnel never says goodbye.
         let keepalive = socket2::TcpKeepalive::new().with_time(Duration::from_secs(300));
         socket2::SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
-        let socket = match &self.tls {
+        let socket = match tls {
             Some(tls) => tls.accept(Tcp::new(stream)).await?,
             None => Socket::Plain(Tcp::new(stream)),
         };
         let view = || self.node.view();
-        let mut arrival = log_in(self.security.as_deref(), view, socket, id, from).await?;
+        let mut arrival =
+            log_in(self.security.as_deref(), view, socket, id, from, listener).await?;
         arrival.stream.tcp().leave_thread()?;
         Ok(arrival)
     }

@@ -13,12 +13,12 @@ use tokio::time::sleep;
 use weir_archive::MaintenanceConfig;
 use weir_bucket::S3Bucket;
 use weir_cold::{ColdConfig, ColdReader};
-use weir_kafka::{BytesByRack, Fairness, Security, WireConfig};
+use weir_kafka::{BytesByRack, Fairness, Listener, Security, WireConfig};
 use weir_node::{Event, LogReport, Machine, Node, NodeConfig, SealRules, View};
 use weir_types::{BootId, BrokerId};
 use weir_wal::{Log, LogReader};
 
-use crate::accepting::Acceptor;
+use crate::accepting::{Acceptor, Port};
 use crate::admin_port::{self, Hosts, Logins};
 use crate::client_threads::ClientThreads;
 use crate::clock::Clock;
@@ -28,6 +28,7 @@ use crate::node_handle::NodeHandle;
 use crate::peers::{Links, Peers, PeersConfig, Trust};
 use crate::poll_coalescing::PollCoalescing;
 use crate::security::{ClientTls, keep_passwords_open};
+use crate::settings::KafkaListener;
 use crate::shard_threads::ShardThreads;
 use crate::status::troubles;
 use crate::{Settings, admin, founding, log_thread, maintenance, observe, stopping, threads};
@@ -74,12 +75,12 @@ pub fn run(settings: &Settings, build: &str) -> Result<()> {
     let (hand_back, idle_log) = oneshot::channel();
     let outlets = broker.start_machines(node, views, log, hand_back)?;
     broker.start_peers(&outlets, ports.peer)?;
-    let acceptor = broker.start_client_threads()?;
+    let (acceptor, kafka) = (broker.start_client_threads()?, broker.kafka_ports(ports.kafka)?);
     broker.start_background();
     broker.start_admin_port(ports.admin, routes)?;
     tracing::info!(broker = %broker.config.me, build, "started");
 
-    let serving = broker.serve_clients(ports.kafka, acceptor, idle_log);
+    let serving = broker.serve_clients(kafka, acceptor, idle_log);
     let outcome = pools.background.block_on(serving);
     drop(entered);
     // The other threads still use the pools, and end with the process.
@@ -113,8 +114,7 @@ impl Pools {
 }
 
 struct Ports {
-    /// Bound, but it does not listen until the broker has caught up.
-    kafka: TcpSocket,
+    kafka: Vec<(KafkaListener, TcpSocket)>,
     /// In the standard form, like the next, because it belongs to another thread than this runtime's.
     peer: std::net::TcpListener,
     admin: std::net::TcpListener,
@@ -122,8 +122,9 @@ struct Ports {
 
 impl Ports {
     fn bind(settings: &Settings) -> Result<Self> {
+        let bound = |it: KafkaListener| bind(it.address, &it.section()).map(|socket| (it, socket));
         Ok(Self {
-            kafka: bind(settings.kafka_address(), "kafka")?,
+            kafka: settings.kafka_listeners().into_iter().map(bound).collect::<Result<_>>()?,
             peer: bind(settings.peer_address(), "peer")?.listen(1024)?.into_std()?,
             admin: bind(settings.admin_address(), "admin")?.listen(1024)?.into_std()?,
         })
@@ -186,8 +187,24 @@ impl<'a> Broker<'a> {
             coalescing: PollCoalescing(settings.tuning.client_nap),
         };
         let threads = threads.spawn(threads_within_limit(settings.tuning.client_threads))?;
-        let tls = ClientTls::start(&settings.tls, pools.logins.handle(), node.clone())?;
-        Ok(Acceptor::new(node.clone(), tls, security.clone(), threads))
+        Ok(Acceptor::new(node.clone(), security.clone(), threads))
+    }
+
+    /// Listeners that have the same certificate share the task that follows its files.
+    fn kafka_ports(&self, bound: Vec<(KafkaListener, TcpSocket)>) -> Result<Vec<Port>> {
+        let start = |tls, section: &str| {
+            ClientTls::start(tls, section, self.pools.logins.handle(), self.node.clone())
+        };
+        let usual = start(self.settings.tls.clone(), "tls")?;
+        let port = |(settings, socket): (KafkaListener, _)| {
+            let section = settings.section();
+            let KafkaListener { name, tls, has_logins, .. } = settings;
+            let tls = if tls == self.settings.tls { usual.clone() } else { start(tls, &section)? };
+            let listener =
+                Listener { name: name.map(Arc::from), has_tls: tls.is_some(), has_logins };
+            Ok(Port { socket, section, listener, tls })
+        };
+        bound.into_iter().map(port).collect()
     }
 
     fn admin_routes(&self, log: LogReader) -> Result<Router> {
@@ -279,7 +296,7 @@ impl<'a> Broker<'a> {
     /// Returns once the broker has been told to stop, and has transferred leadership.
     async fn serve_clients(
         &self,
-        kafka: TcpSocket,
+        kafka: Vec<Port>,
         acceptor: Acceptor,
         log: oneshot::Receiver<Log>,
     ) -> Result<()> {
@@ -287,7 +304,7 @@ impl<'a> Broker<'a> {
         let stopping =
             stopping::stop_when_told(&self.node, &*self.bucket, self.config.boot_id, log);
         tokio::select! {
-            failed = accepting => failed?.context("cannot serve Kafka clients; check kafka.listen"),
+            failed = accepting => failed?,
             stopped = stopping => stopped,
             too_old = self.found_too_old() => Err(too_old),
         }

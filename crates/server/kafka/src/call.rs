@@ -23,12 +23,13 @@ use crate::pass::Pass;
 use crate::quirks::kafkajs::Rewinds;
 use crate::response::Response;
 use crate::unsent::Unsent;
-use crate::{Backend, Closed, ConnectionId, Wire};
+use crate::{Backend, Closed, ConnectionId, Listener, Wire};
 
 /// What is known of the other end of a connection, for as long as it lasts.
 pub struct Client {
     pub connection: ConnectionId,
     pub peer: SocketAddr,
+    pub listener: Listener,
     pub session: RefCell<Option<Session>>,
     /// The sum of the partitions' ends in its last fetch. If the next asks for offsets with the same
     /// sum, the client keeps up.
@@ -50,14 +51,16 @@ pub struct Client {
 
 /// Where nobody logs in, an address stands for a user.
 pub fn user_of(pass: Option<&Pass>, peer: SocketAddr) -> String {
-    pass.map_or_else(|| peer.ip().to_string(), |pass| pass.user().into())
+    pass.filter(|pass| !pass.is_anonymous())
+        .map_or_else(|| peer.ip().to_string(), |pass| pass.user().into())
 }
 
 impl Client {
-    pub fn new(connection: ConnectionId, peer: SocketAddr) -> Self {
+    pub fn new(connection: ConnectionId, peer: SocketAddr, listener: Listener) -> Self {
         Self {
             connection,
             peer,
+            listener,
             session: RefCell::default(),
             ends_told: Cell::new(None),
             redirects: RefCell::default(),

@@ -2,27 +2,27 @@
 
 use std::collections::BTreeMap;
 
-use weir_catalog::{BrokerInfo, Topic};
-use weir_node::{Leader, View};
+use weir_catalog::Topic;
+use weir_node::View;
 use weir_types::{BrokerId, LeaderEpoch, ShardId};
 
 use crate::call::distinct;
 use crate::codec::Writer;
 use crate::codes::Code;
+use crate::listener::{Endpoint, Listener};
 use crate::names::{epoch, locate};
 
 /// The tagged field of a response to Produce or Fetch that holds the hinted brokers' addresses.
 const ADDRESSES_TAG: usize = 0;
 
-/// The shard's leader, if a client could reach it.
-pub fn reachable(view: &View, shard: ShardId) -> Option<(Leader, &BrokerInfo)> {
-    let leader = view.leader(shard).filter(|leader| view.is_up(leader.broker))?;
-    Some((leader, view.catalog.brokers().get(&leader.broker)?))
+/// The shard's leader, if it is up.
+pub fn leader(view: &View, shard: ShardId) -> Option<BrokerId> {
+    view.leader(shard).map(|leader| leader.broker).filter(|&leader| view.is_up(leader))
 }
 
 /// The replicas that clients are told of: the leader, and no more in all than the topic asked for.
 pub fn listed_replicas(view: &View, shard: ShardId, at_most: Option<u8>) -> Vec<BrokerId> {
-    let leader = reachable(view, shard).map(|(leader, _)| leader.broker);
+    let leader = leader(view, shard);
     // While a shard moves, those who hold it may not yet be those who should.
     let all = view.replicas(shard).iter().chain(view.in_sync(shard)).chain(&leader);
     let mut replicas = distinct(all.copied().collect(), |&id| id);
@@ -35,9 +35,9 @@ pub fn listed_replicas(view: &View, shard: ShardId, at_most: Option<u8>) -> Vec<
 }
 
 /// Any broker serves admin calls. This choice only has to be up, and to change rarely.
-pub fn controller(view: &View, me: BrokerId) -> BrokerId {
+pub fn controller(view: &View, me: BrokerId, listener: &Listener) -> BrokerId {
     let is_ready = |id: &BrokerId| view.brokers.get(id).is_some_and(|broker| broker.ready);
-    view.catalog.brokers().keys().copied().find(is_ready).unwrap_or(me)
+    listener.endpoints(view).map(|it| it.id).find(is_ready).unwrap_or(me)
 }
 
 /// Where a refused client should go (KIP-951). Without it some clients wait seconds for their next
@@ -49,10 +49,16 @@ pub struct Hint {
 }
 
 /// The brokers that one response's hints have named. It ends with their addresses.
-#[derive(Default)]
-pub struct Hints(BTreeMap<BrokerId, BrokerInfo>);
+pub struct Hints<'a> {
+    listener: &'a Listener,
+    named: BTreeMap<BrokerId, Endpoint>,
+}
 
-impl Hints {
+impl<'a> Hints<'a> {
+    pub fn new(listener: &'a Listener) -> Self {
+        Self { listener, named: BTreeMap::new() }
+    }
+
     /// The hint for a client that met `code` here, if another try elsewhere could help.
     pub fn give(
         &mut self,
@@ -63,25 +69,22 @@ impl Hints {
         index: i32,
     ) -> Option<Hint> {
         let (partition, shard) = locate(topic, index)?;
-        let (leader, address) = reachable(view, shard)?;
-        let hint = Hint { broker: leader.broker, epoch: view.epoch(partition)? };
+        let hint = Hint { broker: leader(view, shard)?, epoch: view.epoch(partition)? };
         let is_led_elsewhere = code == Code::NotLeaderOrFollower && hint.broker != me;
         if !is_led_elsewhere && code != Code::FencedLeaderEpoch {
             return None;
         }
-        self.0.insert(hint.broker, address.clone());
+        self.named.insert(hint.broker, self.listener.endpoint(view, hint.broker)?);
         Some(hint)
     }
 
     pub fn end_response(&self, writer: &mut Writer) {
-        if self.0.is_empty() {
+        if self.named.is_empty() {
             return writer.end_struct();
         }
         writer.end_struct_with(ADDRESSES_TAG, |writer| {
-            writer.count(self.0.len());
-            for (&id, broker) in &self.0 {
-                write_broker(writer, id, broker, true);
-            }
+            writer.count(self.named.len());
+            self.named.values().for_each(|broker| write_broker(writer, broker, true));
         });
     }
 }
@@ -98,10 +101,10 @@ pub fn end_partition(writer: &mut Writer, tag: usize, hint: Option<Hint>) {
 }
 
 /// A broker's address, as Metadata and the hints both give it.
-pub fn write_broker(writer: &mut Writer, id: BrokerId, broker: &BrokerInfo, with_rack: bool) {
-    writer.i32(id.0.into());
-    writer.string(&broker.kafka.host);
-    writer.i32(broker.kafka.port.into());
+pub fn write_broker(writer: &mut Writer, broker: &Endpoint, with_rack: bool) {
+    writer.i32(broker.id.0.into());
+    writer.string(&broker.address.host);
+    writer.i32(broker.address.port.into());
     if with_rack {
         writer.nullable_string(broker.rack.as_deref());
     }

@@ -8,7 +8,7 @@
 //!
 //! | subject | modules |
 //! |---|---|
-//! | one client's socket | `connection`, `security`, `pass`, `closed` |
+//! | one client's socket | `listener`, `connection`, `security`, `pass`, `closed` |
 //! | bounds on memory | `budget`, `unsent` |
 //! | one request | `api`, `frame`, `codec`, `response`, `call`, `dispatch` |
 //! | records | `produce`, `producer_id`, `fetch`, `offsets` |
@@ -34,6 +34,7 @@ mod fetch;
 mod frame;
 mod groups;
 mod leaders;
+mod listener;
 mod metadata;
 mod names;
 mod offsets;
@@ -60,6 +61,7 @@ pub use closed::Closed;
 pub use connection::{AdmissionControl, Arrival};
 pub use fairness::Fairness;
 pub use fetch::{BytesByRack, ReaderRack};
+pub use listener::Listener;
 pub use quirks::hang_ups::HangUps;
 pub use routing::{Forwarded, Routes};
 pub use security::{Security, log_in};
@@ -132,9 +134,10 @@ impl<B: Backend> Wire<B> {
         stream: impl AsyncRead + AsyncWrite + Unpin,
         connection: ConnectionId,
         peer: SocketAddr,
+        listener: Listener,
     ) -> Result<(), Closed> {
         let (security, view) = (self.config.security.as_deref(), || self.backend.view());
-        let arrival = log_in(security, view, stream, connection, peer).await?;
+        let arrival = log_in(security, view, stream, connection, peer, listener).await?;
         match arrival.serve_unless_consumer(self.clone()).await? {
             Some(consumer) => consumer.serve(self).await,
             None => Ok(()),

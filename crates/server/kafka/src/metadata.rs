@@ -23,7 +23,7 @@ use crate::codec::{LONGEST_TOPIC_NAME, Writer};
 use crate::codes::{self, Code};
 use crate::names::{self, topic_by_uuid, topic_uuid};
 use crate::response::{Response, finish};
-use crate::{Backend, Closed, leaders};
+use crate::{Backend, Closed, Listener, leaders};
 
 /// Clients need Metadata to fail over, so it does not wait long for a catalog that is down.
 const CREATION_WAIT: Duration = Duration::from_secs(1);
@@ -63,8 +63,13 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
     let may_see = |name: &str| call.client.may(&view, Operation::Describe, Resource::Topic(name));
     let mut out = Vec::with_capacity(1 << 10);
     let writer = call.frame.begin_response(&mut out);
-    let mut answer =
-        Answer { writer, version: call.version(), view: &view, shards: BTreeMap::new() };
+    let mut answer = Answer {
+        writer,
+        version: call.version(),
+        view: &view,
+        listener: &call.client.listener,
+        shards: BTreeMap::new(),
+    };
     answer.cluster(me);
     match asked {
         None => {
@@ -162,6 +167,7 @@ struct Answer<'a> {
     writer: Writer<'a>,
     version: i16,
     view: &'a View,
+    listener: &'a Listener,
     /// By shard and replication factor.
     shards: BTreeMap<(ShardId, Option<u8>), EncodedShard>,
 }
@@ -177,7 +183,7 @@ struct EncodedShard {
 
 impl Answer<'_> {
     fn cluster(&mut self, me: BrokerId) {
-        let Self { writer, version, view, .. } = self;
+        let Self { writer, version, view, listener, .. } = self;
         if *version >= 3 {
             writer.i32(0); // Throttle time.
         }
@@ -187,14 +193,14 @@ impl Answer<'_> {
         let is_cut_off = view.brokers.len() * 2 <= view.catalog.brokers().len()
             && view.brokers.get(&me).is_some_and(|me| !me.reaches_catalog);
         let is_listed = |id| id == me || view.is_up(id) || lingers(id) || is_cut_off;
-        let listed = || view.catalog.brokers().iter().filter(|&(&id, _)| is_listed(id));
-        writer.count(listed().count());
-        listed().for_each(|(&id, broker)| leaders::write_broker(writer, id, broker, *version >= 1));
+        let listed = Vec::from_iter(listener.endpoints(view).filter(|it| is_listed(it.id)));
+        writer.count(listed.len());
+        listed.iter().for_each(|broker| leaders::write_broker(writer, broker, *version >= 1));
         if *version >= 2 {
             writer.string(names::cluster_id(view));
         }
         if *version >= 1 {
-            writer.i32(leaders::controller(view, me).0.into());
+            writer.i32(leaders::controller(view, me, listener).0.into());
         }
     }
 
@@ -205,7 +211,7 @@ impl Answer<'_> {
         for (index, (&id, placement_epoch)) in
             topic.shards.iter().zip(&topic.placement_epochs).enumerate()
         {
-            let encode = || encode_shard(self.view, id, replicas, self.version);
+            let encode = || encode_shard(self.view, self.listener, id, replicas, self.version);
             let shard = self.shards.entry((id, replicas)).or_insert_with(encode);
             self.writer.i16(shard.code);
             self.writer.i32(index as i32);
@@ -258,8 +264,18 @@ impl Answer<'_> {
     }
 }
 
-fn encode_shard(view: &View, shard: ShardId, replicas: Option<u8>, version: i16) -> EncodedShard {
-    let leader = leaders::reachable(view, shard).map(|(leader, _)| leader.broker);
+fn encode_shard(
+    view: &View,
+    listener: &Listener,
+    shard: ShardId,
+    replicas: Option<u8>,
+    version: i16,
+) -> EncodedShard {
+    let (code, leader) = match leaders::leader(view, shard) {
+        Some(leader) if listener.reaches(view, leader) => (0, leader.0.into()),
+        Some(_) if version >= 6 => (Code::ListenerNotFound.code(), -1),
+        _ => (Code::LeaderNotAvailable.code(), -1),
+    };
     let replicas = leaders::listed_replicas(view, shard, replicas);
     let in_sync = replicas.iter().filter(|id| view.is_up(**id) && view.in_sync(shard).contains(id));
     let offline = replicas.iter().filter(|id| !view.is_up(**id));
@@ -272,8 +288,7 @@ fn encode_shard(view: &View, shard: ShardId, replicas: Option<u8>, version: i16)
         write_brokers(&mut writer, offline);
     }
     writer.end_struct();
-    let code = if leader.is_some() { 0 } else { Code::LeaderNotAvailable.code() };
-    EncodedShard { code, leader: leader.map_or(-1, |id| id.0.into()), term: view.term(shard), rest }
+    EncodedShard { code, leader, term: view.term(shard), rest }
 }
 
 fn write_brokers<'a>(writer: &mut Writer, ids: impl Iterator<Item = &'a BrokerId> + Clone) {

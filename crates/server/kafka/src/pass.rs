@@ -41,6 +41,10 @@ impl Pass {
         &self.identity.user
     }
 
+    pub fn is_anonymous(&self) -> bool {
+        self.identity.is_anonymous()
+    }
+
     /// Deleting a stolen van's user must stop the connections that it already has.
     pub fn check_user(&self, catalog: &Catalog) -> Result<(), Closed> {
         let access = catalog.access();

@@ -111,7 +111,7 @@ async fn forward<B: Backend>(
 ) -> Result<Response, Closed> {
     let copy = client.elsewhere.take().unwrap_or_else(|| {
         let forwarded_from = Some(wire.budget.room().for_another_thread());
-        let fresh = Client::new(client.connection, client.peer);
+        let fresh = Client::new(client.connection, client.peer, client.listener.clone());
         Box::new(Client { pass: client.pass.clone(), forwarded_from, ..fresh })
     });
     let (reply, answered) = oneshot::channel();

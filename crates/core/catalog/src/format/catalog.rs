@@ -244,13 +244,24 @@ impl Format for BrokerInfo {
     type Proto = proto::BrokerInfo;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { build, knows, kafka: Address { host, port }, peer, admin, rack, log_capacity } =
-            self.clone();
+        let Self {
+            build,
+            knows,
+            kafka: Address { host, port },
+            listeners,
+            peer,
+            admin,
+            rack,
+            log_capacity,
+        } = self.clone();
+        let listener =
+            |(name, Address { host, port })| proto::Listener { name, host, port: port.to_proto() };
         proto::BrokerInfo {
             build,
             max_cluster_version: knows.to_proto(),
             kafka_host: host,
             kafka_port: port.to_proto(),
+            listeners: listeners.into_iter().map(listener).collect(),
             peer_address: peer,
             admin_address: admin,
             rack,
@@ -259,10 +270,13 @@ impl Format for BrokerInfo {
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let listener =
+            |proto::Listener { name, host, port }| Ok((name, Address { host, port: live(port)? }));
         Ok(Self {
             build: proto.build,
             knows: live(proto.max_cluster_version)?,
             kafka: Address { host: proto.kafka_host, port: live(proto.kafka_port)? },
+            listeners: proto.listeners.into_iter().map(listener).collect::<Decoded<_>>()?,
             peer: proto.peer_address,
             admin: proto.admin_address,
             rack: proto.rack,

@@ -59,6 +59,7 @@ fn info() -> BrokerInfo {
         build: "0.1.0 (abc1234)".into(),
         knows: ClusterVersion(9),
         kafka: Address { host: "b".into(), port: 9092 },
+        listeners: [("vans".into(), Address { host: "b.example".into(), port: 443 })].into(),
         peer: "b:9093".into(),
         admin: "http://b:9094".into(),
         rack: Some("west".into()),

@@ -36,6 +36,7 @@ pub(crate) struct ClientTls {
 }
 
 struct Files {
+    section: String,
     certificate: PathBuf,
     key: PathBuf,
 }
@@ -48,14 +49,19 @@ struct Pem {
 }
 
 impl ClientTls {
-    /// `None` if the settings ask for no TLS.
-    pub fn start(settings: &Tls, pool: &Handle, node: NodeHandle) -> Result<Option<Self>> {
-        let Tls { certificate: Some(certificate), key: Some(key) } = settings.clone() else {
+    /// `None` if the settings, which are those of `section`, ask for no TLS.
+    pub fn start(
+        settings: Tls,
+        section: &str,
+        pool: &Handle,
+        node: NodeHandle,
+    ) -> Result<Option<Self>> {
+        let Tls { certificate: Some(certificate), key: Some(key) } = settings else {
             return Ok(None);
         };
-        let files = Files { certificate, key };
+        let files = Files { section: section.into(), certificate, key };
         let pem = Pem::read(&files)?;
-        let (sender, acceptor) = watch::channel(pem.acceptor()?);
+        let (sender, acceptor) = watch::channel(pem.acceptor(section)?);
         pool.spawn(follow(files, pem, sender, node));
         Ok(Some(Self { acceptor }))
     }
@@ -76,22 +82,26 @@ async fn follow(
     let reload = |in_use: &mut Pem| {
         let pem = Pem::read(&files)?;
         if pem != *in_use {
-            acceptor.send_replace(pem.acceptor()?);
+            acceptor.send_replace(pem.acceptor(&files.section)?);
             *in_use = pem;
             tracing::info!("serving the new certificate in {}", files.certificate.display());
         }
         anyhow::Ok(())
     };
-    let mut raised = None;
+    let (mut raised, section) = (None, &files.section);
+    // Each certificate has an alarm of its own, for as long as the process runs.
+    let alarm =
+        if section == "tls" { "certificate" } else { format!("certificate of {section}").leak() };
+    let advice = format!("replace {section}.certificate and {section}.key, which needs no restart");
     loop {
         let stuck =
             reload(&mut in_use).err().map(|why| format!("still serving the old one: {why:#}"));
-        let expiry = in_use.expiry(SystemTime::now());
+        let expiry = in_use.expiry(SystemTime::now()).map(|state| format!("it {state}; {advice}"));
         let trouble =
             expiry.into_iter().chain(stuck).reduce(|one, other| format!("{one}; {other}"));
         if trouble != raised {
             raised = trouble.clone();
-            node.tell(Event::Alarm("certificate", trouble));
+            node.tell(Event::Alarm(alarm, trouble));
         }
         sleep(LOOK_EVERY).await;
     }
@@ -112,29 +122,35 @@ impl Pem {
             let certificate = Certificate::from_der(&der).ok()?;
             let Validity { not_before, not_after, .. } = *certificate.tbs_certificate().validity();
             let (start, end) = (not_before.to_unix_duration(), not_after.to_unix_duration());
-            let state = if now > end {
-                format!("expired at {not_after}, so clients refuse it")
+            if now > end {
+                Some(format!("expired at {not_after}, so clients refuse it"))
             } else if now < start {
-                format!("is not valid until {not_before}, so clients refuse it")
+                Some(format!("is not valid until {not_before}, so clients refuse it"))
             } else if end - now < WARN_FOR.min((end - start) / 4) {
-                format!("expires at {not_after}")
+                Some(format!("expires at {not_after}"))
             } else {
-                return None;
-            };
-            Some(format!("it {state}; replace tls.certificate and tls.key, which needs no restart"))
+                None
+            }
         })
     }
 
-    fn acceptor(&self) -> Result<TlsAcceptor> {
+    fn acceptor(&self, section: &str) -> Result<TlsAcceptor> {
         // The parser's errors quote the file, so they are dropped.
         let chain = CertificateDer::pem_slice_iter(&self.certificate).collect::<Result<_, _>>();
-        let chain = chain.ok().context("give tls.certificate a PEM file of certificates")?;
+        let chain = chain
+            .ok()
+            .with_context(|| format!("give {section}.certificate a PEM file of certificates"))?;
         let key = PrivateKeyDer::from_pem_slice(&self.key).ok();
-        let key = key.context("give tls.key a PEM file with a private key and no passphrase")?;
+        let key = key.with_context(|| {
+            format!("give {section}.key a PEM file with a private key and no passphrase")
+        })?;
         let config = ServerConfig::builder_with_provider(cryptography())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_single_cert(chain, key);
-        Ok(Arc::new(config.context("give tls.certificate and tls.key a matching pair")?).into())
+        Ok(Arc::new(config.with_context(|| {
+            format!("give {section}.certificate and {section}.key a matching pair")
+        })?)
+        .into())
     }
 }

@@ -29,7 +29,7 @@ impl Settings {
         let Some(secret) = self.secret()? else { return Ok(None) };
         let password = self.auth.admin_password_file.as_deref().map(read_line).transpose()?;
         let gate = Gate::new(secret, password.as_deref(), &self.auth.super_users);
-        Ok(Some(Arc::new(Security::new(gate, self.tls.key.is_some(), hashers.clone()))))
+        Ok(Some(Arc::new(Security::new(gate, hashers.clone()))))
     }
 }
 

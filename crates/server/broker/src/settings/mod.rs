@@ -1,28 +1,32 @@
 //! Everything that an operator can set, with its default.
 
+mod listeners;
 mod memory;
 mod overrides;
 mod reference;
 mod security;
 
-use std::net::SocketAddr;
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
+use documented::DocumentedFields;
 use serde::{Deserialize, Serialize};
 use weir_bucket::BucketConfig;
-use weir_catalog::{Address, BrokerInfo};
+use weir_catalog::BrokerInfo;
 use weir_node::{ExpiryRules, NodeConfig, PlanRules, SealRules, Timing};
 use weir_types::{BootId, BrokerId, ClusterVersion};
 
 pub use overrides::Overrides;
 pub use reference::settings_reference;
 
+pub(crate) use self::listeners::KafkaListener;
+pub use self::listeners::{Listener, NamedListener};
 pub use self::security::{Auth, Tls};
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// This broker's number, unique in the cluster.
@@ -43,35 +47,41 @@ pub struct Settings {
     pub admin_hosts: Vec<String>,
     /// Where clients connect: `127.0.0.1:9092` unless set.
     pub kafka: Listener,
+    /// More ports for clients, each with its own advertised address and security, such as one for vans
+    /// outside and one for services inside. Give every broker the same names.
+    pub listeners: BTreeMap<String, NamedListener>,
     /// Where the other brokers connect: `127.0.0.1:9117` unless set.
     pub peer: Listener,
     /// The status page, metrics and the operator's commands: `127.0.0.1:9142` unless set. Brokers
     /// also ask each other here, to work out the groups' lag.
     pub admin: Listener,
+    /// Logins and ACLs: see [security](security.md).
     pub auth: Auth,
+    /// Encryption for Kafka's clients.
     pub tls: Tls,
+    /// Where history is kept.
     pub bucket: BucketConfig,
+    /// The log on this broker's disk.
     pub log: LogSettings,
+    /// When records go from the log to the bucket.
     pub seal: Seal,
+    /// Reading records from the bucket.
     pub cold: Cold,
+    /// Replacing the replicas of a broker that is gone.
     pub repair: RepairSettings,
+    /// Evening out the brokers' load.
     pub balance: Balance,
+    /// New topics.
     pub topics: Topics,
+    /// Consumer groups.
     pub groups: Groups,
+    /// What a broker writes to its standard error.
     pub logging: Logging,
+    /// Few clusters need any of these.
     pub tuning: Tuning,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Listener {
-    /// The address to bind.
-    pub listen: Option<SocketAddr>,
-    /// The `host:port` that others are told to use, if not the one that is bound.
-    pub advertise: Option<String>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
 pub struct LogSettings {
     /// The most that the log may take on disk.
@@ -84,7 +94,7 @@ pub struct LogSettings {
     pub compress: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
 pub struct Seal {
     /// A range is cut at this size, or sooner if the replica's share of the log or of `memory` is small.
@@ -94,7 +104,7 @@ pub struct Seal {
     pub interval: Duration,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
 pub struct Cold {
     /// The part of `memory` that is for cold reads, cache included. By default an eighth. Below 128MB
@@ -107,7 +117,7 @@ pub struct Cold {
     pub threads: u8,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
 pub struct RepairSettings {
     /// How long a broker is gone, or limps, before its replicas are rebuilt elsewhere.
@@ -115,7 +125,7 @@ pub struct RepairSettings {
     pub after: Duration,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
 pub struct Balance {
     /// Move partitions between shards to even out the brokers' load.
@@ -127,7 +137,7 @@ pub struct Balance {
     pub above: ByteSize,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
 pub struct Topics {
     /// Create a topic when a client first names it.
@@ -136,7 +146,7 @@ pub struct Topics {
     pub partitions: u32,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
 pub struct Groups {
     /// Delete a consumer group that has had no members and no commit for this long. Its consumers
@@ -146,14 +156,14 @@ pub struct Groups {
     pub retention: Option<Duration>,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
 pub struct Logging {
     /// Write each message as one line of JSON.
     pub json: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
     /// Threads for producers, and as many for consumers. By default a quarter of the cores, at most 8.
@@ -248,22 +258,6 @@ fn cores() -> usize {
 }
 
 impl Settings {
-    pub const KAFKA_PORT: u16 = 9092;
-    pub const PEER_PORT: u16 = 9117;
-    pub const ADMIN_PORT: u16 = 9142;
-
-    pub fn kafka_address(&self) -> SocketAddr {
-        self.kafka.address(Self::KAFKA_PORT)
-    }
-
-    pub fn peer_address(&self) -> SocketAddr {
-        self.peer.address(Self::PEER_PORT)
-    }
-
-    pub fn admin_address(&self) -> SocketAddr {
-        self.admin.address(Self::ADMIN_PORT)
-    }
-
     pub fn check(&self) -> Result<()> {
         ensure!(self.data_dir.as_os_str() != "", "set data_dir to a folder for the log");
         ensure!(self.log.capacity >= ByteSize::mib(16), "set log.capacity to 16MiB or more");
@@ -283,6 +277,7 @@ impl Settings {
             self.groups.retention.is_none_or(|retention| retention >= Duration::from_secs(1)),
             "set groups.retention to 1s or more, or leave it out"
         );
+        self.check_listeners()?;
         self.check_memory()?;
         self.check_security()?;
         self.info().map(drop)
@@ -327,30 +322,10 @@ impl Settings {
             build: String::new(),
             knows: self.newest_version(),
             kafka: self.kafka.advertised("kafka", Self::KAFKA_PORT)?,
+            listeners: self.advertised_listeners()?,
             peer: self.peer.advertised("peer", Self::PEER_PORT)?.to_string(),
             admin: self.admin.advertised("admin", Self::ADMIN_PORT)?.to_string(),
             rack: self.rack.clone(),
         })
-    }
-}
-
-impl Listener {
-    fn address(&self, default_port: u16) -> SocketAddr {
-        self.listen.unwrap_or(([127, 0, 0, 1], default_port).into())
-    }
-
-    fn advertised(&self, name: &str, default_port: u16) -> Result<Address> {
-        let Some(advertise) = &self.advertise else {
-            let bound = self.address(default_port);
-            ensure!(
-                !bound.ip().is_unspecified(),
-                "nobody can connect to {bound}; set {name}.advertise to this machine's host:port"
-            );
-            return Ok(Address { host: bound.ip().to_string(), port: bound.port() });
-        };
-        let address = advertise.rsplit_once(':').and_then(|(host, port)| {
-            Some(Address { host: host.trim_matches(['[', ']']).into(), port: port.parse().ok()? })
-        });
-        address.with_context(|| format!("set {name}.advertise to host:port, not {advertise:?}"))
     }
 }

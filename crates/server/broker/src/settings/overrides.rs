@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail};
 use serde::Deserialize;
 use toml::{Table, Value};
 
+use super::reference::{ANY_NAME, defaults};
 use crate::Settings;
 
 /// The settings that differ from their defaults, as they would stand in a file.
@@ -53,19 +54,17 @@ impl Overrides {
     }
 
     pub fn set(&mut self, key: &str, value: impl Into<Value>) -> Result<()> {
-        let known = known_keys();
+        let known = known_keys_like(key);
         if !known.iter().any(|known| known == key) {
             let nearest = known.iter().min_by_key(|known| strsim::damerau_levenshtein(known, key));
             bail!("there is no setting {key}; did you mean {}?", nearest.map_or("", |key| key));
         }
         let mut changed = self.0.clone();
-        let (section, name) = match key.split_once('.') {
-            None => (&mut changed, key),
-            Some((section, name)) => {
-                let section = changed.entry(section).or_insert_with(|| Table::new().into());
-                (section.as_table_mut().expect("only known keys are ever set"), name)
-            }
-        };
+        let (mut section, mut name) = (&mut changed, key);
+        while let Some((outer, rest)) = name.split_once('.') {
+            let inner = section.entry(outer).or_insert_with(|| Table::new().into());
+            (section, name) = (inner.as_table_mut().expect("only known keys are ever set"), rest);
+        }
         section.insert(name.into(), value.into());
         if let Err(error) = Settings::deserialize(changed.clone()) {
             bail!("{key} cannot be set to that: {}", error.message());
@@ -95,16 +94,19 @@ impl Overrides {
     }
 }
 
+/// A listener's keys have [`ANY_NAME`] for its name.
 pub(super) fn known_keys() -> Vec<String> {
-    // JSON, unlike TOML, keeps the keys whose default is "none".
-    let Ok(serde_json::Value::Object(defaults)) = serde_json::to_value(Settings::default()) else {
-        unreachable!("the settings are a plain structure");
-    };
-    let keys_of = |(section, value): (String, serde_json::Value)| match value.as_object() {
-        Some(names) => names.keys().map(|name| format!("{section}.{name}")).collect(),
-        None => vec![section],
-    };
-    defaults.into_iter().flat_map(keys_of).collect()
+    fn keys_in(value: &serde_json::Value, path: &str) -> Vec<String> {
+        let Some(table) = value.as_object() else { return vec![path[1..].into()] };
+        table.iter().flat_map(|(name, value)| keys_in(value, &format!("{path}.{name}"))).collect()
+    }
+    keys_in(&defaults(), "")
+}
+
+/// The known keys, with the listener's name that `key` has, if it has one.
+fn known_keys_like(key: &str) -> Vec<String> {
+    let name = key.split('.').nth(1).filter(|_| key.split('.').count() == 3);
+    known_keys().iter().map(|known| known.replace(ANY_NAME, name.unwrap_or(ANY_NAME))).collect()
 }
 
 fn flatten(table: Table) -> Vec<(String, Value)> {
@@ -137,6 +139,14 @@ mod tests {
         assert_eq!(settings.seal.interval.as_secs(), 2);
         assert_eq!((settings.id, settings.rack.as_deref()), (3, Some("1")));
         assert_eq!(settings.join, ["a:1", "b:2"]);
+    }
+
+    #[test]
+    fn a_listener_may_have_any_name_but_only_a_listeners_keys() {
+        let settings = assign(&["listeners.vans.listen=127.0.0.1:1", "listeners.vans.tls=false"]);
+        assert!(!settings.unwrap().listeners["vans"].tls);
+        let error = assign(&["listeners.vans.login=false"]).unwrap_err().to_string();
+        assert!(error.contains("did you mean listeners.vans.logins?"), "{error}");
     }
 
     #[test]

@@ -3,16 +3,11 @@
 //! Keys and defaults come from [`Settings`] itself, and meanings from the comments on its fields,
 //! so none of them is written twice.
 
+use documented::DocumentedFields;
 use serde_json::Value;
+use weir_bucket::BucketConfig;
 
-use crate::Settings;
-
-/// Every file that defines a part of the settings.
-const SOURCES: [&str; 3] = [
-    include_str!("mod.rs"),
-    include_str!("security.rs"),
-    include_str!("../../../../storage/bucket/src/client/s3.rs"),
-];
+use super::*;
 
 const INTRODUCTION: &str = "\
 # Settings
@@ -30,36 +25,64 @@ records is dated more than `message.timestamp.after.max.ms` (an hour) ahead of t
 ";
 const TABLE_HEAD: &str = "\n| key | default | meaning |\n|---|---|---|\n";
 
-struct Field {
-    name: &'static str,
-    kind: &'static str,
-    comment: String,
-}
+/// Stands for any listener's name.
+pub(super) const ANY_NAME: &str = "NAME";
 
 /// In Markdown.
 pub fn settings_reference() -> String {
-    let defaults = serde_json::to_value(Settings::default()).expect("a plain structure");
-    let (sections, plain): (Vec<_>, Vec<_>) =
-        fields("Settings").into_iter().partition(|field| defaults[field.name].is_object());
-
     let mut text = format!("{INTRODUCTION}{TABLE_HEAD}");
-    text.extend(plain.iter().map(|field| row("", field, &defaults)));
-    for Field { name, kind, comment } in sections {
-        let comment = if comment.is_empty() { comment } else { format!("\n{comment}\n") };
-        text += &format!("\n## {name}\n{comment}{TABLE_HEAD}");
-        text.extend(fields(kind).iter().map(|it| row(&format!("{name}."), it, &defaults[name])));
-    }
-    text
+    let defaults = defaults();
+    let is_plain = |(name, _): &(&str, String)| !defaults[name].is_object();
+    text.extend(fields::<Settings>().filter(is_plain).map(|field| row("", field, &defaults)));
+    text += &section::<Listener>("kafka");
+    text += &section::<NamedListener>(&format!("listeners.{ANY_NAME}"));
+    text += &section::<Listener>("peer");
+    text += &section::<Listener>("admin");
+    text += &section::<Auth>("auth");
+    text += &section::<Tls>("tls");
+    text += &section::<BucketConfig>("bucket");
+    text += &section::<LogSettings>("log");
+    text += &section::<Seal>("seal");
+    text += &section::<Cold>("cold");
+    text += &section::<RepairSettings>("repair");
+    text += &section::<Balance>("balance");
+    text += &section::<Topics>("topics");
+    text += &section::<Groups>("groups");
+    text += &section::<Logging>("logging");
+    text + &section::<Tuning>("tuning")
 }
 
-fn row(prefix: &str, Field { name, kind, comment }: &Field, defaults: &Value) -> String {
+/// JSON, unlike TOML, keeps the keys whose default is "none".
+pub(super) fn defaults() -> Value {
+    let listeners = [(ANY_NAME.into(), NamedListener::default())].into();
+    serde_json::to_value(Settings { listeners, ..Settings::default() }).expect("a plain structure")
+}
+
+fn section<T: DocumentedFields>(path: &str) -> String {
+    let field = path.split('.').next();
+    let (_, meaning) =
+        fields::<Settings>().find(|(name, _)| Some(*name) == field).expect("a section");
+    let defaults = path.split('.').fold(defaults(), |mut table, name| table[name].take());
+    let rows = String::from_iter(fields::<T>().map(|it| row(&format!("{path}."), it, &defaults)));
+    format!("\n## {path}\n\n{meaning}\n{TABLE_HEAD}{rows}")
+}
+
+/// Each with its comment, on one line.
+fn fields<T: DocumentedFields>() -> impl Iterator<Item = (&'static str, String)> {
+    T::FIELD_NAMES
+        .iter()
+        .zip(T::FIELD_DOCS)
+        .map(|(name, comment)| (*name, comment.replace('\n', " ")))
+}
+
+fn row(prefix: &str, (name, comment): (&str, String), defaults: &Value) -> String {
     let default = match &defaults[name] {
         // It may differ from one machine to the next.
         _ if comment.contains("By default") => String::new(),
         Value::Null => String::new(),
         Value::Array(list) if list.is_empty() => String::new(),
         Value::String(text) if text.is_empty() => String::new(),
-        Value::String(text) if *kind == "ByteSize" => format!("`{}`", round_size(text)),
+        Value::String(text) if text.ends_with('B') => format!("`{}`", round_size(text)),
         Value::String(text) => format!("`{text}`"),
         other => format!("`{other}`"),
     };
@@ -71,25 +94,6 @@ fn round_size(text: &str) -> String {
     let size: bytesize::ByteSize = text.parse().expect("it was a size");
     let shown = if text.contains(".0 ") { size.display().iec() } else { size.display().si() };
     shown.to_string().replace(".0 ", "").replace(' ', "")
-}
-
-/// Relies on rustfmt, which gives each field a line of its own.
-fn fields(structure: &str) -> Vec<Field> {
-    let opening = format!("pub struct {structure} {{\n");
-    let (_, body) =
-        SOURCES.iter().find_map(|source| source.split_once(&opening)).unwrap_or_default();
-    let (mut fields, mut comment) = (Vec::new(), Vec::new());
-    for line in body.lines().take_while(|&line| line != "}").map(str::trim) {
-        if let Some(words) = line.strip_prefix("/// ") {
-            comment.push(words);
-        } else if let Some((name, kind)) =
-            line.strip_prefix("pub ").and_then(|it| it.split_once(": "))
-        {
-            let (kind, comment) = (kind.trim_end_matches(','), std::mem::take(&mut comment));
-            fields.push(Field { name, kind, comment: comment.join(" ") });
-        }
-    }
-    fields
 }
 
 #[cfg(test)]

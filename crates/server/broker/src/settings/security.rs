@@ -7,11 +7,12 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use documented::DocumentedFields;
 use serde::{Deserialize, Serialize};
 
 use super::Settings;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
 pub struct Auth {
     /// A file with the cluster's secret, the same on every broker. With it, clients must log in,
@@ -27,7 +28,7 @@ pub struct Auth {
     pub encrypt_peers: bool,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tls {
     /// A PEM file with the certificate chain for Kafka clients. It is read again when it changes.
@@ -56,7 +57,8 @@ impl Settings {
             "the other auth settings need auth.secret_file"
         );
         let is_exposed = |address: &SocketAddr| !address.ip().to_canonical().is_loopback();
-        for address in [self.kafka_address(), self.peer_address(), self.admin_address()] {
+        let for_clients = self.kafka_listeners().into_iter().map(|listener| listener.address);
+        for address in for_clients.chain([self.peer_address(), self.admin_address()]) {
             ensure!(
                 self.insecure || !is_exposed(&address),
                 "anybody who can reach {address} could read and destroy all data; set \

@@ -20,6 +20,7 @@ use super::acls::authorized;
 use super::{authorize, code_and_message};
 use crate::call::{Call, text};
 use crate::codes::Code;
+use crate::listener::Endpoint;
 use crate::{Backend, leaders, names};
 
 /// The other kind of endpoint is a controller's.
@@ -39,20 +40,21 @@ pub async fn describe<B: Backend>(
         );
     }
     let (view, me) = (call.view(), call.wire.config.me);
-    let known = view.catalog.brokers().iter().filter(|&(&id, _)| !view.catalog.is_retired(id));
-    let brokers = known.map(|(&id, broker)| {
+    let listener = &call.client.listener;
+    let known = listener.endpoints(&view).filter(|it| !view.catalog.is_retired(it.id));
+    let brokers = known.map(|Endpoint { id, address, rack }| {
         DescribeClusterBroker::default()
             .with_broker_id(i32::from(id.0).into())
-            .with_host(text(&broker.kafka.host))
-            .with_port(broker.kafka.port.into())
-            .with_rack(broker.rack.as_ref().map(text))
+            .with_host(text(address.host))
+            .with_port(address.port.into())
+            .with_rack(rack.map(text))
             .with_is_fenced(id != me && !view.is_up(id))
     });
     let brokers = brokers.filter(|it| request.include_fenced_brokers || !it.is_fenced);
     let is_asked = request.include_cluster_authorized_operations;
     response
         .with_cluster_id(text(names::cluster_id(&view)))
-        .with_controller_id(i32::from(leaders::controller(&view, me).0).into())
+        .with_controller_id(i32::from(leaders::controller(&view, me, listener).0).into())
         .with_brokers(brokers.collect())
         .with_cluster_authorized_operations(authorized(call, is_asked, Resource::Cluster))
 }

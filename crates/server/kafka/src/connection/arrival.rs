@@ -16,13 +16,14 @@ use super::inbox::Inbox;
 use crate::api::Api;
 use crate::call::{Client, user_of};
 use crate::pass::Pass;
-use crate::{Backend, Closed, ConnectionId, Wire};
+use crate::{Backend, Closed, ConnectionId, Listener, Wire};
 
 /// Nothing of it is in flight. Its next request may be in `inbox`.
 pub struct Arrival<S> {
     pub stream: S,
     connection: ConnectionId,
     peer: SocketAddr,
+    listener: Listener,
     pass: Option<Box<Pass>>,
     inbox: Inbox,
 }
@@ -43,9 +44,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Arrival<S> {
         stream: S,
         connection: ConnectionId,
         peer: SocketAddr,
+        listener: Listener,
         pass: Option<Box<Pass>>,
     ) -> Self {
-        Self { stream, connection, peer, pass, inbox: Inbox::default() }
+        Self { stream, connection, peer, listener, pass, inbox: Inbox::default() }
     }
 
     pub fn user(&self) -> String {
@@ -71,13 +73,14 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Arrival<S> {
         wire: Rc<Wire<B>>,
         may_move: bool,
     ) -> Result<Option<Self>, Closed> {
-        let Self { stream, connection, peer, pass, inbox } = self;
-        let client = Client { pass, ..Client::new(connection, peer) };
+        let Self { stream, connection, peer, listener, pass, inbox } = self;
+        let client = Client { pass, ..Client::new(connection, peer, listener) };
         let moving = Connection::new(&wire, &client, stream, inbox, may_move).run().await?;
         Ok(moving.map(|(stream, inbox)| Self {
             stream,
             connection,
             peer,
+            listener: client.listener,
             pass: client.pass,
             inbox,
         }))

@@ -166,7 +166,8 @@ fn follower_for<B: Backend>(
     rack: &str,
 ) -> Option<BrokerId> {
     let shard = view.catalog.shard_of(partition).filter(|&shard| leads(call, view, shard))?;
-    let follower = view.read_replica(shard, rack)?;
+    let follower =
+        view.read_replica(shard, rack).filter(|&it| call.client.listener.reaches(view, it))?;
     let factor = view.catalog.topic_by_id(partition.topic)?.settings.replication_factor;
     (factor.is_none() || listed_replicas(view, shard, factor).contains(&follower))
         .then_some(follower)

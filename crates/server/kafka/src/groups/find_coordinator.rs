@@ -42,7 +42,8 @@ fn coordinator<B: Backend>(call: &Call<B>, view: &View, kind: i8, key: StrBytes)
         }
         GROUP => {
             let shard = view.catalog.shard_of_group(&key);
-            let leader = shard.and_then(|shard| leaders::reachable(view, shard));
+            let leader = shard.and_then(|shard| leaders::leader(view, shard));
+            let leader = leader.and_then(|leader| call.client.listener.endpoint(view, leader));
             leader.ok_or((Code::CoordinatorNotAvailable, "the group's shard has no leader yet"))
         }
         TRANSACTION => Err((
@@ -53,10 +54,10 @@ fn coordinator<B: Backend>(call: &Call<B>, view: &View, kind: i8, key: StrBytes)
     };
     let coordinator = Coordinator::default().with_key(key);
     match found {
-        Ok((leader, broker)) => coordinator
-            .with_node_id(i32::from(leader.broker.0).into())
-            .with_host(text(&broker.kafka.host))
-            .with_port(broker.kafka.port.into())
+        Ok(broker) => coordinator
+            .with_node_id(i32::from(broker.id.0).into())
+            .with_host(text(&broker.address.host))
+            .with_port(broker.address.port.into())
             .with_error_message(None),
         Err((code, message)) => coordinator
             .with_node_id((-1).into())

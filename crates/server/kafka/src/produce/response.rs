@@ -26,7 +26,7 @@ impl Produce {
         let start = out.len();
         let version = self.frame.version;
         let mut results = results.into_iter();
-        let mut hints = Hints::default();
+        let mut hints = Hints::new(&client.listener);
         let mut writer = self.frame.begin_response(out);
         let topics = || self.parts.chunk_by(|a, b| a.topic == b.topic);
         writer.count(topics().count());

@@ -25,7 +25,7 @@ use crate::codes::Code;
 use crate::frame::Frame;
 use crate::pass::Pass;
 use crate::response::{Response, finish};
-use crate::{Arrival, Closed, ConnectionId};
+use crate::{Arrival, Closed, ConnectionId, Listener};
 
 const LARGEST_FRAME: usize = 4 << 10;
 /// A client asks again only to step down to a version that we have.
@@ -54,18 +54,30 @@ pub async fn log_in<S: AsyncRead + AsyncWrite + Unpin>(
     mut stream: S,
     connection: ConnectionId,
     peer: SocketAddr,
+    listener: Listener,
 ) -> Result<Arrival<S>, Closed> {
-    let Some(security) = security else { return Ok(Arrival::new(stream, connection, peer, None)) };
-    let mut login = Login { view, security, stream: &mut stream, is_bare: false, unanswered: None };
-    let identity = timeout(Security::DEADLINE, login.run()).await;
-    let identity = identity.map_err(|_| Closed::LoginFailed("it took too long"))??;
-    Ok(Arrival::new(stream, connection, peer, Some(Box::new(Pass::new(identity, peer.ip())))))
+    let identity = match security {
+        None => None,
+        Some(security) if !listener.has_logins => {
+            Some(security.gate.anonymous(view().catalog.access()))
+        }
+        Some(security) => {
+            let (stream, has_tls) = (&mut stream, listener.has_tls);
+            let mut login =
+                Login { view, security, stream, has_tls, is_bare: false, unanswered: None };
+            let identity = timeout(Security::DEADLINE, login.run()).await;
+            Some(identity.map_err(|_| Closed::LoginFailed("it took too long"))??)
+        }
+    };
+    let pass = identity.map(|identity| Box::new(Pass::new(identity, peer.ip())));
+    Ok(Arrival::new(stream, connection, peer, listener, pass))
 }
 
 struct Login<'a, V, S> {
     view: V,
     security: &'a Security,
     stream: &'a mut S,
+    has_tls: bool,
     /// After SaslHandshake v0, tokens travel with a length and nothing else.
     is_bare: bool,
     unanswered: Option<Frame>,
@@ -101,8 +113,7 @@ impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {
             }
         }
         let request: SaslHandshakeRequest = decode_only(&frame, Api::SaslHandshake)?;
-        let offered =
-            if self.security.has_tls { &METHODS[..] } else { &METHODS[..METHODS.len() - 1] };
+        let offered = if self.has_tls { &METHODS[..] } else { &METHODS[..METHODS.len() - 1] };
         let chosen = offered.iter().find(|(name, _)| *name == request.mechanism.as_str());
         let response = SaslHandshakeResponse::default()
             .with_mechanisms(offered.iter().map(|&(name, _)| name.into()).collect())

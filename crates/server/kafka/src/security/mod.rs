@@ -29,7 +29,6 @@ const HASHES_AT_ONCE: usize = 2;
 #[derive(Debug)]
 pub struct Security {
     pub gate: Gate,
-    has_tls: bool,
     hashers: Handle,
     turns: Arc<Semaphore>,
 }
@@ -39,8 +38,8 @@ impl Security {
     pub const DEADLINE: Duration = Duration::from_secs(10);
 
     /// Passwords are hashed on `hashers`, so that a storm of logins delays no acknowledgement.
-    pub fn new(gate: Gate, has_tls: bool, hashers: Handle) -> Self {
-        Self { gate, has_tls, hashers, turns: Arc::new(Semaphore::new(HASHES_AT_ONCE)) }
+    pub fn new(gate: Gate, hashers: Handle) -> Self {
+        Self { gate, hashers, turns: Arc::new(Semaphore::new(HASHES_AT_ONCE)) }
     }
 
     /// For the admin port: whether this is the password of a user who may describe the cluster.

@@ -13,10 +13,10 @@ use kafka_protocol::messages::incremental_alter_configs_request::{
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::*;
 use tokio::time::{Instant, sleep};
-use weir_catalog::{Command, Outcome};
-use weir_kafka::{Wire, WireConfig};
+use weir_catalog::{Address, BrokerInfo, Command, Outcome};
+use weir_kafka::{Listener, Wire, WireConfig};
 use weir_node::{Found, Refusal, Reply, Request};
-use weir_types::{BrokerId, Offset};
+use weir_types::{BrokerId, Offset, Term};
 
 use crate::client::{Client, name, produce};
 use crate::fake::{FOUND, Fake, batch};
@@ -296,4 +296,21 @@ async fn a_deletion_of_unknown_fate_is_retried_by_the_client_and_never_by_the_br
     assert_eq!(said.error_code, 41);
     assert!(said.error_message.as_ref().unwrap().contains("may or may not be deleted"));
     assert!(fake.asked.borrow().is_empty());
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_client_is_told_only_of_brokers_that_have_its_listener() {
+    let fake = Fake::new();
+    let listeners = [("vans".into(), Address { host: "public".into(), port: 443 })].into();
+    let info = BrokerInfo { listeners, ..BrokerInfo::default() };
+    fake.apply(Command::Register { broker: BrokerId(1), info }).unwrap();
+    let vans = Listener { name: Some("vans".into()), ..Listener::default() };
+    let mut client = Client::through(vans, &Wire::new(fake.clone(), WireConfig::default()));
+    for (leader, expected) in [(0, (72, -1)), (1, (0, 1))] {
+        fake.move_leaders(Some(BrokerId(leader)), Term(8));
+        let response = client.call(&metadata(&["scans"]), 12).await;
+        assert!(response.brokers.iter().map(|it| (&*it.host, it.port)).eq([("public", 443)]));
+        let partition = &response.topics[0].partitions[0];
+        assert_eq!((partition.error_code, partition.leader_id.0), expected);
+    }
 }

@@ -15,7 +15,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::timeout;
 use uuid::Uuid;
-use weir_kafka::{Closed, ConnectionId, Wire, WireConfig};
+use weir_kafka::{Closed, ConnectionId, Listener, Wire, WireConfig};
 
 use crate::fake::{Fake, settle};
 
@@ -35,11 +35,15 @@ impl Client {
     }
 
     pub fn on(wire: &Rc<Wire<Fake>>) -> Self {
+        Self::through(Listener::default(), wire)
+    }
+
+    pub fn through(listener: Listener, wire: &Rc<Wire<Fake>>) -> Self {
         static CONNECTIONS: AtomicU64 = AtomicU64::new(0);
         let id = ConnectionId(CONNECTIONS.fetch_add(1, Ordering::Relaxed));
         let (stream, theirs) = duplex(64 << 10);
         let (wire, peer) = (wire.clone(), ([10, 0, 0, 9], 5000).into());
-        let server = spawn_local(wire.serve_alone(theirs, id, peer));
+        let server = spawn_local(wire.serve_alone(theirs, id, peer, listener));
         Self { stream, server, awaited: VecDeque::new(), sent: 0 }
     }
 

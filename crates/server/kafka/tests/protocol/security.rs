@@ -8,7 +8,7 @@ use weir_access::{
     AccessChange, Acl, Gate, Mechanism, Pattern, Permission, ResourceKind, Secret, Verifier,
 };
 use weir_catalog::Command;
-use weir_kafka::{Closed, Security, Wire, WireConfig};
+use weir_kafka::{Closed, Listener, Security, Wire, WireConfig};
 
 use crate::client::{Client, frame, name, produce, sized};
 use crate::fake::{Fake, batch};
@@ -35,8 +35,11 @@ fn add(fake: &Fake, permission: Permission, (kind, operation): (ResourceKind, Op
 }
 
 fn unauthenticated(fake: &Fake, has_tls: bool) -> Client {
-    let security = Some(Arc::new(Security::new(gate(), has_tls, Handle::current())));
-    Client::on(&Wire::new(fake.clone(), WireConfig { security, ..WireConfig::default() }))
+    let security = Some(Arc::new(Security::new(gate(), Handle::current())));
+    Client::through(
+        Listener { has_tls, ..Listener::default() },
+        &Wire::new(fake.clone(), WireConfig { security, ..WireConfig::default() }),
+    )
 }
 
 fn plain() -> SaslHandshakeRequest {

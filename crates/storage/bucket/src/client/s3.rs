@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use documented::DocumentedFields;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
@@ -27,7 +28,7 @@ pub(super) const PUT_TIMEOUT: Duration = Duration::from_secs(150);
 const SMALL_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What is left out is taken from the `AWS_*` variables and the machine's own credentials.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize, DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
 pub struct BucketConfig {
     /// For a store other than Amazon's, such as `http://127.0.0.1:9000`.

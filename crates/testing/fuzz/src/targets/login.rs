@@ -25,7 +25,7 @@ struct Logins {
 pub fn start(round: u64) -> Box<dyn Target> {
     let runtime = crate::runtime();
     let gate = Gate::new(Secret::new(&"s".repeat(32)).expect("it is long enough"), None, &[]);
-    let security = Some(Arc::new(Security::new(gate, false, runtime.handle().clone())));
+    let security = Some(Arc::new(Security::new(gate, runtime.handle().clone())));
     let wire = Wire::new(Broker::new(round), WireConfig { security, ..WireConfig::default() });
     let head = |key, version| [0, key, 0, version, 0, 0, 0, 0, 0xff, 0xff];
     let handshake = |version| [&head(17, version)[..], b"\0\x0dSCRAM-SHA-256"].concat();
@@ -48,7 +48,8 @@ impl Target for Logins {
         exchange[seed % MESSAGES] = input;
         let said: Vec<u8> = exchange.iter().flat_map(|message| sized(message)).collect();
         let (stream, peer) = (join(&said[..], sink()), ([10, 0, 0, 9], 1).into());
-        let server = self.wire.clone().serve_alone(stream, ConnectionId(0), peer);
+        let server =
+            self.wire.clone().serve_alone(stream, ConnectionId(0), peer, Default::default());
         let closed = self.runtime.block_on(server);
         matches!(closed, Err(Closed::LoginFailed(why)) if why.contains("password"))
     }
