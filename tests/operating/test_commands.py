@@ -45,6 +45,10 @@ def test_every_command_has_help_with_an_example():
         ("resume --admin=127.0.0.1:9", "give --admin"),
         ("vouch --admin=127.0.0.1:9", "give --admin"),
         ("revive --shard=0 --admin=127.0.0.1:9", "give --admin"),
+        ("topic list --bootstrap=127.0.0.1:9", "check --bootstrap"),
+        ("topic list --dir=absent", "check --dir"),
+        ("consume scans --from=yesterday", "2027-01-31"),
+        ("status --wait --timeout=1s --admin=127.0.0.1:9", "give --admin"),
         ("verify", "give --config or --dir"),
         ("restore", "set data_dir"),
         ("found", "set data_dir"),
@@ -85,6 +89,8 @@ def test_set_overrides_a_variable_which_overrides_the_file(tmp_path):
         both_wrong, "--set=log.capacity=1kB", WEIR_LOG_CAPACITY="1GB"
     )
     assert "WEIR_SEAL_INTERVAL" in complaint(both_wrong, WEIR_SEAL_INTERVAL="soon")
+    assert "did you mean WEIR_LOG_CAPACITY?" in complaint(both_wrong, WEIR_LOG_CAPCITY="1GB")
+    assert "ignored" not in complaint(both_wrong, WEIR_LOG="info", WEIR_BOOTSTRAP="b:1", WEIR_ID="1")
     assert "did you mean seal.size?" in complaint('[seal]\nsiez = "1MB"')
 
 
@@ -96,7 +102,10 @@ def test_dev_describes_a_cluster_that_is_ready(start_cluster, brokers):
     assert len({process.pid for process in [cluster.bucket, *cluster.brokers]}) == brokers + 1
     for url in [cluster.bucket.url, *(broker.admin for broker in cluster.brokers)]:
         assert port < int(url.rsplit(":", 1)[1]) <= port + 100
-    wait_until(lambda: f"kcat -b 127.0.0.1:{port}" in cluster.logs(), "a line to paste")
+    wait_until(lambda: "Ctrl-C" in cluster.logs(), "lines to paste")
+    pasted = re.findall(r"^  (?:produce|consume) +(.*)", (cluster.dir / "dev.log").read_text(), re.MULTILINE)
+    script = f'weir() {{ {WEIR} "$@"; }}; ' + " && ".join(pasted)
+    assert subprocess.check_output(["bash", "-c", script], text=True).endswith("\nhello\n")
 
     for broker in cluster.brokers:
         status = broker.status()
@@ -112,7 +121,7 @@ def test_dev_describes_a_cluster_that_is_ready(start_cluster, brokers):
             )
         assert http(f"{broker.admin}/healthz") and http(f"{broker.admin}/readyz")
 
-    topic = Topic(cluster, partitions=8)
+    topic = Topic(cluster, "labels", partitions=8)
     topic.write(2000)
     cluster.wait_sealed()
     topic.check()
@@ -296,3 +305,6 @@ def test_status_check_fails_while_anything_is_wrong(start_cluster):
     cluster.brokers[2].kill()
     cluster.wait_for_trouble("broker 2 is down")
     assert "broker 2 is down" in weir("status", "--check", admin, succeeds=False)
+    # Off a terminal too, it says what it waits for.
+    said = weir("status", "--wait", "--timeout=4s", admin, succeeds=False)
+    assert "waiting: " in said and "not all is well after 4s" in said

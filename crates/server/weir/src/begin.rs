@@ -1,11 +1,8 @@
 //! `weir found` and `weir restore`: the two ways in which a cluster begins.
 
-use std::time::{Duration, UNIX_EPOCH};
-
 use anstream::println;
 use anyhow::Result;
 use bytesize::ByteSize;
-use indicatif::ProgressBar;
 use serde_json::json;
 use weir_archive::{ROLL_CALL_LASTS, rehearse_restore};
 use weir_broker::{IfRunning, Settings, still_running};
@@ -14,9 +11,8 @@ use weir_catalog::{ArchiveError, Catalog};
 use weir_types::{ShardId, Timestamp};
 
 use crate::config::ConfigArgs;
-
-/// The end of the year 9999.
-const LAST_PRINTABLE_MS: i64 = 253_402_300_799_999;
+use crate::progress::Progress;
+use crate::time::in_utc;
 
 #[derive(clap::Args)]
 pub struct FoundArgs {
@@ -59,9 +55,9 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     let RestoreArgs { config, brokers, dry_run, accept_data_loss, json } = args;
     let settings = config.settings()?;
     let (catalog, old) = if dry_run {
-        let _progress = spinner("reading the archive".into());
         let bucket = S3Bucket::new(&settings.bucket)?;
-        (rehearse_restore(&bucket, brokers).await?, OldCluster::find(&settings).await?)
+        let catalog = Progress::during("reading the archive", rehearse_restore(&bucket, brokers));
+        (catalog.await?, OldCluster::find(&settings).await?)
     } else if accept_data_loss {
         let old = OldCluster::find(&settings).await?;
         (restore_with_progress(&settings, brokers, IfRunning::EndIt).await?, old)
@@ -134,8 +130,7 @@ pub async fn restore_with_progress(
             format!("giving old brokers {seconds} s to answer, then reading the archive")
         }
     };
-    let _progress = spinner(doing);
-    weir_broker::restore(settings, brokers, if_running).await
+    Progress::during(&doing, weir_broker::restore(settings, brokers, if_running)).await
 }
 
 /// What producers need to know in order to send again.
@@ -147,16 +142,4 @@ pub fn print_shards(catalog: &Catalog) {
         }
     }
     println!("Later records may be lost. Send them again from the earliest of those times.");
-}
-
-fn in_utc(time: Timestamp) -> String {
-    let since_1970 = Duration::from_millis(time.0.clamp(0, LAST_PRINTABLE_MS) as u64);
-    humantime::format_rfc3339_millis(UNIX_EPOCH + since_1970).to_string()
-}
-
-/// It goes when it is dropped.
-fn spinner(message: String) -> ProgressBar {
-    let progress = ProgressBar::new_spinner().with_message(message);
-    progress.enable_steady_tick(Duration::from_millis(100));
-    progress
 }

@@ -4,8 +4,10 @@ use std::io::{IsTerminal, stderr};
 
 use tracing_subscriber::EnvFilter;
 
+pub const VARIABLE: &str = "WEIR_LOG";
+
 pub fn start(json: bool) {
-    let filter = EnvFilter::try_from_env("WEIR_LOG").unwrap_or_else(|_| "warn,weir=info".into());
+    let filter = EnvFilter::try_from_env(VARIABLE).unwrap_or_else(|_| "warn,weir=info".into());
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
     // It would report a closed standard error there, and panic.
     let logs = logs.log_internal_errors(false);

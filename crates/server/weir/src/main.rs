@@ -3,13 +3,14 @@
 //! | subcommands | where they live |
 //! |---|---|
 //! | `dev`, `revive`, `status`, `upgrade`, `verify` | the modules of those names |
+//! | `topic`, `group`, `user`, `acl`, `produce`, `consume` | `kafka` |
 //! | `found`, `restore` | `begin` |
 //! | `drain`, `add-shards`, `move` | `reshape` |
 //! | `resume`, `vouch` | `recover` |
 //! | `broker`, `settings`, `bucket`, `bench`, `null-broker` | other crates |
 //!
 //! They share `config`, which reads a broker's settings; `admin_client`, which calls its admin port;
-//! and `logging`.
+//! and `help`, `variables`, `logging`, `progress`, `table` and `time`.
 //!
 //! All printing uses `anstream`'s macros, which ignore a closed pipe where the standard ones panic.
 //! So a command whose reader has gone still does its work, and its exit status still tells how.
@@ -18,19 +19,25 @@ mod admin_client;
 mod begin;
 mod config;
 mod dev;
+mod help;
+mod kafka;
 mod logging;
+mod progress;
 mod recover;
 mod reshape;
 mod revive;
 mod status;
+mod table;
+mod time;
 mod upgrade;
+mod variables;
 mod verify;
 
 use std::process::ExitCode;
 
 use anstream::{eprintln, print};
 use anyhow::Result;
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 use weir_broker::settings_reference;
 
 #[global_allocator]
@@ -45,6 +52,24 @@ enum Command {
     /// Start a local bucket and a cluster, to try Weir or to test against it
     #[command(after_help = "Example:\n  weir dev --brokers 3 --set log.capacity=1GB")]
     Dev(dev::Args),
+    /// Write a record for each line of standard input
+    #[command(after_help = "Example:\n  weir produce scans --key-separator : < scans.txt")]
+    Produce(kafka::produce::Args),
+    /// Print a topic's records, one on each line
+    #[command(after_help = "Example:\n  weir consume scans --from 2h --follow")]
+    Consume(kafka::consume::Args),
+    /// Create, list, describe, alter, trim and delete topics
+    #[command(after_help = "Example:\n  weir topic create scans --partitions 100")]
+    Topic(kafka::topic::Args),
+    /// List consumer groups, show their lag, and advance or delete them
+    #[command(after_help = "Example:\n  weir group describe billing")]
+    Group(kafka::group::Args),
+    /// Create, list and delete users, and change their passwords
+    #[command(after_help = "Example:\n  weir user create van-17")]
+    User(kafka::user::Args),
+    /// Say what each user may do
+    #[command(after_help = "Example:\n  weir acl create van-17 --operation write --topic scans")]
+    Acl(kafka::acl::Args),
     /// Run one broker
     #[command(after_help = "Example:\n  weir broker --config /etc/weir/broker.toml")]
     Broker(config::ConfigArgs),
@@ -92,17 +117,22 @@ enum Command {
     /// Let a shard or the catalog that has lost its majority go on from its best survivor
     #[command(after_help = "Example:\n  weir revive --shard 4 --dry-run")]
     Revive(revive::Args),
-    /// Declare that a broker's disk is current, so that it stops waiting for a missing peer. Safe
-    /// only where `weir status` advises it, and the disk was neither replaced nor rolled back
+    /// Declare that a broker's disk is current, so that it stops waiting for a missing peer
+    ///
+    /// It is safe only where `weir status` advises it, and the disk was neither replaced nor rolled back.
     #[command(after_help = "Example:\n  weir vouch --broker 2")]
     Vouch(recover::VouchArgs),
+    /// Print a script with which a shell completes these commands
+    #[command(after_help = "Example:\n  weir completions bash > /etc/bash_completion.d/weir")]
+    Completions { shell: clap_complete::Shell },
 }
 
 fn main() -> ExitCode {
-    let command = Command::parse();
+    let arguments = help::with_grouped_commands(Command::command()).get_matches();
+    let command = Command::from_arg_matches(&arguments).unwrap_or_else(|error| error.exit());
     // A broker's settings say how it logs.
     if !matches!(command, Command::Broker(_)) {
-        logging::start(false);
+        start_logging(false);
     }
     #[allow(deprecated, reason = "it is how rustls 0.23 is told to use ring")]
     let _ = rustls::crypto::ring::default_provider().install_default();
@@ -119,9 +149,15 @@ fn main() -> ExitCode {
 fn run(command: Command) -> Result<()> {
     match command {
         Command::Dev(args) => block_on(dev::run(args)),
+        Command::Produce(args) => block_on(kafka::produce::run(args)),
+        Command::Consume(args) => block_on(kafka::consume::run(args)),
+        Command::Topic(args) => block_on(kafka::topic::run(args)),
+        Command::Group(args) => block_on(kafka::group::run(args)),
+        Command::User(args) => block_on(kafka::user::run(args)),
+        Command::Acl(args) => block_on(kafka::acl::run(args)),
         Command::Broker(args) => {
             let settings = args.settings()?;
-            logging::start(settings.logging.json);
+            start_logging(settings.logging.json);
             keep_freed_memory();
             weir_broker::run(&settings, BUILD)
         }
@@ -144,7 +180,16 @@ fn run(command: Command) -> Result<()> {
         Command::Resume(args) => block_on(recover::resume(args)),
         Command::Revive(args) => block_on(revive::run(args)),
         Command::Vouch(args) => block_on(recover::vouch(args)),
+        Command::Completions { shell } => {
+            help::print_completions(shell, Command::command());
+            Ok(())
+        }
     }
+}
+
+fn start_logging(json: bool) {
+    logging::start(json);
+    variables::warn_of_unknown(&Command::command());
 }
 
 /// A leader frees a whole range at a time, and fills as much again within seconds. Pages that went

@@ -8,6 +8,7 @@ use weir_broker::{Status, Vouch};
 use weir_types::{BrokerId, LogId, ShardId};
 
 use crate::admin_client::{Admin, AdminArgs};
+use crate::progress::Progress;
 
 #[derive(clap::Args)]
 pub struct VouchArgs {
@@ -50,13 +51,12 @@ pub async fn vouch(args: VouchArgs) -> Result<()> {
 }
 
 async fn wait_until(admin: &Admin, holds: impl Fn(&Status) -> bool) -> Result<()> {
-    let progress = indicatif::ProgressBar::new_spinner().with_message("waiting for the archive");
+    let mut progress = Progress::new();
     for _ in 0..600 {
         if holds(&admin.status().await?) {
-            progress.finish_and_clear();
             return Ok(());
         }
-        progress.tick();
+        progress.say("waiting for the archive".into());
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
     bail!("the change is accepted, but not in effect after a minute; `weir status` says why")

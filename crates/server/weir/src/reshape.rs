@@ -10,6 +10,7 @@ use weir_broker::{AddShards, Drain, MovePartition, Status};
 use weir_types::{BrokerId, ShardId};
 
 use crate::admin_client::{Admin, AdminArgs};
+use crate::progress::Progress;
 
 #[derive(clap::Args)]
 pub struct DrainArgs {
@@ -128,15 +129,14 @@ impl Watch {
             println!("Accepted. `weir status` shows how far it has come.");
             return Ok(false);
         }
-        let progress = indicatif::ProgressBar::new_spinner();
+        let mut progress = Progress::new();
         loop {
             let status = admin.status().await?;
             let Some(left) = left(&status) else { break };
             let trouble = status.troubles.first().map(|it| format!(" ({it})")).unwrap_or_default();
-            progress.set_message(format!("{left}{trouble}"));
+            progress.say(format!("{left}{trouble}"));
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
-        progress.finish_and_clear();
         Ok(true)
     }
 }

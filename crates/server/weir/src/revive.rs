@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 use anstream::println;
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
-use indicatif::ProgressBar;
 use weir_broker::{CopyStatus, LogStatus, Revive, Status, Survivors};
 use weir_node::{Advice, Remedy};
 use weir_types::{BrokerId, Incarnation, LogId, ShardId};
 
 use crate::admin_client::{Admin, AdminArgs};
+use crate::progress::Progress;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A revival that no broker is working on, or that keeps failing, is waited for this long.
@@ -192,14 +192,14 @@ async fn revive(admin: &Admin, status: &Status, target: Target, from: BrokerId) 
     let order = Revive { shard: target.0, incarnation, broker: Some(from) };
     survivor.post("revive", &order).await?;
 
-    let progress = ProgressBar::new_spinner().with_message(format!("reviving {target}"));
+    let mut progress = Progress::new();
     let mut moved_at = Instant::now();
     loop {
         // The broker that was asked first must have heard too, since the next target starts there.
         let status = admin.status().await?;
         let (log, now_in) = target.of(&status)?;
         if log.leader.is_some() {
-            progress.finish_and_clear();
+            progress.clear();
             match (now_in > incarnation, target.0) {
                 (true, Some(id)) => {
                     println!("Shard {id} serves again, past a hole in each partition.")
@@ -229,7 +229,7 @@ async fn revive(admin: &Admin, status: &Status, target: Target, from: BrokerId) 
             "{target} is not revived after a minute: {why}. Broker {from} goes on trying; to call \
              that off, restart it"
         );
-        progress.tick();
+        progress.say(format!("reviving {target}"));
         tokio::time::sleep(LOOK_EVERY).await;
     }
 }

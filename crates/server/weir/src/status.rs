@@ -1,16 +1,16 @@
 //! `weir status`: a broker's `/v1/status`, as tables.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anstream::println;
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use indicatif::ProgressBar;
 use weir_broker::{BrokerStatus, LogStatus, Status};
 use weir_types::BrokerId;
 
 use crate::admin_client::{AdminArgs, NotAdmitted};
+use crate::progress::Progress;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -21,14 +21,20 @@ pub struct Args {
     /// First wait until all is well, as between the restarts of an upgrade
     #[arg(long)]
     wait: bool,
+    /// Wait no longer than this, and then exit with an error
+    #[arg(long, requires = "wait", default_value = "30m", value_parser = humantime::parse_duration)]
+    timeout: Duration,
     /// Exit with an error if anything is wrong, or any replica is not in sync
     #[arg(long)]
     check: bool,
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let status =
-        if args.wait { until_well(&args.admin).await? } else { args.admin.reach().await?.1 };
+    let status = if args.wait {
+        until_well(&args.admin, args.timeout).await?
+    } else {
+        args.admin.reach().await?.1
+    };
     if args.json {
         println!("{}", serde_json::to_string_pretty(&status)?);
     } else {
@@ -36,6 +42,8 @@ pub async fn run(args: Args) -> Result<()> {
         print_logs(&status);
         print_troubles(&status);
     }
+    let waited = humantime::format_duration(args.timeout);
+    ensure!(!args.wait || is_well(&status), "not all is well after {waited}; see the status");
     ensure!(!args.check || is_well(&status), "not all is well; see what the status says");
     Ok(())
 }
@@ -44,20 +52,20 @@ fn is_well(status: &Status) -> bool {
     status.is_whole() && status.troubles.is_empty()
 }
 
-async fn until_well(admin: &AdminArgs) -> Result<Status> {
-    let progress = ProgressBar::new_spinner();
+/// When the time is up, it returns what it last saw.
+async fn until_well(admin: &AdminArgs, timeout: Duration) -> Result<Status> {
+    let (began, mut progress) = (Instant::now(), Progress::new());
     loop {
-        progress.set_message(match admin.reach().await {
-            Ok((_, status)) if is_well(&status) => {
-                progress.finish_and_clear();
-                return Ok(status);
-            }
-            Ok((_, status)) => {
+        let state = match admin.reach().await.map(|(_, status)| status) {
+            Ok(status) if is_well(&status) => return Ok(status),
+            Err(error) if error.is::<NotAdmitted>() => return Err(error),
+            last if began.elapsed() >= timeout => return last,
+            Ok(status) => {
                 status.troubles.into_iter().next().unwrap_or("replicas are catching up".into())
             }
-            Err(error) if error.is::<NotAdmitted>() => return Err(error),
             Err(error) => error.to_string(),
-        });
+        };
+        progress.say(format!("waiting: {state}"));
         tokio::time::sleep(Duration::from_millis(250)).await;
     }
 }

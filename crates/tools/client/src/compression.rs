@@ -1,5 +1,4 @@
-//! Kafka's four codecs. The bench only ever unpacks what it packed, so a batch that inflates past
-//! the bound is damaged.
+//! Kafka's four codecs. Weir takes no batch that inflates past the bound, so one that does is damaged.
 
 use std::cell::RefCell;
 use std::io::{self, Read, Write};
@@ -7,6 +6,8 @@ use std::io::{self, Read, Write};
 use serde::{Deserialize, Serialize};
 use zstd::bulk::Compressor;
 use zstd::zstd_safe::{DCtx, ResetDirective};
+
+use crate::primitives::Input;
 
 const MAX_UNPACKED_BYTES: usize = 64 << 20;
 
@@ -17,7 +18,7 @@ thread_local! {
 }
 
 /// Numbered as in a batch's attributes.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "lowercase")]
 pub enum Compression {
     None = 0,
@@ -55,10 +56,7 @@ impl Compression {
         match self {
             Self::None => return Ok(packed),
             Self::Gzip => flate2::read::GzDecoder::new(packed).take(bound).read_to_end(scratch)?,
-            Self::Snappy => {
-                scratch.resize(snap::raw::decompress_len(packed)?.min(MAX_UNPACKED_BYTES), 0);
-                snap::raw::Decoder::new().decompress(packed, scratch)?
-            }
+            Self::Snappy => unpack_snappy(packed, scratch)?,
             Self::Lz4 => {
                 lz4_flex::frame::FrameDecoder::new(packed).take(bound).read_to_end(scratch)?
             }
@@ -69,5 +67,36 @@ impl Compression {
             })?,
         };
         Ok(scratch)
+    }
+}
+
+/// Java's clients send a header and a series of blocks. The others send one bare block.
+fn unpack_snappy(packed: &[u8], plain: &mut Vec<u8>) -> io::Result<usize> {
+    let mut unpack = |block| {
+        let start = plain.len();
+        plain.resize((start + snap::raw::decompress_len(block)?).min(MAX_UNPACKED_BYTES), 0);
+        Ok(snap::raw::Decoder::new().decompress(block, &mut plain[start..])?)
+    };
+    match packed.strip_prefix(b"\x82SNAPPY\0").and_then(|versions| versions.get(8..)) {
+        Some(blocks) => {
+            let mut blocks = Input(blocks);
+            std::iter::from_fn(|| blocks.frame()).map(unpack).sum()
+        }
+        None => unpack(packed),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::primitives::put_frame;
+
+    #[test]
+    fn snappy_is_read_in_the_blocks_that_java_sends() {
+        let mut packed = b"\x82SNAPPY\0\0\0\0\x01\0\0\0\x01".to_vec();
+        for block in [b"one ", b"two."] {
+            put_frame(&mut packed, |out| Compression::Snappy.pack(block, out)).unwrap();
+        }
+        assert_eq!(Compression::Snappy.unpack(&packed, &mut Vec::new()).unwrap(), b"one two.");
     }
 }

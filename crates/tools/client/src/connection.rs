@@ -81,6 +81,7 @@ impl Connection {
             ApiKey::DeleteTopics => 5,
             ApiKey::InitProducerId => 4,
             ApiKey::FindCoordinator => 3,
+            ApiKey::DescribeGroups => 5,
             ApiKey::LeaveGroup => 2,
             _ => R::VERSIONS.max,
         };

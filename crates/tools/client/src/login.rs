@@ -11,6 +11,7 @@ use rand::distr::{Alphanumeric, SampleString};
 use ring::{digest, hmac, pbkdf2};
 
 use crate::Connection;
+use crate::refusal::Final;
 
 /// Kafka's bounds. With fewer, whoever poses as a broker could guess at the password cheaply.
 const ITERATIONS: std::ops::RangeInclusive<u32> = 4096..=16384;
@@ -27,11 +28,6 @@ pub struct Login {
     pub password: String,
     pub mechanism: Mechanism,
 }
-
-/// Asking again would not help.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub(crate) struct LoginRefused(String);
 
 impl Mechanism {
     pub const ALL: [Self; 3] = [Self::ScramSha256, Self::ScramSha512, Self::Plain];
@@ -71,21 +67,21 @@ impl Login {
         let name = self.mechanism.name();
         if connection.version::<SaslHandshakeRequest>().is_err() {
             let advice = "this cluster has no logins; give no password";
-            return Err(LoginRefused(advice.into()).into());
+            return Err(Final(advice.into()).into());
         }
         let offer = SaslHandshakeRequest::default().with_mechanism(name.into());
         let answer = connection.call(&offer).await?;
         let offered = Vec::from_iter(answer.mechanisms.iter().map(|it| it.as_str())).join(" or ");
         let advice = format!("the broker does not take {name}; give --mechanism {offered}");
-        ensure!(answer.error_code == 0, LoginRefused(advice));
+        ensure!(answer.error_code == 0, Final(advice));
         if self.mechanism == Mechanism::Plain {
             return self.say(connection, self.plain_token()).await.map(drop);
         }
         let nonce = Alphanumeric.sample_string(&mut rand::rng(), 32);
         let challenge = self.say(connection, format!("n,,{}", self.hello(&nonce))).await?;
         let (proof, expected) = (self.prove(&nonce, str::from_utf8(&challenge)?))
-            .context(LoginRefused("the broker's SCRAM challenge is malformed or weak".into()))?;
-        let impostor = LoginRefused("the broker could not prove that it knows this user".into());
+            .context(Final("the broker's SCRAM challenge is malformed or weak".into()))?;
+        let impostor = Final("the broker could not prove that it knows this user".into());
         ensure!(self.say(connection, proof).await? == expected, impostor);
         Ok(())
     }
@@ -95,7 +91,7 @@ impl Login {
         let answer = connection.call(&request).await?;
         let (user, name) = (&self.user, self.mechanism.name());
         let advice = format!("{user} cannot log in with {name}; check --user and the password");
-        ensure!(answer.error_code == 0, LoginRefused(advice));
+        ensure!(answer.error_code == 0, Final(advice));
         Ok(answer.auth_bytes)
     }
 

@@ -33,11 +33,14 @@ impl Overrides {
         Ok(overrides)
     }
 
-    /// `WEIR_LOG_CAPACITY` sets `log.capacity`. Other programs may have variables of this form too,
-    /// so those that name no setting are left alone.
+    /// Each setting's variable, with its key: `WEIR_LOG_CAPACITY` sets `log.capacity`.
+    pub fn variables() -> impl Iterator<Item = (String, String)> {
+        let variable = |key: &str| format!("WEIR_{}", key.to_uppercase().replace('.', "_"));
+        known_keys().into_iter().map(move |key| (variable(&key), key))
+    }
+
     pub fn apply_environment(&mut self) -> Result<()> {
-        for key in known_keys() {
-            let variable = format!("WEIR_{}", key.to_uppercase().replace('.', "_"));
+        for (variable, key) in Self::variables() {
             if let Ok(text) = std::env::var(&variable) {
                 self.set_text(&key, &text).with_context(|| format!("in {variable}"))?;
             }

@@ -87,12 +87,18 @@ async fn serve(args: &Args, layout: &Layout, children: &mut Children) -> Result<
     let status = wait_until_ready(&brokers, secret_file, children).await?;
 
     let bootstrap = brokers.iter().map(|broker| &*broker.kafka).collect::<Vec<_>>().join(",");
-    let secret_file = secret_file.map(Path::to_owned);
-    let cluster = ClusterFile { bootstrap, bucket, brokers, secret_file };
+    let cluster = ClusterFile {
+        bootstrap,
+        bucket,
+        brokers,
+        secret_file: secret_file.map(Path::to_owned),
+        admin_password_file: settings[0].auth.admin_password_file.clone(),
+        certificate: settings[0].tls.certificate.clone(),
+    };
     cluster.write(&layout.dir)?;
     welcome(&cluster, &status, layout);
     if settings[0].auth.secret_file.is_some() || settings[0].tls.key.is_some() {
-        println!("It is secured, so clients need the settings in docs/security.md as well.");
+        println!("It is secured, so other clients need the settings in docs/security.md as well.");
     }
     loop {
         if let Err(death) = children.expect_alive() {
@@ -193,27 +199,27 @@ async fn wait_until_ready(
 }
 
 fn welcome(cluster: &ClusterFile, status: &Status, layout: &Layout) {
-    let ClusterFile { bootstrap, brokers, secret_file, .. } = cluster;
-    let login = secret_file.as_ref().map(|file| format!(" --secret-file {}", file.display()));
-    let login = login.unwrap_or_default();
-    let first = &brokers[0];
+    let ClusterFile { bootstrap, brokers, .. } = cluster;
     let dir = layout.dir.display();
+    // The folder tells a command the ports and the secrets, from wherever it is run.
+    let this = format!("--dir {dir}");
     println!(
         "Weir is ready: {} brokers and {} shards, in {dir}.\n",
         brokers.len(),
         status.shards.len()
     );
     println!("  bootstrap  {bootstrap}");
-    println!("  produce    echo hello | kcat -b {} -P -t scans", first.kafka);
-    println!("  consume    kcat -b {} -C -t scans -e", first.kafka);
-    println!("  watch      {}  (in a browser)", first.admin);
-    println!("  look       weir status --admin {}{login}", first.admin);
+    println!("  produce    echo hello | weir produce scans {this}");
+    println!("  consume    weir consume scans {this}");
+    println!("  or         kcat -b {} -C -t scans -e  (any Kafka client)", brokers[0].kafka);
+    println!("  watch      {}  (in a browser)", brokers[0].admin);
+    println!("  look       weir status {this}");
     if let [_, _, .., last] = &brokers[..] {
         println!("  break      kill -9 {}  (broker {}; the others carry on)", last.pid, last.id);
     }
     println!("  logs       {}\n", layout.log("*").display());
     if !status.writable {
-        println!("It is read-only until: weir resume --admin {}{login}\n", first.admin);
+        println!("It is read-only until: weir resume {this}\n");
     }
     println!("Topics are created on first use. Ctrl-C stops it, and keeps the data.");
 }

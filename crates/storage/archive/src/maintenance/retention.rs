@@ -104,9 +104,10 @@ impl Trimmer<'_> {
         Some(format!(
             "partition {index} of {topic} expires nothing from offset {offset} on, as that record is \
              dated {hours} hours ahead{others}; copy it if you need it, delete it with \
-             kafka-delete-records.sh and the offset {}, and check the topic's \
+             `weir topic trim {topic} --partition {index} --before {next}`, or with \
+             kafka-delete-records.sh and the offset {next}, and check the topic's \
              message.timestamp.after.max.ms",
-            offset.next()
+            next = offset.next()
         ))
     }
 

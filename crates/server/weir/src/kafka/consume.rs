@@ -1,0 +1,118 @@
+//! `weir consume`: a line of standard output for each record.
+//!
+//! Invariant: with a group, an offset is committed only after its record has been written out.
+
+use std::io::{ErrorKind, Write, stdout};
+
+use anstream::eprintln;
+use anyhow::{Result, ensure};
+use weir_client::{Client, Consumer, Offsets, Partition, Position, Record};
+
+use super::connecting::ClientArgs;
+use super::json_record::JsonRecord;
+use super::position;
+use crate::table::counted;
+
+#[derive(clap::Args)]
+pub struct Args {
+    topic: String,
+    /// `start`, `end`, an offset, -N for each partition's last N, a time such as 2027-01-31T08:00:00Z, or an age such as 2h
+    #[arg(long, value_name = "WHERE", default_value = "start", value_parser = position, allow_negative_numbers = true)]
+    from: Position,
+    /// Stop before this, which is written likewise
+    #[arg(long, value_name = "WHERE", default_value = "end", value_parser = position, allow_negative_numbers = true)]
+    until: Position,
+    /// Do not stop at the end, but wait for more
+    #[arg(long, short, conflicts_with = "until")]
+    follow: bool,
+    /// Stop after so many records
+    #[arg(long, short = 'n')]
+    count: Option<usize>,
+    /// [default: all]
+    #[arg(long, short, value_delimiter = ',')]
+    partition: Vec<i32>,
+    /// Go on from this group's offsets where it has any, and commit. It must have no members
+    #[arg(long, short)]
+    group: Option<String>,
+    /// Print each key, and this between it and its value
+    #[arg(long, value_name = "TEXT")]
+    key_separator: Option<String>,
+    /// Print all of each record, as a line of JSON
+    #[arg(long, conflicts_with = "key_separator")]
+    json: bool,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let client = args.client.connect().await?;
+    let mut consumer = args.consumer(&client).await?;
+    let mut left = args.count.unwrap_or(usize::MAX);
+    while left > 0
+        && let Some(mut records) = consumer.poll().await?
+    {
+        if consumer.missed > 0 {
+            let missed = counted(std::mem::take(&mut consumer.missed), "offset");
+            eprintln!("weir: skipped {missed}, whose records have been deleted");
+        }
+        records.truncate(left);
+        left -= records.len();
+        let (mut lines, mut read) = (Vec::new(), Offsets::new());
+        for (partition, offset, record) in records {
+            read.insert(partition.clone(), offset + 1);
+            args.format(&mut lines, partition, offset, record)?;
+        }
+        // Not through `anstream`, which would take escape sequences out of the records.
+        match stdout().write_all(&lines) {
+            Err(error) if error.kind() == ErrorKind::BrokenPipe => return Ok(()),
+            outcome => outcome?,
+        }
+        if let Some(group) = args.group.as_ref().filter(|_| !read.is_empty()) {
+            client.commit(group, &read).await?;
+        }
+    }
+    Ok(())
+}
+
+impl Args {
+    async fn consumer<'a>(&self, client: &'a Client) -> Result<Consumer<'a>> {
+        let partitions = client.topic(&self.topic).await?.select(&self.partition)?;
+        let mut starts = client.offsets(&partitions, self.from).await?;
+        if let Some(name) = &self.group {
+            let is_idle = client.group(name).await?.is_none_or(|group| group.members.is_empty());
+            ensure!(is_idle, "{name} has members; stop them, or read without --group");
+            let mut committed = client.committed(name).await?;
+            committed.retain(|partition, _| starts.contains_key(partition));
+            starts.extend(committed);
+        }
+        if self.follow {
+            return Ok(Consumer::new(client, starts, Offsets::new()));
+        }
+        let mut ends = client.offsets(&partitions, Position::End).await?;
+        if self.until != Position::End {
+            let until = client.offsets(&partitions, self.until).await?;
+            ends.values_mut().zip(until.values()).for_each(|(end, &until)| *end = until.min(*end));
+        }
+        Ok(Consumer::new(client, starts, ends))
+    }
+
+    fn format(
+        &self,
+        out: &mut Vec<u8>,
+        partition: Partition,
+        offset: i64,
+        record: Record,
+    ) -> Result<()> {
+        if self.json {
+            serde_json::to_writer(&mut *out, &JsonRecord::new(partition, offset, record))?;
+        } else {
+            if let Some(separator) = &self.key_separator {
+                out.extend(record.key.unwrap_or_default());
+                out.extend(separator.as_bytes());
+            }
+            out.extend(record.value.unwrap_or_default());
+        }
+        out.push(b'\n');
+        Ok(())
+    }
+}

@@ -1,0 +1,91 @@
+//! `weir user`.
+
+use std::io::{IsTerminal, read_to_string, stdin};
+
+use anstream::eprintln;
+use anyhow::{Context, Result, ensure};
+use rpassword::prompt_password;
+
+use super::connecting::ClientArgs;
+use super::{note_if_none, report};
+use crate::table::{commas, counted, print_json, print_table};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+    /// Report in JSON
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(flatten)]
+    client: ClientArgs,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Create a user. Its password is asked for, or read from standard input
+    #[command(after_help = "Example:\n  weir user create van-17 < password")]
+    Create { name: String },
+    /// Change a user's password, likewise. Its open connections stay open
+    #[command(after_help = "Example:\n  weir user set-password van-17 < password")]
+    SetPassword { name: String },
+    /// List the users. `admin` is not among them: its password is in the brokers' file
+    #[command(after_help = "Example:\n  weir user list")]
+    List,
+    /// Delete a user, and close its connections. Its ACLs stay
+    #[command(after_help = "Example:\n  weir user delete van-17")]
+    Delete { name: String },
+}
+
+pub async fn run(Args { command, json, client }: Args) -> Result<()> {
+    let client = client.connect().await?;
+    let existing = async |name: &str| {
+        let user = client.users(Some(name)).await?.pop();
+        user.with_context(|| format!("there is no user {name}; see `weir user list`"))
+    };
+    match command {
+        Command::Create { name } => {
+            let is_new = client.users(Some(&name)).await?.is_empty();
+            ensure!(is_new, "{name} exists; change it with `weir user set-password`");
+            client.set_password(&name, &new_password()?).await?;
+            report(json, "User", &name, "created")
+        }
+        Command::SetPassword { name } => {
+            existing(&name).await?;
+            client.set_password(&name, &new_password()?).await?;
+            report(json, "User", &name, "given a new password")
+        }
+        Command::List if json => print_json(&client.users(None).await?),
+        Command::List => {
+            let users = client.users(None).await?;
+            note_if_none(&users, "users");
+            let rows = users.into_iter().map(|user| [user.name, commas(user.mechanisms)]);
+            print_table(["USER", "MECHANISMS"], rows);
+            Ok(())
+        }
+        Command::Delete { name } => {
+            let (user, acls) = (existing(&name).await?, client.acls(Some(&name)).await?);
+            client.delete_user(&user).await?;
+            if !acls.is_empty() {
+                let left = counted(acls.len(), "ACL");
+                eprintln!(
+                    "A new user of that name would have its {left}: `weir acl delete {name}`."
+                );
+            }
+            report(json, "User", &name, "deleted")
+        }
+    }
+}
+
+fn new_password() -> Result<String> {
+    let password = if stdin().is_terminal() {
+        let password = prompt_password("New password: ")?;
+        ensure!(password == prompt_password("Again: ")?, "the two differ; try again");
+        password
+    } else {
+        read_to_string(stdin())?
+    };
+    let password = password.trim();
+    ensure!(!password.is_empty(), "the password is empty; give one on standard input");
+    Ok(password.into())
+}

@@ -1,0 +1,122 @@
+//! Sends a request to the broker that it is for, and tries again for as long as that may help.
+//!
+//! Invariant: after any failure nothing is believed about who leads what, and the next try begins
+//! at another broker. So one that is paused or cut off costs time, and never the command.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use futures::future::select_ok;
+use kafka_protocol::messages::BrokerId;
+use kafka_protocol::protocol::Request;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::refusal::is_final;
+use crate::{Address, Connection, Dialer, Partition};
+
+const ANSWER_WITHIN: Duration = Duration::from_secs(10);
+/// For the brokers, so that their reason arrives before the client has given up.
+pub(crate) const WORK_WITHIN_MS: i32 = 8_000;
+/// A broker has this long to answer a greeting before the next one is dialled as well.
+const HEAD_START: Duration = Duration::from_millis(250);
+const BACK_OFF: Duration = Duration::from_millis(100);
+
+pub struct Client {
+    dialer: Dialer,
+    patience: Duration,
+    pub(crate) known: RefCell<Known>,
+}
+
+#[derive(Default)]
+pub(crate) struct Known {
+    /// Whom to ask what any broker can answer, in this order.
+    pub candidates: Vec<Address>,
+    pub brokers: BTreeMap<BrokerId, Address>,
+    pub leaders: BTreeMap<Partition, BrokerId>,
+    responsive: Option<Address>,
+    idle: BTreeMap<Address, Connection>,
+}
+
+impl Client {
+    /// Fails at once if no broker answers. From then on, each request is tried for `patience`.
+    pub async fn connect(dialer: Dialer, bootstrap: &str, patience: Duration) -> Result<Self> {
+        let candidates = Address::of_bootstrap(bootstrap)?;
+        let known = RefCell::new(Known { candidates, ..Known::default() });
+        let client = Self { dialer, patience, known };
+        client.learn_brokers().await?;
+        Ok(client)
+    }
+
+    /// Repeats `attempt`, which is told whether an earlier one may have taken effect.
+    pub(crate) async fn persist<T>(
+        &self,
+        mut attempt: impl AsyncFnMut(bool) -> Result<T>,
+    ) -> Result<T> {
+        let (deadline, mut is_retry) = (Instant::now() + self.patience, false);
+        loop {
+            match attempt(is_retry).await {
+                Err(error) if !is_final(&error) && Instant::now() < deadline => self.doubt(),
+                outcome => return outcome,
+            }
+            is_retry = true;
+            sleep(BACK_OFF).await;
+        }
+    }
+
+    fn doubt(&self) {
+        let known = &mut *self.known.borrow_mut();
+        let asked = known.responsive.take();
+        let asked = known.candidates.iter().position(|it| Some(it) == asked.as_ref());
+        known.candidates.rotate_left(asked.map_or(0, |at| at + 1));
+        known.leaders.clear();
+    }
+
+    pub(crate) async fn call_any<R: Request>(&self, request: &R) -> Result<R::Response> {
+        self.call(&self.responsive().await?, request).await
+    }
+
+    pub(crate) async fn call<R: Request>(&self, to: &Address, request: &R) -> Result<R::Response> {
+        let mut connection = self.connection(to).await?;
+        let response = promptly(to, connection.call(request)).await?;
+        self.known.borrow_mut().idle.insert(to.clone(), connection);
+        Ok(response)
+    }
+
+    pub(crate) async fn serves<R: Request>(&self, at: &Address) -> Result<bool> {
+        let connection = self.connection(at).await?;
+        let serves = connection.version::<R>().is_ok();
+        self.known.borrow_mut().idle.insert(at.clone(), connection);
+        Ok(serves)
+    }
+
+    async fn connection(&self, to: &Address) -> Result<Connection> {
+        let idle = self.known.borrow_mut().idle.remove(to);
+        match idle {
+            Some(connection) => Ok(connection),
+            None => promptly(to, self.dialer.connect(to)).await,
+        }
+    }
+
+    pub(crate) async fn responsive(&self) -> Result<Address> {
+        if let Some(responsive) = &self.known.borrow().responsive {
+            return Ok(responsive.clone());
+        }
+        let candidates = self.known.borrow().candidates.clone();
+        let dial = async |(place, address): (u32, Address)| {
+            sleep(HEAD_START * place).await;
+            let connection = promptly(&address, self.dialer.connect(&address)).await?;
+            anyhow::Ok((address, connection))
+        };
+        let dials = (0..).zip(candidates).map(|candidate| Box::pin(dial(candidate)));
+        let ((address, connection), _) = select_ok(dials).await?;
+        let known = &mut *self.known.borrow_mut();
+        known.idle.insert(address.clone(), connection);
+        Ok(known.responsive.insert(address).clone())
+    }
+}
+
+async fn promptly<T>(to: &Address, call: impl Future<Output = Result<T>>) -> Result<T> {
+    timeout(ANSWER_WITHIN, call).await.map_err(|_| anyhow!("{to} does not answer"))?
+}

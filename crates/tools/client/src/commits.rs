@@ -1,0 +1,79 @@
+//! A group's committed offsets, as a tool sees them: it is no member, so it may change them only
+//! while there is none.
+
+use anyhow::{Context, Result};
+use kafka_protocol::messages::offset_commit_request::{
+    OffsetCommitRequestPartition, OffsetCommitRequestTopic,
+};
+use kafka_protocol::messages::offset_delete_request::{
+    OffsetDeleteRequestPartition, OffsetDeleteRequestTopic,
+};
+use kafka_protocol::messages::{OffsetCommitRequest, OffsetDeleteRequest, OffsetFetchRequest};
+
+use crate::groups::group_id;
+use crate::metadata::by_topic;
+use crate::refusal::check;
+use crate::{Client, Offsets, Partition};
+
+impl Client {
+    pub async fn committed(&self, group: &str) -> Result<Offsets> {
+        let request =
+            OffsetFetchRequest::default().with_group_id(group_id(group)).with_topics(None);
+        self.persist(async |_| {
+            let response = self.call(&self.coordinator(group).await?, &request).await?;
+            check(response.error_code)?;
+            let mut offsets = Offsets::new();
+            for topic in response.topics {
+                for it in topic.partitions {
+                    check(it.error_code)?;
+                    let partition = Partition::new(&topic.name, it.partition_index);
+                    offsets.insert(partition, it.committed_offset);
+                }
+            }
+            offsets.retain(|_, offset| *offset >= 0);
+            Ok(offsets)
+        })
+        .await
+    }
+
+    pub async fn commit(&self, group: &str, offsets: &Offsets) -> Result<()> {
+        let entry = |index, &offset| {
+            OffsetCommitRequestPartition::default()
+                .with_partition_index(index)
+                .with_committed_offset(offset)
+        };
+        let topics = by_topic(offsets, entry).map(|(name, partitions)| {
+            OffsetCommitRequestTopic::default().with_name(name).with_partitions(partitions)
+        });
+        let request = OffsetCommitRequest::default()
+            .with_group_id(group_id(group))
+            .with_topics(topics.collect());
+        self.persist(async |_| {
+            for topic in self.call(&self.coordinator(group).await?, &request).await?.topics {
+                for it in topic.partitions {
+                    let partition = Partition::new(&topic.name, it.partition_index);
+                    check(it.error_code).with_context(|| format!("cannot commit {partition}"))?;
+                }
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    pub async fn delete_commits(&self, group: &str, partitions: &[Partition]) -> Result<()> {
+        let entry = |index, ()| OffsetDeleteRequestPartition::default().with_partition_index(index);
+        let topics = by_topic(partitions.iter().map(|it| (it, ())), entry).map(|(name, it)| {
+            OffsetDeleteRequestTopic::default().with_name(name).with_partitions(it)
+        });
+        let request = OffsetDeleteRequest::default()
+            .with_group_id(group_id(group))
+            .with_topics(topics.collect());
+        self.persist(async |_| {
+            let response = self.call(&self.coordinator(group).await?, &request).await?;
+            let results = response.topics.iter().flat_map(|topic| &topic.partitions);
+            let mut codes = results.map(|it| it.error_code).chain([response.error_code]);
+            Ok(codes.try_for_each(check)?)
+        })
+        .await
+    }
+}

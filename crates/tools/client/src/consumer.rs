@@ -1,0 +1,119 @@
+//! Reads partitions from their leaders. It joins no group.
+//!
+//! Invariant: a position moves only past what `poll` has returned, or what holds no record.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use futures::future::try_join_all;
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::FetchRequest;
+use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
+use rand::seq::SliceRandom;
+
+use crate::metadata::by_topic;
+use crate::record::{Batch, decode};
+use crate::refusal::{Final, check};
+use crate::{Client, Offsets, Partition, Position, Record};
+
+const BYTES_OF_A_PARTITION: i32 = 1 << 20;
+const BYTES_OF_A_BROKER: i32 = 8 << 20;
+const WAIT_MS: i32 = 250;
+
+pub struct Consumer<'a> {
+    client: &'a Client,
+    pub positions: Offsets,
+    /// Where to stop. A partition that is not here is read for ever.
+    ends: Offsets,
+    /// Offsets that were deleted before they could be read.
+    pub missed: i64,
+    is_caught_up: bool,
+}
+
+impl<'a> Consumer<'a> {
+    pub fn new(client: &'a Client, positions: Offsets, ends: Offsets) -> Self {
+        Self { client, positions, ends, missed: 0, is_caught_up: false }
+    }
+
+    /// The next records with their offsets, which may be none. `None` once all ends are reached.
+    pub async fn poll(&mut self) -> Result<Option<Vec<(Partition, i64, Record)>>> {
+        if self.unfinished().next().is_none() {
+            return Ok(None);
+        }
+        let mut records = Vec::new();
+        for (partition, batches) in self.client.persist(async |_| self.fetch().await).await? {
+            let Some(batches) = batches else {
+                self.skip_what_is_gone(partition).await?;
+                continue;
+            };
+            let end = self.ends.get(&partition).copied().unwrap_or(i64::MAX);
+            let Some(position) = self.positions.get_mut(&partition) else { continue };
+            for batch in batches {
+                let wanted =
+                    batch.records.into_iter().filter(|it| (*position..end).contains(&it.0));
+                records.extend(wanted.map(|(offset, record)| (partition.clone(), offset, record)));
+                *position = batch.end.min(end).max(*position);
+            }
+        }
+        self.is_caught_up = records.is_empty();
+        Ok(Some(records))
+    }
+
+    fn unfinished(&self) -> impl Iterator<Item = (&Partition, &i64)> {
+        self.positions.iter().filter(|(it, at)| self.ends.get(it).is_none_or(|end| *at < end))
+    }
+
+    /// `None` for a partition that does not have the offset.
+    async fn fetch(&self) -> Result<BTreeMap<Partition, Option<Vec<Batch>>>> {
+        let entry = |index, &offset| {
+            FetchPartition::default()
+                .with_partition(index)
+                .with_fetch_offset(offset)
+                .with_partition_max_bytes(BYTES_OF_A_PARTITION)
+        };
+        let ask = async |(leader, mut positions): (_, Vec<_>)| {
+            // A response fills from the front, so in one order the last would starve.
+            positions.shuffle(&mut rand::rng());
+            let topics = by_topic(positions, entry)
+                .map(|(name, it)| FetchTopic::default().with_topic(name).with_partitions(it));
+            let request = FetchRequest::default()
+                // A broker with nothing new must not hold up one that has a backlog.
+                .with_max_wait_ms(if self.is_caught_up { WAIT_MS } else { 0 })
+                .with_min_bytes(1)
+                .with_max_bytes(BYTES_OF_A_BROKER)
+                .with_topics(topics.collect());
+            self.client.call(&leader, &request).await
+        };
+        let (asked, mut fetched) =
+            (self.client.by_leader(self.unfinished()).await?, BTreeMap::new());
+        for response in try_join_all(asked.into_iter().map(ask)).await? {
+            check(response.error_code)?;
+            for topic in response.responses {
+                for it in topic.partitions {
+                    let partition = Partition::new(&topic.topic, it.partition_index);
+                    let batches = match check(it.error_code) {
+                        Err(refusal) if refusal.code == ResponseError::OffsetOutOfRange => None,
+                        outcome => {
+                            outcome.with_context(|| format!("cannot read {partition}"))?;
+                            let batches = decode(&it.records.unwrap_or_default());
+                            Some(batches.with_context(|| format!("{partition} came damaged"))?)
+                        }
+                    };
+                    fetched.insert(partition, batches);
+                }
+            }
+        }
+        Ok(fetched)
+    }
+
+    async fn skip_what_is_gone(&mut self, partition: Partition) -> Result<()> {
+        let starts = self.client.offsets(std::slice::from_ref(&partition), Position::Start).await?;
+        let position = self.positions.entry(partition.clone()).or_default();
+        let Some(&start) = starts.get(&partition).filter(|&start| start > position) else {
+            let advice = format!("{partition} has no offset {position}; see `weir topic describe`");
+            return Err(Final(advice).into());
+        };
+        self.missed += start - std::mem::replace(position, start);
+        Ok(())
+    }
+}

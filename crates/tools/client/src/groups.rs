@@ -1,0 +1,167 @@
+//! Consumer groups and their members, of the classic protocol and of the newer one (KIP-848).
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use futures::future::try_join_all;
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::{
+    ConsumerGroupDescribeRequest, DeleteGroupsRequest, DescribeGroupsRequest,
+    FindCoordinatorRequest, GroupId, ListGroupsRequest,
+};
+use serde::Serialize;
+
+use crate::primitives::{Encoding, Input};
+use crate::refusal::{check, check_explained};
+use crate::{Address, Client, Partition};
+
+#[derive(Serialize)]
+pub struct GroupListing {
+    pub name: String,
+    pub state: String,
+    /// `classic` or `consumer`.
+    pub protocol: String,
+}
+
+#[derive(Serialize)]
+pub struct Group {
+    #[serde(flatten)]
+    pub listing: GroupListing,
+    pub assignor: String,
+    pub members: Vec<Member>,
+}
+
+#[derive(Serialize)]
+pub struct Member {
+    pub id: String,
+    pub instance: Option<String>,
+    pub client: String,
+    pub host: String,
+    pub assigned: Vec<Partition>,
+}
+
+impl Client {
+    /// All that this user may see, by name. Each broker lists those that it coordinates.
+    pub async fn groups(&self) -> Result<Vec<GroupListing>> {
+        let request = ListGroupsRequest::default();
+        self.persist(async |_| {
+            self.learn_brokers().await?;
+            let (brokers, mut groups) = (self.known.borrow().brokers.clone(), BTreeMap::new());
+            for response in try_join_all(brokers.values().map(|it| self.call(it, &request))).await?
+            {
+                check(response.error_code)?;
+                groups.extend(response.groups.into_iter().map(|it| (it.group_id.clone(), it)));
+            }
+            let listings = groups.into_values().map(|it| GroupListing {
+                name: it.group_id.to_string(),
+                state: it.group_state.to_string(),
+                protocol: it.group_type.to_lowercase(),
+            });
+            Ok(listings.collect())
+        })
+        .await
+    }
+
+    pub async fn group(&self, name: &str) -> Result<Option<Group>> {
+        self.persist(async |_| {
+            let coordinator = self.coordinator(name).await?;
+            match self.consumer_group(&coordinator, name).await? {
+                None => self.classic_group(&coordinator, name).await,
+                found => Ok(found),
+            }
+        })
+        .await
+    }
+
+    pub async fn delete_group(&self, name: &str) -> Result<()> {
+        let request = DeleteGroupsRequest::default().with_groups_names(vec![group_id(name)]);
+        self.persist(async |is_retry| {
+            let mut results = self.call(&self.coordinator(name).await?, &request).await?.results;
+            match check(results.pop().unwrap_or_default().error_code) {
+                Err(refusal) if is_retry && refusal.code == ResponseError::GroupIdNotFound => {
+                    Ok(())
+                }
+                outcome => Ok(outcome?),
+            }
+        })
+        .await
+    }
+
+    pub(crate) async fn coordinator(&self, group: &str) -> Result<Address> {
+        let request = FindCoordinatorRequest::default().with_key(group.to_owned().into());
+        let found = self.call_any(&request).await?;
+        check(found.error_code)?;
+        let address = Address::look_up(&found.host, found.port as u16).await;
+        address.with_context(|| format!("cannot find {}, the group's coordinator", found.host))
+    }
+
+    async fn consumer_group(&self, coordinator: &Address, name: &str) -> Result<Option<Group>> {
+        if !self.serves::<ConsumerGroupDescribeRequest>(coordinator).await? {
+            return Ok(None);
+        }
+        let request = ConsumerGroupDescribeRequest::default().with_group_ids(vec![group_id(name)]);
+        let group = self.call(coordinator, &request).await?.groups.pop().unwrap_or_default();
+        match check_explained(group.error_code, &group.error_message) {
+            Err(refusal) if is_of_another_protocol(refusal.code) => return Ok(None),
+            outcome => outcome?,
+        }
+        let members = group.members.into_iter().map(|member| {
+            let assigned = member.assignment.topic_partitions.iter().flat_map(|topic| {
+                topic.partitions.iter().map(|&index| Partition::new(&topic.topic_name, index))
+            });
+            Member {
+                id: member.member_id.to_string(),
+                instance: member.instance_id.as_ref().map(ToString::to_string),
+                client: member.client_id.to_string(),
+                host: member.client_host.to_string(),
+                assigned: assigned.collect(),
+            }
+        });
+        let (name, state) = (name.into(), group.group_state.to_string());
+        let listing = GroupListing { name, state, protocol: "consumer".into() };
+        let assignor = group.assignor_name.to_string();
+        Ok(Some(Group { listing, assignor, members: members.collect() }))
+    }
+
+    async fn classic_group(&self, coordinator: &Address, name: &str) -> Result<Option<Group>> {
+        let request = DescribeGroupsRequest::default().with_groups(vec![group_id(name)]);
+        let group = self.call(coordinator, &request).await?.groups.pop().unwrap_or_default();
+        check(group.error_code)?;
+        // Connect's workers, for one, are assigned other things than partitions.
+        let has_consumers = &*group.protocol_type == "consumer";
+        let members = group.members.into_iter().map(|member| Member {
+            id: member.member_id.to_string(),
+            instance: member.group_instance_id.as_ref().map(ToString::to_string),
+            client: member.client_id.to_string(),
+            host: member.client_host.to_string(),
+            assigned: assigned(&member.member_assignment)
+                .filter(|_| has_consumers)
+                .unwrap_or_default(),
+        });
+        let (name, state) = (name.into(), group.group_state.to_string());
+        let listing = GroupListing { name, state, protocol: "classic".into() };
+        let (assignor, members) = (group.protocol_data.to_string(), members.collect());
+        Ok((listing.state != "Dead").then_some(Group { listing, assignor, members }))
+    }
+}
+
+fn is_of_another_protocol(code: ResponseError) -> bool {
+    matches!(code, ResponseError::GroupIdNotFound | ResponseError::UnsupportedVersion)
+}
+
+/// What a classic group's leader gave a member. Every version begins the same.
+fn assigned(assignment: &[u8]) -> Option<Vec<Partition>> {
+    let (mut input, encoding) = (Input(assignment), Encoding { is_flexible: false });
+    let (_version, mut partitions) = (input.i16()?, Vec::new());
+    for _ in 0..encoding.count(&mut input)? {
+        let topic = str::from_utf8(encoding.string(&mut input)?).ok()?;
+        for _ in 0..encoding.count(&mut input)? {
+            partitions.push(Partition::new(topic, input.i32()?));
+        }
+    }
+    Some(partitions)
+}
+
+pub(crate) fn group_id(name: &str) -> GroupId {
+    GroupId(name.to_owned().into())
+}

@@ -1,0 +1,186 @@
+//! Which topics there are, and which broker leads each partition.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use anyhow::{Context, Result, bail};
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
+use kafka_protocol::messages::{BrokerId, MetadataRequest, TopicName};
+use serde::Serialize;
+
+use crate::refusal::{Final, check};
+use crate::{Address, Client};
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct Partition {
+    pub topic: String,
+    #[serde(rename = "partition")]
+    pub index: i32,
+}
+
+pub struct Topic {
+    pub name: String,
+    pub partitions: BTreeMap<Partition, Placement>,
+}
+
+#[derive(Serialize)]
+pub struct Placement {
+    pub leader: Option<i32>,
+    pub replicas: Vec<i32>,
+    pub in_sync: Vec<i32>,
+}
+
+impl Client {
+    /// All that this user may see, by name.
+    pub async fn topics(&self) -> Result<Vec<Topic>> {
+        let mut topics = self.persist(async |_| self.metadata(None, false).await).await?;
+        topics.sort_by(|a, b| a.name.cmp(&b.name));
+        Ok(topics)
+    }
+
+    pub async fn topic(&self, name: &str) -> Result<Topic> {
+        self.one_topic(name, false).await
+    }
+
+    /// Has the topic created, if the cluster does that on first use.
+    pub async fn topic_to_write(&self, name: &str) -> Result<Topic> {
+        self.one_topic(name, true).await
+    }
+
+    async fn one_topic(&self, name: &str, may_create: bool) -> Result<Topic> {
+        let topics = self.persist(async |_| self.metadata(Some(vec![name]), may_create).await);
+        topics.await?.pop().context("the broker's answer left the topic out")
+    }
+
+    pub(crate) async fn learn_brokers(&self) -> Result<()> {
+        self.metadata(Some(Vec::new()), false).await.map(drop)
+    }
+
+    /// Sorts `wanted` by the broker to ask.
+    pub(crate) async fn by_leader<'a, T>(
+        &self,
+        wanted: impl Iterator<Item = (&'a Partition, T)>,
+    ) -> Result<BTreeMap<Address, Vec<(&'a Partition, T)>>> {
+        let wanted = Vec::from_iter(wanted);
+        let is_unknown = |it: &&Partition| !self.known.borrow().leaders.contains_key(it);
+        let unknown = wanted.iter().map(|(partition, _)| *partition).filter(is_unknown);
+        let mut unknown = Vec::from_iter(unknown.map(|partition| &*partition.topic));
+        unknown.dedup();
+        if !unknown.is_empty() {
+            self.metadata(Some(unknown), false).await?;
+        }
+        let (known, mut sorted) = (self.known.borrow(), BTreeMap::<_, Vec<_>>::new());
+        for (partition, item) in wanted {
+            let leader = known.leaders.get(partition).and_then(|id| known.brokers.get(id));
+            let leader =
+                leader.with_context(|| format!("{partition} has no leader; see `weir status`"))?;
+            sorted.entry(leader.clone()).or_default().push((partition, item));
+        }
+        Ok(sorted)
+    }
+
+    async fn metadata(&self, names: Option<Vec<&str>>, may_create: bool) -> Result<Vec<Topic>> {
+        let ask = |name| MetadataRequestTopic::default().with_name(Some(topic_name(name)));
+        let request = MetadataRequest::default()
+            .with_topics(names.map(|names| names.into_iter().map(ask).collect()))
+            .with_allow_auto_topic_creation(may_create);
+        let response = self.call_any(&request).await?;
+
+        let mut brokers = BTreeMap::new();
+        for broker in &response.brokers {
+            let address = Address::look_up(&broker.host, broker.port as u16).await;
+            let unknown =
+                || format!("cannot find {}, where broker {} is", broker.host, *broker.node_id);
+            brokers.insert(broker.node_id, address.with_context(unknown));
+        }
+        self.learn(brokers)?;
+
+        let (known, mut topics) = (&mut *self.known.borrow_mut(), Vec::new());
+        for topic in response.topics {
+            let name = topic.name.unwrap_or_default().to_string();
+            if topic.error_code == ResponseError::UnknownTopicOrPartition.code() {
+                bail!(Final(format!("there is no topic {name}; see `weir topic list`")));
+            }
+            check(topic.error_code).with_context(|| format!("topic {name}"))?;
+            let numbers = |ids: Vec<BrokerId>| ids.into_iter().map(|id| id.0).collect();
+            let mut partitions = BTreeMap::new();
+            for it in topic.partitions {
+                let partition = Partition::new(&name, it.partition_index);
+                let leader = Some(it.leader_id.0).filter(|&id| id >= 0);
+                known.leaders.extend(leader.map(|id| (partition.clone(), BrokerId(id))));
+                let (replicas, in_sync) = (numbers(it.replica_nodes), numbers(it.isr_nodes));
+                partitions.insert(partition, Placement { leader, replicas, in_sync });
+            }
+            topics.push(Topic { name, partitions });
+        }
+        Ok(topics)
+    }
+
+    /// One broker whose name has gone must not keep a client from the others.
+    fn learn(&self, brokers: BTreeMap<BrokerId, Result<Address>>) -> Result<()> {
+        let (known, mut failure) = (&mut *self.known.borrow_mut(), None);
+        known.brokers.clear();
+        for (id, address) in brokers {
+            match address {
+                Ok(address) => {
+                    if !known.candidates.contains(&address) {
+                        known.candidates.push(address.clone());
+                    }
+                    known.brokers.insert(id, address);
+                }
+                Err(error) => failure = Some(error),
+            }
+        }
+        failure.filter(|_| known.brokers.is_empty()).map_or(Ok(()), Err)
+    }
+}
+
+impl Topic {
+    /// These, or all if none is named.
+    pub fn select(&self, indexes: &[i32]) -> Result<Vec<Partition>> {
+        if indexes.is_empty() {
+            return Ok(self.partitions.keys().cloned().collect());
+        }
+        let (name, last) = (&self.name, self.partitions.len() - 1);
+        let select = |&index| {
+            let partition = Some(Partition::new(name, index));
+            let partition = partition.filter(|it| self.partitions.contains_key(it));
+            partition.with_context(|| format!("{name} has only partitions 0 to {last}"))
+        };
+        indexes.iter().map(select).collect()
+    }
+
+    /// The partitions that can be asked anything.
+    pub fn led(&self) -> impl Iterator<Item = &Partition> {
+        self.partitions.iter().filter(|(_, it)| it.leader.is_some()).map(|(partition, _)| partition)
+    }
+}
+
+impl Partition {
+    pub fn new(topic: &str, index: i32) -> Self {
+        Self { topic: topic.into(), index }
+    }
+}
+
+impl fmt::Display for Partition {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}/{}", self.topic, self.index)
+    }
+}
+
+pub(crate) fn topic_name(name: &str) -> TopicName {
+    TopicName(name.to_owned().into())
+}
+
+/// Requests list their partitions topic by topic.
+pub(crate) fn by_topic<'a, T, Entry>(
+    items: impl IntoIterator<Item = (&'a Partition, T)>,
+    entry: impl Fn(i32, T) -> Entry,
+) -> impl Iterator<Item = (TopicName, Vec<Entry>)> {
+    let mut topics = BTreeMap::<_, Vec<_>>::new();
+    for (partition, item) in items {
+        topics.entry(topic_name(&partition.topic)).or_default().push(entry(partition.index, item));
+    }
+    topics.into_iter()
+}

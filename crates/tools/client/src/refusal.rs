@@ -1,0 +1,53 @@
+//! A broker's error code, in words that say what to do about it.
+
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::error::ParseResponseErrorCode;
+use kafka_protocol::protocol::StrBytes;
+
+#[derive(Debug, thiserror::Error)]
+#[error("{advice} ({code})")]
+pub(crate) struct Refusal {
+    pub code: Code,
+    advice: String,
+}
+
+/// An error after which asking again would not help.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct Final(pub String);
+
+pub(crate) fn check(code: i16) -> Result<(), Refusal> {
+    check_explained(code, &None)
+}
+
+/// For responses in which the broker has a say of its own.
+pub(crate) fn check_explained(code: i16, message: &Option<StrBytes>) -> Result<(), Refusal> {
+    let Some(code) = code.err() else { return Ok(()) };
+    let advice = message.as_deref().filter(|it| !it.is_empty()).unwrap_or(advice(code)).into();
+    Err(Refusal { code, advice })
+}
+
+pub(crate) fn is_final(error: &anyhow::Error) -> bool {
+    let is_tls =
+        |error: &std::io::Error| error.get_ref().is_some_and(|it| it.is::<rustls::Error>());
+    error.is::<Final>()
+        || error.downcast_ref().is_some_and(is_tls)
+        || error.downcast_ref().is_some_and(|refusal: &Refusal| !refusal.code.is_retriable())
+}
+
+fn advice(code: Code) -> &'static str {
+    match code {
+        Code::TopicAuthorizationFailed
+        | Code::GroupAuthorizationFailed
+        | Code::ClusterAuthorizationFailed => "no ACL allows this user that; see `weir acl list`",
+        Code::GroupIdNotFound => "there is no such group; see `weir group list`",
+        Code::NonEmptyGroup | Code::UnknownMemberId | Code::GroupSubscribedToTopic => {
+            "the group has members; stop them first"
+        }
+        Code::PolicyViolation => "a committed offset never moves backward",
+        Code::OffsetOutOfRange => "the partition has no such offset; see `weir topic describe`",
+        Code::MessageTooLarge => "a record is larger than the topic's max.message.bytes",
+        code if code.is_retriable() => "the cluster cannot answer just now; see `weir status`",
+        _ => "the broker refused",
+    }
+}

@@ -1,0 +1,168 @@
+//! Creating, changing and deleting topics.
+
+use anyhow::Result;
+use futures::future::try_join_all;
+use kafka_protocol::ResponseError;
+use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
+use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
+use kafka_protocol::messages::delete_records_request::{
+    DeleteRecordsPartition, DeleteRecordsTopic,
+};
+use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
+use kafka_protocol::messages::incremental_alter_configs_request::{
+    AlterConfigsResource, AlterableConfig,
+};
+use kafka_protocol::messages::{
+    CreatePartitionsRequest, CreateTopicsRequest, DeleteRecordsRequest, DeleteTopicsRequest,
+    DescribeConfigsRequest, IncrementalAlterConfigsRequest,
+};
+use serde::Serialize;
+
+use crate::client::WORK_WITHIN_MS;
+use crate::metadata::{by_topic, topic_name};
+use crate::refusal::{check, check_explained};
+use crate::{Client, Offsets};
+
+/// Kafka's numbers for a kind of resource, a setting's source, and two changes to a setting.
+const TOPIC: i8 = 2;
+const SET_ON_TOPIC: i8 = 1;
+const SET: i8 = 0;
+const DELETE: i8 = 1;
+
+#[derive(Serialize)]
+pub struct Setting {
+    pub name: String,
+    pub value: String,
+    pub is_default: bool,
+}
+
+impl Client {
+    /// False if the topic was there already, and is left as it was.
+    pub async fn create_topic(
+        &self,
+        name: &str,
+        partitions: Option<i32>,
+        settings: &[(String, String)],
+    ) -> Result<bool> {
+        let setting = |(name, value): (String, String)| {
+            CreatableTopicConfig::default().with_name(name.into()).with_value(Some(value.into()))
+        };
+        let topic = CreatableTopic::default()
+            .with_name(topic_name(name))
+            .with_num_partitions(partitions.unwrap_or(-1))
+            .with_replication_factor(-1)
+            .with_configs(settings.iter().cloned().map(setting).collect());
+        let request =
+            CreateTopicsRequest::default().with_topics(vec![topic]).with_timeout_ms(WORK_WITHIN_MS);
+        // Asked first, so that a retry can tell its own topic from one that was there before.
+        let existed = self.topics().await?.iter().any(|topic| topic.name == name);
+        self.persist(async |is_retry| {
+            for it in self.call_any(&request).await?.topics {
+                if it.error_code == ResponseError::TopicAlreadyExists.code() {
+                    return Ok(is_retry && !existed);
+                }
+                check_explained(it.error_code, &it.error_message)?;
+            }
+            Ok(true)
+        })
+        .await
+    }
+
+    pub async fn delete_topic(&self, name: &str) -> Result<()> {
+        let request = DeleteTopicsRequest::default()
+            .with_topic_names(vec![topic_name(name)])
+            .with_timeout_ms(WORK_WITHIN_MS);
+        self.persist(async |_| {
+            for it in self.call_any(&request).await?.responses {
+                if it.error_code != ResponseError::UnknownTopicOrPartition.code() {
+                    check_explained(it.error_code, &it.error_message)?;
+                }
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    pub async fn grow_topic(&self, name: &str, partitions: i32) -> Result<()> {
+        let topic = CreatePartitionsTopic::default()
+            .with_name(topic_name(name))
+            .with_count(partitions)
+            .with_assignments(None);
+        let request = CreatePartitionsRequest::default()
+            .with_topics(vec![topic])
+            .with_timeout_ms(WORK_WITHIN_MS);
+        self.persist(async |_| {
+            if self.topic(name).await?.partitions.len() != partitions as usize {
+                for it in self.call_any(&request).await?.results {
+                    check_explained(it.error_code, &it.error_message)?;
+                }
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    pub async fn settings(&self, topic: &str) -> Result<Vec<Setting>> {
+        let resource = DescribeConfigsResource::default()
+            .with_resource_type(TOPIC)
+            .with_resource_name(topic.to_owned().into())
+            .with_configuration_keys(None);
+        let request = DescribeConfigsRequest::default().with_resources(vec![resource]);
+        self.persist(async |_| {
+            let result = self.call_any(&request).await?.results.pop().unwrap_or_default();
+            check_explained(result.error_code, &result.error_message)?;
+            let settings = result.configs.into_iter().map(|it| Setting {
+                name: it.name.to_string(),
+                value: it.value.unwrap_or_default().to_string(),
+                is_default: it.config_source != SET_ON_TOPIC,
+            });
+            Ok(settings.collect())
+        })
+        .await
+    }
+
+    /// All or none. A setting with no value goes back to its default.
+    pub async fn change_settings(
+        &self,
+        topic: &str,
+        changes: impl Iterator<Item = (String, Option<String>)>,
+    ) -> Result<()> {
+        let changes = changes.map(|(name, value)| {
+            AlterableConfig::default()
+                .with_name(name.into())
+                .with_config_operation(if value.is_some() { SET } else { DELETE })
+                .with_value(value.map(Into::into))
+        });
+        let resource = AlterConfigsResource::default()
+            .with_resource_type(TOPIC)
+            .with_resource_name(topic.to_owned().into())
+            .with_configs(changes.collect());
+        let request = IncrementalAlterConfigsRequest::default().with_resources(vec![resource]);
+        self.persist(async |_| {
+            let result = self.call_any(&request).await?.responses.pop().unwrap_or_default();
+            Ok(check_explained(result.error_code, &result.error_message)?)
+        })
+        .await
+    }
+
+    /// Deletes each partition's records before its offset.
+    pub async fn delete_records(&self, starts: &Offsets) -> Result<()> {
+        let entry = |index, &offset| {
+            DeleteRecordsPartition::default().with_partition_index(index).with_offset(offset)
+        };
+        let ask = async |(leader, starts)| {
+            let topics = by_topic(starts, entry).map(|(name, it)| {
+                DeleteRecordsTopic::default().with_name(name).with_partitions(it)
+            });
+            let request = DeleteRecordsRequest::default()
+                .with_topics(topics.collect())
+                .with_timeout_ms(WORK_WITHIN_MS);
+            let topics = self.call(&leader, &request).await?.topics;
+            let mut results = topics.iter().flat_map(|topic| &topic.partitions);
+            anyhow::Ok(results.try_for_each(|result| check(result.error_code))?)
+        };
+        let ask_all =
+            async |_| try_join_all(self.by_leader(starts.iter()).await?.into_iter().map(ask)).await;
+        self.persist(ask_all).await.map(drop)
+    }
+}

@@ -1,0 +1,196 @@
+"""`weir topic`, `group`, `produce` and `consume`, checked against a stock client."""
+
+import json
+import subprocess
+import uuid
+
+import pytest
+from confluent_kafka import Consumer, Producer
+
+from cluster import SMALL_LOG, WEIR, wait_until, weir
+
+
+class Commands:
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.bootstrap = f"--bootstrap={cluster.bootstrap}"
+
+    def __call__(self, line, *more, **options):
+        return weir(*line.split(), *more, self.bootstrap, **options)
+
+    def refused(self, line, **options):
+        return self(line, succeeds=False, **options)
+
+    def json(self, line):
+        return json.loads(self(line, "--json"))
+
+    def records(self, line):
+        return [json.loads(record) for record in self(f"consume {line} --json").splitlines()]
+
+    def topic(self, partitions=1, *settings):
+        name = f"scans-{uuid.uuid4().hex[:8]}"
+        self(f"topic create {name} --partitions {partitions}", *(f"--set={it}" for it in settings))
+        return name
+
+    def stock(self, kind, **settings):
+        settings = {name.replace("_", "."): value for name, value in settings.items()}
+        return kind({"bootstrap.servers": self.cluster.bootstrap, "log_level": 0, **settings})
+
+
+@pytest.fixture
+def run(shared_cluster):
+    return Commands(shared_cluster)
+
+
+def lines(values):
+    return "".join(f"{value}\n" for value in values)
+
+
+def test_a_topic_is_created_changed_trimmed_and_deleted(run):
+    name = run.topic(2, "retention.ms=86400000")
+    assert "weir topic alter" in run.refused(f"topic create {name}")
+    run(f"topic create {name} --partitions 9 --if-not-exists")
+    assert {"name": name, "partitions": 2, "without_leader": 0} in run.json("topic list")
+    assert "cannot lose any" in run.refused(f"topic alter {name} --partitions 1")
+    assert "retention.ms" in run.refused(f"topic alter {name} --set retention.ms=soon")
+
+    run(f"topic alter {name} --partitions 3 --unset retention.ms --set max.message.bytes=999")
+    run(f"produce {name} --partition 2", input=lines(range(10)))
+    assert "max.message.bytes" in run.refused(f"produce {name}", input="x" * 1000)
+    run(f"topic trim {name} --partition 2 --before 4")
+    described = run.json(f"topic describe {name}")
+    assert [(it["start"], it["end"]) for it in described["partitions"]] == [(0, 0), (0, 0), (4, 10)]
+    assert [it["name"] for it in described["settings"] if not it["is_default"]] == ["max.message.bytes"]
+    assert run(f"topic describe {name}").splitlines()[-1].split()[-2:] == ["4", "10"]
+    assert run(f"consume {name} --from 1 --partition 2") == lines(range(4, 10))
+
+    run(f"topic delete {name}")
+    for command in "topic describe", "topic delete", "consume":
+        assert f"there is no topic {name}" in run.refused(f"{command} {name}")
+
+
+@pytest.mark.parametrize("codec", ["none", "gzip", "snappy", "lz4", "zstd"])
+def test_a_stock_client_and_the_commands_agree_on_records_and_their_partitions(run, codec):
+    ours, theirs = run.topic(7), run.topic(7)
+    keys = ["k" * length + "é" * (length % 3) for length in range(1, 30)]
+    flags = f"--compression {codec} --key-separator :: -H hop=1 -H hop=2"
+    run(f"produce {ours} {flags}", input=lines(f"{key}::{key * 9}" for key in keys))
+    producer = run.stock(Producer, partitioner="murmur2", compression_type=codec, linger_ms=100)
+    for key in keys:
+        producer.produce(theirs, key * 9, key, headers=[("hop", "1"), ("hop", "2")])
+    assert producer.flush(60) == 0
+
+    def contents(topic):
+        fields = "partition", "offset", "key", "value", "headers"
+        return sorted([record[field] for field in fields] for record in run.records(topic))
+
+    assert contents(ours) == contents(theirs) and len(contents(ours)) == len(keys)
+    consumer = run.stock(Consumer, group_id=ours, auto_offset_reset="earliest", check_crcs=True)
+    consumer.subscribe([ours])
+    read = {(it.key().decode(), it.value().decode()) for it in consumer.consume(len(keys), 60)}
+    consumer.close()
+    assert read == {(key, key * 9) for key in keys}
+
+
+def test_json_copies_any_record_and_a_stretch_is_named_by_offset_or_time(run):
+    first, second = run.topic(), run.topic()
+    values = ["plain", {"base64": "/wAK"}, None, "\x1b[31m\n"]
+    given = [{"timestamp": 1_700_000_000_000 + 1000 * at, "value": it} for at, it in enumerate(values)]
+    run(f"topic alter {first} --set retention.ms=-1")
+    run(f"topic alter {second} --set retention.ms=-1")
+    acknowledged = run(f"produce {first} --from-json --json", input=lines(map(json.dumps, given)))
+    assert [json.loads(line)["offset"] for line in acknowledged.splitlines()] == [0, 1, 2, 3]
+    run(f"produce {second} --from-json", input=run(f"consume {first} --json"))
+    assert [{field: it[field] for field in given[0]} for it in run.records(second)] == given
+
+    for stretch, offsets in {
+        "--from -1": [3],
+        "--from 1 --count 2": [1, 2],
+        "--until 2": [0, 1],
+        "--from 2023-11-14T22:13:21Z --until 2023-11-14T22:13:23Z": [1, 2],
+        "--from 1h": [],
+    }.items():
+        assert [it["offset"] for it in run.records(f"{second} {stretch}")] == offsets, stretch
+
+
+def test_a_group_shows_its_lag_and_only_ever_advances(run):
+    topic, group = run.topic(2), f"billing-{uuid.uuid4().hex[:8]}"
+    for partition in range(2):
+        run(f"produce {topic} --partition {partition}", input=lines(range(10)))
+
+    def lags():
+        return [it["lag"] for it in run.json(f"group describe {group}")["partitions"]]
+
+    assert "there is no group" in run.refused(f"group describe {group}")
+    assert run(f"consume {topic} --partition 0 --group {group} --count 3") == lines(range(3))
+    assert run(f"consume {topic} --partition 0 --group {group} --count 1") == "3\n"
+    assert lags() == [6]
+    run(f"group advance {group} --topic {topic} --to -2 --dry-run")
+    assert lags() == [6]
+    run(f"group advance {group} --topic {topic} --to -2")
+    assert "never goes back" in run.refused(f"group advance {group} --to start")
+    assert "ends at offset 10" in run.refused(f"group advance {group} --to 11")
+    assert lags() == [2, 2] and "a lag of 4" in run(f"group describe {group}")
+
+    run(f"group delete {group} --topic {topic}")
+    assert run(f"consume {topic} --partition 0 --group {group} --count 1") == "0\n"
+    run(f"group delete {group}")
+    assert group not in run("group list")
+
+
+@pytest.mark.parametrize("protocol", ["classic"])
+def test_a_group_shows_its_members_and_is_not_changed_under_them(run, protocol):
+    topic, group = run.topic(2), f"billing-\x1b{uuid.uuid4().hex[:8]}"
+    run(f"produce {topic} --partition 1", input=lines(range(5)))
+    consumer = run.stock(
+        Consumer, group_id=group, group_protocol=protocol, client_id="till", enable_auto_commit=False
+    )
+    consumer.subscribe([topic])
+    wait_until(lambda: consumer.poll(0.1) or len(consumer.assignment()) == 2, "an assignment")
+
+    described = run.json(f"group describe {group}")
+    (member,) = described["members"]
+    assert (described["protocol"], member["client"]) == (protocol, "till")
+    assert [(it["lag"], it["member"]) for it in described["partitions"]] == [(0, member["id"]), (5, member["id"])]
+    assert (group, protocol) in [(it["name"], it["protocol"]) for it in run.json("group list")]
+    assert group.replace("\x1b", "\\u{1b}") in run("group list")
+    for command in "group delete", f"group advance --topic {topic} --to end", f"consume {topic} --group":
+        assert "has members" in run.refused(f"{command} {group}")
+    consumer.close()
+
+
+def test_lines_are_written_once_and_followed_in_order_while_leaders_die(start_cluster, tmp_path):
+    cluster = start_cluster(shards=1, settings=SMALL_LOG)
+    run = Commands(cluster)
+    topic, sent = run.topic(), [f"{number:0100}" for number in range(60_000)]
+    flags = [topic, run.bootstrap, "--timeout=2m"]
+    with open(tmp_path / "read", "w") as read:
+        reader = subprocess.Popen([WEIR, "consume", *flags, "--follow", f"--count={len(sent)}"], stdout=read)
+    writer = subprocess.Popen([WEIR, "produce", *flags], stdin=subprocess.PIPE, text=True)
+    try:
+        for part in sent[:20_000], sent[20_000:40_000]:
+            leader = cluster.leader()
+            # The pipe is small, so the last of these are still on their way.
+            writer.stdin.write(lines(part))
+            leader.kill()
+            leader.restart()
+            cluster.wait_in_sync()
+        writer.communicate(lines(sent[40_000:]), timeout=300)
+        assert (writer.returncode, reader.wait(300)) == (0, 0)
+    finally:
+        writer.kill()
+        reader.kill()
+    assert (tmp_path / "read").read_text() == lines(sent)
+
+    cluster.brokers[0].pause()
+    cluster.wait_for_all(lambda status: status["shards"][0]["leader"] not in (None, 0), "a leader")
+    assert run(f"consume {topic}") == lines(sent)
+
+
+def test_a_shell_completes_commands_and_every_one_has_an_example():
+    script = weir("completions", "bash") + 'COMP_WORDS=(weir group adv) COMP_CWORD=2; _weir weir adv group; echo "${COMPREPLY[@]}"'
+    assert subprocess.check_output(["bash"], input=script, text=True) == "advance\n"
+    for command in "topic", "group", "user", "acl":
+        listed = weir(command, "--help").split("Commands:\n")[1].split("\n\n")[0].splitlines()
+        for name in {line.split()[0] for line in listed} - {"help"}:
+            assert f"\n  weir {command} {name}" in weir(command, name, "--help")

@@ -1,0 +1,55 @@
+"""`weir user` and `weir acl`, and how the commands are told to log in."""
+
+import json
+import os
+
+from cluster import weir
+
+
+def test_a_user_that_the_commands_make_may_do_just_what_they_allow(cluster, tmp_path):
+    def admin(line, **options):
+        return weir(*line.split(), f"--dir={cluster.dir}", **options)
+
+    (tmp_path / "password").write_text("diesel\n")
+    profile = f'bootstrap = "{cluster.bootstrap}"\ntls_ca = "{cluster.certificate}"\n'
+    (tmp_path / "van.toml").write_text(f'{profile}user = "van,=7"\npassword_file = "password"')
+
+    def van(line, succeeds=True, **variables):
+        cluster.settle()
+        variables = {**os.environ, "WEIR_PROFILE": str(tmp_path / "van.toml"), **variables}
+        return weir(*line.split(), env=variables, input="parcel", succeeds=succeeds)
+
+    topic = cluster.create_topic()
+    admin("user create van,=7", input="diesel\n")
+    assert "set-password" in admin("user create van,=7", input="petrol", succeeds=False)
+    assert "SCRAM-SHA-256,SCRAM-SHA-512" in admin("user list")
+    assert cluster.admits(cluster.login("van,=7", "diesel", "SCRAM-SHA-512"))
+    assert "no ACL allows" in van(f"produce {topic}", succeeds=False)
+
+    admin(f"acl create van,=7 --operation write,read --topic {topic[:-2]} --prefixed")
+    admin(f"acl create User:van,=7 --operation Read --topic {topic} --deny --host 127.0.0.1")
+    for mechanism in "SCRAM-SHA-256", "SCRAM-SHA-512", "PLAIN":
+        van(f"produce {topic} --mechanism {mechanism}")
+    assert "no ACL allows" in van(f"consume {topic}", succeeds=False)
+    assert "no ACL allows" in van("user list", succeeds=False)
+    denial = {"user": "van,=7", "resource": "topic", "name": topic, "prefixed": False}
+    denial |= {"operation": "read", "allow": False, "host": "127.0.0.1"}
+    assert json.loads(admin("acl delete van,=7 --deny --json")) == [denial]
+    assert van(f"consume {topic}") == "parcel\n" * 3
+
+    admin("user set-password van,=7", input="petrol")
+    assert "cannot log in" in van("topic list", succeeds=False)
+    assert topic in van("topic list", WEIR_PASSWORD="petrol")
+    assert topic in van(f"topic list --user admin --password-file {cluster.secrets}/admin-password", WEIR_PASSWORD="x", WEIR_USER="y")
+    admin("user delete van,=7")
+    assert "cannot log in" in van("topic list", succeeds=False, WEIR_PASSWORD="petrol")
+    assert len(json.loads(admin("acl list van,=7 --json"))) == 2
+
+
+def test_a_command_that_lacks_tls_or_a_login_says_which(cluster):
+    def complaint(*flags):
+        return weir("topic", "list", f"--bootstrap={cluster.bootstrap}", *flags, succeeds=False)
+
+    assert "--tls-ca" in complaint()
+    assert "--password-file" in complaint(f"--tls-ca={cluster.certificate}")
+    assert "certificate" in complaint("--tls")
