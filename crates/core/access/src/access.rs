@@ -6,8 +6,7 @@ use std::net::IpAddr;
 use crate::acl::EVERY;
 use crate::by_user::ByUser;
 use crate::{
-    ADMIN, Acl, Filter, Mechanism, Operation, Operations, Pattern, Permission, Relock, Resource,
-    ResourceKind,
+    Acl, Filter, Mechanism, Operation, Operations, Pattern, Permission, Resource, ResourceKind,
 };
 
 const MAX_USERS: usize = 200_000;
@@ -252,6 +251,19 @@ fn prefixes<'a>(
 
 fn check_name(name: &str) -> Result<(), BadChange> {
     if (1..=LONGEST_NAME).contains(&name.len()) { Ok(()) } else { Err(BadChange::BadName) }
+}
+
+/// The super user whose password is in a file of the broker's. It makes the first of the others.
+pub const ADMIN: &str = "admin";
+
+/// The same password under other locks.
+#[derive(Clone, Debug)]
+pub struct Relock {
+    pub(crate) user: String,
+    pub(crate) mechanism: Mechanism,
+    /// It takes effect only if these are still the credential's locked keys.
+    pub(crate) replaces: Vec<u8>,
+    pub(crate) credential: Credential,
 }
 
 #[cfg(test)]

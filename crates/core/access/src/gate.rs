@@ -4,10 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use crate::decoy::decoy;
-use crate::{Access, Credential, Mechanism, Purpose, Secret, Verifier};
+use crate::{ADMIN, Access, Credential, Mechanism, Purpose, Secret, Verifier};
 
-/// The super user whose password is in a file of the broker's. It makes the first of the others.
-pub const ADMIN: &str = "admin";
 /// Kafka's name for whoever has not logged in.
 const ANONYMOUS: &str = "ANONYMOUS";
 

@@ -20,11 +20,11 @@ mod relocking;
 mod scram;
 mod secret;
 
-pub use access::{Access, AccessChange, BadChange, Credential, User};
+pub use access::{ADMIN, Access, AccessChange, BadChange, Credential, Relock, User};
 pub use acl::{
     Acl, Filter, Naming, Operation, Operations, Pattern, Permission, Resource, ResourceKind,
 };
-pub use gate::{ADMIN, Gate, Principal};
-pub use relocking::{Locks, Relock};
+pub use gate::{Gate, Principal};
+pub use relocking::Locks;
 pub use scram::{Challenged, Denied, Hello, Mechanism, Verifier};
 pub use secret::{Purpose, Secret, TooShort};

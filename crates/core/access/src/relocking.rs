@@ -6,17 +6,7 @@
 //! Invariant: a broker never removes a lock that is newer than its own secret, and a relock never
 //! undoes a change of password.
 
-use crate::{Access, Credential, Gate, Mechanism};
-
-/// The same password under other locks.
-#[derive(Clone, Debug)]
-pub struct Relock {
-    pub(crate) user: String,
-    pub(crate) mechanism: Mechanism,
-    /// It takes effect only if these are still the credential's locked keys.
-    pub(crate) replaces: Vec<u8>,
-    pub(crate) credential: Credential,
-}
+use crate::{Access, Gate, Relock};
 
 /// How the stored passwords stand with one broker's secrets.
 #[derive(Debug, Default)]

@@ -4,6 +4,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod bad_batch;
 mod batch;
 mod builder;
 pub mod codec;
@@ -20,6 +21,7 @@ mod validation;
 pub mod varint;
 mod version;
 
+pub use bad_batch::BadBatch;
 pub use batch::{Batch, BatchView, Sequence, batches, empty_batch_before, stamp};
 pub use builder::BatchBuilder;
 pub use compression::{Compression, Effort};
@@ -28,7 +30,7 @@ pub use limit::Limit;
 pub use record::RecordTime;
 pub use stripped::{HEADER_BYTES, Header, Stripped};
 pub use time::{Moment, Now, Timestamp};
-pub use validation::{BadBatch, BatchRules};
+pub use validation::BatchRules;
 pub use version::{ClusterVersion, Medium};
 
 /// The checksum of record batches, and of everything that Weir itself stores or sends.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::batch::{FORMAT_V2, at, attribute, put, renew_checksum};
-use crate::{Batch, BatchView, Effort, Timestamp};
+use crate::{BadBatch, Batch, BatchView, Effort, Timestamp};
 
 /// What a topic asks of its batches.
 #[derive(Clone, Copy, Debug)]
@@ -49,36 +49,6 @@ impl BatchRules {
             Ok(())
         }
     }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum BadBatch {
-    #[error("the batch is larger than the topic's max.message.bytes")]
-    TooLarge,
-    #[error("the batch inflates to more than 64 MiB")]
-    InflatesTooFar,
-    #[error("only message format v2 is supported")]
-    OldFormat,
-    #[error("each partition of a produce request must carry exactly one whole batch")]
-    NotOneBatch,
-    #[error("the batch does not match its checksum")]
-    WrongChecksum,
-    #[error("the batch names an unknown compression codec")]
-    UnknownCompression,
-    #[error("the batch cannot be decompressed")]
-    Unreadable,
-    #[error("the batch does not hold the records that its header describes")]
-    LiesAboutRecords,
-    #[error("the batch has a producer id, but a negative epoch or sequence number")]
-    NegativeSequence,
-    #[error("a record in a compacted topic must have a key")]
-    NoKey,
-    #[error("Weir does not support transactions")]
-    Transactional,
-    #[error("the timestamp {} is more than message.timestamp.after.max.ms ahead of the broker's clock", .0.0)]
-    TooNew(Timestamp),
-    #[error("the timestamp {} is more than message.timestamp.before.max.ms behind the broker's clock", .0.0)]
-    TooOld(Timestamp),
 }
 
 impl Batch {

@@ -5,8 +5,6 @@ use std::io;
 use std::ops::ControlFlow;
 use std::path::Path;
 
-use crate::store::unless_missing;
-
 pub struct Query {
     pub prefix: String,
     pub delimiter: Option<String>,
@@ -102,4 +100,13 @@ pub fn children(directory: &Path) -> io::Result<Vec<String>> {
     }
     names.sort_unstable();
     Ok(names)
+}
+
+/// Files come and go while they are being looked at, so a missing one is no error.
+pub fn unless_missing<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    use io::ErrorKind::{IsADirectory, NotADirectory, NotFound};
+    match outcome {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory | IsADirectory) => Ok(None),
+        other => other.map(Some),
+    }
 }

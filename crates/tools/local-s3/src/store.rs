@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use s3s::{S3Error, S3Result, s3_error};
 
-use crate::listing;
+use crate::listing::{self, unless_missing};
 use crate::staging::Staged;
 use crate::stats::{Counter, Counters, Stats};
 use crate::trash::{self, Trash};
@@ -229,15 +229,6 @@ impl From<Refusal> for S3Error {
             }
             Refusal::Disk(error) => s3_error!(InternalError, "check the bucket's disk: {error}"),
         }
-    }
-}
-
-/// Files come and go while they are being looked at, so a missing one is no error.
-pub fn unless_missing<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
-    use ErrorKind::{IsADirectory, NotADirectory, NotFound};
-    match outcome {
-        Err(error) if matches!(error.kind(), NotFound | NotADirectory | IsADirectory) => Ok(None),
-        other => other.map(Some),
     }
 }
 
