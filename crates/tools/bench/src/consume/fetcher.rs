@@ -21,7 +21,9 @@ use super::cursor::{Cursor, Pace};
 use super::request::{Answer, Position, Request};
 use super::sources::Sources;
 use crate::check::{Offset, Wrong};
-use crate::client::{BACK_OFF, BrokerId, OVERDUE, REQUEST_TIMEOUT, admin, connect, unless_refused};
+use crate::client::{
+    BACK_OFF, BrokerId, Connection, OVERDUE, REQUEST_TIMEOUT, admin, connect, unless_refused,
+};
 use crate::clock::Time;
 use crate::layout::{GroupNo, Partition};
 use crate::tally::cause;
@@ -164,8 +166,7 @@ impl Fetcher {
         let bench = self.reader.bench.clone();
         let (class, topics) = (&bench.group(self.group).class, &bench.layout.topics);
         self.asked_at.set(Time::now());
-        let address = bench.leaders.address(self.broker).context("the leader has no address")?;
-        let mut connection = connect(&address).await?;
+        let mut connection = self.idle_or_new_connection().await?;
         let version = connection.version::<FetchRequest>()?;
         let mut request = Request::new(version, class);
         request.rack = self.sources.rack.clone().filter(|_| class.client_rack).unwrap_or_default();
@@ -188,8 +189,23 @@ impl Fetcher {
             let response = request.read_response(&body, topics).context("a malformed response")?;
             unless_refused(response.error_code)?;
             request.follow(response.session_id);
-            self.on_answers(&response.answers).await?;
+            if response.answers.iter().any(|it| it.preferred.is_some() || it.error_code != 0) {
+                // This fetcher may be replaced while it deals with those.
+                self.sources.idle.borrow_mut().insert(self.broker, connection);
+                self.on_answers(&response.answers).await?;
+                connection = self.idle_or_new_connection().await?;
+            } else {
+                self.on_answers(&response.answers).await?;
+            }
         }
+    }
+
+    async fn idle_or_new_connection(&self) -> Result<Connection> {
+        if let Some(idle) = self.sources.idle.borrow_mut().remove(&self.broker) {
+            return Ok(idle);
+        }
+        let address = self.reader.bench.leaders.address(self.broker);
+        connect(&address.context("the leader has no address")?).await
     }
 
     /// Takes all the records before it deals with any refusal, which may take a while.

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use tokio::sync::Notify;
 
-use crate::client::{BrokerId, Leader};
+use crate::client::{BrokerId, Connection, Leader};
 use crate::layout::Partition;
 
 pub struct Sources {
@@ -15,11 +15,15 @@ pub struct Sources {
     /// Each with the leader's epoch when it was named.
     preferred: RefCell<BTreeMap<Partition, (BrokerId, i32)>>,
     pub changed: Notify,
+    /// To brokers that sent it elsewhere. Stock clients keep theirs too, and by that a leader knows
+    /// a reader that has come back empty-handed.
+    pub idle: RefCell<BTreeMap<BrokerId, Connection>>,
 }
 
 impl Sources {
     pub fn new(rack: Option<String>) -> Sources {
-        Sources { rack, preferred: RefCell::default(), changed: Notify::new() }
+        let (preferred, changed, idle) = Default::default();
+        Sources { rack, preferred, changed, idle }
     }
 
     pub fn of(&self, partition: Partition, leader: Leader) -> BrokerId {
