@@ -36,6 +36,8 @@ pub enum Records {
     Tail(Slices),
     /// The offset is sealed, and must be read from the bucket.
     Cold,
+    /// This follower is slow to find the offset in its log. The leader has it, likely in memory.
+    AtLeader,
 }
 
 /// A reader that keeps up nearly always gets a single slice, which then needs no allocation.

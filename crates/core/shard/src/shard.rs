@@ -382,4 +382,13 @@ impl Shard {
         let closed = closed.filter_map(move |r| Some((Some(r.to.index), *r.spans.get(&id)?)));
         closed.chain(self.ledger.open_span(id).map(|span| (None, span)))
     }
+
+    /// One of those, unless the offset is sealed.
+    pub(crate) fn span_holding(
+        &self,
+        id: PartitionId,
+        offset: Offset,
+    ) -> Option<(Option<LogIndex>, Span)> {
+        self.spans(id).find(|(_, span)| (span.base..span.end).contains(&offset))
+    }
 }

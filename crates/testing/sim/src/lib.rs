@@ -32,6 +32,7 @@ mod oracle;
 mod plan;
 mod process;
 mod reshaping;
+mod returning_readers;
 mod rot;
 mod run;
 mod storm;

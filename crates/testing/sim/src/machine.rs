@@ -32,6 +32,8 @@ pub struct Machine {
     /// What a rollback goes back to.
     pub backups: RefCell<Vec<DiskImage>>,
     pub stalled_until: Cell<Instant>,
+    /// Its followers get nothing back from the log for their readers, though writes go on.
+    pub followers_reads_hang: Cell<bool>,
     pub limping: Cell<Option<Limping>>,
     /// The write at which the process dies is cut short by a power loss.
     pub is_losing_power: Cell<bool>,
@@ -56,6 +58,7 @@ impl Machine {
             is_scrapped: Cell::new(false),
             backups: RefCell::default(),
             stalled_until: Cell::new(Instant::now()),
+            followers_reads_hang: Cell::new(false),
             limping: Cell::default(),
             is_losing_power: Cell::new(false),
             wall_skew_ms: Arc::default(),

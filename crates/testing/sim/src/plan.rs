@@ -96,6 +96,8 @@ pub enum Act {
     RebootInTurn,
     /// Several disks are damaged at once, and all of it must be repaired at no loss.
     Rot,
+    /// Readers come to followers that have kept nothing for them, and cannot read their logs.
+    VisitColdFollowers,
     /// No log is left more than half full, though the clients go on.
     CatchUp,
     /// A new cluster is restored from the bucket and resumed. The old one is lost, or runs on.

@@ -17,6 +17,7 @@ use weir_catalog::{BrokerInfo, Catalog};
 use weir_cold::{ColdConfig, ColdReader};
 use weir_jobs::{BucketJobs, run_blocking};
 use weir_log::Recovered;
+use weir_node::job::{BlockingJob, TailOwner};
 use weir_node::{Address, Envelope, Event, Flush, Machine as _, Node, NodeConfig, Outbox, Timing};
 use weir_types::{BootId, BrokerId, LogId, Moment};
 use weir_wal::{Log, LogError, LogReader};
@@ -257,6 +258,9 @@ impl Threads {
         for job in outbox.blocking_jobs.drain(..) {
             let this = self.clone();
             process.spawn(async move {
+                while this.machine.followers_reads_hang.get() && reads_a_followers_log(&job) {
+                    sleep(STALL_STEP).await;
+                }
                 this.wait_for_the_disk().await;
                 let done = run_blocking(job, &this.reader);
                 this.world.rest(0..=2).await;
@@ -338,6 +342,10 @@ impl Threads {
         let usual = self.world.dice.millis(0..=self.world.plan.longest_fsync_ms);
         sleep(usual + self.machine.disk_delay()).await;
     }
+}
+
+fn reads_a_followers_log(job: &BlockingJob) -> bool {
+    matches!(job, BlockingJob::ReadBack { owner: TailOwner::Follower, range, .. } if range.reads_the_log())
 }
 
 /// A late seal of a range with no records would show to no client, until a restore lost commits.

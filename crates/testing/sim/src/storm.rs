@@ -14,7 +14,7 @@ use crate::cluster::Cluster;
 use crate::world::World;
 use crate::{
     Act, Fault, audit, clients, disaster, faults, full_disks, lasting, limping, lost_majority,
-    operator, reshaping, rot,
+    operator, reshaping, returning_readers, rot,
 };
 
 pub async fn play(world: Rc<World>) {
@@ -49,6 +49,7 @@ pub async fn play(world: Rc<World>) {
             Act::LinkVotersByAFullOne => full_disks::link_voters_by_a_full_one(&world).await,
             Act::RebootInTurn => lasting::reboot_in_turn(&world).await,
             Act::Rot => rot::spread(&world).await,
+            Act::VisitColdFollowers => returning_readers::visit_cold_followers(&world).await,
             Act::CatchUp => catch_up(&world).await,
             Act::Restore { with_survivors } => disaster::restore(&world, with_survivors).await,
             Act::LoseABroker { is_drained } => reshaping::lose_a_broker(&world, is_drained).await,

@@ -74,6 +74,7 @@ pub struct Counts {
     pub tail_reads: u64,
     /// Those of them that a broker answered which knew of another leader.
     pub follower_reads: u64,
+    pub readers_sent_to_leaders: u64,
     pub cold_reads: u64,
     pub searches: u64,
     pub commits: u64,
@@ -204,6 +205,7 @@ impl AddAssign for Counts {
         self.evictions += more.evictions;
         self.tail_reads += more.tail_reads;
         self.follower_reads += more.follower_reads;
+        self.readers_sent_to_leaders += more.readers_sent_to_leaders;
         self.cold_reads += more.cold_reads;
         self.searches += more.searches;
         self.commits += more.commits;

@@ -5,7 +5,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use weir_node::SealRules;
+use weir_node::{SealRules, ShardMemory};
 use weir_sim::Act::{LoseTheCatalog, Recover, Restore, Revive, Strike};
 use weir_sim::{Act, Counts, Fate, Fault, Illness, Plan, run};
 
@@ -179,6 +179,24 @@ fn a_majority_does_all_the_work_while_one_broker_stays_ill() {
 fn every_log_is_whole_again_after_a_stutter_and_a_reboot_of_every_broker() {
     let acts = [Act::Endure(Illness::Stuttering), Act::RebootInTurn, wait(3000), Recover];
     tell(2, |seed| Plan { brokers: 9, shards: 9, partitions: 9, ..story(seed, &acts) });
+}
+
+#[test]
+fn a_reader_is_not_held_up_by_a_follower_that_is_slow_to_read_its_log() {
+    let acts = [Recover, Act::LoseTheBucket, wait(8000), Act::VisitColdFollowers];
+    let plan = |seed| Plan {
+        brokers: 3,
+        shards: 1,
+        partitions: 1,
+        largest_record: 300,
+        log_capacity: 32 << 20,
+        memory: ShardMemory(1 << 30),
+        seal: SealRules { size: 512 << 10, interval: Duration::from_secs(2) },
+        upgrade_after: None,
+        reads_from_followers: false,
+        ..story(seed, &acts)
+    };
+    assert!(tell(TELLINGS, plan).readers_sent_to_leaders > 0);
 }
 
 fn lose_the_catalog(brokers: u16, fate: Fate) -> Counts {

@@ -80,7 +80,7 @@ impl Stage {
         let (_, Reply::Fetched(results)) = self.router.take_replies().next()? else { panic!() };
         let batches = |result: Result<Fetched, _>| match result.unwrap().records {
             Records::Tail(slices) => slices.len(),
-            Records::Cold => panic!("none was cold"),
+            Records::Cold | Records::AtLeader => panic!("all were in memory"),
         };
         Some(results.into_iter().map(batches).collect())
     }

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use weir_raft::{ReadRound, Replica};
-use weir_shard::{FollowerTail, Shard};
+use weir_shard::{FollowerTail, RecentEntries, Shard};
 use weir_types::{LogId, Moment, ShardId, Ticket};
 
 use crate::interface::job::{BlockingJob, ForTail, TailOwner};
@@ -77,6 +77,7 @@ impl ShardFollower {
         id: ShardId,
         log: LogId,
         shard: &Shard,
+        recent: &RecentEntries,
         raft: &Replica,
     ) {
         let (now, confirmed) = (turn.now, raft.confirmed_by_leader());
@@ -92,7 +93,7 @@ impl ShardFollower {
 
         let owner = TailOwner::Follower;
         self.tail.budget = raft.memory().applied;
-        if let Some(range) = self.tail.poll(now, shard, raft.persisted()) {
+        for range in self.tail.poll(now, shard, recent, raft.persisted()) {
             turn.out.start(BlockingJob::ReadBack { log, owner, range });
         }
         if let Some(order) = self.tail.order_slab(turn.config.seal.size) {

@@ -22,7 +22,7 @@ use bytes::Bytes;
 use weir_types::{BatchView, LogIndex, Moment, Offset, PartitionId, Stripped, Term, Timestamp};
 
 use self::closed::{ClosedRanges, Need};
-use self::reading::{Loading, Runs};
+use self::reading::{Loading, Runs, Whereabouts};
 use self::run::{Run, Scraps};
 use self::wanted::Wanted;
 use crate::{
@@ -287,7 +287,7 @@ impl Tail {
 
     fn unpack_inherited(&mut self) -> Option<ReadBack> {
         let Inherited::Packed(recent) = &mut self.inherited else { return None };
-        let read_back = ReadBack::of_recent(std::mem::take(recent), &self.alive);
+        let read_back = ReadBack::of_recent(std::mem::take(recent), None, &self.alive);
         self.inherited = Inherited::Unpacking;
         Some(read_back)
     }
@@ -314,25 +314,25 @@ impl Runs for Tail {
         &mut self.scraps
     }
 
-    fn run_holding(
+    fn find(
         &mut self,
         now: Moment,
         shard: &Shard,
         partition: PartitionId,
         offset: Offset,
-    ) -> Result<Option<&Run>, Loading> {
-        let holds = |contents: &Contents| contents.run(partition).is_some_and(|r| r.holds(offset));
-        if holds(&self.open) {
-            return Ok(self.open.run(partition));
-        }
-        if self.inherited().any(holds) {
-            return Ok(self.inherited().find_map(|it| it.run_holding(partition, offset)));
-        }
-        let in_memory = self.closed.iter().find(|range| holds(&range.contents)).map(|r| r.to);
-        let in_log = || shard.spans(partition).find(|(_, s)| (s.base..s.end).contains(&offset))?.0;
-        match in_memory.or_else(in_log) {
-            Some(to) => self.run_in(now, Some(to), partition),
-            None => Ok(None),
-        }
+    ) -> Result<Whereabouts<'_>, Loading> {
+        let holds = |contents: &Contents| contents.run_holding(partition, offset).is_some();
+        let run = if holds(&self.open) {
+            self.open.run(partition)
+        } else if self.inherited().any(holds) {
+            self.inherited().find_map(|it| it.run_holding(partition, offset))
+        } else {
+            let in_memory = self.closed.iter().find(|range| holds(&range.contents)).map(|r| r.to);
+            match in_memory.or_else(|| shard.span_holding(partition, offset)?.0) {
+                Some(to) => self.run_in(now, Some(to), partition)?,
+                None => None,
+            }
+        };
+        Ok(run.map_or(Whereabouts::Bucket, Whereabouts::Memory))
     }
 }

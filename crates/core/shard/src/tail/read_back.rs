@@ -7,10 +7,10 @@
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use weir_log::Entry;
 use weir_types::format::Undecodable;
-use weir_types::{LogIndex, PartitionId};
+use weir_types::{LogIndex, Offset, PartitionId};
 
 use crate::{Contents, Range, RecentEntries, Shard};
 
@@ -29,10 +29,13 @@ enum Source {
         before: Bytes,
         only: Option<FxHashSet<PartitionId>>,
     },
-    Recent(RecentEntries),
+    Recent(RecentEntries, Option<FxHashMap<PartitionId, Offset>>),
 }
 
 impl ReadBack {
+    /// The `to` of one that reads no log. No range ends there.
+    pub(super) const RECENT: LogIndex = LogIndex(0);
+
     /// It is wanted for as long as `tail` lives. `None` until the checkpoint before the range has been
     /// encoded.
     pub(super) fn of(range: &Range, tail: &Arc<()>) -> Option<Self> {
@@ -52,8 +55,17 @@ impl ReadBack {
         Self { to, source, tail: Arc::downgrade(tail) }
     }
 
-    pub(super) fn of_recent(recent: RecentEntries, tail: &Arc<()>) -> Self {
-        Self { to: LogIndex(0), source: Source::Recent(recent), tail: Arc::downgrade(tail) }
+    /// With `only`, just those partitions' records, from those offsets on.
+    pub(super) fn of_recent(
+        recent: RecentEntries,
+        only: Option<FxHashMap<PartitionId, Offset>>,
+        tail: &Arc<()>,
+    ) -> Self {
+        Self { to: Self::RECENT, source: Source::Recent(recent, only), tail: Arc::downgrade(tail) }
+    }
+
+    pub fn reads_the_log(&self) -> bool {
+        matches!(self.source, Source::Log { .. })
     }
 
     /// `read` gives one or more entries of the log, from an index on and no further than `to`.
@@ -64,7 +76,7 @@ impl ReadBack {
     ) -> Result<Option<Contents>, E> {
         let (from, before, only) = match self.source {
             Source::Log { from, before, only } => (from, before, only),
-            Source::Recent(recent) => return Ok(Some(recent.into_contents()?)),
+            Source::Recent(recent, only) => return Ok(Some(recent.into_contents(only)?)),
         };
         let mut shard = Shard::restore(from, before)?;
         let mut contents = Contents::default();

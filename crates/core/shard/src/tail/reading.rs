@@ -33,20 +33,26 @@ pub trait ReadTail {
     ) -> Result<Records, Loading>;
 }
 
+/// Where a reader finds an offset.
+pub(super) enum Whereabouts<'a> {
+    Memory(&'a Run),
+    Bucket,
+    Leader,
+}
+
 pub(super) trait Runs {
     /// Those that the next entry will add to.
     fn growing(&self) -> &Contents;
 
     fn scraps(&mut self) -> &mut Scraps;
 
-    /// `None` if the offset is sealed and no longer in memory.
-    fn run_holding(
+    fn find(
         &mut self,
         now: Moment,
         shard: &Shard,
         partition: PartitionId,
         offset: Offset,
-    ) -> Result<Option<&Run>, Loading>;
+    ) -> Result<Whereabouts<'_>, Loading>;
 }
 
 impl<T: Runs> ReadTail for T {
@@ -60,7 +66,7 @@ impl<T: Runs> ReadTail for T {
     ) -> Result<usize, Loading> {
         match self.growing().run_holding(partition, offset) {
             Some(run) => Ok(run.bytes_from(offset, enough)),
-            None => self.run_holding(now, shard, partition, offset).map(|_| enough),
+            None => self.find(now, shard, partition, offset).map(|_| enough),
         }
     }
 
@@ -73,9 +79,12 @@ impl<T: Runs> ReadTail for T {
         limit: Limit,
     ) -> Result<Records, Loading> {
         let mut scraps = std::mem::take(self.scraps());
-        let run = self.run_holding(now, shard, partition, offset);
-        let slices = run.map(|run| run.map(|run| run.read(offset, limit, &mut scraps)));
+        let records = self.find(now, shard, partition, offset).map(|found| match found {
+            Whereabouts::Memory(run) => Records::Tail(run.read(offset, limit, &mut scraps)),
+            Whereabouts::Bucket => Records::Cold,
+            Whereabouts::Leader => Records::AtLeader,
+        });
         *self.scraps() = scraps;
-        Ok(slices?.map_or(Records::Cold, Records::Tail))
+        records
     }
 }

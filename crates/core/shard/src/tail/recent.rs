@@ -1,24 +1,28 @@
-//! The entries that a follower has applied last, with what became of their batches.
+//! The entries that a replica has applied last, with what became of their batches.
 //!
-//! Consumers are nearly always a few milliseconds behind. If this replica is elected, it serves them from
-//! these. Otherwise they would wait for a whole range to be read back, since only a checkpoint says which
-//! offsets the batches after it got.
+//! Consumers are nearly always a few milliseconds behind. When they come to a replica that has not kept
+//! their records, a new leader or a follower, it serves them from these. Otherwise they would wait for a
+//! whole range to be read back, since only a checkpoint says which offsets the batches after it got.
 //!
 //! Invariant (I9): a run that is made of them has no gap, whatever entries are missing here.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
+use rustc_hash::FxHashMap;
 use weir_log::{Entry, footprint};
 use weir_types::format::Undecodable;
+use weir_types::{Header, Offset, PartitionId};
 
 use super::RANGES_IN_A_BUDGET;
 use crate::command::{self, Decoded};
 use crate::packing::EntryRecords;
 use crate::{AppendOutcome, Contents};
 
-#[derive(Debug, Default)]
+/// A copy shares the entries.
+#[derive(Clone, Debug, Default)]
 pub struct RecentEntries {
-    entries: VecDeque<(Entry, Vec<AppendOutcome>)>,
+    entries: VecDeque<Arc<(Entry, Vec<AppendOutcome>)>>,
     bytes: u64,
     /// Of the entry that is being applied.
     outcomes: Vec<AppendOutcome>,
@@ -39,7 +43,7 @@ impl RecentEntries {
         let applied = (entry.clone(), self.outcomes.clone());
         self.outcomes.clear();
         self.bytes += weight(&applied);
-        self.entries.push_back(applied);
+        self.entries.push_back(Arc::new(applied));
         while self.bytes > seal_size.min(tail_budget / RANGES_IN_A_BUDGET) / 8
             && let Some(oldest) = self.entries.pop_front()
         {
@@ -51,17 +55,39 @@ impl RecentEntries {
         self.entries.is_empty()
     }
 
-    pub(super) fn into_contents(self) -> Result<Contents, Undecodable> {
-        let mut contents = Contents::default();
-        for (entry, outcomes) in self.entries {
+    /// With `only`, just those partitions' records, from those offsets on.
+    pub(super) fn into_contents(
+        self,
+        only: Option<FxHashMap<PartitionId, Offset>>,
+    ) -> Result<Contents, Undecodable> {
+        let is_wanted =
+            |&((partition, header), outcome): &((PartitionId, Header), AppendOutcome)| {
+                let AppendOutcome::Appended(appended, _) = outcome else { return false };
+                let end = appended.base + header.record_count.into();
+                only.as_ref()
+                    .is_none_or(|only| only.get(&partition).is_some_and(|&from| from < end))
+            };
+        let (mut contents, mut batches) = (Contents::default(), Vec::new());
+        for (entry, outcomes) in self.entries.iter().map(Arc::as_ref) {
             let Decoded::Batches(body) = command::decode(&entry.data)? else {
                 unreachable!("only batches have outcomes")
             };
-            let (mut rows, mut records) = (body.rows(), EntryRecords::of(&entry)?);
-            for outcome in outcomes {
-                let (partition, header) = rows.next().ok_or(Undecodable::Malformed)?;
-                contents.start_over_at_a_gap(partition, outcome);
-                contents.keep(partition, &records.next(&header), outcome, entry.position.term);
+            let mut rows = body.rows();
+            batches.clear();
+            for &outcome in outcomes {
+                batches.push((rows.next().ok_or(Undecodable::Malformed)?, outcome));
+            }
+            // Most are older than any reader, and need not be inflated.
+            if !batches.iter().any(is_wanted) {
+                continue;
+            }
+            let mut records = EntryRecords::of(entry)?;
+            for batch @ &((partition, header), outcome) in &batches {
+                let stripped = records.next(&header);
+                if is_wanted(batch) {
+                    contents.start_over_at_a_gap(partition, outcome);
+                    contents.keep(partition, &stripped, outcome, entry.position.term);
+                }
             }
         }
         Ok(contents.finish())

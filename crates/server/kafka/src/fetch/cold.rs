@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tokio::time::sleep_until;
 use weir_types::{Limit, PartitionId};
 
-use super::{Limits, Part, Served, record_bytes, take_warm, warm};
+use super::{Limits, Part, Served, racks, record_bytes, take_warm, warm};
 use crate::Backend;
 use crate::budget::Headroom;
 use crate::call::Call;
@@ -61,14 +61,12 @@ pub(super) async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], lim
         () = sleep_until(limits.deadline) => return,
         answers = warm_news => answers,
     };
-    take_warm(parts, answers);
+    take_warm(call, parts, answers);
 }
 
 /// A failure may be this broker's alone, so a follower lets the leader try. A leader has no news.
 fn code_for_a_failure<B: Backend>(call: &Call<B>, partition: PartitionId) -> Option<Code> {
-    let view = call.view();
-    let leader = view.catalog.shard_of(partition).and_then(|shard| view.leader(shard))?;
-    (leader.broker != call.wire.config.me).then_some(Code::NotLeaderOrFollower)
+    racks::leader_elsewhere(call, partition).map(|_| Code::NotLeaderOrFollower)
 }
 
 /// Ready once any read has brought records or a refusal. One that merely fails is forgotten.

@@ -169,7 +169,7 @@ async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], mut limits: Li
     }
     let keeps_up = call.client.ends_told.get() == sum(parts, |served| served.asked.offset);
     let answers = call.ask_fetch(Fetch { keeps_up, ..limits.fetch(partitions) }).await;
-    take_warm(parts, answers);
+    take_warm(call, parts, answers);
     call.client.ends_told.set(sum(parts, |served| served.end));
     if parts.iter().any(Part::is_cold) {
         // Boxed, or every fetch would carry room for its state.
@@ -199,7 +199,11 @@ fn warm(parts: &[Part]) -> Vec<FetchPartition> {
 }
 
 /// Takes the node's answer for the partitions that [`warm`] listed.
-fn take_warm(parts: &mut [Part], answers: Vec<Result<Fetched, Refusal>>) {
+fn take_warm<B: Backend>(
+    call: &Call<B>,
+    parts: &mut [Part],
+    answers: Vec<Result<Fetched, Refusal>>,
+) {
     let mut answers = answers.into_iter();
     for part in parts.iter_mut().filter(|part| !part.is_cold() && !part.needs_action()) {
         let Ok(served) = &mut part.outcome else { continue };
@@ -210,6 +214,12 @@ fn take_warm(parts: &mut [Part], answers: Vec<Result<Fetched, Refusal>>) {
                 match records {
                     Records::Tail(records) => served.records = records,
                     Records::Cold => served.is_cold = true,
+                    Records::AtLeader => {
+                        match racks::leader_elsewhere(call, served.asked.partition) {
+                            Some(leader) => part.preferred = Some(leader),
+                            None => part.outcome = Err(Code::NotLeaderOrFollower),
+                        }
+                    }
                 }
             }
             Err(refusal) => part.outcome = Err(codes::read(refusal)),

@@ -158,6 +158,16 @@ pub(super) async fn send_back<B: Backend>(call: &Call<'_, B>, parts: &mut [Part]
     }
 }
 
+/// `None` if this broker leads the partition, or knows no leader.
+pub(super) fn leader_elsewhere<B: Backend>(
+    call: &Call<B>,
+    partition: PartitionId,
+) -> Option<BrokerId> {
+    let view = call.view();
+    let leader = view.leader(view.catalog.shard_of(partition)?)?.broker;
+    (leader != call.wire.config.me).then_some(leader)
+}
+
 /// Java goes only to a replica that Metadata lists, and a topic may have asked for fewer than it has.
 fn follower_for<B: Backend>(
     call: &Call<B>,

@@ -6,7 +6,9 @@ use kafka_protocol::messages::{FetchRequest, FetchResponse};
 use tokio::time::sleep;
 use weir_catalog::{BrokerInfo, Command, REPLICATION_FACTOR};
 use weir_kafka::{Backend, ReaderRack, Wire, WireConfig};
-use weir_node::{BucketStanding, Condition, Refusal, Reply, Request, Symptom, View};
+use weir_node::{
+    BucketStanding, Condition, Fetched, Records, Refusal, Reply, Request, Symptom, View,
+};
 use weir_types::{BrokerId, Moment};
 
 use crate::client::{Client, fetch, name};
@@ -113,6 +115,19 @@ async fn a_follower_that_cannot_read_the_bucket_sends_its_reader_to_the_leader()
     client.send(&from("rack-0", &[(0, 20)]), 12).await;
     fake.answer(Reply::Fetched(vec![cold()])).await;
     assert_eq!(said(client.receive().await), [(6, -1, 2)]);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_follower_that_is_slow_to_find_the_records_names_the_leader_without_an_error() {
+    let fake = in_racks(Fake::by_hand());
+    let mut client = Client::of(&fake);
+    for (leader, expected) in [(Some(2), (0, 90, 2)), (None, (6, -1, 1))] {
+        fake.move_leaders(leader.map(BrokerId), TERM);
+        client.send(&from("rack-0", &[(0, 60)]), 12).await;
+        let slow = cold().map(|it| Fetched { records: Records::AtLeader, ..it });
+        fake.answer(Reply::Fetched(vec![slow])).await;
+        assert_eq!(said(client.receive().await), [expected]);
+    }
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]

@@ -248,6 +248,7 @@ async fn take(
             world.counts.borrow_mut().follower_reads += u64::from(follows && !pieces.is_empty());
             pieces.into_vec()
         }
+        Records::AtLeader => return None,
         Records::Cold => {
             let history = broker.node_client.view().catalog.history().clone();
             let read = broker.cold.read(history, consumer, partition, offset, max_bytes).await;

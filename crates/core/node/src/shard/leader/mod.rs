@@ -49,6 +49,8 @@ pub(crate) struct ShardLeader {
     pub tail: Tail,
     pub read_index: ReadIndexQueue,
     pub reads: Reads,
+    /// They will be sent back to this broker once it follows, a moment behind.
+    pub has_readers_in_its_rack: bool,
     pub mover: Mover,
     pub gauge: TrafficGauge,
     pub coordination: Coordination,
@@ -75,6 +77,7 @@ impl ShardLeader {
             tail,
             read_index: ReadIndexQueue::new(),
             reads: Reads::new(turn.config.fetch_pace),
+            has_readers_in_its_rack: false,
             mover: Mover::new(now, id, term, shard),
             gauge: TrafficGauge::new(now, shard),
             id,

@@ -50,6 +50,7 @@ impl ShardReplica {
         }
         let unreadable = |error| -> ! { panic!("entry {} of {log} is {error}", position.index) };
         let keeps_records = self.leader.is_some() || self.follower.is_some();
+        let keeps_recent = self.leader.as_ref().is_none_or(|it| it.has_readers_in_its_rack);
         let gauge = self.leader.as_mut().map(|leader| &mut leader.gauge);
         let (slots, mut records) = match self.in_flight.committed(turn, position, gauge) {
             Some(own) => (own.slots, own.records),
@@ -72,7 +73,7 @@ impl ShardReplica {
                     follower.reads.wake_watchers(partition);
                 }
             }
-            if self.leader.is_none() {
+            if keeps_recent {
                 self.recent.note(outcome);
             }
             if is_own {

@@ -32,7 +32,7 @@ impl ShardReplica {
         if !can_serve {
             follower.refuse_all(turn);
         }
-        follower.poll(turn, self.id, log, &self.shard, &self.raft);
+        follower.poll(turn, self.id, log, &self.shard, &self.recent, &self.raft);
     }
 
     pub(super) fn stop_following(&mut self, turn: &mut Turn) -> Option<FollowerTail> {

@@ -100,6 +100,7 @@ impl ShardReplica {
         let Some(leader) = &mut self.leader else {
             return self.read_as_follower(turn, ticket, query);
         };
+        leader.has_readers_in_its_rack |= query.may_follow();
         leader.read_index.wait(turn.now, may_wait, Reader::Records(ticket));
         leader.reads.arrive(turn.now, ticket, query);
     }

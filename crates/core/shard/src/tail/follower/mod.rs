@@ -1,26 +1,27 @@
 //! The records that a follower has in memory: those of the partitions that have readers there.
 //!
-//! A partition is kept from its first fetch on. What came before that is read back from the log, for
+//! A partition is kept from its first fetch on. What came before that is `missing`, and is got for
 //! that partition alone. A follower uploads nothing, so what it holds need not be whole ranges.
 //!
-//! Invariant (I9): an offset that exists is served, sent to the bucket or waited for. A run has no
-//! gap, since a partition is given up only when the newest portion ends.
+//! Invariant (I9): an offset that exists is served, sent to the bucket or the leader, or briefly waited
+//! for. A run has no gap, since a partition is given up only when the newest portion ends.
 
+mod missing;
 #[cfg(test)]
 mod tests;
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use weir_types::{LogIndex, Moment, Offset, PartitionId, Stripped, Term};
 
-use super::reading::Runs;
-use super::run::{Run, Scraps};
-use super::{RANGES_IN_A_BUDGET, READ_BACK_AGAIN_AFTER};
-use crate::{AppendOutcome, Contents, Loading, ReadBack, Shard, Slab, SlabOrder};
+use self::missing::{FromLog, FromRecent};
+use super::RANGES_IN_A_BUDGET;
+use super::reading::{Runs, Whereabouts};
+use super::run::Scraps;
+use crate::{AppendOutcome, Contents, Loading, ReadBack, RecentEntries, Shard, Slab, SlabOrder};
 
 /// Longer than a fetch can wait, and than most rebalances take.
 const READER_IS_GONE_AFTER: Duration = Duration::from_secs(60);
@@ -28,6 +29,8 @@ const READER_IS_GONE_AFTER: Duration = Duration::from_secs(60);
 const READERS_RETURN_WITHIN: Duration = Duration::from_secs(1);
 /// However small they are, since a read looks into each.
 const MOST_PORTIONS: usize = 64;
+/// Then a reader whose records have not come is sent to the leader. That can cost librdkafka as long.
+const WAIT_FOR_THE_MISSING: Duration = Duration::from_millis(500);
 
 pub struct FollowerTail {
     /// The most memory that all its records may take.
@@ -39,9 +42,8 @@ pub struct FollowerTail {
     newest: Contents,
     newest_from: LogIndex,
     earlier: Vec<Portion>,
-    /// By where the range begins.
-    wanted: BTreeMap<LogIndex, Wanted>,
-    disk: Disk,
+    from_recent: FromRecent,
+    from_log: FromLog,
     /// Tells a read-back that this tail is still there.
     alive: Arc<()>,
     scraps: Scraps,
@@ -50,6 +52,8 @@ pub struct FollowerTail {
 /// Of one partition.
 struct Readers {
     kept_from: LogIndex,
+    /// The recent entries have been asked for the records from this offset on.
+    unpacked_from: Offset,
     last_fetch: Moment,
 }
 
@@ -60,20 +64,9 @@ struct Portion {
     last_read: Moment,
 }
 
-#[derive(Default)]
-struct Wanted {
-    through: LogIndex,
-    partitions: FxHashSet<PartitionId>,
-}
-
-enum Disk {
-    FreeFrom(Moment),
-    Reading { since: Moment, from: LogIndex, partitions: FxHashSet<PartitionId> },
-}
-
 impl FollowerTail {
     pub fn new(now: Moment, budget: u64, applied: LogIndex) -> Self {
-        let (readers, newest, earlier, wanted, alive, scraps) = Default::default();
+        let (readers, newest, earlier, from_recent, from_log, alive, scraps) = Default::default();
         Self {
             budget,
             readers,
@@ -82,8 +75,8 @@ impl FollowerTail {
             newest,
             newest_from: applied,
             earlier,
-            wanted,
-            disk: Disk::FreeFrom(now),
+            from_recent,
+            from_log,
             alive,
             scraps,
         }
@@ -92,7 +85,8 @@ impl FollowerTail {
     /// Call for each partition of each fetch, before it is read.
     #[inline]
     pub fn note_fetch(&mut self, now: Moment, partition: PartitionId) {
-        let first = Readers { kept_from: self.applied, last_fetch: now };
+        let first =
+            Readers { kept_from: self.applied, unpacked_from: Offset(u64::MAX), last_fetch: now };
         self.readers.entry(partition).or_insert(first).last_fetch = now;
         self.last_fetch = now;
     }
@@ -140,32 +134,29 @@ impl FollowerTail {
         self.newest.stock.deliver(slab);
     }
 
-    /// Drops what is sealed, and names what to read back next. The disk has the log as far as
-    /// `persisted`. Beyond that it may still have entries that were replaced.
-    pub fn poll(&mut self, now: Moment, shard: &Shard, persisted: LogIndex) -> Option<ReadBack> {
+    /// Drops what is sealed, and names what to read back next. The disk has the log as far as `persisted`.
+    pub fn poll(
+        &mut self,
+        now: Moment,
+        shard: &Shard,
+        recent: &RecentEntries,
+        persisted: LogIndex,
+    ) -> impl Iterator<Item = ReadBack> + use<> {
         let sealed = shard.sealed_through();
         self.earlier.retain(|it| it.through > sealed || now - it.last_read < READERS_RETURN_WITHIN);
-        self.wanted.retain(|&from, _| from >= sealed);
-        if !matches!(self.disk, Disk::FreeFrom(at) if at <= now) {
-            return None;
-        }
-        // The newest first, since readers at the tail are in the greatest hurry.
-        let next = self.wanted.last_entry().filter(|it| it.get().through <= persisted)?;
-        let from = *next.key();
-        let before = shard.checkpoint_at(from)?;
-        let Wanted { through, partitions } = next.remove();
-        let read_back = ReadBack::of_some(from, before, through, partitions.clone(), &self.alive);
-        self.disk = Disk::Reading { since: now, from, partitions };
-        Some(read_back)
+        let from_log = self.from_log.start(now, shard, persisted, &self.alive);
+        self.from_recent.start(recent, &self.alive).into_iter().chain(from_log)
     }
 
     /// `contents` is `None` if the log could not be read. Whoever still wants it will ask again.
-    pub fn read_back(&mut self, now: Moment, through: LogIndex, contents: Option<Contents>) {
-        if let Disk::Reading { since, .. } = self.disk {
-            // New readers can come all day, and must leave the disk to the log for half of it.
-            let rest = if contents.is_some() { now - since } else { READ_BACK_AGAIN_AFTER };
-            self.disk = Disk::FreeFrom(now + rest);
-        }
+    pub fn read_back(&mut self, now: Moment, to: LogIndex, contents: Option<Contents>) {
+        let through = if to == ReadBack::RECENT {
+            self.from_recent.finished();
+            self.applied
+        } else {
+            self.from_log.finished(now, contents.is_none());
+            to
+        };
         if let Some(contents) = contents {
             self.add(now, through, contents);
         }
@@ -178,21 +169,32 @@ impl FollowerTail {
         [self.newest.finish()].into_iter().chain(self.earlier.into_iter().map(|it| it.contents))
     }
 
-    /// Asks for the partition's part of the range that ends at `cut`, or of the open one.
-    fn want(&mut self, shard: &Shard, partition: PartitionId, cut: Option<LogIndex>) {
+    /// Asks for an offset in the range that ends at `cut`, or in the open one. Returns since when it
+    /// has been awaited.
+    fn want(
+        &mut self,
+        now: Moment,
+        shard: &Shard,
+        partition: PartitionId,
+        offset: Offset,
+        cut: Option<LogIndex>,
+    ) -> Moment {
+        if let Some(readers) = self.readers.get_mut(&partition)
+            && offset < readers.unpacked_from
+        {
+            readers.unpacked_from = offset;
+            self.from_recent.want(now, partition, offset);
+        }
+        if let Some(since) = self.from_recent.awaited_since(partition, offset) {
+            return since;
+        }
         let kept_from = self.readers.get(&partition).map_or(self.applied, |it| it.kept_from);
         let (from, through) = match cut.and_then(|cut| shard.range(cut)) {
             Some(range) => (range.from, range.to.index),
             None => (shard.last_cut(), kept_from.max(self.newest_from)),
         };
         assert!(from < through, "what is not in the newest portion came before it");
-        let is_coming = matches!(&self.disk, Disk::Reading { from: reading, partitions, .. }
-            if *reading == from && partitions.contains(&partition));
-        if !is_coming {
-            let wanted = self.wanted.entry(from).or_default();
-            wanted.through = wanted.through.max(through);
-            wanted.partitions.insert(partition);
-        }
+        self.from_log.want(now, partition, from, through)
     }
 
     /// Drops the portions that were read longest ago, to leave room for the newest and a read-back.
@@ -222,27 +224,29 @@ impl Runs for FollowerTail {
         &mut self.scraps
     }
 
-    fn run_holding(
+    fn find(
         &mut self,
         now: Moment,
         shard: &Shard,
         partition: PartitionId,
         offset: Offset,
-    ) -> Result<Option<&Run>, Loading> {
-        if self.newest.run_holding(partition, offset).is_some() {
-            return Ok(self.newest.run(partition));
-        }
-        let holds = |it: &Portion| it.contents.run_holding(partition, offset).is_some();
-        if let Some(place) = self.earlier.iter().rposition(holds) {
+    ) -> Result<Whereabouts<'_>, Loading> {
+        let holds = |contents: &Contents| contents.run_holding(partition, offset).is_some();
+        let contents = if holds(&self.newest) {
+            &self.newest
+        } else if let Some(place) = self.earlier.iter().rposition(|it| holds(&it.contents)) {
             self.earlier[place].last_read = now;
-            return Ok(self.earlier[place].contents.run(partition));
-        }
-        match shard.spans(partition).find(|(_, span)| (span.base..span.end).contains(&offset)) {
-            Some((cut, _)) => {
-                self.want(shard, partition, cut);
+            &self.earlier[place].contents
+        } else if let Some((cut, _)) = shard.span_holding(partition, offset) {
+            let waited = now - self.want(now, shard, partition, offset, cut);
+            return if waited < WAIT_FOR_THE_MISSING {
                 Err(Loading)
-            }
-            None => Ok(None),
-        }
+            } else {
+                Ok(Whereabouts::Leader)
+            };
+        } else {
+            return Ok(Whereabouts::Bucket);
+        };
+        Ok(Whereabouts::Memory(contents.run(partition).expect("it holds the offset")))
     }
 }

@@ -20,6 +20,10 @@ struct Follower {
     log: Vec<Entry>,
     shard: Shard,
     tail: FollowerTail,
+    recent: RecentEntries,
+    /// How much `recent` keeps goes by this.
+    seal_size: u64,
+    /// Of the log.
     read_backs: usize,
 }
 
@@ -27,7 +31,8 @@ impl Follower {
     fn new() -> Self {
         let shard = Shard::restore(LogIndex(0), Shard::first_checkpoint()).unwrap();
         let tail = FollowerTail::new(Moment::START, BUDGET, LogIndex(0));
-        let mut follower = Self { now: Moment::START, log: Vec::new(), shard, tail, read_backs: 0 };
+        let (now, log, recent, seal_size, read_backs) = Default::default();
+        let mut follower = Self { now, log, shard, tail, recent, seal_size, read_backs };
         let (start, floor, placement_epoch) = Default::default();
         let assign = |id| PartitionAssignment { id, start, floor, placement_epoch };
         let assignment = ShardAssignment {
@@ -43,11 +48,15 @@ impl Follower {
     fn apply(&mut self, data: Bytes) {
         let position = Position { term: Term(1), index: self.last().next() };
         let entry = Entry { position, kind: EntryKind::Command, data };
-        let keep = |id, batch: &Stripped, outcome| self.tail.keep(id, batch, outcome, Term(1));
+        let keep = |id, batch: &Stripped, outcome| {
+            self.tail.keep(id, batch, outcome, Term(1));
+            self.recent.note(outcome);
+        };
         if let Applied::Cut(to) = self.shard.apply(&entry, keep).unwrap() {
             self.shard.checkpoint_encoded(to, &self.shard.copy_ledger().encode());
         }
         self.tail.applied(self.now, &self.shard, position.index);
+        self.recent.push(&entry, self.seal_size, u64::MAX);
         self.log.push(entry);
         assert!(self.tail.memory() <= BUDGET, "it takes {} bytes", self.tail.memory());
     }
@@ -74,13 +83,28 @@ impl Follower {
         self.tail.read(self.now, &self.shard, SCANS, Offset(offset), EVERYTHING)
     }
 
-    fn poll(&mut self, persisted: LogIndex) {
+    fn start_read_backs(&mut self, persisted: LogIndex) -> Vec<ReadBack> {
         self.now = self.now + Duration::from_millis(10);
-        let Some(range) = self.tail.poll(self.now, &self.shard, persisted) else { return };
+        self.tail.poll(self.now, &self.shard, &self.recent, persisted).collect()
+    }
+
+    fn finish(&mut self, range: ReadBack) {
         let read = |at: LogIndex| Ok::<_, Undecodable>(vec![self.log[at.0 as usize - 1].clone()]);
-        let (through, contents) = (range.to, range.run(read).unwrap());
-        self.tail.read_back(self.now, through, contents);
-        self.read_backs += 1;
+        let (reads_the_log, to, contents) =
+            (range.reads_the_log(), range.to, range.run(read).unwrap());
+        self.tail.read_back(self.now, to, contents);
+        self.read_backs += usize::from(reads_the_log);
+    }
+
+    fn poll(&mut self, persisted: LogIndex) {
+        self.start_read_backs(persisted).into_iter().for_each(|range| self.finish(range));
+    }
+
+    /// Asks for an offset that is not recent, until the log is to be read for it.
+    fn miss(&mut self, offset: u64) {
+        assert_eq!(self.fetch(offset), Err(Loading));
+        self.poll(LogIndex(0));
+        assert_eq!(self.fetch(offset), Err(Loading));
     }
 
     /// Every offset must come once, in order.
@@ -95,6 +119,7 @@ impl Follower {
                     }
                 }
                 Ok(Records::Cold) => panic!("{next} is not sealed"),
+                Ok(Records::AtLeader) => panic!("{next} was slow to come"),
                 Err(Loading) => self.poll(self.last()),
             }
             if next == offsets.end {
@@ -140,10 +165,48 @@ fn a_late_reader_gets_what_came_before_it_with_one_read_of_each_range() {
 }
 
 #[test]
+fn readers_that_are_a_moment_behind_need_no_disk_even_while_it_is_busy() {
+    let mut follower = Follower { seal_size: 1 << 20, ..Follower::new() };
+    follower.write(30);
+    follower.read_through(29..30);
+    follower.write(1);
+    follower.read_through(27..31);
+    assert_eq!(follower.read_backs, 0);
+    assert!(follower.tail.earlier.iter().all(|it| it.contents.run(OTHER).is_none()));
+
+    follower.miss(0);
+    let stuck = follower.start_read_backs(follower.last());
+    assert_eq!(stuck.len(), 1);
+    follower.tail.note_fetch(follower.now, OTHER);
+    let read_other =
+        |it: &mut Follower| it.tail.read(it.now, &it.shard, OTHER, Offset(30), EVERYTHING);
+    assert_eq!(read_other(&mut follower), Err(Loading));
+    follower.poll(follower.last());
+    assert!(matches!(read_other(&mut follower), Ok(Records::Tail(_))));
+}
+
+#[test]
+fn a_reader_is_sent_to_the_leader_while_the_disk_is_slow_and_is_served_when_it_returns() {
+    for is_written in [true, false] {
+        let mut follower = Follower::new();
+        follower.write(10);
+        follower.miss(0);
+        let slow =
+            follower.start_read_backs(if is_written { follower.last() } else { LogIndex(0) });
+        assert_eq!(follower.fetch(0), Err(Loading));
+        follower.now = follower.now + WAIT_FOR_THE_MISSING;
+        assert_eq!(follower.fetch(0), Ok(Records::AtLeader));
+        slow.into_iter().for_each(|range| follower.finish(range));
+        follower.poll(follower.last());
+        follower.read_through(5..10);
+    }
+}
+
+#[test]
 fn nothing_is_read_back_before_the_disk_has_it() {
     let mut follower = Follower::new();
     follower.write(10);
-    assert_eq!(follower.fetch(0), Err(Loading));
+    follower.miss(0);
     follower.poll(LogIndex(follower.last().0 - 1));
     assert_eq!(follower.read_backs, 0);
     follower.read_through(0..10);
