@@ -127,6 +127,22 @@ mod tests {
     }
 
     #[test]
+    fn an_entry_is_inflated_only_for_a_batch_that_is_wanted() {
+        let sent = scans();
+        let sound = Compressor::default().compress(&packed(&sent)).unwrap();
+        let mut spoiled = sound.clone();
+        spoiled[10..100].fill(0xff);
+        for (data, fifth) in [(sound, Ok(sent[4].strip())), (spoiled, Err(Malformed))] {
+            let (position, kind) = (Default::default(), weir_log::EntryKind::Command);
+            let entry = weir_log::Entry { position, kind, data: data.into() };
+            let mut rows = Body::parse(entry.data[0], &entry.data[1..]).unwrap().rows();
+            let mut records = crate::LazyRecords::new(&entry, None);
+            (0..4).for_each(|_| records.skip(&rows.next().unwrap().1));
+            assert_eq!(records.next(&rows.next().unwrap().1), fifth);
+        }
+    }
+
+    #[test]
     fn no_entry_inflates_beyond_the_ratio_whatever_it_holds_or_claims() {
         let plain = packed(&batches(|_| vec![0; 20_000]));
         let entry = Compressor::default().compress(&plain).unwrap();

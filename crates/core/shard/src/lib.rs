@@ -38,7 +38,7 @@ pub use checkpoint::LedgerCopy;
 pub use command::ShardCommand;
 pub use ledger::eviction::Rows;
 pub use ledger::outgoing_moves::{MoveStage, OutgoingMoves};
-pub use packing::EntryRecords;
+pub use packing::{EntryRecords, LazyRecords};
 pub use proposal_queue::{Packed, ProposalQueue};
 pub use room::Room;
 pub use salvage::{Certainty, RangeEnd, Salvage, Salvaged};

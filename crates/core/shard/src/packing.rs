@@ -146,3 +146,33 @@ impl EntryRecords {
         Stripped { header: *header, records: &self.records[start..self.taken] }
     }
 }
+
+/// The records of an entry, for whoever may want none of its batches. They are inflated at the first
+/// that is wanted. Every row must be given, in order, to `skip` or `next`.
+pub struct LazyRecords<'a> {
+    entry: &'a Entry,
+    records: Option<EntryRecords>,
+    skipped: usize,
+}
+
+impl<'a> LazyRecords<'a> {
+    /// Whoever proposed the entry has its `records` already.
+    pub fn new(entry: &'a Entry, records: Option<EntryRecords>) -> Self {
+        Self { entry, records, skipped: 0 }
+    }
+
+    #[inline]
+    pub fn skip(&mut self, header: &Header) {
+        self.skipped += header.records_bytes as usize;
+    }
+
+    #[inline]
+    pub fn next(&mut self, header: &Header) -> Decoded<Stripped<'_>> {
+        let records = match &mut self.records {
+            Some(records) => records,
+            none => none.insert(EntryRecords::of(self.entry)?),
+        };
+        records.taken += std::mem::take(&mut self.skipped);
+        Ok(records.next(header))
+    }
+}

@@ -12,11 +12,11 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use weir_log::{Entry, footprint};
 use weir_types::format::Undecodable;
-use weir_types::{Header, Offset, PartitionId};
+use weir_types::{Offset, PartitionId};
 
 use super::RANGES_IN_A_BUDGET;
 use crate::command::{self, Decoded};
-use crate::packing::EntryRecords;
+use crate::packing::LazyRecords;
 use crate::{AppendOutcome, Contents};
 
 /// A copy shares the entries.
@@ -60,33 +60,22 @@ impl RecentEntries {
         self,
         only: Option<FxHashMap<PartitionId, Offset>>,
     ) -> Result<Contents, Undecodable> {
-        let is_wanted =
-            |&((partition, header), outcome): &((PartitionId, Header), AppendOutcome)| {
-                let AppendOutcome::Appended(appended, _) = outcome else { return false };
-                let end = appended.base + header.record_count.into();
-                only.as_ref()
-                    .is_none_or(|only| only.get(&partition).is_some_and(|&from| from < end))
-            };
-        let (mut contents, mut batches) = (Contents::default(), Vec::new());
+        let mut contents = Contents::default();
         for (entry, outcomes) in self.entries.iter().map(Arc::as_ref) {
             let Decoded::Batches(body) = command::decode(&entry.data)? else {
                 unreachable!("only batches have outcomes")
             };
-            let mut rows = body.rows();
-            batches.clear();
+            let (mut rows, mut records) = (body.rows(), LazyRecords::new(entry, None));
             for &outcome in outcomes {
-                batches.push((rows.next().ok_or(Undecodable::Malformed)?, outcome));
-            }
-            // Most are older than any reader, and need not be inflated.
-            if !batches.iter().any(is_wanted) {
-                continue;
-            }
-            let mut records = EntryRecords::of(entry)?;
-            for batch @ &((partition, header), outcome) in &batches {
-                let stripped = records.next(&header);
-                if is_wanted(batch) {
+                let (partition, header) = rows.next().ok_or(Undecodable::Malformed)?;
+                let from = only.as_ref().map_or(Some(&Offset(0)), |only| only.get(&partition));
+                if let (AppendOutcome::Appended(appended, _), Some(&from)) = (outcome, from)
+                    && from < appended.base + header.record_count.into()
+                {
                     contents.start_over_at_a_gap(partition, outcome);
-                    contents.keep(partition, &stripped, outcome, entry.position.term);
+                    contents.keep(partition, &records.next(&header)?, outcome, entry.position.term);
+                } else {
+                    records.skip(&header);
                 }
             }
         }

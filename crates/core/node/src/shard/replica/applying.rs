@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use weir_log::{Entry, EntryKind};
-use weir_shard::{AppendOutcome, Applied, EntryRecords, Shard, Tail};
+use weir_shard::{AppendOutcome, Applied, LazyRecords, Shard, Tail};
 use weir_types::{PartitionId, Position, Term};
 
 use super::ShardReplica;
@@ -49,29 +49,28 @@ impl ShardReplica {
             self.step_down(turn);
         }
         let unreadable = |error| -> ! { panic!("entry {} of {log} is {error}", position.index) };
-        let keeps_records = self.leader.is_some() || self.follower.is_some();
         let keeps_recent = self.leader.as_ref().is_none_or(|it| it.has_readers_in_its_rack);
         let gauge = self.leader.as_mut().map(|leader| &mut leader.gauge);
-        let (slots, mut records) = match self.in_flight.committed(turn, position, gauge) {
-            Some(own) => (own.slots, own.records),
-            None if !keeps_records => Default::default(),
-            None => (Vec::new(), EntryRecords::of(entry).unwrap_or_else(|e| unreadable(e))),
-        };
-        let mut slots = slots.into_iter();
+        let own = self.in_flight.committed(turn, position, gauge);
+        let (slots, records) = own.map(|own| (own.slots, own.records)).unzip();
+        let mut slots = slots.unwrap_or_default().into_iter();
+        let mut records = LazyRecords::new(entry, records);
         let is_own = slots.len() > 0;
 
         let topics = self.shard.topic_count();
         let applied = self.shard.follow(entry, |partition, header, outcome| {
-            if keeps_records {
-                let batch = records.next(header);
-                if let Some(leader) = &mut self.leader {
-                    leader.tail.keep(partition, &batch, outcome, position.term);
-                    leader.reads.wake_watchers(partition);
-                }
-                if let Some(follower) = &mut self.follower {
-                    follower.tail.keep(partition, &batch, outcome, position.term);
-                    follower.reads.wake_watchers(partition);
-                }
+            if let Some(leader) = &mut self.leader {
+                let batch = records.next(header).unwrap_or_else(|e| unreadable(e));
+                leader.tail.keep(partition, &batch, outcome, position.term);
+                leader.reads.wake_watchers(partition);
+            } else if let Some(follower) =
+                self.follower.as_mut().filter(|it| it.tail.is_read(partition))
+            {
+                let batch = records.next(header).unwrap_or_else(|e| unreadable(e));
+                follower.tail.keep(partition, &batch, outcome, position.term);
+                follower.reads.wake_watchers(partition);
+            } else {
+                records.skip(header);
             }
             if keeps_recent {
                 self.recent.note(outcome);

@@ -100,6 +100,12 @@ impl FollowerTail {
     }
 
     #[inline]
+    pub fn is_read(&self, partition: PartitionId) -> bool {
+        self.readers.contains_key(&partition)
+    }
+
+    /// Call for each batch of a partition that `is_read`.
+    #[inline]
     pub fn keep(
         &mut self,
         partition: PartitionId,
@@ -107,9 +113,7 @@ impl FollowerTail {
         outcome: AppendOutcome,
         term: Term,
     ) {
-        if self.readers.contains_key(&partition) {
-            self.newest.keep(partition, batch, outcome, term);
-        }
+        self.newest.keep(partition, batch, outcome, term);
     }
 
     /// Call after each entry.

@@ -49,7 +49,9 @@ impl Follower {
         let position = Position { term: Term(1), index: self.last().next() };
         let entry = Entry { position, kind: EntryKind::Command, data };
         let keep = |id, batch: &Stripped, outcome| {
-            self.tail.keep(id, batch, outcome, Term(1));
+            if self.tail.is_read(id) {
+                self.tail.keep(id, batch, outcome, Term(1));
+            }
             self.recent.note(outcome);
         };
         if let Applied::Cut(to) = self.shard.apply(&entry, keep).unwrap() {
