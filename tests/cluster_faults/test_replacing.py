@@ -178,3 +178,20 @@ def test_a_second_process_with_a_taken_id_is_named_and_puts_nobody_out(start_clu
     wait_until(lambda: is_whole(second), "the second process to rejoin")
     topic.write(1000)
     topic.check()
+
+
+def test_a_broker_that_has_only_just_begun_to_serve_keeps_its_id(start_cluster, another):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
+    first, *others = cluster.brokers
+    # Between two that do not serve, chance decides.
+    for _ in range(4):
+        second = another(first)
+        first.kill()
+        for other in others:
+            wait_for_trouble(other, f"broker {first.id} is down")
+        first.restart()
+        cluster.wait_for_all(lambda it: all(b["ready"] for b in it["brokers"]), "it to serve again")
+        second.restart()
+        wait_for_trouble(second, f"duplicate broker id {first.id}")
+        second.kill()
+        assert "superseded" not in cluster.logs(lines=10_000)

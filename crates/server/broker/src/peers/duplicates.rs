@@ -42,6 +42,13 @@ pub(super) struct Process {
 }
 
 impl Process {
+    /// It was let in `age` ago, and `announced` is whether its last heartbeat said that it is ready.
+    /// A process greets before it is ready, so the greeting must never count against a heartbeat.
+    fn with_latest_word(self, age: Duration, announced: Option<bool>) -> Option<Self> {
+        let greeted = (age < ANNOUNCES_WITHIN).then_some(self.is_ready);
+        Some(Self { is_ready: greeted.max(announced)?, ..self })
+    }
+
     /// Whether a broker that hears `incumbent` under this process's id turns this one away.
     fn yields_to(&self, incumbent: &Self) -> bool {
         let rank = |process: &Self| (process.is_ready, process.boot_id.0);
@@ -54,13 +61,10 @@ impl Peers {
     pub(super) fn incumbents(&self) -> BTreeMap<BrokerId, Process> {
         let view = self.shared.node.view();
         let incumbent = |(&broker, peer): (&BrokerId, &Peer)| {
-            let (process, since) = peer.process.borrow().clone()?;
-            let is_ready = match view.brokers.get(&broker) {
-                _ if Rc::strong_count(&peer.callers) == 1 => return None,
-                _ if since.elapsed() < ANNOUNCES_WITHIN => process.is_ready,
-                report => report?.ready,
-            };
-            Some((broker, Process { is_ready, ..process }))
+            let is_calling = Rc::strong_count(&peer.callers) > 1;
+            let (process, since) = peer.process.borrow().clone().filter(|_| is_calling)?;
+            let announced = view.brokers.get(&broker).map(|report| report.ready);
+            Some((broker, process.with_latest_word(since.elapsed(), announced)?))
         };
         self.shared.known.borrow().iter().filter_map(incumbent).collect()
     }
@@ -134,10 +138,22 @@ impl Peers {
 mod tests {
     use super::*;
 
+    fn process(boot_id: u64, is_ready: bool) -> Process {
+        Process { boot_id: BootId(boot_id), address: "".into(), is_ready }
+    }
+
+    #[test]
+    fn a_process_keeps_its_place_from_the_moment_that_it_says_it_serves() {
+        for age in [Duration::ZERO, ANNOUNCES_WITHIN] {
+            let serving = process(1, false).with_latest_word(age, Some(true)).unwrap();
+            assert!(process(2, false).yields_to(&serving));
+        }
+        assert!(process(1, true).with_latest_word(Duration::ZERO, None).unwrap().is_ready);
+        assert!(process(1, true).with_latest_word(ANNOUNCES_WITHIN, None).is_none());
+    }
+
     #[test]
     fn one_of_two_processes_always_yields_and_never_a_ready_one_to_one_that_is_not() {
-        let process =
-            |boot_id, is_ready| Process { boot_id: BootId(boot_id), address: "".into(), is_ready };
         for (ours, theirs) in [(1, 2), (2, 1)] {
             assert!(process(ours, true).yields_to(&process(theirs, true)));
             assert!(process(ours, false).yields_to(&process(theirs, true)));
