@@ -42,6 +42,8 @@ class Topic:
         self.failures = []
         # The serial at each offset, as the acknowledgements gave it.
         self.acknowledged = {partition: {} for partition in range(partitions)}
+        # librdkafka reports no offsets for a batch that it takes for stored because the next one was.
+        self.implied = []
         self.partitions = list(self.acknowledged)
         admin = self.admin()
         if not exists:
@@ -73,7 +75,7 @@ class Topic:
         )
 
     def count(self):
-        return sum(map(len, self.acknowledged.values()))
+        return sum(map(len, self.acknowledged.values())) + len(self.implied)
 
     def send(self, producer, count):
         """Does not wait for the acknowledgements."""
@@ -81,7 +83,9 @@ class Topic:
 
             def note(error, message, serial=serial):
                 offsets = self.acknowledged[message.partition()]
-                if error or offsets.setdefault(message.offset(), serial) != serial:
+                if not error and message.offset() is None:
+                    self.implied.append((message.partition(), serial))
+                elif error or offsets.setdefault(message.offset(), serial) != serial:
                     self.failures.append((serial, error or f"offset {message.offset()} reused"))
 
             partition = self.partitions[serial % len(self.partitions)]
@@ -94,6 +98,17 @@ class Topic:
     def settle(self, producer):
         assert producer.flush(240) == 0, "some records were never acknowledged"
         assert not self.failures, self.failures[:3]
+        if self.implied:
+            self.find_implied()
+
+    def find_implied(self):
+        """Each must be stored once, at an offset that was given to no other record."""
+        found = self.read()
+        while self.implied:
+            partition, serial = self.implied.pop()
+            offsets = [offset for offset, stored in found[partition].items() if stored == serial]
+            assert len(offsets) == 1, f"record {serial} was acknowledged, and is at {offsets}"
+            assert self.acknowledged[partition].setdefault(offsets[0], serial) == serial
 
     def write(self, count, **settings):
         producer = self.producer(**settings)
