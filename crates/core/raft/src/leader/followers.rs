@@ -75,6 +75,13 @@ impl Followers {
         voters
     }
 
+    /// How far the log reaches on the follower that completes a majority.
+    pub fn matched_by_a_quorum(&self, raft: &RaftCore) -> LogIndex {
+        let mut matched = Vec::from_iter(self.voters(raft).map(|(it, _)| raft.raft_rs.matched(it)));
+        matched.sort_unstable();
+        matched.get(matched.len() / 2).copied().unwrap_or_default()
+    }
+
     pub fn have_answered(&self, raft: &RaftCore, round: ReadRound) -> bool {
         is_quorum(raft, self.voters(raft).filter(|(_, it)| it.round >= round).count())
     }

@@ -16,6 +16,7 @@ use bytes::Bytes;
 use weir_log::{EntryKind, Membership, Standing, footprint};
 use weir_types::{BrokerId, LogIndex, Moment, Position, format};
 
+use self::follower::Follower;
 use self::followers::{Followers, is_quorum};
 use self::membership::MembershipStep;
 use self::membership_queries::MembershipQueries;
@@ -36,7 +37,7 @@ pub(crate) struct LeaderState {
     since: Moment,
     heartbeat_at: Moment,
     commit_notice: CommitNotice,
-    /// The commit index at which entries have been waiting, and since when.
+    /// How far replication has come while entries have been waiting, and since when.
     waiting_at: Option<(LogIndex, Moment)>,
     transfer: Option<LeadershipTransfer>,
     membership_queries: MembershipQueries,
@@ -125,17 +126,32 @@ impl LeaderState {
     }
 
     /// Voters whose disks are full or stalled still answer heartbeats. Whoever waits for an entry,
-    /// or to read behind it, would hang (P8). Nobody waits for a term's first entry.
+    /// or to read behind it, would hang (P8).
     pub fn is_stalled(&mut self, raft: &RaftCore) -> bool {
         if raft.now < self.heartbeat_at {
             return false;
         }
         let (commit, last) = (raft.store().commit, raft.store().last.index);
-        let is_waiting = (self.replication.first..last).contains(&commit);
-        let since = self.waiting_at.filter(|&(at, _)| at == commit).map_or(raft.now, |it| it.1);
-        self.waiting_at = is_waiting.then_some((commit, since));
+        let (is_waiting, reached) = match commit < self.replication.first {
+            // The others may have far to catch up before they can store the term's first entry.
+            true => (self.has_ready_rivals(raft), self.followers().matched_by_a_quorum(raft)),
+            false => (commit < last, commit),
+        };
+        let since = self.waiting_at.filter(|&(at, _)| at == reached).map_or(raft.now, |it| it.1);
+        self.waiting_at = is_waiting.then_some((reached, since));
         let is_full = self.followers().voters(raft).any(|(_, it)| it.report.full_since.is_some());
         raft.now - since >= raft.config.timing.commit_patience(is_full) && is_waiting
+    }
+
+    /// Whether a majority could go on without this leader. Otherwise its first entry makes it the only
+    /// one that can be elected, and to step down would only interrupt a snapshot, or the sealing that
+    /// makes room (I11).
+    fn has_ready_rivals(&self, raft: &RaftCore) -> bool {
+        let is_ready = |(voter, follower): &(BrokerId, &Follower)| {
+            follower.report.full_since.is_none() && !self.replication.sends_snapshot(raft, *voter)
+        };
+        self.followers().live_voters(raft).filter(is_ready).count()
+            > raft.store().voters().len() / 2
     }
 
     pub fn silent_voters(&self, raft: &RaftCore) -> Vec<BrokerId> {

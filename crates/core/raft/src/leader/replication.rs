@@ -44,6 +44,10 @@ impl Replication {
         raft.raft_rs.matched(peer) >= self.recent_commit
     }
 
+    pub(super) fn sends_snapshot(&self, raft: &RaftCore, peer: BrokerId) -> bool {
+        raft.raft_rs.progress(peer).is_some_and(|it| it.state == ProgressState::Snapshot)
+    }
+
     /// The leader has added an entry of this kind and footprint to its log.
     pub(super) fn on_proposal(&mut self, raft: &mut RaftCore, kind: EntryKind, bytes: u64) {
         let (now, round_trip) = (raft.now, raft.config.timing.round_trip());
@@ -190,9 +194,9 @@ impl Replication {
         if !self.followers.is_live(raft, peer) {
             return;
         }
+        let sends_snapshot = self.sends_snapshot(raft, peer);
         let Some(follower) = self.followers.get_mut(peer) else { return };
-        let state = raft.raft_rs.progress(peer).map(|progress| progress.state);
-        if state == Some(ProgressState::Snapshot) && raft.now >= follower.snapshot_at {
+        if sends_snapshot && raft.now >= follower.snapshot_at {
             return self.resend(raft, peer);
         }
         let patience = raft.config.timing.heartbeat;

@@ -1,6 +1,7 @@
 //! A leader that the node says is limping. Times are simulated.
 
-use weir_raft::Lane;
+use weir_raft::{Lane, TransferReason};
+use weir_types::Term;
 
 use crate::cluster::{A, B, C, Cluster, id};
 
@@ -37,6 +38,36 @@ fn a_leader_whose_heartbeats_arrive_and_whose_entries_do_not_is_made_to() {
         cluster.lost_lane = None;
         cluster.commit(10);
     }
+}
+
+/// Nobody says that it limps, as at cluster version 1 or with a long `tuning.tolerated_delay`.
+#[test]
+fn a_leader_whose_first_entry_never_arrives_steps_down() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::new(seed, 3, &[A, B, C]);
+        let elected = elect_another_whose_entries_are_lost(&mut cluster);
+        cluster.run_until(7000, |cluster| !cluster.leaders().contains(&elected));
+        cluster.lost_lane = None;
+        cluster.commit(10);
+    }
+}
+
+/// Its first entry makes its log the best, so no other could get its vote.
+#[test]
+fn a_leader_whose_first_entry_waits_stays_if_no_other_could_be_elected() {
+    let mut cluster = Cluster::of_three();
+    cluster.isolate(C);
+    let elected = elect_another_whose_entries_are_lost(&mut cluster);
+    cluster.run(20_000);
+    assert_eq!(cluster.leaders(), [elected]);
+}
+
+fn elect_another_whose_entries_are_lost(cluster: &mut Cluster) -> (Term, usize) {
+    cluster.lost_lane = Some(Lane::Data);
+    cluster.replica(A).transfer_leadership(Some(id(B)), TransferReason::Stopping);
+    let is_elected = |cluster: &mut Cluster| cluster.leader() == Some(B);
+    cluster.run_until(100, is_elected);
+    (cluster.replica(B).term(), B)
 }
 
 #[test]
