@@ -14,7 +14,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use weir_types::{CatalogVersion, LeaderEpoch, Offset, PartitionId, ShardId, Term};
+use weir_types::{
+    CatalogVersion, ClusterVersion, Incarnation, LeaderEpoch, Offset, PartitionId, ShardId, Term,
+    UNSEALED_OFFSET_LIMIT,
+};
 
 use crate::apply::Accepted;
 use crate::backlog::Reveals;
@@ -50,6 +53,17 @@ pub struct PlacementEpoch {
     /// The offset at which it arrived.
     pub from: Offset,
     pub shift: EpochShift,
+}
+
+impl PlacementEpoch {
+    /// Of a new partition that begins at `first`. Where that is not 0, a lost log may have had the same
+    /// partition, and its epochs are skipped with its offsets: an incarnation's worth for each hole.
+    /// So the outline that a shard gives back says what they were.
+    pub(crate) fn first(first: Offset, version: ClusterVersion) -> Self {
+        let holes =
+            if version >= ClusterVersion::THIRD { first.0 / UNSEALED_OFFSET_LIMIT } else { 0 };
+        Self { shift: EpochShift((holes * Incarnation::TERMS).cast_signed()), ..Self::default() }
+    }
 }
 
 /// Makes a partition's leader epoch of its shard's term, so that it rises across a move to a shard

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use weir_types::{
-    BrokerId, CatalogVersion, Incarnation, Offset, PartitionId, ShardId, TopicId,
+    BrokerId, CatalogVersion, ClusterVersion, Incarnation, Offset, PartitionId, ShardId, TopicId,
     UNSEALED_OFFSET_LIMIT,
 };
 
@@ -99,12 +99,22 @@ impl Catalog {
     pub(crate) fn skip_unarchived_ids(&mut self) {
         self.next_producer =
             self.next_producer + u64::from(MAX_UNARCHIVED_COMMANDS) * PRODUCER_ID_BLOCK;
+        let skip = self.skip_for_added_partitions();
         let topics = Arc::make_mut(&mut self.topics);
         topics.next_id = topics.next_id + MAX_UNARCHIVED_COMMANDS;
         for id in topics.ids().to_vec() {
             let topic = topics.get_mut(id).expect("its id is listed");
-            topic.fresh_start = topic.fresh_start + UNSEALED_OFFSET_LIMIT;
+            topic.fresh_start = topic.fresh_start + skip;
         }
+    }
+
+    /// A partition that only a lost shard knew of may be added again on a shard of a lower incarnation.
+    /// Its leader epoch must not fall, so it skips one more hole for each (`PlacementEpoch::first`).
+    fn skip_for_added_partitions(&self) -> u64 {
+        let lowest = self.progress.iter().map(|it| it.incarnation).min().unwrap_or_default();
+        let spread = u64::from(self.highest_incarnation().0 - lowest.0);
+        let holes = if self.cluster_version >= ClusterVersion::THIRD { 1 + spread } else { 1 };
+        holes * UNSEALED_OFFSET_LIMIT
     }
 
     pub(crate) fn unarchived_topics(&self) -> UnarchivedTopics {
@@ -157,14 +167,14 @@ impl Catalog {
             if self.progress(*shard).began > revived_at {
                 *first = *first + UNSEALED_OFFSET_LIMIT;
             }
-            fresh_start = fresh_start.max(*first + UNSEALED_OFFSET_LIMIT);
+            fresh_start = fresh_start.max(*first + self.skip_for_added_partitions());
         }
         let topics = Arc::make_mut(&mut self.topics);
         if topics.get(id).is_none() {
             let free = names_for(&name, id).find(|name| topics.named(name).is_none());
             topics.create_as(id, &free.expect("there are more names than topics"), settings);
         }
-        topics.extend(id, &partitions, fresh_start);
+        topics.extend(id, &partitions, fresh_start, self.cluster_version);
         Ok(())
     }
 

@@ -28,7 +28,7 @@ impl Catalog {
         let shards = self.open_shards();
         let topics = Arc::make_mut(&mut self.topics);
         let id = topics.create(name, settings);
-        topics.grow(id, partitions, &shards);
+        topics.grow(id, partitions, &shards, self.cluster_version);
         self.assignments_version = version;
         Ok(Accepted::Changed(Outcome::Created(id), Reveals::Topic(id)))
     }
@@ -62,7 +62,7 @@ impl Catalog {
             return Ok(Accepted::Unchanged);
         }
         let shards = self.open_shards();
-        Arc::make_mut(&mut self.topics).grow(id, partitions, &shards);
+        Arc::make_mut(&mut self.topics).grow(id, partitions, &shards, self.cluster_version);
         self.assignments_version = version;
         Ok(Accepted::Changed(Outcome::Done, Reveals::Topic(id)))
     }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use weir_types::{Offset, PartitionId, ShardId, TopicId};
+use weir_types::{ClusterVersion, Offset, PartitionId, ShardId, TopicId};
 
 use crate::numbering::Numbering;
 use crate::{PlacementEpoch, Rejection, TopicSettings};
@@ -129,20 +129,32 @@ impl Topics {
     }
 
     /// Adds those of `partitions`, each a shard and a first offset, that the topic lacks.
-    pub fn extend(&mut self, id: TopicId, partitions: &[(ShardId, Offset)], fresh_start: Offset) {
+    pub fn extend(
+        &mut self,
+        id: TopicId,
+        partitions: &[(ShardId, Offset)],
+        fresh_start: Offset,
+        version: ClusterVersion,
+    ) {
         let Some(topic) = self.by_id.get_mut(&id).map(Arc::make_mut) else { return };
         topic.fresh_start = topic.fresh_start.max(fresh_start);
         for &(shard, first) in partitions.iter().skip(topic.shards.len()) {
             *self.partitions_on.entry(shard).or_default() += 1;
             topic.shards.push(shard);
-            topic.placement_epochs.push(PlacementEpoch::default());
+            topic.placement_epochs.push(PlacementEpoch::first(first, version));
             topic.numberings.push(Numbering::starting_at(first));
         }
     }
 
     /// Each new partition goes to the shard that has the fewest of this topic's, so that a busy
     /// topic uses every shard; among those, to the one that has the fewest of all.
-    pub fn grow(&mut self, id: TopicId, partitions: u32, shards: &[ShardId]) {
+    pub fn grow(
+        &mut self,
+        id: TopicId,
+        partitions: u32,
+        shards: &[ShardId],
+        version: ClusterVersion,
+    ) {
         let Some(topic) = self.by_id.get_mut(&id).map(Arc::make_mut) else { return };
         let mut own: BTreeMap<ShardId, u32> = shards.iter().map(|&shard| (shard, 0)).collect();
         for &shard in &topic.shards {
@@ -160,7 +172,7 @@ impl Topics {
             load.of_all += 1;
             self.partitions_on.insert(load.shard, load.of_all);
             topic.shards.push(load.shard);
-            topic.placement_epochs.push(PlacementEpoch::default());
+            topic.placement_epochs.push(PlacementEpoch::first(topic.fresh_start, version));
             topic.numberings.push(Numbering::starting_at(topic.fresh_start));
         }
     }

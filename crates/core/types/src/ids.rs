@@ -101,8 +101,10 @@ pub const UNSEALED_OFFSET_LIMIT: u64 = 1 << 32;
 impl Incarnation {
     /// Clients ignore a leader epoch that goes back, and a lost log cannot say how far its terms
     /// had come. So each incarnation has a million terms of its own.
+    pub const TERMS: u64 = 1 << 20;
+
     pub const fn first_term(self) -> Term {
-        Term(((self.0 as u64) << 20) + 1)
+        Term(self.0 as u64 * Self::TERMS + 1)
     }
 }
 

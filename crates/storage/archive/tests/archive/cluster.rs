@@ -140,6 +140,12 @@ impl Cluster {
         }
     }
 
+    pub fn first_epoch(&self, partition: PartitionId) -> LeaderEpoch {
+        let catalog = self.now();
+        let shard = &catalog.shards()[&catalog.shard_of(partition).unwrap()];
+        catalog.placement_epoch(partition).unwrap().shift.epoch(shard.incarnation.first_term())
+    }
+
     pub fn trouble(&self, task: &str) -> String {
         self.alarms.lock().unwrap().get(task).cloned().unwrap_or_default()
     }

@@ -10,7 +10,7 @@ use weir_bucket::{Bucket, Faults, Listed, MemoryBucket, download_checkpoint};
 use weir_catalog::{ArchiveError, Command, Outcome, Rejection};
 use weir_index::BucketError;
 use weir_types::{
-    BootId, BrokerId, Generation, Incarnation, LeaderEpoch, LogIndex, Offset, PartitionId, ShardId,
+    BootId, BrokerId, Generation, Incarnation, LogIndex, Offset, PartitionId, ShardId,
     UNSEALED_OFFSET_LIMIT as HOLE,
 };
 
@@ -221,12 +221,6 @@ async fn a_revived_shard_starts_past_a_hole_once_that_is_archived_and_spares_the
     assert_eq!(cluster.restored().await.now().shards()[&SHARD].incarnation, Incarnation(2));
 }
 
-fn first_epoch(cluster: &Cluster, partition: PartitionId) -> LeaderEpoch {
-    let catalog = cluster.now();
-    let shard = &catalog.shards()[&catalog.shard_of(partition).unwrap()];
-    catalog.placement_epoch(partition).unwrap().shift.epoch(shard.incarnation.first_term())
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_partition_lost_with_a_revived_shard_has_a_higher_epoch_wherever_it_is_added_again() {
     let old = Cluster::found(2);
@@ -241,7 +235,7 @@ async fn a_partition_lost_with_a_revived_shard_has_a_higher_epoch_wherever_it_is
     new.topic("other", 1, &[]);
     new.apply(grow("scans", 3)).unwrap();
     assert_eq!(new.now().shard_of(added), Some(ShardId(1)));
-    assert!(first_epoch(&new, added) > first_epoch(&old, added));
+    assert!(new.first_epoch(added) > old.first_epoch(added));
 }
 
 #[tokio::test(start_paused = true)]
@@ -258,7 +252,7 @@ async fn a_lost_partition_has_a_higher_epoch_on_a_shard_that_was_added_after_the
     new.apply(Command::ClaimSeed { shard, incarnation, broker }).unwrap();
     new.apply(grow("scans", 2)).unwrap();
     assert_eq!(new.now().shard_of(added), Some(shard));
-    assert!(first_epoch(&new, added) > first_epoch(&old, added));
+    assert!(new.first_epoch(added) > old.first_epoch(added));
 }
 
 /// Holds every write back until a given time.

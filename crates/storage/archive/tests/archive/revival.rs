@@ -5,7 +5,8 @@ use weir_catalog::{
     ArchiveError, Catalog, Command, FinalSeals, Outcome, Rejection, ShardAssignment,
 };
 use weir_types::{
-    BootId, BrokerId, Incarnation, Offset, PartitionId, UNSEALED_OFFSET_LIMIT as HOLE,
+    BootId, BrokerId, Incarnation, LeaderEpoch, Offset, PartitionId, ShardId,
+    UNSEALED_OFFSET_LIMIT as HOLE,
 };
 
 use crate::cluster::{Cluster, SHARD, create, grow, settle};
@@ -165,6 +166,39 @@ async fn a_partition_that_is_given_back_on_a_shard_that_was_lost_too_reuses_no_o
     give_back(&new, &old.now().assignment(SHARD));
     let starts = [0, 1].map(|index| new.now().start(PartitionId::new(scans, index)).unwrap());
     assert_eq!(starts, [Offset(HOLE), Offset(0)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partition_that_only_a_lost_shard_knew_has_a_higher_epoch_wherever_it_is_added_again() {
+    let revive_shard = |cluster: &Cluster, incarnation| {
+        let (incarnation, among, salvage) = (Incarnation(incarnation), [].into(), Box::default());
+        cluster.apply(Command::Revive { shard: SHARD, incarnation, among, salvage }).unwrap();
+    };
+    let old = Cluster::found(2);
+    let added = PartitionId::new(old.topic("scans", 2, &[]), 2);
+    revive_shard(&old, 0);
+    archive(&old).await;
+    old.apply(Command::ClaimSeed {
+        shard: SHARD,
+        incarnation: Incarnation(1),
+        broker: BrokerId(1),
+    })
+    .unwrap();
+    let survivor = old.now();
+    old.apply(grow("scans", 3)).unwrap();
+    assert_eq!(old.now().shard_of(added), Some(SHARD));
+
+    let new = revived(&old, &survivor).await;
+    revive_shard(&new, 1);
+    new.apply(Command::FreeNames { through: new.now().version() }).unwrap();
+    new.apply(grow("scans", 3)).unwrap();
+    assert_eq!(new.now().shard_of(added), Some(ShardId(1)));
+    assert!(new.first_epoch(added) >= LeaderEpoch(Incarnation(2).first_term().0));
+
+    // A shard that gives it back has stamped its records with that epoch.
+    let third = revived(&new, &survivor).await;
+    give_back(&third, &new.now().assignment(ShardId(1)));
+    assert!(third.first_epoch(added) >= new.first_epoch(added));
 }
 
 #[tokio::test(start_paused = true)]
