@@ -37,6 +37,8 @@ pub struct ProposalQueue<T> {
     queue: VecDeque<Waiting<T>>,
     bytes: usize,
     slowed_until: Moment,
+    /// When the last wait for room ended. `None` while one lasts.
+    has_room_since: Option<Moment>,
     refused: Refused,
     compressor: Compressor,
 }
@@ -67,12 +69,15 @@ pub struct Packed<T> {
     pub behind_refusals: Vec<T>,
     /// When the oldest of the batches arrived.
     pub since: Moment,
+    /// Since when that one has waited for this machine, and not for room in the log.
+    pub strains_since: Moment,
 }
 
 impl<T> Default for ProposalQueue<T> {
     fn default() -> Self {
         let (refused, compressor) = Default::default();
-        Self { queue: VecDeque::new(), bytes: 0, slowed_until: Moment::START, refused, compressor }
+        let (slowed_until, has_room_since) = (Moment::START, Some(Moment::START));
+        Self { queue: VecDeque::new(), bytes: 0, slowed_until, has_room_since, refused, compressor }
     }
 }
 
@@ -117,10 +122,12 @@ impl<T> ProposalQueue<T> {
         let room = Room::Records.left(fullness) * quota as f64;
         let oldest = self.queue.front()?;
         let (first_size, since) = (oldest.size(), oldest.since);
+        let had_room_since = self.has_room_since.take();
         if now < self.slowed_until || footprint(first_size + ENTRY_OVERHEAD) as f64 > room {
             return None;
         }
         let fits = disk_room(footprint(first_size + ENTRY_OVERHEAD))? - footprint(ENTRY_OVERHEAD);
+        let strains_since = since.max(*self.has_room_since.insert(had_room_since.unwrap_or(now)));
         let most =
             ENTRY_BYTES.min((room * SHARE_OF_ROOM).min(fits as f64) as usize).max(first_size);
         let mut packer = Packer::new(most.min(self.bytes));
@@ -145,7 +152,7 @@ impl<T> ProposalQueue<T> {
         if fullness > Room::SLOW_FROM {
             self.slowed_until = now + SLOW_OVER.mul_f64(footprint(data.len()) as f64 / room);
         }
-        Some(Packed { data, plain_bytes, records, slots, behind_refusals, since })
+        Some(Packed { data, plain_bytes, records, slots, behind_refusals, since, strains_since })
     }
 
     /// Gives up on the oldest batch if no amount of sealing would make room for it.
@@ -231,6 +238,22 @@ mod tests {
         let packed = queue.pack(at(9), 0.0, QUOTA, false, |_| Some(QUOTA)).unwrap();
         assert_eq!(packed.behind_refusals, [(7, 1), (7, 2)]);
         assert_eq!(packed.slots, [(9, 1), (7, 0), (7, 1), (8, 1)]);
+    }
+
+    /// A broker that takes itself for overloaded suspects nobody of limping, and sheds its load.
+    #[test]
+    fn a_wait_for_room_is_no_strain_though_the_log_is_empty_by_the_time_that_it_ends() {
+        let at = |seconds| Moment::START + Duration::from_secs(seconds);
+        let batch = BatchBuilder::default().record(Timestamp(0), &[0; ENTRY_BYTES]).build();
+        let mut queue = ProposalQueue::default();
+        (0..3).for_each(|_| queue.push(at(1), PartitionId::default(), batch.clone(), ()).unwrap());
+        let mut pack = |seconds, fullness| {
+            let packed = queue.pack(at(seconds), fullness, QUOTA, false, |_| Some(QUOTA));
+            packed.map(|it| it.strains_since)
+        };
+        assert_eq!(pack(2, 0.0), Some(at(1)));
+        assert_eq!(pack(3, 0.9), None);
+        assert_eq!([pack(4, 0.0), pack(5, 0.0)], [Some(at(4)); 2]);
     }
 
     #[test]

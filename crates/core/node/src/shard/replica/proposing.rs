@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use weir_shard::{Packed, Room};
+use weir_shard::Packed;
 use weir_types::{Batch, ClusterVersion, Moment, PartitionId};
 
 use super::ShardReplica;
@@ -63,8 +63,15 @@ impl ShardReplica {
             else {
                 break;
             };
-            let Packed { data, plain_bytes: bytes, records, slots, behind_refusals, since } =
-                packed;
+            let Packed {
+                data,
+                plain_bytes: bytes,
+                records,
+                slots,
+                behind_refusals,
+                since,
+                strains_since,
+            } = packed;
             turn.out.refuse(behind_refusals, Refusal::LogFull);
             if slots.is_empty() {
                 continue;
@@ -79,9 +86,6 @@ impl ShardReplica {
                 if is_shared { turn.now + turn.config.entry_pace } else { turn.now };
 
             let proposed = Proposed { since, at: turn.now };
-            // A log that fills holds producers back. That is no load on this machine, and the cause
-            // may be a catalog's leader that limps, which an overloaded broker would not suspect.
-            let strains_since = if fullness < Room::SLOW_FROM / 2.0 { since } else { turn.now };
             match self.raft.propose(data) {
                 Ok(position) => self.in_flight.push(OwnEntry {
                     position,
