@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tokio::task::spawn_local;
 use tokio::time::sleep;
-use weir_log::Change;
-use weir_types::{BrokerId, LogId};
+use weir_log::{Change, Membership};
+use weir_types::{BrokerId, LogId, format};
 
 use crate::clients::admin;
 use crate::cluster::Cluster;
@@ -86,7 +86,7 @@ pub async fn lose_the_catalog(world: &Rc<World>, fate: Fate) {
     {
         return Box::pin(lose_the_catalog(world, fate)).await;
     }
-    note_lost_logs(&cluster, &victims, fate);
+    note_lost_logs(world, &cluster, &victims, fate);
 
     let strike = |machine| Strike { world, cluster: cluster.clone(), machine, lasts };
     let (lost, spared): (Vec<_>, Vec<_>) =
@@ -197,15 +197,17 @@ async fn run_ahead(
     lasts
 }
 
-/// A replica may be on its way in or out, so this counts whoever may be a voter.
-fn note_lost_logs(cluster: &Cluster, victims: &BTreeSet<BrokerId>, fate: Fate) {
+/// A replica may be on its way in or out, so this goes by the voters that each disk has. What the
+/// brokers have announced is a moment older, and a planner needs no longer to replace a voter.
+fn note_lost_logs(world: &World, cluster: &Cluster, victims: &BTreeSet<BrokerId>, fate: Fate) {
     let mut lost = cluster.losses.logs.borrow_mut();
     lost.insert(LogId::Catalog);
-    for process in cluster.processes().filter(|_| fate != Fate::NeverStopped) {
-        let view = process.node_client.view();
-        for (&log, holding) in view.brokers.get(&process.id).into_iter().flat_map(|it| &it.holdings)
-        {
-            let voters = &holding.remains.voters;
+    for machine in cluster.machines.iter().filter(|_| fate != Fate::NeverStopped) {
+        for (log, found) in machine.open_a_copy(world).into_iter().flat_map(|(_, found)| found) {
+            let voters = match found.membership_entries.last() {
+                Some(entry) => format::decode::<Membership>(&entry.data).expect("sound").voters,
+                None => found.checkpoint.membership.voters,
+            };
             if !voters.is_empty() && voters.difference(victims).count() <= voters.len() / 2 {
                 lost.insert(log);
             }

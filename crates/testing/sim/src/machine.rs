@@ -22,6 +22,8 @@ use crate::world::World;
 
 const RESTART_AFTER_AN_ERROR_MS: u64 = 1000;
 
+type Opened = (Log, BTreeMap<LogId, Recovered>);
+
 pub struct Machine {
     pub id: BrokerId,
     pub disk: MemoryDisk,
@@ -77,19 +79,20 @@ impl Machine {
         self.wrong_bucket.borrow().as_ref().unwrap_or(&world.bucket).clone()
     }
 
-    pub fn open_log(&self, world: &World) -> Result<(Log, BTreeMap<LogId, Recovered>), LogError> {
-        let (capacity, boot_id) =
-            (world.plan.log_capacity_of(self.id), BootId(world.dice.number()));
-        Log::open(
-            Arc::new(self.disk.clone()),
-            LogConfig {
-                broker: self.id,
-                capacity,
-                boot_id,
-                knows: ClusterVersion::NEWEST,
-                memory: world.plan.log_memory(),
-            },
-        )
+    pub fn open_log(&self, world: &World) -> Result<Opened, LogError> {
+        Log::open(Arc::new(self.disk.clone()), self.log_config(world, BootId(world.dice.number())))
+    }
+
+    /// What its disk holds, found without the broker's help or notice.
+    pub fn open_a_copy(&self, world: &World) -> Result<Opened, LogError> {
+        let disk = MemoryDisk::new(0);
+        disk.roll_back(&self.disk.image());
+        Log::open(Arc::new(disk), self.log_config(world, BootId(0)))
+    }
+
+    fn log_config(&self, world: &World, boot_id: BootId) -> LogConfig {
+        let (capacity, memory) = (world.plan.log_capacity_of(self.id), world.plan.log_memory());
+        LogConfig { broker: self.id, capacity, boot_id, knows: ClusterVersion::NEWEST, memory }
     }
 
     /// Starts a process, unless one runs.

@@ -7,12 +7,10 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
-use std::sync::Arc;
 
 use weir_node::{Advice, Event, Remedy};
 use weir_shard::{AppendOutcome, Shard};
-use weir_types::{BootId, BrokerId, ClusterVersion, LogId, Position, Stripped};
-use weir_wal::{Log, LogConfig, MemoryDisk};
+use weir_types::{BrokerId, LogId, Position, Stripped};
 
 use crate::cluster::Cluster;
 use crate::machine::Machine;
@@ -102,17 +100,8 @@ fn forgive(world: &World, cluster: &Cluster, log: LogId) {
 
 /// The batches in one log on one disk, found without the broker's help.
 fn held_by(world: &World, machine: &Machine, log: LogId, sealed: Option<Position>) -> Vec<Held> {
-    let (disk, mut held) = (MemoryDisk::new(0), Vec::new());
-    disk.roll_back(&machine.disk.image());
-    let capacity = world.plan.log_capacity_of(machine.id);
-    let config = LogConfig {
-        broker: machine.id,
-        capacity,
-        boot_id: BootId(0),
-        knows: ClusterVersion::NEWEST,
-        memory: weir_wal::LogMemory::default(),
-    };
-    let (opened, mut found) = Log::open(Arc::new(disk), config).expect("a sound disk opens");
+    let (opened, mut found) = machine.open_a_copy(world).expect("a sound disk opens");
+    let mut held = Vec::new();
     let Some(found) = found.remove(&log) else { return held };
     let mut at = found.checkpoint.position.index;
     // A tombstone has no state.
