@@ -14,7 +14,7 @@ use crate::cluster::Cluster;
 use crate::faults::Strike;
 use crate::harm::Victim;
 use crate::world::{PATIENCE, World};
-use crate::{Fault, faults, reshaping, storm};
+use crate::{Fault, reshaping, storm};
 
 /// What becomes of the brokers that a disaster takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -153,9 +153,7 @@ pub async fn lose_the_catalog(world: &Rc<World>, fate: Fate) {
 
 /// The operator must know who the members are, so no replica may be moving.
 async fn settle(world: &Rc<World>) -> Rc<Cluster> {
-    faults::calm(world);
-    sleep(Duration::from_secs(1)).await;
-    storm::recover(world).await;
+    storm::settle(world).await;
     world.counts.borrow_mut().disasters += 1;
     let cluster = world.cluster();
     // Every disk is current again, so the operator may vouch for any.

@@ -110,7 +110,7 @@ fn take_back(world: &World, catalog: &Catalog, except: Option<BrokerId>) -> Opti
 
 /// One broker goes, and the cluster must come to do without it.
 pub async fn lose_a_broker(world: &Rc<World>, is_drained: bool) {
-    storm::recover(world).await;
+    storm::settle(world).await;
     let cluster = world.cluster();
     if cluster.machines.len() <= 3 {
         return;

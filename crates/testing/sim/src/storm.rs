@@ -69,6 +69,13 @@ pub async fn recover(world: &Rc<World>) {
     world.eventually("every log is whole", is_whole).await;
 }
 
+/// Likewise, and for long enough that "in sync" is no old news, about a disk or a process that has gone.
+pub async fn settle(world: &Rc<World>) {
+    faults::calm(world);
+    sleep(Duration::from_secs(1)).await;
+    recover(world).await;
+}
+
 pub async fn catch_up(world: &World) {
     let has_room = async || {
         let cluster = world.cluster();
