@@ -48,6 +48,10 @@ impl Follower {
         }
     }
 
+    pub fn closed(&mut self) {
+        self.kept_up_at = None;
+    }
+
     /// If it were elected now, it could serve at once.
     pub fn is_ready(&self) -> bool {
         !self.report.is_applying_from_disk && !self.report.is_damaged

@@ -228,6 +228,12 @@ impl Replication {
         }
     }
 
+    /// It may come back on another disk, so it is not in sync until it has answered again.
+    pub fn on_closed(&mut self, raft: &mut RaftCore, peer: BrokerId) {
+        self.followers.get_mut(peer).into_iter().for_each(Follower::closed);
+        self.resend(raft, peer);
+    }
+
     /// Takes whatever is on its way to the peer for lost.
     pub fn resend(&mut self, raft: &mut RaftCore, peer: BrokerId) {
         if let Some(follower) = self.followers.get_mut(peer) {

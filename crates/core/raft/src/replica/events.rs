@@ -171,7 +171,7 @@ impl Replica {
     pub fn peer_closed(&mut self, now: Moment, peer: BrokerId) {
         self.stir(now);
         match &mut self.role {
-            Role::Leader(leader) => leader.replication.resend(&mut self.raft, peer),
+            Role::Leader(leader) => leader.replication.on_closed(&mut self.raft, peer),
             _ => self.election.suspect(&mut self.raft, peer),
         }
     }

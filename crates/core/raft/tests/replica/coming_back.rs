@@ -224,3 +224,13 @@ fn a_rejoined_replica_counts_as_having_voted_in_the_highest_term() {
     let vote = cluster.brokers[B].disk.recover().unwrap().vote;
     assert_eq!((vote.term, vote.voted_for), (term, Some(id(B))));
 }
+
+/// An operator who replaces the disks in turn goes by this, and a restart can be over in a moment.
+#[test]
+fn a_follower_whose_socket_has_closed_is_no_longer_said_to_be_in_sync() {
+    let mut cluster = Cluster::of_three();
+    cluster.run(100);
+    cluster.kill(C);
+    let now = cluster.now();
+    assert_eq!(cluster.replica(A).in_sync(now), [A, B].map(id));
+}
