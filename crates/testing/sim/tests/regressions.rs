@@ -139,3 +139,21 @@ fn a_preferred_leader_with_a_full_disk_is_not_handed_its_shard_again_and_again()
         ..quiet(seed, &[], &acts)
     });
 }
+
+/// By the time that it had one, the leader had dropped the entries after it, and offered it again.
+#[test]
+fn a_voter_catches_up_with_a_catalog_that_is_truncated_more_often_than_a_download_takes() {
+    let acts = [Recover, Wait(ms(60_000)), Act::Endure(Illness::CutOff), Recover];
+    passes(2, |seed| Plan {
+        brokers: 3,
+        shards: 1,
+        log_capacity: 1 << 20,
+        disk_percent: 200,
+        seal: SealRules { size: 4096, interval: ms(600) },
+        fanout: 2,
+        largest_record: 3000,
+        client_rest_ms: 60,
+        longest_fsync_ms: 20,
+        ..quiet(seed, &[], &acts)
+    });
+}

@@ -173,7 +173,8 @@ impl CatalogCopy {
     fn is_checkpoint_due(&mut self) -> bool {
         let ends_damage = self.replica.take_checkpoint_wanted().is_some()
             || self.replica.damage_to_outlive().is_some();
-        self.since_checkpoint >= self.checkpoint_every()
+        (self.since_checkpoint >= self.checkpoint_every()
+            && !self.replica.keeps_entries_for_a_peer())
             || (ends_damage && self.since_checkpoint > 0)
     }
 

@@ -139,8 +139,12 @@ impl LeaderState {
         };
         let since = self.waiting_at.filter(|&(at, _)| at == reached).map_or(raft.now, |it| it.1);
         self.waiting_at = is_waiting.then_some((reached, since));
-        let is_full = self.followers().voters(raft).any(|(_, it)| it.report.full_since.is_some());
-        raft.now - since >= raft.config.timing.commit_patience(is_full) && is_waiting
+        is_waiting
+            && raft.now - since >= raft.config.timing.commit_patience(self.has_a_full_voter(raft))
+    }
+
+    pub fn has_a_full_voter(&self, raft: &RaftCore) -> bool {
+        self.followers().voters(raft).any(|(_, it)| it.report.full_since.is_some())
     }
 
     /// Whether a majority could go on without this leader. Otherwise its first entry makes it the only

@@ -284,7 +284,12 @@ impl Replication {
 
     pub fn on_append_accepted(&mut self, raft: &mut RaftCore, from: BrokerId, through: LogIndex) {
         if through <= raft.store().last.index && !self.is_withheld(raft, from) {
+            let is_news = through > raft.raft_rs.matched(from);
             self.step(raft, from, RaftInput::AppendAccepted { through });
+            // It has installed an earlier checkpoint than raft-rs waits for.
+            if is_news && self.sends_snapshot(raft, from) {
+                self.resend(raft, from);
+            }
             self.note_progress(raft, from);
         }
     }

@@ -21,6 +21,8 @@ struct Open {
     offer: Offer,
     checkpoint: Checkpoint,
     until: Moment,
+    /// Its last part has been sent.
+    is_taken: bool,
 }
 
 impl RaftCore {
@@ -31,10 +33,13 @@ impl RaftCore {
             return checkpoint.into();
         }
         let (until, offers) = (self.now + self.config.timing.part_patience(), &mut self.offers);
+        // A peer that has all of one and still needs a checkpoint needs a newer one.
+        let is_spent = |it: &Open| it.is_taken && it.checkpoint.position != checkpoint.position;
+        offers.open.retain(|&to, open| to != peer || !is_spent(open));
         let open = offers.open.entry(peer).or_insert_with(|| {
             offers.made += 1;
             let size = u32::try_from(checkpoint.state.len()).expect("the disk holds no larger one");
-            Open { offer: Offer { number: offers.made, size }, checkpoint, until }
+            Open { offer: Offer { number: offers.made, size }, checkpoint, until, is_taken: false }
         });
         let (position, membership) = (open.checkpoint.position, open.checkpoint.membership.clone());
         Snapshot { position, membership, offer: Some(open.offer), state: Default::default() }
@@ -47,7 +52,13 @@ impl RaftCore {
         open.until = self.now + self.config.timing.part_patience();
         let rest = open.checkpoint.state.slice(offset.min(offer.size) as usize..);
         let bytes = rest.slice(..rest.len().min(self.config.part_bytes()));
+        open.is_taken = bytes.len() == rest.len();
         self.send(peer, Rpc::PartResponse(SnapshotPart { offer, offset, bytes }));
+    }
+
+    /// Some peer is downloading a checkpoint, or has only just done so.
+    pub fn has_open_offers(&self) -> bool {
+        !self.offers.open.is_empty()
     }
 
     pub fn close_idle_offers(&mut self) {

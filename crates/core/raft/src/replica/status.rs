@@ -6,6 +6,9 @@ use weir_types::{BrokerId, LogIndex, Moment, Position, Term};
 use super::{Replica, Role};
 use crate::{Memory, ReadRound, Trouble, Usage};
 
+/// A share of the quota.
+const KEEPS_ENTRIES_BELOW: f64 = 0.8;
+
 impl Replica {
     pub fn term(&self) -> Term {
         self.raft.term()
@@ -149,6 +152,16 @@ impl Replica {
             unwritten: raft.writes.backlog(),
             lacks: raft.lacks,
         }
+    }
+
+    /// A peer is downloading this replica's checkpoint and will want the entries after it, and there is
+    /// room to keep those. If they were dropped sooner than a download takes, it would never catch up.
+    pub fn keeps_entries_for_a_peer(&self) -> bool {
+        let (raft, quota) = (&self.raft, self.smallest_quota());
+        raft.has_open_offers()
+            && self.fullness() < KEEPS_ENTRIES_BELOW
+            && raft.store().space.room_for_proposals() >= quota / 32
+            && !self.as_leader().is_some_and(|leader| leader.has_a_full_voter(raft))
     }
 
     /// It had no room for the last entries that it was sent.
