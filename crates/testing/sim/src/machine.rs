@@ -90,7 +90,7 @@ impl Machine {
         Log::open(Arc::new(disk), self.log_config(world, BootId(0)))
     }
 
-    fn log_config(&self, world: &World, boot_id: BootId) -> LogConfig {
+    pub fn log_config(&self, world: &World, boot_id: BootId) -> LogConfig {
         let (capacity, memory) = (world.plan.log_capacity_of(self.id), world.plan.log_memory());
         LogConfig { broker: self.id, capacity, boot_id, knows: ClusterVersion::NEWEST, memory }
     }

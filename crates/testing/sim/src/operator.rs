@@ -8,9 +8,10 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use weir_index::History;
 use weir_node::{Advice, Event, Remedy};
 use weir_shard::{AppendOutcome, Shard};
-use weir_types::{BrokerId, LogId, Position, Stripped};
+use weir_types::{BrokerId, LogId, Stripped};
 
 use crate::cluster::Cluster;
 use crate::machine::Machine;
@@ -93,13 +94,14 @@ fn forgive(world: &World, cluster: &Cluster, log: LogId) {
         let is_rotten = cluster.victim.get().and_then(|it| it.rotten()) == Some(machine.id);
         !is_rotten && !cluster.losses.gone.borrow().contains(&machine.id)
     });
-    let sealed = catalog.history().last_recorded(shard);
-    let held = Vec::from_iter(survivors.flat_map(|machine| held_by(world, machine, log, sealed)));
+    let held = Vec::from_iter(survivors.flat_map(|it| held_by(world, it, log, catalog.history())));
     world.oracle.borrow_mut().lose_shard(&catalog, shard, &held);
 }
 
 /// The batches in one log on one disk, found without the broker's help.
-fn held_by(world: &World, machine: &Machine, log: LogId, sealed: Option<Position>) -> Vec<Held> {
+fn held_by(world: &World, machine: &Machine, log: LogId, history: &History) -> Vec<Held> {
+    let LogId::Shard(id, _) = log else { return Vec::new() };
+    let sealed = history.last_recorded(id);
     let (opened, mut found) = machine.open_a_copy(world).expect("a sound disk opens");
     let mut held = Vec::new();
     let Some(found) = found.remove(&log) else { return held };
@@ -129,6 +131,8 @@ fn held_by(world: &World, machine: &Machine, log: LogId, sealed: Option<Position
     // A log that ends before the seal has only what is sealed, or what a later leader replaced. A
     // retry of such a batch may have been given the same offset, in entries that are lost.
     let is_overtaken = sealed.is_some_and(|sealed| sealed.index > found.last.index);
-    held.retain(|it| it.is_committed || !is_overtaken);
+    held.retain(|it| {
+        it.is_committed || !is_overtaken || it.base < history.sealed_end(it.partition)
+    });
     held
 }

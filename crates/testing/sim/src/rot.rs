@@ -10,8 +10,8 @@ use std::sync::Arc;
 use weir_bucket::Faults;
 use weir_catalog::Catalog;
 use weir_log::{Recovered, Standing};
-use weir_types::{BootId, BrokerId, ClusterVersion, LogId, LogIndex, Position};
-use weir_wal::{Log, LogConfig};
+use weir_types::{BootId, BrokerId, LogId, LogIndex, Position};
+use weir_wal::Log;
 
 use crate::bucket::healthy;
 use crate::cluster::Cluster;
@@ -151,14 +151,7 @@ fn inspect(world: &World, machine: &Machine, has_mark: bool) -> (Log, Logs) {
     if !has_mark {
         disk.power_loss();
     }
-    let capacity = world.plan.log_capacity_of(machine.id);
-    let config = LogConfig {
-        broker: machine.id,
-        capacity,
-        boot_id: BootId(0),
-        knows: ClusterVersion::NEWEST,
-        memory: weir_wal::LogMemory::default(),
-    };
+    let config = machine.log_config(world, BootId(0));
     Log::open(Arc::new(disk), config).expect("damage does not keep a log from opening")
 }
 

@@ -6,9 +6,9 @@ use super::records::BatchId;
 
 /// A batch in a survivor's log.
 pub struct Held {
-    pub(super) partition: PartitionId,
+    pub partition: PartitionId,
     pub(super) id: BatchId,
-    pub(super) base: Offset,
+    pub base: Offset,
     /// The survivor knows that, so the batch must stay at its offset. If not, it may go past the hole.
     pub is_committed: bool,
 }
