@@ -174,6 +174,17 @@ fn an_outage_that_fits_in_memory_costs_no_read_of_the_log() {
     assert_eq!(leader.entries_read, 0);
 }
 
+/// The budget has five ranges, and one of them is the packed copy of the upload that hangs.
+#[test]
+fn an_outage_that_is_one_range_too_long_for_memory_costs_a_read_of_that_range_alone() {
+    let mut leader = Leader::new(1.0);
+    leader.run(4 * RANGE);
+    leader.bucket_speed = 10.0;
+    leader.run(4 * RANGE);
+    assert!(leader.backlog() < 2 * RANGE);
+    assert!(leader.entries_read < RANGE * 5 / 4, "{} entries were read", leader.entries_read);
+}
+
 #[test]
 fn a_backlog_drains_on_a_disk_that_gives_it_back_more_slowly_than_the_log_grows() {
     let mut leader = Leader::new(0.5);

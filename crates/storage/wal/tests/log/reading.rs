@@ -212,7 +212,7 @@ fn a_replica_is_read_back_without_the_bytes_of_those_that_it_shares_the_disk_wit
     }
     // As for a follower that is behind, and for a range.
     for piece in [256 << 10, 4 << 20] {
-        let (before, mut read) = (disk.bytes_read(), Vec::new());
+        let (before, reads_before, mut read) = (disk.bytes_read(), disk.reads(), Vec::new());
         while read.len() < ENTRIES as usize {
             let from = LogIndex(read.len() as u64 + 1);
             read.extend(log.reader().read(ids[1], from, LogIndex(ENTRIES), piece).unwrap());
@@ -220,6 +220,9 @@ fn a_replica_is_read_back_without_the_bytes_of_those_that_it_shares_the_disk_wit
         let needed: usize = read.iter().map(|entry| entry.data.len()).sum();
         let ratio = (disk.bytes_read() - before) as f64 / needed as f64;
         assert!(ratio < 1.05, "{ratio} bytes were read for each, in pieces of {piece}");
+        // No two of its entries lie together, so it cannot take fewer than one each.
+        let reads = disk.reads() - reads_before;
+        assert!(reads <= ENTRIES * 21 / 20, "it took {reads} reads, in pieces of {piece}");
     }
 }
 
