@@ -1,11 +1,12 @@
 """Replay takes only the memory that it is given, and shares it."""
 
 import json
+import re
 import subprocess
 
 import pytest
 
-from cluster import WEIR
+from cluster import WEIR, http
 from traffic import MB
 
 WARMUP_S = 20
@@ -36,14 +37,26 @@ replay = {{ pace = 1.0, seek_within = {0.4 * WARMUP_S / (WARMUP_S + REST_S)}, af
 """
 
 
+def start_behind_a_slow_bucket(start_cluster, memory):
+    settings = {"log.capacity": "256MiB", "seal.size": "8MiB", "seal.interval": "2s"}
+    cluster = start_cluster(brokers=1, settings=settings | {"cold.memory": memory})
+    cluster.bucket.set_faults(latency_ms={"p50": 20, "p99": 100})
+    return cluster
+
+
+def assert_shared(report, allowed):
+    assert report["bucket"]["get_bytes"] > 2 * allowed, "too little came from the bucket to tell"
+    # The groups are alike, so a starved one falls far below the mean, however slow the machine.
+    mean_pace = report["replay"]["mb_per_s"] * (REST_S + REPLAY_S) / REPLAY_S / WANTED_MB_PER_S
+    assert report["replay"]["slowest_pace"] > mean_pace / 4
+
+
 # 128 MB is the least that has room for all that the allocator keeps. With 32 the groups must queue.
 @pytest.mark.parametrize(("memory", "allowed"), [(32 * MB, 67 * MB), (128 * MB, 128 * MB)])
 def test_200_groups_replay_within_cold_memory_and_none_is_starved(
     start_cluster, tmp_path, memory, allowed
 ):
-    settings = {"log.capacity": "256MiB", "seal.size": "8MiB", "seal.interval": "2s"}
-    cluster = start_cluster(brokers=1, settings=settings | {"cold.memory": memory})
-    cluster.bucket.set_faults(latency_ms={"p50": 20, "p99": 100})
+    cluster = start_behind_a_slow_bucket(start_cluster, memory)
     (tmp_path / "replay.toml").write_text(WORKLOAD)
     bench = [WEIR, "bench", tmp_path / "replay.toml", f"--cluster={cluster.dir}", "--json"]
     (broker,) = cluster.brokers
@@ -59,8 +72,21 @@ def test_200_groups_replay_within_cold_memory_and_none_is_starved(
     assert load.returncode == 0, complaint
     report, grown = json.loads(report), broker.peak_memory() - before_the_replay
 
-    assert report["bucket"]["get_bytes"] > 2 * allowed, "too little came from the bucket to tell"
     assert grown < allowed
-    # The groups are alike, so a starved one falls far below the mean, however slow the machine.
-    mean_pace = report["replay"]["mb_per_s"] * (REST_S + REPLAY_S) / REPLAY_S / WANTED_MB_PER_S
-    assert report["replay"]["slowest_pace"] > mean_pace / 4
+    assert_shared(report, allowed)
+
+
+def test_200_groups_replay_beside_the_producers_and_none_is_starved(start_cluster, tmp_path):
+    cluster = start_behind_a_slow_bucket(start_cluster, 32 * MB)
+    workload = WORKLOAD.replace("only_reads = true", "")
+    (tmp_path / "replay.toml").write_text(workload)
+    bench = [WEIR, "bench", tmp_path / "replay.toml", f"--cluster={cluster.dir}", "--json"]
+    held = []
+    with subprocess.Popen(bench, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as load:
+        for _ in load.stderr:
+            metrics = http(f"{cluster.brokers[0].admin}/metrics")
+            held.append(float(re.search("^weir_cold_memory_bytes (.*)$", metrics, re.MULTILINE)[1]))
+        report = json.load(load.stdout)
+    assert load.returncode == 0
+    assert 0 < max(held) <= 32 * MB
+    assert_shared(report, 67 * MB)

@@ -105,6 +105,6 @@ def test_producers_that_come_and_go_do_not_grow_the_checkpoint(start_cluster):
         return cluster.bucket.files("*.checkpoint")[-1].stat().st_size
 
     full = checkpoint_after(120_000)
-    # The producers are in it: no encoding has fewer bytes for each.
-    assert full > 100_000 * 4
+    # Those that the shard keeps take 605 KB, or a sixteenth less just after an eviction.
+    assert full > 540_000
     assert checkpoint_after(240_000) < 1.1 * full
