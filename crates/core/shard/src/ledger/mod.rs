@@ -9,6 +9,7 @@ pub(crate) mod outgoing_moves;
 pub(crate) mod partition;
 pub(crate) mod producers;
 
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -226,26 +227,40 @@ impl Ledger {
         self.topics = topics;
     }
 
+    /// Nearly every assignment leaves the partitions as they were, and then this is one pass.
     fn adopt_partitions(&mut self, assignment: &ShardAssignment) {
-        // One with another placement epoch has left and come back, between two assignments or two
-        // checkpoints.
-        self.partitions.retain(|id, partition| {
-            let told = assignment.partitions.binary_search_by_key(id, |told| told.id);
-            told.is_ok_and(|at| {
-                assignment.partitions[at].placement_epoch == partition.placement_epoch
-            })
-        });
+        let mut rows_changed = false;
         for told in &assignment.partitions {
-            let new = || Partition::new(told, assignment.move_roles.get(&told.id), self.uptime);
-            let partition = self.partitions.entry(told.id).or_insert_with(new);
+            // One with another placement epoch has left and come back, between two assignments or two
+            // checkpoints.
+            let partition = match self.partitions.entry(told.id) {
+                Entry::Occupied(it) if it.get().placement_epoch == told.placement_epoch => {
+                    it.into_mut()
+                }
+                entry => {
+                    let role = assignment.move_roles.get(&told.id);
+                    rows_changed |= role.is_some() || matches!(entry, Entry::Occupied(_));
+                    let new = Partition::new(told, role, self.uptime);
+                    entry.insert_entry(new).into_mut()
+                }
+            };
             // A hole: a log that was lost may have used the offsets up to the floor.
             if told.floor > partition.open.end {
+                rows_changed = true;
                 partition.open = Span::empty(told.floor);
                 partition.producers.records_lost(told.floor);
             }
             partition.start = partition.start.max(told.start.min(partition.open.end));
         }
-        self.count_producers();
+        if self.partitions.len() > assignment.partitions.len() {
+            rows_changed = true;
+            let is_told =
+                |id: &_| assignment.partitions.binary_search_by_key(id, |it| it.id).is_ok();
+            self.partitions.retain(|id, _| is_told(id));
+        }
+        if rows_changed {
+            self.count_producers();
+        }
     }
 }
 
