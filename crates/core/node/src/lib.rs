@@ -62,7 +62,7 @@ pub use interface::view::{BrokerReport, Leader, LogReport, OwnState, View};
 pub use lockstep::{Lockstep, Round};
 pub use memory::ShardMemory;
 pub use metrics::sample::{LedShard, Sample};
-pub use metrics::totals::{Histogram, NodeMetrics};
+pub use metrics::totals::NodeMetrics;
 pub use node::Node;
 pub use planner::PlanRules;
 pub use router::{RequestKey, Router};

@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use weir_node::Histogram;
+use weir_types::Histogram;
 
 pub(super) const FORMAT: &str = "text/plain; version=0.0.4; charset=utf-8";
 

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use weir_catalog::Topic;
-use weir_node::{Histogram, View};
-use weir_types::{BrokerId, Offset, PartitionId, ShardId};
+use weir_node::View;
+use weir_types::{BrokerId, Histogram, Offset, PartitionId, ShardId};
 
 use super::lag::{Ends, Lag};
 use super::reading::{Reading, Totals};
