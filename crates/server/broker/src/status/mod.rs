@@ -1,6 +1,7 @@
 //! The whole cluster as one broker sees it: the body of `/v1/status`. Scripts rely on its names.
 
 mod changes;
+mod summary;
 mod survivors;
 pub(crate) mod troubles;
 
@@ -36,6 +37,9 @@ pub struct Status {
     pub changes: Vec<String>,
     /// What is wrong, in plain words.
     pub troubles: Vec<String>,
+    /// The same for people: what many shards or brokers share is said once.
+    #[serde(default)]
+    pub summary: Vec<String>,
     /// What to do about each log that cannot elect a leader. `troubles` has the same in words.
     pub advice: Vec<Advice>,
 }
@@ -134,9 +138,11 @@ impl Status {
             moves: changes::moves(view),
             changes: changes::in_words(view),
             troubles: Vec::new(),
+            summary: Vec::new(),
             advice: view.advice(),
         };
         status.troubles = status.troubles(view);
+        status.summary = summary::summarize(&status.troubles);
         status
     }
 
