@@ -2,11 +2,22 @@
 
 import re
 import shutil
+import ssl
+import struct
 import subprocess
+import urllib.error
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cluster import ROOT, http, wait_until, weir
+import pytest
+from confluent_kafka import TopicPartition
+from confluent_kafka.admin import NewTopic
+
+import raw_groups
+import raw_kafka
+from cluster import ROOT, basic_login, http, wait_until, weir
+from security.secured import Secured
 from traffic import Topic
 
 ALERTS = ROOT / "deploy/alerts.yml"
@@ -63,7 +74,94 @@ def test_what_is_produced_sealed_and_read_is_counted(start_cluster):
     cluster.start()
     topic.check()
     wait_for(cluster, 'weir_fetched_bytes_total{source="cold"}', lambda size: size > 600_000)
-    assert totals(cluster)["weir_cold_gets_total"] > 0
+    now = totals(cluster)
+    assert now["weir_cold_gets_total"] > 0 and now['weir_fetch_seconds_count{source="cold"}'] > 0
+    assert 600_000 < now['weir_topic_sealed_bytes{topic="scans"}'] < 800_000
+
+
+def test_a_slow_bucket_shows_in_its_latency(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings={"seal.interval": "1s"})
+    cluster.bucket.set_faults(latency_ms={"p50": 300, "p99": 300})
+    Topic(cluster).write(100)
+    cluster.wait_sealed()
+    now = totals(cluster)
+    quick, every = (now[f'weir_bucket_request_seconds_bucket{{operation="put",le="{it}"}}'] for it in ["0.25", "+Inf"])
+    assert every - quick >= 2
+
+
+def test_produced_and_fetched_bytes_are_counted_alike_for_each_topic(start_cluster):
+    cluster = start_cluster(brokers=1)
+    (broker,), batch = cluster.brokers, raw_kafka.batch(raw_kafka.record(b"scan") + raw_kafka.record(b"scan", 1), 2)
+    for name, batches in [("scans", 3), ("positions", 5)]:
+        topic = Topic(cluster, name, partitions=1)
+        for _ in range(batches):
+            wait_until(lambda: raw_kafka.produce(broker, name, 0, batch) == 0, "an acknowledgement")
+        with topic.consumer() as consumer:
+            consumer.assign([TopicPartition(name, 0, 0)])
+            assert len(consumer.consume(2 * batches, 60)) == 2 * batches
+        for metric in ["produced_bytes", "fetched_bytes"]:
+            wait_for(cluster, f'weir_topic_{metric}_total{{topic="{name}"}}', lambda it: it == batches * len(batch))
+    now = totals(cluster)
+    assert now["weir_produced_bytes_total"] == now['weir_fetched_bytes_total{source="tail"}'] == 8 * len(batch)
+    assert now["weir_produced_records_total"] == 16
+    assert now['weir_requests_total{api="Produce"}'] == now['weir_request_seconds_count{api="Produce"}'] >= 8
+    assert now['weir_fetch_seconds_count{source="tail"}'] == 2
+
+    admin = topic.admin()
+    admin.delete_topics(["scans"])["scans"].result()
+    wait_until(lambda: '"scans"' not in scrape(broker), "the deleted topic's series to go")
+    assert totals(cluster)["weir_produced_bytes_total"] == 8 * len(batch)
+
+
+def test_no_client_can_add_series_without_end(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1)
+    (broker,), batch = cluster.brokers, raw_kafka.batch(raw_kafka.record(b"scan"))
+    names, admin = [f"t-{number}" for number in range(1100)], Topic(cluster).admin()
+    for some in range(0, len(names), 100):
+        for created in admin.create_topics([NewTopic(name, 1) for name in names[some : some + 100]]).values():
+            created.result()
+
+    def produce(name):
+        wait_until(lambda: raw_kafka.produce(broker, name, 0, batch) == 0, "an acknowledgement")
+        raw_kafka.produce(broker, f"no-{name}", 0, batch)
+
+    with ThreadPoolExecutor(16) as threads:
+        list(threads.map(produce, names))
+    wait_for(cluster, "weir_produced_records_total", lambda records: records == 1100)
+    now = totals(cluster)
+    by_topic = [count for series, count in now.items() if series.startswith("weir_topic_produced_records")]
+    assert sorted(by_topic) == [1] * 1000 + [100]
+    assert now['weir_partition_errors_total{api="Produce",error="UnknownTopicOrPartition"}'] >= 1100
+    assert "no-t" not in scrape(broker)
+
+
+def test_connections_failed_logins_denials_and_the_certificate_are_counted(tmp_path):
+    with Secured(tmp_path, brokers=1) as cluster:
+        (broker,), topic, van = cluster.start().brokers, cluster.create_topic(), cluster.add_user()
+        wait_for(cluster, 'weir_connections{state="serving"}', lambda open: open == 0)
+        with cluster.logged_in(broker.kafka, van) as link, cluster.tls(broker.kafka):
+            wait_for(cluster, 'weir_connections{state="serving"}', lambda open: open == 1)
+            wait_for(cluster, 'weir_connections{state="logging_in"}', lambda open: open == 1)
+            # A list of all topics leaves out what the van may not see, which denies it nothing.
+            raw_groups.ask(link, raw_kafka.frame(raw_kafka.METADATA, 1, struct.pack(">i", -1)))
+            raw_groups.ask(link, raw_kafka.produce_frame(topic, 0, raw_kafka.batch(raw_kafka.record(b"scan"))))
+        wait_for(cluster, 'weir_requests_total{api="Produce"}', lambda requests: requests == 1)
+        assert totals(cluster)['weir_denials_total{resource="topic"}'] == 1
+        wait_for(cluster, 'weir_connections{state="serving"}', lambda open: open == 0)
+
+        wrong = 'weir_failed_logins_total{reason="wrong_password"}'
+        with pytest.raises(urllib.error.HTTPError):
+            http(broker.admin, headers=basic_login(van["user"], "a guess"))
+        wait_for(cluster, wrong, lambda logins: logins == 1)
+        assert not cluster.admits(van | {"password": "a guess"})
+        wait_for(cluster, wrong, lambda logins: logins > 1)
+        with raw_kafka.connect(broker.kafka) as plain:
+            plain.sendall(raw_kafka.frame(raw_kafka.METADATA, 1, bytes(4)))
+            wait_for(cluster, 'weir_failed_logins_total{reason="tls"}', lambda logins: logins == 1)
+
+        said = subprocess.check_output(["openssl", "x509", "-enddate", "-noout", "-in", cluster.certificate], text=True)
+        expiry = ssl.cert_time_to_seconds(said.strip().removeprefix("notAfter="))
+        assert totals(cluster)['weir_certificate_expiry_timestamp_seconds{section="tls"}'] == expiry
 
 
 def test_lag_is_exact_wherever_a_group_and_its_partition_are_led(start_cluster):

@@ -16,6 +16,7 @@ from traffic import MB, Topic
 OFFSET_COMMIT = 8
 OPEN = ["/healthz", "/readyz", "/metrics"]
 GUARDED = ["/", "/page/overview", "/reading/groups", "/reading/ends", "/v1/status", "/v1/topics/a/shards"]
+GUARDED += [f"/page/{it}" for it in ["topics", "topic", "partitions", "groups", "group"]] + ["/reading/membership?name=a"]
 
 
 def code(url, method="GET", **headers):

@@ -18,6 +18,10 @@ impl Histogram {
         20_000, 30_000, 50_000, 75_000, 100_000, 250_000, 500_000, 1_000_000, 2_500_000, 5_000_000,
     ];
 
+    pub fn count(&self) -> u64 {
+        self.counts.iter().sum()
+    }
+
     pub fn add(&mut self, other: Self) {
         self.counts.iter_mut().zip(other.counts).for_each(|(count, more)| *count += more);
         self.seconds += other.seconds;

@@ -23,6 +23,7 @@ use weir_node::Event;
 use weir_types::ClusterVersion;
 
 use crate::client_threads::{LoggedIn, report};
+use crate::connection_counts::{ConnectionCounts, Counted};
 use crate::connection_slots::ConnectionSlots;
 use crate::descriptors;
 use crate::node_handle::NodeHandle;
@@ -55,6 +56,7 @@ pub(crate) struct Acceptor {
     security: Option<Arc<Security>>,
     unauthenticated: ConnectionSlots,
     clients: ConnectionSlots,
+    counts: ConnectionCounts,
     threads: Vec<mpsc::Sender<LoggedIn>>,
 }
 
@@ -62,18 +64,21 @@ impl Acceptor {
     pub fn new(
         node: NodeHandle,
         security: Option<Arc<Security>>,
+        counts: ConnectionCounts,
         threads: Vec<mpsc::Sender<LoggedIn>>,
     ) -> Self {
         let files = descriptors::for_clients();
         let unauthenticated = (files / 16).clamp(1, MOST_UNAUTHENTICATED);
         let grace = (GRACE_PER_SLOT * unauthenticated as u32).max(LEAST_GRACE);
         let clients = ConnectionSlots::new(files - unauthenticated, Duration::ZERO);
+        counts.set_limit(clients.limit);
         Self {
             node,
             accepted: AtomicU64::new(0),
             security,
             unauthenticated: ConnectionSlots::new(unauthenticated, grace),
             clients,
+            counts,
             threads,
         }
     }
@@ -108,11 +113,12 @@ impl Acceptor {
             let id = ConnectionId(self.accepted.fetch_add(1, Relaxed));
             let mut slot = self.unauthenticated.take(id, from.ip().to_string()).await;
             let (acceptor, listener, tls) = (self.clone(), listener.clone(), tls.clone());
+            let counted = self.counts.accepted();
             tokio::spawn(async move {
                 match slot.during(acceptor.log_in(stream, id, from, listener, tls)).await {
-                    Some(Ok(arrival)) => acceptor.admit(arrival, id, from).await,
-                    Some(Err(why)) => report(from, why),
-                    None => report(from, Closed::Evicted),
+                    Some(Ok(arrival)) => acceptor.admit(arrival, id, from, counted).await,
+                    Some(Err(why)) => report(from, counted, why),
+                    None => report(from, counted, Closed::Evicted),
                 }
             });
         }
@@ -142,7 +148,7 @@ impl Acceptor {
         let keepalive = socket2::TcpKeepalive::new().with_time(Duration::from_secs(300));
         socket2::SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
         let socket = match tls {
-            Some(tls) => tls.accept(Tcp::new(stream)).await?,
+            Some(tls) => tls.accept(Tcp::new(stream)).await.map_err(Closed::of_tls)?,
             None => Socket::Plain(Tcp::new(stream)),
         };
         let view = || self.node.view();
@@ -152,12 +158,18 @@ impl Acceptor {
         Ok(arrival)
     }
 
-    async fn admit(&self, mut arrival: Arrival<Socket>, id: ConnectionId, from: SocketAddr) {
+    async fn admit(
+        &self,
+        mut arrival: Arrival<Socket>,
+        id: ConnectionId,
+        from: SocketAddr,
+        counted: Counted,
+    ) {
         let slot = self.clients.take(id, arrival.user()).await;
         arrival.stream.tcp().last_heard = Some(slot.last_heard.clone());
         arrival.stream.tcp().must_reset = Some(slot.must_reset.clone());
         let thread = &self.threads[id.0 as usize % self.threads.len()];
-        let _ = thread.send(LoggedIn { arrival, from, slot }).await;
+        let _ = thread.send(LoggedIn { arrival, from, slot, counted: counted.logged_in() }).await;
     }
 
     /// See [`Health::hang_ups`](weir_node::Health::hang_ups).

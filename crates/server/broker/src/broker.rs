@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use weir_archive::MaintenanceConfig;
 use weir_bucket::S3Bucket;
 use weir_cold::{ColdConfig, ColdReader};
-use weir_kafka::{BytesByRack, Fairness, Listener, Security, WireConfig};
+use weir_kafka::{BytesByRack, Fairness, Listener, Meters, Security, WireConfig};
 use weir_node::{Event, LogReport, Machine, Node, NodeConfig, SealRules, View};
 use weir_types::{BootId, BrokerId};
 use weir_wal::{Log, LogReader};
@@ -22,12 +22,13 @@ use crate::accepting::{Acceptor, Port};
 use crate::admin_port::{self, Hosts, Logins};
 use crate::client_threads::ClientThreads;
 use crate::clock::Clock;
+use crate::connection_counts::ConnectionCounts;
 use crate::descriptors::threads_within_limit;
 use crate::driver::{Driver, Outlets};
 use crate::node_handle::NodeHandle;
 use crate::peers::{Links, Peers, PeersConfig, Trust};
 use crate::poll_coalescing::PollCoalescing;
-use crate::security::{ClientTls, keep_passwords_open};
+use crate::security::{ClientTls, Expiries, keep_passwords_open};
 use crate::settings::KafkaListener;
 use crate::shard_threads::ShardThreads;
 use crate::status::troubles;
@@ -142,6 +143,9 @@ struct Broker<'a> {
     cold_bucket: Arc<S3Bucket>,
     cold: ColdReader,
     bytes_by_rack: BytesByRack,
+    meters: Meters,
+    connections: ConnectionCounts,
+    expiries: Expiries,
     /// `None` on an open cluster.
     security: Option<Arc<Security>>,
 }
@@ -160,6 +164,7 @@ impl<'a> Broker<'a> {
             .with_searches_on(pools.inflating.handle().clone());
         let security = settings.logins(pools.logins.handle())?;
         Ok(Self {
+            expiries: Expiries::default(),
             security,
             settings,
             config,
@@ -169,6 +174,8 @@ impl<'a> Broker<'a> {
             cold_bucket,
             cold,
             bytes_by_rack: BytesByRack::default(),
+            meters: Meters::default(),
+            connections: ConnectionCounts::default(),
         })
     }
 
@@ -182,18 +189,25 @@ impl<'a> Broker<'a> {
                 security: security.clone(),
                 fairness,
                 bytes_by_rack: self.bytes_by_rack.clone(),
+                meters: self.meters.clone(),
                 ..wire_config(settings)
             },
             coalescing: PollCoalescing(settings.tuning.client_nap),
         };
         let threads = threads.spawn(threads_within_limit(settings.tuning.client_threads))?;
-        Ok(Acceptor::new(node.clone(), security.clone(), threads))
+        Ok(Acceptor::new(node.clone(), security.clone(), self.connections.clone(), threads))
     }
 
     /// Listeners that have the same certificate share the task that follows its files.
     fn kafka_ports(&self, bound: Vec<(KafkaListener, TcpSocket)>) -> Result<Vec<Port>> {
         let start = |tls, section: &str| {
-            ClientTls::start(tls, section, self.pools.logins.handle(), self.node.clone())
+            ClientTls::start(
+                tls,
+                section,
+                self.pools.logins.handle(),
+                self.node.clone(),
+                self.expiries.clone(),
+            )
         };
         let usual = start(self.settings.tls.clone(), "tls")?;
         let port = |(settings, socket): (KafkaListener, _)| {
@@ -208,7 +222,7 @@ impl<'a> Broker<'a> {
     }
 
     fn admin_routes(&self, log: LogReader) -> Result<Router> {
-        let observed = observe::routes(observe::Parts {
+        let parts = observe::Parts {
             node: self.node.clone(),
             log,
             log_capacity: self.config.log_capacity,
@@ -216,14 +230,21 @@ impl<'a> Broker<'a> {
             cold_bucket: self.cold_bucket.clone(),
             cold: self.cold.clone(),
             bytes_by_rack: self.bytes_by_rack.clone(),
+            meters: self.meters.clone(),
+            connections: self.connections.clone(),
+            expiries: self.expiries.clone(),
+            bucket_name: self.settings.bucket.name.clone(),
             secret: self.settings.secret()?,
-        })?;
+        };
+        let observed = observe::routes(parts, self.pools.admin.handle())?;
         Ok(admin::routes(self.node.clone()).merge(observed))
     }
 
     fn start_admin_port(&self, listener: std::net::TcpListener, routes: Router) -> Result<()> {
         let secured = self.settings.secret()?.zip(self.security.clone());
-        let logins = secured.map(|(secret, users)| Logins::new(secret, users, self.node.clone()));
+        let logins = secured.map(|(secret, users)| {
+            Logins::new(secret, users, self.node.clone(), self.connections.clone())
+        });
         let _entered = self.pools.admin.enter();
         let listener = TcpListener::from_std(listener)?;
         tokio::spawn(admin_port::serve(listener, routes, Hosts::of(self.settings), logins));

@@ -15,6 +15,7 @@ use tokio::task::spawn_local;
 use weir_cold::ColdReader;
 use weir_kafka::{Arrival, Closed, Forwarded, Routes, Wire, WireConfig};
 
+use crate::connection_counts::Counted;
 use crate::connection_slots::ConnectionSlot;
 use crate::node_client::NodeClient;
 use crate::node_handle::NodeHandle;
@@ -39,6 +40,7 @@ pub(crate) struct LoggedIn {
     pub arrival: Arrival<Socket>,
     pub from: SocketAddr,
     pub slot: ConnectionSlot,
+    pub counted: Counted,
 }
 
 impl ClientThreads {
@@ -98,32 +100,37 @@ async fn answer_forwarded(
 /// Serves a new connection until it ends, or turns out to be a consumer's and is sent on.
 async fn begin(
     wire: Rc<Wire<NodeClient>>,
-    LoggedIn { arrival, from, mut slot }: LoggedIn,
+    LoggedIn { arrival, from, mut slot, counted }: LoggedIn,
     consumers: mpsc::Sender<LoggedIn>,
 ) {
     let served = slot.during(Box::pin(arrival.serve_unless_consumer(wire))).await;
     match served.unwrap_or(Err(Closed::Evicted)) {
         Ok(Some(mut arrival)) => match arrival.stream.tcp().leave_thread() {
-            Ok(()) => drop(consumers.send(LoggedIn { arrival, from, slot }).await),
-            Err(error) => report(from, error.into()),
+            Ok(()) => drop(consumers.send(LoggedIn { arrival, from, slot, counted }).await),
+            Err(error) => report(from, counted, error.into()),
         },
         Ok(None) => {}
-        Err(why) => report(from, why),
+        Err(why) => report(from, counted, why),
     }
 }
 
-async fn carry_on(wire: Rc<Wire<NodeClient>>, LoggedIn { arrival, from, mut slot }: LoggedIn) {
+async fn carry_on(
+    wire: Rc<Wire<NodeClient>>,
+    LoggedIn { arrival, from, mut slot, counted }: LoggedIn,
+) {
     let served = slot.during(Box::pin(arrival.serve(wire))).await;
     if let Err(why) = served.unwrap_or(Err(Closed::Evicted)) {
-        report(from, why);
+        report(from, counted, why);
     }
 }
 
 /// An operator should hear of failed logins, but unauthenticated clients must not be able to flood
 /// the log.
-pub(crate) fn report(from: SocketAddr, why: Closed) {
+pub(crate) fn report(from: SocketAddr, counted: Counted, why: Closed) {
     thread_local!(static LAST: Cell<Option<Instant>> = const { Cell::new(None) });
-    let is_turned_away = matches!(why, Closed::LoginFailed(_) | Closed::NotLoggedIn { .. });
+    counted.closed(&why);
+    let is_turned_away =
+        matches!(why, Closed::WrongPassword | Closed::LoginFailed(_) | Closed::NotLoggedIn { .. });
     if is_turned_away && LAST.get().is_none_or(|last| last.elapsed() > Duration::from_secs(10)) {
         LAST.set(Some(Instant::now()));
         tracing::warn!(%from, "{why}");

@@ -74,6 +74,10 @@ impl<M: Machine<Event: Send> + Send + 'static> Driver<M> {
                     Input::Event(event) => self.machine.handle(now, event),
                     Input::NewView => {}
                     Input::Sample(sampler) => samplers.push(sampler),
+                    Input::Ends(partitions, asker) => {
+                        let ends = partitions.iter().map(|&id| Some((id, self.machine.end(id)?)));
+                        drop(asker.send(ends.flatten().collect()));
+                    }
                     Input::MoveTo(thread) => next_thread = Some(thread),
                     Input::Halt => return self.halt().await,
                 }

@@ -28,6 +28,7 @@ mod admin_port;
 mod broker;
 mod client_threads;
 mod clock;
+mod connection_counts;
 mod connection_slots;
 mod descriptors;
 mod driver;

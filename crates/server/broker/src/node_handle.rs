@@ -8,10 +8,13 @@ use tokio::sync::{oneshot, watch};
 use weir_node::{
     Answers, Envelope, Event, Reply, Request, Router, RouterId, Sample, ShardEvent, View,
 };
-use weir_types::{BrokerId, ShardId};
+use weir_types::{BrokerId, Offset, PartitionId, ShardId};
 
 use crate::clock::Clock;
 use crate::mailbox::Mailbox;
+
+/// They take a shard about a tenth of a millisecond.
+const ENDS_AT_ONCE: usize = 1024;
 
 #[derive(Clone)]
 pub(crate) struct NodeHandle {
@@ -29,6 +32,7 @@ pub(crate) enum Input<E> {
     /// Only wakes the machine, which looks for a new view in every turn.
     NewView,
     Sample(oneshot::Sender<Sample>),
+    Ends(Vec<PartitionId>, oneshot::Sender<Vec<(PartitionId, Offset)>>),
     /// The machine is to go on on this thread.
     MoveTo(Handle),
     /// The machine is never polled again.
@@ -151,6 +155,21 @@ impl NodeHandle {
             sample.add_shard(shard.await.expect("a shard outlives the other threads"));
         }
         sample
+    }
+
+    /// The high watermarks of the shard's partitions, if this broker leads it. The shard gives a few
+    /// in each turn, so that it acknowledges in between however many it has.
+    pub async fn ends(&self, shard: ShardId) -> Vec<(PartitionId, Offset)> {
+        let catalog = self.view().catalog.clone();
+        let placed = catalog.topics().flat_map(|topic| topic.partitions().zip(&topic.shards));
+        let partitions = Vec::from_iter(placed.filter(|&(_, &on)| on == shard).map(|(id, _)| id));
+        let mut ends = Vec::with_capacity(partitions.len());
+        for some in partitions.chunks(ENDS_AT_ONCE) {
+            let (sender, answer) = oneshot::channel();
+            self.post_to_shard(shard, Input::Ends(some.to_vec(), sender));
+            ends.extend(answer.await.unwrap_or_default());
+        }
+        ends
     }
 
     /// A view that shows all that the shards had told the node when this was called. So it never

@@ -16,12 +16,12 @@ const SHORTEST_HEADER: usize = 10;
 
 macro_rules! apis {
     ($($name:ident: $versions:expr, $flexible_from:expr, $max_bytes:expr;)*) => {
-        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
         #[expect(clippy::enum_variant_names, reason = "the names are Kafka's")]
         pub enum Api { $($name),* }
 
         impl Api {
-            const ALL: &[Self] = &[$(Self::$name),*];
+            pub const ALL: &[Self] = &[$(Self::$name),*];
 
             pub fn key(self) -> ApiKey {
                 match self { $(Self::$name => ApiKey::$name),* }

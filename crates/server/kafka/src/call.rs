@@ -15,7 +15,7 @@ use weir_node::{Fetch, Fetched, Found, Lookup, Refusal, Reply, Request, View};
 use weir_types::{PartitionId, ProducerId, ShardId};
 
 use crate::budget::Headroom;
-use crate::codes::Code;
+use crate::codes::{self, Code};
 use crate::fetch::{Redirects, Session};
 use crate::frame::Frame;
 use crate::names::NamedTopic;
@@ -84,8 +84,26 @@ impl Client {
         user_of(self.pass.as_deref(), self.peer)
     }
 
-    pub fn may(&self, view: &View, operation: Operation, on: Resource) -> Result<(), Code> {
-        self.pass.as_ref().map_or(Ok(()), |pass| pass.allows(&view.catalog, operation, on))
+    /// For choosing what to show it. What it has asked for goes through [`Wire::authorize`].
+    pub fn can(&self, view: &View, operation: Operation, on: Resource) -> bool {
+        self.pass.as_ref().is_none_or(|pass| pass.allows(&view.catalog, operation, on))
+    }
+}
+
+impl<B> Wire<B> {
+    pub(crate) fn authorize(
+        &self,
+        client: &Client,
+        view: &View,
+        operation: Operation,
+        on: Resource,
+    ) -> Result<(), Code> {
+        if client.can(view, operation, on) { Ok(()) } else { Err(self.deny(on)) }
+    }
+
+    pub(crate) fn deny(&self, on: Resource) -> Code {
+        self.meters.tally().denied(on);
+        codes::forbidden(on)
     }
 }
 
@@ -105,18 +123,27 @@ impl<B: Backend> Call<'_, B> {
     }
 
     pub fn may(&self, operation: Operation, on: Resource) -> Result<(), Code> {
-        self.client.may(&self.view(), operation, on)
+        self.wire.authorize(self.client, &self.view(), operation, on)
+    }
+
+    pub fn can(&self, operation: Operation, on: Resource) -> bool {
+        self.client.can(&self.view(), operation, on)
     }
 
     /// The way to the partitions of a topic that the request names in order to do `operation`.
     pub fn topic<'v>(&self, view: &'v View, operation: Operation, name: &str) -> NamedTopic<'v> {
-        let allowed = self.client.may(view, operation, Resource::Topic(name));
+        let allowed = self.wire.authorize(self.client, view, operation, Resource::Topic(name));
         NamedTopic { view, topic: allowed.map(|()| view.catalog.topic(name)) }
     }
 
     pub fn may_create(&self, topic: &str) -> Result<(), Code> {
-        let any = self.may(Operation::Create, Resource::Cluster);
-        any.or_else(|_| self.may(Operation::Create, Resource::Topic(topic)))
+        if self.can_create(topic) { Ok(()) } else { Err(self.wire.deny(Resource::Topic(topic))) }
+    }
+
+    pub fn can_create(&self, topic: &str) -> bool {
+        [Resource::Cluster, Resource::Topic(topic)]
+            .iter()
+            .any(|&on| self.can(Operation::Create, on))
     }
 
     pub fn decode<T: Decodable>(&self) -> Result<T, Closed> {

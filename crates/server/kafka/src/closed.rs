@@ -29,6 +29,10 @@ pub enum Closed {
     NotLoggedIn { api: ApiKey },
     #[error("the client failed to log in: {0}")]
     LoginFailed(&'static str),
+    #[error("the client failed to log in: wrong user name or password")]
+    WrongPassword,
+    #[error("the TLS handshake failed: {0}")]
+    Tls(std::io::Error),
     #[error("it had been idle longest, and a new connection needed its place")]
     Evicted,
     #[error("the client's user has been deleted")]
@@ -37,4 +41,49 @@ pub enum Closed {
     Superseded,
     #[error("the response to {api:?} could not be encoded, which is a bug in Weir: {reason}")]
     Unencodable { api: ApiKey, reason: String },
+}
+
+impl Closed {
+    /// All that [`reason`](Self::reason) gives.
+    pub const REASONS: [&str; 9] = [
+        "socket",
+        "tls",
+        "wrong_password",
+        "no_login",
+        "bad_request",
+        "stalled",
+        "evicted",
+        "user_deleted",
+        "sent_elsewhere",
+    ];
+
+    /// One who only connects and hangs up, as a load balancer's check does, has failed at nothing.
+    pub fn of_tls(error: std::io::Error) -> Self {
+        match error.kind() {
+            std::io::ErrorKind::InvalidData => Self::Tls(error),
+            _ => Self::Io(error),
+        }
+    }
+
+    /// For a metric's label.
+    pub fn reason(&self) -> &'static str {
+        match self {
+            Self::Io(_) => "socket",
+            Self::Tls(_) => "tls",
+            Self::WrongPassword => "wrong_password",
+            Self::NotLoggedIn { .. } | Self::LoginFailed(_) => "no_login",
+            Self::ImpossibleSize { .. }
+            | Self::UnknownApi { .. }
+            | Self::UnsupportedVersion { .. }
+            | Self::TooLarge { .. }
+            | Self::Malformed { .. }
+            | Self::Unencodable { .. } => "bad_request",
+            Self::Stalled => "stalled",
+            Self::Evicted => "evicted",
+            Self::UserDeleted => "user_deleted",
+            Self::UnacknowledgedProduceFailed | Self::CoordinatorMoved | Self::Superseded => {
+                "sent_elsewhere"
+            }
+        }
+    }
 }

@@ -16,6 +16,7 @@
 //! | slow work | `routing`, `fairness` |
 //! | Kafka's words for Weir's | `names`, `leaders`, `codes` |
 //! | what some clients need | `quirks` |
+//! | what the operator sees | `meters` |
 //! | the rest of the broker | `backend` |
 
 mod admin;
@@ -36,6 +37,7 @@ mod groups;
 mod leaders;
 mod listener;
 mod metadata;
+mod meters;
 mod names;
 mod offsets;
 mod pass;
@@ -61,7 +63,9 @@ pub use closed::Closed;
 pub use connection::{AdmissionControl, Arrival};
 pub use fairness::Fairness;
 pub use fetch::{BytesByRack, ReaderRack};
+pub use groups::assignment::assigned_partitions;
 pub use listener::Listener;
+pub use meters::{ClientTotals, MOST_TOPICS, Meters, TopicTotals};
 pub use quirks::hang_ups::HangUps;
 pub use routing::{Forwarded, Routes};
 pub use security::{Security, log_in};
@@ -69,6 +73,7 @@ pub use security::{Security, log_in};
 use budget::Budget;
 use connection::ReadBuffer;
 use fetch::Sessions;
+use meters::ThreadMeters;
 use quirks::gaps::Gaps;
 
 #[derive(Clone, Debug)]
@@ -94,6 +99,7 @@ pub struct WireConfig {
     pub fairness: Arc<Fairness>,
     pub routes: Routes,
     pub bytes_by_rack: BytesByRack,
+    pub meters: Meters,
 }
 
 impl Default for WireConfig {
@@ -113,6 +119,7 @@ impl Default for WireConfig {
             fairness: Fairness::new(None),
             routes: Routes::default(),
             bytes_by_rack: BytesByRack::default(),
+            meters: Meters::default(),
         }
     }
 }
@@ -125,6 +132,7 @@ pub struct Wire<B> {
     read_buffer: ReadBuffer,
     sessions: Sessions,
     gaps: RefCell<Gaps>,
+    meters: ThreadMeters,
 }
 
 impl<B: Backend> Wire<B> {
@@ -151,6 +159,7 @@ impl<B: Backend> Wire<B> {
             read_buffer: ReadBuffer::default(),
             sessions: Sessions::new(config.session_bytes),
             gaps: RefCell::new(Gaps::new()),
+            meters: config.meters.for_a_thread(),
             config,
         })
     }

@@ -60,7 +60,9 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
         Some(_) if caught_up && !may_create => Code::UnknownTopicOrPartition,
         Some(name) => rejected.get(name).copied().unwrap_or(Code::LeaderNotAvailable),
     };
-    let may_see = |name: &str| call.client.may(&view, Operation::Describe, Resource::Topic(name));
+    let may_see = |name: &str| {
+        call.wire.authorize(call.client, &view, Operation::Describe, Resource::Topic(name))
+    };
     let mut out = Vec::with_capacity(1 << 10);
     let writer = call.frame.begin_response(&mut out);
     let mut answer = Answer {
@@ -73,7 +75,8 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
     answer.cluster(me);
     match asked {
         None => {
-            let seen: Vec<_> = view.catalog.topics().filter(|t| may_see(&t.name).is_ok()).collect();
+            let can_see = |name| call.client.can(&view, Operation::Describe, Resource::Topic(name));
+            let seen: Vec<_> = view.catalog.topics().filter(|it| can_see(&it.name)).collect();
             answer.writer.count(seen.len());
             seen.into_iter().for_each(|topic| answer.topic(topic, on(topic)));
         }
@@ -137,7 +140,7 @@ async fn create_missing<B: Backend>(
     let view = call.view();
     let missing =
         asked.iter().filter_map(name_of).filter(|name| view.catalog.topic(name).is_none());
-    let allowed = missing.filter(|name| call.may_create(name).is_ok());
+    let allowed = missing.filter(|name| call.can_create(name));
     let creations = allowed.take(CREATIONS_PER_REQUEST).map(async |name| {
         if name.len() > LONGEST_TOPIC_NAME {
             return Some((name.to_owned(), Code::InvalidTopicException));

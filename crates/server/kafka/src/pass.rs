@@ -11,7 +11,6 @@ use weir_catalog::Catalog;
 use weir_types::TopicId;
 
 use crate::Closed;
-use crate::codes::{self, Code};
 
 /// Eight bytes each.
 const TOPICS_REMEMBERED: usize = 1024;
@@ -55,19 +54,13 @@ impl Pass {
         if self.user_exists.get() { Ok(()) } else { Err(Closed::UserDeleted) }
     }
 
-    pub fn allows(
-        &self,
-        catalog: &Catalog,
-        operation: Operation,
-        on: Resource,
-    ) -> Result<(), Code> {
-        let is_allowed = self.operations(catalog, on).contains(operation);
-        if is_allowed { Ok(()) } else { Err(codes::forbidden(on)) }
+    pub fn allows(&self, catalog: &Catalog, operation: Operation, on: Resource) -> bool {
+        self.operations(catalog, on).contains(operation)
     }
 
     /// Kafka's rule for who may have a producer id.
     pub fn writes_somewhere(&self, catalog: &Catalog) -> bool {
-        self.allows(catalog, Operation::IdempotentWrite, Resource::Cluster).is_ok()
+        self.allows(catalog, Operation::IdempotentWrite, Resource::Cluster)
             || catalog.access().writes_somewhere(&self.identity.user, self.host)
     }
 

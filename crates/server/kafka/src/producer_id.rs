@@ -13,7 +13,7 @@ pub async fn init<B: Backend>(
 ) -> InitProducerIdResponse {
     let granted = match request.transactional_id {
         Some(id) if !id.is_empty() => Err(codes::NO_TRANSACTIONS),
-        _ if !writes_somewhere(call) => Err(codes::forbidden(Resource::Cluster)),
+        _ if !writes_somewhere(call) => Err(call.wire.deny(Resource::Cluster)),
         _ => call.ask_producer_id().await.map_err(codes::producer_id),
     };
     let response = InitProducerIdResponse::default();

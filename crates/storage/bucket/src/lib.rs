@@ -33,8 +33,8 @@ mod upload;
 
 pub use audit::{Audit, Problem, audit};
 pub use client::{
-    Bucket, BucketConfig, BucketCounts, Faults, KEYS_PER_DELETE, LISTING_PAGE, Listed,
-    MemoryBucket, Pacer, S3Bucket, UploadWindow, probe, retry,
+    Bucket, BucketConfig, BucketCounts, BucketLatencies, Faults, KEYS_PER_DELETE, LISTING_PAGE,
+    Listed, MemoryBucket, Pacer, S3Bucket, UploadWindow, probe, retry,
 };
 pub use fold::fold;
 pub use front::{DownloadedFront, Front, Keep, find_front};

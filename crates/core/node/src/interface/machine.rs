@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_types::{BrokerId, LogId, Moment, ShardId};
+use weir_types::{BrokerId, LogId, Moment, Offset, PartitionId, ShardId};
 
 use crate::interface::message::Body;
 use crate::{Done, Event, FlushId, Outbox, PeerMessage, Sample, ShardEvent, View};
@@ -44,6 +44,11 @@ pub trait Machine {
 
     /// Its part of the broker's sample.
     fn sample(&mut self) -> Sample;
+
+    /// The high watermark of a partition that it leads. No quorum confirms it, so it is only for show.
+    fn end(&self, _: PartitionId) -> Option<Offset> {
+        None
+    }
 }
 
 /// Deadlines that need no precision have no timers of their own, and are checked every 50 ms. All the

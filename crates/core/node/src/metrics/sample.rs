@@ -2,11 +2,10 @@
 //!
 //! Taking one holds up acknowledgements, so it does no sums: groups are shared, not copied.
 
-use weir_catalog::Catalog;
 use weir_group::Groups;
 use weir_log::Space;
 use weir_shard::Room;
-use weir_types::{Offset, PartitionId, ShardId};
+use weir_types::ShardId;
 
 use crate::NodeMetrics;
 use crate::shard::replica::ShardReplica;
@@ -16,8 +15,6 @@ pub struct Sample {
     pub metrics: NodeMetrics,
     pub space: Space,
     pub led: Vec<LedShard>,
-    /// The high watermark of each partition that this broker leads.
-    pub ends: Vec<(PartitionId, Offset)>,
 }
 
 pub struct LedShard {
@@ -32,22 +29,12 @@ impl Sample {
         Self { metrics: metrics.clone(), space, ..Self::default() }
     }
 
-    pub(crate) fn of_shard(
-        metrics: &NodeMetrics,
-        catalog: &Catalog,
-        replica: Option<&ShardReplica>,
-    ) -> Self {
+    pub(crate) fn of_shard(metrics: &NodeMetrics, replica: Option<&ShardReplica>) -> Self {
         let mut sample = Self { metrics: metrics.clone(), ..Self::default() };
         let Some(replica) = replica.filter(|it| it.leading_since().is_some()) else {
             return sample;
         };
         let (id, raft, shard) = (replica.id, &replica.raft, replica.shard());
-        for topic in catalog.topics() {
-            for (index, _) in (0..).zip(&topic.shards).filter(|&(_, &on)| on == id) {
-                let partition = PartitionId::new(topic.id, index);
-                sample.ends.extend(shard.bounds(partition).map(|bounds| (partition, bounds.end)));
-            }
-        }
         let room = Room::Records.bytes_left(raft.fullness(), raft.smallest_quota());
         sample.led.push(LedShard { id, room, groups: shard.groups().clone() });
         sample
@@ -57,6 +44,5 @@ impl Sample {
     pub fn add_shard(&mut self, shard: Self) {
         self.metrics.add(shard.metrics);
         self.led.extend(shard.led);
-        self.ends.extend(shard.ends);
     }
 }

@@ -22,9 +22,6 @@ pub struct NodeMetrics {
     pub ack: Histogram,
     /// From a replica's asking for a write until it was durable here. One count for each write.
     pub log_write: Histogram,
-    /// The committed entries of batches that this broker proposed.
-    pub produced_bytes: u64,
-    pub tail_bytes: u64,
     /// The terms in which this broker came to lead a shard.
     pub elections: u64,
     /// What the scrubber has read from the disk.
@@ -51,8 +48,6 @@ impl NodeMetrics {
             commit,
             ack,
             log_write,
-            produced_bytes,
-            tail_bytes,
             elections,
             scrubbed_bytes,
             scrub_passes,
@@ -64,8 +59,6 @@ impl NodeMetrics {
         self.commit.add(commit);
         self.ack.add(ack);
         self.log_write.add(log_write);
-        self.produced_bytes += produced_bytes;
-        self.tail_bytes += tail_bytes;
         self.elections += elections;
         self.scrubbed_bytes += scrubbed_bytes;
         self.scrub_passes += scrub_passes;
@@ -76,11 +69,10 @@ impl NodeMetrics {
         }
     }
 
-    pub(crate) fn committed(&mut self, now: Moment, entry: Proposed, batches: usize, bytes: u64) {
+    pub(crate) fn committed(&mut self, now: Moment, entry: Proposed, batches: usize) {
         self.intake.record(entry.at - entry.since, batches as u64);
         self.commit.record(now - entry.at, batches as u64);
         self.ack.record(now - entry.since, batches as u64);
-        self.produced_bytes += bytes;
     }
 
     #[cold]
@@ -99,7 +91,7 @@ mod tests {
     fn an_entry_counts_once_for_each_of_its_batches_in_every_stage() {
         let at = |us| Moment::START + Duration::from_micros(us);
         let mut metrics = NodeMetrics::default();
-        metrics.committed(at(1_100), Proposed { since: at(0), at: at(100) }, 40, 9_000);
+        metrics.committed(at(1_100), Proposed { since: at(0), at: at(100) }, 40);
 
         let at_most = |histogram: &Histogram| {
             Histogram::BOUNDS_US[histogram.counts.iter().position(|&count| count == 40).unwrap()]

@@ -34,7 +34,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use weir_log::{CleanStop, Recovered};
-use weir_types::{BrokerId, LogId, Moment, ShardId};
+use weir_types::{BrokerId, LogId, Moment, Offset, PartitionId, ShardId};
 
 use self::commits::Commits;
 use self::credit::Credit;
@@ -342,8 +342,12 @@ impl Machine for ShardMachine {
     }
 
     fn sample(&mut self) -> Sample {
-        let Surroundings { view, out, .. } = &self.around;
-        Sample::of_shard(&out.metrics, &view.catalog, self.placement.replica.as_ref())
+        Sample::of_shard(&self.around.out.metrics, self.placement.replica.as_ref())
+    }
+
+    fn end(&self, partition: PartitionId) -> Option<Offset> {
+        let replica = self.placement.replica.as_ref().filter(|it| it.leading_since().is_some())?;
+        Some(replica.shard().bounds(partition)?.end)
     }
 }
 

@@ -23,6 +23,7 @@ use weir_access::{Purpose, Secret};
 use weir_kafka::Security;
 
 use super::{HEALTH, LARGEST_BODY};
+use crate::connection_counts::ConnectionCounts;
 use crate::node_handle::NodeHandle;
 
 const AFTER_A_WRONG_PASSWORD: Duration = Duration::from_millis(100);
@@ -35,6 +36,7 @@ pub(crate) struct Logins {
     secret: Secret,
     passwords: Arc<Security>,
     node: NodeHandle,
+    counts: ConnectionCounts,
     /// Only a call that is admitted changes it, so unauthenticated clients can neither spoil it nor
     /// use memory.
     to_change: Mutex<String>,
@@ -128,9 +130,14 @@ impl Call<'_> {
 }
 
 impl Logins {
-    pub fn new(secret: Secret, passwords: Arc<Security>, node: NodeHandle) -> Self {
+    pub fn new(
+        secret: Secret,
+        passwords: Arc<Security>,
+        node: NodeHandle,
+        counts: ConnectionCounts,
+    ) -> Self {
         let (to_change, to_look) = (new_challenge().into(), new_challenge());
-        Self { secret, passwords, node, to_change, to_look, started: Instant::now() }
+        Self { secret, passwords, node, counts, to_change, to_look, started: Instant::now() }
     }
 
     fn admit_a_change(&self, call: &Call, given: &[u8]) -> Result<(), String> {
@@ -162,6 +169,7 @@ impl Logins {
         let catalog = self.node.view().catalog.clone();
         let is_right = self.passwords.lets_look(&catalog, user, password, from.ip()).await;
         if !is_right {
+            self.counts.wrong_password();
             tokio::time::sleep(AFTER_A_WRONG_PASSWORD).await;
         }
         is_right

@@ -2,40 +2,66 @@
 //!
 //! All of it is worked out when somebody asks, on the admin port's threads. However many ask, the
 //! node gives a few samples a second at most.
+//!
+//! | module | what it holds |
+//! |---|---|
+//! | `reading`, `membership` | what one broker knows, as it tells the others |
+//! | `lag`, `sealed` | sums that both the metrics and the page need |
+//! | `metrics` | `/metrics` |
+//! | `survey` | the whole cluster's readings, and the page's answers from them |
+//! | `page/` | what the browser runs |
 
-mod exposition;
 mod lag;
+mod membership;
 mod metrics;
-mod overview;
 mod reading;
+mod sealed;
 mod shared_page;
+mod survey;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::Router;
-use axum::extract::State;
+use axum::extract::{Query, State};
 use axum::http::HeaderName;
 use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::response::{Html, IntoResponse};
 use axum::routing::get;
-use serde::Serialize;
+use axum::{Json, Router};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
 use tokio::sync::Mutex;
+use tokio::time::sleep;
 use weir_access::Secret;
 use weir_bucket::S3Bucket;
 use weir_cold::ColdReader;
-use weir_kafka::BytesByRack;
+use weir_kafka::{BytesByRack, Meters};
+use weir_types::BrokerId;
 use weir_wal::LogReader;
 
-use self::overview::Overview;
+use self::membership::Membership;
 use self::reading::{Detail, Reading};
+use self::sealed::SealedCache;
 use self::shared_page::SharedPage;
+use self::survey::Survey;
+use crate::connection_counts::ConnectionCounts;
 use crate::node_handle::NodeHandle;
+use crate::security::Expiries;
+use crate::send_signed;
 
 const SAMPLE_LASTS: Duration = Duration::from_millis(250);
+const LARGEST_READING: u64 = 64 << 20;
+const COLLECT_METERS_EVERY: Duration = Duration::from_secs(60);
 /// Group names are the clients' to choose, so the page may run no script but its own.
 const PAGE_POLICY: &str = "default-src 'self'; img-src data:";
 const JSON: [(HeaderName, &str); 1] = [(CONTENT_TYPE, "application/json")];
+
+macro_rules! scripts {
+    ($($name:literal),*) => {
+        [$((concat!("/", $name, ".js"), include_str!(concat!("page/", $name, ".js")))),*]
+    };
+}
 
 /// The parts of this broker that have something to show.
 pub(crate) struct Parts {
@@ -44,8 +70,12 @@ pub(crate) struct Parts {
     pub log_capacity: u64,
     pub bucket: Arc<S3Bucket>,
     pub cold_bucket: Arc<S3Bucket>,
+    pub bucket_name: String,
     pub cold: ColdReader,
     pub bytes_by_rack: BytesByRack,
+    pub meters: Meters,
+    pub connections: ConnectionCounts,
+    pub expiries: Expiries,
     /// For asking the other brokers.
     pub secret: Option<Secret>,
 }
@@ -55,6 +85,9 @@ struct Observer {
     started: Instant,
     client: reqwest::Client,
     latest: Mutex<Option<(Instant, Arc<Reading>)>>,
+    sealed: SealedCache,
+    /// Whoever answers from it holds the lock, so the page never takes more than one thread.
+    survey: Mutex<Option<Survey>>,
     pages: Pages,
 }
 
@@ -66,29 +99,46 @@ struct Pages {
     groups: SharedPage,
 }
 
+#[derive(Deserialize)]
+struct Named {
+    name: String,
+}
+
 type Shared = State<Arc<Observer>>;
 
-pub(crate) fn routes(parts: Parts) -> reqwest::Result<Router> {
+pub(crate) fn routes(parts: Parts, pool: &Handle) -> reqwest::Result<Router> {
     let client = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(1)).build()?;
+    pool.spawn(collect_meters(parts.node.clone(), parts.meters.clone()));
     let observer = Observer {
         parts,
         started: Instant::now(),
         client,
         latest: Mutex::default(),
+        sealed: SealedCache::default(),
+        survey: Mutex::default(),
         pages: Pages::default(),
     };
     let page = ([(CONTENT_SECURITY_POLICY, PAGE_POLICY)], Html(include_str!("page/index.html")));
     let file = |kind, text: &'static str| get(([(CONTENT_TYPE, kind)], text));
-    Ok(Router::new()
+    let mut routes = survey::routes()
         .route("/", get(page))
         .route("/page.css", file("text/css", include_str!("page/page.css")))
-        .route("/page.js", file("text/javascript", include_str!("page/page.js")))
-        .route("/plot.js", file("text/javascript", include_str!("page/plot.js")))
         .route("/metrics", get(scrape))
-        .route("/page/overview", get(overview))
         .route(Detail::Ends.path(), get(without_groups))
         .route(Detail::Groups.path(), get(with_groups))
-        .with_state(Arc::new(observer)))
+        .route(Membership::PATH, get(membership));
+    for (path, script) in scripts!("page", "cluster", "records", "rates", "parts", "plot", "words")
+    {
+        routes = routes.route(path, file("text/javascript", script));
+    }
+    Ok(routes.with_state(Arc::new(observer)))
+}
+
+async fn collect_meters(node: NodeHandle, meters: Meters) {
+    loop {
+        sleep(COLLECT_METERS_EVERY).await;
+        meters.totals(&node.view().catalog);
+    }
 }
 
 async fn scrape(State(observer): Shared) -> impl IntoResponse {
@@ -101,20 +151,9 @@ async fn scrape(State(observer): Shared) -> impl IntoResponse {
         }
     };
     let render = |(own, others): (Arc<Reading>, Vec<Reading>)| {
-        metrics::render(&observer.parts, &own, &others).into()
+        metrics::render(&observer.parts, &observer.sealed, &own, &others).into()
     };
-    ([(CONTENT_TYPE, exposition::FORMAT)], observer.pages.metrics.get(gather, render).await)
-}
-
-async fn overview(State(observer): Shared) -> impl IntoResponse {
-    let gather = async {
-        let mut readings = observer.others(Detail::Groups).await;
-        readings.push(Reading::clone(&*observer.own().await));
-        readings
-    };
-    let node = &observer.parts.node;
-    let render = |readings| json(&Overview::of(node.me, &node.view(), readings));
-    (JSON, observer.pages.overview.get(gather, render).await)
+    ([(CONTENT_TYPE, metrics::FORMAT)], observer.pages.metrics.get(gather, render).await)
 }
 
 async fn without_groups(State(observer): Shared) -> impl IntoResponse {
@@ -124,7 +163,11 @@ async fn without_groups(State(observer): Shared) -> impl IntoResponse {
 }
 
 async fn with_groups(State(observer): Shared) -> impl IntoResponse {
-    (JSON, observer.pages.groups.get(observer.own(), |own| json(&own)).await)
+    (JSON, observer.pages.groups.get(observer.own_in_full(), |own| json(&own)).await)
+}
+
+async fn membership(State(observer): Shared, Query(group): Query<Named>) -> impl IntoResponse {
+    Json(Membership::of(&observer.parts.node, &group.name).await)
 }
 
 fn json(page: &impl Serialize) -> Vec<u8> {
@@ -137,21 +180,45 @@ impl Observer {
         if let Some((_, reading)) = latest.as_ref().filter(|(at, _)| at.elapsed() < SAMPLE_LASTS) {
             return reading.clone();
         }
-        let sample = self.parts.node.sample().await;
-        let reading = Arc::new(Reading::of(&self.parts, self.started.elapsed(), sample));
+        let reading = Arc::new(Reading::take(&self.parts, self.started).await);
         *latest = Some((Instant::now(), reading.clone()));
         reading
+    }
+
+    /// With what only the page needs.
+    async fn own_in_full(&self) -> Reading {
+        let (own, states) = tokio::join!(self.own(), membership::states(&self.parts.node));
+        Reading { states, ..Reading::clone(&own) }
     }
 
     /// From those that are up and answer in time.
     async fn others(&self, detail: Detail) -> Vec<Reading> {
         let view = self.parts.node.view();
-        let brokers = view.catalog.brokers().iter();
-        let asked = brokers.filter(|&(&id, _)| id != self.parts.node.me && view.is_up(id)).map(
-            |(&id, info)| {
-                Reading::fetch(&self.client, self.parts.secret.as_ref(), id, &info.admin, detail)
-            },
-        );
+        let brokers = view.catalog.brokers().keys();
+        let asked =
+            brokers.filter(|&&id| id != self.parts.node.me && view.is_up(id)).map(async |&id| {
+                let reading: Reading = self.ask(id, detail.path(), &[]).await?;
+                // A broker that advertises its loopback address sends us to our own port.
+                (reading.totals.broker == id).then_some(reading)
+            });
         futures::future::join_all(asked).await.into_iter().flatten().collect()
+    }
+
+    async fn ask<T: DeserializeOwned>(
+        &self,
+        broker: BrokerId,
+        path: &str,
+        query: &[(&str, &str)],
+    ) -> Option<T> {
+        let address = self.parts.node.view().catalog.brokers().get(&broker)?.admin.to_string();
+        let mut url = reqwest::Url::parse(&format!("http://{address}{path}")).ok()?;
+        for (name, value) in query {
+            url.query_pairs_mut().append_pair(name, value);
+        }
+        let response = send_signed(self.client.get(url), self.parts.secret.as_ref()).await.ok()?;
+        if response.content_length()? > LARGEST_READING {
+            return None;
+        }
+        response.json().await.ok()
     }
 }

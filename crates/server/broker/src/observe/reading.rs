@@ -1,20 +1,22 @@
 //! One broker's figures, as it gives them to the others.
 //!
 //! A group's offsets are on one broker and its partitions' ends on many, so lag takes them all. The
-//! brokers ask each other's admin ports, which keeps this off the links that carry the log.
+//! brokers ask each other's admin ports, which keeps this off the links that carry the log. During an
+//! upgrade they ask other builds, so no field is renamed or dropped, and a new one has a default.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::Instant;
 
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use weir_access::Secret;
+use weir_bucket::{BucketCounts, BucketLatencies, S3Bucket};
+use weir_kafka::ClientTotals;
 use weir_node::{LogReport, NodeMetrics, Sample, Traffic};
 use weir_types::{BrokerId, Offset, PartitionId, ShardId};
 
 use super::Parts;
-use crate::send_signed;
-
-const LARGEST_READING: u64 = 64 << 20;
+use crate::connection_counts::ConnectionTotals;
 
 pub(super) type Offsets = Vec<(PartitionId, Offset)>;
 
@@ -27,9 +29,17 @@ pub(super) struct Reading {
     pub ends: Offsets,
     /// The committed offsets of each group that it coordinates.
     pub groups: Arc<Vec<(String, Offsets)>>,
+    /// Of the same groups, in Kafka's words. Only the page asks for them.
+    #[serde(default)]
+    pub states: BTreeMap<String, String>,
     pub backward_commits: u64,
     pub disk_free: u64,
     pub log_attainable: u64,
+    #[serde(default)]
+    pub log_used: u64,
+    /// Of the first to expire, in seconds since 1970.
+    #[serde(default)]
+    pub certificate_expires_at: Option<u64>,
 }
 
 /// Two of these from one process give its rates.
@@ -37,9 +47,31 @@ pub(super) struct Reading {
 pub(super) struct Totals {
     pub broker: BrokerId,
     pub uptime: f64,
-    #[serde(rename = "meters")]
-    pub metrics: NodeMetrics,
+    pub meters: LogTotals,
     pub cold_bytes: u64,
+    #[serde(default)]
+    pub clients: ClientTotals,
+    #[serde(default)]
+    pub connections: ConnectionTotals,
+    #[serde(default)]
+    pub sealing: BucketTotals,
+    #[serde(default)]
+    pub cold: BucketTotals,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct LogTotals {
+    #[serde(flatten)]
+    pub node: NodeMetrics,
+    pub produced_bytes: u64,
+    pub tail_bytes: u64,
+}
+
+/// Of one of the broker's two clients of the bucket.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct BucketTotals {
+    pub counts: BucketCounts,
+    pub latencies: BucketLatencies,
 }
 
 #[derive(Clone, Copy)]
@@ -58,11 +90,9 @@ impl Detail {
 }
 
 impl Reading {
-    pub fn of(
-        parts: &Parts,
-        uptime: Duration,
-        Sample { metrics, space, led, ends }: Sample,
-    ) -> Self {
+    pub async fn take(parts: &Parts, started: Instant) -> Self {
+        let Sample { metrics, space, led } = parts.node.sample().await;
+        let ends = join_all(led.iter().map(|shard| parts.node.ends(shard.id))).await.concat();
         let view = parts.node.view();
         let full_in = led.iter().filter_map(|shard| {
             let seconds = full_in(shard.room, view.shard(shard.id)?)?;
@@ -74,34 +104,40 @@ impl Reading {
                 (name.to_owned(), offsets.collect())
             })
         });
-        let uptime = uptime.as_secs_f64();
-        let cold_bytes = parts.cold.stats().served_bytes;
         Self {
-            totals: Totals { broker: parts.node.me, uptime, metrics, cold_bytes },
+            totals: Totals::of(parts, started, metrics),
             full_in: full_in.collect(),
             disk_free: space.disk_free,
             log_attainable: space.short_at.unwrap_or(parts.log_capacity),
+            log_used: parts.log.used_bytes(),
+            certificate_expires_at: parts.expiries.borrow().values().copied().min(),
             ends,
             groups: Arc::new(groups.collect()),
+            states: BTreeMap::new(),
             backward_commits: led.iter().map(|shard| shard.groups.backward_commits()).sum(),
         }
     }
+}
 
-    pub async fn fetch(
-        client: &reqwest::Client,
-        secret: Option<&Secret>,
-        broker: BrokerId,
-        admin: &str,
-        detail: Detail,
-    ) -> Option<Self> {
-        let request = client.get(format!("http://{admin}{}", detail.path()));
-        let response = send_signed(request, secret).await.ok()?;
-        if response.content_length()? > LARGEST_READING {
-            return None;
+impl Totals {
+    fn of(parts: &Parts, started: Instant, node: NodeMetrics) -> Self {
+        let clients = parts.meters.totals(&parts.node.view().catalog);
+        let all = clients.all_topics;
+        let of = |it: &S3Bucket| BucketTotals { counts: it.counts(), latencies: it.latencies() };
+        Self {
+            broker: parts.node.me,
+            uptime: started.elapsed().as_secs_f64(),
+            meters: LogTotals {
+                node,
+                produced_bytes: all.produced_bytes,
+                tail_bytes: all.tail_bytes,
+            },
+            cold_bytes: all.cold_bytes,
+            clients,
+            connections: parts.connections.totals(),
+            sealing: of(&parts.bucket),
+            cold: of(&parts.cold_bucket),
         }
-        let reading: Self = response.json().await.ok()?;
-        // A broker that advertises its loopback address sends us to our own port.
-        (reading.totals.broker == broker).then_some(reading)
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Invariant: files that are unreadable, or half replaced, leave the last good certificate in use.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -35,6 +36,9 @@ pub(crate) struct ClientTls {
     acceptor: watch::Receiver<TlsAcceptor>,
 }
 
+/// By the section of the settings: when the first certificate of its chain expires, in seconds since 1970.
+pub(crate) type Expiries = watch::Sender<BTreeMap<String, u64>>;
+
 struct Files {
     section: String,
     certificate: PathBuf,
@@ -55,6 +59,7 @@ impl ClientTls {
         section: &str,
         pool: &Handle,
         node: NodeHandle,
+        expiries: Expiries,
     ) -> Result<Option<Self>> {
         let Tls { certificate: Some(certificate), key: Some(key) } = settings else {
             return Ok(None);
@@ -62,7 +67,7 @@ impl ClientTls {
         let files = Files { section: section.into(), certificate, key };
         let pem = Pem::read(&files)?;
         let (sender, acceptor) = watch::channel(pem.acceptor(section)?);
-        pool.spawn(follow(files, pem, sender, node));
+        pool.spawn(follow(files, pem, sender, node, expiries));
         Ok(Some(Self { acceptor }))
     }
 
@@ -78,6 +83,7 @@ async fn follow(
     mut in_use: Pem,
     acceptor: watch::Sender<TlsAcceptor>,
     node: NodeHandle,
+    expiries: Expiries,
 ) {
     let reload = |in_use: &mut Pem| {
         let pem = Pem::read(&files)?;
@@ -96,6 +102,9 @@ async fn follow(
     loop {
         let stuck =
             reload(&mut in_use).err().map(|why| format!("still serving the old one: {why:#}"));
+        let first_end = in_use.validities().map(|it| it.not_after.to_unix_duration()).min();
+        expiries
+            .send_modify(|all| all.extend(first_end.map(|end| (section.clone(), end.as_secs()))));
         let expiry = in_use.expiry(SystemTime::now()).map(|state| format!("it {state}; {advice}"));
         let trouble =
             expiry.into_iter().chain(stuck).reduce(|one, other| format!("{one}; {other}"));
@@ -115,12 +124,16 @@ impl Pem {
         Ok(Self { certificate: read(&files.certificate)?, key: read(&files.key)? })
     }
 
+    fn validities(&self) -> impl Iterator<Item = Validity> {
+        let chain = CertificateDer::pem_slice_iter(&self.certificate).flatten();
+        chain
+            .filter_map(|der| Some(*Certificate::from_der(&der).ok()?.tbs_certificate().validity()))
+    }
+
     /// What to say of the first certificate in the chain that clients refuse, or soon will.
     fn expiry(&self, now: SystemTime) -> Option<String> {
         let now = now.duration_since(SystemTime::UNIX_EPOCH).ok()?;
-        CertificateDer::pem_slice_iter(&self.certificate).flatten().find_map(|der| {
-            let certificate = Certificate::from_der(&der).ok()?;
-            let Validity { not_before, not_after, .. } = *certificate.tbs_certificate().validity();
+        self.validities().find_map(|Validity { not_before, not_after, .. }| {
             let (start, end) = (not_before.to_unix_duration(), not_after.to_unix_duration());
             if now > end {
                 Some(format!("expired at {not_after}, so clients refuse it"))

@@ -12,7 +12,7 @@ use tokio::runtime::Handle;
 use weir_access::{Gate, Secret};
 use weir_kafka::Security;
 
-pub(crate) use certificate::ClientTls;
+pub(crate) use certificate::{ClientTls, Expiries};
 pub(crate) use relocking::keep_passwords_open;
 
 use crate::Settings;

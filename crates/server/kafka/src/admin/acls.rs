@@ -86,10 +86,8 @@ pub fn authorized<B: Backend>(call: &Call<B>, is_asked: bool, on: Resource) -> i
             &[Create, Alter, Describe, DescribeConfigs, AlterConfigs, IdempotentWrite]
         }
     };
-    let allowed = OPERATIONS
-        .known
-        .iter()
-        .filter(|(_, it)| possible.contains(it) && call.may(*it, on).is_ok());
+    let allowed =
+        OPERATIONS.known.iter().filter(|(_, it)| possible.contains(it) && call.can(*it, on));
     allowed.map(|(number, _)| 1 << number).sum()
 }
 

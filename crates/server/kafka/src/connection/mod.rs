@@ -67,8 +67,8 @@ struct Connection<'a, B: Backend, S> {
     /// overtakes it.
     checking: Option<Box<Checking>>,
     permit: AdmissionPermit<'a>,
-    /// Each with what it counts toward `queued_bytes`.
-    queue: VecDeque<(Queued<'a, B>, usize)>,
+    /// Each with what it counts toward `queued_bytes`, and when it was read.
+    queue: VecDeque<(Queued<'a, B>, usize, Instant)>,
     queued_bytes: usize,
     queued_others: usize,
     /// Its last request was a produce.
@@ -76,6 +76,9 @@ struct Connection<'a, B: Backend, S> {
     response_queue: ResponseQueue,
     /// It has not produced here, so this thread remembers nothing of it.
     may_move: bool,
+    /// Requests are timed by this, which spares them a look at the clock.
+    turn_began: Instant,
+    last_read_at: Instant,
 }
 
 #[expect(clippy::large_enum_variant, reason = "nearly all are produces, which a box would slow")]
@@ -101,6 +104,8 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             is_producing: false,
             response_queue: ResponseQueue::default(),
             may_move,
+            turn_began: Instant::now(),
+            last_read_at: Instant::now(),
         }
     }
 
@@ -118,7 +123,8 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
     }
 
     fn poll(&mut self, cx: &mut Context) -> Poll<Result<Pause, Closed>> {
-        let turn_ends = Instant::now() + TURN;
+        self.turn_began = Instant::now();
+        let turn_ends = self.turn_began + TURN;
         let turn_is_over = || Instant::now() >= turn_ends;
         loop {
             if self.is_to_move() && self.in_flight() == 0 {
@@ -181,6 +187,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         if let Some(pass) = &self.client.pass {
             pass.check_user(&self.wire.backend.view().catalog)?;
         }
+        self.last_read_at = self.turn_began;
         self.is_producing = frame.api == Api::Produce;
         if self.is_producing {
             self.may_move = false;
@@ -210,7 +217,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
 
     fn enqueue(&mut self, request: Queued<'a, B>, bytes: usize) {
         self.queued_bytes += bytes + REQUEST_OVERHEAD;
-        self.queue.push_back((request, bytes + REQUEST_OVERHEAD));
+        self.queue.push_back((request, bytes + REQUEST_OVERHEAD, self.last_read_at));
     }
 
     /// Moves the responses that are ready from the queue to the outbox. True if there were any.
@@ -221,7 +228,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
     ) -> Result<bool, Closed> {
         let mut busy = false;
         while self.response_queue.bytes() < UNSENT_LIMIT
-            && let Some((request, bytes)) = self.queue.front_mut()
+            && let Some((request, bytes, read_at)) = self.queue.front_mut()
         {
             let answered = match request {
                 Queued::Produce(produce) => {
@@ -236,6 +243,8 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             if answered.is_pending() {
                 break;
             }
+            let api = if let Queued::Other(api, _) = request { *api } else { Api::Produce };
+            self.wire.meters.tally().answered(api, self.turn_began - *read_at);
             self.queued_bytes -= *bytes;
             self.queue.pop_front();
             self.share.client_moved();

@@ -24,7 +24,7 @@ use weir_types::{BrokerId, Offset, empty_batch_before};
 pub use racks::{BytesByRack, ReaderRack, Redirects};
 pub use session::{Session, Sessions};
 
-use crate::call::{Call, Client};
+use crate::call::Call;
 use crate::codes::{self, Code};
 use crate::names::locate_at;
 use crate::response::Response;
@@ -55,7 +55,8 @@ struct Served {
 pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let mut request = FetchRequest::decode(&call.frame).map_err(|_| call.malformed())?;
     let max_wait = if request.only_ends_a_session() { Duration::ZERO } else { request.max_wait };
-    let deadline = Instant::now() + max_wait.min(LONGEST_WAIT);
+    let began = Instant::now();
+    let deadline = began + max_wait.min(LONGEST_WAIT);
     let room = call.room().for_response();
     let max_bytes = request.max_bytes.min(call.wire.config.fetch_bytes).min(room);
     let (me, rack) = (call.wire.config.me, request.rack.take());
@@ -68,7 +69,7 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
         Ok(wanted) => wanted,
         Err(code) => return Ok(response::refuse(&call.frame, code)),
     };
-    let mut parts = resolve(&call.view(), call.client, wanted);
+    let mut parts = resolve(call, &call.view(), wanted);
     // Boxed, or every fetch would carry room for their state.
     if let Some(rack) = rack.as_deref().filter(|_| reader_rack != ReaderRack::Same) {
         Box::pin(racks::send_to_followers(call, &mut parts, rack)).await;
@@ -82,6 +83,7 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     }
     parts.iter_mut().for_each(Part::lead_out_of_a_hole);
     call.wire.config.bytes_by_rack.add(reader_rack, record_bytes(&parts));
+    response::count(&parts, began.elapsed(), &mut call.wire.meters.tally());
 
     let mut session_id = 0;
     if let Some(session) = &mut *call.client.session.borrow_mut() {
@@ -115,13 +117,13 @@ impl Limits {
 
 /// Turns the client's names into ids, and refuses what it may not read or this broker does not know.
 /// A partition that is named again is left out: the node's work grows with the square of repeats.
-fn resolve(view: &View, client: &Client, wanted: Vec<(TopicKey, Wanted)>) -> Vec<Part> {
+fn resolve<B>(call: &Call<B>, view: &View, wanted: Vec<(TopicKey, Wanted)>) -> Vec<Part> {
     let mut parts: Vec<Part> = Vec::with_capacity(wanted.len());
     let mut named = FxHashSet::with_capacity_and_hasher(wanted.len(), Default::default());
     let (mut last_topic, mut known) = (None, Ok(None));
     for (topic, wanted) in wanted {
         if last_topic.as_ref() != Some(&topic) {
-            known = readable(view, client, &topic);
+            known = readable(call, view, &topic);
             last_topic = Some(topic.clone());
         }
         let outcome = known.and_then(|known| {
@@ -141,9 +143,9 @@ fn resolve(view: &View, client: &Client, wanted: Vec<(TopicKey, Wanted)>) -> Vec
 }
 
 /// Whether a name is taken is itself not for everybody to know.
-fn readable<'a>(
+fn readable<'a, B>(
+    call: &Call<B>,
     view: &'a View,
-    client: &Client,
     key: &TopicKey,
 ) -> Result<Option<&'a Topic>, Code> {
     let topic = key.find(view);
@@ -151,7 +153,7 @@ fn readable<'a>(
         TopicKey::Name(name) => &**name,
         TopicKey::Id(_) => &topic.ok_or(Code::UnknownTopicId)?.name,
     };
-    client.may(view, Operation::Read, Resource::Topic(name)).map(|()| topic)
+    call.wire.authorize(call.client, view, Operation::Read, Resource::Topic(name)).map(|()| topic)
 }
 
 /// Gives the parts their records: first from the node, then from the bucket.

@@ -1,15 +1,19 @@
 //! Writes the response to a Fetch. Large runs of records go to the socket from where they lie.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use super::Part;
 use super::request::TopicKey;
 use crate::Backend;
+use crate::api::Api;
 use crate::call::Call;
 use crate::codec::{Writer, put_size};
 use crate::codes::Code;
 use crate::frame::Frame;
 use crate::leaders::{Hints, end_partition};
+use crate::meters::{FetchSource, Tally};
 use crate::response::{Response, finish};
 
 /// Below this, a copy is cheaper than one more piece in a vectored write.
@@ -62,6 +66,25 @@ pub(super) fn write<B: Backend>(call: &Call<B>, session: i32, parts: &[Part]) ->
         false => writer.end_struct(),
     }
     interleave(out, &large)
+}
+
+pub(super) fn count(parts: &[Part], took: Duration, tally: &mut Tally) {
+    let mut source = FetchSource::Nowhere;
+    for part in parts {
+        match (&part.outcome, part.record_bytes() as u64) {
+            (Err(code), _) => tally.failed(Api::Fetch, *code),
+            (Ok(_), 0) => {}
+            (Ok(served), bytes) if served.is_cold => {
+                tally.topic(served.asked.partition.topic).cold_bytes += bytes;
+                source = FetchSource::Cold;
+            }
+            (Ok(served), bytes) => {
+                tally.topic(served.asked.partition.topic).tail_bytes += bytes;
+                source = source.max(FetchSource::Tail);
+            }
+        }
+    }
+    tally.fetched(source, took);
 }
 
 fn by_topic(parts: &[Part]) -> impl Iterator<Item = &[Part]> {

@@ -61,9 +61,8 @@ async fn list_shard<B: Backend>(
     call: &Call<'_, B>,
     shard: ShardId,
 ) -> Result<Vec<GroupListing>, Code> {
-    let may_see_all = call.may(Operation::Describe, Resource::Cluster).is_ok();
-    let may_see =
-        |it: &GroupListing| call.may(Operation::Describe, Resource::Group(&it.group)).is_ok();
+    let may_see_all = call.can(Operation::Describe, Resource::Cluster);
+    let may_see = |it: &GroupListing| call.can(Operation::Describe, Resource::Group(&it.group));
     let (mut listings, mut after) = (Vec::new(), None);
     loop {
         let Ok(GroupReply::Listed(mut page)) =

@@ -2,6 +2,7 @@
 //! turned into ids; nothing about a group is decided here.
 
 pub mod admin;
+pub mod assignment;
 pub mod commits;
 pub mod find_coordinator;
 pub mod membership;

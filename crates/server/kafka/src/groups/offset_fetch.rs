@@ -74,7 +74,7 @@ async fn fetch_group<B: Backend>(
     let may_see = |topic: &str| call.may(Operation::Describe, Resource::Topic(topic));
     let asked = asked.unwrap_or_else(|| {
         let mut all = named(&view, offsets.keys().copied().collect());
-        all.retain(|(name, _)| may_see(name).is_ok());
+        all.retain(|(name, _)| call.can(Operation::Describe, Resource::Topic(name)));
         all
     });
     let topics = asked.into_iter().map(|(name, indexes)| {

@@ -20,7 +20,7 @@ use uuid::Uuid;
 use weir_access::{Operation, Resource};
 use weir_catalog::TimestampType;
 use weir_node::{Reply, Request, View};
-use weir_types::{BadBatch, Batch, PartitionId, Timestamp};
+use weir_types::{BadBatch, Batch, BatchView, PartitionId, Timestamp, TopicId};
 
 use self::inflating::{Validating, validate_elsewhere, validate_here};
 use crate::call::{Client, mismatched};
@@ -70,7 +70,14 @@ struct Part {
     topic: Range<usize>,
     index: i32,
     batch: Range<usize>,
-    validity: Result<TimestampType, Unfit>,
+    validity: Result<Valid, Unfit>,
+}
+
+#[derive(Clone, Copy)]
+struct Valid {
+    topic: TopicId,
+    records: u32,
+    timestamp_type: TimestampType,
 }
 
 impl Checking {
@@ -155,7 +162,7 @@ impl Checking {
         wire: &Wire<impl Backend>,
         client: &Client,
         view: &View,
-    ) -> Result<TimestampType, Unfit> {
+    ) -> Result<Valid, Unfit> {
         let Produce { frame, acks, transactional, parts, wall } = &mut self.request;
         if !matches!(acks, -1..=1) {
             return Err(Unfit::BadAcks);
@@ -165,7 +172,8 @@ impl Checking {
         }
         let part = &parts[place];
         let name = part.topic_name(frame, view).ok_or(Unfit::UnknownTopicId)?;
-        client.may(view, Operation::Write, Resource::Topic(name)).map_err(|_| Unfit::Forbidden)?;
+        let allowed = wire.authorize(client, view, Operation::Write, Resource::Topic(name));
+        allowed.map_err(|_| Unfit::Forbidden)?;
         let topic = view.catalog.topic(name).ok_or(Unfit::UnknownPartition)?;
         let (partition, _) = locate(Some(topic), part.index).ok_or(Unfit::UnknownPartition)?;
 
@@ -180,7 +188,9 @@ impl Checking {
                 self.elsewhere = Some((partition, validity));
             }
         }
-        Ok(topic.settings.timestamp_type)
+        let records = BatchView::first_of(&frame.bytes[part.batch.clone()]);
+        let records = records.map_or(0, BatchView::record_count);
+        Ok(Valid { topic: topic.id, records, timestamp_type: topic.settings.timestamp_type })
     }
 
     pub fn submit<B: Backend>(self, backend: &B) -> Producing<B> {
@@ -205,6 +215,7 @@ impl<B: Backend> Producing<B> {
             },
             None => Vec::new(),
         };
+        self.request.count(&results, &mut wire.meters.tally());
         if self.request.acks != 0 {
             self.request.respond(results, wire, client, out);
             return Poll::Ready(Ok(()));

@@ -1,14 +1,16 @@
-//! Writes the response to a Produce.
+//! Writes the response to a Produce, and counts it.
 
 use weir_catalog::TimestampType;
 use weir_node::{Appended, Refusal};
 use weir_types::{BatchView, Offset, Timestamp};
 
 use super::{Part, Produce, TOPIC_IDS_FROM};
+use crate::api::Api;
 use crate::call::Client;
 use crate::codec::{Writer, put_size};
 use crate::codes::{self, Code, Unfit};
 use crate::leaders::{Hints, end_partition};
+use crate::meters::Tally;
 use crate::quirks::gaps::{Gaps, Pipeline};
 use crate::{Backend, Wire};
 
@@ -63,6 +65,21 @@ impl Produce {
         put_size(&mut out[start..], size);
     }
 
+    pub(super) fn count(&self, results: &[Result<Appended, Refusal>], tally: &mut Tally) {
+        let mut results = results.iter();
+        for part in &self.parts {
+            match part.validity.map(|it| (it, results.next().expect("one result for each batch"))) {
+                Ok((valid, Ok(_))) => {
+                    let topic = tally.topic(valid.topic);
+                    topic.produced_records += u64::from(valid.records);
+                    topic.produced_bytes += part.batch.len() as u64;
+                }
+                Ok((_, &Err(refusal))) => tally.failed(Api::Produce, codes::produce(refusal).0),
+                Err(unfit) => tally.failed(Api::Produce, codes::unfit(unfit).0),
+            }
+        }
+    }
+
     /// Excuses a gap that an earlier refusal made, and notes the gap that this one makes.
     #[cold]
     fn account_for_gaps(
@@ -94,7 +111,7 @@ impl Produce {
         results: &mut impl Iterator<Item = Result<Appended, Refusal>>,
     ) -> Outcome {
         let timestamp_type = match part.validity {
-            Ok(timestamp_type) => timestamp_type,
+            Ok(valid) => valid.timestamp_type,
             Err(unfit) => return Outcome::unfit(unfit),
         };
         match results.next().expect("one result for each batch") {

@@ -101,7 +101,7 @@ impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {
                 .with_error_message(Some(text(format!("Authentication failed: {Denied}"))));
             self.send(frame.encode_response(&refusal, frame.version)?).await?;
         }
-        Err(Closed::LoginFailed("wrong user name or password"))
+        Err(Closed::WrongPassword)
     }
 
     async fn handshake(&mut self) -> Result<Method, Closed> {

@@ -52,9 +52,7 @@ impl Security {
     ) -> bool {
         let (identity, verifier) = self.gate.claim(catalog.access(), user, &Mechanism::ALL);
         self.check(verifier, password.into()).await.is_ok()
-            && Pass::new(identity, from)
-                .allows(catalog, Operation::Describe, Resource::Cluster)
-                .is_ok()
+            && Pass::new(identity, from).allows(catalog, Operation::Describe, Resource::Cluster)
     }
 
     async fn check(&self, verifier: Verifier, password: Vec<u8>) -> Result<(), Denied> {

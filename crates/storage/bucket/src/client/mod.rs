@@ -12,14 +12,14 @@ use std::ops::Range;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use weir_index::BucketError;
 
 pub(crate) use backoff::Backoff;
 pub use backoff::retry;
 pub use memory::{Faults, MemoryBucket};
 pub use pace::Pacer;
-pub use s3::{BucketConfig, S3Bucket};
+pub use s3::{BucketConfig, BucketLatencies, S3Bucket};
 pub(crate) use window::Rank;
 pub use window::UploadWindow;
 
@@ -61,7 +61,7 @@ pub struct Listed {
 }
 
 /// Requests made so far. Bytes count only when the request succeeded.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BucketCounts {
     pub puts: u64,
     pub gets: u64,

@@ -14,6 +14,8 @@ use object_store::client::{
     ReqwestConnector,
 };
 use object_store::{ClientConfigKey, ClientOptions};
+use tokio::sync::watch;
+use tokio::time::Instant;
 
 use super::Pacer;
 use super::s3::PUT_TIMEOUT;
@@ -24,7 +26,12 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Travels with a request, and holds the same bytes as its body.
 #[derive(Clone)]
-pub(super) struct PacedBody(pub Pacer, pub Vec<Bytes>);
+pub(super) struct PacedBody {
+    pub pace: Pacer,
+    pub parts: Vec<Bytes>,
+    /// When its latest piece left.
+    pub sent_at: watch::Sender<Instant>,
+}
 
 #[derive(Debug)]
 pub(super) struct PacingConnector;
@@ -54,12 +61,13 @@ struct Pacing {
 #[async_trait]
 impl HttpService for Pacing {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let Some(PacedBody(pace, parts)) = request.extensions_mut().remove() else {
+        let Some(PacedBody { pace, parts, sent_at }) = request.extensions_mut().remove() else {
             return self.usual.execute(request).await;
         };
         let failed = |error| HttpError::new(HttpErrorKind::Request, error);
         let (head, _) = request.into_parts();
-        let body = reqwest::Body::wrap_stream(pace.dole_out(parts).map(Ok::<_, Infallible>));
+        let pieces = pace.dole_out(parts).inspect(move |_| _ = sent_at.send(Instant::now()));
+        let body = reqwest::Body::wrap_stream(pieces.map(Ok::<_, Infallible>));
         let request = self.ours.request(head.method, head.uri.to_string()).headers(head.headers);
         let answer = request.body(body).send().await.map_err(failed)?;
 

@@ -17,6 +17,9 @@ use object_store::{
     ClientConfigKey, GetOptions, ObjectStore, PutMode, PutOptions, PutPayload, RetryConfig,
 };
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::Instant;
+use weir_types::Histogram;
 
 use super::paced_http::{PacedBody, PacingConnector};
 use super::{Bucket, BucketCounts, BucketError, KEYS_PER_DELETE, LISTING_PAGE, Listed, Pacer};
@@ -64,7 +67,20 @@ pub struct S3Bucket {
     /// Empty, or ending in a slash.
     prefix: String,
     counts: Mutex<BucketCounts>,
+    latencies: Mutex<BucketLatencies>,
 }
+
+/// Of the requests that have ended, well or not. A PUT that Weir paces is timed from its last byte.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct BucketLatencies {
+    pub put: Histogram,
+    /// Until the first byte, so that it does not depend on the size.
+    pub get: Histogram,
+    pub list: Histogram,
+    pub delete: Histogram,
+}
+
+type Operation = fn(&mut BucketLatencies) -> &mut Histogram;
 
 impl S3Bucket {
     /// Sends no request: a broker must start while the bucket is down.
@@ -80,11 +96,21 @@ impl S3Bucket {
             "" => String::new(),
             directory => format!("{directory}/"),
         };
-        Ok(Self { store, name: config.name.clone(), prefix, counts: Mutex::default() })
+        let (counts, latencies) = Default::default();
+        Ok(Self { store, name: config.name.clone(), prefix, counts, latencies })
     }
 
     pub fn counts(&self) -> BucketCounts {
         *self.count()
+    }
+
+    pub fn latencies(&self) -> BucketLatencies {
+        self.latencies.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    fn time(&self, operation: Operation, since: Instant) {
+        let mut latencies = self.latencies.lock().unwrap_or_else(PoisonError::into_inner);
+        operation(&mut latencies).record(since.elapsed(), 1);
     }
 
     fn count(&self) -> MutexGuard<'_, BucketCounts> {
@@ -99,7 +125,10 @@ impl S3Bucket {
         self.count().puts += 1;
         let payload = PutPayload::from_iter(parts);
         let size = payload.content_length() as u64;
+        let sent_at = how.extensions.get::<PacedBody>().map(|it| it.sent_at.subscribe());
+        let began = Instant::now();
         let outcome = self.store.put_opts(&self.path(key)?, payload, how).await;
+        self.time(|it| &mut it.put, sent_at.map_or(began, |at| *at.borrow()));
         outcome.map_err(|error| self.failure(&error))?;
         self.count().put_bytes += size;
         Ok(())
@@ -107,9 +136,13 @@ impl S3Bucket {
 
     async fn promptly<T>(
         &self,
+        operation: Operation,
         request: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T, BucketError> {
-        match tokio::time::timeout(SMALL_REQUEST_TIMEOUT, request).await {
+        let began = Instant::now();
+        let outcome = tokio::time::timeout(SMALL_REQUEST_TIMEOUT, request).await;
+        self.time(operation, began);
+        match outcome {
             Ok(outcome) => outcome.map_err(|error| self.failure(&error)),
             Err(_) => {
                 self.count().errors += 1;
@@ -205,7 +238,9 @@ fn with_root_cause(error: &object_store::Error) -> String {
 
 /// An operator reads this, so the library's preamble, the object's URL and the XML are left out.
 fn for_operator(text: &str) -> String {
-    let Some((_, answer)) = text.split_once("non-2xx status code: ") else { return text.into() };
+    let Some((_, answer)) = text.split_once("non-2xx status code: ") else {
+        return text.split_once("HTTP error: ").map_or(text, |(_, cause)| cause).into();
+    };
     let (status, body) = answer.split_once(": ").unwrap_or((answer, ""));
     let message = body.split_once("<Message>").and_then(|(_, rest)| rest.split_once("</Message>"));
     let message: String = message.map_or(body, |(message, _)| message).chars().take(300).collect();
@@ -225,7 +260,11 @@ impl Bucket for S3Bucket {
         parts: Vec<Bytes>,
     ) -> Result<(), BucketError> {
         let mut options = PutOptions::from(PutMode::Create);
-        options.extensions.insert(PacedBody(pace, parts.clone()));
+        options.extensions.insert(PacedBody {
+            pace,
+            parts: parts.clone(),
+            sent_at: watch::Sender::new(Instant::now()),
+        });
         self.put(key, parts, options).await
     }
 
@@ -233,7 +272,10 @@ impl Bucket for S3Bucket {
         self.count().gets += 1;
         let path = self.path(key)?;
         let options = GetOptions::new().with_range(range);
-        let response = match self.promptly(self.store.get_opts(&path, options)).await {
+        let response = match self
+            .promptly(|it| &mut it.get, self.store.get_opts(&path, options))
+            .await
+        {
             // The object is shorter than it should be. Its reader will notice; waiting won't help.
             Err(BucketError::Unavailable(text)) if text.contains("416 Range Not Satisfiable") => {
                 return Ok(Bytes::new());
@@ -259,7 +301,7 @@ impl Bucket for S3Bucket {
         loop {
             self.count().lists += 1;
             let request = self.store.list_paginated(Some(&prefix), options.clone());
-            let page = self.promptly(request).await?;
+            let page = self.promptly(|it| &mut it.list, request).await?;
             listed.extend(page.result.objects.iter().filter_map(|object| {
                 let key = object.location.as_ref().strip_prefix(&self.prefix)?;
                 Some(Listed { key: key.into(), size: object.size })
@@ -278,7 +320,7 @@ impl Bucket for S3Bucket {
             self.count().deletes += 1;
             let paths = batch.iter().map(|key| self.path(key)).collect::<Result<Vec<_>, _>>()?;
             let deleted = self.store.delete_stream(stream::iter(paths).map(Ok).boxed());
-            self.promptly(deleted.try_collect::<Vec<_>>()).await?;
+            self.promptly(|it| &mut it.delete, deleted.try_collect::<Vec<_>>()).await?;
         }
         Ok(())
     }

@@ -233,7 +233,6 @@ impl Source<'_> {
             Ok(Fetched { start, end, records })
         };
         let fetched = fetch.partitions.iter().map(fetch_one).collect();
-        self.out.metrics.tail_bytes += taken as u64;
         self.spend(taken / BYTES_PER_LOOK);
         fetched
     }

@@ -63,7 +63,7 @@ impl InFlight {
             turn.out.refuse(lost.slots, Refusal::NotLeader);
         }
         let own = self.0.pop_front_if(|own| own.position == position)?;
-        turn.out.metrics.committed(turn.now, own.proposed, own.slots.len(), own.bytes);
+        turn.out.metrics.committed(turn.now, own.proposed, own.slots.len());
         turn.out.activity.committed(turn.now - own.strains_since, own.bytes);
         if let Some(gauge) = gauge.filter(|_| turn.out.version >= ClusterVersion::SECOND) {
             gauge.committed(own.bytes, turn.now - own.strains_since);

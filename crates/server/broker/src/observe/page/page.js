@@ -1,139 +1,36 @@
-// The status page: asks for an overview every second, and draws it all again.
-//
-// Brokers report totals, and rates are the differences between two looks. Names come from clients,
-// so they only ever enter the page as text.
+// The status page: asks for an overview every second, and draws the view that its address names.
 
-import { LONGEST_SPAN, plot } from "./plot.js";
+import { broker, bucket, cluster, shard, traceBrokers } from "./cluster.js";
+import { SLOWED_FROM, address, ask, element, here, hereWith, link, missing, patch } from "./parts.js";
+import { remember } from "./rates.js";
+import { group, groups, search, topic, topics } from "./records.js";
+import { count, plural, sentence } from "./words.js";
 
-const THROUGHPUT = [
-  { key: "produced", label: "produced", colour: "first" },
-  { key: "tail", label: "read from the log", colour: "second" },
-  { key: "cold", label: "read from the bucket", colour: "third" },
-];
-const LATENCY = [
-  { key: "p99", label: "p99", colour: "first" },
-  { key: "p50", label: "median", colour: "second" },
-  { key: "disk", label: "log write p99", colour: "third" },
-];
+const VIEWS = new Map(Object.entries({ "": cluster, broker, shard, bucket, topics, topic, groups, group, search }));
+const TAB_OF = { broker: "", shard: "", topic: "topics", group: "groups" };
 
-const SLOWED_FROM = 0.7;
+const find = (selector) => document.querySelector(selector);
+const fill = (selector, ...children) => patch(find(selector), [...element("div", "", children).childNodes]);
 
-const points = [];
-// By broker: its latest totals, and the rates that led up to them.
-const seen = new Map();
+let overview = null;
+// Only the latest drawing may finish, or a slow answer would bring back a view that has been left.
+let drawings = 0;
 
-const byId = (id) => document.getElementById(id);
-const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
-const short = (number) => String(+number.toPrecision(3));
-const plural = (count, noun) => `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
-const sentence = (text) => `${text[0].toUpperCase()}${text.slice(1)}.`;
-
-function inUnits(value, units) {
-  const [size, name] = units.findLast(([size]) => value >= size) ?? units[0];
-  return `${short(value / size)} ${name}`;
-}
-const bytes = (count) => inUnits(Math.round(count), [[1, "B"], [1e3, "kB"], [1e6, "MB"], [1e9, "GB"]]);
-const rate = (count) => `${bytes(count)}/s`;
-const latency = (seconds) => inUnits(seconds, [[1e-3, "ms"], [1, "s"]]);
-
-function period(seconds) {
-  const units = [[1, "s"], [60, "min"], [3600, "h"], [86400, "days"]];
-  const [size, name] = units.findLast(([size]) => seconds >= 2 * size) ?? units[0];
-  return `${Math.round(seconds / size).toLocaleString("en")} ${name}`;
-}
-
-function element(name, className, ...children) {
-  const made = Object.assign(document.createElement(name), { className });
-  made.append(...children);
-  return made;
-}
-
-// The columns from `firstNumber` on are set to the right.
-function table(id, firstNumber, headings, rows) {
-  const row = (kind) => (cells) =>
-    element("tr", "", ...cells.map((cell, at) => element(kind, at < firstNumber ? "" : "number", cell)));
-  byId(id).replaceChildren(row("th")(headings), ...rows.map(row("td")));
-}
-
-function ratesBetween(before, after) {
-  const seconds = after.uptime - before.uptime;
-  const change = (read) => (read(after) - read(before)) / seconds;
-  const counts = (name) => after.meters[name].counts.map((_, at) => change((it) => it.meters[name].counts[at]));
-  return {
-    produced: change((it) => it.meters.produced_bytes),
-    tail: change((it) => it.meters.tail_bytes),
-    cold: change((it) => it.cold_bytes),
-    ack: counts("ack"),
-    writes: counts("log_write"),
-  };
-}
-
-function quantile(histograms, bounds, share) {
-  const counts = histograms[0]?.map((_, at) => sum(histograms.map((it) => it[at]))) ?? [];
-  let left = sum(counts) * share;
-  for (const [at, count] of counts.entries()) {
-    if (count > 0 && left <= count) {
-      const from = bounds[at - 1] ?? 0;
-      return (from + (((bounds[at] ?? from) - from) * left) / count) / 1e6;
-    }
-    left -= count;
-  }
-  return null;
-}
-
-function remember({ totals, bounds_us }) {
-  for (const after of totals) {
-    const before = seen.get(after.broker)?.totals;
-    if (after.uptime === before?.uptime) continue;
-    const isSameProcess = after.uptime > before?.uptime;
-    seen.set(after.broker, { totals: after, rates: isSameProcess ? ratesBetween(before, after) : null });
-  }
-  for (const id of seen.keys()) if (!totals.some((it) => it.broker === id)) seen.delete(id);
-
-  const rates = [...seen.values()].flatMap((it) => it.rates ?? []);
-  const of = (key) => rates.map((it) => it[key]);
-  if (rates.length === 0) return addPoint({});
-  addPoint({
-    produced: sum(of("produced")),
-    tail: sum(of("tail")),
-    cold: sum(of("cold")),
-    p50: quantile(of("ack"), bounds_us, 0.5),
-    p99: quantile(of("ack"), bounds_us, 0.99),
-    disk: quantile(of("writes"), bounds_us, 0.99),
-  });
-}
-
-function addPoint(values) {
-  const at = performance.now() / 1000;
-  points.push({ at, ...values });
-  while (points[0].at < at - LONGEST_SPAN) points.shift();
-}
-
-function drawPlot(id, lines, format, least) {
-  const figure = ({ key, label, colour }) => {
-    const value = points.at(-1)[key];
-    return element("div", "", element("dt", "", label), element("dd", colour, value == null ? "–" : format(value)));
-  };
-  byId(`${id}-now`).replaceChildren(...lines.map(figure));
-  plot(byId(id), points, lines, format, least);
-}
-
-function say(mood, headline, detail, list = []) {
-  byId("verdict").className = mood;
-  const items = list.map((text) => element("li", "", sentence(text)));
-  byId("verdict").replaceChildren(element("strong", "", headline), element("span", "", detail), element("ul", "", ...items));
+function say(mood, headline, detail, notes = []) {
+  find("#verdict").className = mood;
+  const items = notes.map((note) => element("li", "", sentence(note).split("`").map((part, at) => (at % 2 ? element("code", "", part) : part))));
+  const more = here().path[0] === "" ? element("ul", "", items) : notes.length > 0 && link(`${plural(notes.length, "note")} ›`, "");
+  fill("#verdict", element("strong", "", headline), element("span", "", detail), more);
 }
 
 function drawVerdict({ status, totals }) {
-  const logs = [status.catalog, ...status.shards];
-  const unheard = status.brokers
-    .filter((broker) => broker.up && !totals.some((it) => it.broker === broker.id))
-    .map((broker) => `broker ${broker.id} did not answer at ${broker.admin}, so its figures are missing here`);
-  const notes = [...status.troubles, ...status.changes, ...unheard];
+  const unheard = status.brokers.filter((it) => it.up && !totals.some(({ broker }) => broker === it.id));
+  const names = unheard.map((it) => `broker ${it.id} at ${it.admin}`).join(", ");
+  const notes = [...status.summary, ...status.changes, ...(names ? [`figures are missing here, since there was no answer from ${names}`] : [])];
   const thin = status.shards.filter((log) => log.in_sync.length < log.replicas.length).length;
   const replicas = thin ? `${plural(thin, "shard")} ${thin === 1 ? "is" : "are"} short of a replica.` : "";
 
-  if (!status.caught_up || logs.some((log) => log.leader === null)) {
+  if (!status.caught_up || [status.catalog, ...status.shards].some((log) => log.leader === null)) {
     say("bad", "Some requests are being refused.", "", notes);
   } else if (status.shards.some((log) => log.fullness > SLOWED_FROM)) {
     say("bad", "Producers are being held back.", "A log is filling faster than it is sealed.", notes);
@@ -144,94 +41,62 @@ function drawVerdict({ status, totals }) {
   }
 }
 
-function drawBrokers({ status }) {
-  const card = (broker) => {
-    const [mood, state] = !broker.up ? ["bad", "down"]
-      : !broker.ready ? ["warn", "not ready"]
-      : broker.draining ? ["warn", "draining"] : ["good", "up"];
-    const leads = status.shards.filter((shard) => shard.leader === broker.id).length;
-    const rates = seen.get(broker.id)?.rates;
-    const work = [`leads ${plural(leads, "shard")}`, rates && `${rate(rates.produced)} in`];
-    return element("div", broker.up ? "broker" : "broker down",
-      element("h3", "", `Broker ${broker.id}`, element("span", mood, `● ${state}`)),
-      element("p", "faint", [broker.kafka, broker.rack, broker.version].filter(Boolean).join(" · ")),
-      element("p", "", broker.up ? work.filter(Boolean).join(" · ") : "not heard from"));
-  };
-  byId("brokers").replaceChildren(...status.brokers.map(card));
+function drawFrame(name) {
+  const tab = (to, title, number) => element("a", { href: address(to), "aria-current": (TAB_OF[name] ?? name) === to ? "page" : "" },
+    title, number != null && element("small", "", count(number)));
+  fill("#tabs", tab("", "Cluster"), tab("topics", "Topics", overview.topic_count), tab("groups", "Groups", overview.group_count), tab("bucket", "Bucket"));
+  fill("#source", `Weir ${overview.version} · ${plural(overview.partition_count, "partition")} · as broker ${overview.me} sees it`);
+  if (find("#search") !== document.activeElement) find("#search").value = here().query.get("for") ?? "";
 }
 
-function replicasOf(log) {
-  const chip = (id) => {
-    const [kind, title] = id === log.leader ? ["leads", "leader"]
-      : log.in_sync.includes(id) ? ["", "in sync"] : ["bad", "not in sync"];
-    return Object.assign(element("span", `replica ${kind}`, id), { title });
-  };
-  return element("span", "", ...log.replicas.map(chip));
+function showOutage() {
+  document.body.classList.add("stale");
+  say("bad", "This broker does not answer.", "What is shown is out of date. Every broker serves this page.");
 }
 
-function fullnessOf({ fullness }) {
-  const filled = element("i", fullness > 0.85 ? "bad" : fullness > SLOWED_FROM ? "warn" : "first");
-  filled.style.width = `${Math.min(fullness, 1) * 100}%`;
-  return element("span", "", element("span", "bar", filled), `${Math.round(fullness * 100)}%`);
+async function drawView() {
+  if (!overview) return;
+  const [drawing, [name, ...names]] = [++drawings, here().path];
+  drawFrame(name);
+  if (!document.body.classList.contains("stale")) drawVerdict(overview);
+  const view = await (VIEWS.get(name) ?? (() => missing("The page has no such view.")))(overview, ...names);
+  if (drawing === drawings) fill("main", view);
 }
 
-function drawShards({ status, full_in }) {
-  const row = (name, log) => [
-    name,
-    log.leader === null ? element("span", "bad", "none") : `broker ${log.leader}`,
-    replicasOf(log),
-    fullnessOf(log),
-    log.unsealed_bytes ? bytes(log.unsealed_bytes) : "–",
-    log.unsealed_bytes ? period(log.unsealed_ms / 1000) : "–",
-    log.id in full_in ? period(full_in[log.id]) : "–",
-    ...[log.log_ratio, log.bucket_ratio].map((ratio) => (ratio ? `${Math.round(ratio * 100)}%` : "–")),
-  ];
-  const headings = ["Shard", "Leader", "Replicas", "Log used", "Unsealed", "Oldest", "Full in, if sealing stops", "Size in log", "In bucket"];
-  table("shards", 4, headings, [...status.shards.map((it) => row(it.id, it)), row("catalog", status.catalog)]);
+// Anything but a failed request is a bug, which should be seen as one.
+function unlessOutage(error) {
+  if (!error.isOutage) reportError(error);
+  showOutage();
 }
 
-function drawLists({ topics, topic_count, groups, group_count }) {
-  const counted = (rows, all, order) => (rows.length < all ? `${rows.length} of ${all}, ${order}` : all ? `${all}, ${order}` : "none yet");
-  byId("topic-count").textContent = counted(topics, topic_count, "the largest first");
-  byId("group-count").textContent = counted(groups, group_count, "the furthest behind first");
-  table("topics", 1, ["Topic", "Partitions", "Kept for", "Records"], topics.map((it) =>
-    [it.name, it.partitions, it.retention_s === null ? "ever" : period(it.retention_s), it.records.toLocaleString("en")]));
-  table("groups", 2, ["Group", "Reads", "Lag"], groups.map((it) =>
-    [it.group, it.topics.length > 1 ? plural(it.topics.length, "topic") : it.topics.join(), it.lag.toLocaleString("en")]));
-}
-
-function draw(overview) {
-  const { status, me, version } = overview;
-  const up = status.brokers.filter((broker) => broker.up).length;
-  byId("summary").textContent = `${up} of ${plural(status.brokers.length, "broker")} up · ${plural(status.shards.length, "shard")}`;
-  byId("source").textContent = `${version} · as broker ${me} sees it`;
+async function look() {
+  overview = await ask("overview");
   remember(overview);
-  drawVerdict(overview);
-  drawPlot("throughput", THROUGHPUT, rate, 1000);
-  drawPlot("latency", LATENCY, latency, 0.001);
-  drawBrokers(overview);
-  drawShards(overview);
-  drawLists(overview);
+  traceBrokers(overview);
+  document.body.classList.remove("stale");
+  await drawView();
 }
 
-async function fetchOverview() {
-  const answer = await fetch("page/overview", { signal: AbortSignal.timeout(5000) });
-  return answer.json();
-}
+addEventListener("hashchange", ({ oldURL, newURL }) => {
+  if (oldURL.split("?")[0] !== newURL.split("?")[0]) scrollTo(0, 0);
+  drawView().catch(unlessOutage);
+});
+
+// Typing changes the address, but is one step back however long it is.
+addEventListener("input", ({ target: { id, value } }) => {
+  if (id !== "search") location.replace(hereWith({ [id]: value, [id.replace(/search$/, "from")]: 0 }));
+  else location[here().path[0] === "search" ? "replace" : "assign"](`#/search?${new URLSearchParams({ for: value })}`);
+});
+
+addEventListener("keydown", (event) => {
+  if (event.key === "/" && event.target.nodeName !== "INPUT") {
+    event.preventDefault();
+    find("#search").select();
+  }
+});
 
 for (;;) {
   // A tab that nobody sees costs the brokers nothing.
-  if (document.hidden) {
-    addPoint({});
-  } else {
-    const overview = await fetchOverview().catch(() => null);
-    document.body.classList.toggle("stale", !overview);
-    if (overview) {
-      draw(overview);
-    } else {
-      addPoint({});
-      say("bad", "This broker does not answer.", "What is shown is out of date. Every broker serves this page.");
-    }
-  }
+  if (!document.hidden) await look().catch(unlessOutage);
   await new Promise((wake) => setTimeout(wake, 1000));
 }

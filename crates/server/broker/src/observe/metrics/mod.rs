@@ -1,35 +1,55 @@
 //! The body of `/metrics`. The alert rules in `deploy/` rely on its names.
 //!
-//! Invariant: the number of series is bounded. No label names a topic, a partition or a client.
+//! Invariant: the number of series is bounded, whatever clients do. No label names a partition, a user
+//! or a client, and only so many topics and groups have labels of their own.
 
-use weir_bucket::BucketCounts;
-use weir_kafka::ReaderRack;
+mod clients;
+mod exposition;
+
+use std::cmp::Reverse;
+
+use weir_bucket::{BucketCounts, BucketLatencies};
+use weir_catalog::Catalog;
+use weir_kafka::MOST_TOPICS;
 use weir_node::{Refusal, View};
+use weir_types::Histogram;
 
+use self::exposition::Exposition;
+pub(super) use self::exposition::FORMAT;
 use super::Parts;
-use super::exposition::Exposition;
 use super::lag::Ends;
-use super::reading::Reading;
+use super::reading::{Reading, Totals};
+use super::sealed::{Sealed, SealedCache};
 use crate::{LogStatus, Status};
 
 /// Of those that one broker coordinates.
 const MOST_GROUPS: usize = 1000;
 
-pub(super) fn render(parts: &Parts, own: &Reading, others: &[Reading]) -> String {
-    let view = parts.node.view();
+pub(super) fn render(
+    parts: &Parts,
+    sealed: &SealedCache,
+    own: &Reading,
+    others: &[Reading],
+) -> String {
+    let (view, totals) = (parts.node.view(), &own.totals);
     let mut out = Exposition::default();
     let status = Status::of(parts.node.me, &view);
-    health(&mut out, &view, &status);
-    requests(&mut out, own);
-    racks(&mut out, parts);
+    health(&mut out, &view, &status, parts);
+    acknowledgements(&mut out, own);
+    clients::connections(&mut out, &totals.connections);
+    clients::requests(&mut out, &totals.clients);
+    clients::bytes(&mut out, parts, &totals.clients.all_topics);
+    clients::topics(&mut out, &view.catalog, &totals.clients);
     logs(&mut out, parts, &status, own);
-    bucket(&mut out, parts);
+    bucket(&mut out, totals);
+    let leads = view.catalog_leader() == Some(parts.node.me);
+    history(&mut out, &view.catalog, leads.then(|| sealed.get(&view.catalog)).as_deref());
     cold_reads(&mut out, parts);
     groups(&mut out, &view, own, others);
     out.text
 }
 
-fn health(out: &mut Exposition, view: &View, status: &Status) {
+fn health(out: &mut Exposition, view: &View, status: &Status, parts: &Parts) {
     out.family("weir_build_info", "Always 1.").by("version", [(env!("CARGO_PKG_VERSION"), 1)]);
     out.family("weir_ready", "This broker has caught up, and serves clients.")
         .is(u8::from(status.caught_up));
@@ -39,10 +59,14 @@ fn health(out: &mut Exposition, view: &View, status: &Status) {
     out.family("weir_brokers_down", "Brokers that this one does not hear from.").is(down);
     out.family("weir_troubles", "What is wrong on this broker; `weir status` has the words.")
         .is(view.brokers.get(&status.me).map_or(0, |report| report.troubles.len()));
+    let help =
+        "When a TLS certificate, or one of its chain, expires. By its section of the settings.";
+    out.family("weir_certificate_expiry_timestamp_seconds", help)
+        .by("section", &*parts.expiries.borrow());
 }
 
-fn requests(out: &mut Exposition, own: &Reading) {
-    let metrics = &own.totals.metrics;
+fn acknowledgements(out: &mut Exposition, own: &Reading) {
+    let metrics = &own.totals.meters.node;
     let help =
         "From the arrival of an entry's oldest batch to its commit, for each of its batches.";
     out.histogram("weir_ack_seconds", help, &metrics.ack);
@@ -53,26 +77,11 @@ fn requests(out: &mut Exposition, own: &Reading) {
     let help = "From a replica's write until this broker's disk has it, for each write.";
     out.histogram("weir_log_write_seconds", help, &metrics.log_write);
 
-    out.family("weir_produced_bytes_total", "Batches committed by this broker as leader.")
-        .is(metrics.produced_bytes);
-    out.family("weir_fetched_bytes_total", "Batches served, from the log or from the bucket.")
-        .by("source", [("tail", metrics.tail_bytes), ("cold", own.totals.cold_bytes)]);
     // Every reason is there from the start, or Prometheus would miss its first increase.
     let names = Refusal::OF_EACH_NAME.map(Refusal::name);
     let refusals = names.map(|name| (name, metrics.refusals.get(name).unwrap_or(&0)));
     out.family("weir_refusals_total", "Batches, fetched partitions and other requests refused.")
         .by("reason", refusals);
-}
-
-fn racks(out: &mut Exposition, parts: &Parts) {
-    let racks = [
-        ("same", ReaderRack::Same),
-        ("other", ReaderRack::Other),
-        ("unknown", ReaderRack::Unknown),
-    ];
-    let help = "Batches sent to consumers, by their client.rack. Other racks' bytes cross zones.";
-    out.family("weir_fetched_bytes_by_rack_total", help)
-        .by("rack", racks.map(|(name, rack)| (name, parts.bytes_by_rack.to(rack))));
 }
 
 /// Every broker says whether each log has a leader. Only that leader says the rest.
@@ -85,8 +94,11 @@ fn logs(out: &mut Exposition, parts: &Parts, status: &Status, own: &Reading) {
 
     out.family("weir_shard_has_leader", "As this broker sees it.")
         .by("shard", all.iter().map(|(name, log)| (name, u8::from(log.leader.is_some()))));
-    out.family("weir_elections_total", "Times that this broker came to lead a shard.")
-        .is(own.totals.metrics.elections);
+    out.family("weir_elections_total", "Times that this broker came to lead a shard.").is(own
+        .totals
+        .meters
+        .node
+        .elections);
     out.family("weir_shard_term", "It rises with each election.")
         .by("shard", led().map(|(name, log)| (name, log.term)));
     let behind = |log: &LogStatus| log.replicas.len().saturating_sub(log.in_sync.len());
@@ -108,10 +120,9 @@ fn logs(out: &mut Exposition, parts: &Parts, status: &Status, own: &Reading) {
     out.family("weir_shard_bucket_bytes_ratio", "Likewise to the bucket, in the last range.")
         .by("shard", led_shards().filter_map(|shard| Some((shard.id, shard.bucket_ratio?))));
 
-    out.family("weir_log_used_bytes", "Segments that hold something live.")
-        .is(parts.log.used_bytes());
+    out.family("weir_log_used_bytes", "Segments that hold something live.").is(own.log_used);
     out.family("weir_log_capacity_bytes", "The setting log.capacity.").is(parts.log_capacity);
-    let metrics = &own.totals.metrics;
+    let metrics = &own.totals.meters.node;
     out.family("weir_log_scrubbed_bytes_total", "Read from the disk in search of damage.")
         .is(metrics.scrubbed_bytes);
     out.family("weir_log_scrub_passes_total", "Times that every log here has been scrubbed.")
@@ -125,8 +136,8 @@ fn logs(out: &mut Exposition, parts: &Parts, status: &Status, own: &Reading) {
     out.family("weir_disk_free_bytes", "On the file system of data_dir.").is(own.disk_free);
 }
 
-fn bucket(out: &mut Exposition, parts: &Parts) {
-    let (sealing, cold) = (parts.bucket.counts(), parts.cold_bucket.counts());
+fn bucket(out: &mut Exposition, totals: &Totals) {
+    let (sealing, cold) = (totals.sealing.counts, totals.cold.counts);
     let both = |count: fn(&BucketCounts) -> u64| count(&sealing) + count(&cold);
     let requests = [
         ("put", both(|it| it.puts)),
@@ -139,6 +150,38 @@ fn bucket(out: &mut Exposition, parts: &Parts) {
         .by("operation", [("put", both(|it| it.put_bytes)), ("get", both(|it| it.get_bytes))]);
     out.family("weir_bucket_errors_total", "Requests that failed.")
         .by("work", [("sealing", sealing.errors), ("cold", cold.errors)]);
+
+    let both = |of: fn(&BucketLatencies) -> &Histogram| {
+        let mut sum = of(&totals.sealing.latencies).clone();
+        sum.add(of(&totals.cold.latencies).clone());
+        sum
+    };
+    let times = [
+        ("put", &both(|it| &it.put)),
+        ("get", &both(|it| &it.get)),
+        ("list", &both(|it| &it.list)),
+        ("delete", &both(|it| &it.delete)),
+    ];
+    let help = "Until the answer begins. An upload that Weir paces is timed from its last byte.";
+    out.histograms("weir_bucket_request_seconds", help, "operation", times);
+}
+
+/// Only the catalog's leader says, so that a sum over the brokers is right.
+fn history(out: &mut Exposition, catalog: &Catalog, sealed: Option<&Sealed>) {
+    out.family("weir_bucket_stored_bytes", "An estimate of what records take there, compressed.")
+        .is_if_known(sealed.map(Sealed::stored_bytes));
+    let sizes = sealed.into_iter().flat_map(|sealed| &sealed.by_topic);
+    let named = sizes.filter_map(|(&id, &size)| Some((&*catalog.topic_by_id(id)?.name, size)));
+    let mut sizes = Vec::from_iter(named);
+    sizes.sort_unstable_by_key(|&(name, size)| (Reverse(size), name));
+    let others =
+        sizes.drain(MOST_TOPICS.min(sizes.len())..).map(|(_, size)| size).reduce(|a, b| a + b);
+    sizes.extend(others.map(|size| (clients::OTHER_TOPICS, size)));
+    out.family(
+        "weir_topic_sealed_bytes",
+        "Its batches in the bucket, before Weir compresses them.",
+    )
+    .by("topic", sizes);
 }
 
 fn cold_reads(out: &mut Exposition, parts: &Parts) {
@@ -152,11 +195,13 @@ fn cold_reads(out: &mut Exposition, parts: &Parts) {
 }
 
 fn groups(out: &mut Exposition, view: &View, own: &Reading, others: &[Reading]) {
-    let ends = Ends::new(&view.catalog, others.iter().chain([own]));
-    let lags = ends.worst(own.groups.iter(), MOST_GROUPS);
+    let ends = Ends::new(view.catalog.clone(), others.iter().chain([own]));
+    let mut lags = Vec::from_iter(own.groups.iter().map(|(name, it)| (name, ends.lag(it))));
+    lags.sort_unstable_by_key(|&(name, lag)| (Reverse(lag), name));
+    lags.truncate(MOST_GROUPS);
     out.family("weir_groups", "Groups that this broker coordinates.").is(own.groups.len());
     out.family("weir_group_lag", "Records still to be read, for the groups furthest behind.")
-        .by("group", lags.iter().map(|it| (&it.group, it.lag)));
+        .by("group", lags);
     out.family("weir_backward_commits", "Members' commits below the stored offset, all ignored.")
         .is(own.backward_commits);
 }
