@@ -96,6 +96,53 @@ groups:
           summary: Shards changed leader more than ten times each in a quarter of an hour.
           runbook: Slow acknowledgements
 
+      - alert: WeirBucketIsSlow
+        expr: histogram_quantile(0.9, sum by (operation, le) (rate(weir_bucket_request_seconds_bucket{operation=~"put|get"}[5m]))) > 2.5
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: The bucket takes over 2.5 s to answer one {{ $labels.operation }} in ten.
+          runbook: A slow bucket
+
+      # A certificate that is renewed daily needs a shorter time here.
+      - alert: WeirCertificateExpiresSoon
+        expr: weir_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warn}
+        annotations:
+          summary: The certificate in [{{ $labels.section }}] of the broker at {{ $labels.instance }} expires within two weeks.
+          runbook: Clients that are turned away
+
+      - alert: WeirCertificateHasAllButExpired
+        expr: weir_certificate_expiry_timestamp_seconds - time() < 6 * 3600
+        labels: {severity: page}
+        annotations:
+          summary: Within six hours, clients will refuse the certificate of the broker at {{ $labels.instance }}.
+          runbook: Clients that are turned away
+
+      - alert: WeirConnectionsNearTheLimit
+        expr: weir_connections{state="serving"} / ignoring (state) weir_connections_limit > 0.8
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: The broker at {{ $labels.instance }} has over 80% of the connections that it can hold.
+          runbook: Clients that are turned away
+
+      - alert: WeirLoginsFail
+        expr: sum by (reason) (rate(weir_failed_logins_total{reason=~"wrong_password|no_login|tls"}[5m])) > 1
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: More than one login a second fails, with {{ $labels.reason }}.
+          runbook: Clients that are turned away
+
+      - alert: WeirRequestsDenied
+        expr: sum by (resource) (rate(weir_denials_total[5m])) > 1
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: Users keep asking for a {{ $labels.resource }} that their ACLs do not allow.
+          runbook: Clients that are turned away
+
       - alert: WeirReadOnly
         expr: min(weir_writable) == 0
         for: 30m

@@ -14,6 +14,15 @@ tests:
       - {series: 'weir_ack_seconds_bucket{instance="a", le="0.005"}', values: 0+999x200}
       - {series: 'weir_ack_seconds_bucket{instance="a", le="0.05"}', values: 0+1000x200}
       - {series: 'weir_ack_seconds_bucket{instance="a", le="+Inf"}', values: 0+1000x200}
+      - {series: weir_certificate_expiry_timestamp_seconds, values: 2600000x200}
+      - {series: 'weir_connections{instance="a", state="serving"}', values: 700x200}
+      - {series: 'weir_connections_limit{instance="a"}', values: 1000x200}
+      - {series: 'weir_failed_logins_total{reason="socket"}', values: 0+100x200}
+      - {series: 'weir_failed_logins_total{reason="wrong_password"}', values: 0+1x200}
+      - {series: 'weir_denials_total{resource="topic"}', values: 0+1x200}
+      - {series: 'weir_bucket_request_seconds_bucket{operation="put", le="0.5"}', values: 0+95x200}
+      - {series: 'weir_bucket_request_seconds_bucket{operation="put", le="5"}', values: 0+100x200}
+      - {series: 'weir_bucket_request_seconds_bucket{operation="put", le="+Inf"}', values: 0+100x200}
     promql_expr_test:
       - expr: &ever count by (alertname) (count_over_time(ALERTS{alertstate="firing"}[1h]))
         eval_time: 45m
@@ -85,3 +94,28 @@ tests:
           - {labels: '{alertname="WeirLeadersKeepChanging"}', value: 1}
           - {labels: '{alertname="WeirReadOnly"}', value: 1}
           - {labels: '{alertname="WeirAcknowledgementsAreSlow"}', value: 1}
+
+  - name: clients are turned away, the bucket drags, and nobody renews the certificate
+    interval: 15s
+    input_series:
+      - {series: weir_certificate_expiry_timestamp_seconds, values: 23400x200}
+      - {series: 'weir_connections{instance="a", state="serving"}', values: 900x200}
+      - {series: 'weir_connections_limit{instance="a"}', values: 1000x200}
+      - {series: 'weir_failed_logins_total{reason="wrong_password"}', values: 0+100x200}
+      - {series: 'weir_denials_total{resource="topic"}', values: 0+100x200}
+      - {series: 'weir_bucket_request_seconds_bucket{operation="get", le="2.5"}', values: 0+50x200}
+      - {series: 'weir_bucket_request_seconds_bucket{operation="get", le="5"}', values: 0+60x200}
+      - {series: 'weir_bucket_request_seconds_bucket{operation="get", le="+Inf"}', values: 0+100x200}
+    promql_expr_test:
+      - expr: *ever
+        eval_time: 5m
+        exp_samples: [{labels: '{alertname="WeirCertificateExpiresSoon"}', value: 1}]
+      - expr: *ever
+        eval_time: 45m
+        exp_samples:
+          - {labels: '{alertname="WeirCertificateExpiresSoon"}', value: 1}
+          - {labels: '{alertname="WeirCertificateHasAllButExpired"}', value: 1}
+          - {labels: '{alertname="WeirConnectionsNearTheLimit"}', value: 1}
+          - {labels: '{alertname="WeirLoginsFail"}', value: 1}
+          - {labels: '{alertname="WeirRequestsDenied"}', value: 1}
+          - {labels: '{alertname="WeirBucketIsSlow"}', value: 1}
