@@ -62,7 +62,7 @@ def tally(counts):
 
 def clock(time):
     """As the brokers' logs have it."""
-    return datetime.datetime.fromtimestamp(time, datetime.timezone.utc).strftime("%T.%f")
+    return datetime.datetime.fromtimestamp(time, datetime.UTC).strftime("%T.%f")
 
 
 def show(event):

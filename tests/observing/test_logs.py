@@ -68,7 +68,7 @@ def test_an_election_can_be_explained_from_the_logs(start_cluster):
         return [line for line in lines if re.match(pattern, line["message"])]
 
     def expect(brokers, pattern):
-        return wait_until(lambda: [l for b in brokers for l in said(b, pattern)], repr(pattern))
+        return wait_until(lambda: [line for b in brokers for line in said(b, pattern)], repr(pattern))
 
     old = cluster.leader()
     others = [broker for broker in cluster.brokers if broker is not old]

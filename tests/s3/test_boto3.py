@@ -31,7 +31,7 @@ class Bucket:
         self.process = None
         with socket.socket() as probe:
             probe.bind(("127.0.0.1", 0))
-            self.address = "127.0.0.1:%d" % probe.getsockname()[1]
+            self.address = f"127.0.0.1:{probe.getsockname()[1]}"
 
     def start(self, *flags):
         command = ["bucket", "--dir", self.directory, "--listen", self.address, *flags]

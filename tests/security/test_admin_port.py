@@ -6,7 +6,6 @@ import socket
 import struct
 import urllib.error
 
-import pytest
 
 import raw_kafka as kafka
 from cluster import SMALL_LOG, basic_login, http, wait_until

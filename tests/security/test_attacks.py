@@ -143,9 +143,10 @@ def with_120_connection_slots(cluster):
     broker.kill()
     broker.command = ["sh", "-c", 'ulimit -n 256 && exec "$@"', "sh", *broker.command]
     broker.restart()
+    as_admin = cluster.login("admin", cluster.admin_password)
     with contextlib.ExitStack() as stack:
 
-        def log_in(login=cluster.login("admin", cluster.admin_password)):
+        def log_in(login=as_admin):
             with contextlib.suppress(ConnectionRefusedError):
                 return stack.enter_context(cluster.logged_in(broker.kafka, login))
 

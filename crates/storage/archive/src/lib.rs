@@ -1,7 +1,7 @@
 //! The catalog's copy in the bucket, and the work that rests on it.
 //!
 //! On the catalog's leader, [`maintain`] writes the archive and does the bucket's housekeeping. With no
-//! broker at all, [`restore`] rebuilds the catalog from there and [`verify`] audits what it names.
+//! broker at all, [`restore()`] rebuilds the catalog from there and [`verify()`] audits what it names.
 //! What a segment holds, and the archive's invariant, are in `weir-catalog`'s module `archive`.
 //!
 //! | subject | modules |

@@ -46,7 +46,7 @@ pub trait DiskFile: Send + Sync {
     fn size(&self) -> io::Result<u64>;
     /// Whatever lies past the end of the file reads as zeros.
     fn read_at(&self, at: u64, buffer: &mut [u8]) -> io::Result<()>;
-    /// For reads that must not hold up a write. Each is of [`SMALL_READ`] at most.
+    /// For reads that must not hold up a write. Each is of `SMALL_READ` at most.
     fn read_behind_writes(&self, reads: Vec<BlockRead>) -> io::Result<()> {
         reads.into_iter().try_for_each(|BlockRead { at, buffer }| self.read_at(at, buffer))
     }
