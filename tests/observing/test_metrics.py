@@ -50,9 +50,15 @@ def test_the_alert_rules_fire_when_they_should_and_only_then():
     promtool("test", "rules", Path(__file__).with_name("alerts_test.yml"))
 
 
-def test_the_alert_rules_name_only_metrics_that_exist(shared_cluster):
+def test_the_alert_rules_and_the_guide_name_only_metrics_that_exist(shared_cluster):
     exported = set(re.findall(r"\bweir_\w+", scrape(shared_cluster.brokers[0])))
-    assert set(re.findall(r"\bweir_\w+", ALERTS.read_text())) <= exported
+    for file in [ALERTS, ROOT / "docs/monitoring.md"]:
+        assert set(re.findall(r"\bweir_\w+[a-z]\b", file.read_text())) <= exported
+
+
+def test_every_alert_names_a_runbook_that_exists():
+    headings = re.findall(r"^#+ (.*)", (ROOT / "docs/operations.md").read_text(), re.MULTILINE)
+    assert set(re.findall(r"runbook: (.*)", ALERTS.read_text())) <= set(headings)
 
 
 def test_what_is_produced_sealed_and_read_is_counted(start_cluster):

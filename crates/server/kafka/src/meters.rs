@@ -88,7 +88,7 @@ impl Meters {
     /// Call it now and then even if nobody looks, since it is what forgets deleted topics.
     pub fn totals(&self, catalog: &Catalog) -> ClientTotals {
         let Registry { threads, totals } = &mut *lock(&self.0);
-        totals.topics.retain(|&id, _| catalog.topic_by_id(id).is_some());
+        totals.topics.retain(|&id, _| !is_deleted(catalog, id));
         for thread in threads {
             let empty = Box::default();
             let tally = std::mem::replace(&mut *thread.tally(), empty);
@@ -123,7 +123,7 @@ impl ClientTotals {
         }
         for (id, more) in topics.into_iter().chain(displaced) {
             self.all_topics += more;
-            if more == TopicTotals::default() || catalog.topic_by_id(id).is_none() {
+            if more == TopicTotals::default() || is_deleted(catalog, id) {
                 continue;
             }
             match self.topics.len() < MOST_TOPICS || self.topics.contains_key(&id) {
@@ -212,6 +212,11 @@ impl AddAssign for TopicTotals {
         self.tail_bytes += more.tail_bytes;
         self.cold_bytes += more.cold_bytes;
     }
+}
+
+/// The thread that counted may have had a newer catalog.
+fn is_deleted(catalog: &Catalog, id: TopicId) -> bool {
+    id < catalog.next_topic_id() && catalog.topic_by_id(id).is_none()
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -154,6 +154,7 @@ async function partition(overview, name, index) {
         ["Replicas", replicas(shard)],
         ["On the brokers alone", it.end === null ? "–" : plural(it.unsealed_records, "record")],
         ["In the bucket", plural(it.records - it.unsealed_records, "record")],
+        ["To read its latest", element("code", "", `weir consume ${name} --partition ${index} --from=-10`)],
       ]))),
     readers,
   ];

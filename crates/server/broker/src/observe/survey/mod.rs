@@ -109,7 +109,7 @@ impl Observer {
                 rates: None,
             };
             survey.rates = latest.take().and_then(|before| Rates::between(&before, &survey));
-            // A broker that does not answer costs a wait but no work, so that much is not rested for.
+            // Capped, or one broker that does not answer would freeze the page for long.
             let rest = taken_at.elapsed().min(SURVEY_LASTS) * REST_PER_WORK;
             survey.lasts_until = (taken_at + SURVEY_LASTS).max(Instant::now() + rest);
             *latest = Some(survey);
