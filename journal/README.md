@@ -100,6 +100,8 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [Tagged formats](tagged-formats.md): why `.proto` files, and what they cost.
 - [The cluster version](the-cluster-version.md): it spreads with every message, as a term does.
 - [Observability](observability.md): latency and lag, without slowing the node.
+- [Counting what clients do](counting-what-clients-do.md): metrics for each API and topic, in memory that each thread keeps to itself.
+- [The status page](the-status-page.md): searching one shared survey, saying a trouble once, and what looking at it found.
 
 ## Testing and measuring
 

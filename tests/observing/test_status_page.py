@@ -103,7 +103,7 @@ def test_it_leads_from_the_cluster_to_a_topic_a_partition_a_group_and_a_broker(s
 
     for nowhere in ["topic/none", "topic/scans/7", "topic/scans/x", "group/%", "broker/9", "shard", "constructor"]:
         page.goto(f"{cluster.brokers[0].admin}/#/topics")
-        expect(page.locator("h1")).to_have_text("Topics")
+        expect(column(page, "topics")).to_have_text(["scans"])
         page.goto(f"{cluster.brokers[0].admin}/#/{nowhere}")
         expect(page.locator("h1")).to_have_text("Not found")
 

@@ -1,7 +1,7 @@
 //! The whole cluster as one broker sees it: the body of `/v1/status`. Scripts rely on its names.
 
 mod changes;
-mod summary;
+pub(crate) mod summary;
 mod survivors;
 pub(crate) mod troubles;
 

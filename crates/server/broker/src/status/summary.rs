@@ -22,7 +22,7 @@ struct Shared {
 }
 
 /// In the order in which each first appears.
-pub(super) fn summarize(troubles: &[String]) -> Vec<String> {
+pub(crate) fn summarize(troubles: &[String]) -> Vec<String> {
     let mut all: Vec<Shared> = Vec::new();
     for one in troubles.iter().map(|trouble| Shared::of(trouble)).filter(|it| !it.echoes(troubles))
     {

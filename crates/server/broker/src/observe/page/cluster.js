@@ -115,12 +115,12 @@ const timings = (title, rows, ifEmpty) => table([
 ], rows, ifEmpty);
 
 function turnedAway({ clients, connections }) {
-  const each = (counts, say) => Object.entries(counts).map(([name, times]) => [say(name.replaceAll("_", " ")), times]);
+  const each = (counts, say) => Object.entries(counts).map(([name, times]) => [say(name === "socket" ? "the client hung up, or the network failed" : name.replaceAll("_", " ")), times]);
   const rows = [
     Object.entries(clients.errors).flatMap(([api, errors]) => each(errors, (error) => `${api}: ${error}`)),
-    each(clients.denials, (resource) => `Not allowed: ${resource}`),
+    each(clients.denials, (resource) => `Denied by the ACLs of a ${resource}`),
     each(connections.failed_logins, (reason) => `Failed login: ${reason}`),
-    each(connections.cut_off, (reason) => `Connection cut off: ${reason}`),
+    each(connections.cut_off, (reason) => `Connection ended: ${reason}`),
   ].flat().filter(([, times]) => times > 0).sort(([, a], [, b]) => b - a);
   return table([text("What", ([what]) => what), number("Times", ([, times]) => count(times))], rows, "Nothing.");
 }
@@ -152,7 +152,7 @@ export async function broker(overview, id) {
           expiry && ["Certificate expires", expiry.toISOString().slice(0, 16).replace("T", " at ") + " UTC"],
         ] : []),
       ])),
-      own && panel("requests", "Requests", LATELY, timings("Request", busy, "None."))),
+      own && panel("requests", "Requests", `${LATELY}; a fetch's time includes its wait for records`, timings("Request", busy, "None."))),
     panel("shards", "Shards", "of which it has a replica",
       shardTable(overview, [...shards, catalog].filter((log) => log.replicas.includes(it.id)))),
     led,

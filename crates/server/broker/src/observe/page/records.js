@@ -90,14 +90,14 @@ export async function busiest() {
       table([GROUP.name, GROUP.state, GROUP.lag], behind.rows, "There are no groups yet.")));
 }
 
-export async function topics() {
-  const shown = await topicList({ rows: 50 });
-  return [heading([], "Topics"), shown];
+export function topics() {
+  document.title = "Topics · Weir";
+  return topicList({ rows: 50 });
 }
 
-export async function groups(overview) {
-  const shown = await groupList(overview, Object.values(GROUP), {}, { rows: 50 });
-  return [heading([], "Consumer groups"), shown];
+export function groups(overview) {
+  document.title = "Consumer groups · Weir";
+  return groupList(overview, Object.values(GROUP), {}, { rows: 50 });
 }
 
 export async function search(overview) {

@@ -9,6 +9,7 @@ use super::Survey;
 use crate::Status;
 use crate::observe::Parts;
 use crate::observe::reading::{Reading, Totals};
+use crate::status::summary::summarize;
 
 #[derive(Serialize)]
 pub(super) struct Overview {
@@ -56,7 +57,7 @@ impl Survey {
                 troubles: view
                     .brokers
                     .get(&totals.broker)
-                    .map(|it| it.troubles.clone())
+                    .map(|it| summarize(&it.troubles))
                     .unwrap_or_default(),
                 totals,
                 disk_free: reading.disk_free,
