@@ -61,6 +61,26 @@ def test_ending_a_leader_under_an_idempotent_producer_loses_and_duplicates_nothi
     topic.check()
 
 
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGTERM], ids=lambda how: how.name)
+def test_what_a_restarted_follower_has_missed_is_sealed_and_not_sent(start_cluster, how):
+    cluster = start_cluster(shards=1, settings={"seal.size": "64MiB", "seal.interval": "1h"})
+    topic = Topic(cluster, record_size=10_000)
+    leader = cluster.leader()
+    follower = next(broker for broker in cluster.brokers if broker is not leader)
+
+    def unsealed():
+        return leader.status()["shards"][0]["unsealed_bytes"]
+
+    topic.write(2000)
+    follower.kill(how)
+    topic.write(2000)
+    wait_until(lambda: unsealed() < 9 * MB, "a short log")
+    follower.restart()
+    cluster.wait_in_sync()
+    assert "installs a snapshot" in follower.log.read_text().rpartition("started broker")[2]
+    topic.check()
+
+
 def test_a_new_leader_asks_a_batch_that_overtook_its_producers_first_to_retry(start_cluster):
     cluster = start_cluster(shards=1, settings=SMALL_LOG)
     topic = Topic(cluster, partitions=1)

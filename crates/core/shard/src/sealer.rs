@@ -8,6 +8,10 @@
 //! times the shard's rate, and there is none once producers are waiting for room, or for a range that a
 //! move has cut.
 //!
+//! A replica that is behind need not be sent what is sealed, and one that restarts need not read it.
+//! So for their sake the log is *kept short*: each range is cut as soon as the last is sealed, and goes
+//! up at a backlog's pace. Those bytes had to go to the bucket anyway, so that costs no link anything.
+//!
 //! Ranges are recorded in order, but need not be uploaded so. While the oldest is being read back,
 //! any that is in memory goes up. Otherwise a new range would leave memory while it waited its turn,
 //! and a backlog that the disk gave back no faster than it grew would last for ever.
@@ -30,6 +34,10 @@ const MOST_UPLOADED_AHEAD: usize = 1024;
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 /// In bytes a second. So little harms nobody, and a slower upload would only put off the seal.
 const SLOWEST_UPLOAD: f64 = 16e6;
+/// How many times as fast as usual an upload goes in a backlog, or to make the log short.
+const HASTE: u32 = 3;
+/// Of a log that is kept short, this many ranges make a usual one.
+const SHORT_RANGES: u64 = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub struct SealRules {
@@ -43,6 +51,11 @@ impl SealRules {
         self.interval / 8
     }
 
+    /// Whether a few seconds of keeping a log short would rid it of most of these unsealed bytes.
+    pub fn is_worth_shortening(self, unsealed: u64) -> bool {
+        (2 * self.size / SHORT_RANGES..3 * self.size).contains(&unsealed)
+    }
+
     /// The upload of a range that took `age` to fill ends before the next cut, unless traffic
     /// rises by a third meanwhile.
     fn pace(self, bytes: u64, age: Duration) -> Pace {
@@ -53,7 +66,7 @@ impl SealRules {
     /// Four times as fast as the range filled.
     fn pace_in_a_backlog(self, range: &Range) -> Option<Pace> {
         let Pace { bytes, over } = self.pace(range.record_bytes, range.age?);
-        Some(Pace { bytes, over: over / 3 })
+        Some(Pace { bytes, over: over / HASTE })
     }
 }
 
@@ -77,6 +90,7 @@ pub struct Sealer {
     must_hurry: bool,
     /// Producers are not being held back for want of room.
     pub has_time: bool,
+    pub keeps_log_short: bool,
 }
 
 /// Of the newest range's upload, if it is the only one. The next cut hurries it.
@@ -85,7 +99,10 @@ enum Pacing {
     #[default]
     None,
     Planned(Pace),
-    Begun,
+    Begun {
+        ends_at: Moment,
+    },
+    Hastened,
 }
 
 struct Uploading {
@@ -108,8 +125,8 @@ pub enum SealStep<'a> {
         checkpoint: Bytes,
         pace: Option<Pace>,
     },
-    /// The rest of the upload that has a pace is to go at once.
-    Hurry,
+    /// The rest of the upload that has a pace is to go within this time.
+    Hurry(Duration),
     Record(Seal),
 }
 
@@ -128,6 +145,7 @@ impl Sealer {
             pacing: Pacing::None,
             must_hurry: false,
             has_time: false,
+            keeps_log_short: false,
         }
     }
 
@@ -147,13 +165,22 @@ impl Sealer {
         // memory a range is as large as before it was compressed.
         let footprint = shard.open_footprint(an_assignment_waits);
         let large = footprint >= quota / 16 || footprint + shard.open_saving() >= self.rules.size;
-        // Behind a backlog, cutting by age would only pile up small ranges and their checkpoints.
-        let old = age.is_some_and(|age| age >= self.rules.interval) && shard.unsealed().is_empty();
-        if self.cut_proposed.is_some() || !(large || old || self.is_urgent) {
+        let old = age.is_some_and(|age| age >= self.rules.interval);
+        let ends_short = self.keeps_log_short
+            && footprint + shard.open_saving() >= self.short_range(shard, quota);
+        // Behind a backlog, cutting early would only pile up small ranges and their checkpoints.
+        let early = (old || ends_short) && shard.unsealed().is_empty();
+        if self.cut_proposed.is_some() || !(large || early || self.is_urgent) {
             return None;
         }
         self.cut_proposed = Some(now);
         Some(ShardCommand::Cut { age: age.unwrap_or_default() })
+    }
+
+    /// The least that a range holds in a log that is kept short. Each brings a checkpoint, which goes
+    /// to the bucket, to every disk and to the laggard, so it must be well worth one.
+    pub fn short_range(&self, shard: &Shard, quota: u64) -> u64 {
+        (self.rules.size.min(quota / 16) / SHORT_RANGES).max(4 * shard.checkpoint_bytes())
     }
 
     /// Makes the next cut due at once.
@@ -169,7 +196,8 @@ impl Sealer {
     pub fn cut_applied(&mut self, now: Moment, shard: &Shard, to: LogIndex) {
         let since = self.dirty_since.take().unwrap_or(now);
         self.unsealed_since.insert(to, since);
-        self.must_hurry |= std::mem::take(&mut self.pacing) == Pacing::Begun;
+        let pacing = std::mem::take(&mut self.pacing);
+        self.must_hurry |= matches!(pacing, Pacing::Begun { .. } | Pacing::Hastened);
         self.is_urgent = false;
         if let Some(proposed) = self.cut_proposed.take() {
             self.cut_at.insert(to, proposed);
@@ -206,7 +234,11 @@ impl Sealer {
         retention_class: impl Fn(TopicId) -> u64,
     ) -> Option<SealStep<'a>> {
         if std::mem::take(&mut self.must_hurry) {
-            return Some(SealStep::Hurry);
+            return Some(SealStep::Hurry(Duration::ZERO));
+        }
+        if let (true, Pacing::Begun { ends_at }) = (self.keeps_log_short, self.pacing) {
+            self.pacing = Pacing::Hastened;
+            return Some(SealStep::Hurry((ends_at - now) / HASTE));
         }
         let unsealed = shard.unsealed();
         let unrecorded = unsealed.range(unsealed.partition_point(|it| it.to.index <= recorded)..);
@@ -240,16 +272,16 @@ impl Sealer {
         let runs = upload.runs.clone();
         let is_alone = range.from == recorded && to == shard.last_cut();
         let pace = match is_alone {
-            true => self.take_pace(),
+            true => self.take_pace(now),
             false => self.rules.pace_in_a_backlog(range).filter(|_| self.has_time),
         };
         Some(SealStep::Upload { range, runs, checkpoint, pace })
     }
 
     /// Only an upload's first run has one. A second is late already.
-    fn take_pace(&mut self) -> Option<Pace> {
+    fn take_pace(&mut self, now: Moment) -> Option<Pace> {
         let Pacing::Planned(pace) = self.pacing else { return None };
-        self.pacing = Pacing::Begun;
+        self.pacing = Pacing::Begun { ends_at: now + pace.over };
         Some(pace)
     }
 
@@ -317,14 +349,27 @@ mod tests {
     }
 
     #[test]
+    fn an_upload_is_hastened_once_when_the_log_is_to_be_short() {
+        let shard = Shard::restore(LogIndex(0), Shard::first_checkpoint()).unwrap();
+        let mut sealer = Sealer::new(Moment::START, RULES, &shard);
+        sealer.pacing = Pacing::Planned(RULES.pace(256 << 20, Duration::from_secs(8)));
+        sealer.take_pace(Moment::START);
+        sealer.keeps_log_short = true;
+        let tail = &mut Tail::new(0, 0, crate::RecentEntries::default());
+        let half_way = Moment::START + Duration::from_secs(3);
+        let mut poll = || sealer.poll(half_way, &shard, tail, LogIndex(0), |_| 0);
+        assert!(matches!((poll(), poll()), (Some(SealStep::Hurry(it)), None) if it.as_secs() == 1));
+    }
+
+    #[test]
     fn any_later_cut_hurries_an_upload() {
         let shard = Shard::restore(LogIndex(0), Shard::first_checkpoint()).unwrap();
         let mut sealer = Sealer::new(Moment::START, RULES, &shard);
         sealer.pacing = Pacing::Planned(RULES.pace(256 << 20, Duration::from_secs(8)));
-        assert!(sealer.take_pace().is_some());
+        assert!(sealer.take_pace(Moment::START).is_some());
         sealer.cut_applied(Moment::START, &shard, LogIndex(1));
         let tail = &mut Tail::new(0, 0, crate::RecentEntries::default());
         let mut poll = || sealer.poll(Moment::START, &shard, tail, LogIndex(0), |_| 0);
-        assert!(matches!((poll(), poll()), (Some(SealStep::Hurry), None)));
+        assert!(matches!((poll(), poll()), (Some(SealStep::Hurry(Duration::ZERO)), None)));
     }
 }

@@ -371,6 +371,11 @@ impl Shard {
         self.open.saved
     }
 
+    /// The size of the checkpoint at the last cut, once that has been encoded.
+    pub(crate) fn checkpoint_bytes(&self) -> u64 {
+        self.open.before.as_ref().map_or(0, |state| state.len() as u64)
+    }
+
     pub(crate) fn is_dirty(&self) -> bool {
         self.open.dirty
     }

@@ -322,8 +322,7 @@ impl<'a> Broker<'a> {
         log: oneshot::Receiver<Log>,
     ) -> Result<()> {
         let accepting = self.pools.logins.spawn(acceptor.accept(kafka));
-        let stopping =
-            stopping::stop_when_told(&self.node, &*self.bucket, self.config.boot_id, log);
+        let stopping = stopping::stop_when_told(&self.node, &*self.bucket, &self.config, log);
         tokio::select! {
             failed = accepting => failed?,
             stopped = stopping => stopped,

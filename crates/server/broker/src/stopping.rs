@@ -1,5 +1,5 @@
-//! How a broker stops when it is told to: it transfers its leaderships, and leaves proof that its
-//! disk is current, so that after a reboot it needs only a majority.
+//! How a broker stops when it is told to: it has its logs sealed, transfers its leaderships, and leaves
+//! proof that its disk is current, so that after a reboot it needs only a majority.
 //!
 //! Invariant: no step waits without a limit, and one that is given up leaves things as a crash would.
 
@@ -7,23 +7,25 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use weir_bucket::Bucket;
 use weir_jobs::publish_proof;
 use weir_log::CleanStop;
-use weir_node::{Event, Proofs, View};
+use weir_node::{Event, NodeConfig, Proofs, View};
 use weir_types::BootId;
 use weir_wal::Log;
 
 use crate::node_handle::{Input, NodeHandle};
 
+/// A range goes up in under 3 s, and then what came meanwhile.
+const SEAL_WITHIN: Duration = Duration::from_secs(5);
 const TRANSFER_WITHIN: Duration = Duration::from_secs(1);
 /// After transferring leadership, so that clients are told where to go instead of finding a closed
 /// socket.
 const REDIRECT_FOR: Duration = Duration::from_millis(300);
-/// With the next, this stays under the ten seconds that Docker allows.
+/// Meanwhile. With the next, a stop stays under the ten seconds that Docker allows.
 const PUBLISH_WITHIN: Duration = Duration::from_secs(5);
 const CLOSE_WITHIN: Duration = Duration::from_secs(3);
 /// A bucket that is down should not make every stop slow.
@@ -32,7 +34,7 @@ const TRIES: u32 = 3;
 pub(crate) async fn stop_when_told(
     node: &NodeHandle,
     bucket: &dyn Bucket,
-    boot_id: BootId,
+    config: &NodeConfig,
     log: oneshot::Receiver<Log>,
 ) -> Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
@@ -41,11 +43,21 @@ pub(crate) async fn stop_when_told(
         _ = tokio::signal::ctrl_c() => {}
     }
     tracing::info!("handing over, then stopping");
-    let (_, published) = tokio::join!(
-        transfer_leadership(node),
-        timeout(PUBLISH_WITHIN, publish(node, bucket, boot_id))
-    );
-    let stopped = match published.unwrap_or_else(|late| Err(late.into())) {
+    let bucket_failed = Notify::new();
+    let leaving = async {
+        tokio::select! {
+            _ = timeout(SEAL_WITHIN, shorten_logs(node, config)) => {}
+            () = bucket_failed.notified() => {}
+        }
+        transfer_leadership(node).await;
+    };
+    let publishing = async {
+        let published = timeout(PUBLISH_WITHIN, publish(node, bucket, config.boot_id)).await;
+        published
+            .unwrap_or_else(|late| Err(late.into()))
+            .inspect_err(|_| bucket_failed.notify_one())
+    };
+    let stopped = match tokio::join!(leaving, publishing).1 {
         Ok(stop) => timeout(CLOSE_WITHIN, close(node, log, stop)).await,
         Err(why) => Ok(Err(why)),
     };
@@ -56,6 +68,14 @@ pub(crate) async fn stop_when_told(
         ),
     }
     Ok(())
+}
+
+/// Whatever is unsealed, its successors must read back and its next start must scan. Here it is
+/// still in memory, and the shards have all their replicas.
+async fn shorten_logs(node: &NodeHandle, config: &NodeConfig) {
+    node.tell(Event::PrepareToLeave);
+    let is_long = |unsealed| config.seal.is_worth_shortening(unsealed);
+    node.wait_for(|view| !view.unsealed_on(node.me).any(is_long)).await;
 }
 
 async fn transfer_leadership(node: &NodeHandle) {

@@ -42,8 +42,8 @@ impl BucketJobs {
         let pacers = || self.pacers.lock().unwrap_or_else(PoisonError::into_inner);
         let mut pacer = None;
         match &mut job {
-            BucketJob::HurryUpload(shard) => {
-                pacers().remove(shard)?.hurry();
+            BucketJob::HurryUpload(shard, within) => {
+                pacers().get(shard)?.hurry(*within);
                 return None;
             }
             BucketJob::Upload { upload, pace, .. } => {
@@ -91,7 +91,7 @@ impl AdmittedJob {
                 let (log, uploaded) = (log_of(&upload), Box::new(Uploaded { upload, seal }));
                 Done(log, Finished::ForRevival(ForRevival::Uploaded(uploaded)))
             }
-            BucketJob::HurryUpload(_) => unreachable!("it is done when it is admitted"),
+            BucketJob::HurryUpload(..) => unreachable!("it is done when it is admitted"),
             BucketJob::ReviveCatalog { survivor, up, by } => {
                 let revived = revive(bucket, &survivor, up, by).await.map(Box::new);
                 Done(LogId::Catalog, Finished::ForRevival(ForRevival::Catalog(revived)))
@@ -195,7 +195,7 @@ mod tests {
         let upload = jobs.admit(upload).unwrap().run(&bucket, Timestamp(0));
         let hurry = async {
             sleep(Duration::from_secs(1)).await;
-            assert!(jobs.admit(BucketJob::HurryUpload(hurried)).is_none());
+            assert!(jobs.admit(BucketJob::HurryUpload(hurried, Duration::ZERO)).is_none());
         };
         tokio::join!(upload, hurry);
         began.elapsed().as_secs_f64().round() as u64

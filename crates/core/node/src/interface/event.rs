@@ -31,6 +31,8 @@ pub enum Event {
     /// The operator gives up the log's other replicas. It is to go on from what this broker has of
     /// it, and from the bucket.
     Revive(LogId),
+    /// The process will be told to leave in a few seconds, so its logs should become short.
+    PrepareToLeave,
     /// The process is about to stop, and should first transfer every leadership that it has.
     Leave,
 }

@@ -81,8 +81,8 @@ pub enum BucketJob {
         pace: Option<Pace>,
         version: ClusterVersion,
     },
-    /// Ends the pace of the shard's last upload that had one. It has no result.
-    HurryUpload(ShardId),
+    /// The shard's last upload that had a pace is to end within this time. It has no result.
+    HurryUpload(ShardId, Duration),
     UploadSalvaged {
         upload: Upload,
         runs: Vec<FinishedRun>,

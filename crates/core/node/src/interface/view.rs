@@ -51,7 +51,7 @@ pub struct OwnState {
     pub(crate) has_caught_up: bool,
     /// The catalog has all its voters, so that a grant is not lost with one disk.
     pub(crate) may_claim_seeds: bool,
-    pub(crate) is_leaving: bool,
+    pub(crate) stopping: Stopping,
     /// Some peer hears another process under this broker's id.
     pub(crate) is_duplicate: bool,
     /// Only then may it upload (I13).
@@ -62,6 +62,16 @@ pub struct OwnState {
     pub(crate) alone_lacks_catalog: bool,
     /// The logs in which another broker's replica waits for this one's answer or vote.
     pub(crate) awaited_in: BTreeSet<LogId>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Stopping {
+    #[default]
+    No,
+    /// It takes no more leads, and its shards' leaders make their logs short.
+    Soon,
+    /// It gives up its leads.
+    Now,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -177,6 +187,12 @@ impl View {
 
     pub fn catalog_leader(&self) -> Option<BrokerId> {
         self.logs.get(&LogId::Catalog)?.leader
+    }
+
+    /// The unsealed bytes of each log that this broker holds, and that has a leader.
+    pub fn unsealed_on(&self, broker: BrokerId) -> impl Iterator<Item = u64> {
+        let led = self.logs.values().filter(|log| log.leader.is_some());
+        led.filter(move |log| log.members.contains(&broker)).map(|log| log.unsealed_bytes)
     }
 
     /// Whether this broker should run maintenance (I13).

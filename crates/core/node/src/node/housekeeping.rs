@@ -12,6 +12,7 @@ use weir_types::{ClusterVersion, Incarnation, LogId, Moment};
 use super::Node;
 use crate::catalog_copy::proposals::Purpose;
 use crate::interface::machine::next_housekeeping;
+use crate::interface::view::Stopping;
 
 const REGISTER_EVERY: Duration = Duration::from_millis(500);
 const FREE_NAMES_EVERY: Duration = Duration::from_millis(100);
@@ -136,7 +137,7 @@ impl Node {
         if has_wrong_bucket {
             replica.transfer_leadership(None, TransferReason::WrongBucket);
         }
-        if self.leaving {
+        if self.stopping == Stopping::Now {
             replica.leave();
             replica.transfer_leadership(None, TransferReason::Stopping);
         }

@@ -23,6 +23,7 @@ use crate::catalog_copy::revival::CatalogRevival;
 use crate::catalog_copy::{CatalogCopy, Settled};
 use crate::health::HealthMonitor;
 use crate::interface::message::Body;
+use crate::interface::view::Stopping;
 use crate::output::Output;
 use crate::peer_table::PeerTable;
 use crate::planner::Planner;
@@ -62,7 +63,7 @@ pub struct Node {
     clean_stop: Option<clean_stop::Claim>,
     /// The cluster is at a version that this build does not know, so the node does nothing more.
     too_old_for: Option<ClusterVersion>,
-    leaving: bool,
+    stopping: Stopping,
     /// The catalog has the voters that it should have.
     is_catalog_replicated: bool,
     claim_expected_until: Moment,
@@ -102,7 +103,7 @@ impl Node {
             readiness: BTreeMap::new(),
             clean_stop: stop.map(|stop| clean_stop::Claim::new(stop, now)),
             too_old_for: None,
-            leaving: false,
+            stopping: Stopping::No,
             is_catalog_replicated: false,
             claim_expected_until: now,
             next_leadership_transfer: now,
@@ -190,8 +191,12 @@ impl Machine for Node {
                 }
                 self.announce_at = now;
             }
+            Event::PrepareToLeave => {
+                self.stopping = self.stopping.max(Stopping::Soon);
+                self.housekeeping_at = now;
+            }
             Event::Leave => {
-                self.leaving = true;
+                self.stopping = Stopping::Now;
                 self.housekeeping_at = now;
                 self.announce_at = now;
             }

@@ -7,6 +7,7 @@ use weir_types::{BrokerId, LogId, Moment};
 
 use super::Node;
 use crate::interface::message::Body;
+use crate::interface::view::Stopping;
 use crate::peer_table::{BROKER_HEARTBEAT_EVERY, BrokerHeartbeat};
 use crate::{BrokerReport, Holding, LogReport, View};
 
@@ -53,7 +54,7 @@ impl Node {
     }
 
     fn announce(&mut self, now: Moment) {
-        let ready = self.serves_clients() && !self.leaving;
+        let ready = self.serves_clients() && self.stopping != Stopping::Now;
         let heartbeat = BrokerHeartbeat {
             broker: BrokerReport {
                 ready,

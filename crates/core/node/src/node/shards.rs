@@ -115,7 +115,7 @@ impl Node {
             version: self.out.version,
             has_caught_up: self.caught_up,
             may_claim_seeds: self.is_catalog_replicated,
-            is_leaving: self.leaving,
+            stopping: self.stopping,
             is_duplicate: self.duplicate,
             is_bucket_confirmed: self.bucket_check.is(BucketStanding::Confirmed),
             alone_has_wrong_bucket: self.bucket_check.is(BucketStanding::Wrong)

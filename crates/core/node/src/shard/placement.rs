@@ -18,6 +18,7 @@ use super::replica::ShardReplica;
 use super::seeds::{Claim, Seeds};
 use super::tombstones::Tombstones;
 use super::turn::Turn;
+use crate::interface::view::Stopping;
 use crate::{BucketStanding, Refusal, quotas};
 
 /// A stand-in leads for this long before it hands back, so that a sick broker cannot cause a flap.
@@ -194,20 +195,21 @@ fn transfer_leadership_if_unfit(turn: &Turn, replica: &mut ShardReplica) {
     if own.alone_has_wrong_bucket {
         replica.raft.transfer_leadership(None, TransferReason::WrongBucket);
     }
-    if own.is_leaving {
+    if own.stopping != Stopping::No {
         replica.raft.leave();
     }
+    let is_leaving = own.stopping == Stopping::Now;
     if !replica.raft.takes_proposals() {
         return;
     }
-    if own.is_leaving || own.is_duplicate || !own.has_caught_up {
-        let why = if own.is_leaving { TransferReason::Stopping } else { TransferReason::Unfit };
+    if is_leaving || own.is_duplicate || !own.has_caught_up {
+        let why = if is_leaving { TransferReason::Stopping } else { TransferReason::Unfit };
         // The preferred leader comes first, since any other would soon have to transfer it again.
         if let Some(preferred) = ready_preferred_leader(turn, replica) {
             replica.raft.transfer_leadership(Some(preferred), why);
         }
         // This does nothing if the leadership transfer above has begun.
-        if own.is_leaving {
+        if is_leaving {
             replica.raft.transfer_leadership(None, why);
         } else if let Some(voter) = ready_stand_in(turn, replica) {
             replica.raft.transfer_leadership(Some(voter), why);

@@ -232,6 +232,10 @@ impl Broker {
         self.node.post(self.now, Envelope::message(from, message));
     }
 
+    pub fn notify(&mut self, event: Event) {
+        self.node.post(self.now, event);
+    }
+
     /// Nobody waits for the reply.
     pub fn tell(&mut self, request: Request) {
         self.node.ask(self.now, request, Ticket(1));

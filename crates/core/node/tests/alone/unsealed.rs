@@ -31,3 +31,22 @@ async fn records_count_as_unsealed_from_before_they_are_acknowledged_until_they_
     broker.seal_one_by_one().await;
     assert_eq!(unsealed_bytes(&broker), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_broker_that_prepares_to_leave_seals_early_and_goes_on_serving() {
+    let mut broker = Broker::found().await;
+    broker.held_uploads = Some(VecDeque::new());
+    // A fifth of a range, and half of the time after which it would be cut anyway.
+    let batch = BatchBuilder::default().record(Timestamp(1), &[7; 200_000]).build();
+    broker.tell(Request::Produce(vec![(SCANS, batch)]));
+    for (prepares, uploads) in [(false, 0), (true, 1)] {
+        if prepares {
+            broker.notify(Event::PrepareToLeave);
+        }
+        for _ in 0..20 {
+            broker.turn().await;
+        }
+        assert_eq!(broker.held_uploads.as_ref().unwrap().len(), uploads);
+    }
+    assert_eq!(broker.produce().await, Ok(Offset(1)));
+}

@@ -8,6 +8,8 @@ use super::inflights::Inflights;
 use crate::ReadRound;
 use crate::message::FollowerReport;
 
+const RESTART_TAKES_AT_MOST: Duration = Duration::from_secs(60);
+
 pub(super) struct Follower {
     /// What it said of itself in its last answer to a heartbeat.
     pub report: FollowerReport,
@@ -18,6 +20,7 @@ pub(super) struct Follower {
     /// The earliest that it may be sent the checkpoint again.
     pub snapshot_at: Moment,
     pub inflights: Inflights,
+    enrolled_at: Moment,
     heard_at: Option<Moment>,
     kept_up_at: Option<Moment>,
 }
@@ -35,6 +38,7 @@ impl Follower {
             told_commit: LogIndex(0),
             snapshot_at: now,
             inflights: Inflights::new(now),
+            enrolled_at: now,
             heard_at: None,
             kept_up_at: None,
         }
@@ -59,6 +63,11 @@ impl Follower {
 
     pub fn was_heard_within(&self, time: Duration, now: Moment) -> bool {
         self.heard_at.is_some_and(|at| now - at < time)
+    }
+
+    /// It is here, or has been away no longer than a restart takes.
+    pub fn is_expected(&self, now: Moment) -> bool {
+        now - self.heard_at.unwrap_or(self.enrolled_at) < RESTART_TAKES_AT_MOST
     }
 
     pub fn kept_up_within(&self, time: Duration, now: Moment) -> bool {

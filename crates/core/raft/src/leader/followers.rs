@@ -91,6 +91,16 @@ impl Followers {
     pub fn replicated_everywhere(&self, raft: &RaftCore) -> Option<LogIndex> {
         self.0.keys().map(|&peer| raft.raft_rs.matched(peer)).min()
     }
+
+    /// Whether one that is expected lacks so many `bytes` of the log, or is about to be restarted.
+    pub fn any_must_catch_up(&self, raft: &RaftCore, bytes: u64) -> bool {
+        let lacks = |peer| {
+            let matched = raft.raft_rs.matched(peer);
+            matched < raft.store().base() || raft.store().space.after(matched) >= bytes
+        };
+        let mut expected = self.0.iter().filter(|(_, it)| it.is_expected(raft.now));
+        expected.any(|(&peer, it)| it.report.is_leaving || lacks(peer))
+    }
 }
 
 /// Whether this many voters and the leader are a majority.

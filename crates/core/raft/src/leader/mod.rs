@@ -279,6 +279,10 @@ impl LeaderState {
         quota::smallest_configured(raft, self.followers(), members)
     }
 
+    pub fn wants_a_short_log(&self, raft: &RaftCore, bytes: u64) -> bool {
+        raft.orders.is_leaving || self.followers().any_must_catch_up(raft, bytes)
+    }
+
     pub fn replicated_everywhere(&self, raft: &RaftCore) -> Option<LogIndex> {
         self.followers().replicated_everywhere(raft)
     }

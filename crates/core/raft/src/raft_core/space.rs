@@ -64,9 +64,12 @@ impl QuotaUse {
 
     /// The room there would be with the log cut after `index`.
     pub fn room_after(&self, index: LogIndex) -> u64 {
-        let dropped = self.tallies.iter().rev().take(self.wholly_after(index));
-        let freed: u64 = dropped.map(|(_, bytes)| bytes).sum();
-        self.quota.limit.saturating_sub(self.used - freed)
+        self.quota.limit.saturating_sub(self.used - self.after(index))
+    }
+
+    /// The least that the entries after `index` take.
+    pub fn after(&self, index: LogIndex) -> u64 {
+        self.tallies.iter().rev().take(self.wholly_after(index)).map(|(_, bytes)| bytes).sum()
     }
 
     pub fn push(&mut self, index: LogIndex, bytes: u64) {

@@ -64,6 +64,12 @@ impl Replica {
         self.as_leader().is_some_and(|leader| leader.has_a_shorter_disk(&self.raft, voter))
     }
 
+    /// On a leader, whether some member would be spared work if the log were truncated now: it lacks
+    /// so many `bytes`, or is about to stop, and will then read what it holds.
+    pub fn wants_a_short_log(&self, bytes: u64) -> bool {
+        self.as_leader().is_some_and(|leader| leader.wants_a_short_log(&self.raft, bytes))
+    }
+
     pub fn applied(&self) -> LogIndex {
         self.raft.applied()
     }

@@ -132,3 +132,17 @@ fn a_replica_that_applies_from_a_slow_disk_skips_what_is_sealed() {
     cluster.replica(C).replace_checkpoint(sealed.position, sealed.digest);
     cluster.run_until(100, |cluster| cluster.has_applied(C, x));
 }
+
+#[test]
+fn a_leader_wants_a_short_log_for_a_laggard_and_for_a_restart_but_not_for_the_dead() {
+    let wants_it = |cluster: &mut Cluster| cluster.replica(A).wants_a_short_log(1 << 20);
+    let mut cluster = with_a_backlog();
+    assert!(wants_it(&mut cluster), "it may be restarting");
+    cluster.run(60_000);
+    assert!(!wants_it(&mut cluster));
+    cluster.start(C);
+    cluster.run_until(200, wants_it);
+    cluster.run_until(10_000, |cluster| !wants_it(cluster));
+    cluster.replica(B).leave();
+    cluster.run_until(200, wants_it);
+}

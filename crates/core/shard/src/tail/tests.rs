@@ -98,7 +98,7 @@ impl Leader {
                     self.shard.release(seal.range.to);
                     self.sealer.sealed(seal.range.to);
                 }
-                Some(SealStep::Hurry) => {}
+                Some(SealStep::Hurry(_)) => {}
                 None => return,
             }
         }

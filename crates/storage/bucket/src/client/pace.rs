@@ -2,7 +2,7 @@
 //!
 //! Sent as fast as the link allows, a range fills the queue that replication and acknowledgements
 //! also pass through, for a second or more. Invariant: a pace only delays. It holds nothing back
-//! beyond its time, or once it has been hurried.
+//! beyond its time, which hurrying it shortens.
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -62,9 +62,10 @@ impl Pacer {
             (bytes, timetable.time_left.saturating_sub(took));
     }
 
-    /// Lets the rest go at once.
-    pub fn hurry(&self) {
-        self.timetable().time_left = Duration::ZERO;
+    /// Lets the rest go within this time, if it would have taken longer.
+    pub fn hurry(&self, within: Duration) {
+        let mut timetable = self.timetable();
+        timetable.time_left = timetable.time_left.min(within);
     }
 
     pub fn time_left(&self) -> Duration {
@@ -161,7 +162,7 @@ mod tests {
         let pace = Pacer::new(Pace { bytes: 4 * MIB as u64, over: Duration::from_secs(4) });
         let hurry = async {
             tokio::time::sleep(Duration::from_secs(1)).await;
-            pace.hurry();
+            pace.hurry(Duration::ZERO);
         };
         let (sent, ()) = futures::join!(send(&pace), hurry);
         assert!((1000..1400).contains(&sent.last().unwrap().0));
