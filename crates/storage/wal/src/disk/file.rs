@@ -256,6 +256,11 @@ impl DiskFile for File {
         Ok(self.metadata()?.len())
     }
 
+    /// Space that is only reserved counts as a hole. A file system that cannot tell says "data".
+    fn is_blank(&self) -> bool {
+        rustix::fs::seek(self, rustix::fs::SeekFrom::Data(0)) == Err(Errno::NXIO)
+    }
+
     fn read_at(&self, at: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut filled = 0;
         while filled < buffer.len() && filled % BLOCK == 0 {

@@ -318,6 +318,12 @@ impl DiskFile for Handle {
         Ok(self.disk.alive()?.files.get(&self.name).map_or(0, |file| file.bytes.len() as u64))
     }
 
+    fn is_blank(&self) -> bool {
+        let is_blank =
+            |it: &FileContents| it.unreadable.is_empty() && it.bytes.iter().all(|&b| b == 0);
+        self.disk.alive().is_ok_and(|state| state.files.get(&self.name).is_some_and(is_blank))
+    }
+
     fn read_at(&self, at: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.disk.alive()?;
         state.reads += 1;

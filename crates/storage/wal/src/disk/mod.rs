@@ -44,6 +44,10 @@ pub trait Disk: Send + Sync {
 
 pub trait DiskFile: Send + Sync {
     fn size(&self) -> io::Result<u64>;
+    /// True only if it is sure to read as zeros throughout, as when it has never been written.
+    fn is_blank(&self) -> bool {
+        false
+    }
     /// Whatever lies past the end of the file reads as zeros.
     fn read_at(&self, at: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// For reads that must not hold up a write. Each is of `SMALL_READ` at most.

@@ -106,6 +106,10 @@ impl<F: DiskFile> DiskFile for QueuedFile<F> {
         self.file.size()
     }
 
+    fn is_blank(&self) -> bool {
+        self.file.is_blank()
+    }
+
     fn read_at(&self, at: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.file.read_at(at, buffer)
     }

@@ -17,9 +17,8 @@ use crate::writer::SegmentWriter;
 const RESERVE: usize = 2;
 /// With less than this free, a segment is made ahead of need.
 const GROW_BELOW: usize = RESERVE + 1;
-/// With less than this free, a segment that is all but empty is cleared. That costs less than the
-/// slow first writes to a new one, and keeps a healthy log small.
-const CLEAR_BELOW: usize = RESERVE + 2;
+/// With less than this free, no segment is given up.
+const SHRINK_FROM: usize = RESERVE + 2;
 /// With less than this free or yet to be made, a segment is cleared even if it is mostly live.
 const SHORT_BELOW: usize = RESERVE + 3;
 
@@ -71,7 +70,7 @@ impl Relocation {
     pub fn step(&mut self, writer: &mut SegmentWriter) -> Result<bool, LogError> {
         let (size, free) = (writer.volume.segment_size(), writer.free_bytes());
         if self.under_way.is_none() {
-            let excess = writer.excess_segment().filter(|_| free >= CLEAR_BELOW * size);
+            let excess = writer.excess_segment().filter(|_| free >= SHRINK_FROM * size);
             self.under_way = match excess {
                 Some(excess) if writer.is_in_line(excess) => {
                     return writer.write_filler(STEP_BYTES.min(size / 4)).map(|()| true);
@@ -107,15 +106,14 @@ pub fn grow_to_spare(writer: &mut SegmentWriter, bytes: usize) -> Result<bool, L
 }
 
 impl Evacuation {
-    /// The shorter room is, the more it is worth copying to gain a segment.
+    /// The shorter room is, the more it is worth copying to gain a segment. One that is all but empty
+    /// is always cleared: that keeps a healthy log small, and a start would have to read all of it.
     fn worthwhile(writer: &SegmentWriter) -> Option<Self> {
         let (size, free) = (writer.volume.segment_size(), writer.free_bytes());
         if free + writer.unmade_bytes() < SHORT_BELOW * size {
             Self::sparsest(writer, size / 4 * 3)
-        } else if free < CLEAR_BELOW * size {
-            Self::sparsest(writer, if writer.has_spread { size / 8 } else { size / 32 })
         } else {
-            None
+            Self::sparsest(writer, if writer.has_spread { size / 8 } else { size / 32 })
         }
     }
 

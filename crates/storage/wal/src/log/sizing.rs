@@ -26,7 +26,8 @@ impl Log {
         let asked = self.asked.max(self.kept_room.saturating_sub(live.entries));
         let wanted = segments.wanted(live, asked);
         self.writer.segments_kept = segments.kept(wanted);
-        self.writer.has_spread = segments.owned > 3 * wanted;
+        let in_use = segments.owned - self.writer.volume.segment_map().empty().len();
+        self.writer.has_spread = in_use > 3 * wanted;
         Ok(segments.owned < wanted && self.writer.grow()?)
     }
 

@@ -46,6 +46,7 @@ impl WrittenSegment {
     pub fn all(volume: &Volume) -> io::Result<Vec<Self>> {
         let files: Vec<_> = (volume.segment_map().segments())
             .filter_map(|(id, segment)| Some((id, segment.file.clone()?)))
+            .filter(|(_, file)| !file.is_blank())
             .collect();
         let mut written = Vec::new();
         for (id, file) in files {

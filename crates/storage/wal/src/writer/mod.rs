@@ -64,7 +64,7 @@ pub struct SegmentWriter {
     segment_limit: usize,
     /// The segments from this one on are being given up.
     pub segments_kept: usize,
-    /// It owns several times what it needs, as a few live bytes pin each segment.
+    /// It uses several times the segments that it needs, as a few live bytes pin each.
     pub has_spread: bool,
     /// As the file system last said.
     disk_free: u64,

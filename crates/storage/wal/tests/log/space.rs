@@ -164,3 +164,27 @@ fn nor_with_its_overwrites_and_damage_only_puts_that_off() {
     assert_eq!(manifest_size(&disk, &mut log), at_first);
     assert_eq!(read_all(&open(&disk).0, A, 1..=101), entries(A, 1, 1..=101, 30));
 }
+
+#[test]
+fn a_start_reads_little_more_than_is_live_however_large_the_log_has_been() {
+    let disk = MemoryDisk::new(0);
+    let open = || Log::open(Arc::new(disk.clone()), config(8 * CAPACITY)).unwrap();
+    let (mut log, _) = open();
+    seed(&mut log);
+    log.write(&[(B, Change::KeepRoom(5 * CAPACITY))]).unwrap();
+    // A backlog fills half of the segments, and a trickle leaves something in each of those.
+    for index in 1..=100 {
+        append(&mut log, B, 1, index..=index, 30_000);
+        append(&mut log, A, 1, index..=index, 10);
+        tidy(&mut log);
+    }
+    log.write(&[(B, Change::Truncate(checkpoint(100, 100)))]).unwrap();
+    tidy(&mut log);
+    drop(log);
+
+    let before = disk.bytes_read();
+    let (log, _) = open();
+    let read = disk.bytes_read() - before;
+    assert!(read < disk.used_bytes() / 8, "{read} of {} bytes", disk.used_bytes());
+    assert_eq!(read_all(&log, A, 1..=100), entries(A, 1, 1..=100, 10));
+}
