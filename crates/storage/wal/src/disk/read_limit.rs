@@ -13,12 +13,12 @@ pub const MOST_BYTES: usize = 320 << 10;
 /// It falls three times as fast, so it settles where one write in four is late.
 const STEP_BYTES: usize = 4 << 10;
 /// A write is late once it takes this much, and a quarter more than it would alone.
-const ALLOWED_DELAY: Duration = Duration::from_micros(500);
+const ALLOWED_DELAY: Duration = Duration::from_micros(250);
 
 #[derive(Default)]
 pub struct ReadLimit {
     bytes: usize,
-    /// One in four of the writes that meet no read takes longer. So a noisy machine is not blamed on reads.
+    /// One in four of the writes that are alone takes longer. So a noisy machine is not blamed on reads.
     write_alone: Option<Duration>,
 }
 
@@ -68,7 +68,7 @@ mod tests {
     fn reads_get_as_much_as_delays_the_writes_little_and_give_it_back() {
         let limit = &mut ReadLimit::default();
         assert_eq!(settled(limit, 100), MOST_BYTES);
-        assert!((55 << 10..=80 << 10).contains(&settled(limit, 10_000)));
+        assert!((35 << 10..=55 << 10).contains(&settled(limit, 10_000)));
         assert!(settled(limit, 1_000_000) <= STEP_BYTES);
     }
 }

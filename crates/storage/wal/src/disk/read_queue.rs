@@ -18,6 +18,12 @@ use super::{BlockRead, DiskFile, SMALL_READ};
 const MOST_THREADS_PER_READER: usize = 8;
 /// With no write for this long, as in a full log, reads have the disk to themselves.
 const IDLE_AFTER: Duration = Duration::from_millis(20);
+/// A write that follows reads carries what piled up behind them. Were it taken for one that is alone,
+/// each rise of the limit would justify the next.
+const WRITES_SETTLE_IN: Duration = Duration::from_millis(5);
+/// So reads pause now and then, to see what writes take without them, like BBR's ProbeRTT.
+const PAUSE_EVERY: Duration = Duration::from_secs(1);
+const PAUSE: Duration = Duration::from_millis(25);
 
 /// Reads do not start in order of arrival. On a busy machine, all would then wait for the thread that is
 /// next to be given a processor.
@@ -34,6 +40,24 @@ struct Traffic {
     in_flight: usize,
     last_read_ended: Option<Instant>,
     last_write_ended: Option<Instant>,
+    /// When a write was last alone, or reads last paused for one.
+    last_probe: Option<Instant>,
+    paused_until: Option<Instant>,
+}
+
+impl Traffic {
+    fn wrote(&mut self, began: Instant, now: Instant) {
+        self.last_write_ended = Some(now);
+        let is_settled = self.last_read_ended.is_none_or(|ended| ended + WRITES_SETTLE_IN < began);
+        if self.in_flight == 0 && is_settled {
+            self.last_probe = Some(now);
+            return self.limit.wrote_alone(now - began);
+        }
+        self.limit.wrote_among_reads(now - began, self.in_flight);
+        if self.last_probe.is_none_or(|at| now - at > PAUSE_EVERY) {
+            (self.last_probe, self.paused_until) = (Some(now), Some(now + PAUSE));
+        }
+    }
 }
 
 impl ReadQueue {
@@ -62,13 +86,17 @@ impl ReadQueue {
 
     fn in_turn<T>(&self, bytes: usize, read: impl FnOnce() -> T) -> T {
         assert!(bytes <= SMALL_READ, "a read is cut into parts before it is queued");
+        let paused_until = lock(&self.traffic).paused_until;
+        if let Some(until) = paused_until {
+            std::thread::sleep(until.saturating_duration_since(Instant::now()));
+        }
         let is_full = |traffic: &mut Traffic| traffic.in_flight >= traffic.limit.bytes();
         let waited = self.has_room.wait_while(lock(&self.traffic), is_full);
         waited.unwrap_or_else(PoisonError::into_inner).in_flight += bytes;
         let outcome = read();
 
         let (now, mut traffic) = (Instant::now(), lock(&self.traffic));
-        let Traffic { limit, in_flight, last_read_ended, last_write_ended } = &mut *traffic;
+        let Traffic { limit, in_flight, last_read_ended, last_write_ended, .. } = &mut *traffic;
         if last_write_ended.is_none_or(|ended| now - ended > IDLE_AFTER) {
             limit.delayed_nobody(*in_flight);
         }
@@ -80,13 +108,8 @@ impl ReadQueue {
 
     fn note_write(&self, began: Instant) {
         // A reader that has the lock may be waiting for a processor, and one write more tells little.
-        let Ok(mut traffic) = self.traffic.try_lock() else { return };
-        let (now, in_flight) = (Instant::now(), traffic.in_flight);
-        traffic.last_write_ended = Some(now);
-        if in_flight > 0 || traffic.last_read_ended > Some(began) {
-            traffic.limit.wrote_among_reads(now - began, in_flight);
-        } else {
-            traffic.limit.wrote_alone(now - began);
+        if let Ok(mut traffic) = self.traffic.try_lock() {
+            traffic.wrote(began, Instant::now());
         }
     }
 }
@@ -138,6 +161,23 @@ mod tests {
 
     use super::*;
     use crate::disk::read_limit::MOST_BYTES;
+
+    /// A disk of 200 MB/s takes 120 MB/s of writes, and in turn with them as many reads as are let
+    /// in. Every other write comes just after the reads have ended.
+    #[test]
+    fn writes_that_grow_behind_reads_do_not_raise_the_limit() {
+        let (mut traffic, mut now) = (Traffic::default(), Instant::now());
+        for write in 0..20_000 {
+            let is_reading = write >= 1000 && traffic.paused_until.is_none_or(|until| until <= now);
+            let read = if is_reading { traffic.limit.bytes() } else { 0 };
+            let took = Duration::from_micros(300 + read as u64 / (200 - 120));
+            traffic.in_flight = if write % 2 == 0 { read } else { 0 };
+            traffic.last_read_ended = is_reading.then_some(now).or(traffic.last_read_ended);
+            traffic.wrote(now, now + took);
+            now += took;
+        }
+        assert!(traffic.limit.bytes() < SMALL_READ, "{} bytes", traffic.limit.bytes());
+    }
 
     #[test]
     fn many_readers_together_keep_within_the_bytes_in_flight_and_all_get_through() {
