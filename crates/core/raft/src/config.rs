@@ -90,6 +90,7 @@ pub(crate) struct NodeOrders {
     pub is_leaving: bool,
     /// Any other voter should lead in its place.
     pub avoids_leading: bool,
+    pub stood_in_for: BTreeSet<BrokerId>,
     pub limping: BTreeSet<BrokerId>,
     pub quarantined: BTreeSet<BrokerId>,
 }

@@ -5,7 +5,7 @@
 //! granted this very process that shard's seed, which it does once. Any other empty replica may
 //! have voted in a boot that its disk has forgotten, so it starts mute and rejoins.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_catalog::{Catalog, Outcome, Rejection, ShardInfo};
@@ -145,6 +145,7 @@ impl Placement {
             raft.set_contacts(turn.catalog.brokers().keys().copied().collect());
             raft.set_configured_quotas(quotas::for_shard_by_broker(turn.catalog));
             raft.set_wanted(Membership { voters, ..Membership::default() });
+            raft.set_stood_in_for(stood_in_for(turn, info));
         }
     }
 
@@ -247,6 +248,14 @@ fn ready_preferred_leader(turn: &Turn, replica: &ShardReplica) -> Option<BrokerI
         && replica.raft.is_fit_to_lead(preferred, turn.now)
         && !replica.raft.has_a_shorter_disk(preferred);
     is_ready.then_some(preferred)
+}
+
+/// The preferred leaders of the shards that this broker leads, but for this shard's.
+fn stood_in_for(turn: &Turn, this: &ShardInfo) -> BTreeSet<BrokerId> {
+    let is_led_here = |id| turn.view.leader(id).is_some_and(|it| it.broker == turn.config.me);
+    let led = turn.catalog.shards().iter().filter(|&(&id, _)| is_led_here(id));
+    let preferred = led.filter_map(|(_, info)| info.replicas.first());
+    preferred.filter(|&it| Some(it) != this.replicas.first()).copied().collect()
 }
 
 /// A voter that can answer clients, for a leader that cannot. When all brokers have just started,

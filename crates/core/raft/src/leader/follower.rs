@@ -70,6 +70,11 @@ impl Follower {
         now - self.heard_at.unwrap_or(self.enrolled_at) < RESTART_TAKES_AT_MOST
     }
 
+    /// Or has just started. Only for so long does its catching up wait for another log's.
+    pub fn has_just_fallen_behind(&self, now: Moment) -> bool {
+        now - self.kept_up_at.unwrap_or(self.enrolled_at) < RESTART_TAKES_AT_MOST
+    }
+
     pub fn kept_up_within(&self, time: Duration, now: Moment) -> bool {
         self.kept_up_at.is_some_and(|at| now - at <= time)
     }

@@ -31,8 +31,8 @@ impl Followers {
         self.0.get_mut(&peer)
     }
 
-    pub fn all_mut(&mut self) -> impl Iterator<Item = &mut Follower> {
-        self.0.values_mut()
+    pub fn all_mut(&mut self) -> impl Iterator<Item = (&BrokerId, &mut Follower)> {
+        self.0.iter_mut()
     }
 
     pub fn ids(&self) -> Vec<BrokerId> {

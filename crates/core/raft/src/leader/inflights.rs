@@ -7,6 +7,10 @@
 //! A follower that is far behind is paced, or it would take from the producers whatever share of
 //! the links and disks it could get. It has a small piece on its way, and more only as the log
 //! grows: twice as much, or little more than as much once its pieces begin to queue.
+//!
+//! A broker that stands in for another may have room on its link for one more copy of one log, and
+//! no more. Shared, that lets the laggard catch up with none. So its other logs *give way* to the one
+//! that it is to lead again, after which there is room for all.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -75,8 +79,19 @@ impl Inflights {
 
     /// Earns a laggard more than the log has grown by.
     pub fn log_grew(&mut self, now: Moment, round_trip: Duration, bytes: u64) {
-        let is_queueing = self.appends.front().is_some_and(|it| now - it.sent_at > round_trip);
-        self.allow(bytes + bytes * if is_queueing { GAIN_IN_A_QUEUE } else { GAIN } / 100);
+        let gain = if self.is_queueing(now, round_trip) { GAIN_IN_A_QUEUE } else { GAIN };
+        self.allow(bytes + bytes * gain / 100);
+    }
+
+    /// While its pieces queue, leaves a laggard one small piece at a time.
+    pub fn give_way(&mut self, now: Moment, round_trip: Duration) {
+        if self.is_queueing(now, round_trip) {
+            self.allowance = 0;
+        }
+    }
+
+    fn is_queueing(&self, now: Moment, round_trip: Duration) -> bool {
+        self.appends.front().is_some_and(|it| now - it.sent_at > round_trip)
     }
 
     /// Lifts a laggard's pace for as much as may be in flight.
@@ -159,6 +174,42 @@ mod tests {
             assert!(sent - written < 1 << 20, "{} bytes wait after {ms} ms", sent - written);
         }
         assert!(written > 5000 * GROWTH * 14 / 10);
+    }
+
+    /// Two logs send to one laggard down one socket, which carries 1.3 times what either grows by.
+    /// Returns what the first has gained on its log after five seconds.
+    fn gain_of_one_of_two(other_gives_way: bool) -> i64 {
+        const GROWTH: u64 = 20_000;
+        let round_trip = Duration::from_millis(10);
+        let mut logs = [(); 2].map(|()| (Inflights::new(Moment::START), 0));
+        let (mut socket, mut carried, mut landed) = (VecDeque::new(), 0, [0; 2]);
+        for ms in 0..5000 {
+            let now = Moment::START + Duration::from_millis(ms);
+            for (log, (inflights, sent)) in logs.iter_mut().enumerate() {
+                inflights.log_grew(now, round_trip, GROWTH);
+                if log == 1 && other_gives_way {
+                    inflights.give_way(now, round_trip);
+                }
+                while inflights.has_room_on(Lane::Bulk) {
+                    let bytes = inflights.piece_bytes_on(Lane::Bulk);
+                    *sent += bytes;
+                    inflights.book(now, Lane::Bulk, LogIndex(*sent), bytes);
+                    socket.push_back((log, bytes));
+                }
+            }
+            carried += GROWTH * 13 / 10;
+            while let Some((log, bytes)) = socket.pop_front_if(|(_, bytes)| *bytes <= carried) {
+                (carried, landed[log]) = (carried - bytes, landed[log] + bytes);
+                logs[log].0.land(now, LogIndex(landed[log]));
+            }
+        }
+        landed[0] as i64 - 5000 * GROWTH as i64
+    }
+
+    #[test]
+    fn on_a_link_with_room_for_one_log_a_laggard_gains_only_if_the_other_gives_way() {
+        assert!(gain_of_one_of_two(false) < -30_000_000);
+        assert!(gain_of_one_of_two(true) > 10_000_000);
     }
 
     /// A follower took only the start of a long append, and was then sent a shorter one.

@@ -51,7 +51,12 @@ impl Replication {
     /// The leader has added an entry of this kind and footprint to its log.
     pub(super) fn on_proposal(&mut self, raft: &mut RaftCore, kind: EntryKind, bytes: u64) {
         let (now, round_trip) = (raft.now, raft.config.timing.round_trip());
-        self.followers.all_mut().for_each(|it| it.inflights.log_grew(now, round_trip, bytes));
+        for (peer, follower) in self.followers.all_mut() {
+            follower.inflights.log_grew(now, round_trip, bytes);
+            if raft.orders.stood_in_for.contains(peer) && follower.has_just_fallen_behind(now) {
+                follower.inflights.give_way(now, round_trip);
+            }
+        }
         if kind == EntryKind::Membership {
             self.followers.enrol(raft);
         }

@@ -88,6 +88,12 @@ impl Replica {
         self.raft.orders.avoids_leading = avoids;
     }
 
+    /// The brokers that are to take the lead of some other log back from this one. They should catch
+    /// up with that log first.
+    pub fn set_stood_in_for(&mut self, brokers: BTreeSet<BrokerId>) {
+        self.raft.orders.stood_in_for = brokers;
+    }
+
     /// The voters that a majority finds clearly slower than the rest. If the leader is one, it gives
     /// way or is replaced. If this replica is one, it avoids leading.
     pub fn set_limping(&mut self, voters: BTreeSet<BrokerId>) {
