@@ -5,8 +5,7 @@
 //! new names, and the catalog records whichever `Seal` reaches it first.
 //!
 //! An upload has a [`Pace`], since a burst would delay acknowledgements. That of a backlog is several
-//! times the shard's rate, and there is none once producers are waiting for room, or for a range that a
-//! move has cut.
+//! times the shard's rate, and there is none once producers are waiting for room, or a move for its cut.
 //!
 //! A replica that is behind need not be sent what is sealed, and one that restarts need not read it.
 //! So for their sake the log is *kept short*: each range is cut as soon as the last is sealed, and goes
@@ -63,10 +62,11 @@ impl SealRules {
         Pace { bytes, over: (age * 3 / 4).min(at_slowest).min(self.longest_pace()) }
     }
 
-    /// Four times as fast as the range filled.
-    fn pace_in_a_backlog(self, range: &Range) -> Option<Pace> {
-        let Pace { bytes, over } = self.pace(range.record_bytes, range.age?);
-        Some(Pace { bytes, over: over / HASTE })
+    /// Of one among so many that wait. Two are what any new leader inherits, and are in no hurry.
+    /// From four, each goes four times as fast as it filled.
+    fn pace_among(self, waiting: usize, bytes: u64, age: Option<Duration>) -> Pace {
+        let Pace { bytes, over } = self.pace(bytes, age.unwrap_or(self.interval));
+        Pace { bytes, over: over / (waiting as u32 - 1).clamp(1, HASTE) }
     }
 }
 
@@ -86,6 +86,8 @@ pub struct Sealer {
     uploading: BTreeMap<LogIndex, Uploading>,
     uploaded: BTreeMap<LogIndex, Uploaded>,
     pacing: Pacing,
+    /// The last cut that this sealer did not ask for. A move waits for it, so nothing up to it is paced.
+    awaited: LogIndex,
     /// A cut has come while an upload was keeping to its pace.
     must_hurry: bool,
     /// Producers are not being held back for want of room.
@@ -125,7 +127,7 @@ pub enum SealStep<'a> {
         checkpoint: Bytes,
         pace: Option<Pace>,
     },
-    /// The rest of the upload that has a pace is to go within this time.
+    /// The rest of each upload that has a pace is to go within this time.
     Hurry(Duration),
     Record(Seal),
 }
@@ -143,6 +145,7 @@ impl Sealer {
             uploading: BTreeMap::new(),
             uploaded: BTreeMap::new(),
             pacing: Pacing::None,
+            awaited: LogIndex(0),
             must_hurry: false,
             has_time: false,
             keeps_log_short: false,
@@ -203,6 +206,8 @@ impl Sealer {
             self.cut_at.insert(to, proposed);
             let bytes = shard.range(to).map_or(0, |range| range.record_bytes);
             self.pacing = Pacing::Planned(self.rules.pace(bytes, now - since));
+        } else {
+            (self.awaited, self.must_hurry) = (to, true);
         }
     }
 
@@ -251,6 +256,7 @@ impl Sealer {
         }
 
         self.uploading.retain(|&to, _| to > recorded);
+        let waiting = unrecorded.len();
         let mut first_few = unrecorded.take(UPLOADS_AT_ONCE).map(|range| range.to.index);
         let next = first_few.find(|&to| !self.has_begun(to));
         tail.hold(self.uploading.keys().copied(), next);
@@ -270,12 +276,15 @@ impl Sealer {
         });
         upload.retry_at = Moment::NEVER;
         let runs = upload.runs.clone();
-        let is_alone = range.from == recorded && to == shard.last_cut();
-        let pace = match is_alone {
-            true => self.take_pace(now),
-            false => self.rules.pace_in_a_backlog(range).filter(|_| self.has_time),
-        };
-        Some(SealStep::Upload { range, runs, checkpoint, pace })
+        Some(SealStep::Upload { range, runs, checkpoint, pace: self.pace_of(now, range, waiting) })
+    }
+
+    fn pace_of(&mut self, now: Moment, range: &Range, waiting: usize) -> Option<Pace> {
+        if waiting == 1 && self.cut_at.contains_key(&range.to.index) {
+            return self.take_pace(now);
+        }
+        (self.has_time && range.to.index > self.awaited)
+            .then(|| self.rules.pace_among(waiting, range.record_bytes, range.age))
     }
 
     /// Only an upload's first run has one. A second is late already.
@@ -359,6 +368,21 @@ mod tests {
         let half_way = Moment::START + Duration::from_secs(3);
         let mut poll = || sealer.poll(half_way, &shard, tail, LogIndex(0), |_| 0);
         assert!(matches!((poll(), poll()), (Some(SealStep::Hurry(it)), None) if it.as_secs() == 1));
+    }
+
+    #[test]
+    fn what_a_new_leader_inherits_is_paced_unless_a_backlog_or_a_move_waits() {
+        let mut shard = Shard::restore(LogIndex(0), Shard::first_checkpoint()).unwrap();
+        shard.cut_at(Position { term: Term(2), index: LogIndex(1) });
+        let range = Range { record_bytes: 256 << 20, ..shard.unsealed()[0].clone() };
+        let mut sealer = Sealer::new(Moment::START, RULES, &shard);
+        sealer.has_time = true;
+        let millis = [1, 2, 9].map(|waiting| {
+            sealer.pace_of(Moment::START, &range, waiting).unwrap().over.as_millis()
+        });
+        assert_eq!(millis, [7500, 7500, 2500]);
+        sealer.cut_applied(Moment::START, &shard, LogIndex(2));
+        assert!(sealer.pace_of(Moment::START, &range, 2).is_none());
     }
 
     #[test]
