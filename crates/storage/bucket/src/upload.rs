@@ -20,8 +20,7 @@ use crate::{Bucket, UploadWindow};
 
 /// Enough for all of a range's objects at once. Each further wave would wait for its slowest PUT.
 const PARALLEL_PUTS: usize = 128;
-/// A run fails once an object has been refused for this long, so that its leader can say why, and
-/// so that one that has been deposed stops trying.
+/// A run fails once an object has been refused for this long, so that its leader can say why.
 const PATIENCE: Duration = Duration::from_secs(10);
 
 /// An [`Upload`] that is run once, shares its window with no other, and comes from no log.

@@ -1,13 +1,13 @@
 //! Runs the jobs that wait for the bucket.
 //!
-//! All that one broker's uploads share is here: the window that they queue for, and the pacers by
-//! which the node can hurry them. The node holds neither, and learns only what a job returns.
+//! All that one broker's uploads share is here: the window that they queue for, and the handles by
+//! which the node can hurry or abandon them. The node holds neither, and learns only what a job returns.
 
-use std::collections::BTreeMap;
 use std::sync::{Mutex, PoisonError};
 
 use bytes::Bytes;
 use tokio::runtime::{Handle, RuntimeFlavor};
+use tokio::sync::oneshot;
 use tokio::task::block_in_place;
 use tokio::time::Instant;
 use weir_archive::revive;
@@ -24,8 +24,14 @@ use crate::clean_stop::claim_proof;
 #[derive(Default)]
 pub struct BucketJobs {
     window: UploadWindow,
-    /// Of each shard's last upload that had a pace.
-    pacers: Mutex<BTreeMap<ShardId, Pacer>>,
+    uploads: Mutex<Vec<UploadHandle>>,
+}
+
+struct UploadHandle {
+    shard: ShardId,
+    pacer: Option<Pacer>,
+    /// Closed once the upload has ended.
+    abandon: oneshot::Sender<()>,
 }
 
 /// A job that may now be run on any task.
@@ -33,28 +39,41 @@ pub struct AdmittedJob {
     job: BucketJob,
     window: UploadWindow,
     pacer: Option<Pacer>,
+    abandoned: oneshot::Receiver<()>,
 }
 
 impl BucketJobs {
-    /// Call it in the outbox's order, so that the oldest upload goes first, and none is hurried
-    /// before it has begun. `None` if the job is done already, and has no result.
+    /// Call it in the outbox's order, so that the oldest upload goes first, and none is hurried or
+    /// abandoned before it has begun. `None` if the job is done already, and has no result.
     pub fn admit(&self, mut job: BucketJob) -> Option<AdmittedJob> {
-        let pacers = || self.pacers.lock().unwrap_or_else(PoisonError::into_inner);
-        let mut pacer = None;
+        let mut uploads = self.uploads.lock().unwrap_or_else(PoisonError::into_inner);
+        uploads.retain(|it| !it.abandon.is_closed());
+        let (mut pacer, (abandon, abandoned)) = (None, oneshot::channel());
         match &mut job {
-            BucketJob::HurryUpload(shard, within) => {
-                pacers().get(shard)?.hurry(*within);
+            BucketJob::HurryUploads(shard, within) => {
+                let of_shard = uploads.iter().filter(|it| it.shard == *shard);
+                of_shard.flat_map(|it| &it.pacer).for_each(|it| it.hurry(*within));
+                return None;
+            }
+            BucketJob::AbandonUploads(shard) => {
+                for upload in uploads.extract_if(.., |it| it.shard == *shard) {
+                    let _ = upload.abandon.send(());
+                }
                 return None;
             }
             BucketJob::Upload { upload, pace, .. } => {
                 self.window.enqueue(upload);
                 pacer = pace.map(Pacer::new);
-                pacers().extend(pacer.clone().map(|pacer| (upload.range.shard, pacer)));
+                uploads.push(UploadHandle {
+                    shard: upload.range.shard,
+                    pacer: pacer.clone(),
+                    abandon,
+                });
             }
             BucketJob::UploadSalvaged { upload, .. } => self.window.enqueue(upload),
             _ => {}
         }
-        Some(AdmittedJob { job, window: self.window.clone(), pacer })
+        Some(AdmittedJob { job, window: self.window.clone(), pacer, abandoned })
     }
 }
 
@@ -65,7 +84,7 @@ impl AdmittedJob {
 
     /// `wall` is the time at which the node handed the job out.
     pub async fn run(self, bucket: &dyn Bucket, wall: Timestamp) -> Done {
-        let Self { job, window, pacer } = self;
+        let Self { job, window, pacer, abandoned } = self;
         match job {
             BucketJob::Upload {
                 term,
@@ -78,7 +97,11 @@ impl AdmittedJob {
                 ..
             } => {
                 let lay_out = || Layout::new(runs, age).packed(version);
-                let mut seal = send(bucket, &window, pacer, &mut upload, lay_out, checkpoint).await;
+                let mut seal = tokio::select! {
+                    biased;
+                    Ok(()) = abandoned => Err(BucketError::Unavailable("abandoned".into())),
+                    seal = send(bucket, &window, pacer, &mut upload, lay_out, checkpoint) => seal,
+                };
                 if let Ok(seal) = &mut seal {
                     seal.cut_at = since_cut.map(|time| wall - time);
                 }
@@ -91,7 +114,9 @@ impl AdmittedJob {
                 let (log, uploaded) = (log_of(&upload), Box::new(Uploaded { upload, seal }));
                 Done(log, Finished::ForRevival(ForRevival::Uploaded(uploaded)))
             }
-            BucketJob::HurryUpload(..) => unreachable!("it is done when it is admitted"),
+            BucketJob::HurryUploads(..) | BucketJob::AbandonUploads(_) => {
+                unreachable!("it is done when it is admitted")
+            }
             BucketJob::ReviveCatalog { survivor, up, by } => {
                 let revived = revive(bucket, &survivor, up, by).await.map(Box::new);
                 Done(LogId::Catalog, Finished::ForRevival(ForRevival::Catalog(revived)))
@@ -169,8 +194,8 @@ mod tests {
 
     use super::*;
 
-    /// Of an upload of shard 1 that is to take 8 s, if this shard's is hurried after 1 s.
-    async fn seconds_to_upload(hurried: ShardId) -> u64 {
+    /// Of an upload of shard 1 that is to take 8 s, if this job follows it after 1 s.
+    async fn seconds_to_upload(then: BucketJob) -> u64 {
         let range = RangeName {
             cluster: ClusterId(1),
             generation: Generation(0),
@@ -193,17 +218,21 @@ mod tests {
         };
         let (jobs, bucket, began) = (BucketJobs::default(), MemoryBucket::new(1), Instant::now());
         let upload = jobs.admit(upload).unwrap().run(&bucket, Timestamp(0));
-        let hurry = async {
+        let follow = async {
             sleep(Duration::from_secs(1)).await;
-            assert!(jobs.admit(BucketJob::HurryUpload(hurried, Duration::ZERO)).is_none());
+            assert!(jobs.admit(then).is_none());
         };
-        tokio::join!(upload, hurry);
+        tokio::join!(upload, follow);
         began.elapsed().as_secs_f64().round() as u64
     }
 
     #[tokio::test(start_paused = true)]
-    async fn an_upload_keeps_its_pace_until_its_own_shard_hurries_it() {
-        assert_eq!(seconds_to_upload(ShardId(2)).await, 8);
-        assert_eq!(seconds_to_upload(ShardId(1)).await, 1);
+    async fn an_upload_keeps_its_pace_until_its_own_shard_hurries_or_abandons_it() {
+        for job in
+            [|shard| BucketJob::HurryUploads(shard, Duration::ZERO), BucketJob::AbandonUploads]
+        {
+            assert_eq!(seconds_to_upload(job(ShardId(2))).await, 8);
+            assert_eq!(seconds_to_upload(job(ShardId(1))).await, 1);
+        }
     }
 }

@@ -81,8 +81,10 @@ pub enum BucketJob {
         pace: Option<Pace>,
         version: ClusterVersion,
     },
-    /// The shard's last upload that had a pace is to end within this time. It has no result.
-    HurryUpload(ShardId, Duration),
+    /// The pace of each upload of the shard is to end within this time. It has no result.
+    HurryUploads(ShardId, Duration),
+    /// Makes the shard's uploads fail at once. It has no result of its own.
+    AbandonUploads(ShardId),
     UploadSalvaged {
         upload: Upload,
         runs: Vec<FinishedRun>,

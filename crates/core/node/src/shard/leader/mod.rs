@@ -36,7 +36,7 @@ use self::read_index::ReadIndexQueue;
 pub(crate) use self::read_index::Reader;
 use self::sealing::Sealing;
 use self::traffic::TrafficGauge;
-use crate::interface::job::{BlockingJob, ForTail, TailOwner};
+use crate::interface::job::{BlockingJob, BucketJob, ForTail, TailOwner};
 use crate::interface::message::Body;
 use crate::shard::reads::query::{ReplicaTail, Source};
 use crate::shard::reads::{Reads, WORK_IN_A_TURN};
@@ -205,6 +205,8 @@ impl ShardLeader {
 
     /// Answers everyone who was waiting for this leader.
     pub fn abdicate(mut self, turn: &mut Turn) {
+        // Nobody would record them, and they may be what fills this broker's link.
+        turn.out.transfer(BucketJob::AbandonUploads(self.id));
         self.coordination.abdicate(turn.out);
         for reader in self.read_index.abdicate() {
             match reader {

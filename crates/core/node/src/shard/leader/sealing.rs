@@ -87,7 +87,7 @@ impl Sealing {
                         version: turn.out.version,
                     });
                 }
-                SealStep::Hurry(within) => turn.out.transfer(BucketJob::HurryUpload(id, within)),
+                SealStep::Hurry(within) => turn.out.transfer(BucketJob::HurryUploads(id, within)),
                 SealStep::Record(seal) => {
                     turn.out.propose(CatalogCommand::Seal(seal), Purpose::Unwatched);
                 }
