@@ -10,15 +10,13 @@ use std::time::Duration;
 
 use weir_types::{BrokerId, Moment};
 
+use crate::harm::Harm;
 use crate::peak::Peak;
 use crate::probe::Prober;
-use crate::slow_score::SlowScore;
 use crate::symptom::Breakdown;
 use crate::vitals::VitalsGauge;
 use crate::{Activity, Probe, ProbeAnswer, ProbeSize, Suspects, Symptom, Vitals};
 
-/// How often to call [`Detector::tick`].
-pub const TICK: Duration = Duration::from_millis(50);
 /// A late peer takes this many times as long as the others do at their worst.
 const CLEARLY_SLOWER: u32 = 3;
 
@@ -36,13 +34,21 @@ struct WatchedPeer {
     large: Prober,
     /// From its latest answer.
     vitals: Vitals,
-    /// What it is blamed for in this tick.
-    delay: Duration,
+    /// What it is blamed for in this tick, besides its write.
+    round_trip: Duration,
     peak: Peak,
     breakdown: Breakdown,
-    score: SlowScore,
+    harm: Harm,
     /// As of the last tick in which it was late.
     symptom: Symptom,
+}
+
+/// What one peer is held to.
+struct Standard {
+    /// Beyond this it is late.
+    limit: Duration,
+    /// Connections then stall at random, so lateness says nothing against anybody.
+    is_overloaded: bool,
 }
 
 impl Detector {
@@ -91,34 +97,38 @@ impl Detector {
     }
 
     pub fn suspects(&self) -> Suspects {
-        let suspects = self.peers.iter().filter(|(_, peer)| peer.score.is_suspect());
+        let suspects = self.peers.iter().filter(|(_, peer)| peer.harm.is_enough());
         suspects.map(|(&id, peer)| (id, peer.symptom)).collect()
     }
 
     fn judge(&mut self) {
-        let limits = Vec::from_iter(self.peers.keys().map(|&id| self.limit_for(id)));
-        for (peer, limit) in self.peers.values_mut().zip(limits) {
-            if limit.is_some_and(|limit| peer.score.weigh(peer.delay, limit)) {
+        let standards = Vec::from_iter(self.peers.keys().map(|&id| self.standard_for(id)));
+        for (peer, Standard { limit, is_overloaded }) in self.peers.values_mut().zip(standards) {
+            // The followers commit without their leader's disk, so the slowest takes three seconds.
+            let delay = peer.round_trip + peer.vitals.write.min(limit.saturating_add(limit / 2));
+            if delay <= limit {
+                peer.harm.on_time();
+            } else if !is_overloaded {
+                peer.harm.late(delay, limit);
                 peer.symptom = peer.breakdown.symptom();
             }
         }
     }
 
-    /// The delay beyond which that peer is late. `None` under overload, when connections stall at
-    /// random and a delay says nothing for or against anybody.
-    fn limit_for(&self, id: BrokerId) -> Option<Duration> {
+    fn standard_for(&self, id: BrokerId) -> Standard {
         let others = || self.peers.iter().filter(|(other, _)| **other != id).map(|(_, it)| it);
         let mut peaks = Vec::from_iter(others().map(|other| other.peak.get()));
         peaks.sort_unstable();
-        let Some(&median) = peaks.get(peaks.len() / 2) else { return Some(Duration::MAX) };
-        if self.gauge.is_outworked_by(self.peers[&id].vitals) {
-            return Some(Duration::MAX);
-        }
-        let quick = median.max(self.gauge.own_delay());
-        let limit = (quick * CLEARLY_SLOWER).max(self.gauge.own_ack()).max(self.tolerated);
+        let limit = match peaks.get(peaks.len() / 2) {
+            Some(&median) if !self.gauge.is_outworked_by(self.peers[&id].vitals) => {
+                let quick = median.max(self.gauge.own_delay());
+                (quick * CLEARLY_SLOWER).max(self.gauge.own_ack()).max(self.tolerated)
+            }
+            _ => Duration::MAX,
+        };
         let strained = others().filter(|other| other.vitals.is_strained).count();
         let is_overloaded = self.gauge.vitals().is_strained || strained * 2 >= peaks.len();
-        (!is_overloaded || self.peers[&id].delay <= self.tolerated).then_some(limit)
+        Standard { limit, is_overloaded }
     }
 }
 
@@ -133,8 +143,7 @@ impl WatchedPeer {
     fn measure(&mut self, now: Moment, own: &VitalsGauge) {
         let (small, large) = (self.small.take_delay(now), self.large.take_delay(now));
         self.peak.note(small.max(large) + self.vitals.write);
-        let round_trip = if own.is_matched_by(self.vitals) { small } else { small.max(large) };
-        self.delay = round_trip + self.vitals.write;
+        self.round_trip = if own.is_matched_by(self.vitals) { small } else { small.max(large) };
         self.breakdown.note(small, large, self.vitals);
     }
 }

@@ -8,29 +8,26 @@
 //! | Each broker measures its own work. | `vitals` |
 //! | It times probes to the brokers that it shares a log with, which answer with their vitals. | `probe` |
 //! | It compares each with the others, and with itself. | `detector` |
-//! | One that is late often enough becomes a *suspect*, and every broker is told. | `slow_score` |
+//! | One that has done enough harm by being late becomes a *suspect*, and every broker is told. | `harm` |
 //! | A broker that a majority of some log's voters suspects *limps*. | `verdict` |
-//! | That is acted on at once, unless there have been false alarms. | `caution` |
 //! | Once it is well again, it must stay so for a while before it is given a lead back. | `quarantine` |
 //!
 //! Invariant: nothing here can cost a right answer. It only decides when to hold an election.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
-mod caution;
 mod detector;
+mod harm;
 mod peak;
 mod probe;
 mod quarantine;
-mod slow_score;
 mod symptom;
 mod verdict;
 mod vitals;
 
-pub use caution::Caution;
-pub use detector::{Detector, TICK};
+pub use detector::Detector;
 pub use probe::{Probe, ProbeAnswer, ProbeSize};
 pub use quarantine::{Condition, Quarantines};
 pub use symptom::Symptom;
 pub use verdict::{Suspects, limping_among};
-pub use vitals::{Activity, Vitals};
+pub use vitals::{Activity, TICK, Vitals};

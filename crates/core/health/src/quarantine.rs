@@ -1,7 +1,7 @@
 //! How long a broker that has limped must stay well before it is given a lead back.
 //!
 //! That is about as long as it limped, so a fault that comes and goes is sat out. Some faults show
-//! only under a leader's load, so each relapse after a quarantine doubles the next.
+//! only under a leader's load, so after each relapse the next is four times as long.
 //!
 //! Every broker works this out for itself, from the same verdicts. They need not agree.
 
@@ -15,7 +15,7 @@ use crate::{Suspects, Symptom};
 const SHORTEST: Duration = Duration::from_secs(3);
 const LONGEST: Duration = Duration::from_secs(600);
 /// A broker that has been fit for so long starts afresh.
-const FORGIVEN_AFTER: Duration = Duration::from_secs(300);
+const FORGIVEN_AFTER: Duration = LONGEST;
 
 /// Of a broker that is not fit to lead.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,13 +59,12 @@ impl Quarantines {
         });
     }
 
-    /// Ends quarantines until no more than so many brokers are unfit. The others could not carry
-    /// their leads too.
-    pub fn release_beyond(&mut self, now: Moment, at_most: usize) {
-        let unfit = self.conditions();
-        let well = unfit.iter().filter(|(_, condition)| condition.symptom.is_none());
-        for (&broker, _) in well.take(unfit.len().saturating_sub(at_most)) {
-            self.0.entry(broker).and_modify(|case| case.state = State::Fit { since: now });
+    /// Ends the broker's quarantine early, if it is in one. A relapse still counts.
+    pub fn release(&mut self, now: Moment, broker: BrokerId) {
+        if let Some(Case { state, .. }) = self.0.get_mut(&broker)
+            && matches!(state, State::Unfit { condition: Condition { symptom: None, .. }, .. })
+        {
+            *state = State::Fit { since: now };
         }
     }
 
@@ -86,7 +85,7 @@ impl Case {
             State::Unfit { condition, limped_at, well_since } => {
                 condition.symptom = None;
                 let first = SHORTEST + (*limped_at - condition.since);
-                let quarantine = (first * 2u32.pow(self.relapses.min(8))).min(LONGEST);
+                let quarantine = (first * 4u32.pow(self.relapses.min(4))).min(LONGEST);
                 if !is_up {
                     *well_since = now;
                 } else if now - *well_since >= quarantine {

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use weir_types::Moment;
 
-use crate::TICK;
 use crate::peak::Peak;
 
+/// How often a broker measures itself, and probes its peers.
+pub const TICK: Duration = Duration::from_millis(50);
 /// No machine is overloaded by less, in bytes a second.
 const LIGHT_LOAD: u64 = 5_000_000;
 /// A broker that acknowledges within this is coping with its load.
@@ -34,7 +35,7 @@ pub struct Vitals {
     pub write: Duration,
     /// How late it has lately been for its ticks.
     pub pause: Duration,
-    /// The bytes that it commits in a second, if that is clearly more than it is known to cope with.
+    /// The bytes that it is sent in a second, if that is clearly more than it is known to cope with.
     /// Otherwise zero.
     pub surge: u64,
     /// Its producers keep waiting long.
@@ -52,6 +53,11 @@ pub(crate) struct VitalsGauge {
     /// In bytes a second: over about half a second, and over the last few in which it coped.
     rate: u64,
     usual_rate: u64,
+    /// Over about a second, in which a short stall and its backlog cancel out.
+    steady_rate: u64,
+    /// The highest of that since it last coped, slowly fading. A full link stalls now and then, and what
+    /// is committed meanwhile says nothing of what is sent.
+    demand: u64,
 }
 
 impl Activity {
@@ -88,14 +94,18 @@ impl VitalsGauge {
 
         let rate = activity.produced_bytes * 1000 / elapsed.as_millis() as u64;
         self.rate = (self.rate * 7 + rate) / 8;
+        self.steady_rate = (self.steady_rate * 15 + rate) / 16;
+        self.demand = self.steady_rate.max(self.demand * 255 / 256);
         if self.ack.get() < COPING {
             self.usual_rate = (self.usual_rate * 31 + self.rate) / 32;
+            self.demand = 0;
         }
     }
 
     pub fn vitals(&self) -> Vitals {
-        let is_surging = self.rate > LIGHT_LOAD && is_clearly_more(self.rate, self.usual_rate);
-        let surge = if is_surging { self.rate } else { 0 };
+        let sent = self.rate.max(self.demand);
+        let is_surging = sent > LIGHT_LOAD && is_clearly_more(sent, self.usual_rate);
+        let surge = if is_surging { sent } else { 0 };
         let is_strained = self.strain >= STRAINED_FROM;
         Vitals { write: self.last_write, pause: self.pause.get(), surge, is_strained }
     }

@@ -159,7 +159,7 @@ fn a_broker_that_limps_is_named_with_its_symptom_and_the_sooner_the_worse_it_is(
         (Machine { drops_large: true, ..WELL }, Symptom::SlowLargeMessages, 450),
         (Machine { delay: 100, ack: 103, ..WELL }, Symptom::SlowAnswers, 600),
         (Machine { stops: 80, ack: 80, ..WELL }, Symptom::Pauses, 1000),
-        (Machine { write: 20, ..WELL }, Symptom::SlowDisk, 1500),
+        (Machine { write: 20, ..WELL }, Symptom::SlowDisk, 5000),
         (Machine { loses_one_in: 10, ..WELL }, Symptom::SlowAnswers, 5000),
     ];
     for (machine, symptom, within) in faults {
@@ -241,6 +241,35 @@ fn a_hiccup_now_and_then_is_no_limp() {
 }
 
 #[test]
+fn a_machine_that_is_often_a_little_late_never_limps_and_dulls_nothing() {
+    let mut cluster = Cluster::settled();
+    for _ in 0..300 {
+        cluster.run(Machine { delay: 12, ..WELL }, 100);
+        cluster.run(WELL, 311);
+        assert!(cluster.is_fit());
+    }
+    cluster.machines[1].drops_large = true;
+    assert!(cluster.first_verdict(450).is_some());
+}
+
+#[test]
+fn a_disk_that_is_slow_for_a_moment_moves_nothing() {
+    let mut cluster = Cluster::settled();
+    cluster.run(Machine { write: 300, ..WELL }, 2000);
+    cluster.run(WELL, 100);
+    assert!(cluster.is_fit());
+}
+
+#[test]
+fn a_link_that_a_surge_has_filled_may_stall_for_seconds_but_not_for_ever() {
+    let mut cluster = Cluster::settled();
+    cluster.run(Machine { queue: 40, ack: 200, mb_per_s: 50, ..WELL }, 3000);
+    cluster.machines[1] = Machine { drops_large: true, ack: 900, mb_per_s: 0, ..WELL };
+    assert_eq!(cluster.first_verdict(5000), None);
+    assert!(cluster.first_verdict(10_000).is_some());
+}
+
+#[test]
 fn a_fault_that_comes_and_goes_is_sat_out() {
     let mut cluster = Cluster::settled();
     for _ in 0..6 {
@@ -252,14 +281,14 @@ fn a_fault_that_comes_and_goes_is_sat_out() {
 }
 
 #[test]
-fn each_relapse_doubles_the_quarantine_until_the_broker_has_long_been_well() {
+fn each_relapse_multiplies_the_quarantine_until_the_broker_has_long_been_well() {
     let mut cluster = Cluster::settled();
     let relapse = |cluster: &mut Cluster| {
         cluster.run(Machine { delay: 100, ..WELL }, 1000);
         cluster.millis_until_fit()
     };
     let waits = [(); 3].map(|()| relapse(&mut cluster));
-    assert!(waits[0] > 3000 && waits.is_sorted_by(|a, b| *b > a * 3 / 2), "{waits:?}");
-    cluster.run(WELL, 301_000);
+    assert!(waits[0] > 3000 && waits.is_sorted_by(|a, b| *b > a * 2), "{waits:?}");
+    cluster.run(WELL, 601_000);
     assert!(relapse(&mut cluster) < waits[1]);
 }

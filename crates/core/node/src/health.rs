@@ -7,23 +7,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_catalog::Catalog;
-use weir_health::{
-    Caution, Condition, Detector, Quarantines, Suspects, Symptom, TICK, limping_among,
-};
+use weir_health::{Condition, Detector, Quarantines, Suspects, Symptom, TICK, limping_among};
 use weir_raft::Replica;
 use weir_types::{BrokerId, ClusterVersion, LogId, Moment};
 
 use crate::interface::message::Body;
 use crate::output::Output;
 use crate::peer_table::PeerTable;
+use crate::shard::leader::traffic::Strain;
 use crate::{NodeConfig, PlanRules};
 
 /// When a broker whose link limps hangs up on its clients, after it last led a shard. By the first, the others
 /// know its successor and it has answered what it could. The second is for those that came straight back.
 const HANG_UP_AFTER: [Duration; 2] = [Duration::from_millis(250), Duration::from_millis(1000)];
-
-/// One broker in so many can do without leading, and leave the rest room.
-const BROKERS_FOR_EACH_UNFIT: usize = 9;
 
 /// The verdicts, as the rest of the broker reads them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -43,7 +39,6 @@ pub(crate) struct HealthMonitor {
     pub has_news: bool,
     me: BrokerId,
     plan: PlanRules,
-    caution: Caution,
     quarantines: Quarantines,
     tick_at: Moment,
     /// When this broker last led a shard, and how often it has hung up since.
@@ -57,6 +52,10 @@ impl Health {
 
     pub fn limps(&self, broker: BrokerId) -> bool {
         self.unfit.get(&broker).is_some_and(|condition| condition.symptom.is_some())
+    }
+
+    pub(crate) fn limps_in(&self, log: LogId, broker: BrokerId) -> bool {
+        self.limping.get(&log).is_some_and(|here| here.contains(&broker))
     }
 
     /// How long ago the broker was last fit, if it limps now.
@@ -77,7 +76,6 @@ impl HealthMonitor {
             has_news: false,
             me: config.me,
             plan: config.plan,
-            caution: Caution::default(),
             quarantines: Quarantines::default(),
             tick_at: now,
             led: None,
@@ -123,32 +121,33 @@ impl HealthMonitor {
                 everywhere.extend(here);
             }
         }
-        let (unfit, is_up) = (&peers.health.unfit, |broker| peers.is_ready(broker));
-        let at_most = (catalog.brokers().len() / BROKERS_FOR_EACH_UNFIT).max(1);
-        self.relieve_stand_in(now, &everywhere, peers);
-        let everywhere = self.caution.confirm(now, &everywhere, unfit, at_most, is_up);
-        limping.values_mut().for_each(|here| here.retain(|it| everywhere.contains_key(it)));
-        self.quarantines.update(now, &everywhere, is_up);
-        self.quarantines.release_beyond(now, at_most);
+        self.quarantines.update(now, &everywhere, |broker| peers.is_ready(broker));
+        for (&id, info) in catalog.shards() {
+            let log = LogId::Shard(id, info.incarnation);
+            self.relieve_stand_in(now, log, info.replicas[0], &everywhere, peers);
+        }
         let has_bad_link = everywhere.get(&self.me).is_some_and(|it| it.is_of_the_link());
         let hangs_up = self.is_hang_up_due(now, has_bad_link, peers);
         let hang_ups = peers.health.hang_ups + u64::from(hangs_up);
         Health { unfit: self.quarantines.conditions(), limping, hang_ups }
     }
 
-    /// A broker that is slow under more than its share of the leads is given relief, not blame:
-    /// whoever is in quarantine takes its own back.
-    fn relieve_stand_in(&mut self, now: Moment, verdicts: &Suspects, peers: &PeerTable) {
-        let leaders = || peers.logs.iter().filter(|(log, _)| **log != LogId::Catalog);
-        let leads = |broker| leaders().filter(|(_, it)| it.leader == Some(broker)).count();
-        let is_stand_in = |&broker: &BrokerId| {
-            peers.health.is_fit_to_lead(broker)
-                && leads(broker) > leaders().count().div_ceil(peers.brokers.len().max(1))
-        };
-        let is_in_quarantine = |it: &Condition| it.symptom.is_none();
-        if peers.health.unfit.values().any(is_in_quarantine) && verdicts.keys().any(is_stand_in) {
-            self.quarantines.release_beyond(now, 0);
-            self.caution.regret(now);
+    /// A quarantine is not worth a stand-in that struggles under twice its load.
+    fn relieve_stand_in(
+        &mut self,
+        now: Moment,
+        log: LogId,
+        preferred: BrokerId,
+        limping: &Suspects,
+        peers: &PeerTable,
+    ) {
+        if !peers.health.is_fit_to_lead(preferred)
+            && let Some(stand_in) = peers.leader(log).map(|leader| leader.broker)
+            && stand_in != preferred
+            && (limping.contains_key(&stand_in)
+                || Strain::of(&peers.logs, stand_in) > Strain::Coping)
+        {
+            self.quarantines.release(now, preferred);
         }
     }
 
@@ -192,7 +191,7 @@ mod tests {
     use weir_types::{Incarnation, ShardId};
 
     use super::*;
-    use crate::{BrokerReport, LogReport};
+    use crate::{BrokerReport, LogReport, Traffic};
 
     fn monitor() -> HealthMonitor {
         HealthMonitor {
@@ -200,7 +199,6 @@ mod tests {
             has_news: false,
             me: BrokerId(0),
             plan: PlanRules::default(),
-            caution: Caution::default(),
             quarantines: Quarantines::default(),
             tick_at: Moment::START,
             led: None,
@@ -231,17 +229,20 @@ mod tests {
     }
 
     #[test]
-    fn a_stand_in_that_is_found_slow_ends_the_quarantine_and_is_not_ousted() {
+    fn a_quarantine_ends_if_the_stand_in_limps_or_is_strained() {
         let on = |broker| Suspects::from([(BrokerId(broker), Symptom::SlowLargeMessages)]);
-        let (now, mut monitor, mut peers) = (Moment::START, monitor(), led_by([1, 1, 2]));
-        monitor.quarantines.update(now, &on(0), |_| true);
-        monitor.quarantines.update(now, &Suspects::new(), |_| true);
-        peers.health.unfit = monitor.quarantines.conditions();
+        let log = LogId::Shard(ShardId(0), Incarnation(0));
+        for (limping, wait_ms, is_released) in [(2, 10, false), (1, 10, true), (2, 60, true)] {
+            let (now, mut monitor, mut peers) = (Moment::START, monitor(), led_by([1, 1, 2]));
+            monitor.quarantines.update(now, &on(0), |_| true);
+            monitor.quarantines.update(now, &Suspects::new(), |_| true);
+            peers.health.unfit = monitor.quarantines.conditions();
+            let ack_wait = Duration::from_millis(wait_ms);
+            let traffic = Traffic { rate: 1000, ack_wait, ..Traffic::default() };
+            peers.logs.get_mut(&log).unwrap().traffic = Some(traffic);
 
-        monitor.relieve_stand_in(now, &on(2), &peers);
-        assert_eq!(monitor.quarantines.conditions().len(), 1);
-        monitor.relieve_stand_in(now, &on(1), &peers);
-        assert!(monitor.quarantines.conditions().is_empty());
-        assert!(monitor.caution.confirm(now, &on(1), &peers.health.unfit, 1, |_| true).is_empty());
+            monitor.relieve_stand_in(now, log, BrokerId(0), &on(limping), &peers);
+            assert_eq!(monitor.quarantines.conditions().is_empty(), is_released);
+        }
     }
 }

@@ -173,8 +173,7 @@ impl View {
     }
 
     pub(crate) fn strain(&self, broker: BrokerId) -> Strain {
-        let led = self.logs.values().filter(|report| report.leader == Some(broker));
-        Strain::of(led.filter_map(|report| report.traffic.as_ref()))
+        Strain::of(&self.logs, broker)
     }
 
     pub(crate) fn reaches_catalog(&self, broker: BrokerId) -> bool {

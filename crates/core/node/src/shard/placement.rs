@@ -215,6 +215,11 @@ fn transfer_leadership_if_unfit(turn: &Turn, replica: &mut ShardReplica) {
         } else if let Some(voter) = ready_stand_in(turn, replica) {
             replica.raft.transfer_leadership(Some(voter), why);
         }
+    } else if turn.view.health.limps_in(replica.log(), turn.config.me) {
+        // Raft would choose a voter by itself, and might give it all three of their shards.
+        if let Some(preferred) = ready_preferred_leader(turn, replica) {
+            replica.raft.transfer_leadership(Some(preferred), TransferReason::Limping);
+        }
     } else if own.alone_lacks_catalog {
         transfer_to_better_connected(turn, &mut replica.raft);
     }

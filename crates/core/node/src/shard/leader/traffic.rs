@@ -2,11 +2,14 @@
 //!
 //! A batch costs one addition to its partition's count. The rest is done once in a window.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use weir_shard::Shard;
-use weir_types::{Moment, PartitionId};
+use weir_types::{BrokerId, LogId, Moment, PartitionId};
+
+use crate::LogReport;
 
 pub(crate) const WINDOW: Duration = Duration::from_secs(2);
 /// Every broker is told of this many, five times a second, at about seven bytes each.
@@ -42,8 +45,10 @@ pub(crate) enum Strain {
 }
 
 impl Strain {
-    /// The shards count by their bytes, so that one slow batch in an idle one counts for nothing.
-    pub fn of<'a>(shards: impl Iterator<Item = &'a Traffic> + Clone) -> Self {
+    /// The broker's shards count by their bytes, so that one slow batch in an idle one counts for nothing.
+    pub fn of(logs: &BTreeMap<LogId, LogReport>, broker: BrokerId) -> Self {
+        let led = logs.values().filter(|report| report.leader == Some(broker));
+        let shards = led.filter_map(|report| report.traffic.as_ref());
         let bytes: f64 = shards.clone().map(|it| it.rate as f64).sum();
         let waits: f64 = shards.map(|it| it.ack_wait.as_secs_f64() * it.rate as f64).sum();
         match waits / bytes.max(1.0) {

@@ -1,0 +1,48 @@
+//! The harm that one peer has done lately: it gathers in the ticks in which the peer is late, and
+//! leaks away in the others.
+//!
+//! A tick counts by the square of how far it is over the limit, since it is the long waits that set
+//! a p99. So a stall takes about as long as an election timeout, twice the limit takes a second, and
+//! a machine that is a little over now and then never has enough. The limit rises with the other
+//! brokers' delays, so on noisy machines it takes more.
+
+use std::time::Duration;
+
+/// In hundredths, as the rest are: a tick at twice the limit does 100.
+const ENOUGH: u64 = 2000;
+/// One hiccup is never enough.
+const MOST_IN_A_TICK: u64 = 400;
+const LEAK: u64 = 5;
+/// So many ticks on time wipe the slate. With a twentieth of its packets lost, a peer seldom has as many.
+const CLEARED_AFTER: u32 = 56;
+
+#[derive(Default)]
+pub(crate) struct Harm {
+    done: u64,
+    ticks_on_time: u32,
+    is_enough: bool,
+}
+
+impl Harm {
+    /// Call this or [`Self::on_time`] once in each tick.
+    pub fn late(&mut self, delay: Duration, limit: Duration) {
+        let percent_over = ((delay - limit).as_micros() * 100 / limit.as_micros().max(1)).min(1000);
+        let harm = MOST_IN_A_TICK.min(percent_over.pow(2) as u64 / 100);
+        self.done = ENOUGH.min(self.done + harm);
+        self.is_enough |= self.done == ENOUGH;
+        self.ticks_on_time = 0;
+    }
+
+    pub fn on_time(&mut self) {
+        self.done = self.done.saturating_sub(LEAK);
+        self.ticks_on_time += 1;
+        if self.ticks_on_time == CLEARED_AFTER {
+            *self = Self::default();
+        }
+    }
+
+    /// It stays so until the slate is wiped.
+    pub fn is_enough(&self) -> bool {
+        self.is_enough
+    }
+}
