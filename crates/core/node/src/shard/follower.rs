@@ -17,7 +17,7 @@ use crate::shard::reads::query::{Query, ReplicaTail, Source};
 use crate::shard::reads::{Reads, WORK_IN_A_TURN};
 use crate::shard::turn::Turn;
 
-/// A fetch that waits for its fetch tick anyway lets others share its request to the leader.
+/// A fetch whose tick is far enough off lets others share its request to the leader.
 const WAIT_FOR_OTHERS: Duration = Duration::from_millis(2);
 /// As long as it takes to give up on a leader. Sending readers away costs some of them seconds, so
 /// it is not worth doing for less.
@@ -30,6 +30,8 @@ pub(crate) struct ShardFollower {
     unasked: Vec<Ticket>,
     ask_at: Moment,
     asked: VecDeque<Asked>,
+    /// From asking to having applied that far, the last time.
+    round_took: Duration,
 }
 
 struct Asked {
@@ -46,6 +48,7 @@ impl ShardFollower {
             unasked: Vec::new(),
             ask_at: Moment::NEVER,
             asked: VecDeque::new(),
+            round_took: Duration::ZERO,
         }
     }
 
@@ -55,9 +58,10 @@ impl ShardFollower {
             return query.refuse(ticket, turn.out);
         }
         query.partitions().for_each(|partition| self.tail.note_fetch(now, partition));
-        self.ask_at = self.ask_at.min(if query.keeps_up() { now + WAIT_FOR_OTHERS } else { now });
+        let to_spare =
+            (self.reads.arrive(now, ticket, query) - now).saturating_sub(2 * self.round_took);
+        self.ask_at = self.ask_at.min(now + to_spare.min(WAIT_FOR_OTHERS));
         self.unasked.push(ticket);
-        self.reads.arrive(now, ticket, query);
     }
 
     /// Call before the replica is polled, which sends the request.
@@ -82,6 +86,7 @@ impl ShardFollower {
     ) {
         let (now, confirmed) = (turn.now, raft.confirmed_by_leader());
         while let Some(asked) = self.asked.pop_front_if(|asked| asked.round <= confirmed) {
+            self.round_took = now - asked.at;
             asked.tickets.into_iter().for_each(|ticket| self.reads.confirmed(now, ticket));
         }
         if now >= self.overdue_at() {

@@ -53,7 +53,8 @@ impl Reads {
         Self { reads, due, watchers, pace: FetchPace::new(pace) }
     }
 
-    pub fn arrive(&mut self, now: Moment, ticket: Ticket, query: Query) {
+    /// Returns when it will first be looked at, if it is confirmed by then.
+    pub fn arrive(&mut self, now: Moment, ticket: Ticket, query: Query) -> Moment {
         let paced_until = self.pace.next(query.tick(), now);
         let mut first_look = now;
         if query.keeps_up() {
@@ -72,6 +73,7 @@ impl Reads {
             is_watching: false,
         };
         assert!(self.reads.insert(ticket, read).is_none(), "a ticket is in use once at a time");
+        first_look
     }
 
     pub fn confirmed(&mut self, now: Moment, ticket: Ticket) {
