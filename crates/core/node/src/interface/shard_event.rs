@@ -21,8 +21,6 @@ pub enum ShardEvent {
     Read(Ticket, Query),
     /// The fetch is to be answered now, with whatever there is.
     EndWait(Ticket),
-    /// A part of a fetch that has been answered once, and so needs no confirmation.
-    ReadAgain(Ticket, Query),
     Group(Ticket, Box<GroupRequest>),
 
     // From the driver.

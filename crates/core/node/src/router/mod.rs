@@ -49,7 +49,6 @@ struct Open<T> {
 struct Part {
     shard: ShardId,
     places: Vec<usize>,
-    answered_at: Moment,
 }
 
 impl<T> Router<T> {
@@ -76,9 +75,7 @@ impl<T> Router<T> {
             Request::Group(shard, request) if catalog.shards().contains_key(&shard) => {
                 self.mail.push(ShardEvent::Group(ticket, Box::new(request)).to(shard));
             }
-            Request::Group(..) => {
-                self.take_reply(now, ticket, Reply::Group(Err(Refusal::NotLeader)))
-            }
+            Request::Group(..) => self.take_reply(ticket, Reply::Group(Err(Refusal::NotLeader))),
             Request::Catalog(command) => self.mail.push(Event::Command(ticket, command).into()),
             Request::ProducerId => self.mail.push(Event::ProducerId(ticket).into()),
         }
@@ -109,7 +106,7 @@ impl<T> Router<T> {
             self.finish_if_whole(now, key);
         }
         for (ticket, reply) in answers.replies {
-            self.take_reply(now, ticket, reply);
+            self.take_reply(ticket, reply);
             self.finish_if_whole(now, RouterId::key_and_part(ticket).0);
         }
     }
@@ -208,21 +205,14 @@ impl<T> Router<T> {
         (open.missing, open.parts) = (parts.len(), parts);
     }
 
-    fn take_reply(&mut self, now: Moment, ticket: Ticket, reply: Reply) {
+    fn take_reply(&mut self, ticket: Ticket, reply: Reply) {
         let (key, part) = RouterId::key_and_part(ticket);
         let open = &mut self.open[key];
         let is_first_of_split = open.split_fetch.is_some() && open.missing == open.parts.len();
-        let is_second_look = open.split_fetch.as_ref().is_some_and(|it| it.is_looking_again);
         open.missing -= 1;
         match (&mut open.reply, reply) {
-            (Some(Reply::Fetched(all)), Reply::Fetched(some)) if is_second_look => {
-                for (&place, second) in open.parts[part].places.iter().zip(some) {
-                    split_fetch::keep_the_later(&mut all[place], second);
-                }
-            }
             (Some(Reply::Fetched(all)), Reply::Fetched(some)) if open.split_fetch.is_some() => {
                 open.parts[part].scatter(some, all);
-                open.parts[part].answered_at = now;
             }
             (Some(Reply::Found(all)), Reply::Found(some)) => open.parts[part].scatter(some, all),
             (whole, reply) => *whole = Some(reply),
@@ -248,24 +238,8 @@ impl<T> Router<T> {
             return;
         }
         if let (Some(split), Some(Reply::Fetched(all))) = (&mut open.split_fetch, &mut open.reply) {
-            if !split.is_looking_again {
-                if split.needs_another_round(now, all) {
-                    return self.ask_each_shard(now, key);
-                }
-                split.is_looking_again = true;
-                for (number, part) in open.parts.iter().enumerate() {
-                    if now - part.answered_at >= *split_fetch::STALE_AFTER {
-                        let again = ShardEvent::ReadAgain(
-                            self.id.ticket(key, number),
-                            split.second_look(&part.places),
-                        );
-                        self.mail.push(again.to(part.shard));
-                        open.missing += 1;
-                    }
-                }
-                if open.missing > 0 {
-                    return;
-                }
+            if split.needs_another_round(now, all) {
+                return self.ask_each_shard(now, key);
             }
             split.keep_within_max_bytes(all);
         }
@@ -289,7 +263,7 @@ fn split(catalog: &Catalog, partitions: impl Iterator<Item = PartitionId>) -> Ve
         let Some(shard) = catalog.shard_of(partition) else { continue };
         match parts.iter_mut().rfind(|part| part.shard == shard) {
             Some(part) if part.places.len() < WORK_IN_A_TURN => part.places.push(place),
-            _ => parts.push(Part { shard, places: vec![place], answered_at: Moment::NEVER }),
+            _ => parts.push(Part { shard, places: vec![place] }),
         }
     }
     parts

@@ -8,8 +8,6 @@
 //!
 //! Invariant: the reply keeps to `min_bytes`, `max_bytes` and `max_wait` as one shard's would.
 
-use std::time::Duration;
-
 use weir_types::{Limit, Moment};
 
 use crate::shard::reads::fetch_pace::FetchTick;
@@ -25,13 +23,11 @@ pub(super) struct SplitFetch {
     began: Moment,
     /// What the last round found.
     bytes: usize,
-    /// Parts that were answered long before the last are being asked for what has come since.
-    pub is_looking_again: bool,
 }
 
 impl SplitFetch {
     pub fn new(now: Moment, whole: Fetch) -> Self {
-        Self { tick: FetchTick::of(&whole), whole, began: now, bytes: 0, is_looking_again: false }
+        Self { tick: FetchTick::of(&whole), whole, began: now, bytes: 0 }
     }
 
     /// For the shard that has the partitions at `places`, which is one of `shards`.
@@ -43,12 +39,6 @@ impl SplitFetch {
             max_wait: self.whole.max_wait.saturating_sub(now - self.began),
             ..self.whole
         };
-        Query::fetch(part, Some(self.tick))
-    }
-
-    pub fn second_look(&self, places: &[usize]) -> Query {
-        let partitions = places.iter().map(|&place| self.whole.partitions[place]).collect();
-        let part = Fetch { partitions, min_bytes: 0, max_wait: Duration::ZERO, ..self.whole };
         Query::fetch(part, Some(self.tick))
     }
 
@@ -90,27 +80,5 @@ fn size(result: &Result<Fetched, Refusal>) -> usize {
             slices.iter().map(|it| it.len()).sum()
         }
         _ => 0,
-    }
-}
-
-pub(super) static STALE_AFTER: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
-    let is_set = |name| std::env::var(name).is_ok();
-    Duration::from_micros(if is_set("AGAIN_1") {
-        1500
-    } else if is_set("AGAIN_5") {
-        5000
-    } else {
-        1 << 40
-    })
-});
-
-/// The second look was not confirmed, so it counts only if it sees further than the first (P6).
-pub(super) fn keep_the_later(
-    first: &mut Result<Fetched, Refusal>,
-    second: Result<Fetched, Refusal>,
-) {
-    if matches!((&*first, &second), (Ok(a), Ok(b)) if b.end > a.end) && size(&second) > size(first)
-    {
-        *first = second;
     }
 }

@@ -249,15 +249,6 @@ impl Machine for ShardMachine {
                 Some(replica) => replica.read(&mut self.around.turn(now), ticket, query),
                 None => query.refuse(ticket, &mut self.around.out),
             },
-            (ShardEvent::ReadAgain(ticket, query), replica) => {
-                match replica.as_mut().and_then(|it| it.reads()) {
-                    Some(reads) => {
-                        reads.arrive(now, ticket, query);
-                        reads.confirmed(now, ticket);
-                    }
-                    None => query.refuse(ticket, &mut self.around.out),
-                }
-            }
             (ShardEvent::EndWait(ticket), Some(replica)) => replica.end_wait(now, ticket),
             (ShardEvent::Group(ticket, request), _) => self.group(now, ticket, *request),
 

@@ -27,7 +27,6 @@ use crate::interface::outbox::ReplySlot;
 use crate::shard::commits::EndsRequest;
 use crate::shard::follower::ShardFollower;
 use crate::shard::leader::{Reader, ShardLeader};
-use crate::shard::reads::Reads;
 use crate::shard::reads::query::Query;
 use crate::shard::turn::Turn;
 use crate::{Holding, LogReport, NodeConfig, Refusal, Reply};
@@ -107,12 +106,11 @@ impl ShardReplica {
     }
 
     pub fn end_wait(&mut self, now: Moment, ticket: Ticket) {
-        self.reads().into_iter().for_each(|reads| reads.end_wait(now, ticket));
-    }
-
-    pub fn reads(&mut self) -> Option<&mut Reads> {
-        let leaders = self.leader.as_mut().map(|leader| &mut leader.reads);
-        leaders.or(self.follower.as_mut().map(|follower| &mut follower.reads))
+        if let Some(leader) = &mut self.leader {
+            leader.reads.end_wait(now, ticket);
+        } else if let Some(follower) = &mut self.follower {
+            follower.reads.end_wait(now, ticket);
+        }
     }
 
     pub fn group(&mut self, turn: &mut Turn, ticket: Ticket, request: GroupRequest) {
