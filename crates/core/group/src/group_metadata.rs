@@ -11,8 +11,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_types::format;
 
+use crate::classic::subscription;
 use crate::topic_id_fence::TopicIdFence;
-use crate::{GroupGeneration, Protocol, subscription};
+use crate::{GroupGeneration, Protocol};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct GroupMetadata {
@@ -104,8 +105,8 @@ pub(crate) mod tests {
 
     use super::*;
     use crate::Groups;
+    use crate::classic::ClassicGroup;
     use crate::groups::Group;
-    use crate::membership::GroupMembership;
 
     pub fn group_metadata() -> Arc<GroupMetadata> {
         let profile = Profile {
@@ -143,7 +144,7 @@ pub(crate) mod tests {
     fn a_new_coordinator_copies_no_profile() {
         let group_metadata = group_metadata();
         let membership =
-            GroupMembership::new("billing".into(), "".into(), &group_metadata, Moment::START);
+            ClassicGroup::new("billing".into(), "".into(), &group_metadata, Moment::START);
         assert!(Arc::ptr_eq(&membership.members["m"].profile, &group_metadata.members["m"]));
     }
 }

@@ -6,11 +6,10 @@ use std::ops::Bound;
 use bytes::Bytes;
 use weir_types::PartitionId;
 
+use crate::classic::{ClassicGroup, subscription};
 use crate::live::LiveGroups;
-use crate::membership::GroupMembership;
 use crate::{
-    Committed, DescribedMember, Description, GroupListing, GroupRefusal, GroupState, Groups,
-    limits, subscription,
+    Committed, DescribedMember, Description, GroupListing, GroupRefusal, GroupState, Groups, limits,
 };
 
 pub(crate) fn offsets(
@@ -44,7 +43,7 @@ pub(crate) fn list(groups: &Groups, live: &LiveGroups, after: Option<&str>) -> V
     first.map(|name| listing(groups, name, live.get(name))).collect()
 }
 
-fn listing(groups: &Groups, group: &str, live: Option<&GroupMembership>) -> GroupListing {
+fn listing(groups: &Groups, group: &str, live: Option<&ClassicGroup>) -> GroupListing {
     let (state, protocol_type) = match (live, groups.group_metadata(group)) {
         (Some(live), _) => (live.state(), live.agreement.protocol_type.clone()),
         (None, Some(group_metadata)) => {
@@ -58,7 +57,7 @@ fn listing(groups: &Groups, group: &str, live: Option<&GroupMembership>) -> Grou
 pub(crate) fn description(
     groups: &Groups,
     group: &str,
-    live: Option<&GroupMembership>,
+    live: Option<&ClassicGroup>,
 ) -> Description {
     let GroupListing { state, protocol_type, .. } = listing(groups, group, live);
     let protocol =
@@ -81,7 +80,7 @@ pub(crate) fn description(
 
 /// Those of the topics that a member subscribes to. One that cannot be understood might read any.
 pub(crate) fn subscribed<'a>(
-    live: Option<&GroupMembership>,
+    live: Option<&ClassicGroup>,
     among: &BTreeSet<&'a [u8]>,
 ) -> Result<BTreeSet<&'a [u8]>, GroupRefusal> {
     let mut topics = BTreeSet::new();

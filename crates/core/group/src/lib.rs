@@ -15,6 +15,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod change;
+mod classic;
 mod commit;
 mod coordinator;
 mod expiry;
@@ -24,9 +25,6 @@ mod groups;
 mod inspection;
 pub mod limits;
 mod live;
-mod member;
-mod member_id;
-mod membership;
 mod metadata_pace;
 mod outbox;
 mod queue;
@@ -34,7 +32,6 @@ mod reply;
 mod request;
 mod shares;
 mod split;
-mod subscription;
 mod topic_id_fence;
 
 pub use change::{ChangeCount, ChangeId, Charge, GroupChange, GroupOutcome};

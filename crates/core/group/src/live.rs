@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use weir_types::{Moment, Ticket};
 
+use crate::classic::ClassicGroup;
 use crate::limits;
-use crate::membership::GroupMembership;
 use crate::shares::Shares;
 
 #[derive(Default)]
@@ -22,18 +22,18 @@ pub(crate) struct LiveGroups {
 
 /// A group, and what `timers` and `weights` hold for it.
 struct Live {
-    membership: GroupMembership,
+    membership: ClassicGroup,
     wake: Moment,
     weight: usize,
 }
 
 impl LiveGroups {
-    pub fn get(&self, name: &str) -> Option<&GroupMembership> {
+    pub fn get(&self, name: &str) -> Option<&ClassicGroup> {
         self.groups.get(name).map(|live| &live.membership)
     }
 
     /// Only for what neither changes its weight nor needs an earlier timer.
-    pub fn get_mut(&mut self, name: &str) -> Option<&mut GroupMembership> {
+    pub fn get_mut(&mut self, name: &str) -> Option<&mut ClassicGroup> {
         self.groups.get_mut(name).map(|live| &mut live.membership)
     }
 
@@ -49,7 +49,7 @@ impl LiveGroups {
     }
 
     /// The most that a group which has been taken out may weigh.
-    pub fn room_for(&self, membership: &GroupMembership) -> usize {
+    pub fn room_for(&self, membership: &ClassicGroup) -> usize {
         self.weights.room(&membership.owner, limits::LIVE_BYTES).min(limits::GROUP_METADATA_BYTES)
     }
 
@@ -60,7 +60,7 @@ impl LiveGroups {
         self.weights.users().map(percent).max_by_key(|&(_, percent)| percent)
     }
 
-    pub fn take(&mut self, name: &str) -> Option<GroupMembership> {
+    pub fn take(&mut self, name: &str) -> Option<ClassicGroup> {
         let (name, live) = self.groups.remove_entry(name)?;
         self.timers.remove(&(live.wake, name));
         self.weights.replace(&live.membership.owner, live.weight, 0);
@@ -68,7 +68,7 @@ impl LiveGroups {
     }
 
     /// Keeps it, unless it holds nothing that the log does not.
-    pub fn put(&mut self, membership: GroupMembership) {
+    pub fn put(&mut self, membership: ClassicGroup) {
         if membership.is_spent() {
             return;
         }

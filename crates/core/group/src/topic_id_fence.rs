@@ -8,7 +8,7 @@
 
 use weir_types::{Offset, PartitionId, TopicId};
 
-use crate::subscription;
+use crate::classic::subscription;
 
 /// The topics, as this broker's catalog has them. If that lags, fewer are within a fence.
 pub trait KnownTopics {

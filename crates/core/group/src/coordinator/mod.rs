@@ -7,11 +7,11 @@ use std::ops::Bound;
 
 use weir_types::{Moment, PartitionId, Term, Ticket};
 
+use crate::classic::ClassicGroup;
+use crate::classic::member_id::MemberIds;
 use crate::commit::Screened;
 use crate::expiry::Expiry;
 use crate::live::LiveGroups;
-use crate::member_id::MemberIds;
-use crate::membership::GroupMembership;
 use crate::outbox::{Awaited, Outbox};
 use crate::queue::Queue;
 use crate::topic_id_fence::TopicIdFence;
@@ -379,15 +379,13 @@ impl Coordinator {
         groups: &Groups,
         name: &str,
         founder: &str,
-        event: impl FnOnce(&mut GroupMembership, &mut Self) -> T,
+        event: impl FnOnce(&mut ClassicGroup, &mut Self) -> T,
     ) -> T {
         let mut membership = self.live.take(name).unwrap_or_else(|| match groups.get(name) {
             Some(group) => {
-                GroupMembership::new(name.into(), group.owner.clone(), group.group_metadata(), now)
+                ClassicGroup::new(name.into(), group.owner.clone(), group.group_metadata(), now)
             }
-            None => {
-                GroupMembership::new(name.into(), founder.into(), &GroupMetadata::default(), now)
-            }
+            None => ClassicGroup::new(name.into(), founder.into(), &GroupMetadata::default(), now),
         });
         let result = event(&mut membership, self);
         membership.advance(now, &mut self.outbox);

@@ -12,19 +12,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_types::{Moment, Ticket};
 
-use super::{GroupMembership, Phase, Save};
-use crate::member::Member;
+use super::member::Member;
+use super::{ClassicGroup, Phase, Save, subscription};
 use crate::outbox::{Awaited, Outbox};
 use crate::topic_id_fence::TopicIdFence;
 use crate::{
     ChangeId, GroupChange, GroupGeneration, GroupMetadata, GroupOutcome, GroupRefusal, GroupReply,
-    Joined, JoinedMember, KnownTopics, SyncGroup, Synced, limits, subscription,
+    Joined, JoinedMember, KnownTopics, SyncGroup, Synced, limits,
 };
 
 /// Metadata that outweighs what its members have sent by no more than this is saved at once.
 const UNPACED_BYTES: usize = 4 << 10;
 
-impl GroupMembership {
+impl ClassicGroup {
     /// The group may weigh `room` bytes. Unless it is refused, the ticket is held.
     pub fn sync(
         &mut self,

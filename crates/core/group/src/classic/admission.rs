@@ -6,15 +6,15 @@ use std::collections::BTreeSet;
 
 use weir_types::{Moment, Ticket};
 
-use super::{GroupMembership, Phase};
+use super::member::Member;
+use super::member_id::MemberIds;
+use super::{ClassicGroup, Phase, subscription};
 use crate::group_metadata::Profile;
-use crate::member::Member;
-use crate::member_id::MemberIds;
 use crate::outbox::Outbox;
 use crate::topic_id_fence::TopicIdFence;
-use crate::{GroupRefusal, GroupReply, Join, Joined, limits, subscription};
+use crate::{GroupRefusal, GroupReply, Join, Joined, limits};
 
-impl GroupMembership {
+impl ClassicGroup {
     /// The group may weigh `room` bytes. Unless it is refused, the ticket is answered or held.
     pub fn join(
         &mut self,

@@ -12,23 +12,26 @@
 //! Invariant: a request counts only if it names a current member and the current generation.
 
 mod admission;
+mod member;
+pub(crate) mod member_id;
 mod rebalance;
+pub(crate) mod subscription;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use weir_types::{Moment, Ticket};
 
+use self::member::Member;
+use self::member_id::birth;
 use crate::group_metadata::Agreement;
-use crate::member::Member;
-use crate::member_id::birth;
 use crate::outbox::Outbox;
 use crate::topic_id_fence::TopicIdFence;
 use crate::{
     Caller, ChangeId, GroupMetadata, GroupRefusal, GroupReply, GroupState, Leaver, limits,
 };
 
-pub(crate) struct GroupMembership {
+pub(crate) struct ClassicGroup {
     pub name: Arc<str>,
     /// The user whose share its members take.
     pub owner: Arc<str>,
@@ -73,7 +76,7 @@ enum Save {
     RetryAt(Moment),
 }
 
-impl GroupMembership {
+impl ClassicGroup {
     /// Every member in the metadata gets a whole session in which to find this coordinator.
     pub fn new(
         name: Arc<str>,
