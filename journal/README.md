@@ -70,6 +70,7 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [Groups](groups.md): what goes through the log.
 - [Commits beyond the end](commits-beyond-the-end.md): asking another shard's leader, cheaply, and never refusing a true offset.
 - [KafkaJS seeks by committing](kafkajs-seeks.md): how to turn a silent skip into an error, and stop nobody else.
+- [KIP-848's consumer groups](consumer-group-protocol.md): one member to an entry, targets that are not stored, and where assignors and patterns run.
 - [Expiring groups](expiring-groups.md): what may go unasked, a clock in the log, and room for each user.
 - [Groups on added shards](groups-on-added-shards.md): new groups spread, and none moves.
 - [What a group's request may cost](costly-group-requests.md): bounds, and turns for the requests that walk a group.

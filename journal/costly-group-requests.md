@@ -50,4 +50,14 @@ An answer that has no room is dropped for a retriable error. One that waited wou
 For rosters we first meant to log only what had changed. But a change needs a base that the log is sure to have, and an attacker can have each roster refused, or keep one in flight, so that the
 next goes whole (reasoned). Waiting needs no base, and it also helps honest groups: static members that restart together now share a roster. An ordinary rebalance never waits, since every member sends its part.
 
-**Still large.** The first commit after a cut copies its group, which for 200,000 offsets should take about as long as that read. A new coordinator loads all rosters in one step.
+## The longest steps
+
+Two steps were known to be long: the first commit after a cut copied its group, and a new coordinator loaded all groups at once. Timing every step at the largest sizes found more.
+
+| step | cure |
+|---|---|
+| a cut, and the first commit after it | Groups and offsets are in persistent maps (`imbl`), which copy only the nodes on the way. |
+| a new coordinator | It loads a group at its first request, or when the queue has time to spare. A large one that steps down is dropped by a job. |
+| deleting a topic, which walked every group on every replica | Once groups weigh 256 KiB, an entry tells the replicas to keep such offsets. The leader then proposes their deletion, 4,096 at a time. |
+| the search for expired offsets, which took a group at a time | It can stop within a group. |
+| saving a classic group | Its metadata is no longer encoded again at apply, since checkpoints are now encoded by a job. Its members may offer 8,192 protocols together, not 65,536. |

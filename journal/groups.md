@@ -40,7 +40,7 @@ a like shard with a 10.6 MB checkpoint (busy machine, median of 15) that took th
 to 7-9 ms. The price is a second copy of each roster, which the weight does not count. Sharing profiles
 with the roster did little for a new coordinator (40 ms to 38); no longer building a reply for members
 that wait for none brought it to 21-26 ms. Encoding on another thread would remove the rest of the
-pause, but makes a range's checkpoint something to wait for; it was not built.
+pause, but makes a range's checkpoint something to wait for; it was not built. (It has been since, and the second copy is gone.)
 
 The second row is close to the 32 MiB at which a
 shard takes no new groups. Groups are never dropped by age, even ones with no offsets: an operator deletes them.

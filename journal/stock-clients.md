@@ -135,7 +135,7 @@ Only accepting the batch would cure it. Reasoned about and not built: the leader
 begin there. That gives up I2 on those topics, for good. The failure is loud and loses nothing that was acknowledged, so the README tells of it instead.
 
 The same round found that librdkafka, told to use KIP-848's protocol, waits without a word if the broker does not advertise it. Weir now
-advertises that one request and refuses it, and the consumer reports a fatal error at once.
+advertises that one request and refuses it, and the consumer reports a fatal error at once. ([It has since been built.](consumer-group-protocol.md))
 
 ## A KafkaJS group that retention had overtaken never read again
 
@@ -154,3 +154,14 @@ The first two were only reasoned about. KafkaJS's other rewinds are commits too,
 
 kafka-go's `DialLeader` writes as soon as Metadata names a leader, and does not retry. In 14 tries of 100 that leader had not yet heard of the topic,
 for up to 4 ms. Metadata now waits 25 ms after it has created one, and none of 100 failed.
+
+## Errors that name what is left out
+
+We tried each client's calls for transactions, share groups, quotas, reassignments, elections and old message formats. Most clients look a request up in ApiVersions, and
+name one that is missing. kafka-go sends it all the same and got `EOF`. sarama says only that some version is not supported. librdkafka's share consumer waited in silence.
+A client that is set to Kafka 0.10 looks nothing up.
+
+So four requests are advertised only to be refused with a message, and the old versions of Produce, Fetch and ListOffsets get UNSUPPORTED_FOR_MESSAGE_FORMAT, written by hand.
+Our first refusal of a reassignment had only a code for the whole, which Java reported as "the server returned too less results". It wants one for each partition.
+
+sarama's calls about features, producers and transactions' state still end in its own "the version of API is not supported", at once.

@@ -123,6 +123,26 @@ def many_groups(connect, stop, group, topic):
     return repeat(connect, stop, (groups.commit(it, topic, [(0, 0, "m" * 4096)]) for it in names))
 
 
+def costly_patterns(connect, stop, group, _):
+    """Each takes as long to compile as is allowed, or longer."""
+    patterns = [".*a.{13}", ".*a.{30}", "((a{999}){999}){999}", "(.?){999}(.*[a-m].{9}){99}", "(" * 60_000]
+    return repeat(connect, stop, itertools.cycle(groups.consumer_heartbeat(group, "m", pattern=it) for it in patterns))
+
+
+def heavy_subscriptions(connect, stop, group, topic):
+    """Joins with 1 MB of names, has them saved again by heartbeats of 50 bytes, and describes them."""
+    join = groups.consumer_heartbeat(group, "m", topics=[topic] * 60_000)
+    heavy = groups.consumer_heartbeat(group, "m", topics=[f"{topic}-{number:090}" for number in range(10_000)])
+    small = [groups.consumer_heartbeat(group, "m", epoch, rack=rack) for epoch in range(1, 20) for rack in "ab"]
+    return repeat(connect, stop, itertools.cycle([join, heavy, *small, groups.describe_consumers(group)]))
+
+
+def restless_consumers(connect, stop, group, topic):
+    """Fills a consumer group, and then has its members join again and again, each time for new targets."""
+    members = itertools.cycle(range(5000))
+    return repeat(connect, stop, (groups.consumer_heartbeat(group, str(it), topics=[topic]) for it in members))
+
+
 ATTACKS = {
     attack.__name__: attack
     for attack in [
@@ -135,5 +155,8 @@ ATTACKS = {
         many_commits_at_once,
         long_lists_of_groups,
         many_groups,
+        costly_patterns,
+        heavy_subscriptions,
+        restless_consumers,
     ]
 }

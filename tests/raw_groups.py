@@ -9,6 +9,7 @@ from raw_kafka import sized, string
 
 COMMIT, FETCH_OFFSETS, FIND_COORDINATOR, JOIN, LEAVE, SYNC = 8, 9, 10, 11, 13, 14
 DESCRIBE, LIST, DELETE, DELETE_OFFSETS = 15, 16, 42, 47
+CONSUMER_HEARTBEAT, DESCRIBE_CONSUMERS = 68, 69
 OFFSET_OUT_OF_RANGE, LOAD_IN_PROGRESS, GROUP_MAX_SIZE_REACHED = 1, 14, 81
 RETRIABLE = {LOAD_IN_PROGRESS, 15, 16}
 SESSION_MS, REBALANCE_MS = 30_000, 1000
@@ -20,8 +21,9 @@ def array(items):
     return struct.pack(">i", len(items)) + b"".join(items)
 
 
-def compact(data):
-    size, prefix = len(data) + 1, b""
+def compact(data, count=None):
+    """A string, or with a `count` an array, at a flexible version."""
+    size, prefix = (len(data) if count is None else count) + 1, b""
     while size > 0x7F:
         size, prefix = size >> 7, prefix + bytes([size & 0x7F | 0x80])
     return prefix + bytes([size]) + data
@@ -54,6 +56,22 @@ def flexible_join(group, member, instance=None, protocol_type="raw"):
     body += compact(member.encode()) + (compact(instance.encode()) if instance else b"\0")
     body += compact(protocol_type.encode()) + b"\2" + compact(b"range") + compact(b"") + b"\0\0"
     return kafka.frame(JOIN, 6, body)
+
+
+def consumer_heartbeat(group, member, epoch=0, topics=None, pattern=None, rack=None):
+    """KIP-848's, at v1."""
+
+    def optional(text):
+        return b"\0" if text is None else compact(text.encode())
+
+    body = b"\0" + optional(group) + optional(member) + struct.pack(">i", epoch) + b"\0" + optional(rack)
+    body += struct.pack(">i", REBALANCE_MS)
+    body += b"\0" if topics is None else compact(b"".join(map(optional, topics)), len(topics))
+    return kafka.frame(CONSUMER_HEARTBEAT, 1, body + optional(pattern) + b"\0\0\0")
+
+
+def describe_consumers(group):
+    return kafka.frame(DESCRIBE_CONSUMERS, 0, b"\0" + compact(compact(group.encode()), 1) + b"\0\0")
 
 
 def joined(answer):

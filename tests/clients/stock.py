@@ -24,7 +24,7 @@ SMALL_JVM = "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xmx512m"
 class Client:
     name: str
     command: list
-    # Of: admin, transactions, cooperative, static, timestamps (it takes them from its caller),
+    # Of: admin, cooperative, static, timestamps (it takes them from its caller),
     # patience (on default settings it retries for as long as a leader change may take),
     # idempotence (its program turns that on if asked),
     # replay (a member of a group can seek), racks (its program takes one), and
@@ -49,12 +49,12 @@ JAVA = ["sh", "-c", f'exec java {SMALL_JVM} -cp "$1:$("$0" classpath)" JavaClien
 CLIENTS = [
     JAVA_CLIENT := Client("java", [*JAVA, ROOT / "scripts/kafka", BUILT], idempotent=True),
     LIBRDKAFKA := Client("confluent-kafka", python("with_confluent_kafka.py")),
-    Client("kcat", python("with_kcat.py"), lacks="admin transactions timestamps replay idempotence racks"),
+    Client("kcat", python("with_kcat.py"), lacks="admin timestamps replay idempotence racks"),
     Client("kafka-python", python("with_kafka_python.py"), lacks="racks", idempotent=True),
     Client("aiokafka", python("with_aiokafka.py"), lacks="cooperative racks"),
     Client("franz-go", go("franz-go"), lacks="recreated_topics", idempotent=True),
     SARAMA := Client("sarama", go("sarama"), lacks="replay patience"),
-    Client("kafka-go", go("kafka-go"), lacks="transactions cooperative static patience replay idempotence racks"),
+    Client("kafka-go", go("kafka-go"), lacks="cooperative static patience replay idempotence racks"),
     KAFKAJS := Client(
         "kafkajs",
         ["node", PROGRAMS / "node/with_kafkajs.js"],
@@ -62,6 +62,11 @@ CLIENTS = [
         codecs=("gzip",),
     ),
 ]
+
+
+# Those that speak KIP-848's protocol, which the assignors "uniform" and "range" ask for.
+NEW_PROTOCOL_CLIENTS = [client for client in CLIENTS if client.name in ("java", "confluent-kafka", "franz-go")]
+each_new_protocol_client = pytest.mark.parametrize("client", NEW_PROTOCOL_CLIENTS, ids=lambda client: client.name)
 
 
 def each_client(able_to=""):

@@ -1,7 +1,7 @@
-"""Libraries manage topics, and are told at once of what Weir will not do."""
+"""Libraries manage topics, and are told at once of the settings that Weir will not honour."""
 
 import pytest
-from confluent_kafka import Consumer, KafkaError, KafkaException, Producer
+from confluent_kafka import KafkaError, KafkaException, Producer
 from confluent_kafka.admin import ConfigResource, NewTopic
 
 import raw_kafka
@@ -38,26 +38,6 @@ def test_a_topic_that_one_request_describes_twice_is_not_created(absent_topic):
 
 def test_a_development_cluster_creates_a_topic_on_first_use(absent_topic):
     assert absent_topic.produce(LIBRDKAFKA)
-
-
-@pytest.mark.weir_only
-@each_client(able_to="transactions")
-def test_a_transaction_is_refused_and_not_left_to_time_out(topic, client, tmp_path):
-    with open(tmp_path / "said", "w") as said:
-        assert topic.start(client, "transact", stderr=said).exit_code() != 0
-    # Lines of a stack trace are indented, and name transactions whatever the error was.
-    lines = (tmp_path / "said").read_text().lower().splitlines()
-    print(said := "\n".join(line for line in lines if not line.startswith((" ", "\t"))))
-    assert "transaction" in said
-    assert "timeout" not in said and "timed out" not in said
-
-
-@pytest.mark.weir_only
-def test_the_new_group_protocol_is_refused_and_not_left_to_wait(topic):
-    consumer = Consumer(topic.observer.settings | {"group.id": topic.group, "group.protocol": "consumer"})
-    consumer.subscribe([topic.name])
-    (said,) = wait_until(lambda: consumer.consume(timeout=0.1), "the consumer to be told")
-    assert "version not supported" in said.error().str()
 
 
 @pytest.mark.weir_only

@@ -75,8 +75,12 @@ def test_a_cooperative_rebalance_revokes_only_what_moves(topic, client):
 
 @each_client(able_to="static")
 def test_a_static_member_returns_without_disturbing_the_others(topic, client):
+    check_a_static_member_returns(topic, client, "eager")
+
+
+def check_a_static_member_returns(topic, client, assignor):
     def start(instance):
-        return topic.start(client, "consume", assignor="eager", instance=instance)
+        return topic.start(client, "consume", assignor=assignor, instance=instance)
 
     steady = start("steady")
     topic.wait_for_members(1)

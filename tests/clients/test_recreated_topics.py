@@ -49,11 +49,15 @@ def test_a_cooperative_member_reads_all_of_a_topic_that_took_the_place_of_its_ow
 
 @each_client()
 def test_a_last_commit_does_not_give_a_recreated_topic_the_old_offsets(topic, client):
-    consumer, _ = outlive_a_topic(topic, client, "eager", count=20)
+    check_a_last_commit(topic, client, "eager")
+
+
+def check_a_last_commit(topic, client, assignor):
+    consumer, _ = outlive_a_topic(topic, client, assignor, count=20)
     # It may complain that its last commit was refused.
     consumer.exit_code()
     read = {event["key"] for event in consumer.heard if event["event"] == "record"}
 
     unread = {record for record in topic.produce(LIBRDKAFKA, count=400) if record.key not in read}
-    successor = topic.start(client, "consume")
+    successor = topic.start(client, "consume", assignor=assignor)
     wait_until(lambda: unread <= set(records_of(successor)), "every record of the new topic")

@@ -102,11 +102,14 @@ def test_tools_are_told_why_a_deadline_for_compaction_and_transactions_are_refus
     assert "Weir does not support transactions" in tool(topic, line, succeeds=False)
 
 
-def test_consumer_groups_lists_describes_with_lag_and_deletes(topic):
+@pytest.mark.parametrize("assignor, kind", [(None, "Classic"), ("uniform", "Consumer")])
+def test_consumer_groups_lists_describes_with_lag_and_deletes(topic, assignor, kind):
     read = topic.produce(LIBRDKAFKA)
-    member = topic.start(LIBRDKAFKA, "consume")
+    member = topic.start(LIBRDKAFKA, "consume", assignor=assignor)
     topic.wait_committed(read)
-    assert re.search(rf"{topic.group}\s+Stable", tool(topic, "consumer-groups --list --state"))
+    assert re.search(rf"{topic.group}\s+{kind}\s+Stable", tool(topic, f"consumer-groups --list --state --type {kind}"))
+    in_use = tool(topic, "consumer-groups --delete-offsets --group GROUP --topic TOPIC", succeeds=None)
+    assert "actively subscribed" in in_use
     members = tool(topic, "consumer-groups --describe --group GROUP --members")
     assert re.search(rf"/127.0.0.1\s+rdkafka\s+{PARTITIONS}", members)
     assert "not empty" in tool(topic, "consumer-groups --delete --group GROUP", succeeds=None)

@@ -32,6 +32,7 @@ mod disaster;
 mod format;
 mod group_splits;
 mod history_commands;
+mod known_topics;
 mod moves;
 mod numbering;
 mod placement;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use weir_types::{PartitionId, ShardId};
 
-use crate::{Committed, GroupMetadata, GroupRefusal, Split};
+use crate::{Committed, ConsumersChange, GroupMetadata, GroupRefusal, Split};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum GroupChange {
@@ -19,6 +19,11 @@ pub enum GroupChange {
         group: String,
         charge: Charge,
         group_metadata: Arc<GroupMetadata>,
+    },
+    Consumers {
+        group: String,
+        charge: Charge,
+        change: ConsumersChange,
     },
     Delete {
         group: String,
@@ -42,6 +47,9 @@ pub enum GroupChange {
     },
     /// The catalog has this split from a log that was lost before the split was sealed.
     AdoptSplit(Split),
+    /// The groups have grown too large to lose a deleted topic's offsets in one step. From here on
+    /// the leader proposes that, a few at a time.
+    KeepDeletedTopics,
 }
 
 /// Who pays for a change that may take room, and how much there is. The leader puts the limit in

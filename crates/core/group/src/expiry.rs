@@ -1,20 +1,21 @@
-//! Finds the offsets of idle groups that may be dropped, a few groups at a time.
+//! Finds the offsets of idle groups and of deleted topics that may be dropped, a few at a time.
 //!
 //! A group is idle if it has no members, and nobody has committed to it since the pass before.
 //!
 //! Invariant (I1, P7): this only proposes. The entry names what goes, and does nothing if the group
 //! was used between the look and the entry.
 
+use std::ops::Bound;
 use std::time::Duration;
 
 use weir_types::{Moment, PartitionId};
 
-use crate::groups::Group;
 use crate::outbox::{Awaited, Outbox};
-use crate::{ChangeCount, ChangeId, Committed, GroupChange, Groups, KnownTopics, limits};
+use crate::stored_group::Group;
+use crate::{ChangeCount, ChangeId, GroupChange, Groups, KnownTopics, limits};
 
-/// A step ends with the group that brings it to this many offsets, counting 64 for each group.
-const OFFSETS_IN_A_STEP: usize = 4096;
+/// A step ends once it has looked at this many offsets, counting 64 for each group.
+const OFFSETS_IN_A_STEP: usize = limits::PARTITIONS_AT_ONCE;
 const BETWEEN_STEPS: Duration = Duration::from_millis(10);
 /// A change of leader forgets the time since the last tick.
 const LONGEST_TICK: Duration = Duration::from_secs(600);
@@ -25,14 +26,16 @@ pub struct ExpiryRules {
     pub interval: Duration,
     /// A group that has been idle this long goes, whatever its offsets are.
     pub retention: Option<Duration>,
+    /// A member of a consumer group that is silent for this long is put out.
+    pub session_timeout: Duration,
 }
 
 pub(crate) struct Expiry {
     rules: ExpiryRules,
     /// Groups that have changed since the last pass ended are not idle.
     idle_as_of: ChangeCount,
-    /// The last group that this pass has looked at.
-    cursor: Option<String>,
+    /// Where this pass goes on: a group, and an offset of that.
+    cursor: (String, PartitionId),
     step_at: Moment,
     /// `NEVER` while a tick is in the log, so that no stretch of time is counted twice.
     tick_at: Moment,
@@ -41,7 +44,11 @@ pub(crate) struct Expiry {
 
 impl Default for ExpiryRules {
     fn default() -> Self {
-        Self { interval: Duration::from_secs(10), retention: None }
+        Self {
+            interval: Duration::from_secs(10),
+            retention: None,
+            session_timeout: Duration::from_secs(45),
+        }
     }
 }
 
@@ -66,7 +73,14 @@ impl ExpiryRules {
 impl Expiry {
     pub fn new(rules: ExpiryRules, groups: &Groups, now: Moment) -> Self {
         let (step_at, tick_at) = (now + rules.interval, rules.tick_after(now));
-        Self { rules, idle_as_of: groups.changes(), cursor: None, step_at, tick_at, tick: None }
+        Self {
+            rules,
+            idle_as_of: groups.changes(),
+            cursor: Default::default(),
+            step_at,
+            tick_at,
+            tick: None,
+        }
     }
 
     pub fn next_wake(&self) -> Moment {
@@ -88,16 +102,23 @@ impl Expiry {
         if now < self.step_at {
             return;
         }
-        let mut offsets = 0;
-        for (name, group) in groups.after(self.cursor.take().as_deref()) {
-            offsets += 64;
-            if group.last_change <= self.idle_as_of && !is_live(name) {
-                offsets += group.offsets.len();
-                self.look_at(name, group, groups, topics, out);
-            }
+        let ((first, mut from), mut offsets) = (std::mem::take(&mut self.cursor), 0);
+        for (name, group) in groups.from(Bound::Included(&first)) {
             if offsets >= OFFSETS_IN_A_STEP {
-                (self.cursor, self.step_at) = (Some(name.to_owned()), now + BETWEEN_STEPS);
-                return;
+                return self.pause(now, name, PartitionId::default());
+            }
+            offsets += 64;
+            from = if name == first { from } else { PartitionId::default() };
+            let is_idle =
+                group.last_change <= self.idle_as_of && group.member_count() == 0 && !is_live(name);
+            if is_idle && self.rules.is_past_retention(groups, group) {
+                offsets += group.offsets.len();
+                expire(name, group, None, out);
+            } else if is_idle || groups.keeps_deleted_topics {
+                match self.look_at(name, group, is_idle, from, topics, out) {
+                    (_, Some(next)) => return self.pause(now, name, next),
+                    (looked_at, None) => offsets += looked_at,
+                }
             }
         }
         (self.idle_as_of, self.step_at) = (groups.changes(), now + self.rules.interval);
@@ -110,6 +131,10 @@ impl Expiry {
         }
     }
 
+    fn pause(&mut self, now: Moment, group: &str, partition: PartitionId) {
+        (self.cursor, self.step_at) = ((group.to_owned(), partition), now + BETWEEN_STEPS);
+    }
+
     fn tick(&mut self, now: Moment, groups: &Groups, out: &mut Outbox) {
         self.tick_at = self.rules.tick_after(now);
         // A shard with no groups stays idle, and so seals nothing.
@@ -119,31 +144,39 @@ impl Expiry {
         }
     }
 
+    /// Returns how many offsets it has looked at, and the next one if the group has more.
     fn look_at(
         &self,
         name: &str,
         group: &Group,
-        groups: &Groups,
+        is_idle: bool,
+        from: PartitionId,
         topics: &dyn KnownTopics,
         out: &mut Outbox,
-    ) {
-        assert!(
-            group.group_metadata().members.is_empty(),
-            "group {name} has members, but is not live"
-        );
-        let partitions = if self.rules.is_past_retention(groups, group) {
-            None
-        } else {
-            // A consumer could not resume from such an offset. With it or without, it starts over.
-            let is_below_start = |(partition, committed): (&PartitionId, &Committed)| {
-                (committed.offset < topics.start(*partition)?).then_some(*partition)
-            };
-            let below = group.offsets.iter().filter_map(is_below_start);
-            Some(Vec::from_iter(below.take(limits::PARTITIONS_AT_ONCE)))
-        };
-        if partitions.as_ref().is_none_or(|partitions| !partitions.is_empty()) {
-            let (group, as_of) = (name.to_owned(), group.last_change);
-            out.propose(GroupChange::Expire { group, as_of, partitions }, Awaited::Nobody);
+    ) -> (usize, Option<PartitionId>) {
+        let (mut offsets, mut looked_at) = (group.offsets.range(from..), 0);
+        let (mut deleted, mut below_start) = (Vec::new(), Vec::new());
+        for (&partition, committed) in offsets.by_ref().take(OFFSETS_IN_A_STEP) {
+            looked_at += 1;
+            if topics.is_deleted(partition.topic) {
+                deleted.push(partition);
+            } else if is_idle && topics.start(partition).is_some_and(|it| committed.offset < it) {
+                // A consumer could not resume from it. With it or without, it starts over.
+                below_start.push(partition);
+            }
         }
+        if !below_start.is_empty() {
+            expire(name, group, Some(below_start), out);
+        }
+        if !deleted.is_empty() {
+            let change = GroupChange::DeleteOffsets { group: name.to_owned(), partitions: deleted };
+            out.propose(change, Awaited::Nobody);
+        }
+        (looked_at, offsets.next().map(|(next, _)| *next))
     }
+}
+
+fn expire(name: &str, group: &Group, partitions: Option<Vec<PartitionId>>, out: &mut Outbox) {
+    let (group, as_of) = (name.to_owned(), group.last_change);
+    out.propose(GroupChange::Expire { group, as_of, partitions }, Awaited::Nobody);
 }

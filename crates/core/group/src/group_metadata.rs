@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_types::format;
 
 use crate::classic::subscription;
 use crate::topic_id_fence::TopicIdFence;
@@ -21,14 +20,6 @@ pub struct GroupMetadata {
     pub(crate) members: BTreeMap<String, Arc<Profile>>,
     /// In the members' order.
     pub(crate) fences: Vec<TopicIdFence>,
-}
-
-/// A group's metadata with its encoding. Every cut puts all groups' in a checkpoint, and few have
-/// changed since the last, so each is encoded once and from then on only copied.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct StoredMetadata {
-    pub group_metadata: Arc<GroupMetadata>,
-    pub encoded: Bytes,
 }
 
 /// What all members of one generation agree on.
@@ -57,18 +48,6 @@ impl GroupMetadata {
     pub(crate) fn weight(&self) -> usize {
         let members = self.members.iter().map(|(id, profile)| id.len() + profile.weight());
         self.agreement.weight() + members.sum::<usize>()
-    }
-}
-
-impl From<Arc<GroupMetadata>> for StoredMetadata {
-    fn from(group_metadata: Arc<GroupMetadata>) -> Self {
-        Self { encoded: format::encode(&group_metadata), group_metadata }
-    }
-}
-
-impl Default for StoredMetadata {
-    fn default() -> Self {
-        Arc::<GroupMetadata>::default().into()
     }
 }
 
@@ -104,9 +83,7 @@ pub(crate) mod tests {
     use weir_types::{Moment, TopicId};
 
     use super::*;
-    use crate::Groups;
     use crate::classic::ClassicGroup;
-    use crate::groups::Group;
 
     pub fn group_metadata() -> Arc<GroupMetadata> {
         let profile = Profile {
@@ -129,15 +106,6 @@ pub(crate) mod tests {
             members: [("m".into(), profile.into()), ("n".into(), fixed.into())].into(),
             fences: vec![TopicIdFence::NONE, TopicIdFence(Some(TopicId(8)))],
         })
-    }
-
-    #[test]
-    fn a_checkpoint_copies_group_metadata_without_walking_it() {
-        let hollow = StoredMetadata { group_metadata: Arc::default(), ..group_metadata().into() };
-        let mut groups = Groups::default();
-        groups.insert("billing", Group { stored: hollow, ..Group::default() });
-        let read: Groups = format::decode(&format::encode(&groups)).unwrap();
-        assert_eq!(read.group_metadata("billing"), Some(&*group_metadata()));
     }
 
     #[test]

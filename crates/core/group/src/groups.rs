@@ -4,24 +4,27 @@
 //! grows or is deleted (P7). P7 is decided here, not when a commit arrives, because two commits
 //! can be on their way through the log at once. Every group has members or offsets.
 
-use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
+use imbl::OrdMap;
 use weir_types::{PartitionId, TopicId};
 
-use crate::group_metadata::StoredMetadata;
 use crate::shares::Shares;
+use crate::stored_group::Group;
 use crate::{
-    ChangeCount, Charge, Committed, GroupChange, GroupMetadata, GroupOutcome, GroupRefusal, Split,
-    limits,
+    ChangeCount, Charge, Committed, ConsumersChange, GroupChange, GroupMetadata, GroupOutcome,
+    GroupRefusal, Split, limits,
 };
+
+/// Groups that weigh more than this do not lose a deleted topic's offsets in one step.
+const WEIGHT_IN_ONE_STEP: usize = 256 << 10;
 
 /// A clone shares every group with the original until one of them changes it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Groups {
-    pub(crate) groups: BTreeMap<Arc<str>, Arc<Group>>,
+    pub(crate) groups: OrdMap<Arc<str>, Arc<Group>>,
     /// What each owner's groups weigh, and how many they are.
     pub(crate) weights: Shares,
     pub(crate) counts: Shares,
@@ -30,18 +33,7 @@ pub struct Groups {
     pub(crate) clock: Duration,
     pub(crate) split: Split,
     pub(crate) backward_commits: u64,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Group {
-    /// The user who first used it. Empty where nobody logs in.
-    pub owner: Arc<str>,
-    pub offsets: BTreeMap<PartitionId, Committed>,
-    /// Its last commit or metadata write, and the groups' clock then.
-    pub last_change: ChangeCount,
-    pub last_change_at: Duration,
-    pub stored: StoredMetadata,
-    pub weight: usize,
+    pub(crate) keeps_deleted_topics: bool,
 }
 
 impl Groups {
@@ -52,6 +44,9 @@ impl Groups {
             }
             GroupChange::GroupMetadata { group, charge, group_metadata } => {
                 self.set_metadata(group, charge, group_metadata)
+            }
+            GroupChange::Consumers { group, charge, change } => {
+                self.change_consumers(group, charge, change)
             }
             GroupChange::Delete { group } => self.delete(group),
             GroupChange::DeleteOffsets { group, partitions } => {
@@ -71,12 +66,24 @@ impl Groups {
                 Ok(GroupOutcome::Done)
             }
             GroupChange::AdoptSplit(split) => self.adopt_split(split),
+            GroupChange::KeepDeletedTopics => {
+                self.keeps_deleted_topics = true;
+                Ok(GroupOutcome::Done)
+            }
         };
         outcome.unwrap_or_else(GroupOutcome::Refused)
     }
 
-    /// Forgets the offsets of deleted topics.
+    /// Whether it is time for [`GroupChange::KeepDeletedTopics`].
+    pub fn should_keep_deleted_topics(&self) -> bool {
+        !self.keeps_deleted_topics && self.weight() > WEIGHT_IN_ONE_STEP
+    }
+
+    /// Forgets the offsets of deleted topics, unless that is left to the leader.
     pub fn retain_topics(&mut self, keep: impl Fn(TopicId) -> bool) {
+        if self.keeps_deleted_topics {
+            return;
+        }
         let gone = self.groups.iter().filter_map(|(name, group)| {
             let gone = group.topics().filter(|&topic| !keep(topic)).flat_map(|topic| {
                 group.offsets.range(PartitionId::new(topic, 0)..=PartitionId::new(topic, u32::MAX))
@@ -121,14 +128,9 @@ impl Groups {
     }
 
     /// In order of name.
-    pub(crate) fn after(&self, name: Option<&str>) -> impl Iterator<Item = (&str, &Group)> {
-        let from = name.map_or(Bound::Unbounded, Bound::Excluded);
-        let groups = self.groups.range::<str, _>((from, Bound::Unbounded));
+    pub(crate) fn from(&self, name: Bound<&str>) -> impl Iterator<Item = (&str, &Group)> {
+        let groups = self.groups.range::<_, str>((name, Bound::Unbounded));
         groups.map(|(name, group)| (&**name, &**group))
-    }
-
-    pub(crate) fn group_metadata(&self, group: &str) -> Option<&GroupMetadata> {
-        self.get(group).map(Group::group_metadata)
     }
 
     pub(crate) fn changes(&self) -> ChangeCount {
@@ -164,8 +166,7 @@ impl Groups {
 
     /// Weighs a group that is not here yet, and counts it against its owner.
     pub(crate) fn insert(&mut self, name: &str, mut group: Group) {
-        let offsets: usize = group.offsets.values().map(offset_weight).sum();
-        group.weight = bare_weight(name, &group.owner) + group.group_metadata().weight() + offsets;
+        group.weigh(name);
         self.weights.replace(&group.owner, 0, group.weight);
         self.counts.replace(&group.owner, 0, 1);
         let earlier = self.groups.insert(name.into(), Arc::new(group));
@@ -180,15 +181,9 @@ impl Groups {
         offsets: &[(PartitionId, Committed)],
     ) -> Result<GroupOutcome, GroupRefusal> {
         let results = self.grow(name, charge, |group, most| {
-            Vec::from_iter(offsets.iter().map(|(partition, new)| {
-                let old = group.offsets.get(partition);
-                if old.is_some_and(|old| new.offset < old.offset) {
-                    return Err(GroupRefusal::Backward);
-                }
-                group.reweigh(old.map_or(0, offset_weight), offset_weight(new), most)?;
-                group.offsets.insert(*partition, new.clone());
-                Ok(())
-            }))
+            Vec::from_iter(
+                offsets.iter().map(|(partition, new)| group.commit(*partition, new, most)),
+            )
         })?;
         if from_member {
             let backward = results.iter().filter(|it| **it == Err(GroupRefusal::Backward)).count();
@@ -208,16 +203,21 @@ impl Groups {
         if group_metadata.members.is_empty() && !self.groups.contains_key(name) {
             return Ok(GroupOutcome::Done);
         }
-        self.grow(name, charge, |group, most| {
-            match group.reweigh(group.group_metadata().weight(), group_metadata.weight(), most) {
-                Ok(()) => group.stored = group_metadata.clone().into(),
-                Err(_)
-                    if group_metadata.members.is_empty()
-                        && group.group_metadata().members.is_empty() => {}
-                Err(refusal) => return Err(refusal),
-            }
-            Ok(GroupOutcome::Done)
-        })?
+        self.grow(name, charge, |group, most| group.set_metadata(group_metadata, most))??;
+        Ok(GroupOutcome::Done)
+    }
+
+    fn change_consumers(
+        &mut self,
+        name: &str,
+        charge: &Charge,
+        change: &ConsumersChange,
+    ) -> Result<GroupOutcome, GroupRefusal> {
+        // Likewise, a removal is never refused.
+        if change.saved.is_some() || self.groups.contains_key(name) {
+            self.grow(name, charge, |group, most| group.change_consumers(change, most))??;
+        }
+        Ok(GroupOutcome::Done)
     }
 
     fn delete(&mut self, name: &str) -> Result<GroupOutcome, GroupRefusal> {
@@ -233,9 +233,7 @@ impl Groups {
         partitions: &[PartitionId],
     ) -> Result<GroupOutcome, GroupRefusal> {
         self.edit(name, |group| {
-            for partition in partitions {
-                group.weight -= group.offsets.remove(partition).as_ref().map_or(0, offset_weight);
-            }
+            partitions.iter().for_each(|partition| group.delete_offset(*partition));
             GroupOutcome::Done
         })
     }
@@ -307,41 +305,4 @@ impl Groups {
         }
         Ok(result)
     }
-}
-
-impl Group {
-    pub fn group_metadata(&self) -> &GroupMetadata {
-        &self.stored.group_metadata
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.offsets.is_empty() && self.group_metadata().members.is_empty()
-    }
-
-    /// Leaps from one to the next, as a shard's groups may have a million offsets in a few topics.
-    fn topics(&self) -> impl Iterator<Item = TopicId> {
-        let first = self.offsets.keys().next().map(|partition| partition.topic);
-        std::iter::successors(first, |&topic| {
-            let after = Bound::Excluded(PartitionId::new(topic, u32::MAX));
-            self.offsets.range((after, Bound::Unbounded)).next().map(|(next, _)| next.topic)
-        })
-    }
-
-    /// A change that takes no more room than what it replaces always fits.
-    fn reweigh(&mut self, old: usize, new: usize, most: usize) -> Result<(), GroupRefusal> {
-        let after = self.weight - old + new;
-        if new > old && after > most {
-            return Err(GroupRefusal::Full);
-        }
-        self.weight = after;
-        Ok(())
-    }
-}
-
-fn bare_weight(name: &str, owner: &str) -> usize {
-    limits::GROUP_OVERHEAD + name.len() + owner.len()
-}
-
-fn offset_weight(committed: &Committed) -> usize {
-    32 + committed.metadata.len()
 }

@@ -4,12 +4,14 @@ use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use bytes::Bytes;
-use weir_types::PartitionId;
+use rustc_hash::{FxHashMap, FxHashSet};
+use weir_types::{PartitionId, TopicId};
 
 use crate::classic::{ClassicGroup, subscription};
-use crate::live::LiveGroups;
+use crate::live::{LiveGroup, LiveGroups};
 use crate::{
-    Committed, DescribedMember, Description, GroupListing, GroupRefusal, GroupState, Groups, limits,
+    Committed, ConsumerDescription, DescribedMember, Description, GroupListing, GroupRefusal,
+    GroupReply, GroupState, GroupType, Groups, Subscription, limits,
 };
 
 pub(crate) fn offsets(
@@ -36,33 +38,55 @@ pub(crate) fn page_of_offsets(
 }
 
 pub(crate) fn list(groups: &Groups, live: &LiveGroups, after: Option<&str>) -> Vec<GroupListing> {
-    let stored = groups.after(after).map(|(name, _)| name).take(limits::LISTED_AT_ONCE);
+    let from = after.map_or(Bound::Unbounded, Bound::Excluded);
+    let stored = groups.from(from).map(|(name, _)| name).take(limits::LISTED_AT_ONCE);
     let names =
-        BTreeSet::from_iter(stored.chain(live.names_after(after).take(limits::LISTED_AT_ONCE)));
+        BTreeSet::from_iter(stored.chain(live.names_from(from).take(limits::LISTED_AT_ONCE)));
     let first = names.into_iter().take(limits::LISTED_AT_ONCE);
     first.map(|name| listing(groups, name, live.get(name))).collect()
 }
 
-fn listing(groups: &Groups, group: &str, live: Option<&ClassicGroup>) -> GroupListing {
-    let (state, protocol_type) = match (live, groups.group_metadata(group)) {
-        (Some(live), _) => (live.state(), live.agreement.protocol_type.clone()),
-        (None, Some(group_metadata)) => {
-            (GroupState::Empty, group_metadata.agreement.protocol_type.clone())
+fn listing(groups: &Groups, name: &str, live: Option<&LiveGroup>) -> GroupListing {
+    use GroupType::{Classic, Consumer};
+    let (group_type, state, protocol_type) = match (live, groups.get(name)) {
+        (Some(LiveGroup::Classic(live)), _) => {
+            (Classic, live.state(), &*live.agreement.protocol_type)
         }
-        (None, None) => (GroupState::Dead, String::new()),
+        (Some(LiveGroup::Consumer(live)), _) => (Consumer, live.state(), subscription::CONSUMER),
+        (None, Some(group)) => {
+            // One with members has yet to be loaded by a new coordinator.
+            let state =
+                if group.member_count() > 0 { GroupState::Stable } else { GroupState::Empty };
+            match group.consumers {
+                Some(_) => (Consumer, state, subscription::CONSUMER),
+                None => (Classic, state, &*group.group_metadata.agreement.protocol_type),
+            }
+        }
+        (None, None) => (Classic, GroupState::Dead, ""),
     };
-    GroupListing { group: group.to_owned(), protocol_type, state }
+    GroupListing { group: name.to_owned(), group_type, protocol_type: protocol_type.into(), state }
 }
 
-pub(crate) fn description(
-    groups: &Groups,
-    group: &str,
-    live: Option<&ClassicGroup>,
-) -> Description {
-    let GroupListing { state, protocol_type, .. } = listing(groups, group, live);
-    let protocol =
-        live.filter(|_| state == GroupState::Stable).map(|live| &live.agreement.protocol);
-    let members = live.into_iter().flat_map(|live| &live.members).map(|(id, member)| {
+pub(crate) fn description(groups: &Groups, name: &str, live: Option<&LiveGroup>) -> GroupReply {
+    let GroupListing { state, protocol_type, .. } = listing(groups, name, live);
+    let without_members = Description { state, protocol_type, ..Description::default() };
+    match (live, groups.get(name).and_then(|group| group.consumers.as_ref())) {
+        (Some(LiveGroup::Consumer(live)), _) => GroupReply::DescribedConsumers(live.describe()),
+        (Some(LiveGroup::Classic(live)), _) => {
+            GroupReply::Described(with_members(without_members, live))
+        }
+        (None, Some(consumers)) => GroupReply::DescribedConsumers(ConsumerDescription {
+            state,
+            epoch: consumers.progress.epoch,
+            ..ConsumerDescription::default()
+        }),
+        (None, None) => GroupReply::Described(without_members),
+    }
+}
+
+fn with_members(description: Description, live: &ClassicGroup) -> Description {
+    let protocol = (description.state == GroupState::Stable).then_some(&live.agreement.protocol);
+    let members = live.members.iter().map(|(id, member)| {
         let profile = &member.profile;
         let metadata = protocol.and_then(|protocol| profile.metadata(protocol));
         DescribedMember {
@@ -75,21 +99,35 @@ pub(crate) fn description(
         }
     });
     let members = members.collect();
-    Description { state, protocol_type, protocol: protocol.cloned().unwrap_or_default(), members }
+    Description { protocol: protocol.cloned().unwrap_or_default(), members, ..description }
 }
 
-/// Those of the topics that a member subscribes to. One that cannot be understood might read any.
-pub(crate) fn subscribed<'a>(
-    live: Option<&ClassicGroup>,
-    among: &BTreeSet<&'a [u8]>,
-) -> Result<BTreeSet<&'a [u8]>, GroupRefusal> {
+/// The topics among those asked that a member subscribes to. One that cannot be understood might
+/// read any.
+pub(crate) fn subscribed(
+    live: Option<&LiveGroup>,
+    asked: &[(String, PartitionId)],
+) -> Result<BTreeSet<TopicId>, GroupRefusal> {
+    let mut unread = FxHashMap::from_iter(asked.iter().map(|(it, id)| (it.as_bytes(), id.topic)));
+    let mut unmatched = FxHashSet::from_iter(unread.values().copied());
     let mut topics = BTreeSet::new();
-    let Some(live) = live else { return Ok(topics) };
-    let is_consumer = live.agreement.protocol_type == subscription::CONSUMER;
-    for protocol in live.members.values().flat_map(|member| &member.profile.protocols) {
-        match subscription::topics(&protocol.metadata) {
-            Some(more) if is_consumer => topics.extend(more.iter().filter_map(|it| among.get(*it))),
-            _ => return Err(GroupRefusal::NotEmpty),
+    match live {
+        None => {}
+        Some(LiveGroup::Consumer(live)) => {
+            for Subscription { topics: names, pattern, .. } in
+                live.consumers().map(|it| &it.subscription)
+            {
+                topics.extend(names.iter().filter_map(|name| unread.remove(name.as_bytes())));
+                topics.extend(pattern.matches.iter().filter(|topic| unmatched.remove(topic)));
+            }
+        }
+        Some(LiveGroup::Classic(live)) => {
+            let is_consumer = live.agreement.protocol_type == subscription::CONSUMER;
+            for protocol in live.members.values().flat_map(|member| &member.profile.protocols) {
+                let names = subscription::topics(&protocol.metadata).filter(|_| is_consumer);
+                let names = names.ok_or(GroupRefusal::NotEmpty)?;
+                topics.extend(names.into_iter().filter_map(|name| unread.remove(name)));
+            }
         }
     }
     Ok(topics)

@@ -1,12 +1,13 @@
-//! Consumer groups: Kafka's classic protocol, and the offsets that groups commit.
+//! Consumer groups: Kafka's two protocols for them, and the offsets that they commit.
 //!
 //! [`Groups`] is the part that every replica of a shard holds: offsets and group metadata, changed
 //! only by entries in the shard's log. [`Coordinator`] is the part that only the leader holds: who is
 //! alive, who is waiting, and how far each rebalance has come. Neither does I/O or reads a clock.
 //!
-//! A `request` reaches the `coordinator`, which lets the group's `membership` act on it. What must
-//! last leaves through the `outbox` as a `change`. Once `groups` has applied that, the coordinator
-//! hears the outcome, and only then sends the `reply`.
+//! A `request` reaches the `coordinator`, which lets the group act on it: a `classic` one, or a
+//! `consumer` group of KIP-848, for which an `assignor` runs as a job. What must last leaves through
+//! the `outbox` as a `change`. Once `groups` has applied that, the coordinator hears the outcome, and
+//! only then sends the `reply`.
 //!
 //! What groups may take is in `limits`, and `shares` divides that among users. A costly request waits
 //! in the `queue`, and a costly metadata write for its `metadata_pace`. `expiry` gives back what
@@ -14,9 +15,11 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod assignor;
 mod change;
 mod classic;
 mod commit;
+mod consumer;
 mod coordinator;
 mod expiry;
 mod format;
@@ -27,20 +30,27 @@ pub mod limits;
 mod live;
 mod metadata_pace;
 mod outbox;
+mod partition_set;
 mod queue;
 mod reply;
 mod request;
+mod rotation;
 mod shares;
 mod split;
+mod stored_group;
 mod topic_id_fence;
 
+pub use assignor::{AssignmentJob, Assignor, Targets};
 pub use change::{ChangeCount, ChangeId, Charge, GroupChange, GroupOutcome};
 pub use commit::{Commit, End, Reset};
+pub use consumer::heartbeat::*;
+pub use consumer::stored::{Consumer, ConsumersChange, Subscription};
 pub use coordinator::Coordinator;
 pub use expiry::ExpiryRules;
 pub use group_metadata::GroupMetadata;
 pub use groups::Groups;
 pub use outbox::GroupEffect;
+pub use partition_set::{PartitionSet, Run};
 pub use reply::*;
 pub use request::*;
 pub use split::{Split, shard_of};

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-// Every replica must refuse the same changes (I1), so the first three are part of the log's format.
+// Every replica must refuse the same changes (I1), so the first five are part of the log's format.
 // Each weight is at least what its thing takes in a checkpoint.
 
 /// The groups of one shard.
@@ -12,6 +12,10 @@ pub const GROUPS: usize = 40_000;
 pub const GROUP_BYTES: usize = 12 << 20;
 /// What a group weighs with no name, owner, members or offsets.
 pub const GROUP_OVERHEAD: usize = 128;
+/// What a topic in a subscription weighs at least. Otherwise empty names would come by the million.
+pub const TOPIC_WEIGHT: usize = 24;
+/// A run of neighbouring partitions that a member of a consumer group owns.
+pub const RUN_WEIGHT: usize = 64;
 
 /// What the groups of a shard may weigh, given its log's quota. The log sets that share of the
 /// quota aside for them in a checkpoint.
@@ -23,17 +27,24 @@ pub fn stored_bytes(quota: u64) -> usize {
 pub const LIVE_BYTES: usize = 64 << 20;
 /// What a coordinator's own records of a group take.
 pub const LIVE_GROUP_OVERHEAD: usize = 1024;
-/// The members of one group. Their metadata has to fit in one log entry.
+/// The members of one group. A classic one's have to fit in one log entry.
 pub const GROUP_METADATA_BYTES: usize = 4 << 20;
 /// In one group. A join looks at every one of them.
 pub const MEMBERS: usize = 4096;
 pub const PROTOCOLS: usize = 16;
+/// Of all members of a classic group together. Every replica allocates each when it is saved.
+pub const PROTOCOLS_IN_A_GROUP: usize = 2 * MEMBERS;
+/// By name, in one subscription of a consumer group. A cluster has no more.
+pub const TOPICS: usize = 10_000;
+pub const PATTERN_BYTES: usize = 4096;
+/// A change of members that outweighs what they have sent by no more than this is saved at once.
+pub const UNPACED_BYTES: usize = 4 << 10;
 /// Member ids that were handed out and have not come back in a join.
 pub const UNCLAIMED_IDS: usize = 1 << 16;
 
 /// Group ids and member ids.
 pub const ID_BYTES: usize = 1024;
-/// Instance ids, protocol types and the names of protocols.
+/// Instance ids, racks, protocol types, and the names of protocols and topics.
 pub const NAME_BYTES: usize = 255;
 pub const OFFSET_METADATA_BYTES: usize = 4096;
 /// The partitions in one request. The wire splits a client's longer list.
@@ -43,6 +54,8 @@ pub const LISTED_AT_ONCE: usize = 1024;
 
 pub const SESSION_TIMEOUT: RangeInclusive<Duration> =
     Duration::from_secs(1)..=Duration::from_secs(30 * 60);
+/// For members of consumer groups, unless their sessions are short. The classic protocol's default.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
 pub const LEAST_REBALANCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A group that was empty waits this long after each newcomer for another.
 pub const GATHERING_PAUSE: Duration = Duration::from_millis(300);

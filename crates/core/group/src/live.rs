@@ -9,48 +9,96 @@ use std::sync::Arc;
 use weir_types::{Moment, Ticket};
 
 use crate::classic::ClassicGroup;
-use crate::limits;
+use crate::consumer::ConsumerGroup;
+use crate::outbox::Outbox;
 use crate::shares::Shares;
+use crate::{ChangeId, GroupOutcome, limits};
 
 #[derive(Default)]
 pub(crate) struct LiveGroups {
-    groups: BTreeMap<Arc<str>, Live>,
+    groups: BTreeMap<Arc<str>, Filed>,
     /// A heartbeat does not move one: it goes off early and is set again.
     timers: BTreeSet<(Moment, Arc<str>)>,
     weights: Shares,
 }
 
+pub(crate) enum LiveGroup {
+    Classic(Box<ClassicGroup>),
+    Consumer(Box<ConsumerGroup>),
+}
+
 /// A group, and what `timers` and `weights` hold for it.
-struct Live {
-    membership: ClassicGroup,
+struct Filed {
+    group: LiveGroup,
     wake: Moment,
     weight: usize,
 }
 
+/// For what both kinds of group do, under the same name.
+macro_rules! either {
+    ($live:expr, $group:ident => $action:expr) => {
+        match $live {
+            LiveGroup::Classic($group) => $action,
+            LiveGroup::Consumer($group) => $action,
+        }
+    };
+}
+
+impl LiveGroup {
+    pub fn owner(&self) -> &Arc<str> {
+        either!(self, group => &group.owner)
+    }
+
+    /// Takes every step that the last event, or the time, has made possible.
+    pub fn advance(&mut self, now: Moment, out: &mut Outbox) {
+        either!(self, group => group.advance(now, out))
+    }
+
+    pub fn saved(&mut self, now: Moment, id: ChangeId, outcome: GroupOutcome, out: &mut Outbox) {
+        either!(self, group => group.saved(now, id, outcome, out))
+    }
+
+    /// A consumer group counts, from its first member's request on.
+    pub fn has_members(&self) -> bool {
+        !matches!(self, Self::Classic(group) if group.members.is_empty())
+    }
+}
+
 impl LiveGroups {
-    pub fn get(&self, name: &str) -> Option<&ClassicGroup> {
-        self.groups.get(name).map(|live| &live.membership)
+    pub fn get(&self, name: &str) -> Option<&LiveGroup> {
+        self.groups.get(name).map(|filed| &filed.group)
     }
 
     /// Only for what neither changes its weight nor needs an earlier timer.
-    pub fn get_mut(&mut self, name: &str) -> Option<&mut ClassicGroup> {
-        self.groups.get_mut(name).map(|live| &mut live.membership)
+    pub fn get_mut(&mut self, name: &str) -> Option<&mut LiveGroup> {
+        self.groups.get_mut(name).map(|filed| &mut filed.group)
+    }
+
+    pub fn consumer(&self, name: &str) -> Option<&ConsumerGroup> {
+        let LiveGroup::Consumer(group) = self.get(name)? else { return None };
+        Some(group)
     }
 
     /// How many members the group has, and what they weigh.
     pub fn size(&self, name: &str) -> (usize, usize) {
-        self.groups.get(name).map_or((0, 0), |live| (live.membership.members.len(), live.weight))
+        self.groups.get(name).map_or((0, 0), |filed| match &filed.group {
+            LiveGroup::Classic(group) => (group.members.len(), filed.weight),
+            LiveGroup::Consumer(group) => (group.consumers().len(), filed.weight),
+        })
+    }
+
+    pub fn weight(&self) -> usize {
+        self.weights.total()
     }
 
     /// In order.
-    pub fn names_after(&self, name: Option<&str>) -> impl Iterator<Item = &str> {
-        let from = name.map_or(Bound::Unbounded, Bound::Excluded);
-        self.groups.range::<str, _>((from, Bound::Unbounded)).map(|(name, _)| &**name)
+    pub fn names_from(&self, name: Bound<&str>) -> impl Iterator<Item = &str> {
+        self.groups.range::<str, _>((name, Bound::Unbounded)).map(|(name, _)| &**name)
     }
 
-    /// The most that a group which has been taken out may weigh.
-    pub fn room_for(&self, membership: &ClassicGroup) -> usize {
-        self.weights.room(&membership.owner, limits::LIVE_BYTES).min(limits::GROUP_METADATA_BYTES)
+    /// The most that a group of this owner's may weigh, while it is taken out.
+    pub fn room_for(&self, owner: &str) -> usize {
+        self.weights.room(owner, limits::LIVE_BYTES).min(limits::GROUP_METADATA_BYTES)
     }
 
     /// The owner whose members are nearest to their limit, and how near, in percent.
@@ -60,25 +108,25 @@ impl LiveGroups {
         self.weights.users().map(percent).max_by_key(|&(_, percent)| percent)
     }
 
-    pub fn take(&mut self, name: &str) -> Option<ClassicGroup> {
-        let (name, live) = self.groups.remove_entry(name)?;
-        self.timers.remove(&(live.wake, name));
-        self.weights.replace(&live.membership.owner, live.weight, 0);
-        Some(live.membership)
+    pub fn take(&mut self, name: &str) -> Option<LiveGroup> {
+        let (name, filed) = self.groups.remove_entry(name)?;
+        self.timers.remove(&(filed.wake, name));
+        self.weights.replace(filed.group.owner(), filed.weight, 0);
+        Some(filed.group)
     }
 
     /// Keeps it, unless it holds nothing that the log does not.
-    pub fn put(&mut self, membership: ClassicGroup) {
-        if membership.is_spent() {
+    pub fn put(&mut self, group: LiveGroup) {
+        if either!(&group, it => it.is_spent()) {
             return;
         }
-        let (name, wake) = (membership.name.clone(), membership.next_wake());
+        let (name, wake, weight) =
+            either!(&group, it => (it.name.clone(), it.next_wake(), it.weight()));
         if wake != Moment::NEVER {
             self.timers.insert((wake, name.clone()));
         }
-        let weight = membership.weight();
-        self.weights.replace(&membership.owner, 0, weight);
-        self.groups.insert(name, Live { membership, wake, weight });
+        self.weights.replace(group.owner(), 0, weight);
+        self.groups.insert(name, Filed { group, wake, weight });
     }
 
     pub fn next_timer(&self) -> Option<(Moment, Arc<str>)> {
@@ -90,7 +138,9 @@ impl LiveGroups {
     }
 
     /// The requests that wait for an answer.
-    pub fn held(&self) -> impl Iterator<Item = Ticket> {
-        self.groups.values().flat_map(|live| live.membership.held())
+    pub fn held(&self) -> Vec<Ticket> {
+        let mut held = Vec::new();
+        self.groups.values().for_each(|filed| either!(&filed.group, it => held.extend(it.held())));
+        held
     }
 }

@@ -7,13 +7,15 @@ use std::collections::BTreeMap;
 use weir_types::Ticket;
 
 use crate::metadata_pace::MetadataPace;
-use crate::{ChangeId, Charge, GroupChange, GroupOutcome, GroupRefusal, GroupReply};
+use crate::{AssignmentJob, ChangeId, Charge, GroupChange, GroupOutcome, GroupRefusal, GroupReply};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum GroupEffect {
     Reply(Ticket, GroupReply),
     /// Proposals must enter the log in the order given: that order is what fences a commit.
     Propose(ChangeId, GroupChange),
+    /// To be run on another thread. Its result goes to [`crate::Coordinator::assigned`].
+    Assign(AssignmentJob),
 }
 
 #[derive(Default)]
@@ -30,7 +32,8 @@ pub(crate) struct Outbox {
 
 /// Who waits for a proposal.
 pub(crate) enum Awaited {
-    GroupMetadata {
+    /// A change of the group's members.
+    Members {
         group: String,
     },
     Nobody,
@@ -56,9 +59,11 @@ impl Outbox {
     }
 
     pub fn propose(&mut self, change: GroupChange, awaited: Awaited) -> ChangeId {
-        if let GroupChange::GroupMetadata { group_metadata, .. } = &change {
-            self.group_metadata_bytes += group_metadata.weight();
-        }
+        self.group_metadata_bytes += match &change {
+            GroupChange::GroupMetadata { group_metadata, .. } => group_metadata.weight(),
+            GroupChange::Consumers { change, .. } => change.bytes(),
+            _ => 0,
+        };
         self.proposals += 1;
         let id = ChangeId(self.proposals);
         self.awaited.insert(id, awaited);
@@ -69,7 +74,7 @@ impl Outbox {
     /// Answers a client that waited for a change.
     pub fn conclude(&mut self, awaited: Awaited, outcome: GroupOutcome) {
         match (awaited, outcome) {
-            (Awaited::GroupMetadata { .. } | Awaited::Nobody, _) => {}
+            (Awaited::Members { .. } | Awaited::Nobody, _) => {}
             (
                 Awaited::Whole(ticket) | Awaited::Items { ticket, .. },
                 GroupOutcome::Refused(refusal),
@@ -89,7 +94,7 @@ impl Outbox {
 impl Awaited {
     pub fn ticket(&self) -> Option<Ticket> {
         match self {
-            Self::GroupMetadata { .. } | Self::Nobody => None,
+            Self::Members { .. } | Self::Nobody => None,
             Self::Whole(ticket) | Self::Items { ticket, .. } => Some(*ticket),
         }
     }

@@ -6,12 +6,11 @@
 //! Invariant: however many such requests arrive, they get a bounded share of the time, in slices of
 //! one request or about a millisecond. Those who wait are served in rotation, one request each.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
 use weir_types::{Moment, Ticket};
 
+use crate::rotation::Rotation;
 use crate::{GroupRequest, limits};
 
 // A cost is about four times what the work takes.
@@ -30,18 +29,9 @@ const BYTES_IN_ALL: usize = 4 * BYTES_IN_A_LINE;
 
 #[derive(Default)]
 pub(crate) struct Queue {
-    /// By the groups' owner, or where nobody logs in by the group. None is empty.
-    lines: BTreeMap<Arc<str>, Line>,
-    rotation: VecDeque<Arc<str>>,
-    bytes: usize,
+    rotation: Rotation<(Ticket, GroupRequest)>,
     /// What has been served is paid for by then.
     paid_at: Moment,
-}
-
-#[derive(Default)]
-struct Line {
-    requests: VecDeque<(Ticket, GroupRequest, usize)>,
-    bytes: usize,
 }
 
 impl Queue {
@@ -51,39 +41,19 @@ impl Queue {
     }
 
     /// False if too much is waiting.
-    pub fn push(&mut self, key: &str, ticket: Ticket, request: GroupRequest) -> bool {
-        let bytes = request.bytes();
-        let is_full = |line: &Line| {
-            line.requests.len() >= LONGEST_LINE || line.bytes + bytes > BYTES_IN_A_LINE
-        };
-        if self.lines.get(key).is_some_and(is_full) || self.bytes + bytes > BYTES_IN_ALL {
-            return false;
+    pub fn push(&mut self, line: &str, ticket: Ticket, request: GroupRequest) -> bool {
+        let (bytes, (waiting, bytes_in_line)) = (request.bytes(), self.rotation.size_of(line));
+        let fits = waiting < LONGEST_LINE
+            && bytes_in_line + bytes <= BYTES_IN_A_LINE
+            && self.rotation.bytes() + bytes <= BYTES_IN_ALL;
+        if fits {
+            self.rotation.push(line, (ticket, request), bytes);
         }
-        let line = self.lines.entry(key.into()).or_insert_with_key(|key| {
-            self.rotation.push_back(key.clone());
-            Line::default()
-        });
-        line.requests.push_back((ticket, request, bytes));
-        line.bytes += bytes;
-        self.bytes += bytes;
-        true
+        fits
     }
 
     pub fn pop(&mut self, now: Moment) -> Option<(Ticket, GroupRequest)> {
-        if !self.has_credit(now) {
-            return None;
-        }
-        let key = self.rotation.pop_front()?;
-        let line = self.lines.get_mut(&key).expect("every key in rotation has a line");
-        let (ticket, request, bytes) = line.requests.pop_front().expect("no line is empty");
-        line.bytes -= bytes;
-        self.bytes -= bytes;
-        if line.requests.is_empty() {
-            self.lines.remove(&key);
-        } else {
-            self.rotation.push_back(key);
-        }
-        Some((ticket, request))
+        self.has_credit(now).then(|| self.rotation.pop())?
     }
 
     /// A request has looked at so many members or offsets, of so many bytes.
@@ -101,10 +71,15 @@ impl Queue {
     }
 
     pub fn tickets(&self) -> impl Iterator<Item = Ticket> {
-        self.lines.values().flat_map(|line| &line.requests).map(|(ticket, ..)| *ticket)
+        self.rotation.iter().map(|(ticket, _)| *ticket)
     }
 
-    fn has_credit(&self, now: Moment) -> bool {
+    /// When all that has been served is paid for.
+    pub fn paid_at(&self) -> Moment {
+        self.paid_at
+    }
+
+    pub fn has_credit(&self, now: Moment) -> bool {
         self.paid_at <= now + BURST
     }
 }

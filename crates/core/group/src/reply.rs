@@ -1,9 +1,13 @@
 //! What a coordinator answers. Kafka's error codes are chosen at the wire, not here.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use weir_types::PartitionId;
 
-use crate::{Committed, GroupGeneration};
+use crate::{
+    Assignor, Committed, Consumer, GroupGeneration, HeartbeatAnswer, MemberEpoch, PartitionSet,
+};
 
 /// The variant with the request's name, or `Refused` for the request as a whole.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -11,13 +15,16 @@ pub enum GroupReply {
     Refused(GroupRefusal),
     Joined(Joined),
     Synced(Synced),
-    /// To a heartbeat, and to deleting a group.
+    /// To a consumer group's heartbeat.
+    Heartbeat(HeartbeatAnswer),
+    /// To a classic heartbeat, and to deleting a group.
     Done,
     /// To leaving, committing and deleting offsets: one result an item, in the request's order.
     Each(Vec<Result<(), GroupRefusal>>),
     /// In the request's order; sorted by partition if it asked for all.
     Offsets(Vec<(PartitionId, Option<Committed>)>),
     Described(Description),
+    DescribedConsumers(ConsumerDescription),
     /// Sorted. If there are [`crate::limits::LISTED_AT_ONCE`], more may follow.
     Listed(Vec<GroupListing>),
 }
@@ -40,6 +47,22 @@ pub enum GroupRefusal {
     RebalanceInProgress,
     #[error("another member has taken this instance id; give each consumer its own")]
     FencedInstance,
+    #[error("a running member has this instance id; stop it, or wait for its session to end")]
+    UnreleasedInstance,
+    #[error("the member's epoch is not the one that it was given; join again")]
+    FencedEpoch,
+    #[error("the member's epoch has changed; try again with the new one")]
+    StaleEpoch,
+    #[error("the heartbeat is invalid: {0}")]
+    InvalidHeartbeat(&'static str),
+    #[error("the group has members with group.protocol=classic; stop them all first")]
+    HasClassicMembers,
+    #[error("group.protocol=consumer needs `weir upgrade finish`; until then, use classic")]
+    NeedsUpgrade,
+    #[error("topics or ACLs have changed; ask again with what this pattern now matches: {0}")]
+    MatchAgain(Arc<str>),
+    #[error("an earlier change of the group is still being saved; try again")]
+    Busy,
     #[error("there is no such group")]
     UnknownGroup,
     #[error("the group has members; stop them first")]
@@ -109,6 +132,10 @@ pub enum GroupState {
     Empty,
     PreparingRebalance,
     CompletingRebalance,
+    /// A consumer group waits for its targets.
+    Assigning,
+    /// A consumer group's members are on their way to their targets.
+    Reconciling,
     Stable,
     /// There is no such group.
     #[default]
@@ -122,6 +149,8 @@ impl GroupState {
             Self::Empty => "Empty",
             Self::PreparingRebalance => "PreparingRebalance",
             Self::CompletingRebalance => "CompletingRebalance",
+            Self::Assigning => "Assigning",
+            Self::Reconciling => "Reconciling",
             Self::Stable => "Stable",
             Self::Dead => "Dead",
         }
@@ -162,8 +191,53 @@ pub struct DescribedMember {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ConsumerDescription {
+    pub state: GroupState,
+    pub epoch: MemberEpoch,
+    pub assignor: Assignor,
+    pub members: Vec<DescribedConsumer>,
+}
+
+impl ConsumerDescription {
+    /// Roughly what its members take in a response, which lists every partition and names its topic.
+    pub fn bytes(&self) -> usize {
+        let listed = |set: &PartitionSet| 64 * set.runs().len() + 4 * set.count();
+        let bytes = |it: &DescribedConsumer| {
+            it.consumer.bytes(&it.member) + listed(&it.consumer.assigned) + listed(&it.target)
+        };
+        self.members.iter().map(bytes).sum()
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct DescribedConsumer {
+    pub member: Arc<str>,
+    pub consumer: Arc<Consumer>,
+    pub target: PartitionSet,
+}
+
+/// Which protocol a group's members speak, or its last members spoke.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum GroupType {
+    #[default]
+    Classic,
+    Consumer,
+}
+
+impl GroupType {
+    /// As Kafka's tools spell it.
+    pub const fn name(self) -> &'static str {
+        match self {
+            Self::Classic => "classic",
+            Self::Consumer => "consumer",
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct GroupListing {
     pub group: String,
+    pub group_type: GroupType,
     pub protocol_type: String,
     pub state: GroupState,
 }

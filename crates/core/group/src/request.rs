@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_types::{Offset, PartitionId};
 
-use crate::{Commit, GroupRefusal, limits};
+use crate::{Commit, ConsumerHeartbeat, GroupRefusal, limits};
 
 /// Roughly what an item of a list takes in memory, besides its strings.
 const ITEM_BYTES: usize = 64;
@@ -18,11 +18,14 @@ pub enum GroupRequest {
     Sync(SyncGroup),
     Heartbeat(Heartbeat),
     Leave(Leave),
+    ConsumerHeartbeat(Box<ConsumerHeartbeat>),
     Commit(Commit),
     /// Without `partitions`, asks for the group's first [`limits::PARTITIONS_AT_ONCE`] offsets.
     FetchOffsets {
         group: String,
         partitions: Option<Vec<PartitionId>>,
+        /// Only a member of a consumer group says who it is.
+        caller: Option<Caller>,
     },
     /// Asks for as many again.
     FetchOffsetsAfter {
@@ -59,6 +62,7 @@ impl GroupRequest {
             | Self::Describe { group }
             | Self::Delete { group }
             | Self::DeleteOffsets { group, .. } => Some(group),
+            Self::ConsumerHeartbeat(heartbeat) => Some(&heartbeat.group),
             Self::List { .. } => None,
         }
     }
@@ -77,6 +81,7 @@ impl GroupRequest {
             | Self::Sync(_)
             | Self::Heartbeat(_)
             | Self::Leave(_)
+            | Self::ConsumerHeartbeat(_)
             | Self::Commit(_) => false,
         }
     }
@@ -97,7 +102,9 @@ impl GroupRequest {
                     && join.protocols.iter().all(|protocol| is_name(&protocol.name));
                 require(fits, GroupRefusal::InconsistentProtocol)
             }
+            Self::ConsumerHeartbeat(heartbeat) => heartbeat.check(),
             Self::Sync(SyncGroup { caller, .. })
+            | Self::FetchOffsets { caller: Some(caller), .. }
             | Self::Heartbeat(Heartbeat { caller, .. })
             | Self::Commit(Commit { caller: Some(caller), .. })
                 if !is_id(&caller.member) || !caller.instance.iter().all(is_name) =>
@@ -126,6 +133,7 @@ impl GroupRequest {
     pub(crate) fn user(&self) -> &str {
         match self {
             Self::Join(Join { user, .. }) | Self::Commit(Commit { user, .. }) => user,
+            Self::ConsumerHeartbeat(heartbeat) => &heartbeat.user,
             _ => "",
         }
     }
@@ -136,6 +144,7 @@ impl GroupRequest {
             Self::Join(join) => join.protocols.len(),
             Self::Sync(sync) => sync.assignments.len(),
             Self::Leave(leave) => leave.members.len(),
+            Self::ConsumerHeartbeat(heartbeat) => heartbeat.items(),
             Self::Commit(commit) => commit.offsets.len() + commit.resets.len(),
             Self::FetchOffsets { partitions, .. } => partitions.as_ref().map_or(0, Vec::len),
             Self::DeleteOffsets { partitions, .. } => partitions.len(),
@@ -163,6 +172,7 @@ impl GroupRequest {
             }
             Self::Commit(commit) => commit.offsets.iter().map(|(_, it)| it.metadata.len()).sum(),
             Self::DeleteOffsets { partitions, .. } => partitions.iter().map(|it| it.0.len()).sum(),
+            Self::ConsumerHeartbeat(heartbeat) => heartbeat.string_bytes(),
             _ => 0,
         };
         2 * limits::ID_BYTES + self.items() * ITEM_BYTES + strings
@@ -206,6 +216,7 @@ pub struct Protocol {
 pub struct Caller {
     pub member: String,
     pub instance: Option<String>,
+    /// In a consumer group, the member's epoch.
     pub generation: GroupGeneration,
 }
 

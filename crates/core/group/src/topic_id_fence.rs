@@ -6,13 +6,22 @@
 //! Invariant: a member has no position that it reached in an earlier topic of the same name as one
 //! that is within its fence.
 
-use weir_types::{Offset, PartitionId, TopicId};
+use weir_types::{CatalogVersion, Offset, PartitionId, TopicId};
 
 use crate::classic::subscription;
 
 /// The topics, as this broker's catalog has them. If that lags, fewer are within a fence.
 pub trait KnownTopics {
     fn named(&self, name: &str) -> Option<TopicId>;
+
+    /// `None` if there is no such topic.
+    fn partition_count(&self, topic: TopicId) -> Option<u32>;
+
+    /// Rises whenever a topic is created, grown or deleted.
+    fn topics_version(&self) -> CatalogVersion;
+
+    /// False if in doubt.
+    fn is_deleted(&self, topic: TopicId) -> bool;
 
     /// No topic has had this id, or a higher one.
     fn next_id(&self) -> TopicId;

@@ -48,8 +48,8 @@ apis! {
     Fetch:                   4..=17, 12,   4 * MIB;
     ListOffsets:             1..=7,   6,   2 * MIB;
     Metadata:                0..=12,  9,   2 * MIB;
-    OffsetCommit:            2..=8,   8,   4 * MIB;
-    OffsetFetch:             1..=8,   6,   2 * MIB;
+    OffsetCommit:            2..=9,   8,   4 * MIB;
+    OffsetFetch:             1..=9,   6,   2 * MIB;
     FindCoordinator:         0..=4,   3,   MIB;
     JoinGroup:               0..=9,   6,   4 * MIB;
     Heartbeat:               0..=4,   4,  64 * KIB;
@@ -75,8 +75,13 @@ apis! {
     DescribeAcls:            1..=3,   2,  64 * KIB;
     CreateAcls:              1..=3,   2,   MIB;
     DeleteAcls:              1..=3,   2,   MIB;
-    // Only ever refused. If it is not advertised, librdkafka waits for it in silence.
-    ConsumerGroupHeartbeat:  0..=1,   0,   MIB;
+    ConsumerGroupHeartbeat:  0..=1,   0,   4 * MIB;
+    ConsumerGroupDescribe:   0..=1,   0,   MIB;
+    // Only ever refused: see `unsupported`.
+    ElectLeaders:            0..=2,   2,   MIB;
+    AlterPartitionReassignments: 0..=1, 0, MIB;
+    AlterClientQuotas:       0..=1,   1,  64 * KIB;
+    ShareGroupHeartbeat:     1..=1,   0,   MIB;
     // From here on, advertised only where clients log in.
     SaslHandshake:           0..=1,   i16::MAX, 64 * KIB;
     SaslAuthenticate:        0..=2,   2,  64 * KIB;
@@ -100,7 +105,7 @@ impl Api {
         let &api = api.ok_or(Closed::UnknownApi { key })?;
         if size > api.max_bytes() {
             Err(Closed::TooLarge { api: api.key(), size, limit: api.max_bytes() })
-        } else if api.serves(version) || api == Self::ApiVersions {
+        } else if api.serves(version) || api.has_old_format(version) || api == Self::ApiVersions {
             Ok(Some((api, 4 + size)))
         } else {
             Err(Closed::UnsupportedVersion { api: api.key(), version })
@@ -109,6 +114,12 @@ impl Api {
 
     pub fn serves(self, version: i16) -> bool {
         self.versions().contains(&version)
+    }
+
+    /// Whether this version is older than record batches, and so is answered with a refusal.
+    pub fn has_old_format(self, version: i16) -> bool {
+        matches!(self, Self::Produce | Self::Fetch | Self::ListOffsets)
+            && (0..*self.versions().start()).contains(&version)
     }
 
     /// The answer to ApiVersions.

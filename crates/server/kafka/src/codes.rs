@@ -14,8 +14,11 @@ use weir_types::BadBatch;
 /// The only answer to InitProducerId at which every client gives up at once.
 pub const NO_TRANSACTIONS: Code = Code::TransactionalIdAuthorizationFailed;
 
-/// Kafka's own answer when KIP-848 is switched off, at which clients give up at once.
-pub const NO_NEW_GROUP_PROTOCOL: Code = Code::UnsupportedVersion;
+/// For a request that is advertised only so that it can be refused with a message.
+pub const LEFT_OUT: Code = Code::UnsupportedVersion;
+
+/// For a request whose version means a message format before v2. It has no room for a message.
+pub const OLD_FORMAT: Code = Code::UnsupportedForMessageFormat;
 
 /// For a batch that is out of order only because the one before it was refused.
 pub const BEHIND_A_REFUSAL: (Code, &str) =
@@ -212,16 +215,23 @@ pub fn group(refusal: &GroupRefusal) -> Code {
         GroupRefusal::IllegalGeneration => Code::IllegalGeneration,
         GroupRefusal::RebalanceInProgress => Code::RebalanceInProgress,
         GroupRefusal::FencedInstance => Code::FencedInstanceId,
-        GroupRefusal::UnknownGroup => Code::GroupIdNotFound,
+        GroupRefusal::UnreleasedInstance => Code::UnreleasedInstanceId,
+        GroupRefusal::FencedEpoch => Code::FencedMemberEpoch,
+        GroupRefusal::StaleEpoch => Code::StaleMemberEpoch,
+        // Kafka's own answer when KIP-848 is switched off. Clients give up, or fall back, at once.
+        GroupRefusal::NeedsUpgrade => Code::UnsupportedVersion,
+        GroupRefusal::UnknownGroup | GroupRefusal::HasClassicMembers => Code::GroupIdNotFound,
         GroupRefusal::NotEmpty => Code::NonEmptyGroup,
         GroupRefusal::Subscribed => Code::GroupSubscribedToTopic,
         GroupRefusal::MetadataTooLarge => Code::OffsetMetadataTooLarge,
         GroupRefusal::Backward => Code::PolicyViolation,
         GroupRefusal::BeyondEnd => Code::OffsetOutOfRange,
         // Every client tries again, and none goes looking for another coordinator.
-        GroupRefusal::EndUnknown => Code::CoordinatorLoadInProgress,
+        GroupRefusal::EndUnknown | GroupRefusal::Busy | GroupRefusal::MatchAgain(_) => {
+            Code::CoordinatorLoadInProgress
+        }
         GroupRefusal::OnAnotherShard => Code::NotCoordinator,
-        GroupRefusal::TooLong => Code::InvalidRequest,
+        GroupRefusal::TooLong | GroupRefusal::InvalidHeartbeat(_) => Code::InvalidRequest,
         GroupRefusal::Full => Code::GroupMaxSizeReached,
         GroupRefusal::Unavailable => Code::CoordinatorNotAvailable,
     }

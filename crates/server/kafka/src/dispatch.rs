@@ -9,9 +9,11 @@ use crate::admin::{acls, cluster, configs, records, topics, users};
 use crate::api::Api;
 use crate::api_versions::api_versions;
 use crate::call::Call;
-use crate::groups::{self, commits, find_coordinator, membership, offset_fetch};
+use crate::groups::{
+    self, commits, consumer, describe, find_coordinator, membership, offset_fetch,
+};
 use crate::response::Response;
-use crate::{Backend, Closed, fetch, metadata, offsets, producer_id, security};
+use crate::{Backend, Closed, fetch, metadata, offsets, producer_id, security, unsupported};
 
 pub type Running<'a> = LocalBoxFuture<'a, Result<Response, Closed>>;
 
@@ -21,6 +23,9 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         return async { Err(Closed::Superseded) }.boxed_local();
     }
     match call.frame.api {
+        api if api.has_old_format(call.version()) => {
+            async { unsupported::old_format(&call.frame) }.boxed_local()
+        }
         Api::Produce => unreachable!("the connection handles {:?} itself", ApiKey::Produce),
         Api::Fetch => fetch::fetch(call).boxed_local(),
         Api::Metadata => metadata::metadata(call).boxed_local(),
@@ -33,13 +38,14 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
 
         Api::FindCoordinator => run(call, find_coordinator::find),
         Api::ListGroups => run(call, groups::admin::list),
-        Api::DescribeGroups => run(call, groups::admin::describe),
+        Api::DescribeGroups => run(call, describe::classic_groups),
         Api::DeleteGroups => run(call, groups::admin::delete),
         Api::JoinGroup => run(call, membership::join),
         Api::SyncGroup => run(call, membership::sync),
         Api::Heartbeat => run(call, membership::heartbeat),
         Api::LeaveGroup => run(call, membership::leave),
-        Api::ConsumerGroupHeartbeat => run(call, membership::refuse_the_new_protocol),
+        Api::ConsumerGroupHeartbeat => run(call, consumer::heartbeat),
+        Api::ConsumerGroupDescribe => run(call, describe::consumer_groups),
         Api::OffsetCommit => commits::commit(call).boxed_local(),
         Api::OffsetFetch => offset_fetch::fetch(call).boxed_local(),
         Api::OffsetDelete => run(call, commits::delete),
@@ -54,6 +60,11 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         Api::DescribeCluster => run(call, cluster::describe),
         Api::DescribeLogDirs => run(call, cluster::describe_log_dirs),
         Api::ListPartitionReassignments => run(call, cluster::list_reassignments),
+
+        Api::ElectLeaders => run(call, unsupported::elect_leaders),
+        Api::AlterPartitionReassignments => run(call, unsupported::reassign),
+        Api::AlterClientQuotas => run(call, unsupported::alter_quotas),
+        Api::ShareGroupHeartbeat => run(call, unsupported::share_group),
 
         Api::SaslHandshake => run(call, security::late_handshake),
         Api::SaslAuthenticate => run(call, security::late_authenticate),

@@ -21,6 +21,8 @@ pub struct Fairness {
     inflaters: Option<Handle>,
     inflating: Arc<Semaphore>,
     inflating_for: PerUser<1>,
+    matching: Arc<Semaphore>,
+    pub(crate) matching_for: PerUser<1>,
     /// A search by time holds unsealed batches until they have been opened.
     pub(crate) unsealed_searches: PerUser<4>,
     /// A search that waits takes little memory, and those that wait together share their downloads.
@@ -39,12 +41,14 @@ pub struct Fairness {
 }
 
 impl Fairness {
-    /// Large batches are opened on the blocking threads of `inflaters`.
+    /// Large batches are opened, and patterns matched, on the blocking threads of `inflaters`.
     pub fn new(inflaters: Option<Handle>) -> Arc<Self> {
         Arc::new(Self {
             inflaters,
             inflating: Arc::new(Semaphore::new(INFLATING_AT_ONCE)),
             inflating_for: PerUser::default(),
+            matching: Arc::new(Semaphore::new(1)),
+            matching_for: PerUser::default(),
             unsealed_searches: PerUser::default(),
             cold_searches: PerUser::default(),
             answering: PerUser::default(),
@@ -64,13 +68,30 @@ impl Fairness {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         let turns = (self.inflating_for.turn(user).await, acquire(self.inflating.clone()).await);
+        self.run_aside(turns, work).await
+    }
+
+    /// Likewise for `work` that matches a pattern against the topics' names.
+    pub(crate) async fn match_pattern<T: Send + 'static>(
+        &self,
+        users_turn: OwnedSemaphorePermit,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.run_aside((users_turn, acquire(self.matching.clone()).await), work).await
+    }
+
+    async fn run_aside<T: Send + 'static>(
+        &self,
+        turns: (OwnedSemaphorePermit, OwnedSemaphorePermit),
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
         let inflaters = self.inflaters.clone().unwrap_or_else(Handle::current);
         let done = inflaters.spawn_blocking(move || {
             // Held here, or a client that hangs up would start the next beside it.
             let _turns = turns;
             work()
         });
-        done.await.expect("no batch makes a decoder panic")
+        done.await.expect("no input makes a decoder or a matcher panic")
     }
 }
 

@@ -12,7 +12,7 @@
 //! | bounds on memory | `budget`, `unsent` |
 //! | one request | `api`, `frame`, `codec`, `response`, `call`, `dispatch` |
 //! | records | `produce`, `producer_id`, `fetch`, `offsets` |
-//! | the other requests | `api_versions`, `metadata`, `groups`, `admin` |
+//! | the other requests | `api_versions`, `metadata`, `groups`, `admin`, `unsupported` |
 //! | slow work | `routing`, `fairness` |
 //! | Kafka's words for Weir's | `names`, `leaders`, `codes` |
 //! | what some clients need | `quirks` |
@@ -48,6 +48,7 @@ mod response;
 mod routing;
 mod security;
 mod unsent;
+mod unsupported;
 
 use std::cell::RefCell;
 use std::net::SocketAddr;
@@ -73,6 +74,7 @@ pub use security::{Security, log_in};
 use budget::Budget;
 use connection::ReadBuffer;
 use fetch::Sessions;
+use groups::pattern::RecentPatterns;
 use meters::ThreadMeters;
 use quirks::gaps::Gaps;
 
@@ -132,6 +134,7 @@ pub struct Wire<B> {
     read_buffer: ReadBuffer,
     sessions: Sessions,
     gaps: RefCell<Gaps>,
+    patterns: RecentPatterns,
     meters: ThreadMeters,
 }
 
@@ -159,6 +162,7 @@ impl<B: Backend> Wire<B> {
             read_buffer: ReadBuffer::default(),
             sessions: Sessions::new(config.session_bytes),
             gaps: RefCell::new(Gaps::new()),
+            patterns: RecentPatterns::default(),
             meters: config.meters.for_a_thread(),
             config,
         })

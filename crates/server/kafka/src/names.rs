@@ -61,8 +61,12 @@ pub fn topic_uuid(view: &View, topic: TopicId) -> Uuid {
 }
 
 pub fn topic_by_uuid(view: &View, uuid: Uuid) -> Option<&Topic> {
-    let id = TopicId(uuid.as_u64_pair().1 as u32);
-    view.catalog.topic_by_id(id).filter(|_| topic_uuid(view, id) == uuid)
+    view.catalog.topic_by_id(topic_id(view, uuid)?)
+}
+
+/// `None` if it is another cluster's. The topic may have been deleted.
+pub fn topic_id(view: &View, uuid: Uuid) -> Option<TopicId> {
+    Some(TopicId(uuid.as_u64_pair().1 as u32)).filter(|&id| topic_uuid(view, id) == uuid)
 }
 
 pub fn cluster_id(view: &View) -> String {

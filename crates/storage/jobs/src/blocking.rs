@@ -37,8 +37,11 @@ pub fn run_blocking(job: BlockingJob, reader: &LogReader) -> Done {
                 .unwrap_or_else(|error| panic!("the catalog's checkpoint is {error}"));
             Done(LogId::Catalog, Finished::CatalogDecoded(at, Box::new(catalog)))
         }
-        BlockingJob::Free(bytes) => {
-            drop(bytes);
+        BlockingJob::Assign { log, term, job, catalog } => {
+            Done(log, Finished::Assigned(term, job.run(&*catalog)))
+        }
+        BlockingJob::Free(large) => {
+            drop(large);
             Done(LogId::Catalog, Finished::Freed)
         }
         BlockingJob::EncodeCatalog { at, catalog } => {

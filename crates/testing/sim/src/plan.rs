@@ -150,6 +150,7 @@ impl Plan {
             group_expiry: ExpiryRules {
                 interval: dice.millis(300..=2000),
                 retention: dice.chance(0.25).then(|| dice.millis(1000..=4000)),
+                session_timeout: Duration::from_secs(3),
             },
             max_producers: dice.chance(0.4).then_some(128),
             more_stock_producers: 0,

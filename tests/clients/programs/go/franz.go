@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -10,6 +11,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kversion"
 	"github.com/twmb/franz-go/pkg/sasl"
 	"github.com/twmb/franz-go/pkg/sasl/plain"
 	"github.com/twmb/franz-go/pkg/sasl/scram"
@@ -28,9 +30,16 @@ var franzModes = modes{
 		check(kerr.ErrorForCode(must(request.RequestWith(background, franzClient())).Topics[0].ErrorCode))
 	},
 	"transact": func() { check(franzClient(kgo.TransactionalID(job.Topic)).BeginTransaction()) },
-	"produce":  franzProduce,
-	"consume":  franzConsume,
-	"replay":   franzReplay,
+	"share": func() {
+		check(franzClient(kgo.ShareGroup(job.Group), kgo.ConsumeTopics(job.Topic)).PollFetches(background).Err())
+	},
+	"old_format": func() {
+		client := franzClient(kgo.MaxVersions(kversion.V0_10_2()), kgo.DisableIdempotentWrite())
+		check(client.ProduceSync(background, &kgo.Record{Topic: job.Topic}).FirstErr())
+	},
+	"produce": franzProduce,
+	"consume": franzConsume,
+	"replay":  franzReplay,
 	"seek": func() {
 		from := map[int32]kgo.Offset{job.Partition: kgo.NewOffset().AfterMilli(job.Timestamp)}
 		franzRead(franzClient(kgo.ConsumePartitions(map[string]map[int32]kgo.Offset{job.Topic: from})))
@@ -77,7 +86,7 @@ func franzProduce() {
 func franzConsume() {
 	options := []kgo.Opt{
 		kgo.ConsumerGroup(job.Group),
-		kgo.ConsumeTopics(job.Topic),
+		kgo.ConsumeTopics(cmp.Or(job.Pattern, job.Topic)),
 		kgo.Rack(job.Rack),
 		kgo.OnPartitionsRevoked(func(_ context.Context, client *kgo.Client, revoked map[string][]int32) {
 			// Setting this hook replaces the default one, which commits.
@@ -85,8 +94,14 @@ func franzConsume() {
 			emitRevoked(revoked[job.Topic])
 		}),
 	}
-	if job.Assignor == "eager" {
+	if job.Assignor == "eager" || job.Assignor == "range" {
 		options = append(options, kgo.Balancers(kgo.RangeBalancer()))
+	}
+	if job.Assignor == "uniform" || job.Assignor == "range" {
+		options = append(options, kgo.ServerSideBalancer())
+	}
+	if job.Pattern != "" {
+		options = append(options, kgo.ConsumeRegex())
 	}
 	if job.Instance != "" {
 		options = append(options, kgo.InstanceID(job.Instance))

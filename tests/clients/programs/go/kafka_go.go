@@ -17,6 +17,24 @@ var kafkaGoModes = modes{
 		request := kafka.DeleteTopicsRequest{Topics: []string{job.Topic}}
 		check(must(kafkaGoClient().DeleteTopics(background, &request)).Errors[job.Topic])
 	},
+	"transact": func() {
+		request := kafka.InitProducerIDRequest{TransactionalID: job.Topic, TransactionTimeoutMs: 60000}
+		check(must(kafkaGoClient().InitProducerID(background, &request)).Error)
+	},
+	"elect": func() {
+		request := kafka.ElectLeadersRequest{Topic: job.Topic, Partitions: []int{0}}
+		check(must(kafkaGoClient().ElectLeaders(background, &request)).PartitionResults[0].Error)
+	},
+	"reassign": func() {
+		replicas := []kafka.AlterPartitionReassignmentsRequestAssignment{{BrokerIDs: []int{0, 1, 2}}}
+		request := kafka.AlterPartitionReassignmentsRequest{Topic: job.Topic, Assignments: replicas}
+		check(must(kafkaGoClient().AlterPartitionReassignments(background, &request)).Error)
+	},
+	"quota": func() {
+		van := []kafka.AlterClientQuotaEntity{{EntityType: "client-id", EntityName: "van"}}
+		request := kafka.AlterClientQuotasRequest{Entries: []kafka.AlterClientQuotaEntry{{Entities: van}}}
+		check(must(kafkaGoClient().AlterClientQuotas(background, &request)).Entries[0].Error)
+	},
 	"produce": kafkaGoProduce,
 	"consume": func() {
 		kafkaGoRead(kafka.NewReader(kafka.ReaderConfig{Brokers: brokers(), Topic: job.Topic, GroupID: job.Group}))

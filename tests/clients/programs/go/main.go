@@ -13,12 +13,12 @@ import (
 )
 
 var job struct {
-	Mode, Bootstrap, Topic, Codec, Acks, Group, Assignor, Instance, Rack string
-	Partitions, Partition                                                int32
-	Idempotent                                                           bool
-	Timestamp                                                            int64
-	Count                                                                int
-	Login                                                                *struct{ User, Password, Mechanism, CA string }
+	Mode, Bootstrap, Topic, Codec, Acks, Group, Assignor, Instance, Rack, Pattern string
+	Partitions, Partition                                                         int32
+	Idempotent                                                                    bool
+	Timestamp                                                                     int64
+	Count                                                                         int
+	Login                                                                         *struct{ User, Password, Mechanism, CA string }
 }
 
 type record struct {

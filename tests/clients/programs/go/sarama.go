@@ -11,16 +11,36 @@ import (
 var saramaModes = modes{
 	"create": func() {
 		detail := sarama.TopicDetail{NumPartitions: job.Partitions, ReplicationFactor: -1}
-		admin := must(sarama.NewClusterAdmin(brokers(), nil))
+		admin := saramaAdmin()
 		check(admin.CreateTopic(job.Topic, &detail, false))
 		must(admin.ListTopics())
 	},
-	"delete": func() { check(must(sarama.NewClusterAdmin(brokers(), nil)).DeleteTopic(job.Topic)) },
+	"delete": func() { check(saramaAdmin().DeleteTopic(job.Topic)) },
 	"transact": func() {
 		config := sarama.NewConfig()
 		config.Producer.Transaction.ID = job.Topic
 		config.Producer.Idempotent, config.Producer.RequiredAcks, config.Net.MaxOpenRequests = true, sarama.WaitForAll, 1
 		check(must(sarama.NewAsyncProducer(brokers(), config)).BeginTxn())
+	},
+	"elect": func() {
+		results := must(saramaAdmin().ElectLeaders(sarama.PreferredElection, map[string][]int32{job.Topic: {0}}))
+		log.Fatal(*results[job.Topic][0].ErrorMessage)
+	},
+	"reassign": func() { check(saramaAdmin().AlterPartitionReassignments(job.Topic, [][]int32{{0, 1, 2}})) },
+	"quota": func() {
+		van := []sarama.QuotaEntityComponent{{EntityType: sarama.QuotaEntityClientID, Name: "van"}}
+		check(saramaAdmin().AlterClientQuotas(van, sarama.ClientQuotasOp{Key: "producer_byte_rate", Value: 1e6}, false))
+	},
+	"old_format": func() {
+		config := sarama.NewConfig()
+		config.Version, config.Producer.Return.Successes = sarama.V0_10_2_0, true
+		_, _, err := must(sarama.NewSyncProducer(brokers(), config)).SendMessage(&sarama.ProducerMessage{Topic: job.Topic})
+		check(err)
+	},
+	"old_fetch": func() {
+		config := sarama.NewConfig()
+		config.Version, config.Consumer.Return.Errors = sarama.V0_10_2_0, true
+		log.Fatal(<-must(must(sarama.NewConsumer(brokers(), config)).ConsumePartition(job.Topic, 0, sarama.OffsetOldest)).Errors())
 	},
 	"produce": saramaProduce,
 	"consume": saramaConsume,
@@ -36,6 +56,8 @@ var saramaModes = modes{
 		<-untilInputEnds().Done()
 	},
 }
+
+func saramaAdmin() sarama.ClusterAdmin { return must(sarama.NewClusterAdmin(brokers(), nil)) }
 
 func saramaProduce() {
 	config := sarama.NewConfig()

@@ -11,7 +11,9 @@ import java.util.concurrent.FutureTask;
 import org.apache.kafka.clients.admin.*;
 import org.apache.kafka.clients.consumer.*;
 import org.apache.kafka.clients.producer.*;
+import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.quota.*;
 import org.apache.kafka.common.serialization.*;
 
 public class JavaClient {
@@ -37,11 +39,33 @@ public class JavaClient {
                 settings.put("transactional.id", topic);
                 try (var producer = producer()) { producer.initTransactions(); }
             }
+            case "elect", "reassign", "quota" -> administer(job.get("mode").asText());
+            case "share" -> {
+                settings.put("group.id", job.get("group").asText());
+                try (var consumer = new KafkaShareConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+                    consumer.subscribe(List.of(topic));
+                    while (true) consumer.poll(Duration.ofMillis(100));
+                }
+            }
             case "produce" -> produce();
             case "consume" -> consume();
             case "replay" -> replay();
             case "seek" -> seek();
             default -> throw new IllegalArgumentException("unknown mode in " + job);
+        }
+    }
+
+    static void administer(String call) throws Exception {
+        var partition = new TopicPartition(topic, 0);
+        var replicas = Optional.of(new NewPartitionReassignment(List.of(0, 1, 2)));
+        var van = new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, "van"));
+        var quota = new ClientQuotaAlteration(van, List.of(new ClientQuotaAlteration.Op("producer_byte_rate", 1e6)));
+        try (var admin = Admin.create(settings)) {
+            switch (call) {
+                case "elect" -> admin.electLeaders(ElectionType.PREFERRED, Set.of(partition)).all().get();
+                case "reassign" -> admin.alterPartitionReassignments(Map.of(partition, replicas)).all().get();
+                default -> admin.alterClientQuotas(List.of(quota)).all().get();
+            }
         }
     }
 
@@ -81,17 +105,22 @@ public class JavaClient {
         settings.put("auto.offset.reset", "earliest");
         if (job.has("rack")) settings.put("client.rack", job.get("rack").asText());
         if (job.has("instance")) settings.put("group.instance.id", job.get("instance").asText());
-        if (job.path("assignor").asText().equals("cooperative")) {
-            settings.put("partition.assignment.strategy", CooperativeStickyAssignor.class.getName());
+        var assignor = job.path("assignor").asText();
+        switch (assignor) {
+            case "cooperative" -> settings.put("partition.assignment.strategy", CooperativeStickyAssignor.class.getName());
+            case "uniform", "range" -> settings.putAll(Map.of("group.protocol", "consumer", "group.remote.assignor", assignor));
+            default -> {}
         }
         try (var consumer = consumer()) {
-            consumer.subscribe(List.of(topic), new ConsumerRebalanceListener() {
+            var listener = new ConsumerRebalanceListener() {
                 public void onPartitionsAssigned(Collection<TopicPartition> assigned) {}
 
                 public void onPartitionsRevoked(Collection<TopicPartition> revoked) {
                     revoked.forEach(each -> emit(Map.of("event", "revoked", "partition", each.partition())));
                 }
-            });
+            };
+            if (job.has("pattern")) consumer.subscribe(new SubscriptionPattern(job.get("pattern").asText()), listener);
+            else consumer.subscribe(List.of(topic), listener);
             readUntilInputEnds(consumer);
         }
     }

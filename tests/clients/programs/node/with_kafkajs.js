@@ -124,6 +124,10 @@ const modes = {
   create: () => using(kafka.admin(), (admin) => admin.createTopics({ topics: [{ topic, numPartitions: job.partitions }] })),
   delete: () => using(kafka.admin(), (admin) => admin.deleteTopics({ topics: [topic] })),
   transact: () => using(kafka.producer({ transactionalId: topic }), (producer) => producer.transaction()),
+  reassign: () =>
+    using(kafka.admin(), (admin) =>
+      admin.alterPartitionReassignments({ topics: [{ topic, partitionAssignment: [{ partition: 0, replicas: [0, 1, 2] }] }] }),
+    ),
   produce: () => using(kafka.producer({ createPartitioner }), produce),
   consume: () => using(consumer(), read),
   replay: () => using(consumer(), replay),

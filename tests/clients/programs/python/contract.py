@@ -5,7 +5,7 @@ import sys
 import threading
 from types import SimpleNamespace
 
-OPTIONAL = {"codec": None, "assignor": None, "instance": None, "rack": None, "login": None, "idempotent": False}
+OPTIONAL = dict.fromkeys(["codec", "assignor", "instance", "rack", "pattern", "login"]) | {"idempotent": False}
 job = SimpleNamespace(**OPTIONAL | json.loads(sys.argv[1]))
 output = threading.Lock()
 

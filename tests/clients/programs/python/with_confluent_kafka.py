@@ -2,7 +2,7 @@
 
 import sys
 
-from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
+from confluent_kafka import Consumer, ElectionType, KafkaException, Producer, ShareConsumer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
 from contract import emit, emit_record, emit_revoked, job, parse_records, watch_input
 
@@ -25,6 +25,19 @@ def delete():
 
 def transact():
     Producer(settings | {"transactional.id": job.topic}).init_transactions()
+
+
+def elect():
+    admin = AdminClient(settings)
+    (error,) = admin.elect_leaders(ElectionType.PREFERRED, [TopicPartition(job.topic, 0)]).result().values()
+    raise KafkaException(error)
+
+
+def share():
+    consumer = ShareConsumer(settings | {"group.id": job.group})
+    consumer.subscribe([job.topic])
+    while True:
+        consumer.poll(0.1)
 
 
 def produce():
@@ -51,8 +64,10 @@ def consume():
         settings["group.instance.id"] = job.instance
     if job.assignor == "cooperative":
         settings["partition.assignment.strategy"] = "cooperative-sticky"
+    elif job.assignor in ("uniform", "range"):
+        settings.update({"group.protocol": "consumer", "group.remote.assignor": job.assignor})
     consumer = Consumer(settings)
-    consumer.subscribe([job.topic], on_revoke=lambda _, partitions: emit_revoked(partitions))
+    consumer.subscribe([job.pattern or job.topic], on_revoke=lambda _, partitions: emit_revoked(partitions))
     read(consumer)
 
 

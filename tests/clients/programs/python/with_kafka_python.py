@@ -23,6 +23,18 @@ def transact():
     KafkaProducer(**settings, transactional_id=job.topic).init_transactions()
 
 
+def elect():
+    KafkaAdminClient(**settings).elect_leaders(0, {job.topic: [0]})
+
+
+def reassign():
+    KafkaAdminClient(**settings).alter_partition_reassignments({TopicPartition(job.topic, 0): [0, 1, 2]})
+
+
+def old_format():
+    KafkaProducer(**settings, api_version=(0, 10, 2), enable_idempotence=False).send(job.topic, b"scan").get()
+
+
 def produce():
     producer = KafkaProducer(**settings, compression_type=job.codec)
     for line in sys.stdin:

@@ -12,6 +12,11 @@ from contract import emit, job, watch_input
 KCAT = ["kcat", "-b", job.bootstrap]
 
 
+def old_format():
+    release = ["-X", "api.version.request=false", "-X", "broker.version.fallback=0.9.0"]
+    sys.exit(subprocess.run([*KCAT, "-P", "-t", job.topic, *release], input=b"scan").returncode)
+
+
 def produce():
     for line in sys.stdin:
         records = json.loads(line)

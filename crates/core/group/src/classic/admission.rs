@@ -27,9 +27,7 @@ impl ClassicGroup {
     ) -> Result<(), GroupRefusal> {
         let former = self.former_id(join, ids)?;
         self.check_protocols(join, former.as_deref())?;
-        if former.is_none() && self.members.len() >= limits::MEMBERS {
-            return Err(GroupRefusal::Full);
-        }
+        self.check_counts(join, former.as_deref())?;
         let id = id_for(join, ids)?;
 
         let mut profile = Profile::from(join);
@@ -95,6 +93,20 @@ impl ClassicGroup {
         if self.agreement.leader == former {
             id.clone_into(&mut self.agreement.leader);
         }
+    }
+
+    /// What does not add to them always fits.
+    fn check_counts(&self, join: &Join, former: Option<&str>) -> Result<(), GroupRefusal> {
+        let protocols = |member: &Member| member.profile.protocols.len();
+        let more = join
+            .protocols
+            .len()
+            .saturating_sub(former.map_or(0, |id| protocols(&self.members[id])));
+        let is_full = (former.is_none() && self.members.len() >= limits::MEMBERS)
+            || (more > 0
+                && self.members.values().map(protocols).sum::<usize>() + more
+                    > limits::PROTOCOLS_IN_A_GROUP);
+        if is_full { Err(GroupRefusal::Full) } else { Ok(()) }
     }
 
     fn check_protocols(&self, join: &Join, former: Option<&str>) -> Result<(), GroupRefusal> {

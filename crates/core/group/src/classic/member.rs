@@ -15,6 +15,8 @@ use crate::{GroupRefusal, GroupReply, Join, Protocol, limits};
 pub(crate) struct Member {
     /// Shared with the group's metadata, so that a new coordinator has little to copy.
     pub profile: Arc<Profile>,
+    /// The profile's, since every join adds up all members'.
+    pub weight: usize,
     pub fence: TopicIdFence,
     heard: Moment,
     /// Its join while the group gathers joins, and its sync at any other time.
@@ -23,11 +25,12 @@ pub(crate) struct Member {
 
 impl Member {
     pub fn new(profile: Arc<Profile>, fence: TopicIdFence, now: Moment) -> Self {
-        Self { profile, fence, heard: now, held: None }
+        Self { weight: profile.weight(), profile, fence, heard: now, held: None }
     }
 
     pub fn assign(&mut self, assignment: Bytes) {
         Arc::make_mut(&mut self.profile).assignment = assignment;
+        self.weight = self.profile.weight();
     }
 
     pub fn hear(&mut self, now: Moment) {

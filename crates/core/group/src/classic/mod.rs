@@ -175,7 +175,7 @@ impl ClassicGroup {
     }
 
     pub fn weight(&self) -> usize {
-        let members = self.members.iter().map(|(id, member)| id.len() + member.profile.weight());
+        let members = self.members.iter().map(|(id, member)| id.len() + member.weight);
         limits::LIVE_GROUP_OVERHEAD
             + self.name.len()
             + self.agreement.weight()

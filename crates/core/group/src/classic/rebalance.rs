@@ -21,9 +21,6 @@ use crate::{
     Joined, JoinedMember, KnownTopics, SyncGroup, Synced, limits,
 };
 
-/// Metadata that outweighs what its members have sent by no more than this is saved at once.
-const UNPACED_BYTES: usize = 4 << 10;
-
 impl ClassicGroup {
     /// The group may weigh `room` bytes. Unless it is refused, the ticket is held.
     pub fn sync(
@@ -126,7 +123,7 @@ impl ClassicGroup {
 
     pub(super) fn save(&mut self, now: Moment, out: &mut Outbox) {
         let at = match (self.weight().saturating_sub(self.received), self.save) {
-            (..=UNPACED_BYTES, _) => now,
+            (..=limits::UNPACED_BYTES, _) => now,
             (_, Save::Booked(at)) => at,
             (excess, _) => out.metadata_pace.book(now, &self.owner, excess),
         };
@@ -144,7 +141,7 @@ impl ClassicGroup {
         let group = self.name.to_string();
         let charge = out.charge(self.owner.to_string());
         let change = GroupChange::GroupMetadata { group: group.clone(), charge, group_metadata };
-        self.save = Save::Proposed(out.propose(change, Awaited::GroupMetadata { group }));
+        self.save = Save::Proposed(out.propose(change, Awaited::Members { group }));
     }
 
     pub(super) fn joined(&self, id: &str) -> Joined {

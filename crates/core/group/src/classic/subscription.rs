@@ -2,11 +2,10 @@
 //!
 //! Every version of either starts with a version number and a list of topics.
 
+use crate::limits::TOPIC_WEIGHT;
+
 /// The protocol type whose metadata is a subscription.
 pub(crate) const CONSUMER: &str = "consumer";
-
-/// What a topic weighs at least. Otherwise metadata full of empty names would hold millions.
-const TOPIC_WEIGHT: usize = 24;
 
 /// `None` if these bytes are no subscription.
 pub(crate) fn topics(metadata: &[u8]) -> Option<Vec<&[u8]>> {

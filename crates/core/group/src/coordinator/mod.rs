@@ -1,34 +1,41 @@
 //! Coordinates all groups of one shard for one term.
 //!
-//! Invariants: every ticket is answered once, or handed back by `abdicate`. No event costs more
+//! Invariants: every ticket is answered once, or handed back by `unanswered`. No event costs more
 //! than the size of the one group that it concerns, and a heartbeat or commit not even that.
 
+mod cost;
+mod loading;
+mod members;
+mod offsets;
+
 use std::ops::Bound;
+use std::time::Duration;
 
-use weir_types::{Moment, PartitionId, Term, Ticket};
+use weir_types::{Moment, Term, Ticket};
 
-use crate::classic::ClassicGroup;
+use crate::assignor::schedule::Schedule;
 use crate::classic::member_id::MemberIds;
-use crate::commit::Screened;
 use crate::expiry::Expiry;
-use crate::live::LiveGroups;
+use crate::live::{LiveGroup, LiveGroups};
 use crate::outbox::{Awaited, Outbox};
 use crate::queue::Queue;
-use crate::topic_id_fence::TopicIdFence;
+use crate::rotation::line_of;
 use crate::{
-    ChangeId, Commit, ExpiryRules, GroupChange, GroupEffect, GroupMetadata, GroupOutcome,
-    GroupRefusal, GroupReply, GroupRequest, Groups, Join, KnownTopics, Leave, inspection, limits,
+    ChangeId, ExpiryRules, GroupChange, GroupEffect, GroupOutcome, GroupRefusal, GroupReply,
+    GroupRequest, Groups, KnownTopics, Targets, inspection, limits,
 };
 
 /// The timers of one poll stop at the group that brings them to this many members.
 const MEMBERS_IN_A_POLL: usize = 4096;
-/// A commit or a fetch of offsets that is no larger than this never waits for its turn.
-const SMALL_REQUEST_BYTES: usize = 16 << 10;
 const TROUBLE_FROM_PERCENT: usize = 80;
 
 pub struct Coordinator {
     live: LiveGroups,
+    /// Where the loading of the groups that an earlier coordinator left goes on, until it is done.
+    load_from: Option<String>,
+    session_timeout: Duration,
     ids: MemberIds,
+    schedule: Schedule,
     queue: Queue,
     expiry: Expiry,
     outbox: Outbox,
@@ -37,19 +44,16 @@ pub struct Coordinator {
 impl Coordinator {
     /// `groups` must have applied every entry of earlier terms.
     pub fn new(groups: &Groups, term: Term, expiry: ExpiryRules, now: Moment) -> Self {
-        let mut coordinator = Self {
+        Self {
             live: LiveGroups::default(),
+            load_from: Some(String::new()),
+            session_timeout: expiry.session_timeout,
             ids: MemberIds::new(term),
+            schedule: Schedule::default(),
             queue: Queue::default(),
             expiry: Expiry::new(expiry, groups, now),
             outbox: Outbox::default(),
-        };
-        for (name, group) in groups.after(None) {
-            if !group.group_metadata().members.is_empty() {
-                coordinator.advance(now, groups, name);
-            }
         }
-        coordinator
     }
 
     /// The groups' limit follows the quota of their shard's log. Call before any request.
@@ -73,7 +77,7 @@ impl Coordinator {
         } else {
             let name = request.group().unwrap_or_default();
             let owner = self.owner(groups, name).unwrap_or(request.user());
-            let line = if owner.is_empty() { name } else { owner }.to_owned();
+            let line = line_of(owner, name).to_owned();
             if !self.queue.push(&line, ticket, request) {
                 self.outbox.refuse(ticket, GroupRefusal::Unavailable);
             }
@@ -85,22 +89,30 @@ impl Coordinator {
     pub fn applied(
         &mut self,
         now: Moment,
-        groups: &Groups,
         change: ChangeId,
         outcome: Option<GroupOutcome>,
         out: &mut Vec<GroupEffect>,
     ) {
         let outcome = outcome.unwrap_or(GroupOutcome::Refused(GroupRefusal::Unavailable));
         match self.outbox.awaited.remove(&change) {
-            Some(Awaited::GroupMetadata { group }) if self.live.get(&group).is_some() => {
-                self.with_group(now, groups, &group, "", |membership, this| {
-                    membership.saved(now, change, outcome, &mut this.outbox);
-                });
+            Some(Awaited::Members { group }) => {
+                self.with_live(now, &group, |group, out| group.saved(now, change, outcome, out));
             }
             Some(Awaited::Nobody) => self.expiry.concluded(now, change),
             Some(awaited) => self.outbox.conclude(awaited, outcome),
             None => {}
         }
+        self.flush(now, out);
+    }
+
+    /// Takes the result of a [`GroupEffect::Assign`].
+    pub fn assigned(&mut self, now: Moment, targets: &Targets, out: &mut Vec<GroupEffect>) {
+        self.schedule.finished(now);
+        self.with_live(now, &targets.group, |group, _| {
+            if let LiveGroup::Consumer(group) = group {
+                group.set_targets(targets);
+            }
+        });
         self.flush(now, out);
     }
 
@@ -123,15 +135,19 @@ impl Coordinator {
             && let Some((_, name)) = self.live.next_timer().filter(|(at, _)| *at <= now)
         {
             members += 16 + self.live.size(&name).0;
-            self.advance(now, groups, &name);
+            self.with_live(now, &name, |_, _| ());
         }
+        self.load_some(now, groups);
+        let job = self.schedule.next_job(now, &self.live, groups, topics);
+        self.outbox.effects.extend(job.map(GroupEffect::Assign));
         let is_live = |name: &str| self.live.get(name).is_some();
         self.expiry.poll(now, groups, topics, is_live, &mut self.outbox);
         self.flush(now, out);
     }
 
     pub fn next_wake(&self) -> Moment {
-        self.live.next_wake().min(self.queue.next_wake()).min(self.expiry.next_wake())
+        let waiting = self.queue.next_wake().min(self.schedule.next_wake()).min(self.next_load());
+        waiting.min(self.live.next_wake()).min(self.expiry.next_wake())
     }
 
     /// For a change that no client waits for. Whoever wants it sees in `groups` what came of it.
@@ -160,47 +176,20 @@ impl Coordinator {
         })
     }
 
-    /// Gives up, and returns every ticket that is still unanswered.
-    pub fn abdicate(self) -> Vec<Ticket> {
+    /// Every ticket that is still unanswered, for a leader that gives up.
+    pub fn unanswered(&self) -> Vec<Ticket> {
         let awaiting_the_log = self.outbox.awaited.values().filter_map(Awaited::ticket);
-        self.live.held().chain(self.queue.tickets()).chain(awaiting_the_log).collect()
+        self.live.held().into_iter().chain(self.queue.tickets()).chain(awaiting_the_log).collect()
+    }
+
+    /// Whether dropping it would take long enough to be worth a job.
+    pub fn is_large(&self) -> bool {
+        self.live.weight() > 256 << 10
     }
 
     fn flush(&mut self, now: Moment, out: &mut Vec<GroupEffect>) {
         self.queue.charge_for_logging(now, std::mem::take(&mut self.outbox.group_metadata_bytes));
         out.append(&mut self.outbox.effects);
-    }
-
-    /// How many members or offsets a request looks at, and how many bytes. `None` if it is cheap.
-    fn size(&self, groups: &Groups, request: &GroupRequest) -> Option<(usize, usize)> {
-        let name = request.group().unwrap_or_default();
-        let stored = || groups.get(name).map_or((0, 0), |it| (it.offsets.len(), it.weight));
-        let (members, weight) = self.live.size(name);
-        let (items, bytes) = (request.items(), request.bytes());
-        let unless_small = |size: (usize, usize)| (size.1 > SMALL_REQUEST_BYTES).then_some(size);
-        match request {
-            GroupRequest::Heartbeat(_) => None,
-            GroupRequest::Commit(_) => unless_small((items, bytes)),
-            GroupRequest::FetchOffsets { partitions: None, .. }
-            | GroupRequest::FetchOffsetsAfter { .. } => {
-                unless_small((stored().0.min(limits::PARTITIONS_AT_ONCE), stored().1))
-            }
-            GroupRequest::FetchOffsets { .. } => {
-                let metadata = stored().1.min(items * limits::OFFSET_METADATA_BYTES);
-                unless_small((items, bytes + metadata))
-            }
-            GroupRequest::List { .. } => {
-                let listed = limits::LISTED_AT_ONCE.min(groups.names().len());
-                Some((listed, listed * limits::ID_BYTES))
-            }
-            GroupRequest::Delete { .. } => Some(stored()),
-            GroupRequest::Join(_) | GroupRequest::Sync(_) | GroupRequest::Leave(_) => {
-                Some((members + items, bytes))
-            }
-            GroupRequest::Describe { .. } | GroupRequest::DeleteOffsets { .. } => {
-                Some((members + items, weight + bytes))
-            }
-        }
     }
 
     fn serve(
@@ -234,27 +223,27 @@ impl Coordinator {
         if request.group().is_some_and(|group| !groups.split().holds(group)) {
             return Err(GroupRefusal::OnAnotherShard);
         }
+        request.group().into_iter().for_each(|name| self.load(now, groups, name));
         Ok(match request {
             GroupRequest::Join(join) => {
                 self.join(now, groups, ticket, &join)?;
                 None
             }
             GroupRequest::Sync(sync) => {
-                self.with_group(now, groups, &sync.group, "", |membership, this| {
-                    let room = this.live.room_for(membership);
-                    membership.sync(now, ticket, &sync, topics, room, &mut this.outbox)
-                })?;
+                self.sync(now, groups, topics, ticket, &sync)?;
                 None
             }
-            GroupRequest::Heartbeat(heartbeat) => {
-                let live =
-                    self.live.get_mut(&heartbeat.group).ok_or(GroupRefusal::UnknownMember)?;
-                live.heartbeat(now, &heartbeat.caller)?;
-                Some(GroupReply::Done)
+            GroupRequest::Heartbeat(heartbeat) => Some(self.heartbeat(now, &heartbeat)?),
+            GroupRequest::Leave(leave) => self.leave(now, groups, ticket, &leave)?,
+            GroupRequest::ConsumerHeartbeat(heartbeat) => {
+                self.consumer_heartbeat(now, groups, topics, ticket, *heartbeat)?;
+                None
             }
-            GroupRequest::Leave(leave) => Some(self.leave(now, groups, &leave)),
-            GroupRequest::Commit(commit) => self.commit(now, groups, ticket, commit)?,
-            GroupRequest::FetchOffsets { group, partitions } => {
+            GroupRequest::Commit(commit) => self.commit(now, ticket, commit)?,
+            GroupRequest::FetchOffsets { group, partitions, caller } => {
+                if let Some((live, caller)) = self.live.consumer(&group).zip(caller) {
+                    live.check_epoch(&caller)?;
+                }
                 Some(GroupReply::Offsets(inspection::offsets(groups, &group, partitions)))
             }
             GroupRequest::FetchOffsetsAfter { group, after } => {
@@ -262,14 +251,13 @@ impl Coordinator {
                 Some(GroupReply::Offsets(page))
             }
             GroupRequest::Describe { group } => {
-                let live = self.live.get(&group);
-                Some(GroupReply::Described(inspection::description(groups, &group, live)))
+                Some(inspection::description(groups, &group, self.live.get(&group)))
             }
             GroupRequest::List { after } => {
                 Some(GroupReply::Listed(inspection::list(groups, &self.live, after.as_deref())))
             }
             GroupRequest::Delete { group } => {
-                if self.live.get(&group).is_some_and(|live| !live.members.is_empty()) {
+                if self.live.get(&group).is_some_and(LiveGroup::has_members) {
                     return Err(GroupRefusal::NotEmpty);
                 }
                 self.outbox.propose(GroupChange::Delete { group }, Awaited::Whole(ticket));
@@ -282,114 +270,32 @@ impl Coordinator {
         })
     }
 
-    fn join(
-        &mut self,
-        now: Moment,
-        groups: &Groups,
-        ticket: Ticket,
-        join: &Join,
-    ) -> Result<(), GroupRefusal> {
-        if join.group.is_empty() {
-            return Err(GroupRefusal::InvalidGroupId);
-        } else if !limits::SESSION_TIMEOUT.contains(&join.session_timeout) {
-            return Err(GroupRefusal::InvalidSessionTimeout);
-        } else if !groups.admits(&join.group, &join.user, self.outbox.limit) {
-            return Err(GroupRefusal::Full);
-        }
-        self.with_group(now, groups, &join.group, &join.user, |membership, this| {
-            let room = this.live.room_for(membership);
-            membership.join(now, ticket, join, &mut this.ids, room, &mut this.outbox)
-        })
-    }
-
-    fn leave(&mut self, now: Moment, groups: &Groups, leave: &Leave) -> GroupReply {
-        self.with_group(now, groups, &leave.group, "", |membership, this| {
-            let results = leave.members.iter().map(|leaver| match &leaver.member {
-                // It was offered an id, and leaves without ever having joined.
-                Some(id) if this.ids.claim(&leave.group, id) => Ok(()),
-                _ => membership.leave(now, leaver, &mut this.outbox),
-            });
-            GroupReply::Each(results.collect())
-        })
-    }
-
-    fn commit(
-        &mut self,
-        now: Moment,
-        groups: &Groups,
-        ticket: Ticket,
-        mut commit: Commit,
-    ) -> Result<Option<GroupReply>, GroupRefusal> {
-        let fence = match self.live.get_mut(&commit.group) {
-            Some(live) => {
-                live.permit_commit(now, commit.caller.as_ref())?;
-                live.fence(commit.caller.as_ref())
-            }
-            None if commit.caller.is_some() => return Err(GroupRefusal::UnknownMember),
-            None => TopicIdFence::NONE,
-        };
-        let Screened { results, offsets, has_recreated_topics } = commit.screen(fence);
-        let Commit { group, user, caller, .. } = commit;
-        if let Some(caller) = caller.as_ref().filter(|_| has_recreated_topics) {
-            self.with_group(now, groups, &group, "", |membership, this| {
-                membership.expel(now, &caller.member, &mut this.outbox);
-            });
-        }
-        if offsets.is_empty() {
-            return Ok(Some(GroupReply::Each(results)));
-        }
-        let (charge, from_member) = (self.outbox.charge(user), caller.is_some());
-        let change = GroupChange::Commit { group, charge, from_member, offsets };
-        self.outbox.propose(change, Awaited::Items { ticket, screened: results });
-        Ok(None)
-    }
-
-    fn delete_offsets(
-        &mut self,
-        ticket: Ticket,
-        group: String,
-        asked: &[(String, PartitionId)],
-    ) -> Result<(), GroupRefusal> {
-        let topics = asked.iter().map(|(topic, _)| topic.as_bytes()).collect();
-        let subscribed = inspection::subscribed(self.live.get(&group), &topics)?;
-        let is_free = |topic: &String| !subscribed.contains(topic.as_bytes());
-        let result = |topic| if is_free(topic) { Ok(()) } else { Err(GroupRefusal::Subscribed) };
-        let screened = asked.iter().map(|(topic, _)| result(topic)).collect();
-        let partitions = asked.iter().filter(|(topic, _)| is_free(topic)).map(|it| it.1).collect();
-        let change = GroupChange::DeleteOffsets { group, partitions };
-        self.outbox.propose(change, Awaited::Items { ticket, screened });
-        Ok(())
-    }
-
     fn owner<'a>(&'a self, groups: &'a Groups, name: &str) -> Option<&'a str> {
-        let live = self.live.get(name).map(|membership| &*membership.owner);
+        let live = self.live.get(name).map(|group| &**group.owner());
         live.or_else(|| Some(&groups.get(name)?.owner))
     }
 
-    /// Lets the time alone act on a group.
-    fn advance(&mut self, now: Moment, groups: &Groups, name: &str) {
-        self.with_group(now, groups, name, "", |_, _| ());
-    }
-
-    /// Takes a group out, or loads it, lets `event` and then the time act on it, and files it again.
-    /// If there is no such group, `founder` owns what the event makes of it.
-    fn with_group<T>(
+    /// Lets `event` and then the time act on a group, if it is live.
+    fn with_live(
         &mut self,
         now: Moment,
-        groups: &Groups,
         name: &str,
-        founder: &str,
-        event: impl FnOnce(&mut ClassicGroup, &mut Self) -> T,
-    ) -> T {
-        let mut membership = self.live.take(name).unwrap_or_else(|| match groups.get(name) {
-            Some(group) => {
-                ClassicGroup::new(name.into(), group.owner.clone(), group.group_metadata(), now)
-            }
-            None => ClassicGroup::new(name.into(), founder.into(), &GroupMetadata::default(), now),
-        });
-        let result = event(&mut membership, self);
-        membership.advance(now, &mut self.outbox);
-        self.live.put(membership);
-        result
+        event: impl FnOnce(&mut LiveGroup, &mut Outbox),
+    ) {
+        if let Some(mut group) = self.live.take(name) {
+            event(&mut group, &mut self.outbox);
+            self.file(now, group);
+        }
+    }
+
+    /// Lets the time act on a group that is new or was taken out, and keeps it.
+    fn file(&mut self, now: Moment, mut group: LiveGroup) {
+        group.advance(now, &mut self.outbox);
+        if let LiveGroup::Consumer(group) = &group
+            && group.wants_targets().is_some()
+        {
+            self.schedule.add(&group.owner, &group.name);
+        }
+        self.live.put(group);
     }
 }

@@ -2,20 +2,21 @@
 //!
 //! Invariant: nothing takes more bytes in a checkpoint than it weighs.
 
+mod consumers;
 mod offsets;
 #[cfg(test)]
 mod samples;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use weir_proto::group as proto;
 use weir_types::format::Undecodable::Malformed;
-use weir_types::format::{Decoded, Format, decode, live, required};
+use weir_types::format::{Decoded, Format, decode, encode, live, required};
 use weir_types::format_as_inner;
 
-use crate::group_metadata::{Agreement, Profile, StoredMetadata};
-use crate::groups::Group;
+use crate::group_metadata::{Agreement, Profile};
+use crate::stored_group::Group;
 use crate::topic_id_fence::TopicIdFence;
 use crate::*;
 
@@ -25,16 +26,34 @@ impl Format for Groups {
     type Proto = proto::Groups;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { groups, weights: _, counts: _, changes, clock, split, backward_commits } = self;
+        let Self {
+            groups,
+            weights: _,
+            counts: _,
+            changes,
+            clock,
+            split,
+            backward_commits,
+            keeps_deleted_topics,
+        } = self;
         let groups = groups.iter().map(|(name, group)| {
-            let Group { owner, offsets, last_change, last_change_at, stored, weight: _ } = &**group;
+            let Group {
+                owner,
+                offsets,
+                last_change,
+                last_change_at,
+                group_metadata,
+                consumers,
+                weight: _,
+            } = &**group;
             proto::Group {
                 id: name.to_string(),
                 owner: owner.to_string(),
                 offsets: Some(offsets::to_proto(offsets.iter())),
-                group_metadata: stored.encoded.clone(),
+                group_metadata: encode(group_metadata),
                 last_change: last_change.to_proto(),
                 last_change_micros: last_change_at.to_proto(),
+                consumers: consumers.to_proto(),
             }
         });
         proto::Groups {
@@ -43,6 +62,7 @@ impl Format for Groups {
             clock_micros: clock.to_proto(),
             split: Some(split.to_proto()),
             backward_commits: *backward_commits,
+            keeps_deleted_topics: *keeps_deleted_topics,
         }
     }
 
@@ -52,6 +72,7 @@ impl Format for Groups {
             clock: live(proto.clock_micros)?,
             split: required(proto.split)?,
             backward_commits: proto.backward_commits,
+            keeps_deleted_topics: proto.keeps_deleted_topics,
             ..Self::default()
         };
         require(proto.groups.is_sorted_by(|a, b| a.id < b.id))?;
@@ -60,16 +81,17 @@ impl Format for Groups {
             require(offsets.is_sorted_by(|a, b| a.0 < b.0))?;
             let group = Group {
                 owner: stored.owner.into(),
-                offsets: BTreeMap::from_iter(offsets),
+                offsets: offsets.into_iter().collect(),
                 last_change: live(stored.last_change)?,
                 last_change_at: live(stored.last_change_micros)?,
-                stored: StoredMetadata {
-                    group_metadata: decode(&stored.group_metadata)?,
-                    encoded: stored.group_metadata,
-                },
+                group_metadata: decode(&stored.group_metadata)?,
+                consumers: live(stored.consumers)?,
                 weight: 0,
             };
             require(!group.is_empty())?;
+            require(
+                group.consumers.is_none() || *group.group_metadata == GroupMetadata::default(),
+            )?;
             groups.insert(&stored.id, group);
         }
         Ok(groups)
@@ -97,6 +119,11 @@ impl Format for GroupChange {
                     group_metadata: Some(group_metadata.to_proto()),
                 })
             }
+            Self::Consumers { group, charge, change } => Kind::ChangeConsumers(ChangeConsumers {
+                group: group.clone(),
+                charge: Some(charge.to_proto()),
+                change: Some(change.to_proto()),
+            }),
             Self::Delete { group } => Kind::DeleteGroup(DeleteGroup { group: group.clone() }),
             Self::DeleteOffsets { group, partitions } => Kind::DeleteOffsets(DeleteOffsets {
                 group: group.clone(),
@@ -114,6 +141,7 @@ impl Format for GroupChange {
                 shard_count: shards.to_proto(),
             }),
             Self::AdoptSplit(split) => Kind::AdoptSplit(split.to_proto()),
+            Self::KeepDeletedTopics => Kind::KeepDeletedTopics(KeepDeletedTopics {}),
         };
         proto::GroupChange { kind: Some(kind) }
     }
@@ -132,6 +160,11 @@ impl Format for GroupChange {
                 charge: required(it.charge)?,
                 group_metadata: required(it.group_metadata)?,
             },
+            Kind::ChangeConsumers(it) => Self::Consumers {
+                group: it.group,
+                charge: required(it.charge)?,
+                change: required(it.change)?,
+            },
             Kind::DeleteGroup(it) => Self::Delete { group: it.group },
             Kind::DeleteOffsets(it) => {
                 Self::DeleteOffsets { group: it.group, partitions: live(it.partitions)? }
@@ -146,6 +179,7 @@ impl Format for GroupChange {
                 Self::Split { shard: live(it.shard)?, shards: live(it.shard_count)? }
             }
             Kind::AdoptSplit(split) => Self::AdoptSplit(live(split)?),
+            Kind::KeepDeletedTopics(_) => Self::KeepDeletedTopics,
         })
     }
 }

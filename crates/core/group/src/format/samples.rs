@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use weir_types::format::encode;
 use weir_types::sample::check_sample;
-use weir_types::{Offset, PartitionId, ShardId, TopicId};
+use weir_types::{CatalogVersion, Offset, PartitionId, ShardId, TopicId};
 
 use super::*;
+use crate::consumer::stored::Progress;
 use crate::group_metadata::tests::group_metadata;
 
 fn partition(topic: u32, index: u32) -> PartitionId {
@@ -61,6 +61,52 @@ fn groups() -> Groups {
     let mut groups = Groups::default();
     changes().iter().for_each(|(_, change)| drop(groups.apply(change)));
     groups
+}
+
+fn consumers_change() -> GroupChange {
+    let subscription = Subscription {
+        topics: ["routes".into(), "scans".into()].into(),
+        pattern: Pattern { text: "s.*".into(), matches: [TopicId(7), TopicId(9)].into() },
+        assignor: Some(Assignor::Range),
+    };
+    let consumer = Consumer {
+        instance: Some("depot".into()),
+        rack: Some("north".into()),
+        client_id: "biller".into(),
+        client_host: "/10.0.0.1".into(),
+        rebalance_timeout: Duration::from_secs(300),
+        subscription,
+        epoch: MemberEpoch(6),
+        previous_epoch: MemberEpoch(4),
+        assigned: [partition(7, 1), partition(7, 2), partition(9, 0)].into_iter().collect(),
+        revoking: [partition(7, 5)].into_iter().collect(),
+        fence: TopicIdFence(Some(TopicId(10))),
+        fence_epoch: MemberEpoch(2),
+        is_away: true,
+    };
+    let change = ConsumersChange {
+        progress: Progress { epoch: MemberEpoch(7), topics_version: CatalogVersion(46) },
+        removed: vec!["m".into()],
+        saved: Some(("n".into(), consumer.into())),
+    };
+    GroupChange::Consumers { group: "search".into(), charge: Charge::default(), change }
+}
+
+#[test]
+fn consumer_groups_are_read_as_they_were_written_and_weigh_what_they_did() {
+    let mut groups = Groups::default();
+    let changes = [
+        ("consumers", consumers_change()),
+        ("keep-deleted-topics", GroupChange::KeepDeletedTopics),
+    ];
+    for (name, change) in changes {
+        check_sample(&format!("group/{name}"), &change);
+        assert_eq!(groups.apply(&change), GroupOutcome::Done);
+        assert_eq!(decode(&encode(&change)), Ok(change));
+    }
+    assert_eq!(groups.weight(), 718);
+    check_sample("group/consumer-groups", &groups);
+    assert_eq!(decode(&encode(&groups)), Ok(groups));
 }
 
 #[test]

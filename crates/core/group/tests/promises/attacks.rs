@@ -118,3 +118,11 @@ fn static_members_that_return_in_a_rush_share_a_metadata_write_and_are_assigned_
     let heartbeat = Heartbeat { group: "hog".into(), caller: caller(&last) };
     assert_eq!(stage.ask(GroupRequest::Heartbeat(heartbeat)), GroupReply::Done);
 }
+
+#[test]
+fn a_groups_members_have_only_so_many_protocols_together() {
+    let (mut stage, protocols) = (Stage::new(), offering(&["range"; limits::PROTOCOLS], "a"));
+    let join = || GroupRequest::Join(Join { protocols: protocols.clone(), ..newcomer() });
+    (0..limits::PROTOCOLS_IN_A_GROUP / limits::PROTOCOLS).for_each(|_| _ = stage.send(join()));
+    assert_eq!(stage.ask_in_turn(join()), refused(Full));
+}

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use weir_group::*;
-use weir_types::Offset;
+use weir_types::{Offset, PartitionId};
 
 use crate::stage::*;
 
@@ -34,7 +34,7 @@ fn by_default_an_offset_is_dropped_only_below_the_start_and_only_from_an_idle_gr
     let mut stage = Stage::new();
     let [a] = stage.settle([newcomer()]);
     stage.ask(commit(Some(&a), &[(SCANS, 6), (ROUTES, 7)]));
-    stage.topics.1 = [(SCANS, Offset(7)), (ROUTES, Offset(7))].into();
+    stage.topics.starts = [(SCANS, Offset(7)), (ROUTES, Offset(7))].into();
     keep_beating(&mut stage, &a, 1);
     stage.ask(leave(&a));
     for _ in 0..12 {
@@ -45,7 +45,7 @@ fn by_default_an_offset_is_dropped_only_below_the_start_and_only_from_an_idle_gr
 
     stage.wait(DAY);
     assert_eq!((stage.committed(SCANS), stage.committed(ROUTES)), (None, Some(7)));
-    stage.topics.1.insert(ROUTES, Offset(8));
+    stage.topics.starts.insert(ROUTES, Offset(8));
     stage.wait(MINUTE);
     assert_eq!(stage.groups.names().len(), 0);
 }
@@ -54,7 +54,7 @@ fn by_default_an_offset_is_dropped_only_below_the_start_and_only_from_an_idle_gr
 fn a_commit_that_is_in_the_log_before_an_expiry_is_kept() {
     let mut stage = Stage::new();
     stage.ask(commit(None, &[(SCANS, 6)]));
-    stage.topics.1.insert(SCANS, Offset(7));
+    stage.topics.starts.insert(SCANS, Offset(7));
     stage.is_slow = true;
     stage.send(commit(None, &[(SCANS, 8)]));
     stage.wait(MINUTE);
@@ -93,4 +93,47 @@ fn retention_counts_from_when_the_last_member_left() {
     assert_eq!(stage.committed(SCANS), Some(6));
     stage.wait(MINUTE);
     assert_eq!(stage.committed(SCANS), None);
+}
+
+#[test]
+fn large_groups_lose_a_deleted_topics_offsets_a_few_at_a_time() {
+    let mut stage = Stage::new();
+    let [member] = stage.settle([newcomer()]);
+    let scans = (0..10_000).map(|index| (PartitionId::new(SCANS.topic, index), 1));
+    for part in Vec::from_iter(scans.chain([(ROUTES, 1)])).chunks(4000) {
+        stage.ask_in_turn(commit(Some(&member), part));
+    }
+    assert!(stage.groups.should_keep_deleted_topics());
+    stage.groups.apply(&GroupChange::KeepDeletedTopics);
+    stage.topics.resize(SCANS.topic, 0);
+    stage.groups.retain_topics(|topic| topic != SCANS.topic);
+    assert_eq!(stage.groups.offsets(GROUP).count(), 10_001);
+
+    stage.fail_over();
+    stage.is_slow = true;
+    keep_beating(&mut stage, &member, 1);
+    for _ in 0..3 {
+        let before = stage.groups.offsets(GROUP).count();
+        stage.decide(true);
+        assert!(before - stage.groups.offsets(GROUP).count() <= limits::PARTITIONS_AT_ONCE);
+    }
+    assert!(stage.groups.offsets(GROUP).map(|(partition, _)| partition).eq([ROUTES]));
+}
+
+#[test]
+fn a_new_coordinator_ends_the_sessions_of_groups_that_nobody_asks_about() {
+    let mut stage = Stage::new();
+    let group = |number| format!("group-{number}");
+    let joins = (0..1000).map(|it| GroupRequest::Join(Join { group: group(it), ..newcomer() }));
+    let tickets = Vec::from_iter(joins.map(|join| stage.send(join)));
+    stage.wait(LULL * 2);
+    for (number, ticket) in tickets.into_iter().enumerate() {
+        let GroupRequest::Sync(sync) = sync(&stage.joined(ticket)) else { unreachable!() };
+        stage.ask_in_turn(GroupRequest::Sync(SyncGroup { group: group(number), ..sync }));
+    }
+    stage.fail_over();
+    stage.wait(SESSION - Duration::from_secs(1));
+    assert_eq!(stage.groups.names().len(), 1000);
+    stage.wait(Duration::from_secs(2));
+    assert_eq!(stage.groups.names().len(), 0);
 }

@@ -1,7 +1,11 @@
 //! What groups promise, told as stories against a coordinator and a log that is a queue.
 
+mod assignors;
 mod attacks;
 mod chaos;
+mod consumer;
+mod consumer_chaos;
+mod consumer_groups;
 mod ends;
 mod expiry;
 mod offsets;

@@ -70,7 +70,8 @@ fn metadata_and_leader_epoch_come_back_unless_the_metadata_is_too_long() {
         ..Commit::default()
     }));
     assert_eq!(reply, GroupReply::Each(vec![Err(MetadataTooLarge), Ok(())]));
-    let fetch = |partitions| GroupRequest::FetchOffsets { group: GROUP.into(), partitions };
+    let fetch =
+        |partitions| GroupRequest::FetchOffsets { group: GROUP.into(), partitions, caller: None };
     assert_eq!(stage.ask(fetch(None)), GroupReply::Offsets(vec![(SCANS, Some(noted))]));
     assert_eq!(stage.ask(fetch(Some(vec![ROUTES]))), GroupReply::Offsets(vec![(ROUTES, None)]));
 }
@@ -96,6 +97,7 @@ fn only_an_empty_group_is_deleted_and_then_nothing_of_it_is_left() {
     stage.ask(leave(&a));
     let listing = GroupListing {
         group: GROUP.into(),
+        group_type: GroupType::Classic,
         protocol_type: "consumer".into(),
         state: GroupState::Empty,
     };

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_group::*;
 use weir_types::format::{decode, encode};
-use weir_types::{Moment, Offset, PartitionId, Term, Ticket, TopicId};
+use weir_types::{CatalogVersion, Moment, Offset, PartitionId, Term, Ticket, TopicId};
 
 pub const GROUP: &str = "billing";
 pub const SCANS: PartitionId = PartitionId::new(TopicId(1), 0);
@@ -15,29 +15,54 @@ pub const SESSION: Duration = Duration::from_secs(10);
 pub const REBALANCE: Duration = Duration::from_secs(6);
 pub const LULL: Duration = Duration::from_millis(300);
 
-/// Every topic that there has been, by id. A name means the last that took it. Then the log starts.
-pub struct Created(Vec<&'static str>, pub BTreeMap<PartitionId, Offset>);
+/// Every topic that there has been, by id. A name means the last that took it.
+#[derive(Clone, Default)]
+pub struct Created {
+    /// With their numbers of partitions, which is 0 once they are deleted.
+    topics: Vec<(&'static str, u32)>,
+    version: CatalogVersion,
+    pub starts: BTreeMap<PartitionId, Offset>,
+}
 
 impl Created {
     /// Returns the new topic's first partition.
     pub fn create(&mut self, name: &'static str) -> PartitionId {
         let id = self.next_id();
-        self.0.push(name);
+        self.named(name).into_iter().for_each(|earlier| self.resize(earlier, 0));
+        self.topics.push((name, 0));
+        self.resize(id, 1);
         PartitionId::new(id, 0)
+    }
+
+    pub fn resize(&mut self, topic: TopicId, partitions: u32) {
+        self.topics[topic.0 as usize].1 = partitions;
+        self.version = self.version.next();
     }
 }
 
 impl KnownTopics for Created {
     fn named(&self, name: &str) -> Option<TopicId> {
-        self.0.iter().rposition(|it| *it == name).map(|id| TopicId(id as u32))
+        self.topics.iter().rposition(|it| it.0 == name && it.1 > 0).map(|id| TopicId(id as u32))
+    }
+
+    fn partition_count(&self, topic: TopicId) -> Option<u32> {
+        self.topics.get(topic.0 as usize).map(|it| it.1).filter(|&count| count > 0)
+    }
+
+    fn topics_version(&self) -> CatalogVersion {
+        self.version
+    }
+
+    fn is_deleted(&self, topic: TopicId) -> bool {
+        topic < self.next_id() && self.partition_count(topic).is_none()
     }
 
     fn next_id(&self) -> TopicId {
-        TopicId(self.0.len() as u32)
+        TopicId(self.topics.len() as u32)
     }
 
     fn start(&self, partition: PartitionId) -> Option<Offset> {
-        self.1.get(&partition).copied()
+        self.starts.get(&partition).copied()
     }
 }
 
@@ -46,7 +71,8 @@ pub struct Stage {
     pub topics: Created,
     pub replies: BTreeMap<Ticket, GroupReply>,
     pub log: VecDeque<(ChangeId, GroupChange)>,
-    /// Proposals wait in `log` until the story applies them.
+    pub job: Option<AssignmentJob>,
+    /// Proposals wait in `log`, and a job in `job`, until the story takes them up.
     pub is_slow: bool,
     pub tickets: u64,
     pub coordinator: Coordinator,
@@ -67,9 +93,13 @@ impl Stage {
         let (replies, log) = Default::default();
         Self {
             groups,
-            topics: Created(vec!["", "scans", "routes"], BTreeMap::new()),
+            topics: Created {
+                topics: vec![("", 1), ("scans", 1), ("routes", 1)],
+                ..Created::default()
+            },
             replies,
             log,
+            job: None,
             is_slow: false,
             tickets: 0,
             coordinator,
@@ -126,18 +156,26 @@ impl Stage {
             assert!(decode::<Groups>(&encode(&self.groups)).unwrap() == self.groups);
         }
         let mut out = Vec::new();
-        self.coordinator.applied(self.now, &self.groups, id, outcome, &mut out);
+        self.coordinator.applied(self.now, id, outcome, &mut out);
+        self.perform(out);
+    }
+
+    pub fn finish_the_job(&mut self) {
+        let Some(job) = self.job.take() else { return };
+        let mut out = Vec::new();
+        self.coordinator.assigned(self.now, &job.run(&self.topics), &mut out);
         self.perform(out);
     }
 
     /// The leader dies with its proposals, and the next starts from a checkpoint.
     pub fn fail_over(&mut self) {
         self.log.clear();
+        self.job = None;
         self.groups = decode(&encode(&self.groups)).unwrap();
         self.term = self.term.next();
         let mut next = Coordinator::new(&self.groups, self.term, self.expiry, self.now);
         next.set_quota(u64::MAX);
-        let tickets = std::mem::replace(&mut self.coordinator, next).abdicate();
+        let tickets = std::mem::replace(&mut self.coordinator, next).unanswered();
         let refuse = |ticket| GroupEffect::Reply(ticket, refused(GroupRefusal::Unavailable));
         self.perform(tickets.into_iter().map(refuse).collect());
     }
@@ -149,10 +187,14 @@ impl Stage {
                     assert_eq!(self.replies.insert(ticket, reply), None, "answered twice");
                 }
                 GroupEffect::Propose(id, change) => self.log.push_back((id, change)),
+                GroupEffect::Assign(job) => assert_eq!(self.job.replace(job), None, "two jobs"),
             }
         }
         while !self.is_slow && !self.log.is_empty() {
             self.decide(true);
+        }
+        if !self.is_slow {
+            self.finish_the_job();
         }
     }
 

@@ -223,7 +223,7 @@ impl CatalogCopy {
         self.replica.truncate(at, state.clone());
         let last = std::mem::replace(&mut self.checkpoint, state);
         if last.len() as u64 > CHECKPOINT_EVERY {
-            out.start(BlockingJob::Free(last));
+            out.start(BlockingJob::Free(Box::new(last)));
         }
     }
 

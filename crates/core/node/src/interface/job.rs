@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_catalog::{ArchiveError, Catalog};
+use weir_group::{AssignmentJob, Targets};
 use weir_index::{BucketError, FinishedRun, ObjectRef, Pace, ReadFailure, Seal, Upload};
 use weir_log::{CleanStop, Entry, ReadError, Scrubbed};
 use weir_raft::ReadId;
@@ -65,8 +66,15 @@ pub enum BlockingJob {
         at: Position,
         state: Bytes,
     },
-    /// Drops a large buffer, which takes milliseconds.
-    Free(Bytes),
+    /// Works out a consumer group's targets.
+    Assign {
+        log: LogId,
+        term: Term,
+        job: AssignmentJob,
+        catalog: Arc<Catalog>,
+    },
+    /// Drops something large, which takes milliseconds.
+    Free(Box<dyn Send>),
 }
 
 /// Work that waits for the bucket.
@@ -125,6 +133,8 @@ pub enum Finished {
     CheckpointEncoded(Position, Bytes),
     CatalogEncoded(Position, Bytes),
     CatalogDecoded(Position, Box<Catalog>),
+    /// For the shard's leader of this term.
+    Assigned(Term, Targets),
     Freed,
     CleanStopClaimed(Result<bool, BucketError>),
     Scrubbed(Scrubbed),

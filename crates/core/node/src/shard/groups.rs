@@ -1,7 +1,7 @@
 //! A group's request on its way to its coordinator. A commit first learns where its partitions end.
 
-use weir_group::{GroupReply, GroupRequest};
-use weir_types::{LogId, Moment, Ticket};
+use weir_group::{GroupRefusal, GroupReply, GroupRequest};
+use weir_types::{ClusterVersion, LogId, Moment, Ticket};
 
 use super::ShardMachine;
 use super::commits::{EndsRequest, Waiting};
@@ -22,6 +22,12 @@ impl ShardMachine {
                 {
                     self.coordinate(now, ticket, GroupRequest::Commit(commit));
                 }
+            }
+            (GroupRequest::ConsumerHeartbeat(_), Some(_))
+                if self.around.out.version < ClusterVersion::THIRD =>
+            {
+                let refused = GroupReply::Refused(GroupRefusal::NeedsUpgrade);
+                self.around.out.reply(ticket, Reply::Group(Ok(refused)));
             }
             (request, _) => self.coordinate(now, ticket, request),
         }

@@ -183,6 +183,9 @@ impl ShardMachine {
             (Finished::ForTail(owner, finished), Some(replica)) => {
                 replica.finished(now, owner, finished);
             }
+            (Finished::Assigned(term, targets), Some(replica)) => {
+                replica.assigned(now, term, &targets);
+            }
             (Finished::SeedDownloaded(state), _) => {
                 self.placement.seeds.downloaded(now, log, state)
             }

@@ -61,7 +61,8 @@ async fn a_group_is_not_read_by_a_catalog_that_lacks_one_of_its_topics() {
     assert!(broker.commit(&[PartitionId::new(TopicId(9), 0)], 0).await);
 
     let mut broker = restart_with(broker, &before).await;
-    let fetch = GroupRequest::FetchOffsets { group: "readers".into(), partitions: None };
+    let fetch =
+        GroupRequest::FetchOffsets { group: "readers".into(), partitions: None, caller: None };
     let reply = broker.ask(Request::Group(SHARD, fetch)).await;
     assert!(matches!(reply, Reply::Group(Err(Refusal::CatchingUp))), "{reply:?}");
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use weir_group::limits::LISTED_AT_ONCE;
-use weir_group::{DescribedMember, GroupReply, GroupRequest};
+use weir_group::{DescribedConsumer, GroupReply, GroupRequest, GroupState};
 use weir_kafka::assigned_partitions;
 use weir_node::{Reply, Request};
 use weir_types::{PartitionId, ShardId};
@@ -45,27 +45,46 @@ impl Membership {
         let catalog = node.view().catalog.clone();
         let request = GroupRequest::Describe { group: group.into() };
         request.check().ok()?;
-        let GroupReply::Described(it) = ask(node, catalog.shard_of_group(group)?, request).await?
-        else {
-            return None;
-        };
-        let mut room = MOST_PARTITIONS;
-        let member = |member: &DescribedMember| {
-            let assigned = assigned_partitions(&member.assignment).into_iter();
-            let known = assigned.filter_map(|(topic, index)| {
-                Some(PartitionId::new(catalog.topic(topic)?.id, index))
-            });
-            let partitions = Vec::from_iter(known.take(room));
+        match ask(node, catalog.shard_of_group(group)?, request).await? {
+            GroupReply::Described(it) => {
+                let members = it.members.iter().map(|it| {
+                    let assigned = assigned_partitions(&it.assignment).into_iter();
+                    let known = assigned.filter_map(|(topic, index)| {
+                        Some(PartitionId::new(catalog.topic(topic)?.id, index))
+                    });
+                    ([&*it.member, &it.client_id, &it.client_host], known)
+                });
+                Some(Self::new(it.state, &it.protocol, members))
+            }
+            GroupReply::DescribedConsumers(it) => {
+                let members =
+                    it.members.iter().map(|DescribedConsumer { member, consumer, .. }| {
+                        (
+                            [&**member, &consumer.client_id, &consumer.client_host],
+                            consumer.assigned.iter(),
+                        )
+                    });
+                Some(Self::new(it.state, it.assignor.name(), members))
+            }
+            _ => None,
+        }
+    }
+
+    /// Each member is its id, client id and host, and its partitions.
+    fn new<'a>(
+        state: GroupState,
+        protocol: &str,
+        members: impl ExactSizeIterator<Item = ([&'a str; 3], impl Iterator<Item = PartitionId>)>,
+    ) -> Self {
+        let (member_count, mut room) = (members.len(), MOST_PARTITIONS);
+        let members = members.take(MOST_MEMBERS).map(|(names, partitions)| {
+            let partitions = Vec::from_iter(partitions.take(room));
             room -= partitions.len();
-            let DescribedMember { member: id, client_id, client_host: host, .. } = member.clone();
+            let [id, client_id, host] = names.map(String::from);
             Member { id, client_id, host, partitions }
-        };
-        Some(Self {
-            state: it.state.name().into(),
-            member_count: it.members.len(),
-            members: it.members.iter().take(MOST_MEMBERS).map(member).collect(),
-            protocol: it.protocol,
-        })
+        });
+        let (state, protocol) = (state.name().into(), protocol.into());
+        Self { state, protocol, member_count, members: members.collect() }
     }
 }
 

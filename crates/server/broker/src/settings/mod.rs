@@ -146,7 +146,7 @@ pub struct Topics {
     pub partitions: u32,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize, DocumentedFields)]
+#[derive(Clone, Debug, Serialize, Deserialize, DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
 pub struct Groups {
     /// Delete a consumer group that has had no members and no commit for this long. Its consumers
@@ -154,6 +154,17 @@ pub struct Groups {
     /// group loses only the offsets that lie below their partitions' starts.
     #[serde(with = "humantime_serde")]
     pub retention: Option<Duration>,
+    /// A consumer with `group.protocol=consumer` that is silent for this long loses its partitions.
+    /// Classic consumers choose their own, with `session.timeout.ms`.
+    #[serde(with = "humantime_serde")]
+    pub session_timeout: Duration,
+}
+
+impl Default for Groups {
+    fn default() -> Self {
+        let ExpiryRules { retention, session_timeout, .. } = ExpiryRules::default();
+        Self { retention, session_timeout }
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, DocumentedFields)]
@@ -277,6 +288,10 @@ impl Settings {
             self.groups.retention.is_none_or(|retention| retention >= Duration::from_secs(1)),
             "set groups.retention to 1s or more, or leave it out"
         );
+        ensure!(
+            (1..=1800).contains(&self.groups.session_timeout.as_secs()),
+            "set groups.session_timeout between 1s and 30m"
+        );
         self.check_listeners()?;
         self.check_memory()?;
         self.check_security()?;
@@ -309,6 +324,7 @@ impl Settings {
             group_expiry: ExpiryRules {
                 interval: self.tuning.chore_interval,
                 retention: self.groups.retention,
+                session_timeout: self.groups.session_timeout,
             },
             entry_pace: self.tuning.entry_pace,
             fetch_pace: self.tuning.fetch_pace,

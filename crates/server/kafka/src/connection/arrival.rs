@@ -34,7 +34,14 @@ impl Api {
         use Api::*;
         matches!(
             self,
-            Fetch | ListOffsets | JoinGroup | SyncGroup | Heartbeat | OffsetCommit | OffsetFetch
+            Fetch
+                | ListOffsets
+                | JoinGroup
+                | SyncGroup
+                | Heartbeat
+                | ConsumerGroupHeartbeat
+                | OffsetCommit
+                | OffsetFetch
         )
     }
 }

@@ -188,7 +188,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             pass.check_user(&self.wire.backend.view().catalog)?;
         }
         self.last_read_at = self.turn_began;
-        self.is_producing = frame.api == Api::Produce;
+        self.is_producing = frame.api == Api::Produce && Api::Produce.serves(frame.version);
         if self.is_producing {
             self.may_move = false;
             let malformed = |_| Closed::Malformed { api: ApiKey::Produce };

@@ -1,22 +1,19 @@
-//! What tools ask of groups: listing, describing and deleting them.
+//! What tools ask of groups: listing and deleting them.
 
 use futures::future::join_all;
 use kafka_protocol::messages::delete_groups_response::DeletableGroupResult;
-use kafka_protocol::messages::describe_groups_response::{DescribedGroup, DescribedGroupMember};
 use kafka_protocol::messages::list_groups_response::ListedGroup;
 use kafka_protocol::messages::{
-    DeleteGroupsRequest, DeleteGroupsResponse, DescribeGroupsRequest, DescribeGroupsResponse,
-    GroupId, ListGroupsRequest, ListGroupsResponse,
+    DeleteGroupsRequest, DeleteGroupsResponse, GroupId, ListGroupsRequest, ListGroupsResponse,
 };
 use kafka_protocol::protocol::StrBytes;
 use weir_access::{Operation, Resource};
-use weir_group::{Description, GroupListing, GroupReply, GroupRequest, limits};
+use weir_group::{GroupListing, GroupReply, GroupRequest, GroupType, limits};
 use weir_types::ShardId;
 
-use super::{ResponseSize, ask, each_group, make_room};
+use super::{ask, each_group, make_room};
 use crate::Backend;
-use crate::admin::acls::authorized;
-use crate::call::{Call, distinct, mismatched, text};
+use crate::call::{Call, distinct, text};
 use crate::codes::{self, Code};
 
 /// Lists the groups of the shards that this broker leads. Clients ask every broker, and merge.
@@ -44,14 +41,15 @@ pub async fn list<B: Backend>(
     let states = distinct(listings.iter().map(|listing| listing.state.name()).collect(), |&s| s);
     let states: Vec<_> =
         states.into_iter().filter(|state| passes(&request.states_filter, state)).collect();
-    let classic = passes(&request.types_filter, "classic");
-    listings.retain(|listing| classic && states.contains(&listing.state.name()));
+    let mut types = vec![GroupType::Classic, GroupType::Consumer];
+    types.retain(|it| passes(&request.types_filter, it.name()));
+    listings.retain(|it| types.contains(&it.group_type) && states.contains(&it.state.name()));
     let groups = listings.into_iter().map(|listing| {
         ListedGroup::default()
             .with_group_id(text(listing.group).into())
             .with_protocol_type(text(listing.protocol_type))
             .with_group_state(listing.state.name().into())
-            .with_group_type("classic".into())
+            .with_group_type(listing.group_type.name().into())
     });
     ListGroupsResponse::default().with_groups(groups.collect())
 }
@@ -78,52 +76,6 @@ async fn list_shard<B: Backend>(
             return Ok(listings);
         }
     }
-}
-
-pub async fn describe<B: Backend>(
-    call: &Call<'_, B>,
-    request: DescribeGroupsRequest,
-) -> DescribeGroupsResponse {
-    let size = ResponseSize::default();
-    let describe = async |group: &str| {
-        size.check()?;
-        match ask(call, GroupRequest::Describe { group: group.to_owned() }).await? {
-            GroupReply::Described(description) => {
-                size.add(description.bytes())?;
-                make_room(call, description.bytes()).map(|()| description)
-            }
-            other => mismatched(other),
-        }
-    };
-    let groups = distinct(request.groups, GroupId::clone).into_iter().map(async |group| {
-        let described = match describe(&group).await {
-            Ok(description) => {
-                let on = Resource::Group(&group);
-                let operations = authorized(call, request.include_authorized_operations, on);
-                described(description).with_authorized_operations(operations)
-            }
-            Err(code) => DescribedGroup::default().with_error_code(code.code()),
-        };
-        described.with_group_id(group)
-    });
-    DescribeGroupsResponse::default().with_groups(each_group(groups).await)
-}
-
-fn described(group: Description) -> DescribedGroup {
-    let members = group.members.into_iter().map(|member| {
-        DescribedGroupMember::default()
-            .with_member_id(text(member.member))
-            .with_group_instance_id(member.instance.map(text))
-            .with_client_id(text(member.client_id))
-            .with_client_host(text(member.client_host))
-            .with_member_metadata(member.metadata)
-            .with_member_assignment(member.assignment)
-    });
-    DescribedGroup::default()
-        .with_group_state(group.state.name().into())
-        .with_protocol_type(text(group.protocol_type))
-        .with_protocol_data(text(group.protocol))
-        .with_members(members.collect())
 }
 
 pub async fn delete<B: Backend>(

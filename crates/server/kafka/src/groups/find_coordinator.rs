@@ -50,7 +50,7 @@ fn coordinator<B: Backend>(call: &Call<B>, view: &View, kind: i8, key: StrBytes)
             codes::transaction_coordinator(call.version()),
             "Weir does not support transactions; remove transactional.id",
         )),
-        _ => Err((Code::InvalidRequest, "Weir coordinates classic consumer groups only")),
+        _ => Err((Code::InvalidRequest, "Weir coordinates consumer groups only")),
     };
     let coordinator = Coordinator::default().with_key(key);
     match found {

@@ -1,11 +1,10 @@
-//! Joining a group, staying in it and leaving it.
+//! Joining a classic group, staying in it and leaving it.
 
 use kafka_protocol::messages::join_group_response::JoinGroupResponseMember;
 use kafka_protocol::messages::leave_group_response::MemberResponse;
 use kafka_protocol::messages::{
-    ConsumerGroupHeartbeatRequest, ConsumerGroupHeartbeatResponse, HeartbeatRequest,
-    HeartbeatResponse, JoinGroupRequest, JoinGroupResponse, LeaveGroupRequest, LeaveGroupResponse,
-    SyncGroupRequest, SyncGroupResponse,
+    HeartbeatRequest, HeartbeatResponse, JoinGroupRequest, JoinGroupResponse, LeaveGroupRequest,
+    LeaveGroupResponse, SyncGroupRequest, SyncGroupResponse,
 };
 use kafka_protocol::protocol::StrBytes;
 use weir_group::{
@@ -28,7 +27,7 @@ pub async fn join<B: Backend>(call: &Call<'_, B>, request: JoinGroupRequest) -> 
         instance: request.group_instance_id.as_ref().and_then(given),
         member_id_required: call.version() >= 4,
         client_id: call.frame.client_id(),
-        client_host: format!("/{}", call.client.peer.ip()),
+        client_host: client_host(call),
         session_timeout,
         rebalance_timeout: match request.rebalance_timeout_ms {
             ..0 => session_timeout,
@@ -145,15 +144,9 @@ pub async fn leave<B: Backend>(
     }
 }
 
-/// A member of KIP-848's protocol begins with this request.
-pub async fn refuse_the_new_protocol<B: Backend>(
-    _: &Call<'_, B>,
-    _: ConsumerGroupHeartbeatRequest,
-) -> ConsumerGroupHeartbeatResponse {
-    let message = "Weir has only the classic group protocol; set group.protocol=classic";
-    ConsumerGroupHeartbeatResponse::default()
-        .with_error_code(codes::NO_NEW_GROUP_PROTOCOL.code())
-        .with_error_message(Some(text(message)))
+/// As Kafka's tools show it.
+pub(super) fn client_host<B: Backend>(call: &Call<B>) -> String {
+    format!("/{}", call.client.peer.ip())
 }
 
 pub(super) fn caller(member: &StrBytes, instance: &Option<StrBytes>, generation: i32) -> Caller {
@@ -165,6 +158,6 @@ pub(super) fn caller(member: &StrBytes, instance: &Option<StrBytes>, generation:
 }
 
 /// Clients say "none" with an empty string as often as with a null.
-fn given(text: &StrBytes) -> Option<String> {
+pub(super) fn given(text: &StrBytes) -> Option<String> {
     (!text.is_empty()).then(|| text.to_string())
 }

@@ -4,9 +4,12 @@
 pub mod admin;
 pub mod assignment;
 pub mod commits;
+pub mod consumer;
+pub mod describe;
 pub mod find_coordinator;
 pub mod membership;
 pub mod offset_fetch;
+pub mod pattern;
 
 use std::cell::Cell;
 
@@ -65,7 +68,9 @@ async fn ask<B: Backend>(call: &Call<'_, B>, request: GroupRequest) -> Result<Gr
 fn authorize<B: Backend>(call: &Call<B>, request: &GroupRequest) -> Result<(), Code> {
     use GroupRequest::*;
     let operation = match request {
-        Join(_) | Sync(_) | Heartbeat(_) | Leave(_) | Commit(_) => Operation::Read,
+        Join(_) | Sync(_) | Heartbeat(_) | ConsumerHeartbeat(_) | Leave(_) | Commit(_) => {
+            Operation::Read
+        }
         FetchOffsets { .. } | FetchOffsetsAfter { .. } | Describe { .. } | List { .. } => {
             Operation::Describe
         }

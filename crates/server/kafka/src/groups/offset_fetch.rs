@@ -12,10 +12,11 @@ use kafka_protocol::messages::offset_fetch_response::{
 };
 use kafka_protocol::messages::{OffsetFetchRequest, OffsetFetchResponse, TopicName};
 use weir_access::{Operation, Resource};
-use weir_group::{Committed, GroupRefusal, GroupReply, GroupRequest, limits};
+use weir_group::{Caller, Committed, GroupRefusal, GroupReply, GroupRequest, limits};
 use weir_node::View;
 use weir_types::PartitionId;
 
+use super::membership::caller;
 use super::{ResponseSize, authorize, each_group, make_room};
 use crate::call::{Call, distinct, mismatched, text};
 use crate::codes::{self, Code};
@@ -48,14 +49,19 @@ async fn fetch_groups<B: Backend>(
         let asked = request
             .topics
             .map(|all| all.into_iter().map(|t| (t.name, t.partition_indexes)).collect());
-        return unbatched(fetch_group(call, &request.group_id, asked, &size).await);
+        return unbatched(fetch_group(call, &request.group_id, None, asked, &size).await);
     }
     let groups =
         distinct(request.groups, |group| group.group_id.clone()).into_iter().map(async |group| {
             let asked = group
                 .topics
                 .map(|all| all.into_iter().map(|t| (t.name, t.partition_indexes)).collect());
-            fetch_group(call, &group.group_id, asked, &size).await.with_group_id(group.group_id)
+            // Only a member of a consumer group gives an epoch.
+            let member = group.member_id.filter(|_| group.member_epoch > 0);
+            let caller = member.map(|member| caller(&member, &None, group.member_epoch));
+            fetch_group(call, &group.group_id, caller, asked, &size)
+                .await
+                .with_group_id(group.group_id)
         });
     OffsetFetchResponse::default().with_groups(each_group(groups).await)
 }
@@ -63,11 +69,12 @@ async fn fetch_groups<B: Backend>(
 async fn fetch_group<B: Backend>(
     call: &Call<'_, B>,
     group: &str,
+    caller: Option<Caller>,
     asked: Asked,
     size: &ResponseSize,
 ) -> OffsetFetchResponseGroup {
     let asked = asked.map(each_once);
-    let (code, offsets, view) = match read(call, group, &asked, size).await {
+    let (code, offsets, view) = match read(call, group, caller, &asked, size).await {
         Ok((offsets, view)) => (0, offsets, view),
         Err(code) => (code.code(), BTreeMap::new(), call.view()),
     };
@@ -104,6 +111,7 @@ async fn fetch_group<B: Backend>(
 async fn read<B: Backend>(
     call: &Call<'_, B>,
     group: &str,
+    caller: Option<Caller>,
     asked: &Asked,
     size: &ResponseSize,
 ) -> Result<(BTreeMap<PartitionId, Committed>, Arc<View>), Code> {
@@ -114,7 +122,7 @@ async fn read<B: Backend>(
     partitions.take_if(|asked| asked.len() > limits::PARTITIONS_AT_ONCE);
     loop {
         size.check()?;
-        let offsets = ask_for_offsets(call, group, partitions.clone()).await?;
+        let offsets = ask_for_offsets(call, group, caller.clone(), partitions.clone()).await?;
         let view = call.view();
         if partitions.is_none() || partitions == ids(&view, asked) {
             let committed = offsets.into_iter().filter_map(|(id, offset)| Some((id, offset?)));
@@ -131,10 +139,11 @@ async fn read<B: Backend>(
 async fn ask_for_offsets<B: Backend>(
     call: &Call<'_, B>,
     group: &str,
+    caller: Option<Caller>,
     partitions: Option<Vec<PartitionId>>,
 ) -> Result<Vec<(PartitionId, Option<Committed>)>, Code> {
     let (mut offsets, reads_all) = (Vec::new(), partitions.is_none());
-    let mut request = GroupRequest::FetchOffsets { group: group.to_owned(), partitions };
+    let mut request = GroupRequest::FetchOffsets { group: group.to_owned(), partitions, caller };
     loop {
         authorize(call, &request)?;
         let page = match call.ask_group(request).await.map_err(codes::offset_fetch)? {

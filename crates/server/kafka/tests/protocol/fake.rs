@@ -196,6 +196,11 @@ fn agree_on_group(request: GroupRequest) -> GroupReply {
             GroupReply::Synced(Synced { assignment: "yours".into(), ..Default::default() })
         }
         GroupRequest::Heartbeat(_) | GroupRequest::Delete { .. } => GroupReply::Done,
+        GroupRequest::ConsumerHeartbeat(heartbeat) => {
+            let matches = heartbeat.pattern.iter().flat_map(|pattern| pattern.matches.iter());
+            let assignment = Some(matches.map(|&topic| PartitionId::new(topic, 0)).collect());
+            GroupReply::Heartbeat(HeartbeatAnswer { assignment, ..Default::default() })
+        }
         GroupRequest::Leave(leave) => GroupReply::Each(vec![Ok(()); leave.members.len()]),
         GroupRequest::Commit(commit) => {
             GroupReply::Each(vec![Ok(()); commit.offsets.len() + commit.resets.len()])

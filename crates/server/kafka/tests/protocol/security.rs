@@ -115,7 +115,13 @@ fn needs(api: ApiKey) -> Vec<(ResourceKind, Operation)> {
             vec![(Cluster, Alter)]
         }
         Api::DescribeClientQuotas => vec![(Cluster, DescribeConfigs)],
-        Api::ConsumerGroupHeartbeat | Api::DescribeCluster => Vec::new(),
+        Api::ConsumerGroupHeartbeat => vec![(Group, Read), (Topic, Describe)],
+        Api::ConsumerGroupDescribe => vec![(Group, Describe)],
+        Api::DescribeCluster
+        | Api::ElectLeaders
+        | Api::AlterPartitionReassignments
+        | Api::AlterClientQuotas
+        | Api::ShareGroupHeartbeat => Vec::new(),
         other => panic!("say what {other:?} needs"),
     }
 }
@@ -171,6 +177,21 @@ async fn each_request_takes_the_acls_that_it_takes_in_kafka() {
             assert_ne!(answer("van", &acls).await, served, "{api:?} without {need:?}");
         }
     }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_pattern_matches_only_the_topics_that_its_user_may_describe() {
+    let fake = Fake::new();
+    add(&fake, Permission::Allow, (ResourceKind::Group, Read));
+    let mut client = logged_in(&fake, "van").await;
+    let join = ConsumerGroupHeartbeatRequest::default()
+        .with_group_id(name("billing"))
+        .with_member_id(name("m"))
+        .with_rebalance_timeout_ms(1000)
+        .with_subscribed_topic_regex(Some(name("sc.*")));
+    assert_eq!(client.call(&join, 1).await.assignment.unwrap().topic_partitions.len(), 0);
+    add(&fake, Permission::Allow, (ResourceKind::Topic, Describe));
+    assert_eq!(client.call(&join, 1).await.assignment.unwrap().topic_partitions.len(), 1);
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]

@@ -25,6 +25,7 @@ impl Tour {
         tour.groups().await;
         tour.admin().await;
         tour.consoles().await;
+        tour.refusals().await;
         tour
     }
 
@@ -96,7 +97,18 @@ impl Tour {
         self.visit(0..=9, JoinGroupRequest::default(), |r| &*r.member_id == "m").await;
         self.visit(0..=5, SyncGroupRequest::default(), |r| r.assignment == "yours").await;
         self.visit(0..=4, HeartbeatRequest::default(), |r| r.error_code == 0).await;
-        self.visit(0..=1, ConsumerGroupHeartbeatRequest::default(), |r| r.error_code == 35).await;
+        let join = ConsumerGroupHeartbeatRequest::default()
+            .with_group_id(name("billing"))
+            .with_rebalance_timeout_ms(1000)
+            .with_subscribed_topic_names(Some(vec![name("scans")]));
+        assert!(self.client.call(&join, 0).await.member_id.is_some_and(|id| !id.is_empty()));
+        let join = join.with_member_id(name("m"));
+        self.visit([0], join.clone(), |r| r.error_code == 0).await;
+        let join = join.with_subscribed_topic_regex(Some(name("sc.*")));
+        self.visit([1], join, |r| r.assignment.as_ref().unwrap().topic_partitions.len() == 1).await;
+        let describe =
+            ConsumerGroupDescribeRequest::default().with_group_ids(vec![name("billing")]);
+        self.visit(0..=1, describe, |r| r.groups[0].error_code == 69).await;
         self.visit(0..=2, LeaveGroupRequest::default(), |r| r.error_code == 0).await;
         self.visit(
             3..=5,
@@ -104,7 +116,7 @@ impl Tour {
             |r| r.members.len() == 1,
         )
         .await;
-        self.visit(2..=8, commit(&[(0, 5)]), |r| r.topics[0].partitions[0].error_code == 0).await;
+        self.visit(2..=9, commit(&[(0, 5)]), |r| r.topics[0].partitions[0].error_code == 0).await;
         self.visit(1..=7, offset_fetch("scans"), |r| {
             r.topics[0].partitions[0].committed_offset == 42
         })
@@ -113,7 +125,7 @@ impl Tour {
             .with_name(name("scans"))
             .with_partition_indexes(vec![0]);
         let groups = vec![OffsetFetchRequestGroup::default().with_topics(Some(vec![topic]))];
-        self.visit([8], OffsetFetchRequest::default().with_groups(groups), |r| {
+        self.visit(8..=9, OffsetFetchRequest::default().with_groups(groups), |r| {
             r.groups[0].topics[0].partitions[0].committed_offset == 42
         })
         .await;
@@ -138,6 +150,20 @@ impl Tour {
             |r| r.results[0].error_code == 0,
         )
         .await;
+    }
+
+    async fn refusals(&mut self) {
+        let topic = elect_leaders_request::TopicPartitions::default().with_partitions(vec![0]);
+        let election = ElectLeadersRequest::default().with_topic_partitions(Some(vec![topic]));
+        self.visit(0..=2, election, |r| {
+            r.replica_election_results[0].partition_result[0].error_code == 35
+        })
+        .await;
+        self.visit(0..=1, AlterPartitionReassignmentsRequest::default(), |r| r.error_code == 35)
+            .await;
+        let quotas = AlterClientQuotasRequest::default().with_entries(vec![Default::default()]);
+        self.visit(0..=1, quotas, |r| r.entries[0].error_code == 35).await;
+        self.visit([1], ShareGroupHeartbeatRequest::default(), |r| r.error_code == 35).await;
     }
 
     async fn consoles(&mut self) {

@@ -24,6 +24,7 @@ pub fn every_kind() -> Vec<Vec<u8>> {
     frames.partitions();
     frames.groups();
     frames.admin();
+    frames.unsupported();
     frames.0
 }
 
@@ -80,7 +81,19 @@ impl Frames {
         let assignments = vec![with!(SyncGroupRequestAssignment { member_id: name("m") })];
         self.add(with!(SyncGroupRequest { group_id: name("g"), member_id: name("m"), assignments: assignments }));
         self.add(with!(HeartbeatRequest { group_id: name("g"), member_id: name("m") }));
-        self.add(with!(ConsumerGroupHeartbeatRequest { group_id: name("g"), member_id: name("m") }));
+        let join = with!(ConsumerGroupHeartbeatRequest {
+            group_id: name("c"), member_id: name("m"), rebalance_timeout_ms: 6000, rack_id: Some(name("r")),
+            subscribed_topic_names: Some(vec![name("scans")]), server_assignor: Some(name("range")),
+        });
+        self.add(join.clone().with_member_id(name("s")).with_instance_id(Some(name("i"))));
+        self.add(join.clone().with_subscribed_topic_regex(Some(name(r"(\Qsc\E|x{2,3})[a-z]*\b"))));
+        for epoch in -2..4 {
+            let owned = with!(consumer_group_heartbeat_request::TopicPartitions { partitions: vec![0] });
+            let owned = Some(vec![owned]);
+            self.add(join.clone().with_member_epoch(epoch).with_topic_partitions(owned));
+        }
+        self.add(with!(ConsumerGroupDescribeRequest { group_ids: vec![name("c"), name("g")] }));
+        self.add(with!(DescribeGroupsRequest { groups: vec![name("c")] }));
         self.add(with!(LeaveGroupRequest { group_id: name("g"), member_id: name("m") }));
         let member = with!(leave_group_request::MemberIdentity { group_instance_id: Some(name("i")) });
         self.add(with!(LeaveGroupRequest { group_id: name("g"), members: vec![member] }));
@@ -94,6 +107,20 @@ impl Frames {
         self.add(ListGroupsRequest::default());
         self.add(with!(DescribeGroupsRequest { groups: vec![name("g")] }));
         self.add(with!(DeleteGroupsRequest { groups_names: vec![name("h")] }));
+    }
+
+    fn unsupported(&mut self) {
+        let topic = with!(elect_leaders_request::TopicPartitions { topic: name("scans"), partitions: vec![0] });
+        self.add(with!(ElectLeadersRequest { topic_partitions: Some(vec![topic]) }));
+        self.add(AlterPartitionReassignmentsRequest::default());
+        let entry = with!(alter_client_quotas_request::EntryData { entity: vec![Default::default()] });
+        self.add(with!(AlterClientQuotasRequest { entries: vec![entry] }));
+        self.add(ShareGroupHeartbeatRequest::default());
+        // Produce v2, Fetch v3 and ListOffsets v0, each for partition 0 of "scans".
+        for (key, version, head) in [(0, 2, 6), (1, 3, 16), (2, 0, 4)] {
+            let topics = b"\0\0\0\x01\0\x05scans\0\0\0\x01";
+            self.0.push([&[0, key, 0, version, 0, 0, 0, 0, 0, 0], &vec![1; head][..], topics, &[0; 16]].concat());
+        }
     }
 
     fn admin(&mut self) {

@@ -3,7 +3,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use weir_group::{Committed, GroupChange};
+use weir_group::{
+    Committed, ConsumerHeartbeat, Coordinator, GroupChange, GroupEffect, GroupRequest, Groups,
+};
 use weir_log::{Entry, EntryKind};
 use weir_shard::{ProposalQueue, Shard, ShardCommand};
 use weir_types::*;
@@ -62,6 +64,8 @@ pub fn start(_: u64) -> Box<dyn Target> {
                 .rfind(|c| !c.assignment(SHARD).move_roles.is_empty())
                 .expect("one has moved"),
         ),
+        change(consumer_joins(&sealed.past[4].0)),
+        change(GroupChange::KeepDeletedTopics),
         ShardCommand::Freeze.encode().to_vec(),
         ShardCommand::Thaw.encode().to_vec(),
         ShardCommand::EvictProducers(vec![(SCANS, weir_shard::Rows { known: 1, temporary: 0 })])
@@ -76,6 +80,24 @@ pub fn start(_: u64) -> Box<dyn Target> {
     assert!(entries[..5].iter().all(|entry| apply(&mut shard, entry.clone())));
     let checkpoint = shard.copy_ledger().encode().to_vec();
     Box::new(Shards { entries, checkpoint })
+}
+
+/// Only a coordinator can make this change.
+fn consumer_joins(catalog: &weir_catalog::Catalog) -> GroupChange {
+    let (groups, now, mut effects) = (Groups::default(), Moment::START, Vec::new());
+    let join = GroupRequest::ConsumerHeartbeat(Box::new(ConsumerHeartbeat {
+        group: "g".into(),
+        member: "m".into(),
+        instance: Some("i".into()),
+        rebalance_timeout: Some(Duration::from_secs(1)),
+        topics: Some(["scans".into()].into()),
+        ..ConsumerHeartbeat::default()
+    }));
+    let mut coordinator = Coordinator::new(&groups, Term(1), Default::default(), now);
+    coordinator.set_quota(u64::MAX);
+    coordinator.request(now, &groups, catalog, Ticket(0), join, &mut effects);
+    let Some(GroupEffect::Propose(_, change)) = effects.pop() else { panic!("it was not let in") };
+    change
 }
 
 fn apply(shard: &mut Shard, data: Vec<u8>) -> bool {

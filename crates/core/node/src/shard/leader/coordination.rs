@@ -5,38 +5,43 @@ use std::time::Duration;
 
 use weir_catalog::{Catalog, Command as CatalogCommand};
 use weir_group::{
-    ChangeId, Coordinator, GroupChange, GroupEffect, GroupOutcome, GroupRequest, KnownTopics,
+    ChangeId, Coordinator, GroupChange, GroupEffect, GroupOutcome, GroupRequest, Targets,
 };
 use weir_log::footprint;
 use weir_raft::Replica;
 use weir_shard::{Room, Shard, ShardCommand};
-use weir_types::{Incarnation, LogId, Moment, Offset, PartitionId, ShardId, Term, Ticket, TopicId};
+use weir_types::{ClusterVersion, Incarnation, LogId, Moment, ShardId, Term, Ticket};
 
 use crate::catalog_copy::proposals::Purpose;
+use crate::interface::job::BlockingJob;
 use crate::output::Output;
 use crate::shard::turn::Turn;
 use crate::{Refusal, Reply};
 
-const LOOK_AT_THE_SPLIT_EVERY: Duration = Duration::from_millis(100);
+const KEEP_HOUSE_EVERY: Duration = Duration::from_millis(100);
 
 pub(crate) struct Coordination {
+    log: LogId,
+    term: Term,
     coordinator: Coordinator,
     /// Carried out at the next poll.
     effects: Vec<GroupEffect>,
     /// Not yet applied, in the log's order.
     proposed: VecDeque<ChangeId>,
-    look_at_the_split_at: Moment,
+    keep_house_at: Moment,
 }
 
 impl Coordination {
-    pub fn new(turn: &Turn, term: Term, shard: &Shard) -> Self {
+    pub fn new(turn: &Turn, log: LogId, term: Term, shard: &Shard) -> Self {
         let coordinator =
             Coordinator::new(shard.groups(), term, turn.config.group_expiry, turn.now);
         Self {
+            log,
+            term,
             coordinator,
             effects: Vec::new(),
             proposed: VecDeque::new(),
-            look_at_the_split_at: turn.now,
+            keep_house_at: turn.now,
         }
     }
 
@@ -52,32 +57,44 @@ impl Coordination {
         ticket: Ticket,
         request: GroupRequest,
     ) {
-        self.coordinator.request(
-            now,
-            shard.groups(),
-            &TopicsOf(catalog),
-            ticket,
-            request,
-            &mut self.effects,
-        );
+        self.coordinator.request(now, shard.groups(), catalog, ticket, request, &mut self.effects);
     }
 
-    pub fn applied(&mut self, now: Moment, shard: &Shard, outcome: GroupOutcome) {
+    pub fn applied(&mut self, now: Moment, outcome: GroupOutcome) {
         let change = self.proposed.pop_front().expect("a term has one proposer");
-        self.coordinator.applied(now, shard.groups(), change, Some(outcome), &mut self.effects);
+        self.coordinator.applied(now, change, Some(outcome), &mut self.effects);
+    }
+
+    pub fn assigned(&mut self, now: Moment, targets: &Targets) {
+        self.coordinator.assigned(now, targets, &mut self.effects);
+    }
+
+    /// Proposes the changes that no client asks for.
+    pub fn keep_house(
+        &mut self,
+        turn: &mut Turn,
+        id: ShardId,
+        incarnation: Incarnation,
+        shard: &Shard,
+    ) {
+        if turn.now < self.keep_house_at {
+            return;
+        }
+        self.keep_house_at = turn.now + KEEP_HOUSE_EVERY;
+        if shard.groups().should_keep_deleted_topics() && turn.out.version >= ClusterVersion::THIRD
+        {
+            self.coordinator.propose(GroupChange::KeepDeletedTopics, &mut self.effects);
+        }
+        self.split(turn, id, incarnation, shard);
     }
 
     /// Once shards have been added, splits this one's groups: in its log, and then in the catalog.
-    pub fn split(&mut self, turn: &mut Turn, id: ShardId, incarnation: Incarnation, shard: &Shard) {
-        if turn.now < self.look_at_the_split_at {
-            return;
-        }
-        self.look_at_the_split_at = turn.now + LOOK_AT_THE_SPLIT_EVERY;
+    fn split(&mut self, turn: &mut Turn, id: ShardId, incarnation: Incarnation, shard: &Shard) {
         let (logged, recorded) = (shard.groups().split(), turn.catalog.group_split(id));
         if logged.shards > recorded.map_or(0, |it| it.shards) {
             let record = CatalogCommand::SplitGroups { incarnation, split: logged.clone() };
             turn.out.propose(record, Purpose::Unwatched);
-            self.look_at_the_split_at = turn.now + 5 * LOOK_AT_THE_SPLIT_EVERY;
+            self.keep_house_at = turn.now + 5 * KEEP_HOUSE_EVERY;
         } else if let Some(recorded) = recorded.filter(|it| *it != logged) {
             self.coordinator.propose(GroupChange::AdoptSplit(recorded.clone()), &mut self.effects);
         } else if let Some(shards) = turn.catalog.shards_to_split_for(id)
@@ -98,7 +115,7 @@ impl Coordination {
         replica: &mut Replica,
     ) {
         self.follow_quota(replica);
-        self.coordinator.poll(turn.now, shard.groups(), &TopicsOf(turn.catalog), &mut self.effects);
+        self.coordinator.poll(turn.now, shard.groups(), turn.catalog, &mut self.effects);
         for effect in std::mem::take(&mut self.effects) {
             match effect {
                 GroupEffect::Reply(ticket, reply) => {
@@ -112,9 +129,12 @@ impl Coordination {
                     if is_assigned && fits && replica.propose(entry).is_ok() {
                         self.proposed.push_back(id);
                     } else {
-                        let effects = &mut self.effects;
-                        self.coordinator.applied(turn.now, shard.groups(), id, None, effects);
+                        self.coordinator.applied(turn.now, id, None, &mut self.effects);
                     }
+                }
+                GroupEffect::Assign(job) => {
+                    let (log, term, catalog) = (self.log, self.term, turn.view.catalog.clone());
+                    turn.out.start(BlockingJob::Assign { log, term, job, catalog });
                 }
             }
         }
@@ -135,24 +155,11 @@ impl Coordination {
                 out.reply(ticket, Reply::Group(Ok(reply)));
             }
         }
-        for ticket in self.coordinator.abdicate() {
+        for ticket in self.coordinator.unanswered() {
             out.reply(ticket, Reply::Group(Err(Refusal::NotLeader)));
         }
-    }
-}
-
-struct TopicsOf<'a>(&'a Catalog);
-
-impl KnownTopics for TopicsOf<'_> {
-    fn named(&self, name: &str) -> Option<TopicId> {
-        Some(self.0.topic(name)?.id)
-    }
-
-    fn next_id(&self) -> TopicId {
-        self.0.next_topic_id()
-    }
-
-    fn start(&self, partition: PartitionId) -> Option<Offset> {
-        self.0.start(partition)
+        if self.coordinator.is_large() {
+            out.start(BlockingJob::Free(Box::new(self.coordinator)));
+        }
     }
 }

@@ -85,7 +85,7 @@ impl ShardLeader {
             assignment_proposer: AssignmentProposer::new(shard),
             sealing: Sealing::new(turn, term, shard),
             eviction: Eviction::default(),
-            coordination: Coordination::new(turn, term, shard),
+            coordination: Coordination::new(turn, LogId::Shard(id, incarnation), term, shard),
         }
     }
 
@@ -111,7 +111,7 @@ impl ShardLeader {
                 self.tail.cut(now, to);
                 self.sealing.sealer.cut_applied(now, shard, to);
             }
-            Applied::Group(outcome) => self.coordination.applied(now, shard, outcome),
+            Applied::Group(outcome) => self.coordination.applied(now, outcome),
             Applied::Sealed(range) => {
                 self.sealing.sealer.sealed(range.to.index);
                 self.mover.sealed(range.to.index);
@@ -141,7 +141,7 @@ impl ShardLeader {
         let (id, incarnation) = (self.id, self.incarnation);
         if turn.catalog.shards().get(&id).is_some_and(|info| info.incarnation == incarnation) {
             self.follow_the_catalog(turn, shard, replica);
-            self.coordination.split(turn, id, incarnation, shard);
+            self.coordination.keep_house(turn, id, incarnation, shard);
             self.sealing.upload_and_record(turn, id, incarnation, shard, &mut self.tail);
         }
         // After the assignment, so that whoever leads next knows every topic that has a commit.

@@ -13,7 +13,7 @@ mod proposing;
 
 use std::time::Duration;
 
-use weir_group::GroupRequest;
+use weir_group::{GroupRequest, Targets};
 use weir_log::{Damage, ReadError};
 use weir_raft::{DamagedPart, Replica, Trouble};
 use weir_shard::{ProposalQueue, RecentEntries, Shard};
@@ -118,6 +118,12 @@ impl ShardReplica {
         match &mut self.leader {
             Some(leader) => leader.group(turn, is_busy, &self.shard, ticket, request),
             None => turn.out.reply(ticket, Reply::Group(Err(Refusal::NotLeader))),
+        }
+    }
+
+    pub fn assigned(&mut self, now: Moment, term: Term, targets: &Targets) {
+        if let Some(leader) = self.leader.as_mut().filter(|leader| leader.term == term) {
+            leader.coordination.assigned(now, targets);
         }
     }
 

@@ -1,0 +1,33 @@
+//! What a group's coordinator may ask of the catalog.
+
+use weir_group::KnownTopics;
+use weir_types::{CatalogVersion, Offset, PartitionId, TopicId};
+
+use crate::Catalog;
+
+impl KnownTopics for Catalog {
+    fn named(&self, name: &str) -> Option<TopicId> {
+        Some(self.topic(name)?.id)
+    }
+
+    fn partition_count(&self, topic: TopicId) -> Option<u32> {
+        Some(self.topic_by_id(topic)?.shards.len() as u32)
+    }
+
+    fn topics_version(&self) -> CatalogVersion {
+        self.assignments_version
+    }
+
+    /// After a revival, a shard may yet give back a topic that only the lost catalog knew.
+    fn is_deleted(&self, topic: TopicId) -> bool {
+        topic < self.next_topic_id() && self.topic_by_id(topic).is_none() && self.revival.is_none()
+    }
+
+    fn next_id(&self) -> TopicId {
+        self.next_topic_id()
+    }
+
+    fn start(&self, partition: PartitionId) -> Option<Offset> {
+        Catalog::start(self, partition)
+    }
+}

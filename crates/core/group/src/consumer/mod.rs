@@ -1,0 +1,297 @@
+//! A group of KIP-848's protocol, in which the coordinator assigns and nobody waits for everybody.
+//!
+//! An `assignor` gives each member a *target*. Each heartbeat moves its member one step toward that
+//! (`reconciliation`): it first gives up what it should not have, and then takes what has become free.
+//! A step goes through the log before the member hears of it (`saving`).
+//!
+//! Invariant: no partition has two owners. One is given out only while it is not in `taken`, which it
+//! leaves only once the log says that its owner gave it up or is gone.
+
+mod admission;
+pub(crate) mod heartbeat;
+mod reconciliation;
+mod saving;
+pub(crate) mod stored;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_types::{CatalogVersion, Moment, PartitionId, Ticket};
+
+use self::saving::Proposal;
+use self::stored::{Consumer, Consumers, Progress};
+use crate::assignor::{Basis, Origin};
+use crate::outbox::Outbox;
+use crate::topic_id_fence::TopicIdFence;
+use crate::{
+    Caller, ChangeId, ConsumerDescription, ConsumerHeartbeat, DescribedConsumer, GroupRefusal,
+    GroupState, MemberEpoch, PartitionSet, Targets, TopicsSeen, limits,
+};
+
+/// Members that fall silent one after another are put out together, since each look walks them all.
+const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
+
+pub(crate) struct ConsumerGroup {
+    pub name: Arc<str>,
+    /// The user whose share its members take.
+    pub owner: Arc<str>,
+    session_timeout: Duration,
+    progress: Progress,
+    members: BTreeMap<Arc<str>, Member>,
+    /// The static members' ids, by instance id.
+    holders: BTreeMap<String, Arc<str>>,
+    /// What the members own, and what proposals are about to give them.
+    taken: PartitionSet,
+    proposals: BTreeMap<ChangeId, Proposal>,
+    /// The members that those concern, and the instance ids. Each has one change under way at most.
+    busy: BTreeSet<Arc<str>>,
+    busy_instances: BTreeSet<String>,
+    /// Of the members, and of what proposals would add.
+    members_weight: usize,
+    /// The last change to who is a member, or to a subscription.
+    last_change: ChangeId,
+    /// Where the members' targets came from.
+    targets: Option<Origin>,
+    /// Nobody is overdue before then.
+    look_at: Moment,
+}
+
+struct Member {
+    /// As the log has it.
+    saved: Arc<Consumer>,
+    weight: usize,
+    /// The change that brought its subscription. An older target is not meant for it.
+    subscribed_by: ChangeId,
+    target: Option<PartitionSet>,
+    /// It has its target, and nothing to give up.
+    is_settled: bool,
+    /// When its pattern's matches were last found to be right.
+    matched: Option<TopicsSeen>,
+    session_ends: Moment,
+    /// `NEVER` unless it is revoking.
+    revoke_by: Moment,
+}
+
+impl ConsumerGroup {
+    /// Every member gets a whole session in which to find this coordinator.
+    pub fn new(
+        name: Arc<str>,
+        owner: Arc<str>,
+        stored: &Consumers,
+        session_timeout: Duration,
+        now: Moment,
+    ) -> Self {
+        let mut group = Self {
+            name,
+            owner,
+            session_timeout,
+            progress: stored.progress,
+            members: BTreeMap::new(),
+            holders: BTreeMap::new(),
+            taken: owned_by(stored.members.values()),
+            proposals: BTreeMap::new(),
+            busy: BTreeSet::new(),
+            busy_instances: BTreeSet::new(),
+            members_weight: 0,
+            last_change: ChangeId::default(),
+            targets: None,
+            look_at: Moment::NEVER,
+        };
+        for (id, consumer) in &stored.members {
+            group.insert(now, id.clone(), consumer.clone(), None);
+        }
+        group
+    }
+
+    /// Returns the member's fence. A commit that crossed a change of the member's epoch still counts
+    /// for what the member owns, as in KIP-1251.
+    pub fn permit_commit(
+        &self,
+        caller: Option<&Caller>,
+        mut partitions: impl Iterator<Item = PartitionId>,
+    ) -> Result<TopicIdFence, GroupRefusal> {
+        let caller = caller.ok_or(GroupRefusal::UnknownMember)?;
+        let member = self.check_epoch(caller)?;
+        if member.epoch.0 == caller.generation.0 || partitions.all(|it| member.owns(it)) {
+            Ok(member.fence)
+        } else {
+            Err(GroupRefusal::StaleEpoch)
+        }
+    }
+
+    /// A request from before the member's fence moved may be about an earlier topic of the same name.
+    pub fn check_epoch(&self, caller: &Caller) -> Result<&Consumer, GroupRefusal> {
+        let member = &self.identify(&caller.member, caller.instance.as_deref())?.saved;
+        let epoch = MemberEpoch(caller.generation.0);
+        let is_recent =
+            epoch == member.epoch || (member.fence_epoch..member.epoch).contains(&epoch);
+        if is_recent && !member.is_away { Ok(member) } else { Err(GroupRefusal::StaleEpoch) }
+    }
+
+    /// Puts out the members that are silent, or too slow to give up partitions.
+    pub fn advance(&mut self, now: Moment, out: &mut Outbox) {
+        if now < self.look_at {
+            return;
+        }
+        let (mut overdue, mut next) = (Vec::new(), Moment::NEVER);
+        for (id, member) in &self.members {
+            if member.deadline() > now {
+                next = next.min(member.deadline());
+                continue;
+            }
+            // The log may refuse.
+            next = next.min(now + limits::SAVE_RETRY);
+            overdue.extend((!self.busy.contains(id)).then(|| id.clone()));
+        }
+        self.look_at = next.max(now + BETWEEN_LOOKS);
+        if !overdue.is_empty() {
+            self.remove(overdue, None, out);
+        }
+    }
+
+    pub fn next_wake(&self) -> Moment {
+        self.look_at
+    }
+
+    /// Topics may have been created, grown or deleted.
+    pub fn notice(&mut self, topics_version: CatalogVersion) {
+        self.progress.topics_version = self.progress.topics_version.max(topics_version);
+    }
+
+    /// What new targets would have to be worked out from, if it needs any.
+    pub fn wants_targets(&self) -> Option<Basis> {
+        let basis = Basis { change: self.last_change, topics: self.progress.topics_version };
+        let has_them = self.targets.is_some_and(|had| had.basis.covers(basis));
+        (!has_them && !self.members.is_empty()).then_some(basis)
+    }
+
+    pub fn set_targets(&mut self, targets: &Targets) {
+        self.notice(targets.origin.basis.topics);
+        self.targets = Some(targets.origin);
+        let mut given = targets.members.iter().peekable();
+        for (id, member) in &mut self.members {
+            while given.next_if(|(other, _)| other < id).is_some() {}
+            let target = given.next_if(|(other, _)| other == id).map(|(_, it)| it.clone());
+            member.target = target.filter(|_| member.subscribed_by <= targets.origin.basis.change);
+            member.settle();
+        }
+    }
+
+    pub fn state(&self) -> GroupState {
+        if self.members.is_empty() {
+            GroupState::Empty
+        } else if self.wants_targets().is_some() {
+            GroupState::Assigning
+        } else if self.members.values().all(|member| member.is_settled) {
+            GroupState::Stable
+        } else {
+            GroupState::Reconciling
+        }
+    }
+
+    pub fn describe(&self) -> ConsumerDescription {
+        let members = self.members.iter().map(|(id, member)| DescribedConsumer {
+            member: id.clone(),
+            consumer: member.saved.clone(),
+            target: member.target.clone().unwrap_or_default(),
+        });
+        ConsumerDescription {
+            state: self.state(),
+            epoch: self.progress.epoch,
+            assignor: self.targets.map(|it| it.assignor).unwrap_or_default(),
+            members: members.collect(),
+        }
+    }
+
+    pub fn consumers(&self) -> impl ExactSizeIterator<Item = &Consumer> {
+        self.members.values().map(|member| &*member.saved)
+    }
+
+    /// Whether it has no members, and nobody is about to be one.
+    pub fn is_spent(&self) -> bool {
+        self.members.is_empty() && self.proposals.is_empty()
+    }
+
+    pub fn weight(&self) -> usize {
+        limits::LIVE_GROUP_OVERHEAD + self.name.len() + self.members_weight
+    }
+
+    /// The requests that wait for an answer.
+    pub fn held(&self) -> impl Iterator<Item = Ticket> {
+        self.proposals.values().filter_map(Proposal::ticket)
+    }
+
+    /// Roughly the bytes that a heartbeat makes it walk, besides the heartbeat's own.
+    pub fn cost_of(&self, heartbeat: &ConsumerHeartbeat) -> usize {
+        let id = self.holder(heartbeat.instance.as_deref()).map_or(&*heartbeat.member, |it| it);
+        let Some(member) = self.members.get(id) else { return 0 };
+        if member.is_settled && heartbeat.epoch == member.saved.epoch && heartbeat.items() == 0 {
+            return 0;
+        }
+        let target = member.target.as_ref().map_or(0, |it| it.runs().len());
+        member.weight + target * limits::RUN_WEIGHT + size_of_val(self.taken.runs()) / 2
+    }
+
+    fn identify(&self, id: &str, instance: Option<&str>) -> Result<&Member, GroupRefusal> {
+        match instance.map(|instance| self.holders.get(instance)) {
+            Some(None) => Err(GroupRefusal::UnknownMember),
+            Some(Some(holder)) if **holder != *id => Err(GroupRefusal::FencedInstance),
+            _ => self.members.get(id).ok_or(GroupRefusal::UnknownMember),
+        }
+    }
+
+    /// The id of the static member that has this instance id.
+    fn holder(&self, instance: Option<&str>) -> Option<&Arc<str>> {
+        self.holders.get(instance?)
+    }
+
+    /// `earlier` is what it was before this change, if its subscription is the same.
+    fn insert(&mut self, now: Moment, id: Arc<str>, saved: Arc<Consumer>, earlier: Option<Member>) {
+        let revoke_by = match &earlier {
+            _ if saved.revoking.is_empty() => Moment::NEVER,
+            Some(earlier) => earlier.revoke_by.min(now + saved.rebalance_timeout),
+            None => now + saved.rebalance_timeout,
+        };
+        let (subscribed_by, target, matched) = earlier
+            .map_or((self.last_change, None, None), |it| (it.subscribed_by, it.target, it.matched));
+        self.holders.extend(saved.instance.clone().map(|instance| (instance, id.clone())));
+        let mut member = Member {
+            weight: saved.weight(&id),
+            saved,
+            subscribed_by,
+            target,
+            is_settled: false,
+            matched,
+            session_ends: now + self.session_timeout,
+            revoke_by,
+        };
+        member.settle();
+        self.members_weight += member.weight;
+        self.look_at = self.look_at.min(member.deadline());
+        self.members.insert(id, member);
+    }
+
+    /// Leaves its partitions in `taken`.
+    fn take(&mut self, id: &str) -> Option<Member> {
+        let member = self.members.remove(id)?;
+        member.saved.instance.as_ref().map(|instance| self.holders.remove(instance));
+        self.members_weight -= member.weight;
+        Some(member)
+    }
+}
+
+impl Member {
+    fn deadline(&self) -> Moment {
+        self.session_ends.min(self.revoke_by)
+    }
+
+    fn settle(&mut self) {
+        self.is_settled =
+            self.saved.revoking.is_empty() && self.target.as_ref() == Some(&self.saved.assigned);
+    }
+}
+
+fn owned_by<'a>(consumers: impl Iterator<Item = &'a Arc<Consumer>>) -> PartitionSet {
+    consumers.flat_map(|it| it.assigned.runs().iter().chain(it.revoking.runs())).cloned().collect()
+}

@@ -1,0 +1,163 @@
+//! What a heartbeat does: it moves its member one step toward its target.
+//!
+//! ```text
+//!            has what is not in its target               says that it has given those up
+//! settled ───────────────────────────────► revoking ─────────────────────────────────► waiting
+//!    ▲                                                                                    │
+//!    └────────────── is given the rest of its target, as others give it up ◄──────────────┘
+//! ```
+//!
+//! Invariant: the member's epoch changes with its assignment, and is never more than one change ahead
+//! of what the member knows. Kafka keeps the epoch while a member revokes. Then a deposed coordinator
+//! would take that member for up to date, and tell it to read again what it has given up.
+
+use std::time::Duration;
+
+use weir_types::{Moment, Ticket};
+
+use super::ConsumerGroup;
+use super::saving::Step;
+use crate::outbox::Outbox;
+use crate::topic_id_fence::TopicIdFence;
+use crate::{
+    Consumer, ConsumerHeartbeat, GroupRefusal, GroupReply, HeartbeatAnswer, KnownTopics,
+    MemberEpoch, PartitionSet, limits,
+};
+
+/// A member that waits for something asks this often, and in a large group less often.
+const HURRIED_INTERVAL: Duration = Duration::from_millis(100);
+const HURRIED_INTERVAL_FOR_A_MEMBER: Duration = Duration::from_micros(500);
+
+impl ConsumerGroup {
+    /// The group may weigh `room` bytes. Unless it is refused, the ticket is answered or held.
+    pub fn heartbeat(
+        &mut self,
+        now: Moment,
+        ticket: Ticket,
+        mut heartbeat: ConsumerHeartbeat,
+        topics: &dyn KnownTopics,
+        room: usize,
+        out: &mut Outbox,
+    ) -> Result<(), GroupRefusal> {
+        if self.busy.contains(heartbeat.member.as_str())
+            || heartbeat.instance.iter().any(|it| self.busy_instances.contains(it))
+        {
+            return Err(GroupRefusal::Busy);
+        }
+        self.notice(topics.topics_version().max(heartbeat.seen.topics));
+        heartbeat.rebalance_timeout =
+            heartbeat.rebalance_timeout.map(|it| it.max(limits::LEAST_REBALANCE_TIMEOUT));
+        let step = match heartbeat.epoch {
+            MemberEpoch::LEAVE => return self.leave(ticket, &heartbeat, out),
+            MemberEpoch::STEP_AWAY => self.step_away(&heartbeat)?,
+            MemberEpoch::JOIN => self.join(&heartbeat, topics.next_id())?,
+            _ => self.stay(now, &mut heartbeat)?,
+        };
+        let Consumer { epoch, is_away, .. } = step.consumer;
+        let epoch = if is_away { MemberEpoch::STEP_AWAY } else { epoch };
+        let is_waiting = step.changes_the_log
+            || self.wants_targets().is_some()
+            || !self.members[heartbeat.member.as_str()].is_settled;
+        let assignment = step.tells_assignment.then(|| step.consumer.assigned.clone());
+        let answer = self.answer(epoch, is_waiting, assignment);
+        if step.changes_the_log {
+            self.save(now, &heartbeat, step, (ticket, answer), room, out)
+        } else {
+            out.reply(ticket, answer);
+            Ok(())
+        }
+    }
+
+    pub(super) fn answer(
+        &self,
+        epoch: MemberEpoch,
+        is_waiting: bool,
+        assignment: Option<PartitionSet>,
+    ) -> GroupReply {
+        let usual = limits::HEARTBEAT_INTERVAL.min(self.session_timeout / 5);
+        let hurried =
+            HURRIED_INTERVAL.max(HURRIED_INTERVAL_FOR_A_MEMBER * self.members.len() as u32);
+        let interval = if is_waiting { hurried.min(usual) } else { usual };
+        GroupReply::Heartbeat(HeartbeatAnswer { epoch, interval, assignment })
+    }
+
+    /// Clients take the epochs up to 0 for requests to join or leave.
+    pub(super) fn next_epoch(&mut self) -> MemberEpoch {
+        self.progress.epoch = MemberEpoch(self.progress.epoch.0.checked_add(1).unwrap_or(1).max(1));
+        self.progress.epoch
+    }
+
+    fn stay(
+        &mut self,
+        now: Moment,
+        heartbeat: &mut ConsumerHeartbeat,
+    ) -> Result<Step, GroupRefusal> {
+        let saved = self.identify(&heartbeat.member, heartbeat.instance.as_deref())?.saved.clone();
+        if saved.is_away || ![saved.epoch, saved.previous_epoch].contains(&heartbeat.epoch) {
+            return Err(GroupRefusal::FencedEpoch);
+        }
+        self.hear(now, heartbeat)?;
+
+        let mut step = Step { changes_the_log: false, ..Step::to(Consumer::clone(&saved)) };
+        let consumer = &mut step.consumer;
+        consumer.rack = heartbeat.rack.clone().or(consumer.rack.take());
+        consumer.rebalance_timeout = heartbeat.rebalance_timeout.unwrap_or(saved.rebalance_timeout);
+        if let Some(subscription) = saved.subscription.after(heartbeat) {
+            (consumer.subscription, step.is_new) = (subscription, true);
+        }
+        step.changes_the_log = step.is_new
+            || consumer.rack != saved.rack
+            || consumer.rebalance_timeout != saved.rebalance_timeout;
+        if heartbeat.epoch == saved.epoch {
+            self.reconcile(heartbeat, &mut step);
+        }
+        // A client says everything again after an error, and may have dropped an answer.
+        let says_everything = heartbeat.rebalance_timeout.is_some();
+        step.tells_assignment = says_everything || heartbeat.epoch != step.consumer.epoch;
+        Ok(step)
+    }
+
+    /// Renews the member's session, and sees to it that its pattern's matches are up to date.
+    fn hear(&mut self, now: Moment, heartbeat: &mut ConsumerHeartbeat) -> Result<(), GroupRefusal> {
+        let member = self.members.get_mut(heartbeat.member.as_str()).expect("it was identified");
+        member.session_ends = now + self.session_timeout;
+        let pattern = &member.saved.subscription.pattern;
+        // A catalog that lags would take topics away that another has matched.
+        let lags = heartbeat.seen.topics < self.progress.topics_version;
+        heartbeat.pattern.take_if(|given| lags && given.text == pattern.text);
+        match &heartbeat.pattern {
+            Some(given) => member.matched = (given == pattern).then_some(heartbeat.seen),
+            None if lags || pattern.text.is_empty() || member.matched == Some(heartbeat.seen) => {}
+            None => return Err(GroupRefusal::MatchAgain(pattern.text.clone())),
+        }
+        Ok(())
+    }
+
+    fn reconcile(&mut self, heartbeat: &ConsumerHeartbeat, step: &mut Step) {
+        let (member, consumer) = (&self.members[heartbeat.member.as_str()], &mut step.consumer);
+        if !consumer.revoking.is_empty() {
+            if heartbeat.owned.as_ref().is_none_or(|owned| consumer.revoking.intersects(owned)) {
+                return;
+            }
+            (consumer.revoking, step.changes_the_log) = (PartitionSet::default(), true);
+        }
+        let target = member.target.as_ref().filter(|_| !member.is_settled && !step.is_new);
+        let (Some(target), Some(targets)) = (target, self.targets) else { return };
+
+        consumer.revoking = consumer.assigned.minus(target);
+        if consumer.revoking.is_empty() {
+            step.granted = target.minus(&self.taken);
+            if step.granted.is_empty() {
+                return;
+            }
+        }
+        consumer.assigned = consumer.assigned.minus(&consumer.revoking).union(&step.granted);
+        (consumer.previous_epoch, consumer.epoch) = (consumer.epoch, self.next_epoch());
+        step.changes_the_log = true;
+        // All that it owns is in its target, so it has given up any earlier topic of the same name.
+        if step.granted.runs().last().is_some_and(|run| consumer.fence.excludes(run.topic)) {
+            consumer.fence = TopicIdFence(Some(targets.next_topic));
+            consumer.fence_epoch = consumer.epoch;
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! Hands a member's request to its group, if that speaks the same protocol.
+//!
+//! Invariant: a group changes protocol only once the log has the leaving of its last member.
+
+use weir_types::{Moment, Ticket};
+
+use super::Coordinator;
+use super::loading::classic_group;
+use crate::classic::ClassicGroup;
+use crate::live::LiveGroup;
+use crate::{
+    ConsumerHeartbeat, GroupRefusal, GroupReply, Groups, Heartbeat, Join, KnownTopics, Leave,
+    MemberEpoch, SyncGroup, limits,
+};
+
+impl Coordinator {
+    pub(super) fn join(
+        &mut self,
+        now: Moment,
+        groups: &Groups,
+        ticket: Ticket,
+        join: &Join,
+    ) -> Result<(), GroupRefusal> {
+        if join.group.is_empty() {
+            return Err(GroupRefusal::InvalidGroupId);
+        } else if !limits::SESSION_TIMEOUT.contains(&join.session_timeout) {
+            return Err(GroupRefusal::InvalidSessionTimeout);
+        } else if !groups.admits(&join.group, &join.user, self.outbox.limit) {
+            return Err(GroupRefusal::Full);
+        }
+        let joined = self.with_classic(now, groups, &join.group, &join.user, |group, this| {
+            let room = this.live.room_for(&group.owner);
+            group.join(now, ticket, join, &mut this.ids, room, &mut this.outbox)
+        });
+        joined.unwrap_or(Err(GroupRefusal::InconsistentProtocol))
+    }
+
+    pub(super) fn sync(
+        &mut self,
+        now: Moment,
+        groups: &Groups,
+        topics: &dyn KnownTopics,
+        ticket: Ticket,
+        sync: &SyncGroup,
+    ) -> Result<(), GroupRefusal> {
+        let synced = self.with_classic(now, groups, &sync.group, "", |group, this| {
+            let room = this.live.room_for(&group.owner);
+            group.sync(now, ticket, sync, topics, room, &mut this.outbox)
+        });
+        synced.unwrap_or(Err(GroupRefusal::UnknownMember))
+    }
+
+    pub(super) fn heartbeat(
+        &mut self,
+        now: Moment,
+        Heartbeat { group, caller }: &Heartbeat,
+    ) -> Result<GroupReply, GroupRefusal> {
+        let Some(LiveGroup::Classic(group)) = self.live.get_mut(group) else {
+            return Err(GroupRefusal::UnknownMember);
+        };
+        group.heartbeat(now, caller).map(|()| GroupReply::Done)
+    }
+
+    pub(super) fn leave(
+        &mut self,
+        now: Moment,
+        groups: &Groups,
+        ticket: Ticket,
+        leave: &Leave,
+    ) -> Result<Option<GroupReply>, GroupRefusal> {
+        let left = self.with_classic(now, groups, &leave.group, "", |group, this| {
+            let results = leave.members.iter().map(|leaver| match &leaver.member {
+                // It was offered an id, and leaves without ever having joined.
+                Some(id) if this.ids.claim(&leave.group, id) => Ok(()),
+                _ => group.leave(now, leaver, &mut this.outbox),
+            });
+            GroupReply::Each(results.collect())
+        });
+        if let Some(LiveGroup::Consumer(group)) = self.live.get_mut(&leave.group) {
+            group.dismiss(ticket, &leave.members, &mut self.outbox)?;
+        }
+        Ok(left)
+    }
+
+    pub(super) fn consumer_heartbeat(
+        &mut self,
+        now: Moment,
+        groups: &Groups,
+        topics: &dyn KnownTopics,
+        ticket: Ticket,
+        heartbeat: ConsumerHeartbeat,
+    ) -> Result<(), GroupRefusal> {
+        let ConsumerHeartbeat { group: name, user, epoch, .. } = &heartbeat;
+        match self.live.get(name) {
+            Some(LiveGroup::Consumer(_)) => {}
+            _ if *epoch != MemberEpoch::JOIN => return Err(GroupRefusal::UnknownMember),
+            Some(classic) if classic.has_members() => return Err(GroupRefusal::HasClassicMembers),
+            Some(_) => return Err(GroupRefusal::Busy),
+            None if groups.admits(name, user, self.outbox.limit) => {}
+            None => return Err(GroupRefusal::Full),
+        }
+        let mut group = match self.live.take(name) {
+            Some(LiveGroup::Consumer(group)) => group,
+            _ => self.consumer_group(now, groups, name, user),
+        };
+        let room = self.live.room_for(&group.owner);
+        let result = group.heartbeat(now, ticket, heartbeat, topics, room, &mut self.outbox);
+        self.file(now, LiveGroup::Consumer(group));
+        result
+    }
+
+    /// Lets `event` and then the time act on a classic group. If there is no such group, `founder`
+    /// owns what the event makes of it. `None` if it is a consumer group.
+    fn with_classic<T>(
+        &mut self,
+        now: Moment,
+        groups: &Groups,
+        name: &str,
+        founder: &str,
+        event: impl FnOnce(&mut ClassicGroup, &mut Self) -> T,
+    ) -> Option<T> {
+        if self.live.consumer(name).is_some() {
+            return None;
+        }
+        let mut group = match self.live.take(name) {
+            Some(LiveGroup::Classic(group)) => group,
+            _ => classic_group(now, groups, name, founder),
+        };
+        let result = event(&mut group, self);
+        self.file(now, LiveGroup::Classic(group));
+        Some(result)
+    }
+}

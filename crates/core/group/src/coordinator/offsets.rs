@@ -1,0 +1,65 @@
+//! Decides who may commit or delete a group's offsets, whichever protocol its members speak.
+
+use weir_types::{Moment, PartitionId, Ticket};
+
+use super::Coordinator;
+use crate::commit::Screened;
+use crate::live::LiveGroup;
+use crate::outbox::Awaited;
+use crate::topic_id_fence::TopicIdFence;
+use crate::{Commit, GroupChange, GroupRefusal, GroupReply, inspection};
+
+impl Coordinator {
+    pub(super) fn commit(
+        &mut self,
+        now: Moment,
+        ticket: Ticket,
+        mut commit: Commit,
+    ) -> Result<Option<GroupReply>, GroupRefusal> {
+        let caller = commit.caller.as_ref();
+        let fence = match self.live.get_mut(&commit.group) {
+            Some(LiveGroup::Classic(live)) => {
+                live.permit_commit(now, caller)?;
+                live.fence(caller)
+            }
+            Some(LiveGroup::Consumer(live)) => {
+                live.permit_commit(caller, commit.offsets.iter().map(|(partition, _)| *partition))?
+            }
+            None if caller.is_some() => return Err(GroupRefusal::UnknownMember),
+            None => TopicIdFence::NONE,
+        };
+        let Screened { results, offsets, has_recreated_topics } = commit.screen(fence);
+        let Commit { group, user, caller, .. } = commit;
+        // A consumer group assigns by topic id, so its member is told to give up the old topic anyway.
+        if let Some(caller) = caller.as_ref().filter(|_| has_recreated_topics) {
+            self.with_live(now, &group, |live, out| {
+                if let LiveGroup::Classic(live) = live {
+                    live.expel(now, &caller.member, out);
+                }
+            });
+        }
+        if offsets.is_empty() {
+            return Ok(Some(GroupReply::Each(results)));
+        }
+        let (charge, from_member) = (self.outbox.charge(user), caller.is_some());
+        let change = GroupChange::Commit { group, charge, from_member, offsets };
+        self.outbox.propose(change, Awaited::Items { ticket, screened: results });
+        Ok(None)
+    }
+
+    pub(super) fn delete_offsets(
+        &mut self,
+        ticket: Ticket,
+        group: String,
+        asked: &[(String, PartitionId)],
+    ) -> Result<(), GroupRefusal> {
+        let subscribed = inspection::subscribed(self.live.get(&group), asked)?;
+        let is_free = |partition: &PartitionId| !subscribed.contains(&partition.topic);
+        let result = |it| if is_free(it) { Ok(()) } else { Err(GroupRefusal::Subscribed) };
+        let screened = asked.iter().map(|(_, partition)| result(partition)).collect();
+        let partitions = asked.iter().map(|(_, partition)| *partition).filter(is_free).collect();
+        let change = GroupChange::DeleteOffsets { group, partitions };
+        self.outbox.propose(change, Awaited::Items { ticket, screened });
+        Ok(())
+    }
+}

@@ -1,0 +1,134 @@
+//! One group as every replica holds it: its offsets, its members, and what they weigh.
+//!
+//! Invariant: it has members of one protocol at most. A clone shares all that is large, so the first
+//! change after a cut copies only the few nodes on its way.
+
+use std::ops::Bound;
+use std::sync::Arc;
+use std::time::Duration;
+
+use imbl::OrdMap;
+use weir_types::{PartitionId, TopicId};
+
+use crate::consumer::stored::Consumers;
+use crate::{ChangeCount, Committed, ConsumersChange, GroupMetadata, GroupRefusal, limits};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Group {
+    /// The user who first used it. Empty where nobody logs in.
+    pub owner: Arc<str>,
+    pub offsets: OrdMap<PartitionId, Committed>,
+    /// Its last commit or metadata write, and the groups' clock then.
+    pub last_change: ChangeCount,
+    pub last_change_at: Duration,
+    /// The classic protocol's members.
+    pub group_metadata: Arc<GroupMetadata>,
+    /// `Some` if its members, or its last ones, are those of a consumer group.
+    pub consumers: Option<Consumers>,
+    pub weight: usize,
+}
+
+impl Group {
+    pub fn member_count(&self) -> usize {
+        self.group_metadata.members.len() + self.consumer_count()
+    }
+
+    pub fn consumer_count(&self) -> usize {
+        self.consumers.as_ref().map_or(0, |it| it.members.len())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.offsets.is_empty() && self.member_count() == 0
+    }
+
+    /// Leaps from one to the next, as a shard's groups may have a million offsets in a few topics.
+    pub fn topics(&self) -> impl Iterator<Item = TopicId> {
+        let first = self.offsets.keys().next().map(|partition| partition.topic);
+        std::iter::successors(first, |&topic| {
+            let after = Bound::Excluded(PartitionId::new(topic, u32::MAX));
+            self.offsets.range((after, Bound::Unbounded)).next().map(|(next, _)| next.topic)
+        })
+    }
+
+    /// Walks all of it.
+    pub fn weigh(&mut self, name: &str) {
+        let offsets: usize = self.offsets.values().map(offset_weight).sum();
+        let consumers = self.consumers.as_ref().map_or(0, Consumers::weight);
+        let bare = limits::GROUP_OVERHEAD + name.len() + self.owner.len();
+        self.weight = bare + self.group_metadata.weight() + consumers + offsets;
+    }
+
+    /// Here and below, `most` is what the group may weigh.
+    pub fn commit(
+        &mut self,
+        partition: PartitionId,
+        new: &Committed,
+        most: usize,
+    ) -> Result<(), GroupRefusal> {
+        let old = self.offsets.get(&partition);
+        if old.is_some_and(|old| new.offset < old.offset) {
+            return Err(GroupRefusal::Backward);
+        }
+        self.reweigh(old.map_or(0, offset_weight), offset_weight(new), most)?;
+        self.offsets.insert(partition, new.clone());
+        Ok(())
+    }
+
+    pub fn delete_offset(&mut self, partition: PartitionId) {
+        self.weight -= self.offsets.remove(&partition).as_ref().map_or(0, offset_weight);
+    }
+
+    pub fn set_metadata(
+        &mut self,
+        group_metadata: &Arc<GroupMetadata>,
+        most: usize,
+    ) -> Result<(), GroupRefusal> {
+        if self.consumer_count() > 0 {
+            return Err(GroupRefusal::InconsistentProtocol);
+        }
+        match self.reweigh(self.group_metadata.weight(), group_metadata.weight(), most) {
+            Ok(()) => (self.group_metadata, self.consumers) = (group_metadata.clone(), None),
+            Err(_) if group_metadata.members.is_empty() && self.member_count() == 0 => {}
+            Err(refusal) => return Err(refusal),
+        }
+        Ok(())
+    }
+
+    pub fn change_consumers(
+        &mut self,
+        ConsumersChange { progress, removed, saved }: &ConsumersChange,
+        most: usize,
+    ) -> Result<(), GroupRefusal> {
+        if !self.group_metadata.members.is_empty() {
+            return Err(GroupRefusal::HasClassicMembers);
+        }
+        let replaced = removed.iter().chain(saved.iter().map(|(id, _)| id));
+        let old = match &self.consumers {
+            Some(consumers) => replaced.map(|id| consumers.weight_of(id)).sum(),
+            None => self.group_metadata.weight(),
+        };
+        self.reweigh(old, saved.as_ref().map_or(0, |(id, it)| it.weight(id)), most)?;
+        if self.consumers.is_none() {
+            self.group_metadata = Arc::default();
+        }
+        let consumers = self.consumers.get_or_insert_default();
+        consumers.progress = *progress;
+        removed.iter().for_each(|id| drop(consumers.members.remove(id)));
+        consumers.members.extend(saved.clone());
+        Ok(())
+    }
+
+    /// A change that takes no more room than what it replaces always fits.
+    fn reweigh(&mut self, old: usize, new: usize, most: usize) -> Result<(), GroupRefusal> {
+        let after = self.weight - old + new;
+        if new > old && after > most {
+            return Err(GroupRefusal::Full);
+        }
+        self.weight = after;
+        Ok(())
+    }
+}
+
+fn offset_weight(committed: &Committed) -> usize {
+    32 + committed.metadata.len()
+}

@@ -1,0 +1,276 @@
+//! Groups of KIP-848's protocol.
+
+use std::time::Duration;
+
+use weir_group::GroupRefusal::*;
+use weir_group::*;
+
+use crate::consumer::{SESSION, *};
+use crate::stage::*;
+
+/// Two members that share four partitions.
+fn a_pair() -> (Stage, Client, Client) {
+    let mut stage = with_scans(4);
+    let [mut ann, mut bob] = ["ann", "bob"].map(|id| Client::new(id, &["scans"]));
+    converge(&mut stage, [&mut ann]);
+    converge(&mut stage, [&mut ann, &mut bob]);
+    (stage, ann, bob)
+}
+
+fn depot(id: &str) -> Client {
+    Client::new(id, &["scans"]).with(|it| it.instance = Some("depot".into()))
+}
+
+#[test]
+fn a_partition_moves_only_once_the_log_says_that_its_owner_gave_it_up() {
+    let mut stage = with_scans(4);
+    let [mut ann, mut bob] = ["ann", "bob"].map(|id| Client::new(id, &["scans"]));
+    converge(&mut stage, [&mut ann]);
+    bob.ask(&mut stage).unwrap();
+    stage.wait(LULL);
+    for _ in 0..2 {
+        ann.ask(&mut stage).unwrap();
+        bob.ask(&mut stage).unwrap();
+    }
+    assert_eq!((ann.told.count(), bob.told.count()), (2, 0));
+    assert_eq!(described(&mut stage).state, GroupState::Reconciling);
+
+    ann.obey();
+    stage.is_slow = true;
+    let given_up = stage.send(ann.request(&stage));
+    bob.ask(&mut stage).unwrap();
+    stage.decide(false);
+    assert_eq!(stage.replies[&given_up], refused(Unavailable));
+    bob.ask(&mut stage).unwrap();
+    assert!(bob.told.is_empty());
+
+    stage.is_slow = false;
+    converge(&mut stage, [&mut ann, &mut bob]);
+    assert_eq!((ann.indexes(), bob.indexes()), (vec![0, 1], vec![2, 3]));
+}
+
+#[test]
+fn a_new_coordinator_changes_nothing_even_if_its_catalog_lags() {
+    let (mut stage, mut ann, mut bob) = a_pair();
+    let old_topics = stage.topics.clone();
+    stage.topics.resize(SCANS.topic, 7);
+    converge(&mut stage, [&mut ann, &mut bob]);
+    let before = described(&mut stage);
+    assert_eq!(ann.owned.count() + bob.owned.count(), 7);
+
+    stage.fail_over();
+    stage.is_slow = true;
+    for topics in [old_topics, stage.topics.clone()] {
+        stage.topics = topics;
+        for _ in 0..3 {
+            ann.ask(&mut stage).unwrap();
+            bob.ask(&mut stage).unwrap();
+            stage.wait(LULL);
+            stage.finish_the_job();
+        }
+    }
+    assert_eq!((described(&mut stage), stage.log.len()), (before, 0));
+}
+
+#[test]
+fn a_member_whose_answer_was_lost_is_told_again_and_one_further_behind_is_fenced() {
+    let (mut stage, mut ann, mut bob) = a_pair();
+    let mut long_ago = ann.clone();
+    bob.stop(&mut stage, MemberEpoch::LEAVE);
+    stage.wait(LULL);
+    ann.clone().ask(&mut stage).unwrap();
+    stage.fail_over();
+    ann.heartbeat.rebalance_timeout = None;
+    ann.ask(&mut stage).unwrap();
+    assert_eq!(ann.told.count(), 4);
+
+    stage.topics.resize(SCANS.topic, 5);
+    converge(&mut stage, [&mut ann]);
+    assert_eq!(long_ago.ask(&mut stage), Err(FencedEpoch));
+    assert_eq!(
+        Client { heartbeat: ConsumerHeartbeat { epoch: MemberEpoch(1), ..bob.heartbeat }, ..bob }
+            .ask(&mut stage),
+        Err(UnknownMember)
+    );
+}
+
+#[test]
+fn a_member_that_is_silent_or_does_not_give_up_its_partitions_is_put_out() {
+    let (mut stage, mut ann, mut bob) = a_pair();
+    stage.fail_over();
+    stage.wait(SESSION - Duration::from_secs(1));
+    ann.ask(&mut stage).unwrap();
+    assert_eq!(described(&mut stage).members.len(), 2);
+    stage.wait(Duration::from_secs(2));
+    converge(&mut stage, [&mut ann]);
+    assert_eq!((ann.owned.count(), bob.ask(&mut stage)), (4, Err(UnknownMember)));
+
+    let mut cat = Client::new("cat", &["scans"]);
+    cat.ask(&mut stage).unwrap();
+    for _ in 0..REBALANCE.as_secs() {
+        stage.wait(Duration::from_secs(1));
+        ann.ask(&mut stage).unwrap();
+    }
+    stage.wait(Duration::from_secs(2));
+    converge(&mut stage, [&mut cat]);
+    assert_eq!((cat.owned.count(), ann.ask(&mut stage)), (4, Err(UnknownMember)));
+}
+
+#[test]
+fn a_static_member_passes_its_partitions_to_its_successor_and_the_others_notice_nothing() {
+    for assignor in Assignor::ALL {
+        let mut stage = with_scans(4);
+        let [mut ann, mut first, mut second] =
+            [Client::new("m", &["scans"]), depot("a"), depot("z")]
+                .map(|client| client.with(|it| it.assignor = Some(assignor)));
+        converge(&mut stage, [&mut ann, &mut first]);
+        let (anns_epoch, firsts) = (ann.heartbeat.epoch, first.clone());
+        assert_eq!(second.ask(&mut stage), Err(UnreleasedInstance));
+
+        first.stop(&mut stage, MemberEpoch::STEP_AWAY);
+        stage.fail_over();
+        ann.ask(&mut stage).unwrap();
+        second.ask(&mut stage).unwrap();
+        assert_eq!(second.told, firsts.owned);
+        converge(&mut stage, [&mut ann, &mut second]);
+        assert_eq!((ann.heartbeat.epoch, &second.owned), (anns_epoch, &firsts.owned));
+        assert_eq!(firsts.clone().ask(&mut stage), Err(FencedInstance));
+    }
+}
+
+#[test]
+fn an_operator_removes_a_static_member_by_its_instance_id() {
+    let (mut stage, mut ann, mut fixed) =
+        (with_scans(4), Client::new("ann", &["scans"]), depot("a"));
+    converge(&mut stage, [&mut ann, &mut fixed]);
+    let members = ["depot", "none"].map(|it| Leaver { member: None, instance: Some(it.into()) });
+    let removal = GroupRequest::Leave(Leave { group: GROUP.into(), members: members.into() });
+    assert_eq!(stage.ask(removal), GroupReply::Each(vec![Ok(()), Err(UnknownMember)]));
+    converge(&mut stage, [&mut ann]);
+    assert_eq!(ann.owned.count(), 4);
+}
+
+#[test]
+fn a_commit_counts_by_the_members_epoch_and_never_moves_an_offset_backward() {
+    let mut stage = with_scans(4);
+    let [mut ann, mut bob] = ["ann", "bob"].map(|id| Client::new(id, &["scans"]));
+    converge(&mut stage, [&mut ann]);
+    let earlier = ann.caller();
+    converge(&mut stage, [&mut ann, &mut bob]);
+    let (now, later) = (ann.caller(), Caller { generation: GroupGeneration(99), ..ann.caller() });
+
+    assert_eq!(stage.ask(commit(Some(&now), &[(scans(0), 70)])), accepted());
+    assert_eq!(stage.ask(commit(Some(&earlier), &[(scans(1), 70)])), accepted());
+    assert_eq!(stage.ask(commit(Some(&earlier), &[(scans(3), 70)])), refused(StaleEpoch));
+    assert_eq!(stage.ask(commit(Some(&later), &[(scans(0), 80)])), refused(StaleEpoch));
+    assert_eq!(stage.ask(commit(None, &[(scans(0), 80)])), refused(UnknownMember));
+    stage.ask(commit(Some(&now), &[(scans(0), 40)]));
+    assert_eq!((stage.committed(scans(0)), stage.committed(scans(3))), (Some(70), None));
+
+    let fetch =
+        |caller| GroupRequest::FetchOffsets { group: GROUP.into(), partitions: None, caller };
+    assert_eq!(stage.ask(fetch(Some(now.clone()))), stage.ask(fetch(None)));
+    assert_eq!(stage.ask(fetch(Some(later))), refused(StaleEpoch));
+    ann.stop(&mut stage, MemberEpoch::LEAVE);
+    assert_eq!(stage.ask(fetch(Some(now.clone()))), refused(UnknownMember));
+    assert_eq!(stage.ask(commit(Some(&now), &[(scans(0), 90)])), refused(UnknownMember));
+}
+
+#[test]
+fn a_position_in_a_deleted_topic_is_never_stored_for_the_next_of_its_name() {
+    let (mut stage, mut ann) = (with_scans(1), Client::new("ann", &["scans"]));
+    converge(&mut stage, [&mut ann]);
+    let new = stage.topics.create("scans");
+    let mut callers = Vec::new();
+    while !ann.owned.contains(new) {
+        callers.push(ann.caller());
+        for caller in &callers {
+            assert_ne!(stage.ask(commit(Some(caller), &[(new, 100)])), accepted());
+        }
+        ann.ask(&mut stage).unwrap();
+        assert!(
+            !(ann.told.contains(new) && ann.owned.contains(SCANS)),
+            "it would keep its position"
+        );
+        ann.obey();
+        stage.wait(LULL);
+    }
+    stage.fail_over();
+    for caller in &callers {
+        assert_eq!(stage.ask(commit(Some(caller), &[(new, 100)])), refused(StaleEpoch));
+    }
+    assert_eq!(stage.committed(new), Some(0));
+    assert_eq!(stage.ask(commit(Some(&ann.caller()), &[(new, 5)])), accepted());
+}
+
+#[test]
+fn a_pattern_is_matched_again_whenever_topics_change() {
+    let mut stage = with_scans(1);
+    let mut ann = Client::new("ann", &[]).with(|it| it.pattern = pattern(&[SCANS.topic]));
+    converge(&mut stage, [&mut ann]);
+    ann.heartbeat.pattern = None;
+    converge(&mut stage, [&mut ann]);
+
+    let sorted = stage.topics.create("sorted");
+    assert_eq!(ann.ask(&mut stage), Err(MatchAgain("s.*".into())));
+    ann.heartbeat.pattern = pattern(&[SCANS.topic, sorted.topic]);
+    converge(&mut stage, [&mut ann]);
+    assert!(ann.owned.iter().eq([SCANS, sorted]));
+
+    let partitions = vec![("sorted".into(), sorted), ("routes".into(), ROUTES)];
+    let deletion = stage.ask(GroupRequest::DeleteOffsets { group: GROUP.into(), partitions });
+    assert_eq!(deletion, GroupReply::Each(vec![Err(Subscribed), Ok(())]));
+}
+
+#[test]
+fn only_an_empty_group_changes_protocol_and_it_keeps_its_offsets() {
+    let (mut stage, mut ann) = (with_scans(1), Client::new("ann", &["scans"]));
+    let kind = |stage: &mut Stage| match stage.ask_in_turn(GroupRequest::List { after: None }) {
+        GroupReply::Listed(listed) => (listed[0].group_type, listed[0].state),
+        other => panic!("{other:?}"),
+    };
+    let [classic] = stage.settle([newcomer()]);
+    stage.ask(commit(Some(&classic), &[(SCANS, 70)]));
+    stage.fail_over();
+    assert_eq!(ann.ask(&mut stage), Err(HasClassicMembers));
+    stage.ask(leave(&classic));
+
+    converge(&mut stage, [&mut ann]);
+    stage.fail_over();
+    assert_eq!(kind(&mut stage), (GroupType::Consumer, GroupState::Stable));
+    assert_eq!(stage.ask(GroupRequest::Join(newcomer())), refused(InconsistentProtocol));
+    assert_eq!(stage.ask(GroupRequest::Delete { group: GROUP.into() }), refused(NotEmpty));
+    ann.stop(&mut stage, MemberEpoch::LEAVE);
+    assert_eq!(kind(&mut stage), (GroupType::Consumer, GroupState::Empty));
+
+    stage.settle([newcomer()]);
+    stage.fail_over();
+    assert_eq!(kind(&mut stage), (GroupType::Classic, GroupState::Stable));
+    assert_eq!(stage.committed(SCANS), Some(70));
+}
+
+#[test]
+fn members_take_room_and_give_it_back() {
+    let mut stage = with_scans(1);
+    stage.coordinator.set_quota(24 * (64 << 10));
+    let mut clients = Vec::from_iter((0..1000).map(|it| Client::new(&it.to_string(), &["scans"])));
+    let admitted = clients.iter_mut().position(|it| it.ask(&mut stage) == Err(Full)).unwrap();
+    assert!((100..200).contains(&admitted), "{admitted} members");
+    stage.wait(SESSION * 2);
+    assert_eq!((stage.groups.weight(), stage.groups.names().len()), (0, 0));
+}
+
+#[test]
+fn small_heartbeats_cannot_put_a_large_subscription_in_the_log_at_will() {
+    let mut stage = with_scans(1);
+    let topics = Some((0..10_000).map(|it| format!("{it:0200}")).collect());
+    let mut hog = Client::new("hog", &[]).with(|it| it.topics = topics);
+    converge(&mut stage, [&mut hog]);
+    hog.heartbeat.topics = None;
+    let saved = (0..100).filter(|number| {
+        stage.wait(Duration::from_millis(10));
+        hog.heartbeat.rack = Some(number.to_string());
+        hog.ask(&mut stage).is_ok()
+    });
+    assert!((1..=4).contains(&saved.count()));
+}
