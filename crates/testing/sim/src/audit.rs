@@ -9,7 +9,7 @@ use weir_archive::verify;
 use weir_catalog::Command;
 use weir_types::{LogId, PartitionId};
 
-use crate::clients::{admin, consumer, member, producer};
+use crate::clients::{admin, consumer, consumer_group, member, producer};
 use crate::world::{PATIENCE, World};
 use crate::{disaster, faults, storm};
 
@@ -53,6 +53,7 @@ async fn audit(world: &Rc<World>) {
         .borrow()
         .records
         .check_nothing_is_owed(&cluster.catalog().unwrap_or(catalog.clone()));
+    consumer_group::check_that_it_assigns(world).await;
     member::check_every_group(world).await;
 
     let is_sealed = |(&shard, info): (_, &weir_catalog::ShardInfo)| {

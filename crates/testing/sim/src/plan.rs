@@ -53,6 +53,8 @@ pub struct Plan {
     pub more_stock_producers: usize,
     /// One more consumer reads from whichever replica it likes.
     pub reads_from_followers: bool,
+    /// How many members a group of KIP-848's protocol has.
+    pub consumer_group_members: usize,
     /// The longest that a client rests between two requests.
     pub client_rest_ms: u64,
     pub network_latency: Duration,
@@ -155,6 +157,7 @@ impl Plan {
             max_producers: dice.chance(0.4).then_some(128),
             more_stock_producers: 0,
             reads_from_followers: Dice::new(seed.rotate_left(32) ^ 30).chance(0.5),
+            consumer_group_members: Dice::new(seed.rotate_left(32) ^ 848).pick(&[0, 0, 0, 0, 2, 4]),
             scrub_rate: dice.pick(&[0, 2 << 20, 16 << 20]),
             memory: ShardMemory(dice.pick(&[256 << 10, 1 << 20, 1 << 30])),
         }

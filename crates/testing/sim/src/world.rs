@@ -80,6 +80,8 @@ pub struct Counts {
     pub commits: u64,
     pub commits_beyond_the_end: u64,
     pub offsets_expired: u64,
+    /// Partitions that a consumer group gave to a member.
+    pub partitions_granted: u64,
     pub groups_on_added_shards: u64,
 }
 
@@ -211,6 +213,7 @@ impl AddAssign for Counts {
         self.commits += more.commits;
         self.commits_beyond_the_end += more.commits_beyond_the_end;
         self.offsets_expired += more.offsets_expired;
+        self.partitions_granted += more.partitions_granted;
         self.groups_on_added_shards += more.groups_on_added_shards;
     }
 }

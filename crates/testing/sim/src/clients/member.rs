@@ -11,11 +11,11 @@ use weir_group::{
     Leaver, Protocol, SyncGroup,
 };
 use weir_node::{Lookup, Reply, Request};
-use weir_types::Offset;
+use weir_types::{Offset, PartitionId};
 
 use super::admin::is_kept;
 use super::consumer::look_up;
-use super::{leader, next_turn, patiently};
+use super::{consumer_group, leader, next_turn, patiently};
 use crate::process::Process;
 use crate::world::World;
 
@@ -24,7 +24,7 @@ pub const WITH_MEMBERS: [&str; 2] = ["billing", "search"];
 const OUTSIDERS: [&str; 6] = ["backfill", "audit", "export", "fraud", "routes", "vans"];
 
 pub fn groups() -> impl Iterator<Item = &'static str> {
-    WITH_MEMBERS.into_iter().chain(OUTSIDERS)
+    WITH_MEMBERS.into_iter().chain(OUTSIDERS).chain([consumer_group::GROUP])
 }
 
 pub async fn run(world: Rc<World>, group: &'static str) {
@@ -134,7 +134,16 @@ async fn commit(
     let broker = coordinator(world, group)?;
     let catalog = broker.node_client.view().catalog.clone();
     let partitions = catalog.topics().filter(|topic| is_kept(topic)).flat_map(|t| t.partitions());
-    let partition = world.dice.shuffled(partitions).pop()?;
+    commit_at(world, &broker, group, caller, world.dice.shuffled(partitions).pop()?).await
+}
+
+pub(super) async fn commit_at(
+    world: &Rc<World>,
+    broker: &Process,
+    group: &'static str,
+    caller: Option<Caller>,
+    partition: PartitionId,
+) -> Option<GroupReply> {
     let reached = world.oracle.borrow().records.reached(partition);
     let offset = Offset(match world.dice.within(0..10) {
         // A record that has only just been read, so that the coordinator has yet to hear of it.
@@ -150,7 +159,7 @@ async fn commit(
     let offsets = vec![(partition, committed)];
     let commit = Commit { group: group.into(), caller, offsets, ..Commit::default() };
     let (era, sent) = (world.oracle.borrow().era(), Instant::now());
-    let reply = send(world, &broker, group, GroupRequest::Commit(commit))?;
+    let reply = send(world, broker, group, GroupRequest::Commit(commit))?;
     let world = world.clone();
     patiently(async move {
         let (reply, mut oracle) = (reply.await?, world.oracle.borrow_mut());
@@ -177,7 +186,7 @@ async fn commit(
     .await
 }
 
-async fn fetch_offsets(world: &Rc<World>, group: &'static str) -> Option<GroupReply> {
+pub(super) async fn fetch_offsets(world: &Rc<World>, group: &'static str) -> Option<GroupReply> {
     let (era, floors) = (world.oracle.borrow().era(), world.oracle.borrow().offsets.floors(group));
     let fetch = GroupRequest::FetchOffsets { group: group.into(), partitions: None, caller: None };
     let (world, reply) = (world.clone(), send(world, &*coordinator(world, group)?, group, fetch)?);
@@ -207,12 +216,12 @@ async fn ask(world: &Rc<World>, group: &str, request: GroupRequest) -> Option<Gr
     patiently(send(world, &*coordinator(world, group)?, group, request)?).await
 }
 
-fn coordinator(world: &World, group: &str) -> Option<Rc<Process>> {
+pub(super) fn coordinator(world: &World, group: &str) -> Option<Rc<Process>> {
     leader(world, &world.cluster(), |catalog| catalog.shard_of_group(group))
 }
 
 /// The reply is `None` if the request's fate is unknown.
-fn send(
+pub(super) fn send(
     world: &World,
     to: &Process,
     group: &str,

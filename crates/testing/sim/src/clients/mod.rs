@@ -5,6 +5,7 @@
 
 pub mod admin;
 pub mod consumer;
+pub mod consumer_group;
 pub mod member;
 pub mod producer;
 mod stock_producer;
@@ -43,7 +44,9 @@ pub fn start(world: &Rc<World>) -> Vec<JoinHandle<()>> {
     let member =
         |_| spawn_local(member::run(world.clone(), world.dice.pick(&member::WITH_MEMBERS)));
     let outsider = spawn_local(member::run_outsider(world.clone()));
-    (0..world.dice.within(1..=3)).map(member).chain([outsider]).collect()
+    let consumer = |number| spawn_local(consumer_group::run(world.clone(), number));
+    let consumers = (0..world.plan.consumer_group_members).map(consumer);
+    (0..world.dice.within(1..=3)).map(member).chain([outsider]).chain(consumers).collect()
 }
 
 /// A producer that nobody has told about the restore.

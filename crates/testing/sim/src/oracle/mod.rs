@@ -4,6 +4,7 @@
 //! each reply as it leaves the node, and panics at the first that breaks a promise.
 
 mod offsets;
+mod owners;
 mod padding;
 mod producers;
 mod records;
@@ -14,6 +15,7 @@ use weir_catalog::Catalog;
 use weir_types::ShardId;
 
 pub use offsets::{Offsets, Stay};
+pub use owners::Owners;
 pub use padding::Padding;
 pub use records::{BatchId, Expected, Records};
 pub use survivors::Held;
@@ -24,6 +26,7 @@ pub struct Oracle {
     pub records: Records,
     pub offsets: Offsets,
     pub topics: Topics,
+    pub owners: Owners,
 }
 
 /// How many disasters there have been. What was unsealed at one may be lost, so a request that
