@@ -89,35 +89,48 @@ def apache_kafka(directory):
             subprocess.run([KAFKA, "down", directory], check=True)
 
 
+def check_a_move(source, target, tmp_path, **more):
+    """Runs MirrorMaker as docs/migration.md says, only quicker."""
+    settings = {"cleanup.policy": "compact", "segment.ms": "3600000", "min.cleanable.dirty.ratio": "0.1"}
+    source.create("scans", **settings)
+    source.write("scans", ((f"parcel {n}", f"scan {n}") for n in range(3000)))
+    written = source.read("scans")
+    ends = {index: len(records) for index, records in written.items()}
+    offsets = [TopicPartition("scans", index, end) for index, end in ends.items()]
+    source.admin.alter_consumer_group_offsets([ConsumerGroupTopicPartitions("billing", offsets)])["billing"].result()
+
+    mirror = {
+        "clusters": "source, target",
+        "source.bootstrap.servers": source.bootstrap,
+        "target.bootstrap.servers": target.bootstrap,
+        "source->target.enabled": "true",
+        "target->source.emit.heartbeats.enabled": "false",
+        "replication.policy.class": "org.apache.kafka.connect.mirror.IdentityReplicationPolicy",
+        "offset-syncs.topic.location": "target",
+        "sync.group.offsets.enabled": "true",
+        "offset.lag.max": "0",
+        "emit.checkpoints.interval.seconds": "2",
+        "sync.group.offsets.interval.seconds": "2",
+    }
+    with java("org.apache.kafka.connect.mirror.MirrorMaker", properties(tmp_path / "mm2.properties", mirror | more)):
+        wait_until(lambda: target.read("scans") == written, "every record", PATIENCE_S)
+        wait_until(lambda: target.committed("billing") == ends, "the group's offsets", PATIENCE_S)
+    assert target.settings_of("scans").items() >= settings.items()
+
+
 def test_mirror_maker_copies_records_settings_and_group_offsets_from_kafka(start_cluster, tmp_path):
     weir = Broker(start_cluster(settings=SMALL_LOG).bootstrap)
-    settings = {"cleanup.policy": "compact", "segment.ms": "3600000", "min.cleanable.dirty.ratio": "0.1"}
     with apache_kafka(tmp_path / "kafka") as kafka:
-        kafka.create("scans", **settings)
-        kafka.write("scans", ((f"parcel {n}", f"scan {n}") for n in range(3000)))
-        written = kafka.read("scans")
-        ends = {index: len(records) for index, records in written.items()}
-        offsets = [TopicPartition("scans", index, end) for index, end in ends.items()]
-        kafka.admin.alter_consumer_group_offsets([ConsumerGroupTopicPartitions("billing", offsets)])["billing"].result()
+        check_a_move(kafka, weir, tmp_path)
 
-        # As in docs/migration.md, and quicker. This Kafka has only one broker to hold a topic.
-        mirror = {
-            "clusters": "kafka, weir",
-            "kafka.bootstrap.servers": kafka.bootstrap,
-            "weir.bootstrap.servers": weir.bootstrap,
-            "kafka->weir.enabled": "true",
-            "weir->kafka.emit.heartbeats.enabled": "false",
-            "replication.policy.class": "org.apache.kafka.connect.mirror.IdentityReplicationPolicy",
-            "offset-syncs.topic.location": "target",
-            "sync.group.offsets.enabled": "true",
-            "offset.lag.max": "0",
-            "emit.checkpoints.interval.seconds": "2",
-            "sync.group.offsets.interval.seconds": "2",
-        }
-        with java("org.apache.kafka.connect.mirror.MirrorMaker", properties(tmp_path / "mm2.properties", mirror)):
-            wait_until(lambda: weir.read("scans") == written, "every record", PATIENCE_S)
-            wait_until(lambda: weir.committed("billing") == ends, "the group's offsets", PATIENCE_S)
-    assert weir.settings_of("scans").items() >= settings.items()
+
+def test_mirror_maker_copies_them_back_to_kafka(start_cluster, tmp_path):
+    weir = Broker(start_cluster(settings=SMALL_LOG).bootstrap)
+    # This Kafka has only one broker to hold a topic.
+    topics = ["", "checkpoints.topic.", "heartbeats.topic.", "offset-syncs.topic."]
+    topics += [f"{kind}.storage." for kind in ["config", "offset", "status"]]
+    with apache_kafka(tmp_path / "kafka") as kafka:
+        check_a_move(weir, kafka, tmp_path, **{f"{topic}replication.factor": "1" for topic in topics})
 
 
 def test_distributed_connect_carries_on_from_where_it_was_after_a_restart(start_cluster, tmp_path):
