@@ -11,7 +11,7 @@ use kafka_protocol::messages::offset_delete_request::{
 use kafka_protocol::messages::{OffsetCommitRequest, OffsetDeleteRequest, OffsetFetchRequest};
 
 use crate::groups::group_id;
-use crate::metadata::by_topic;
+use crate::partition::by_topic;
 use crate::refusal::check;
 use crate::{Client, Offsets, Partition};
 

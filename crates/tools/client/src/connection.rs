@@ -2,21 +2,15 @@
 //!
 //! Invariant: after a call fails or is cancelled the connection is dropped, never used again.
 
-use std::sync::Arc;
-
 use anyhow::{Context, Result, ensure};
 use bytes::{Buf, Bytes, BytesMut};
 use kafka_protocol::messages::api_versions_response::ApiVersion;
 use kafka_protocol::messages::{ApiKey, ApiVersionsRequest, RequestHeader, ResponseHeader};
 use kafka_protocol::protocol::{Decodable, Encodable, HeaderVersion, Request, StrBytes};
-use rustls::ClientConfig;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Semaphore;
-use tokio_rustls::TlsConnector;
 
 use crate::primitives::put_frame;
-use crate::{Address, Login};
 
 /// Large responses share this many bytes. Replay has 1,800 fetches of 10 MB out at once; those
 /// that do not fit wait in their sockets.
@@ -26,15 +20,8 @@ static LARGE_RESPONSES: Semaphore = Semaphore::const_new(LARGE_RESPONSES_BYTES);
 /// Responses up to this size all land in one buffer, and are used where they lie.
 const KEPT_BYTES: usize = 16 << 10;
 
-trait Socket: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
+pub(crate) trait Socket: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send + Sync> Socket for T {}
-
-/// How a process connects to its cluster's brokers.
-pub struct Dialer {
-    pub client_id: &'static str,
-    pub tls: Option<Arc<ClientConfig>>,
-    pub login: Option<Login>,
-}
 
 pub struct Connection {
     socket: Box<dyn Socket>,
@@ -45,32 +32,14 @@ pub struct Connection {
     received: BytesMut,
 }
 
-impl Dialer {
-    pub async fn connect(&self, address: &Address) -> Result<Connection> {
-        let socket = TcpStream::connect(address.socket).await;
-        let socket = socket.with_context(|| format!("connecting to {address}"))?;
-        socket.set_nodelay(true)?;
-        let socket: Box<dyn Socket> = match &self.tls {
-            Some(tls) => {
-                let socket = BufReader::with_capacity(64 << 10, socket);
-                let name = address.certified_name()?;
-                let socket = TlsConnector::from(tls.clone()).connect(name, socket).await;
-                Box::new(socket.with_context(|| format!("starting TLS with {address}"))?)
-            }
-            None => Box::new(socket),
-        };
+impl Connection {
+    pub(crate) async fn greet(socket: Box<dyn Socket>, client_id: &'static str) -> Result<Self> {
         let (served, correlation, out, received) = Default::default();
-        let client_id = self.client_id;
         let mut connection = Connection { socket, client_id, served, correlation, out, received };
         connection.served = connection.call_at(&ApiVersionsRequest::default(), 0).await?.api_keys;
-        if let Some(login) = &self.login {
-            login.perform(&mut connection).await?;
-        }
         Ok(connection)
     }
-}
 
-impl Connection {
     pub fn version<R: Request>(&self) -> Result<i16> {
         let key = ApiKey::try_from(R::KEY).ok().context("unknown API")?;
         // Later versions name topics by id or batch their keys, which would need other fields.

@@ -11,7 +11,7 @@ use kafka_protocol::messages::FetchRequest;
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use rand::seq::SliceRandom;
 
-use crate::metadata::by_topic;
+use crate::partition::by_topic;
 use crate::record::{Batch, decode};
 use crate::refusal::{Final, check};
 use crate::{Client, Offsets, Partition, Position, Record};

@@ -5,8 +5,8 @@
 //!
 //! | subject | modules |
 //! |---|---|
-//! | reaching one broker | `address`, `connection`, `tls`, `login` |
-//! | finding the right broker, and trying again | `client`, `metadata`, `refusal` |
+//! | reaching one broker | `address`, `dialer`, `tls`, `login`, `connection` |
+//! | finding the right broker, and trying again | `client`, `metadata`, `partition`, `refusal` |
 //! | what an operator asks of a [`Client`] | `topics`, `offsets`, `groups`, `commits`, `users`, `acls` |
 //! | records | `producer`, `consumer`, `record` |
 //! | the bytes | [`primitives`], [`compression`] |
@@ -18,10 +18,12 @@ mod commits;
 pub mod compression;
 mod connection;
 mod consumer;
+mod dialer;
 mod groups;
 mod login;
 mod metadata;
 mod offsets;
+mod partition;
 pub mod primitives;
 mod producer;
 mod record;
@@ -33,12 +35,14 @@ mod users;
 pub use acls::{Acl, Operation, Resource};
 pub use address::Address;
 pub use client::Client;
-pub use connection::{Connection, Dialer};
+pub use connection::Connection;
 pub use consumer::Consumer;
+pub use dialer::Dialer;
 pub use groups::{Group, GroupListing, Member};
 pub use login::{Login, Mechanism};
-pub use metadata::{Partition, Placement, Topic};
+pub use metadata::{Placement, Topic};
 pub use offsets::{Offsets, Position};
+pub use partition::Partition;
 pub use producer::{Producer, partition_of_key};
 pub use record::Record;
 pub use tls::trusting;

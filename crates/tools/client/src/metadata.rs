@@ -1,23 +1,16 @@
 //! Which topics there are, and which broker leads each partition.
 
 use std::collections::BTreeMap;
-use std::fmt;
 
 use anyhow::{Context, Result, bail};
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
-use kafka_protocol::messages::{BrokerId, MetadataRequest, TopicName};
+use kafka_protocol::messages::{BrokerId, MetadataRequest};
 use serde::Serialize;
 
+use crate::partition::topic_name;
 use crate::refusal::{Final, check};
-use crate::{Address, Client};
-
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-pub struct Partition {
-    pub topic: String,
-    #[serde(rename = "partition")]
-    pub index: i32,
-}
+use crate::{Address, Client, Partition};
 
 pub struct Topic {
     pub name: String,
@@ -155,32 +148,4 @@ impl Topic {
     pub fn led(&self) -> impl Iterator<Item = &Partition> {
         self.partitions.iter().filter(|(_, it)| it.leader.is_some()).map(|(partition, _)| partition)
     }
-}
-
-impl Partition {
-    pub fn new(topic: &str, index: i32) -> Self {
-        Self { topic: topic.into(), index }
-    }
-}
-
-impl fmt::Display for Partition {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{}/{}", self.topic, self.index)
-    }
-}
-
-pub(crate) fn topic_name(name: &str) -> TopicName {
-    TopicName(name.to_owned().into())
-}
-
-/// Requests list their partitions topic by topic.
-pub(crate) fn by_topic<'a, T, Entry>(
-    items: impl IntoIterator<Item = (&'a Partition, T)>,
-    entry: impl Fn(i32, T) -> Entry,
-) -> impl Iterator<Item = (TopicName, Vec<Entry>)> {
-    let mut topics = BTreeMap::<_, Vec<_>>::new();
-    for (partition, item) in items {
-        topics.entry(topic_name(&partition.topic)).or_default().push(entry(partition.index, item));
-    }
-    topics.into_iter()
 }

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::{BrokerId, ListOffsetsRequest};
 
-use crate::metadata::by_topic;
+use crate::partition::by_topic;
 use crate::refusal::check;
 use crate::{Client, Partition};
 

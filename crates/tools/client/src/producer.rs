@@ -13,7 +13,7 @@ use kafka_protocol::messages::{InitProducerIdRequest, ProduceRequest};
 
 use crate::client::WORK_WITHIN_MS;
 use crate::compression::Compression;
-use crate::metadata::by_topic;
+use crate::partition::by_topic;
 use crate::record::{Sequence, encode};
 use crate::refusal::{check, check_explained};
 use crate::{Client, Offsets, Partition, Record};

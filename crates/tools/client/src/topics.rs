@@ -19,7 +19,7 @@ use kafka_protocol::messages::{
 use serde::Serialize;
 
 use crate::client::WORK_WITHIN_MS;
-use crate::metadata::{by_topic, topic_name};
+use crate::partition::{by_topic, topic_name};
 use crate::refusal::{check, check_explained};
 use crate::{Client, Offsets};
 

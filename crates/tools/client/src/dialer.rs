@@ -1,0 +1,41 @@
+//! Opens a connection: TCP, then TLS, then a login.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use rustls::ClientConfig;
+use tokio::io::BufReader;
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+
+use crate::connection::Socket;
+use crate::{Address, Connection, Login};
+
+/// How a process connects to its cluster's brokers.
+pub struct Dialer {
+    pub client_id: &'static str,
+    pub tls: Option<Arc<ClientConfig>>,
+    pub login: Option<Login>,
+}
+
+impl Dialer {
+    pub async fn connect(&self, address: &Address) -> Result<Connection> {
+        let socket = TcpStream::connect(address.socket).await;
+        let socket = socket.with_context(|| format!("connecting to {address}"))?;
+        socket.set_nodelay(true)?;
+        let socket: Box<dyn Socket> = match &self.tls {
+            Some(tls) => {
+                let socket = BufReader::with_capacity(64 << 10, socket);
+                let name = address.certified_name()?;
+                let socket = TlsConnector::from(tls.clone()).connect(name, socket).await;
+                Box::new(socket.with_context(|| format!("starting TLS with {address}"))?)
+            }
+            None => Box::new(socket),
+        };
+        let mut connection = Connection::greet(socket, self.client_id).await?;
+        if let Some(login) = &self.login {
+            login.perform(&mut connection).await?;
+        }
+        Ok(connection)
+    }
+}
