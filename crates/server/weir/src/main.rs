@@ -73,7 +73,7 @@ enum Command {
     /// Run one broker
     #[command(after_help = "Example:\n  weir broker --config /etc/weir/broker.toml")]
     Broker(config::ConfigArgs),
-    /// Found a new cluster. Run it once, for one broker, before that broker first starts
+    /// Found a new cluster. Run it for one broker, before that broker first starts
     #[command(after_help = "Example:\n  weir found --config broker.toml --brokers 9")]
     Found(begin::FoundArgs),
     /// List every setting of a broker, with its default
@@ -106,7 +106,7 @@ enum Command {
     #[command(after_help = "Example:\n  weir null-broker --brokers 9")]
     NullBroker(weir_bench::null_broker::Args),
     /// Audit a bucket, whether or not brokers are running
-    #[command(after_help = "Example:\n  weir verify --config broker.toml")]
+    #[command(after_help = verify::EXAMPLES)]
     Verify(verify::Args),
     /// Begin a new, read-only cluster from a bucket alone. Run it once, in place of `found`
     #[command(after_help = "Example:\n  weir restore --config broker.toml --brokers 9")]
@@ -175,7 +175,7 @@ fn run(command: Command) -> Result<()> {
         Command::Upgrade(command) => block_on(upgrade::run(command)),
         Command::Bench(args) => weir_bench::run(*args),
         Command::NullBroker(args) => weir_bench::null_broker::run(args),
-        Command::Verify(args) => block_on(verify::run(args)),
+        Command::Verify(args) => verify::run(args),
         Command::Restore(args) => block_on(begin::restore(args)),
         Command::Resume(args) => block_on(recover::resume(args)),
         Command::Revive(args) => block_on(revive::run(args)),

@@ -28,9 +28,9 @@ pub use heartbeat::{BucketHeartbeat, LATELY};
 pub use maintenance::{LocalBroker, MaintenanceConfig, maintain};
 pub use ownership::check_holds_archive;
 pub use restore::{
-    archived_catalog, check_not_lately_running, check_not_running, check_unused, claim_unused,
-    rehearse_restore, restore,
+    archived_catalog, bare_claim, check_not_lately_running, check_not_running, check_unused,
+    claim_unused, rehearse_restore, restore,
 };
 pub use roll_call::{ROLL_CALL_LASTS, RollCall};
 pub use survivor::revive;
-pub use verify::{Report, verify};
+pub use verify::{Plan, Report, Round, Stage, Strays, Verification, verify};

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use weir_bucket::{Bucket, probe, retry};
-use weir_catalog::{ArchiveError, Body, Catalog};
+use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Body, Catalog};
 use weir_index::OBJECTS;
-use weir_types::{BootId, Timestamp};
+use weir_types::{BootId, ClusterId, Timestamp};
 
 use crate::replay::{catch_up, read_catalog, try_read_catalog};
 use crate::store::Archive;
@@ -27,6 +27,17 @@ pub async fn claim_unused(bucket: &dyn Bucket, catalog: &Catalog) -> Result<(), 
     probe(bucket).await?;
     let found = Archive(bucket).fill(catalog.first_segment()).await?.founding.cluster;
     if found == catalog.cluster() { Ok(()) } else { Err(ArchiveError::Foreign { found }) }
+}
+
+/// The catalog that [`claim_unused`] was given, if that was for `cluster` and nothing has followed.
+pub async fn bare_claim(
+    bucket: &dyn Bucket,
+    cluster: ClusterId,
+) -> Result<Option<Catalog>, ArchiveError> {
+    let newest = Archive(bucket).newest_segment().await?;
+    let is_bare = |it: &ArchiveSegment| it.number == ArchiveSegmentNumber::FIRST;
+    let founding = newest.filter(is_bare).map(|segment| segment.founding);
+    Ok(founding.filter(|founding| founding.cluster == cluster).map(Catalog::found))
 }
 
 /// Fails if any broker of the archive's present generation is running and can reach the bucket.

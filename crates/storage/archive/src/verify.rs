@@ -1,10 +1,12 @@
 //! Audits a bucket with no broker, and changes nothing in it.
 //!
-//! It reads what a restore would read: the archive, and then every object that the archive names.
+//! It reads what a restore would read: the archive, and then the objects that the archive names.
 //! Under a running cluster, it forgives what the cluster has let go of meanwhile.
 
-use serde::Serialize;
-use weir_bucket::{Audit, Bucket, Judge, Listing, ObjectStatus, audit};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use serde::{Deserialize, Serialize};
+use weir_bucket::{Audit, Bucket, Checked, Counts, Findings, Judge, Listing, ObjectStatus, Scope};
 use weir_catalog::{ArchiveError, ArchiveSegmentNumber, Catalog};
 use weir_index::{ObjectKey, ReadFailure};
 use weir_types::{ClusterId, Generation};
@@ -22,27 +24,233 @@ pub struct Report {
     pub generation: Generation,
     pub topics: usize,
     pub partitions: usize,
-    /// What has been read and checked.
-    pub objects: u64,
-    pub extents: u64,
-    pub records: u64,
-    /// Of the objects.
-    pub bytes: u64,
-    /// Of the records' batches, as a fetch returns them.
-    pub batch_bytes: u64,
+    /// What was found sound.
+    #[serde(flatten)]
+    pub counts: Counts,
+    /// They are looked for only when everything is read.
+    #[serde(flatten)]
+    pub strays: Option<Strays>,
+    /// What is wrong, each in a sentence that names the object or partition.
+    pub problems: Vec<String>,
+    pub unnamed_problems: u64,
+    /// The bucket failed, or there were too many problems. So not everything was looked at.
+    pub is_cut_short: bool,
+}
+
+/// The objects that the archive does not name.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Strays {
     /// Objects that can never be data. They do no harm, and a running cluster deletes them.
     pub orphans: u64,
     pub orphan_bytes: u64,
     pub orphan_keys: Vec<String>,
     /// Objects that are not data yet, but that a running cluster may still record.
     pub pending: u64,
-    /// What is wrong, each in a sentence that names the object or partition.
-    pub problems: Vec<String>,
-    pub unnamed_problems: u64,
+}
+
+/// What to check, and how far that has come.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Plan {
+    scope: Scope,
+    /// For the scope, once there is a catalog to look them up in.
+    topics: Vec<String>,
+    cluster: Option<ClusterId>,
+    checked: Checked,
+    /// While the bucket is being listed for those: its position, and what was found before that.
+    strays: Option<(String, Strays)>,
+}
+
+/// Others may watch it while it runs.
+pub struct Verification {
+    plan: Mutex<Plan>,
+    round: Mutex<Option<Arc<Round>>>,
+    parallel: usize,
+}
+
+/// An audit against one reading of the archive.
+pub struct Round {
+    catalog: Catalog,
+    audit: Audit,
+}
+
+pub enum Stage {
+    ReadingTheArchive,
+    /// With about how many bytes of batches there are in all.
+    Checking(Counts, u64),
+    LookingForOrphans,
+}
+
+/// Everything, with one worker.
+pub async fn verify(bucket: &dyn Bucket) -> Report {
+    let work = |round: Arc<Round>| async move { round.work(bucket).await };
+    Verification::new(Plan::default(), 4).run(bucket, work).await
+}
+
+impl Plan {
+    pub fn new(scope: Scope, topics: Vec<String>) -> Self {
+        Self { scope, topics, ..Self::default() }
+    }
+}
+
+impl Verification {
+    /// `parallel` is how many data objects may be downloaded at once.
+    pub fn new(plan: Plan, parallel: usize) -> Self {
+        Self { plan: plan.into(), round: Mutex::default(), parallel }
+    }
+
+    /// `work` is to call [`Round::work`], as many times at once as it likes.
+    pub async fn run<Work: Future<Output = ()>>(
+        &self,
+        bucket: &dyn Bucket,
+        work: impl Fn(Arc<Round>) -> Work,
+    ) -> Report {
+        loop {
+            let mut report = Report::default();
+            let round = match self.begin_round(bucket, &mut report).await {
+                Ok(round) => round,
+                Err(problem) => {
+                    report.note(problem);
+                    return report;
+                }
+            };
+            work(round.clone()).await;
+            let findings = round.finish(bucket).await;
+            lock(&self.plan).checked = round.audit.saved();
+            // Retention has overtaken it. A newer catalog will not ask for what is gone.
+            if findings.is_cut_short && findings.problems.is_empty() {
+                continue;
+            }
+            (report.counts, report.is_cut_short) = (findings.checked.counts, findings.is_cut_short);
+            findings.problems.iter().for_each(|problem| report.note(problem));
+            if lock(&self.plan).scope.is_everything()
+                && !report.is_cut_short
+                && let Err(error) = self.find_strays(bucket, &round.catalog, &mut report).await
+            {
+                report.note(error);
+            }
+            return report;
+        }
+    }
+
+    pub fn stage(&self) -> Stage {
+        let progress = lock(&self.round).as_ref().map(|round| round.audit.progress());
+        match progress {
+            None => Stage::ReadingTheArchive,
+            Some(_) if lock(&self.plan).strays.is_some() => Stage::LookingForOrphans,
+            Some((counts, expected_bytes)) => Stage::Checking(counts, expected_bytes),
+        }
+    }
+
+    /// What another verification can go on from.
+    pub fn saved(&self) -> Plan {
+        let mut plan = lock(&self.plan).clone();
+        if let Some(round) = &*lock(&self.round) {
+            plan.checked = round.audit.saved();
+        }
+        plan
+    }
+
+    async fn begin_round(
+        &self,
+        bucket: &dyn Bucket,
+        report: &mut Report,
+    ) -> Result<Arc<Round>, String> {
+        let catalog = read_archive(Archive(bucket), report).await.map_err(|it| it.to_string())?;
+        report.cluster = Some(catalog.cluster());
+        report.generation = catalog.generation();
+        report.topics = catalog.topics().count();
+        report.partitions = catalog.topics().map(|topic| topic.shards.len()).sum();
+
+        let audit = {
+            let plan = &mut *lock(&self.plan);
+            if *plan.cluster.get_or_insert(catalog.cluster()) != catalog.cluster() {
+                return Err("the saved progress is of another cluster; name another file".into());
+            }
+            let id = |name| {
+                let unknown = || format!("the archive has no topic {name}; see `weir topic list`");
+                catalog.topic(name).map(|topic| topic.id).ok_or_else(unknown)
+            };
+            if plan.scope.topics.is_empty() {
+                plan.scope.topics =
+                    plan.topics.iter().map(|it| id(it)).collect::<Result<_, _>>()?;
+            }
+            if !plan.topics.is_empty() {
+                let named = || catalog.topics().filter(|it| plan.scope.topics.contains(&it.id));
+                report.topics = named().count();
+                report.partitions = named().map(|topic| topic.shards.len()).sum();
+            }
+            Audit::new(plan.scope.clone(), plan.checked.clone(), self.parallel)
+        };
+        audit.plan(bucket, catalog.history(), &|partition| catalog.start(partition)).await;
+        Ok(lock(&self.round).insert(Arc::new(Round { catalog, audit })).clone())
+    }
+
+    async fn find_strays(
+        &self,
+        bucket: &dyn Bucket,
+        catalog: &Catalog,
+        report: &mut Report,
+    ) -> Result<(), ArchiveError> {
+        let (position, strays) = lock(&self.plan).strays.clone().unzip();
+        let (mut listing, mut strays) =
+            (Listing::new(bucket, position), strays.unwrap_or_default());
+        let mut judge =
+            Judge::new(bucket, catalog.history(), catalog.cluster(), catalog.generation());
+        loop {
+            for listed in listing.next().await? {
+                let Some(key) = ObjectKey::parse(&listed.key).filter(|key| !catalog.is_seed(key))
+                else {
+                    continue;
+                };
+                match judge.status(&key, catalog.shard_incarnation(key.range.shard)).await {
+                    Ok(ObjectStatus::Named | ObjectStatus::Foreign) => {}
+                    Ok(ObjectStatus::Pending) => strays.pending += 1,
+                    Ok(ObjectStatus::Orphan) => {
+                        strays.orphans += 1;
+                        strays.orphan_bytes += listed.size;
+                        if strays.orphan_keys.len() < MAX_NAMED {
+                            strays.orphan_keys.push(listed.key.clone());
+                        }
+                    }
+                    // The audit has read every index object that is needed. Any other may be gone
+                    // already, since a sweep deletes first and tells the catalog afterwards.
+                    Err(ReadFailure::Missing(_)) => {}
+                    Err(failure) => report.note(failure),
+                }
+            }
+            lock(&self.plan).strays = listing.position().map(|at| (at.clone(), strays.clone()));
+            if listing.position().is_none() {
+                report.strays = Some(strays);
+                return Ok(());
+            }
+        }
+    }
+}
+
+impl Round {
+    /// Returns once nothing is left to take.
+    pub async fn work(&self, bucket: &dyn Bucket) {
+        self.audit.work(bucket, &|partition| self.catalog.start(partition)).await;
+    }
+
+    async fn finish(&self, bucket: &dyn Bucket) -> Findings {
+        let catalog = &self.catalog;
+        let starts = |partition| catalog.start(partition);
+        let past_holes = |partition, offset| catalog.past_holes(partition, offset);
+        let mut findings = self.audit.finish(catalog.history(), &starts, &past_holes);
+        if !findings.problems.is_empty()
+            && let Ok((later, _)) = read_catalog(Archive(bucket)).await
+        {
+            let starts = |partition| later.start(partition);
+            let past_holes = |partition, offset| later.past_holes(partition, offset);
+            findings.excuse_deletions(later.history(), &starts, &past_holes);
+        }
+        findings
+    }
 }
 
 impl Report {
-    /// Whether a restore would find every sealed record.
+    /// Whether a restore would find every sealed record, as far as was checked.
     pub fn is_sound(&self) -> bool {
         self.problems.is_empty()
     }
@@ -55,53 +263,6 @@ impl Report {
             self.problems.push(problem);
         }
     }
-
-    fn count(&mut self, audit: &Audit) {
-        self.objects = audit.objects;
-        self.extents = audit.extents;
-        self.records = audit.records;
-        self.bytes = audit.bytes;
-        self.batch_bytes = audit.batch_bytes;
-    }
-}
-
-/// Calls `progress` with the report so far, every so often.
-pub async fn verify(bucket: &dyn Bucket, mut progress: impl FnMut(&Report) + Send) -> Report {
-    let mut report = Report::default();
-    let catalog = match read_archive(Archive(bucket), &mut report).await {
-        Ok(catalog) => catalog,
-        Err(error) => {
-            report.note(error);
-            return report;
-        }
-    };
-    report.cluster = Some(catalog.cluster());
-    report.generation = catalog.generation();
-    report.topics = catalog.topics().count();
-    report.partitions = catalog.topics().map(|topic| topic.shards.len()).sum();
-    progress(&report);
-
-    let starts = |partition| catalog.start(partition);
-    let past_holes = |partition, offset| catalog.past_holes(partition, offset);
-    let mut audited = audit(bucket, catalog.history(), &starts, &past_holes, &mut |so_far| {
-        report.count(so_far);
-        progress(&report);
-    })
-    .await;
-    report.count(&audited);
-    if !audited.problems.is_empty()
-        && let Ok((later, _)) = read_catalog(Archive(bucket)).await
-    {
-        let starts = |partition| later.start(partition);
-        let past_holes = |partition, offset| later.past_holes(partition, offset);
-        audited.excuse_deletions(later.history(), &starts, &past_holes);
-    }
-    audited.problems.iter().for_each(|problem| report.note(problem));
-
-    if let Err(error) = find_orphans(bucket, &catalog, &mut report, &mut progress).await {
-        report.note(error);
-    }
-    report
 }
 
 async fn read_archive(archive: Archive<'_>, report: &mut Report) -> Result<Catalog, ArchiveError> {
@@ -117,39 +278,6 @@ async fn read_archive(archive: Archive<'_>, report: &mut Report) -> Result<Catal
     Ok(catalog)
 }
 
-async fn find_orphans(
-    bucket: &dyn Bucket,
-    catalog: &Catalog,
-    report: &mut Report,
-    progress: &mut impl FnMut(&Report),
-) -> Result<(), ArchiveError> {
-    let mut judge = Judge::new(bucket, catalog.history(), catalog.cluster(), catalog.generation());
-    let mut listing = Listing::new(bucket, None);
-    loop {
-        for listed in listing.next().await? {
-            let Some(key) = ObjectKey::parse(&listed.key).filter(|key| !catalog.is_seed(key))
-            else {
-                continue;
-            };
-            match judge.status(&key, catalog.shard_incarnation(key.range.shard)).await {
-                Ok(ObjectStatus::Named | ObjectStatus::Foreign) => {}
-                Ok(ObjectStatus::Pending) => report.pending += 1,
-                Ok(ObjectStatus::Orphan) => {
-                    report.orphans += 1;
-                    report.orphan_bytes += listed.size;
-                    if report.orphan_keys.len() < MAX_NAMED {
-                        report.orphan_keys.push(listed.key.clone());
-                    }
-                }
-                // The audit has read every index object that is needed. Any other may be gone
-                // already, since a sweep deletes first and tells the catalog afterwards.
-                Err(ReadFailure::Missing(_)) => {}
-                Err(failure) => report.note(failure),
-            }
-        }
-        progress(report);
-        if listing.position().is_none() {
-            return Ok(());
-        }
-    }
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder panics")
 }

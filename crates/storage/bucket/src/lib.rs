@@ -31,7 +31,7 @@ mod store;
 mod sweep;
 mod upload;
 
-pub use audit::{Audit, Problem, audit};
+pub use audit::{Audit, Checked, Counts, Findings, Problem, Scope, audit};
 pub use client::{
     Bucket, BucketConfig, BucketCounts, BucketLatencies, Faults, KEYS_PER_DELETE, LISTING_PAGE,
     Listed, MemoryBucket, Pacer, S3Bucket, UploadWindow, probe, retry,

@@ -7,6 +7,8 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use bytes::Bytes;
+use futures::FutureExt;
 use weir_index::*;
 use weir_types::format::{decode, encode};
 use weir_types::*;
@@ -41,7 +43,7 @@ fn next_seal(history: &History, shard: ShardId, partitions: u32, ranges: u64) ->
         to,
     };
     let place = Place { position: 30_000_000, length: 335_000, checksum: u32::MAX };
-    let key = |kind| ObjectKey { range, attempt: Attempt(u64::MAX), kind };
+    let key = |kind| ObjectKey { range, attempt: Attempt(u64::MAX - from.0), kind };
     let object = |kind| ObjectRef { key: key(kind), contents: place };
     let records = ranges * RECORDS_PER_RANGE / 2;
     let extents = (0..partitions * 2).map(|row| {
@@ -146,6 +148,46 @@ async fn the_catalog_holds_it_in_under_100_mb() {
     println!("an index object of level 1 takes {} bytes", bucket.stored_bytes());
     let _older = history.clone();
     timed("record a fold", || history.fold(fold.unwrap().unwrap()).unwrap());
+}
+
+/// An eighth of one of the audit's pieces, at full width.
+#[tokio::test]
+async fn an_audit_of_the_index_alone_finds_nearly_a_page_of_objects_with_each_listing() {
+    let (bucket, mut history, shard) = (MemoryBucket::new(0), History::default(), ShardId(0));
+    let mut filler = None;
+    for _ in 0..8 * FANOUT {
+        let mut seal = next_seal(&history, shard, 400, 1);
+        let mut checkpoint = Draft::new(seal.checkpoint.key);
+        let state = checkpoint.push(["state".into()]);
+        let checkpoint = checkpoint.close(Parts::Checkpoint(state));
+        store::store(&bucket, &checkpoint).await.unwrap();
+        seal.checkpoint = checkpoint.object;
+        for object in seal.objects() {
+            let filler = filler.get_or_insert_with(|| Bytes::from(vec![0; object.size() as usize]));
+            bucket.replace(&object.key.to_string(), Some(filler.clone()));
+        }
+        history.record(seal, |_, end| Some(end)).unwrap();
+        if let Some(fold) = fold(&bucket, &history, shard, FANOUT, NOW, Attempt(0)).await.unwrap() {
+            history.fold(fold).unwrap();
+        }
+    }
+    history
+        .fold(fold(&bucket, &history, shard, 8, NOW, Attempt(0)).await.unwrap().unwrap())
+        .unwrap();
+
+    let audit = Audit::new(Scope { share_read: 0.0, ..Scope::default() }, Checked::default(), 1);
+    let starts = |_| Some(Offset(0));
+    let work = async {
+        audit.plan(&bucket, &history, &starts).await;
+        audit.work(&bucket, &starts).await;
+    };
+    timed("audit", || work.now_or_never().expect("a bucket in memory answers at once"));
+    let findings = audit.finish(&history, &starts, &|_, offset| offset);
+    let (found, asked) = (findings.checked.counts, bucket.counts());
+    println!("{found:?}\n{asked:?}");
+    assert_eq!((findings.problems, found.records), (vec![], 8 * 64 * 400 * RECORDS_PER_RANGE));
+    assert_eq!(asked.gets, 1 + 1 + 8);
+    assert!(asked.lists <= found.objects / 900 + u64::from(SPREAD));
 }
 
 #[expect(clippy::disallowed_methods, reason = "it only prints how long things took")]

@@ -69,14 +69,16 @@ async fn audit(world: &Rc<World>) {
     world.bucket.store.land_late_puts();
     check_orphans_are_deleted(world).await;
     world.clusters.borrow().iter().for_each(|cluster| cluster.destroy(world));
-    let report = verify(&*world.bucket, |_| {}).await;
+    let report = verify(&*world.bucket).await;
     assert!(report.is_sound(), "I8: the bucket is not sound: {:?}", report.problems);
     assert_eq!(world.bucket.store.overwrites(), 0, "I6: an object was overwritten");
 }
 
 /// To verify a large bucket takes minutes, so the last look begins at the deadline, and may end later.
 async fn check_orphans_are_deleted(world: &World) {
-    let orphans = async || verify(&*world.bucket, |_| {}).await.orphan_keys;
+    let unknown = || vec!["the bucket could not be searched".into()];
+    let orphans =
+        async || verify(&*world.bucket).await.strays.map_or_else(unknown, |it| it.orphan_keys);
     let until_none = async {
         while !orphans().await.is_empty() {
             world.rest(50..=550).await;

@@ -195,7 +195,7 @@ async fn a_damaged_index_deletes_nothing_below_it_and_does_not_stop_sealing() {
     assert!(cluster.now().is_archived());
 
     cluster.bucket.replace(&index, sound);
-    assert_eq!(verify(&cluster.bucket, |_| ()).await.records, 10);
+    assert_eq!(verify(&cluster.bucket).await.counts.records, 10);
 }
 
 #[tokio::test(start_paused = true)]

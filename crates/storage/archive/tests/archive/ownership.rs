@@ -123,7 +123,7 @@ async fn the_first_segment_is_not_needed_to_restore_resume_or_seal_and_is_writte
         new.seal(SHARD, 1).await;
         assert_eq!(new.bucket.peek(&key), founding);
         assert_eq!(new.restored().await.read(scans).await.len(), ranges + 1);
-        assert!(verify(&new.bucket, |_| ()).await.is_sound());
+        assert!(verify(&new.bucket).await.is_sound());
     }
 }
 

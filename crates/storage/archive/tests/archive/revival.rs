@@ -52,7 +52,7 @@ async fn a_survivor_that_lacks_seals_deletes_none_of_their_objects() {
     new.seal(SHARD, 5).await;
     archive(&new).await;
     assert!(new.read(scans).await.into_iter().take(30).eq(sealed));
-    assert!(verify(&new.bucket, |_| {}).await.is_sound());
+    assert!(verify(&new.bucket).await.is_sound());
 }
 
 #[tokio::test(start_paused = true)]

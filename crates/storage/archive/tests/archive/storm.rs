@@ -71,14 +71,19 @@ async fn storm(seed: u64) {
     maintenance_tasks.push(cluster.maintenance());
     settle().await;
     settle().await;
-    let report = verify(&cluster.bucket, |_| ()).await;
+    let report = verify(&cluster.bucket).await;
+    let strays = report.strays.clone().unwrap();
     assert!(report.is_sound(), "{report:?}");
     assert_eq!(
-        (report.orphans, report.pending, cluster.bucket.overwrites()),
+        (strays.orphans, strays.pending, cluster.bucket.overwrites()),
         (0, 0, 0),
         "{report:?}"
     );
-    assert_eq!(report.objects, cluster.keys("objects/").len() as u64, "released objects are left");
+    assert_eq!(
+        report.counts.objects,
+        cluster.keys("objects/").len() as u64,
+        "released objects are left"
+    );
     for index in 0..3 {
         let partition = PartitionId::new(kept, index);
         let records = cluster.read(partition).await;

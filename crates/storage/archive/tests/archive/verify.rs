@@ -1,10 +1,10 @@
-use std::pin::pin;
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::Notify;
-use tokio::time::sleep;
-use weir_archive::verify;
-use weir_bucket::{Faults, MemoryBucket};
+use tokio::time::{sleep, timeout};
+use weir_archive::{LocalBroker, Plan, Report, Round, Verification, verify};
+use weir_bucket::{Faults, MemoryBucket, Scope};
 use weir_catalog::Command;
 
 use crate::cluster::{Cluster, SHARD, settle};
@@ -14,17 +14,18 @@ use crate::disaster::sealed;
 async fn a_sound_bucket_is_counted_with_its_orphans_and_left_unchanged() {
     let (cluster, _) = sealed(10).await;
     let (winner, loser) = (cluster.upload(SHARD).await, cluster.upload(SHARD).await);
-    assert_eq!(verify(&cluster.bucket, |_| ()).await.pending, 4);
+    assert_eq!(verify(&cluster.bucket).await.strays.unwrap().pending, 4);
     cluster.apply(Command::Seal(winner)).unwrap();
     let maintenance = cluster.maintenance();
     tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     drop(maintenance);
 
-    let (before, mut calls) = (cluster.bucket.counts(), 0);
-    let report = verify(&cluster.bucket, |_| calls += 1).await;
-    assert!(report.is_sound() && calls > 10, "{report:?}");
-    assert_eq!((report.records, report.orphans, report.pending), (11, 2, 0));
-    assert!(report.orphan_keys.contains(&loser.checkpoint.key.to_string()));
+    let before = cluster.bucket.counts();
+    let report = verify(&cluster.bucket).await;
+    assert!(report.is_sound(), "{report:?}");
+    let strays = report.strays.unwrap();
+    assert_eq!((report.counts.records, strays.orphans, strays.pending), (11, 2, 0));
+    assert!(strays.orphan_keys.contains(&loser.checkpoint.key.to_string()));
     let after = cluster.bucket.counts();
     assert_eq!((after.puts, after.deletes), (before.puts, before.deletes));
 }
@@ -42,7 +43,7 @@ async fn every_object_that_matters_is_named_when_it_is_damaged() {
         let lost = key.starts_with("objects/").then_some(None);
         for damaged in [Some(flipped.into())].into_iter().chain(lost) {
             cluster.bucket.replace(&key, damaged);
-            let problems = verify(&cluster.bucket, |_| ()).await.problems;
+            let problems = verify(&cluster.bucket).await.problems;
             assert!(problems.iter().any(|problem| problem.contains(&key)), "{key}: {problems:?}");
         }
         cluster.bucket.replace(&key, Some(sound));
@@ -51,7 +52,7 @@ async fn every_object_that_matters_is_named_when_it_is_damaged() {
 
 #[tokio::test(start_paused = true)]
 async fn an_empty_bucket_is_not_sound() {
-    assert!(!verify(&MemoryBucket::new(1), |_| ()).await.is_sound());
+    assert!(!verify(&MemoryBucket::new(1)).await.is_sound());
 }
 
 #[tokio::test(start_paused = true)]
@@ -67,7 +68,7 @@ async fn an_index_object_that_a_sweep_has_deleted_and_not_yet_recorded_is_not_mi
     let swept = cluster.keys(".index");
     assert!(!swept.is_empty());
     swept.iter().for_each(|key| cluster.bucket.replace(key, None));
-    assert_eq!(verify(&cluster.bucket, |_| {}).await.problems, [""; 0]);
+    assert_eq!(verify(&cluster.bucket).await.problems, [""; 0]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -83,23 +84,122 @@ async fn what_a_running_cluster_deletes_meanwhile_is_not_missed_but_what_is_lost
         let objects = cluster.keys(".data");
 
         // It reads the archive, and is then held up while the cluster goes on.
-        let has_read_the_archive = Notify::new();
-        let mut verifying = pin!(verify(&cluster.bucket, |_| has_read_the_archive.notify_one()));
-        tokio::select! {
-            _ = &mut verifying => panic!("the bucket never made it wait"),
-            () = has_read_the_archive.notified() => {}
-        }
-        if loses_one {
-            cluster.bucket.replace(&objects[0], None);
-        } else {
-            cluster.apply(Command::DeleteTopic { name: topic.into() }).unwrap();
-        }
-        cluster.seal(SHARD, 1).await;
-        settle().await;
-        assert!(cluster.bucket.peek(&objects[0]).is_none());
-
-        let problems = verifying.await.problems;
+        let work = async |round: Arc<Round>| {
+            if loses_one {
+                cluster.bucket.replace(&objects[0], None);
+            } else {
+                cluster.apply(Command::DeleteTopic { name: topic.into() }).unwrap();
+            }
+            cluster.seal(SHARD, 1).await;
+            settle().await;
+            assert!(cluster.bucket.peek(&objects[0]).is_none());
+            round.work(&cluster.bucket).await;
+        };
+        let verification = Verification::new(Plan::default(), 4);
+        let problems = verification.run(&cluster.bucket, work).await.problems;
         assert_eq!(problems.iter().any(|it| it.contains(&objects[0])), loses_one, "{problems:?}");
         assert_eq!(problems.is_empty(), !loses_one, "{problems:?}");
     }
+}
+
+const INDEX_ONLY: Scope =
+    Scope { share_read: 0.0, seed: 0, topics: BTreeSet::new(), since: None, until: None };
+
+async fn run(verification: &Verification, bucket: &MemoryBucket) -> Report {
+    let work = async |round: Arc<Round>| {
+        tokio::join!(round.work(bucket), round.work(bucket));
+    };
+    verification.run(bucket, work).await
+}
+
+async fn check(bucket: &MemoryBucket, scope: Scope, topics: &[&str]) -> Report {
+    let plan = Plan::new(scope, topics.iter().map(|&name| name.into()).collect());
+    run(&Verification::new(plan, 2), bucket).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_index_alone_shows_any_object_that_is_lost_or_cut_and_reads_no_record() {
+    let (cluster, _) = sealed(40).await;
+    let (whole, quick) =
+        (verify(&cluster.bucket).await, check(&cluster.bucket, INDEX_ONLY, &[]).await);
+    assert!(quick.is_sound(), "{quick:?}");
+    assert_eq!((quick.counts.records, quick.counts.objects), (40, whole.counts.objects));
+    assert_eq!(quick.counts.objects - quick.counts.objects_read, 40);
+    for key in cluster.keys("objects/") {
+        let sound = cluster.bucket.peek(&key).unwrap();
+        for damaged in [None, Some(sound.slice(1..))] {
+            cluster.bucket.replace(&key, damaged);
+            let problems = check(&cluster.bucket, INDEX_ONLY, &[]).await.problems;
+            assert!(problems.iter().any(|problem| problem.contains(&key)), "{key}: {problems:?}");
+        }
+        cluster.bucket.replace(&key, Some(sound));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sample_reads_its_share_and_other_seeds_read_other_objects() {
+    let (cluster, _) = sealed(100).await;
+    let index = check(&cluster.bucket, INDEX_ONLY, &[]).await.counts.objects_read;
+    let key = &cluster.keys(".data")[50];
+    let size = cluster.bucket.peek(key).unwrap().len();
+    cluster.bucket.replace(key, Some(vec![0; size].into()));
+    let (mut read, mut caught) = (0, 0);
+    for _ in 0..100 {
+        let scope = Scope { share_read: 0.25, seed: cluster.draw() as u32, ..INDEX_ONLY };
+        let report = check(&cluster.bucket, scope, &[]).await;
+        read += report.counts.objects_read - index;
+        caught += u32::from(!report.is_sound());
+    }
+    assert!((2200..2800).contains(&read) && (10..40).contains(&caught), "{read}, {caught}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_topic_or_a_span_of_time_is_checked_alone() {
+    let (cluster, _) = sealed(20).await;
+    let _maintenance = cluster.maintenance();
+    let (old, since) = (cluster.keys(".data"), Some(cluster.wall()));
+    cluster.topic("labels", 1, &[("retention.ms", "-1")]);
+    cluster.seal(SHARD, 10).await;
+    settle().await;
+    let (later, earlier) =
+        (Scope { since, ..Scope::default() }, Scope { until: since, ..INDEX_ONLY });
+    assert_eq!(check(&cluster.bucket, earlier.clone(), &["scans"]).await.counts.records, 21);
+
+    cluster.bucket.replace(&old[3], None);
+    for (scope, topics, records) in [(later, &[][..], 20), (Scope::default(), &["labels"], 10)] {
+        let report = check(&cluster.bucket, scope, topics).await;
+        assert_eq!((report.counts.records, report.problems), (records, vec![]));
+    }
+    let problems = check(&cluster.bucket, earlier, &["scans"]).await.problems;
+    assert!(problems[0].contains(&old[3]) && problems[1].contains("no readable"), "{problems:?}");
+    assert!(!check(&cluster.bucket, INDEX_ONLY, &["lables"]).await.is_sound());
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_that_is_stopped_again_and_again_goes_on_through_folds_and_forgets_no_problem() {
+    let (cluster, _) = sealed(100).await;
+    let (_maintenance, bucket) = (cluster.maintenance(), &cluster.bucket);
+    let (lost, latency) = (&cluster.keys(".data")[7], Duration::from_millis(10));
+    let sound = bucket.peek(lost);
+    bucket.replace(lost, None);
+    bucket.set_faults(Faults { latency_p50: latency, latency_p99: latency, ..Faults::default() });
+
+    let (mut plan, mut stops) = (Plan::new(Scope::default(), vec!["scans".into()]), 0);
+    let report = loop {
+        let verification = Verification::new(plan, 2);
+        let outcome = timeout(30 * latency, run(&verification, bucket)).await;
+        plan = verification.saved();
+        match outcome {
+            Ok(report) => break report,
+            Err(_) => stops += 1,
+        }
+        assert!(stops < 50, "it gets nowhere");
+        cluster.seal(SHARD, 2).await;
+    };
+    assert!(stops > 1 && report.problems[0].contains(lost), "{stops}: {report:?}");
+
+    bucket.replace(lost, sound);
+    settle().await;
+    let (report, whole) = (run(&Verification::new(plan, 2), bucket).await, verify(bucket).await);
+    assert_eq!((report.counts.records, report.problems), (whole.counts.records, vec![]));
 }

@@ -150,8 +150,8 @@ async fn offsets_are_dense_but_for_a_declared_hole() {
     assert_eq!(world.audit().await.problems, [gap]);
     let past_hole = |_, offset| if offset == Offset(2) { resumed } else { offset };
     let starts = |_| Some(Offset(0));
-    let audit = audit(&world.bucket, &world.history, &starts, &past_hole, &mut |_| {}).await;
-    assert_eq!((audit.records, audit.problems), (4, vec![]));
+    let audit = audit(&world.bucket, &world.history, &starts, &past_hole).await;
+    assert_eq!((audit.checked.counts.records, audit.problems), (4, vec![]));
 }
 
 #[tokio::test]

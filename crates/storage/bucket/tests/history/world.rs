@@ -153,8 +153,8 @@ impl World {
         Judge::new(&self.bucket, &self.history, CLUSTER, NOW).status(key, Incarnation(1)).await
     }
 
-    pub async fn audit(&self) -> Audit {
+    pub async fn audit(&self) -> Findings {
         let starts = |partition| self.start(partition);
-        audit(&self.bucket, &self.history, &starts, &|_, offset| offset, &mut |_| {}).await
+        audit(&self.bucket, &self.history, &starts, &|_, offset| offset).await
     }
 }

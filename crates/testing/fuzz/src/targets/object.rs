@@ -152,6 +152,6 @@ async fn read_all(bucket: &MemoryBucket, history: &History, key: ObjectKey) -> b
             .await;
     }
     let start = Offset(if matches!(key.kind, Kind::Index(_)) { 6 } else { 8 });
-    let found = audit(bucket, history, &|_| Some(start), &|_, offset| offset, &mut |_| ()).await;
+    let found = audit(bucket, history, &|_| Some(start), &|_, offset| offset).await;
     !found.problems.iter().any(|problem| matches!(problem, Problem::Unreadable(_)))
 }
