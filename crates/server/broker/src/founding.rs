@@ -4,12 +4,15 @@
 //! Starting a broker never does this. An empty disk alone cannot tell a new cluster from a lost one.
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::ErrorKind;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use weir_archive::claim_unused;
+use serde::{Deserialize, Serialize};
+use weir_archive::{bare_claim, check_unused, claim_unused};
 use weir_bucket::{BucketConfig, S3Bucket};
-use weir_catalog::{Catalog, Founding};
+use weir_catalog::{ArchiveError, Catalog, Founding};
 use weir_log::Recovered;
 use weir_types::{BootId, BrokerId, ClusterId, LogId};
 use weir_wal::{FileDisk, Log, LogConfig};
@@ -18,17 +21,93 @@ use crate::{Settings, still_running};
 
 const REPLICAS: u16 = 3;
 
-/// Founds a cluster that places its shards once `brokers` have started.
-pub async fn found(settings: &Settings, brokers: u16, shards: u16) -> Result<Catalog> {
+pub enum Founded {
+    Now(Box<Catalog>),
+    /// This disk has been through it before.
+    Before,
+    /// The bucket is some cluster's, and this disk knows nothing of that. It may have been emptied.
+    Elsewhere(ArchiveError),
+}
+
+/// Founds a cluster that places its shards once `brokers` have started, unless there is one.
+///
+/// The bucket decides: only one claim to it can succeed. The disk is told of the claim beforehand,
+/// since after a crash it could not tell its own from that of a cluster which has run without it.
+pub async fn found(settings: &Settings, brokers: u16, shards: u16) -> Result<Founded> {
     ensure!(brokers > 0 && shards > 0, "a cluster needs at least one broker and one shard");
-    let log = open_empty_log(settings)?;
+    settings.check()?;
+    // Before all else: the log takes minutes to open, and a broker must start with the bucket down.
+    let cluster = match FoundingNote::read(settings)? {
+        Some(FoundingNote::Done) => return Ok(Founded::Before),
+        Some(FoundingNote::Claiming(cluster)) => cluster,
+        None => ClusterId(rand::random::<u64>().max(1)),
+    };
     let bucket = S3Bucket::new(&settings.bucket)?;
-    let cluster = ClusterId(rand::random::<u64>().max(1));
-    let replicas = REPLICAS.min(brokers) as u8;
-    let version = settings.newest_version();
-    let catalog = Catalog::found(Founding { cluster, brokers, shards, replicas, version });
-    claim_unused(&bucket, &catalog).await?;
-    begin(settings, log, catalog)
+    let founded = match check_unused(&bucket).await {
+        Ok(()) => {
+            let log = open_empty_log(settings)?;
+            let (replicas, version) = (REPLICAS.min(brokers) as u8, settings.newest_version());
+            let catalog = Catalog::found(Founding { cluster, brokers, shards, replicas, version });
+            FoundingNote::Claiming(cluster).write(settings)?;
+            claim_unused(&bucket, &catalog).await?;
+            Founded::Now(begin(settings, log, catalog)?.into())
+        }
+        Err(in_use @ ArchiveError::InUse { .. }) => match bare_claim(&bucket, cluster).await? {
+            None => return Ok(Founded::Elsewhere(in_use)),
+            Some(_) if holds_log(settings)? => Founded::Before,
+            Some(own) => Founded::Now(begin(settings, open_empty_log(settings)?, own)?.into()),
+        },
+        Err(error) => return Err(error.into()),
+    };
+    FoundingNote::Done.write(settings)?;
+    Ok(founded)
+}
+
+/// Has [`found`] answer at once from now on, for a disk that is to join the bucket's cluster.
+pub fn note_as_founded(settings: &Settings) -> Result<()> {
+    FoundingNote::Done.write(settings)
+}
+
+/// A file beside the log that says how far a founding has come, and in which bucket.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum FoundingNote {
+    Claiming(ClusterId),
+    Done,
+}
+
+impl FoundingNote {
+    const FILE: &str = "founding.json";
+
+    /// One about another bucket does not count.
+    fn read(settings: &Settings) -> Result<Option<Self>> {
+        let file = settings.data_dir.join(Self::FILE);
+        let bytes = match std::fs::read(&file) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            bytes => bytes.with_context(|| format!("cannot read {}", file.display()))?,
+        };
+        let note: Option<(Self, String)> = serde_json::from_slice(&bytes).ok();
+        Ok(note.filter(|(_, bucket)| *bucket == place(&settings.bucket)).map(|(note, _)| note))
+    }
+
+    fn write(self, settings: &Settings) -> Result<()> {
+        let (dir, bytes) =
+            (&settings.data_dir, serde_json::to_vec(&(self, place(&settings.bucket)))?);
+        let write = || {
+            std::fs::create_dir_all(dir)?;
+            let draft = dir.join(Self::FILE).with_extension("draft");
+            std::fs::write(&draft, bytes)?;
+            File::open(&draft)?.sync_all()?;
+            std::fs::rename(draft, dir.join(Self::FILE))?;
+            File::open(dir)?.sync_all()
+        };
+        write().with_context(|| format!("cannot write to {}; check data_dir", dir.display()))
+    }
+}
+
+/// No two clusters share one.
+fn place(BucketConfig { endpoint, name, prefix, .. }: &BucketConfig) -> String {
+    format!("{}/{name}/{prefix}", endpoint.as_deref().unwrap_or(""))
 }
 
 /// What a restore does about a cluster that still uses the bucket.
@@ -70,9 +149,8 @@ pub(crate) fn open_log(
 ) -> Result<(Log, BTreeMap<LogId, Recovered>)> {
     settings.check()?;
     let disk = FileDisk::open(&settings.data_dir, settings.log.mark_dir.as_deref())?;
-    // The cluster's id is not known before the log is read, but no two clusters share a place.
-    let BucketConfig { endpoint, name, prefix, .. } = &settings.bucket;
-    let disk = disk.of_cluster(format!("{}/{name}/{prefix}", endpoint.as_deref().unwrap_or("")));
+    // The cluster's id is not known before the log is read.
+    let disk = disk.of_cluster(place(&settings.bucket));
     let config = LogConfig {
         broker: BrokerId(settings.id),
         capacity: settings.log.capacity.0,

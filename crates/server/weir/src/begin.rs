@@ -5,7 +5,7 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use serde_json::json;
 use weir_archive::{ROLL_CALL_LASTS, rehearse_restore};
-use weir_broker::{IfRunning, Settings, still_running};
+use weir_broker::{Founded, IfRunning, Settings, still_running};
 use weir_bucket::S3Bucket;
 use weir_catalog::{ArchiveError, Catalog};
 use weir_types::{ShardId, Timestamp};
@@ -24,6 +24,10 @@ pub struct FoundArgs {
     /// [default: one for each broker]
     #[arg(long)]
     shards: Option<u16>,
+    /// Succeed, and found nothing, if the bucket has a cluster that this disk does not know.
+    /// For scripts that run before every start, also on a disk that has been replaced
+    #[arg(long)]
+    if_unused: bool,
 }
 
 #[derive(clap::Args)]
@@ -43,11 +47,25 @@ pub struct RestoreArgs {
     json: bool,
 }
 
-pub async fn found(FoundArgs { config, brokers, shards }: FoundArgs) -> Result<()> {
+pub async fn found(FoundArgs { config, brokers, shards, if_unused }: FoundArgs) -> Result<()> {
     let settings = config.settings()?;
-    let catalog = weir_broker::found(&settings, brokers, shards.unwrap_or(brokers)).await?;
-    println!("Founded cluster {}.", catalog.cluster());
-    println!("Now run `weir broker` on all {brokers} brokers, with this one among their `join`.");
+    match weir_broker::found(&settings, brokers, shards.unwrap_or(brokers)).await? {
+        Founded::Now(catalog) => {
+            let (cluster, brokers) = (catalog.cluster(), catalog.founding().brokers);
+            println!("Founded cluster {cluster}.");
+            println!(
+                "Now run `weir broker` on all {brokers} brokers, with this one among their `join`."
+            );
+        }
+        Founded::Before => println!("This disk already belongs to a cluster. Nothing was changed."),
+        Founded::Elsewhere(_) if if_unused => {
+            weir_broker::note_as_founded(&settings)?;
+            println!(
+                "The bucket has a cluster, so none was founded. `weir broker` joins that one."
+            );
+        }
+        Founded::Elsewhere(in_use) => return Err(in_use.into()),
+    }
     Ok(())
 }
 

@@ -15,7 +15,7 @@ use anyhow::{Context, Result, bail};
 use tokio::net::TcpStream;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
-use weir_broker::{IfRunning, Settings, Status};
+use weir_broker::{Founded, IfRunning, Settings, Status};
 
 pub use self::cluster_file::ClusterFile;
 pub use self::layout::Layout;
@@ -159,10 +159,12 @@ async fn begin(args: &Args, layout: &Layout, settings: &[Settings]) -> Result<()
         }
         (None, false) => {
             let shards = args.shards.unwrap_or(layout.brokers);
-            let founded = weir_broker::found(&settings[0], layout.brokers, shards).await;
-            founded.context(
-                "cannot found a cluster (to rebuild one from its bucket, add --restore)",
-            )?;
+            let advice = "cannot found a cluster (to rebuild one from its bucket, add --restore)";
+            match weir_broker::found(&settings[0], layout.brokers, shards).await.context(advice)? {
+                Founded::Now(_) => {}
+                Founded::Before => bail!("{advice}: one was founded here, and its logs are gone"),
+                Founded::Elsewhere(in_use) => return Err(in_use).context(advice),
+            }
         }
     }
     Ok(())
