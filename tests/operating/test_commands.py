@@ -91,6 +91,8 @@ def test_set_overrides_a_variable_which_overrides_the_file(tmp_path):
     assert "WEIR_SEAL_INTERVAL" in complaint(both_wrong, WEIR_SEAL_INTERVAL="soon")
     assert "did you mean WEIR_LOG_CAPACITY?" in complaint(both_wrong, WEIR_LOG_CAPCITY="1GB")
     assert "ignored" not in complaint(both_wrong, WEIR_LOG="info", WEIR_BOOTSTRAP="b:1", WEIR_ID="1")
+    assert "listeners.my_vans.listen" in complaint(both_wrong, WEIR_LISTENERS_MY_VANS_LISTEN="nowhere")
+    assert "mean WEIR_LISTENERS_VANS_TLS?" in complaint(both_wrong, WEIR_LISTENERS_VANS_TSL="false")
     assert "did you mean seal.size?" in complaint('[seal]\nsiez = "1MB"')
 
 
@@ -247,7 +249,7 @@ def test_a_cluster_is_founded_by_hand_once(start_cluster, tmp_path):
             prefix = "by-hand"
         """)
     weir("found", f"--config={configs[0]}", "--brokers=3", "--shards=2")
-    assert "already belongs" in weir("found", f"--config={configs[0]}", succeeds=False)
+    assert "already belongs" in weir("found", f"--config={configs[0]}")
 
     commands = [[WEIR, "broker", f"--config={config}"] for config in configs]
     brokers = [
@@ -258,13 +260,14 @@ def test_a_cluster_is_founded_by_hand_once(start_cluster, tmp_path):
         for broker in reversed(brokers):
             broker.restart()
             stack.callback(broker.kill)
-        topic = Topic(types.SimpleNamespace(bootstrap=f"127.0.0.1:{port + 2}"))
+        topic = Topic(types.SimpleNamespace(bootstrap=f"127.0.0.1:{port + 2}", client_security=dict))
         topic.write(1000)
         topic.check()
         # Production creates no topic on first use.
         assert topic.admin().list_topics("unasked", timeout=30).topics["unasked"].error
         again = ["found", f"--config={configs[1]}", f"--set=data_dir={tmp_path}/again"]
         assert "the bucket is in use" in weir(*again, succeeds=False)
+        assert "already belongs" in weir("found", f"--config={configs[0]}")
 
 
 @pytest.mark.parametrize("brokers", [1, 2, 3, 5])

@@ -15,6 +15,7 @@ use weir_types::{BrokerId, ClusterId, ClusterVersion, Incarnation, LogId, Partit
 
 use crate::Status;
 use crate::node_handle::NodeHandle;
+use crate::security::RELOCKING;
 
 /// Longer than an election takes, or than a broker that has just started needs to hear of a leader.
 const LEADERLESS_BEFORE_A_REVIVAL: Duration = Duration::from_secs(1);
@@ -89,6 +90,9 @@ pub(crate) fn routes(node: NodeHandle) -> Router {
 async fn ready(State(node): State<NodeHandle>) -> Answer {
     let view = node.view();
     let why_not = match view.brokers.get(&node.me).filter(|own| own.ready) {
+        Some(own) if own.troubles.iter().any(|trouble| trouble.starts_with(RELOCKING)) => {
+            "passwords still need the old secret".into()
+        }
         Some(own) if own.catching_up.is_empty() => return (StatusCode::OK, "ok\n".into()),
         Some(own) => {
             let logs: Vec<_> = own.catching_up.iter().map(LogId::to_string).collect();

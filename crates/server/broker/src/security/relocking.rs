@@ -13,6 +13,9 @@ use weir_types::ClusterVersion;
 
 use crate::node_handle::NodeHandle;
 
+/// The source of an alarm that ends by itself. Until it has, the old secret must not be dropped.
+pub(crate) const RELOCKING: &str = "old secret";
+
 /// Every broker applies a command in one step, between produces.
 const RELOCKS_IN_A_COMMAND: usize = 64;
 
@@ -29,7 +32,10 @@ pub(crate) async fn keep_passwords_open(
             (catalog.access().version(), catalog.cluster_version() >= ClusterVersion::THIRD);
         let check = move || security.gate.check_locks(catalog.access(), rand::random);
         let locks = spawn_blocking(check).await.expect("a panic ends the process");
-        node.tell(Event::Alarm("secret", trouble(&locks, may_relock)));
+        let trouble = trouble(&locks, may_relock);
+        let is_passing = may_relock && locks.unknown == 0;
+        node.tell(Event::Alarm(RELOCKING, trouble.clone().filter(|_| is_passing)));
+        node.tell(Event::Alarm("secret", trouble.filter(|_| !is_passing)));
 
         let is_done = locks.relocks.is_empty();
         if is_done || !may_relock || !relock(&node, &locks.relocks).await {

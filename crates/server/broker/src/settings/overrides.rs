@@ -2,6 +2,7 @@
 //!
 //! An unknown key is an error, because a misspelt limit would otherwise just not apply.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
@@ -33,10 +34,19 @@ impl Overrides {
         Ok(overrides)
     }
 
-    /// Each setting's variable, with its key: `WEIR_LOG_CAPACITY` sets `log.capacity`.
+    /// Each setting's variable, with its key: `WEIR_LOG_CAPACITY` sets `log.capacity`. A listener's
+    /// are there if some variable names that listener.
     pub fn variables() -> impl Iterator<Item = (String, String)> {
+        let listeners = std::env::vars_os().filter_map(|(variable, _)| {
+            let (name, _key) =
+                variable.to_str()?.strip_prefix("WEIR_LISTENERS_")?.rsplit_once('_')?;
+            Some(name.to_lowercase())
+        });
+        let of_listeners =
+            listeners.flat_map(|name| known_keys_like(&format!("listeners.{name}.")));
+        let keys = BTreeSet::from_iter(known_keys().into_iter().chain(of_listeners));
         let variable = |key: &str| format!("WEIR_{}", key.to_uppercase().replace('.', "_"));
-        known_keys().into_iter().map(move |key| (variable(&key), key))
+        keys.into_iter().filter(|key| !key.contains(ANY_NAME)).map(move |key| (variable(&key), key))
     }
 
     pub fn apply_environment(&mut self) -> Result<()> {
