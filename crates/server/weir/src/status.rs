@@ -1,6 +1,7 @@
 //! `weir status`: a broker's `/v1/status`, as tables.
 
 use std::collections::BTreeSet;
+use std::io::{IsTerminal, stdout};
 use std::time::{Duration, Instant};
 
 use anstream::println;
@@ -127,7 +128,9 @@ fn print_troubles(status: &Status) {
             false => println!("Every shard serves, and some replicas are still catching up."),
         }
     }
-    for trouble in &status.troubles {
+    // A script looks for one shard's or broker's own line, and an older broker gives no summary.
+    let is_summed_up = stdout().is_terminal() && !status.summary.is_empty();
+    for trouble in if is_summed_up { &status.summary } else { &status.troubles } {
         println!("! {trouble}");
     }
 }
