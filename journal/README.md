@@ -100,6 +100,9 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [Changing the cluster's secret](changing-the-secret.md): two rolling restarts, and passwords that are encrypted under both secrets meanwhile.
 - [Tagged formats](tagged-formats.md): why `.proto` files, and what they cost.
 - [The cluster version](the-cluster-version.md): it spreads with every message, as a term does.
+- [The command line](the-command-line.md): Kafka's protocol, which client, and where it differs from rpk.
+- [Founding twice](founding-twice.md): a note on the disk, an emptied broker 0, and a StatefulSet.
+- [Verifying petabytes](verifying-petabytes.md): listings in place of reads, pieces for workers, and progress that survives folds.
 - [Observability](observability.md): latency and lag, without slowing the node.
 - [Counting what clients do](counting-what-clients-do.md): metrics for each API and topic, in memory that each thread keeps to itself.
 - [The status page](the-status-page.md): searching one shared survey, saying a trouble once, and what looking at it found.
