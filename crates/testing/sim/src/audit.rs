@@ -13,6 +13,10 @@ use crate::clients::{admin, consumer, consumer_group, member, producer};
 use crate::world::{PATIENCE, World};
 use crate::{disaster, faults, storm};
 
+/// Ten times as many as the least cold memory has cursors for. A reader's time begins when it does,
+/// so with many more it would run out in the queue, however well the broker worked.
+const READERS_AT_ONCE: usize = 170;
+
 pub async fn conclude(world: &Rc<World>, members: &[JoinHandle<()>]) {
     world.is_closing.set(true);
     faults::calm(world);
@@ -46,8 +50,10 @@ async fn audit(world: &Rc<World>) {
         placement_epochs.map(|it| u64::from(it.moves)).sum();
     world.oracle.borrow().topics.check(&catalog);
     world.oracle.borrow().records.check_none_is_missing(&catalog, &world.oracle.borrow().topics);
-    let partitions = catalog.topics().flat_map(|topic| topic.partitions());
-    futures::future::join_all(partitions.map(|id| write_and_read_back(world, id))).await;
+    let partitions = Vec::from_iter(catalog.topics().flat_map(|topic| topic.partitions()));
+    for crowd in partitions.chunks(READERS_AT_ONCE) {
+        futures::future::join_all(crowd.iter().map(|&id| write_and_read_back(world, id))).await;
+    }
     world
         .oracle
         .borrow()
