@@ -293,9 +293,11 @@ impl Quotas {
         })
     }
 
-    /// Each is written before the last is let go of, so at a third of the log none could be.
+    /// Each is written before the last is let go of, so at a third of the log none could be. A log of few
+    /// segments gets there sooner, which shows in what is left for entries.
     pub fn is_crowded_by_checkpoints(&self) -> bool {
-        self.space.checkpoints > self.space.short_at.unwrap_or(self.log_capacity) / 4
+        let Space { checkpoints, short_at, pool, .. } = self.space;
+        checkpoints > pool.min(short_at.unwrap_or(self.log_capacity) / 4)
     }
 }
 
@@ -360,6 +362,14 @@ mod tests {
         assert_eq!(renew(&mut quotas, 1, 0, true), 0);
         renew(&mut quotas, 0, 0, true);
         assert!(renew(&mut quotas, 1, 0, true) > 0);
+    }
+
+    #[test]
+    fn a_short_disk_on_which_checkpoints_leave_no_room_for_entries_says_so() {
+        let mut quotas = three_shards();
+        let (short_at, checkpoints) = (Some(100 << 20), 24 << 20);
+        quotas.space = Space { short_at, checkpoints, pool: 1 << 20, ..quotas.space };
+        assert!(quotas.trouble().is_some_and(|it| it.contains("checkpoints take 24")));
     }
 
     #[test]
