@@ -33,6 +33,7 @@ pub async fn run(world: Rc<World>) {
     loop {
         world.rest(100..=600).await;
         let cluster = world.cluster();
+        cluster.machines.iter().for_each(|machine| grow_if_outgrown(&world, machine));
         let far_side = cluster.losses.far_side.borrow().clone();
         let within_reach =
             cluster.processes().filter(|it| it.is_running() && !far_side.contains(&it.id));
@@ -52,6 +53,23 @@ pub async fn run(world: Rc<World>) {
                 follow(&world, &cluster, advice);
             }
         }
+    }
+}
+
+/// With a fanout of two, the index grows in seconds as it would in years. A disk that cannot hold the
+/// catalog twice over is beyond any broker's help, but the status must say so.
+fn grow_if_outgrown(world: &World, machine: &Machine) {
+    let Some(view) = machine.process().map(|it| it.node_client.view()) else { return };
+    let says = |words| {
+        let own = view.brokers.get(&machine.id);
+        own.is_some_and(|own| own.troubles.iter().any(|it| it.starts_with(words)))
+    };
+    if says("catalog: it has no room")
+        && says("disk: checkpoints take")
+        && view.catalog.encode().len() as u64 > world.plan.disk_size_of(machine.id) / 5
+    {
+        world.note(format_args!("OPERATOR grows the disk of {}", machine.id));
+        machine.disk.set_size(2 * world.plan.log_capacity_of(machine.id));
     }
 }
 
