@@ -56,7 +56,7 @@ Two steps were known to be long: the first commit after a cut copied its group, 
 
 | step | cure |
 |---|---|
-| a cut, and the first commit after it | Groups and offsets are in persistent maps (`imbl`), which copy only the nodes on the way. |
+| a cut, and the first commit after it | Groups and offsets are in persistent maps (`immutable-chunkmap`), which copy only the nodes on the way. We began with `imbl` (8bf3b1bd), whose licence Weir does not allow. |
 | a new coordinator | It loads a group at its first request, or when the queue has time to spare. A large one that steps down is dropped by a job. |
 | deleting a topic, which walked every group on every replica | Once groups weigh 256 KiB, an entry tells the replicas to keep such offsets. The leader then proposes their deletion, 4,096 at a time. |
 | the search for expired offsets, which took a group at a time | It can stop within a group. |

@@ -138,7 +138,7 @@ impl Expiry {
     fn tick(&mut self, now: Moment, groups: &Groups, out: &mut Outbox) {
         self.tick_at = self.rules.tick_after(now);
         // A shard with no groups stays idle, and so seals nothing.
-        if let Some(tick) = self.rules.tick().filter(|_| groups.names().len() > 0) {
+        if let Some(tick) = self.rules.tick().filter(|_| groups.count() > 0) {
             self.tick = Some(out.propose(GroupChange::Tick(tick), Awaited::Nobody));
             self.tick_at = Moment::NEVER;
         }

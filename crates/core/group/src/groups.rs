@@ -8,14 +8,13 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use imbl::OrdMap;
 use weir_types::{PartitionId, TopicId};
 
 use crate::shares::Shares;
 use crate::stored_group::Group;
 use crate::{
     ChangeCount, Charge, Committed, ConsumersChange, GroupChange, GroupMetadata, GroupOutcome,
-    GroupRefusal, Split, limits,
+    GroupRefusal, PersistentMap, Split, limits,
 };
 
 /// Groups that weigh more than this do not lose a deleted topic's offsets in one step.
@@ -24,7 +23,7 @@ const WEIGHT_IN_ONE_STEP: usize = 256 << 10;
 /// A clone shares every group with the original until one of them changes it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Groups {
-    pub(crate) groups: OrdMap<Arc<str>, Arc<Group>>,
+    pub(crate) groups: PersistentMap<Arc<str>, Arc<Group>>,
     /// What each owner's groups weigh, and how many they are.
     pub(crate) weights: Shares,
     pub(crate) counts: Shares,
@@ -84,12 +83,12 @@ impl Groups {
         if self.keeps_deleted_topics {
             return;
         }
-        let gone = self.groups.iter().filter_map(|(name, group)| {
+        let gone = self.from(Bound::Unbounded).filter_map(|(name, group)| {
             let gone = group.topics().filter(|&topic| !keep(topic)).flat_map(|topic| {
                 group.offsets.range(PartitionId::new(topic, 0)..=PartitionId::new(topic, u32::MAX))
             });
             let gone = Vec::from_iter(gone.map(|(partition, _)| *partition));
-            (!gone.is_empty()).then(|| (name.clone(), gone))
+            (!gone.is_empty()).then(|| (name.to_owned(), gone))
         });
         for (name, partitions) in Vec::from_iter(gone) {
             self.delete_offsets(&name, &partitions).expect("the group was just found");
@@ -105,8 +104,12 @@ impl Groups {
         offsets.map(|(partition, committed)| (*partition, committed))
     }
 
-    pub fn names(&self) -> impl ExactSizeIterator<Item = &str> {
-        self.groups.keys().map(|name| &**name)
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.from(Bound::Unbounded).map(|(name, _)| name)
+    }
+
+    pub fn count(&self) -> usize {
+        self.groups.len()
     }
 
     /// At least the bytes that they take in a checkpoint, besides a few counters.
@@ -128,8 +131,11 @@ impl Groups {
     }
 
     /// In order of name.
-    pub(crate) fn from(&self, name: Bound<&str>) -> impl Iterator<Item = (&str, &Group)> {
-        let groups = self.groups.range::<_, str>((name, Bound::Unbounded));
+    pub(crate) fn from<'a>(
+        &'a self,
+        name: Bound<&'a str>,
+    ) -> impl Iterator<Item = (&'a str, &'a Group)> {
+        let groups = self.groups.range::<str, _>((name, Bound::Unbounded));
         groups.map(|(name, group)| (&**name, &**group))
     }
 
@@ -142,7 +148,7 @@ impl Groups {
     }
 
     pub(crate) fn admits(&self, group: &str, user: &str, limit: usize) -> bool {
-        self.groups.contains_key(group) || self.percent_used(user, limit) < 100
+        self.get(group).is_some() || self.percent_used(user, limit) < 100
     }
 
     /// The owner who is nearest to being refused new groups, and how near, in percent.
@@ -169,7 +175,7 @@ impl Groups {
         group.weigh(name);
         self.weights.replace(&group.owner, 0, group.weight);
         self.counts.replace(&group.owner, 0, 1);
-        let earlier = self.groups.insert(name.into(), Arc::new(group));
+        let earlier = self.groups.insert_cow(name.into(), Arc::new(group));
         assert!(earlier.is_none(), "group {name} was there already");
     }
 
@@ -200,7 +206,7 @@ impl Groups {
     ) -> Result<GroupOutcome, GroupRefusal> {
         // The last member's leaving is never refused, or it would be proposed again for ever. The
         // group may since have been deleted, or may never have had room for its members.
-        if group_metadata.members.is_empty() && !self.groups.contains_key(name) {
+        if group_metadata.members.is_empty() && self.get(name).is_none() {
             return Ok(GroupOutcome::Done);
         }
         self.grow(name, charge, |group, most| group.set_metadata(group_metadata, most))??;
@@ -214,14 +220,14 @@ impl Groups {
         change: &ConsumersChange,
     ) -> Result<GroupOutcome, GroupRefusal> {
         // Likewise, a removal is never refused.
-        if change.saved.is_some() || self.groups.contains_key(name) {
+        if change.saved.is_some() || self.get(name).is_some() {
             self.grow(name, charge, |group, most| group.change_consumers(change, most))??;
         }
         Ok(GroupOutcome::Done)
     }
 
     fn delete(&mut self, name: &str) -> Result<GroupOutcome, GroupRefusal> {
-        let group = self.groups.remove(name).ok_or(GroupRefusal::UnknownGroup)?;
+        let group = self.groups.remove_cow(name).ok_or(GroupRefusal::UnknownGroup)?;
         self.weights.replace(&group.owner, group.weight, 0);
         self.counts.replace(&group.owner, 1, 0);
         Ok(GroupOutcome::Done)
@@ -255,7 +261,8 @@ impl Groups {
     fn adopt_split(&mut self, split: &Split) -> Result<GroupOutcome, GroupRefusal> {
         if split.shards >= self.split.shards {
             self.split = split.clone();
-            for name in Vec::from_iter(self.groups.keys().filter(|it| !split.holds(it)).cloned()) {
+            for name in Vec::from_iter(self.names().filter(|it| !split.holds(it)).map(String::from))
+            {
                 self.delete(&name)?;
             }
         }
@@ -272,13 +279,13 @@ impl Groups {
         if !self.admits(name, user, *limit) {
             return Err(GroupRefusal::Full);
         }
-        if !self.groups.contains_key(name) {
+        if self.get(name).is_none() {
             if !self.split.holds(name) {
                 return Err(GroupRefusal::OnAnotherShard);
             }
             self.insert(name, Group { owner: user.as_str().into(), ..Group::default() });
         }
-        let group = &self.groups[name];
+        let group = self.get(name).expect("it is there by now");
         let room = self.weights.room(&group.owner, self.left_by_split(*limit));
         let most = limits::GROUP_BYTES.min(group.weight + room);
         self.changes.0 = self.changes.0.saturating_add(1);
@@ -295,7 +302,7 @@ impl Groups {
         name: &str,
         edit: impl FnOnce(&mut Group) -> T,
     ) -> Result<T, GroupRefusal> {
-        let group = self.groups.get_mut(name).ok_or(GroupRefusal::UnknownGroup)?;
+        let group = self.groups.get_mut_cow(name).ok_or(GroupRefusal::UnknownGroup)?;
         let group = Arc::make_mut(group);
         let before = group.weight;
         let result = edit(group);

@@ -55,3 +55,6 @@ pub use reply::*;
 pub use request::*;
 pub use split::{Split, shard_of};
 pub use topic_id_fence::KnownTopics;
+
+/// An ordered map whose clone shares all with it. A change copies only the nodes on its way.
+type PersistentMap<K, V> = immutable_chunkmap::map::Map<K, V, 32>;

@@ -1,23 +1,24 @@
 //! One group as every replica holds it: its offsets, its members, and what they weigh.
 //!
 //! Invariant: it has members of one protocol at most. A clone shares all that is large, so the first
-//! change after a cut copies only the few nodes on its way.
+//! change after a cut copies little.
 
 use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use imbl::OrdMap;
 use weir_types::{PartitionId, TopicId};
 
 use crate::consumer::stored::Consumers;
-use crate::{ChangeCount, Committed, ConsumersChange, GroupMetadata, GroupRefusal, limits};
+use crate::{
+    ChangeCount, Committed, ConsumersChange, GroupMetadata, GroupRefusal, PersistentMap, limits,
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Group {
     /// The user who first used it. Empty where nobody logs in.
     pub owner: Arc<str>,
-    pub offsets: OrdMap<PartitionId, Committed>,
+    pub offsets: PersistentMap<PartitionId, Committed>,
     /// Its last commit or metadata write, and the groups' clock then.
     pub last_change: ChangeCount,
     pub last_change_at: Duration,
@@ -38,12 +39,12 @@ impl Group {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.offsets.is_empty() && self.member_count() == 0
+        self.offsets.len() == 0 && self.member_count() == 0
     }
 
     /// Leaps from one to the next, as a shard's groups may have a million offsets in a few topics.
     pub fn topics(&self) -> impl Iterator<Item = TopicId> {
-        let first = self.offsets.keys().next().map(|partition| partition.topic);
+        let first = self.offsets.into_iter().next().map(|(partition, _)| partition.topic);
         std::iter::successors(first, |&topic| {
             let after = Bound::Excluded(PartitionId::new(topic, u32::MAX));
             self.offsets.range((after, Bound::Unbounded)).next().map(|(next, _)| next.topic)
@@ -52,7 +53,7 @@ impl Group {
 
     /// Walks all of it.
     pub fn weigh(&mut self, name: &str) {
-        let offsets: usize = self.offsets.values().map(offset_weight).sum();
+        let offsets: usize = self.offsets.into_iter().map(|(_, it)| offset_weight(it)).sum();
         let consumers = self.consumers.as_ref().map_or(0, Consumers::weight);
         let bare = limits::GROUP_OVERHEAD + name.len() + self.owner.len();
         self.weight = bare + self.group_metadata.weight() + consumers + offsets;
@@ -70,12 +71,12 @@ impl Group {
             return Err(GroupRefusal::Backward);
         }
         self.reweigh(old.map_or(0, offset_weight), offset_weight(new), most)?;
-        self.offsets.insert(partition, new.clone());
+        self.offsets.insert_cow(partition, new.clone());
         Ok(())
     }
 
     pub fn delete_offset(&mut self, partition: PartitionId) {
-        self.weight -= self.offsets.remove(&partition).as_ref().map_or(0, offset_weight);
+        self.weight -= self.offsets.remove_cow(&partition).as_ref().map_or(0, offset_weight);
     }
 
     pub fn set_metadata(
@@ -113,8 +114,10 @@ impl Group {
         }
         let consumers = self.consumers.get_or_insert_default();
         consumers.progress = *progress;
-        removed.iter().for_each(|id| drop(consumers.members.remove(id)));
-        consumers.members.extend(saved.clone());
+        removed.iter().for_each(|id| drop(consumers.members.remove_cow(id)));
+        if let Some((id, consumer)) = saved {
+            consumers.members.insert_cow(id.clone(), consumer.clone());
+        }
         Ok(())
     }
 

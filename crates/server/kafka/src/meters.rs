@@ -38,7 +38,7 @@ struct Registry {
 pub struct ClientTotals {
     /// By API, from a request's arrival until its response is ready. Every API is there.
     pub requests: BTreeMap<String, Histogram>,
-    /// Of fetches, by [`FetchSource::name`].
+    /// Of fetches, by `FetchSource::name`.
     pub fetches: BTreeMap<Cow<'static, str>, Histogram>,
     /// By API and then by Kafka's name for the error: the partitions of produces and fetches.
     pub errors: BTreeMap<String, BTreeMap<String, u64>>,

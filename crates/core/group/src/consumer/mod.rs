@@ -89,7 +89,7 @@ impl ConsumerGroup {
             progress: stored.progress,
             members: BTreeMap::new(),
             holders: BTreeMap::new(),
-            taken: owned_by(stored.members.values()),
+            taken: owned_by(stored.members.into_iter().map(|(_, consumer)| consumer)),
             proposals: BTreeMap::new(),
             busy: BTreeSet::new(),
             busy_instances: BTreeSet::new(),

@@ -6,17 +6,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use imbl::OrdMap;
 use weir_types::{CatalogVersion, PartitionId};
 
 use crate::topic_id_fence::TopicIdFence;
-use crate::{Assignor, ConsumerHeartbeat, MemberEpoch, PartitionSet, Pattern, limits};
+use crate::{
+    Assignor, ConsumerHeartbeat, MemberEpoch, PartitionSet, Pattern, PersistentMap, limits,
+};
 
 /// A clone shares the members.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Consumers {
     pub progress: Progress,
-    pub members: OrdMap<Arc<str>, Arc<Consumer>>,
+    pub members: PersistentMap<Arc<str>, Arc<Consumer>>,
 }
 
 /// How far a group had come at its last change.
@@ -68,7 +69,7 @@ pub struct Subscription {
 
 impl Consumers {
     pub fn weight(&self) -> usize {
-        self.members.iter().map(|(id, member)| member.weight(id)).sum()
+        self.members.into_iter().map(|(id, member)| member.weight(id)).sum()
     }
 
     pub fn weight_of(&self, id: &str) -> usize {

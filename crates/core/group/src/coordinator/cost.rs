@@ -32,7 +32,7 @@ impl Coordinator {
                 unless_small((items, bytes + metadata))
             }
             GroupRequest::List { .. } => {
-                let listed = limits::LISTED_AT_ONCE.min(groups.names().len());
+                let listed = limits::LISTED_AT_ONCE.min(groups.count());
                 Some((listed, listed * limits::ID_BYTES))
             }
             GroupRequest::Delete { .. } => Some(stored()),

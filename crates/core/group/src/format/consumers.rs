@@ -21,7 +21,7 @@ impl Format for Consumers {
 
     fn to_proto(&self) -> Self::Proto {
         let Self { progress, members } = self;
-        let members = members.iter().map(|(id, consumer)| to_proto(id, consumer)).collect();
+        let members = members.into_iter().map(|(id, consumer)| to_proto(id, consumer)).collect();
         proto::Consumers { progress: Some(progress.to_proto()), members }
     }
 

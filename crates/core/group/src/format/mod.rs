@@ -36,7 +36,7 @@ impl Format for Groups {
             backward_commits,
             keeps_deleted_topics,
         } = self;
-        let groups = groups.iter().map(|(name, group)| {
+        let groups = groups.into_iter().map(|(name, group)| {
             let Group {
                 owner,
                 offsets,
@@ -49,7 +49,7 @@ impl Format for Groups {
             proto::Group {
                 id: name.to_string(),
                 owner: owner.to_string(),
-                offsets: Some(offsets::to_proto(offsets.iter())),
+                offsets: Some(offsets::to_proto(offsets.len(), offsets)),
                 group_metadata: encode(group_metadata),
                 last_change: last_change.to_proto(),
                 last_change_micros: last_change_at.to_proto(),
@@ -109,7 +109,10 @@ impl Format for GroupChange {
                     group: group.clone(),
                     charge: Some(charge.to_proto()),
                     from_member: *from_member,
-                    offsets: Some(offsets::to_proto(offsets.iter().map(|(id, it)| (id, it)))),
+                    offsets: Some(offsets::to_proto(
+                        offsets.len(),
+                        offsets.iter().map(|(id, it)| (id, it)),
+                    )),
                 })
             }
             Self::GroupMetadata { group, charge, group_metadata } => {

@@ -11,12 +11,14 @@ use crate::Committed;
 const NO_EPOCH: i32 = -1;
 
 pub(super) fn to_proto<'a>(
-    offsets: impl ExactSizeIterator<Item = (&'a PartitionId, &'a Committed)>,
+    rows: usize,
+    offsets: impl IntoIterator<Item = (&'a PartitionId, &'a Committed)>,
 ) -> proto::Offsets {
-    let rows = offsets.len();
     let mut table = proto::Offsets { offset: Vec::with_capacity(rows), ..Default::default() };
     let (mut runs, mut next_in_run) = (proto::PartitionRuns::default(), None);
-    for (row, (partition, Committed { offset, leader_epoch, metadata })) in offsets.enumerate() {
+    for (row, (partition, Committed { offset, leader_epoch, metadata })) in
+        offsets.into_iter().enumerate()
+    {
         match runs.count.last_mut() {
             Some(count) if next_in_run == Some(*partition) => *count += 1,
             _ => {

@@ -135,10 +135,8 @@ fn a_checkpoint_that_breaks_an_invariant_is_refused() {
     let flaws: [fn(&mut proto::Groups); 6] = [
         |it| it.groups.push(it.groups[0].clone()),
         |it| {
-            it.groups[0] = proto::Group {
-                offsets: Some(offsets::to_proto([].into_iter())),
-                ..Default::default()
-            }
+            it.groups[0] =
+                proto::Group { offsets: Some(offsets::to_proto(0, [])), ..Default::default() }
         },
         |it| table(it).offset.push(1),
         |it| table(it).metadata.truncate(1),

@@ -257,7 +257,7 @@ fn members_take_room_and_give_it_back() {
     let admitted = clients.iter_mut().position(|it| it.ask(&mut stage) == Err(Full)).unwrap();
     assert!((100..200).contains(&admitted), "{admitted} members");
     stage.wait(SESSION * 2);
-    assert_eq!((stage.groups.weight(), stage.groups.names().len()), (0, 0));
+    assert_eq!((stage.groups.weight(), stage.groups.count()), (0, 0));
 }
 
 #[test]

@@ -47,7 +47,7 @@ fn by_default_an_offset_is_dropped_only_below_the_start_and_only_from_an_idle_gr
     assert_eq!((stage.committed(SCANS), stage.committed(ROUTES)), (None, Some(7)));
     stage.topics.starts.insert(ROUTES, Offset(8));
     stage.wait(MINUTE);
-    assert_eq!(stage.groups.names().len(), 0);
+    assert_eq!(stage.groups.count(), 0);
 }
 
 #[test]
@@ -79,7 +79,7 @@ fn retention_is_never_early_and_outlasts_changes_of_leader() {
         assert_eq!(stage.committed(SCANS), Some(6));
         stage.wait(MINUTE * 60);
     }
-    assert_eq!(stage.groups.names().len(), 0);
+    assert_eq!(stage.groups.count(), 0);
 }
 
 #[test]
@@ -133,7 +133,7 @@ fn a_new_coordinator_ends_the_sessions_of_groups_that_nobody_asks_about() {
     }
     stage.fail_over();
     stage.wait(SESSION - Duration::from_secs(1));
-    assert_eq!(stage.groups.names().len(), 1000);
+    assert_eq!(stage.groups.count(), 1000);
     stage.wait(Duration::from_secs(2));
-    assert_eq!(stage.groups.names().len(), 0);
+    assert_eq!(stage.groups.count(), 0);
 }

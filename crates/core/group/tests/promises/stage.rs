@@ -152,7 +152,7 @@ impl Stage {
         let Some((id, change)) = self.log.pop_front() else { return };
         let outcome = is_accepted.then(|| self.groups.apply(&decode(&encode(&change)).unwrap()));
         // Decoding adds up the weights afresh. With thousands of groups, only now and then.
-        if id.0 % (1 + self.groups.names().len() as u64 / 8) == 0 {
+        if id.0 % (1 + self.groups.count() as u64 / 8) == 0 {
             assert!(decode::<Groups>(&encode(&self.groups)).unwrap() == self.groups);
         }
         let mut out = Vec::new();
