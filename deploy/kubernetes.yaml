@@ -106,7 +106,7 @@ spec:
           command:
             - sh
             - -c
-            - test "$WEIR_ID" != 0 || weir found --config /etc/weir/config/broker.toml --brokers 9 --if-unused
+            - test "$WEIR_ID" != 0 || exec weir found --config /etc/weir/config/broker.toml --brokers 9 --if-unused
           env: &env
             - name: WEIR_ID
               valueFrom:

@@ -1,11 +1,12 @@
 """`weir topic`, `group`, `produce` and `consume`, checked against a stock client."""
 
 import json
+import pty
 import subprocess
 import uuid
 
 import pytest
-from confluent_kafka import Consumer, Producer
+from confluent_kafka import Consumer, Producer, TopicPartition
 
 from cluster import SMALL_LOG, WEIR, wait_until, weir
 
@@ -67,6 +68,15 @@ def test_a_topic_is_created_changed_trimmed_and_deleted(run):
     run(f"topic delete {name}")
     for command in "topic describe", "topic delete", "consume":
         assert f"there is no topic {name}" in run.refused(f"{command} {name}")
+
+
+def test_on_a_terminal_a_deletion_is_asked_about_first(run):
+    name, (keyboard, terminal) = run.topic(), pty.openpty()
+    with open(keyboard, "w", buffering=1) as keyboard, open(terminal) as terminal:
+        keyboard.write("\n")
+        assert "nothing was changed" in run.refused(f"topic delete {name}", stdin=terminal)
+        keyboard.write("y\n")
+        assert "was deleted" in run(f"topic delete {name}", stdin=terminal)
 
 
 @pytest.mark.parametrize("codec", ["none", "gzip", "snappy", "lz4", "zstd"])
@@ -138,7 +148,7 @@ def test_a_group_shows_its_lag_and_only_ever_advances(run):
     assert group not in run("group list")
 
 
-@pytest.mark.parametrize("protocol", ["classic"])
+@pytest.mark.parametrize("protocol", ["classic", "consumer"])
 def test_a_group_shows_its_members_and_is_not_changed_under_them(run, protocol):
     topic, group = run.topic(2), f"billing-\x1b{uuid.uuid4().hex[:8]}"
     run(f"produce {topic} --partition 1", input=lines(range(5)))
@@ -156,7 +166,13 @@ def test_a_group_shows_its_members_and_is_not_changed_under_them(run, protocol):
     assert group.replace("\x1b", "\\u{1b}") in run("group list")
     for command in "group delete", f"group advance --topic {topic} --to end", f"consume {topic} --group":
         assert "has members" in run.refused(f"{command} {group}")
+
+    consumer.commit(offsets=[TopicPartition(topic, 1, 1)], asynchronous=False)
     consumer.close()
+    wait_until(lambda: not run.json(f"group describe {group}")["members"], "it to leave")
+    run(f"group advance {group} --to -2")
+    assert run(f"consume {topic} --group {group}") == "3\n4\n"
+    run(f"group delete {group}")
 
 
 def test_lines_are_written_once_and_followed_in_order_while_leaders_die(start_cluster, tmp_path):
