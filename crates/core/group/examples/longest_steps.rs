@@ -255,7 +255,9 @@ impl Shard {
         match effect {
             GroupEffect::Reply(ticket, reply) => _ = self.replies.insert(ticket, reply),
             GroupEffect::Propose(id, change) => {
-                let entry = self.timed(|_| encode(&{ change }));
+                let is_a_job = self.timed(|_| change.is_large());
+                let entry =
+                    if is_a_job { encode(&change) } else { self.timed(|_| encode(&{ change })) };
                 self.step(|it, out| {
                     let outcome = it.groups.apply(&decode(&entry).expect("it was just encoded"));
                     it.coordinator.applied(it.now, id, Some(outcome), out);

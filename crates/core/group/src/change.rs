@@ -78,6 +78,13 @@ pub enum GroupOutcome {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ChangeId(pub u64);
 
+impl GroupChange {
+    /// Whether it may take milliseconds to encode.
+    pub fn is_large(&self) -> bool {
+        matches!(self, Self::GroupMetadata { group_metadata, .. } if group_metadata.weight() > 128 << 10)
+    }
+}
+
 impl Default for Charge {
     fn default() -> Self {
         Self { user: String::new(), limit: crate::limits::stored_bytes(u64::MAX) }

@@ -2,7 +2,8 @@
 
 use weir_catalog::Catalog;
 use weir_log::{Entry, ReadError};
-use weir_node::job::{BlockingJob, Done, Finished, ForRevival, ForTail, ReadBackError};
+use weir_node::job::{BlockingJob, Done, Finished, ForGroups, ForRevival, ForTail, ReadBackError};
+use weir_shard::ShardCommand;
 use weir_types::{LogId, LogIndex};
 use weir_wal::LogReader;
 
@@ -38,7 +39,11 @@ pub fn run_blocking(job: BlockingJob, reader: &LogReader) -> Done {
             Done(LogId::Catalog, Finished::CatalogDecoded(at, Box::new(catalog)))
         }
         BlockingJob::Assign { log, term, job, catalog } => {
-            Done(log, Finished::Assigned(term, job.run(&*catalog)))
+            Done(log, Finished::ForGroups(term, ForGroups::Assigned(job.run(&*catalog))))
+        }
+        BlockingJob::EncodeGroupChange { log, term, id, change } => {
+            let entry = ShardCommand::Group(change).encode();
+            Done(log, Finished::ForGroups(term, ForGroups::Encoded(id, entry)))
         }
         BlockingJob::Free(large) => {
             drop(large);

@@ -31,6 +31,7 @@ use crate::{
 
 /// Members that fall silent one after another are put out together, since each look walks them all.
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
+const PUT_OUT_AT_ONCE: usize = 512;
 
 pub(crate) struct ConsumerGroup {
     pub name: Arc<str>,
@@ -140,9 +141,11 @@ impl ConsumerGroup {
                 next = next.min(member.deadline());
                 continue;
             }
-            // The log may refuse.
+            // The log may refuse, or this one may have to wait for the next look.
             next = next.min(now + limits::SAVE_RETRY);
-            overdue.extend((!self.busy.contains(id)).then(|| id.clone()));
+            if overdue.len() < PUT_OUT_AT_ONCE && !self.busy.contains(id) {
+                overdue.push(id.clone());
+            }
         }
         self.look_at = next.max(now + BETWEEN_LOOKS);
         if !overdue.is_empty() {

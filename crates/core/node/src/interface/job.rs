@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_catalog::{ArchiveError, Catalog};
-use weir_group::{AssignmentJob, Targets};
+use weir_group::{AssignmentJob, ChangeId, GroupChange, Targets};
 use weir_index::{BucketError, FinishedRun, ObjectRef, Pace, ReadFailure, Seal, Upload};
 use weir_log::{CleanStop, Entry, ReadError, Scrubbed};
 use weir_raft::ReadId;
@@ -73,6 +73,12 @@ pub enum BlockingJob {
         job: AssignmentJob,
         catalog: Arc<Catalog>,
     },
+    EncodeGroupChange {
+        log: LogId,
+        term: Term,
+        id: ChangeId,
+        change: GroupChange,
+    },
     /// Drops something large, which takes milliseconds.
     Free(Box<dyn Send>),
 }
@@ -134,7 +140,7 @@ pub enum Finished {
     CatalogEncoded(Position, Bytes),
     CatalogDecoded(Position, Box<Catalog>),
     /// For the shard's leader of this term.
-    Assigned(Term, Targets),
+    ForGroups(Term, ForGroups),
     Freed,
     CleanStopClaimed(Result<bool, BucketError>),
     Scrubbed(Scrubbed),
@@ -144,6 +150,11 @@ pub enum Finished {
     /// Of use only to that owner, which may have ended meanwhile.
     ForTail(TailOwner, ForTail),
     ForRevival(ForRevival),
+}
+
+pub enum ForGroups {
+    Assigned(Targets),
+    Encoded(ChangeId, Bytes),
 }
 
 pub enum ForRevival {

@@ -183,8 +183,8 @@ impl ShardMachine {
             (Finished::ForTail(owner, finished), Some(replica)) => {
                 replica.finished(now, owner, finished);
             }
-            (Finished::Assigned(term, targets), Some(replica)) => {
-                replica.assigned(now, term, &targets);
+            (Finished::ForGroups(term, finished), Some(replica)) => {
+                replica.finished_for_groups(now, term, finished);
             }
             (Finished::SeedDownloaded(state), _) => {
                 self.placement.seeds.downloaded(now, log, state)

@@ -42,11 +42,19 @@ pub struct Broker {
 }
 
 pub fn open(disk: &MemoryDisk, boot_id: BootId) -> (Log, BTreeMap<LogId, weir_log::Recovered>) {
+    open_with(CAPACITY, disk, boot_id)
+}
+
+fn open_with(
+    capacity: u64,
+    disk: &MemoryDisk,
+    boot_id: BootId,
+) -> (Log, BTreeMap<LogId, weir_log::Recovered>) {
     Log::open(
         Arc::new(disk.clone()),
         LogConfig {
             broker: ME,
-            capacity: CAPACITY,
+            capacity,
             boot_id,
             knows: ClusterVersion::NEWEST,
             memory: weir_wal::LogMemory::default(),
@@ -79,7 +87,14 @@ pub fn creation(name: &str, partitions: u32) -> Request {
 
 impl Broker {
     pub async fn found() -> Self {
-        let mut broker = Self::start(founded_disk(), BootId(2)).await;
+        Self::found_with(CAPACITY).await
+    }
+
+    pub async fn found_with(capacity: u64) -> Self {
+        let disk = MemoryDisk::new(1);
+        open_with(capacity, &disk, BootId(1)).0.write(&founding()).unwrap();
+        let mut broker = Self::configured(capacity, ClusterVersion::NEWEST, disk, BootId(2));
+        broker.run().await;
         broker.create("scans", 1).await;
         broker
     }
@@ -97,12 +112,16 @@ impl Broker {
 
     /// Likewise, of a build that knows no later cluster version.
     pub fn knowing(knows: ClusterVersion, disk: MemoryDisk, boot_id: BootId) -> Self {
-        let (log, recovered) = open(&disk, boot_id);
+        Self::configured(CAPACITY, knows, disk, boot_id)
+    }
+
+    fn configured(capacity: u64, knows: ClusterVersion, disk: MemoryDisk, boot_id: BootId) -> Self {
+        let (log, recovered) = open_with(capacity, &disk, boot_id);
         let config = NodeConfig {
             me: ME,
             info: BrokerInfo { knows, ..BrokerInfo::default() },
             boot_id,
-            log_capacity: CAPACITY,
+            log_capacity: capacity,
             memory: ShardMemory(64 << 20),
             seal: SealRules { size: 1 << 20, interval: Duration::from_secs(1) },
             timing: Timing::default(),

@@ -3,6 +3,7 @@
 mod broker;
 mod checkpoints;
 mod gaps;
+mod large_groups;
 mod old_disks;
 mod placement;
 mod producers;

@@ -3,17 +3,16 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use bytes::Bytes;
 use weir_catalog::{Catalog, Command as CatalogCommand};
-use weir_group::{
-    ChangeId, Coordinator, GroupChange, GroupEffect, GroupOutcome, GroupRequest, Targets,
-};
+use weir_group::{ChangeId, Coordinator, GroupChange, GroupEffect, GroupOutcome, GroupRequest};
 use weir_log::footprint;
 use weir_raft::Replica;
 use weir_shard::{Room, Shard, ShardCommand};
 use weir_types::{ClusterVersion, Incarnation, LogId, Moment, ShardId, Term, Ticket};
 
 use crate::catalog_copy::proposals::Purpose;
-use crate::interface::job::BlockingJob;
+use crate::interface::job::{BlockingJob, ForGroups};
 use crate::output::Output;
 use crate::shard::turn::Turn;
 use crate::{Refusal, Reply};
@@ -26,6 +25,8 @@ pub(crate) struct Coordination {
     coordinator: Coordinator,
     /// Carried out at the next poll.
     effects: Vec<GroupEffect>,
+    /// In the log's order, so all wait behind a large one whose entry a job is still encoding.
+    unproposed: VecDeque<(ChangeId, Option<Bytes>)>,
     /// Not yet applied, in the log's order.
     proposed: VecDeque<ChangeId>,
     keep_house_at: Moment,
@@ -40,6 +41,7 @@ impl Coordination {
             term,
             coordinator,
             effects: Vec::new(),
+            unproposed: VecDeque::new(),
             proposed: VecDeque::new(),
             keep_house_at: turn.now,
         }
@@ -65,8 +67,16 @@ impl Coordination {
         self.coordinator.applied(now, change, Some(outcome), &mut self.effects);
     }
 
-    pub fn assigned(&mut self, now: Moment, targets: &Targets) {
-        self.coordinator.assigned(now, targets, &mut self.effects);
+    pub fn finished(&mut self, now: Moment, finished: ForGroups) {
+        match finished {
+            ForGroups::Assigned(targets) => {
+                self.coordinator.assigned(now, &targets, &mut self.effects)
+            }
+            ForGroups::Encoded(id, entry) => {
+                let waiting = self.unproposed.iter_mut().find(|(other, _)| *other == id);
+                waiting.expect("a change waits for its job").1 = Some(entry);
+            }
+        }
     }
 
     /// Proposes the changes that no client asks for.
@@ -121,16 +131,17 @@ impl Coordination {
                 GroupEffect::Reply(ticket, reply) => {
                     turn.out.reply(ticket, Reply::Group(Ok(reply)))
                 }
+                GroupEffect::Propose(id, change) if change.is_large() => {
+                    turn.out.start(BlockingJob::EncodeGroupChange {
+                        log: self.log,
+                        term: self.term,
+                        id,
+                        change,
+                    });
+                    self.unproposed.push_back((id, None));
+                }
                 GroupEffect::Propose(id, change) => {
-                    let entry = ShardCommand::Group(change).encode();
-                    let room =
-                        Room::Groups.bytes_left(replica.fullness(), replica.smallest_quota());
-                    let fits = footprint(entry.len()) <= room;
-                    if is_assigned && fits && replica.propose(entry).is_ok() {
-                        self.proposed.push_back(id);
-                    } else {
-                        self.coordinator.applied(turn.now, id, None, &mut self.effects);
-                    }
+                    self.unproposed.push_back((id, Some(ShardCommand::Group(change).encode())));
                 }
                 GroupEffect::Assign(job) => {
                     let (log, term, catalog) = (self.log, self.term, turn.view.catalog.clone());
@@ -138,10 +149,23 @@ impl Coordination {
                 }
             }
         }
+        while let Some((id, Some(entry))) = self.unproposed.pop_front_if(|(_, it)| it.is_some()) {
+            let room = Room::Groups.bytes_left(replica.fullness(), replica.smallest_quota());
+            if is_assigned && footprint(entry.len()) <= room && replica.propose(entry).is_ok() {
+                self.proposed.push_back(id);
+            } else {
+                self.coordinator.applied(turn.now, id, None, &mut self.effects);
+            }
+        }
     }
 
     pub fn next_wake(&self) -> Moment {
-        if self.effects.is_empty() { self.coordinator.next_wake() } else { Moment::START }
+        let can_propose = matches!(self.unproposed.front(), Some((_, Some(_))));
+        if self.effects.is_empty() && !can_propose {
+            self.coordinator.next_wake()
+        } else {
+            Moment::START
+        }
     }
 
     pub fn trouble(&self, shard: &Shard) -> Option<String> {

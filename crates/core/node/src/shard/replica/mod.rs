@@ -13,7 +13,7 @@ mod proposing;
 
 use std::time::Duration;
 
-use weir_group::{GroupRequest, Targets};
+use weir_group::GroupRequest;
 use weir_log::{Damage, ReadError};
 use weir_raft::{DamagedPart, Replica, Trouble};
 use weir_shard::{ProposalQueue, RecentEntries, Shard};
@@ -22,7 +22,7 @@ use weir_types::{BrokerId, Incarnation, LogId, LogIndex, Moment, ShardId, Term, 
 use self::draining::Draining;
 use self::in_flight::InFlight;
 use self::lost_checkpoint::CheckpointDownload;
-use crate::interface::job::{ForTail, ReadBackError, TailOwner};
+use crate::interface::job::{ForGroups, ForTail, ReadBackError, TailOwner};
 use crate::interface::outbox::ReplySlot;
 use crate::shard::commits::EndsRequest;
 use crate::shard::follower::ShardFollower;
@@ -121,9 +121,9 @@ impl ShardReplica {
         }
     }
 
-    pub fn assigned(&mut self, now: Moment, term: Term, targets: &Targets) {
+    pub fn finished_for_groups(&mut self, now: Moment, term: Term, finished: ForGroups) {
         if let Some(leader) = self.leader.as_mut().filter(|leader| leader.term == term) {
-            leader.coordination.assigned(now, targets);
+            leader.coordination.finished(now, finished);
         }
     }
 
