@@ -25,3 +25,24 @@ Both directions are now counted in this one place, as whole batches. A test prod
 - **Uploads** are spread over seconds on purpose, so their duration says nothing of the bucket. They are timed from their last byte.
 - **Upgrades.** Brokers read each other's figures for lag. The old fields are kept and the new have defaults. With one new broker among two old ones, all three gave the exact lag.
 - **The dashboard's test** wants a number from every query, and not merely a success: a misspelt metric is a valid query.
+
+## What it costs
+Three brokers on one machine of 32 cores, with `weir bench fleet --scale 0.1 --set producers.vans.count=2000`: 4,000 partitions, 1,200 groups, 98,000 produces and 140,000 fetches a second, measured for 12 s.
+The old build (7a27d493) ran unwatched. The new one (7f918516) was asked each second for the page's overview, a search of all partitions, two more lists and every broker's `/metrics`.
+The runs alternated, and are sorted here by how long the machine's processors waited for their host.
+
+| build | waited, s | ack p99, ms | p99.9, ms | CPU for a produce, µs |
+|---|---|---|---|---|
+| old | 4 | 9.9 | 13 | 97.2 |
+| old | 9 | 11.8 | 17 | 98.9 |
+| new | 12 | 12.2 | 16 | 98.5 |
+| new | 32 | 14.2 | 63 | 97.8 |
+| new | 54 | 16.8 | 24 | 97.9 |
+| old | 64 | 18.5 | 26 | 94.6 |
+
+The median CPU, which is that of all threads, rose by 0.7%, within the old build's range. The producers' threads took 2% more and the consumers' 3%. All the looking took 4% of one core, over the three brokers.
+
+The new build's median p99 is a fifth higher. But p99 follows the host's wait in order through all six runs, so this cannot show a cost of a millisecond, nor rule one out. The run with a p99.9 of 63 ms
+had an acknowledgement of 700 ms, where the others' slowest were 61 to 158. Its cause is not known.
+
+Under that load the overview took 20 ms, a search 5 ms and `/metrics` 6 ms.

@@ -62,7 +62,8 @@ def test_it_shows_a_working_cluster_and_needs_nothing_from_elsewhere(start_clust
     assert all(method == "GET" and url.startswith(home) for method, url in asked), asked
 
 
-def test_it_leads_from_the_cluster_to_a_topic_a_partition_a_group_and_a_broker(start_cluster, page):
+@pytest.mark.parametrize("protocol", ["classic", "consumer"])
+def test_it_leads_from_the_cluster_to_a_topic_a_partition_a_group_and_a_broker(start_cluster, page, protocol):
     cluster = start_cluster(settings={"seal.interval": "1s"})
     topic = TextTopic(cluster, partitions=1)
     topic.write(500)
@@ -82,7 +83,7 @@ def test_it_leads_from_the_cluster_to_a_topic_a_partition_a_group_and_a_broker(s
     expect(page.locator("h1 .name")).to_have_text(hostile)
 
     bookmark = page.url.split("#")[1]
-    with topic.consumer(hostile, **{"client.id": "<i>depot</i>"}) as consumer:
+    with topic.consumer(hostile, **{"client.id": "<i>depot</i>", "group.protocol": protocol}) as consumer:
         consumer.subscribe([topic.name])
         wait_until(lambda: consumer.poll(0.1), "a record")
         # One of them is the coordinator, and the others have to ask it.
