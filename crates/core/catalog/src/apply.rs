@@ -9,19 +9,8 @@ use weir_types::{CatalogVersion, format};
 
 use crate::backlog::{Applied, Reveals};
 use crate::catalog::Writes;
+use crate::command::{Accepted, PRODUCER_ID_BLOCK};
 use crate::{ArchiveSegmentNumber, Catalog, Command, Outcome, Rejection};
-
-pub(crate) const PRODUCER_ID_BLOCK: u64 = 4096;
-
-/// What an accepted command did.
-pub(crate) enum Accepted {
-    Unchanged,
-    Changed(Outcome, Reveals),
-}
-
-impl Accepted {
-    pub const DONE: Self = Self::Changed(Outcome::Done, Reveals::Nothing);
-}
 
 impl Catalog {
     pub fn apply(&mut self, command: Command) -> Result<Outcome, Rejection> {

@@ -1,13 +1,9 @@
-//! What the cluster knows about a broker, and how one joins.
+//! What the cluster knows about a broker.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::sync::Arc;
 
 use weir_types::{BrokerId, ClusterVersion};
-
-use crate::apply::Accepted;
-use crate::{Catalog, Rejection, placement};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BrokerInfo {
@@ -58,37 +54,10 @@ impl fmt::Display for Address {
     }
 }
 
-impl Catalog {
-    pub(crate) fn register(
-        &mut self,
-        broker: BrokerId,
-        info: BrokerInfo,
-    ) -> Result<Accepted, Rejection> {
-        if self.is_retired(broker) {
-            return Err(Rejection::Retired(broker));
-        }
-        if info.knows < self.cluster_version {
-            let (knows, needed) = (info.knows, self.cluster_version);
-            return Err(Rejection::BrokerTooOld { broker, knows, needed });
-        }
-        if self.brokers.get(&broker) == Some(&info) {
-            return Ok(Accepted::Unchanged);
-        }
-        Arc::make_mut(&mut self.brokers).insert(broker, info);
-        // Once the shards are placed it is the planner that chooses, since it knows who is up.
-        if self.shards.is_empty() {
-            Arc::make_mut(&mut self.roles).voters = placement::voters(&self.brokers);
-            if self.brokers.len() >= self.founding.brokers.into() {
-                self.place_first_shards();
-            }
-        }
-        Ok(Accepted::DONE)
-    }
-
-    pub(crate) fn check_registered(&self, brokers: &BTreeSet<BrokerId>) -> Result<(), Rejection> {
-        match brokers.iter().find(|broker| !self.brokers.contains_key(broker)) {
-            Some(&other) => Err(Rejection::UnknownBroker(other)),
-            None => Ok(()),
-        }
-    }
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Roles {
+    pub voters: BTreeSet<BrokerId>,
+    pub draining: BTreeSet<BrokerId>,
+    /// Their addresses are kept, so that a drain can be undone even now.
+    pub retired: BTreeMap<BrokerId, BrokerInfo>,
 }

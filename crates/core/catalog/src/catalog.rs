@@ -18,11 +18,11 @@ use weir_types::{
 };
 
 use crate::backlog::Backlog;
+use crate::broker::Roles;
 use crate::numbering::Numbering;
-use crate::revival::Revival;
-use crate::roles::Roles;
 use crate::shards::Progress;
 use crate::topics::Topics;
+use crate::unarchived::Revival;
 use crate::{ArchiveSegmentNumber, BrokerInfo, Move, ShardInfo, Topic};
 
 #[derive(Clone, Debug)]

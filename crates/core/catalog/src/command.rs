@@ -3,20 +3,15 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use weir_access::{Acl, BadChange};
-use weir_index::{Fold, HistoryRejection, Seal, Swept};
+use weir_access::Acl;
+use weir_index::{Fold, Seal, Swept};
 use weir_types::{
     BrokerId, CatalogVersion, ClusterVersion, Generation, Incarnation, Offset, PartitionId,
     ShardId, TopicId,
 };
 
-use crate::backlog::Urgency;
-use crate::shards::MAX_SHARDS;
-use crate::topics::{MAX_PARTITIONS, MAX_PARTITIONS_PER_TOPIC, MAX_TOPICS};
-use crate::{
-    ArchiveSegmentNumber, BadSetting, BrokerInfo, FinalSeals, HandOver, MAX_MOVES, MoveId,
-    TopicOutline,
-};
+use crate::backlog::{Reveals, Urgency};
+use crate::{ArchiveSegmentNumber, BrokerInfo, HandOver, MoveId, TopicOutline};
 
 /// The archive keeps these for good, so what one does may change only with the cluster version.
 #[derive(Clone, Debug)]
@@ -186,117 +181,25 @@ pub enum Outcome {
     AccessChanged(Vec<Acl>),
 }
 
-/// A rejected command has changed nothing.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Rejection {
-    #[error("only {registered} of the cluster's {wanted} brokers have started; start the rest")]
-    NoShardsYet { registered: usize, wanted: u16 },
-    #[error("too many changes wait to be archived; see that the brokers can write to the bucket")]
-    BacklogFull,
-    #[error(
-        "a change to the shard is not archived yet; see that the brokers can write to the bucket"
-    )]
-    NotArchivedYet,
-    #[error(
-        "generation {by} was restored from this cluster's bucket, so this one can never seal or \
-         take writes again; it still serves the records that it had not sealed, and has the only \
-         copy: read them out, then stop this cluster's brokers"
-    )]
-    Fenced { by: Generation },
-
-    #[error("topic {0} already exists")]
-    TopicExists(String),
-    #[error("there is no topic {0}")]
-    UnknownTopic(String),
-    #[error("{0:?} cannot name a topic; use 1 to 249 of a-z A-Z 0-9 . _ - (but not . or ..)")]
-    BadTopicName(String),
-    #[error(
-        "cannot go from {has} to {wanted} partitions; ask for more than {has}, and at most \
-         {MAX_PARTITIONS_PER_TOPIC}"
-    )]
-    BadPartitionCount { has: u32, wanted: u32 },
-    #[error("a cluster holds {MAX_TOPICS} topics and {MAX_PARTITIONS} partitions; delete some")]
-    ClusterFull,
-    #[error(transparent)]
-    BadSetting(#[from] BadSetting),
-    #[error("offset {start} is beyond the end of partition {partition}")]
-    StartBeyondEnd { partition: PartitionId, start: Offset },
-
-    #[error("there is no shard {0}")]
-    UnknownShard(ShardId),
-    #[error("broker {0} has not joined the cluster; start it first")]
-    UnknownBroker(BrokerId),
-    #[error("a shard needs at least one replica, and each on a broker of its own")]
-    BadReplicas,
-    #[error("this replica may have existed before, so it must be copied from the others")]
-    SeedTaken,
-    #[error("shard {shard} is now in incarnation {current}")]
-    WrongIncarnation { shard: ShardId, current: Incarnation },
-    #[error("the cluster is now in generation {current}")]
-    WrongGeneration { current: Generation },
-    #[error("the archive's next slot is {next}")]
-    WrongSegment { next: ArchiveSegmentNumber },
-    #[error(transparent)]
-    History(#[from] HistoryRejection),
-
-    #[error("broker {0} was drained and retired; stop it, or run `weir drain --broker {0} --undo`")]
-    Retired(BrokerId),
-    #[error(
-        "broker {broker} runs a build that knows cluster version {knows} but not {needed}; start \
-         it on the new build, or drain it if it is gone for good"
-    )]
-    BrokerTooOld { broker: BrokerId, knows: ClusterVersion, needed: ClusterVersion },
-    #[error("broker {0} is not draining, or still holds something")]
-    NotDrained(BrokerId),
-    #[error("that would leave {staying} brokers for {needed} replicas; add a broker first")]
-    TooFewBrokers { staying: usize, needed: usize },
-    #[error("a cluster has at most {MAX_SHARDS} shards")]
-    TooManyShards,
-    #[error("the cluster is read-only after a restore; run `weir resume` first")]
-    ReadOnly,
-    #[error("there is no partition {0}")]
-    UnknownPartition(PartitionId),
-    #[error("partition {0} is on its way to another shard; wait for that, or cancel it")]
-    AlreadyMoving(PartitionId),
-    #[error("at most {MAX_MOVES} partitions move at a time; wait for some to arrive")]
-    TooManyMoves,
-    #[error("that move of partition {0} has been cancelled, or handed over")]
-    NotLeaving(PartitionId),
-    #[error(transparent)]
-    Access(#[from] BadChange),
-
-    #[error(
-        "a shard has yet to log that the last topic named {0} was deleted; use another name, or \
-         see in `weir status` that every shard has a leader that hears the catalog's"
-    )]
-    NameHeldBack(String),
-    #[error(
-        "a shard has yet to log the last {MAX_TOPICS} deletions of topics; see in `weir status` \
-         that every shard has a leader that hears the catalog's"
-    )]
-    TooManyNamesHeldBack,
-
-    #[error("the catalog was revived on other brokers; connect these to them, and they follow it")]
-    Superseded,
-    #[error(
-        "a shard has yet to tell the revived catalog of its newest partitions; see in `weir status` \
-         that every shard has a leader that hears the catalog's"
-    )]
-    AwaitsShards,
+/// The end of a surviving replica's log, after its last cut, as uploaded for a `Revive`. The lost
+/// replicas may have cut it elsewhere, so it is recorded only by the step that gives them up.
+#[derive(Clone, Debug, Default)]
+pub struct FinalSeals {
+    /// What the survivor knew to be committed, at its own offsets.
+    pub committed: Option<Seal>,
+    /// The rest of its log. A later leader may have given those offsets to other records, so these
+    /// go after the hole.
+    pub uncertain: Option<Seal>,
 }
 
-impl Rejection {
-    /// Whether the same command may succeed later, with nobody doing anything about it.
-    pub fn is_retriable(&self) -> bool {
-        matches!(
-            self,
-            Self::NoShardsYet { .. }
-                | Self::BacklogFull
-                | Self::NotArchivedYet
-                | Self::NameHeldBack(_)
-                | Self::TooManyNamesHeldBack
-                | Self::Superseded
-                | Self::AwaitsShards
-        )
-    }
+pub(crate) const PRODUCER_ID_BLOCK: u64 = 4096;
+
+/// What an accepted command did.
+pub(crate) enum Accepted {
+    Unchanged,
+    Changed(Outcome, Reveals),
+}
+
+impl Accepted {
+    pub const DONE: Self = Self::Changed(Outcome::Done, Reveals::Nothing);
 }

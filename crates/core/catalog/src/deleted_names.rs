@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use weir_types::{CatalogVersion, LogId, ShardId};
 
-use crate::apply::Accepted;
-use crate::topics::MAX_TOPICS;
+use crate::command::Accepted;
+use crate::limits::MAX_TOPICS;
 use crate::{Catalog, Command, Rejection};
 
 impl Catalog {

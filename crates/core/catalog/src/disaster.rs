@@ -21,9 +21,10 @@ use weir_types::{
     UNSEALED_OFFSET_LIMIT,
 };
 
-use crate::apply::Accepted;
+use crate::FinalSeals;
 use crate::backlog::Reveals;
 use crate::catalog::{ArchiveEnd, Writes};
+use crate::command::Accepted;
 use crate::numbering::Hole;
 use crate::shards::Progress;
 use crate::{Catalog, Outcome, Rejection, placement};
@@ -32,17 +33,6 @@ use crate::{Catalog, Outcome, Rejection, placement};
 pub const ANSWER_ROLL_CALL_EVERY: Duration = Duration::from_secs(4);
 /// How often it leaves the time in the bucket, for a restore that comes while it is down.
 pub const HEARTBEAT_EVERY: Duration = Duration::from_secs(60);
-
-/// The end of a surviving replica's log, after its last cut, as uploaded for a `Revive`. The lost
-/// replicas may have cut it elsewhere, so it is recorded only by the step that gives them up.
-#[derive(Clone, Debug, Default)]
-pub struct FinalSeals {
-    /// What the survivor knew to be committed, at its own offsets.
-    pub committed: Option<Seal>,
-    /// The rest of its log. A later leader may have given those offsets to other records, so these
-    /// go after the hole.
-    pub uncertain: Option<Seal>,
-}
 
 impl Catalog {
     /// Turns a wholly archived catalog into the next generation's, whose claim has the next segment.

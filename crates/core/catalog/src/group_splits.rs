@@ -7,7 +7,7 @@ use std::sync::Arc;
 use weir_group::Split;
 use weir_types::{Incarnation, ShardId};
 
-use crate::apply::Accepted;
+use crate::command::Accepted;
 use crate::{Catalog, Rejection};
 
 impl Catalog {

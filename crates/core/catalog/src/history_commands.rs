@@ -9,8 +9,8 @@ use std::sync::Arc;
 use weir_index::{Fold, Seal, Swept};
 use weir_types::Generation;
 
-use crate::apply::Accepted;
 use crate::backlog::Reveals;
+use crate::command::Accepted;
 use crate::{Catalog, Outcome, Rejection};
 
 impl Catalog {

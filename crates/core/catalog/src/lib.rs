@@ -6,15 +6,17 @@
 //! Start with `command`, then `apply`, which hands each command to the module for its subject,
 //! with the version that it will give the catalog.
 //!
-//! | subject | modules |
-//! |---|---|
-//! | brokers and shards | `broker`, `roles`, `shards`, `placement` |
-//! | topics and partitions | `topic_commands`, `topics`, `settings`, `numbering`, `moves` |
-//! | what is sealed | `history_commands` |
-//! | what a shard is told | `assignment` |
-//! | what is stored and sent | `format` |
-//! | the way to the bucket | `backlog`, `archive` |
-//! | the way back | `disaster`, `revival` |
+//! | subject | its types | its commands |
+//! |---|---|---|
+//! | brokers | `broker` | `broker_commands`, `upgrade` |
+//! | shards | `shards` | `shard_commands`, `placement`, `group_splits` |
+//! | topics | `topics`, `settings`, `numbering` | `topic_commands`, `deleted_names` |
+//! | partitions that move | `moves` | `move_commands` |
+//! | what is sealed | those of `weir-index` | `history_commands` |
+//! | the way to the bucket | `backlog`, `segment_number` | `archive` |
+//! | the way back | `unarchived` | `disaster`, `revival` |
+//!
+//! `assignment` is what a shard is told, and `format` is what is stored and sent.
 //!
 //! Invariant: whatever lets data be dropped, or an offset be skipped, waits for the archive.
 
@@ -25,6 +27,7 @@ mod archive;
 mod assignment;
 mod backlog;
 mod broker;
+mod broker_commands;
 mod catalog;
 mod command;
 mod deleted_names;
@@ -33,29 +36,37 @@ mod format;
 mod group_splits;
 mod history_commands;
 mod known_topics;
+mod limits;
+mod move_commands;
 mod moves;
 mod numbering;
 mod placement;
+mod rejection;
 mod revival;
-mod roles;
+mod segment_number;
 mod settings;
+mod shard_commands;
 mod shards;
 mod topic_commands;
 mod topics;
+mod unarchived;
 mod upgrade;
 
-pub use archive::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Body, check_is_known};
+pub use archive::{ArchiveError, ArchiveSegment, Body, check_is_known};
 pub use assignment::{MoveRole, PartitionAssignment, ShardAssignment};
 pub use broker::{Address, BrokerInfo};
 pub use catalog::{ArchiveEnd, Catalog, Founding};
-pub use command::{Command, Outcome, Rejection};
-pub use disaster::{ANSWER_ROLL_CALL_EVERY, FinalSeals, HEARTBEAT_EVERY};
+pub use command::{Command, FinalSeals, Outcome};
+pub use disaster::{ANSWER_ROLL_CALL_EVERY, HEARTBEAT_EVERY};
 pub use format::{CatalogHeader, Notice, pack_unarchived_topics, unpack_unarchived_topics};
-pub use moves::{EpochShift, HandOver, MAX_MOVES, Move, MoveId, PlacementEpoch};
-pub use revival::{TopicOutline, UnarchivedTopics};
+pub use limits::MAX_MOVES;
+pub use moves::{EpochShift, HandOver, Move, MoveId, PlacementEpoch};
+pub use rejection::Rejection;
+pub use segment_number::ArchiveSegmentNumber;
 pub use settings::{
     BadSetting, REPLICATION_FACTOR, Setting, SettingKind, TimestampType, TopicSettings,
     items as list_items,
 };
 pub use shards::{Seed, ShardInfo};
 pub use topics::Topic;
+pub use unarchived::{TopicOutline, UnarchivedTopics};

@@ -14,46 +14,24 @@
 //! | granted a seed | No seed that was outstanding is granted. |
 //! | recorded a seal | No shard has dropped that range, so it is recorded again. |
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use weir_types::{
-    BrokerId, CatalogVersion, ClusterVersion, Incarnation, Offset, PartitionId, ShardId, TopicId,
+    BrokerId, CatalogVersion, ClusterVersion, Incarnation, Offset, PartitionId, TopicId,
     UNSEALED_OFFSET_LIMIT,
 };
 
-use crate::apply::{Accepted, PRODUCER_ID_BLOCK};
 use crate::backlog::{MAX_UNARCHIVED_COMMANDS, Reveals};
 use crate::catalog::ArchiveEnd;
-use crate::topics::MAX_NAME_LENGTH;
-use crate::{Catalog, Command, Outcome, Rejection, Topic, TopicSettings, placement};
+use crate::command::{Accepted, PRODUCER_ID_BLOCK};
+use crate::limits::MAX_NAME_LENGTH;
+use crate::unarchived::Revival;
+use crate::{Catalog, Command, Outcome, Rejection, placement};
+use crate::{TopicOutline, UnarchivedTopics};
 
 /// Far more than the lost catalog can have gone beyond the archive, since its backlog is bounded.
 const VERSIONS_SKIPPED: u64 = 1 << 32;
-
-/// Kept from a revival until every shard has logged an assignment of the revived catalog.
-#[derive(Clone, Debug)]
-pub(crate) struct Revival {
-    /// These differ if the catalog was revived again meanwhile.
-    pub earliest: CatalogVersion,
-    pub latest: CatalogVersion,
-    /// A lost command may have created this topic, or any later one.
-    pub first_lost: TopicId,
-    /// Those of them that are known to be deleted, and that a late shard must not bring back.
-    pub deleted: BTreeSet<TopicId>,
-}
-
-/// The topics that were created, grown or deleted (`None`) by commands that are not yet archived.
-pub type UnarchivedTopics = BTreeMap<TopicId, Option<TopicOutline>>;
-
-/// Enough to create a topic again, around the records that its shards hold.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct TopicOutline {
-    pub(crate) name: String,
-    pub(crate) settings: TopicSettings,
-    /// Each partition's shard and first offset.
-    pub(crate) partitions: Vec<(ShardId, Offset)>,
-}
 
 impl Catalog {
     /// How many times the catalog's log has been started anew from a survivor.
@@ -192,14 +170,6 @@ impl Catalog {
             (revival.first_lost..self.topics.next_id).contains(&id)
                 && !revival.deleted.contains(&id)
         })
-    }
-}
-
-impl TopicOutline {
-    fn of(topic: &Topic) -> Self {
-        let firsts = topic.numberings.iter().map(|numbering| numbering.first());
-        let partitions = topic.shards.iter().copied().zip(firsts).collect();
-        Self { name: topic.name.clone(), settings: topic.settings.clone(), partitions }
     }
 }
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use weir_types::{CatalogVersion, Offset, PartitionId, TopicId, UNSEALED_OFFSET_LIMIT};
 
-use crate::apply::Accepted;
 use crate::backlog::Reveals;
+use crate::command::Accepted;
 use crate::{Catalog, Outcome, Rejection, TopicSettings};
 
 impl Catalog {

@@ -9,13 +9,9 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use weir_types::{ClusterVersion, Offset, PartitionId, ShardId, TopicId};
 
+use crate::limits::{MAX_NAME_LENGTH, MAX_PARTITIONS, MAX_PARTITIONS_PER_TOPIC, MAX_TOPICS};
 use crate::numbering::Numbering;
 use crate::{PlacementEpoch, Rejection, TopicSettings};
-
-pub(crate) const MAX_TOPICS: usize = 10_000;
-pub(crate) const MAX_PARTITIONS_PER_TOPIC: u32 = 10_000;
-pub(crate) const MAX_PARTITIONS: u32 = 200_000;
-pub(crate) const MAX_NAME_LENGTH: usize = 249;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Topic {

@@ -4,7 +4,7 @@
 
 use weir_types::ClusterVersion;
 
-use crate::apply::Accepted;
+use crate::command::Accepted;
 use crate::{Catalog, Rejection};
 
 impl Catalog {

@@ -11,13 +11,10 @@ use weir_types::format::Undecodable;
 use weir_types::{PartitionId, format};
 
 use crate::Rows;
-use crate::packing::Body;
+use crate::packing::{BATCHES, Body, COMPRESSED_BATCHES};
 
+/// The other tags are `packing`'s.
 const COMMAND: u8 = 1;
-/// Tag 0 held batches with whole headers, before any release.
-pub(crate) const BATCHES: u8 = 2;
-/// Since cluster version 2.
-pub(crate) const COMPRESSED_BATCHES: u8 = 3;
 
 /// Everything that a shard's leader proposes, other than batches.
 #[derive(Debug)]
@@ -58,13 +55,5 @@ pub(crate) fn decode(data: &[u8]) -> Result<Decoded<'_>, Undecodable> {
         Some((&COMMAND, body)) => format::decode(body).map(Decoded::Command),
         Some((0, _)) => Err(Undecodable::Malformed),
         Some((&tag, _)) => Err(Undecodable::OtherFormat(tag)),
-    }
-}
-
-/// Like [`decode`], but passes over a command unread.
-pub(crate) fn batches_in(data: &[u8]) -> Result<Option<Body<'_>>, Undecodable> {
-    match data.split_first() {
-        Some((&tag @ (BATCHES | COMPRESSED_BATCHES), body)) => Body::parse(tag, body).map(Some),
-        _ => Ok(None),
     }
 }

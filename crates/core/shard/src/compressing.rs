@@ -7,16 +7,10 @@
 //! Invariant: records inflate to at most [`MOST_RATIO`] times the room that they take. Quotas and
 //! reads of the log count stored bytes, so this is what bounds the records that stand behind them.
 
-use weir_types::format::Decoded;
-use weir_types::format::Undecodable::Malformed;
 use weir_types::{codec, varint};
 
-use crate::command::{BATCHES, COMPRESSED_BATCHES};
-use crate::packing::{Body, Stored};
+use crate::packing::{BATCHES, Body, COMPRESSED_BATCHES, MOST_RATIO, Stored};
 
-/// Records that shrink further are padded. Without that, a topic of zeros could leave thousands of
-/// ranges in one log, each with a checkpoint in every replica's memory.
-const MOST_RATIO: usize = 16;
 /// A smaller entry takes one block of the disk and one packet anyway.
 const SMALLEST: usize = 1 << 10;
 /// While records do not compress, one entry in this many is tried.
@@ -63,31 +57,11 @@ impl Compressor {
     }
 }
 
-/// An entry's records, not yet inflated.
-pub(crate) struct Compressed<'a> {
-    pub plain_size: usize,
-    bytes: &'a [u8],
-}
-
-impl<'a> Compressed<'a> {
-    /// `stored` is what lies between the entry's tag and its table.
-    pub fn parse(mut stored: &'a [u8]) -> Decoded<Self> {
-        let mut size = || usize::try_from(varint::take(&mut stored)?).ok();
-        let (plain_size, size) = size().zip(size()).ok_or(Malformed)?;
-        let bytes = stored.get(..size).filter(|_| plain_size <= stored.len() * MOST_RATIO);
-        Ok(Self { plain_size, bytes: bytes.ok_or(Malformed)? })
-    }
-
-    pub fn inflate(&self) -> Decoded<Vec<u8>> {
-        let mut plain = vec![0; self.plain_size];
-        codec::inflate(self.bytes, &mut plain)?;
-        Ok(plain)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
+
+    use weir_types::format::Undecodable::Malformed;
     use weir_types::sample::noise;
     use weir_types::{Batch, BatchBuilder, PartitionId, Timestamp};
 

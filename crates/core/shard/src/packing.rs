@@ -8,11 +8,15 @@ use bytes::Bytes;
 use weir_log::{Entry, EntryKind};
 use weir_types::format::Decoded;
 use weir_types::format::Undecodable::Malformed;
-use weir_types::{Batch, Header, PartitionId, Stripped, Timestamp, TopicId, varint};
+use weir_types::{Batch, Header, PartitionId, Stripped, Timestamp, TopicId, codec, varint};
 
-use crate::command::{self, BATCHES};
-use crate::compressing::Compressed;
-
+/// Tag 0 held batches with whole headers, before any release.
+pub(crate) const BATCHES: u8 = 2;
+/// Since cluster version 2.
+pub(crate) const COMPRESSED_BATCHES: u8 = 3;
+/// Records that shrink further are padded. Without that, a topic of zeros could leave thousands of
+/// ranges in one log, each with a checkpoint in every replica's memory.
+pub(crate) const MOST_RATIO: usize = 16;
 const TABLE_SIZE_BYTES: usize = 4;
 
 pub(crate) struct Packer {
@@ -130,7 +134,7 @@ impl EntryRecords {
     }
 
     pub(crate) fn in_data(data: &Bytes) -> Decoded<Self> {
-        let records = match command::batches_in(data)?.map(|body| body.records) {
+        let records = match batches_in(data)?.map(|body| body.records) {
             None => Bytes::new(),
             Some(Stored::Plain(records)) => data.slice_ref(records),
             Some(Stored::Compressed(records)) => records.inflate()?.into(),
@@ -174,5 +178,35 @@ impl<'a> LazyRecords<'a> {
         };
         records.taken += std::mem::take(&mut self.skipped);
         Ok(records.next(header))
+    }
+}
+
+/// An entry's records, not yet inflated.
+pub(crate) struct Compressed<'a> {
+    pub plain_size: usize,
+    bytes: &'a [u8],
+}
+
+impl<'a> Compressed<'a> {
+    /// `stored` is what lies between the entry's tag and its table.
+    pub fn parse(mut stored: &'a [u8]) -> Decoded<Self> {
+        let mut size = || usize::try_from(varint::take(&mut stored)?).ok();
+        let (plain_size, size) = size().zip(size()).ok_or(Malformed)?;
+        let bytes = stored.get(..size).filter(|_| plain_size <= stored.len() * MOST_RATIO);
+        Ok(Self { plain_size, bytes: bytes.ok_or(Malformed)? })
+    }
+
+    pub fn inflate(&self) -> Decoded<Vec<u8>> {
+        let mut plain = vec![0; self.plain_size];
+        codec::inflate(self.bytes, &mut plain)?;
+        Ok(plain)
+    }
+}
+
+/// `None` for an entry of any other kind, which is passed over unread.
+pub(crate) fn batches_in(data: &[u8]) -> Decoded<Option<Body<'_>>> {
+    match data.split_first() {
+        Some((&tag @ (BATCHES | COMPRESSED_BATCHES), body)) => Body::parse(tag, body).map(Some),
+        _ => Ok(None),
     }
 }

@@ -6,7 +6,7 @@ use weir_index::BucketError;
 use weir_types::format::Undecodable;
 use weir_types::{BrokerId, ClusterId, ClusterVersion, Generation};
 
-use super::ArchiveSegmentNumber;
+use crate::ArchiveSegmentNumber;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ArchiveError {

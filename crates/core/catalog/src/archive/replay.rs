@@ -5,8 +5,8 @@ use std::sync::Arc;
 use weir_types::format;
 
 use super::{ArchiveError, ArchiveSegment, Body, check_is_known};
-use crate::apply::Accepted;
 use crate::backlog::Applied;
+use crate::command::Accepted;
 use crate::{Catalog, Command};
 
 impl Catalog {

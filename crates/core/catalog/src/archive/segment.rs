@@ -1,10 +1,10 @@
 //! What one segment of the archive holds.
 
 use std::collections::BTreeSet;
-use std::fmt;
 
 use weir_types::{BootId, BrokerId, CatalogVersion, Generation};
 
+use crate::ArchiveSegmentNumber;
 use crate::backlog::Applied;
 use crate::catalog::ArchiveEnd;
 use crate::{Catalog, Founding};
@@ -12,29 +12,6 @@ use crate::{Catalog, Founding};
 /// A segment's limits keep its PUT short, and bound the work of the `Archived` that follows it.
 const MAX_COMMANDS: usize = 1024;
 const MAX_BYTES: usize = 2 << 20;
-
-/// A place in the archive's log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct ArchiveSegmentNumber(pub u64);
-
-impl ArchiveSegmentNumber {
-    pub const FIRST: Self = Self(0);
-
-    #[must_use]
-    pub const fn next(self) -> Self {
-        Self(self.0.saturating_add(1))
-    }
-
-    pub fn previous(self) -> Option<Self> {
-        self.0.checked_sub(1).map(Self)
-    }
-}
-
-impl fmt::Display for ArchiveSegmentNumber {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(f)
-    }
-}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ArchiveSegment {

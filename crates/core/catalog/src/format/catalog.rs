@@ -11,10 +11,10 @@ use weir_types::format::{Decoded, Format, live, required};
 
 use super::require;
 use super::topics::{pack_move, unpack_move, unpack_topics};
+use crate::broker::Roles;
 use crate::catalog::Writes;
-use crate::revival::Revival;
-use crate::roles::Roles;
 use crate::shards::Progress;
+use crate::unarchived::Revival;
 use crate::{Address, BrokerInfo, Catalog, Founding, Seed, ShardInfo};
 
 impl Format for Catalog {

@@ -13,12 +13,12 @@ use weir_types::sample::{check_sample, check_sample_bytes};
 use weir_types::*;
 
 use crate::backlog::{Applied, Backlog, Reveals};
+use crate::broker::Roles;
 use crate::catalog::Writes;
 use crate::numbering::{Hole, Numbering};
-use crate::revival::Revival;
-use crate::roles::Roles;
 use crate::shards::Progress;
 use crate::topics::Topics;
+use crate::unarchived::Revival;
 use crate::*;
 
 const SHARD: ShardId = ShardId(1);

@@ -16,7 +16,7 @@ use weir_types::{Offset, PartitionId};
 
 use super::RANGES_IN_A_BUDGET;
 use crate::command::{self, Decoded};
-use crate::packing::LazyRecords;
+use crate::packing::{LazyRecords, batches_in};
 use crate::{AppendOutcome, Contents};
 
 /// A copy shares the entries.
@@ -85,6 +85,6 @@ impl RecentEntries {
 
 /// An entry counts as it will be once it is inflated.
 fn weight((entry, outcomes): &(Entry, Vec<AppendOutcome>)) -> u64 {
-    let body = command::batches_in(&entry.data).ok().flatten().expect("it has been applied");
+    let body = batches_in(&entry.data).ok().flatten().expect("it has been applied");
     footprint(body.plain_size()) + size_of_val(&outcomes[..]) as u64
 }

@@ -1,4 +1,4 @@
-//! Who votes in the catalog's own log, and who is on the way out of the cluster.
+//! How a broker joins, who votes in the catalog's own log, and who is on the way out of the cluster.
 //!
 //! Invariant: a broker is retired only once nothing is placed on it. A retired broker that still
 //! runs cannot register again by itself, or a drain would never end.
@@ -8,16 +8,8 @@ use std::sync::Arc;
 
 use weir_types::BrokerId;
 
-use crate::apply::Accepted;
+use crate::command::Accepted;
 use crate::{BrokerInfo, Catalog, Rejection, placement};
-
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Roles {
-    pub voters: BTreeSet<BrokerId>,
-    pub draining: BTreeSet<BrokerId>,
-    /// Their addresses are kept, so that a drain can be undone even now.
-    pub retired: BTreeMap<BrokerId, BrokerInfo>,
-}
 
 impl Catalog {
     /// Who should vote in the catalog's own log; every other broker is a learner. Empty until a
@@ -110,5 +102,40 @@ impl Catalog {
         let mut candidates = (*self.brokers).clone();
         candidates.retain(|broker, _| among.is_empty() || among.contains(broker));
         Ok(candidates)
+    }
+}
+
+impl Catalog {
+    pub(crate) fn register(
+        &mut self,
+        broker: BrokerId,
+        info: BrokerInfo,
+    ) -> Result<Accepted, Rejection> {
+        if self.is_retired(broker) {
+            return Err(Rejection::Retired(broker));
+        }
+        if info.knows < self.cluster_version {
+            let (knows, needed) = (info.knows, self.cluster_version);
+            return Err(Rejection::BrokerTooOld { broker, knows, needed });
+        }
+        if self.brokers.get(&broker) == Some(&info) {
+            return Ok(Accepted::Unchanged);
+        }
+        Arc::make_mut(&mut self.brokers).insert(broker, info);
+        // Once the shards are placed it is the planner that chooses, since it knows who is up.
+        if self.shards.is_empty() {
+            Arc::make_mut(&mut self.roles).voters = placement::voters(&self.brokers);
+            if self.brokers.len() >= self.founding.brokers.into() {
+                self.place_first_shards();
+            }
+        }
+        Ok(Accepted::DONE)
+    }
+
+    pub(crate) fn check_registered(&self, brokers: &BTreeSet<BrokerId>) -> Result<(), Rejection> {
+        match brokers.iter().find(|broker| !self.brokers.contains_key(broker)) {
+            Some(&other) => Err(Rejection::UnknownBroker(other)),
+            None => Ok(()),
+        }
     }
 }

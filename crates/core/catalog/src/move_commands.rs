@@ -1,0 +1,148 @@
+//! Moves a partition to another shard. Its history stays where it is, in the bucket.
+//!
+//! | command | from | then |
+//! |---|---|---|
+//! | `Move` | the operator or the planner | once it is archived, the source freezes and seals |
+//! | `HandOver` | the source | once it is archived, the target opens at the sealed end, with the source's producers |
+//! | `Arrived` | the target | the catalog forgets those producers |
+//!
+//! Invariant (P3): `HandOver` is the one step at which the partition changes shards, and it is
+//! accepted only at exactly the sealed end. So the two shards never hand out the same offset, and a
+//! restore or a revival, which skips on from the sealed end, need not know how far a move had come.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use weir_types::{CatalogVersion, PartitionId, ShardId};
+
+use crate::backlog::Reveals;
+use crate::command::Accepted;
+use crate::{Catalog, Outcome, Rejection};
+use crate::{EpochShift, HandOver, MAX_MOVES, Move, MoveId, PlacementEpoch};
+
+/// A broker that has not yet heard of a hand-over goes on showing clients the source's epoch, and
+/// clients never go back to a lower one. This many elections would have to pass that broker by.
+const EPOCH_GAP: u64 = 1 << 10;
+
+impl Catalog {
+    pub fn moves(&self) -> &BTreeMap<PartitionId, Move> {
+        &self.moves
+    }
+
+    pub fn placement_epoch(&self, partition: PartitionId) -> Option<PlacementEpoch> {
+        self.topics.get(partition.topic)?.placement_epochs.get(partition.index as usize).copied()
+    }
+
+    pub(crate) fn begin_moves(
+        &mut self,
+        mut partitions: Vec<PartitionId>,
+        to: ShardId,
+        version: CatalogVersion,
+    ) -> Result<Accepted, Rejection> {
+        self.shards.get(&to).ok_or(Rejection::UnknownShard(to))?;
+        if !self.is_writable() {
+            return Err(Rejection::ReadOnly);
+        }
+        partitions.retain(|partition| self.moves.get(partition).is_none_or(|it| it.to != to));
+        let mut begun = BTreeMap::new();
+        for partition in partitions {
+            let from = self.shard_of(partition).ok_or(Rejection::UnknownPartition(partition))?;
+            if self.moves.contains_key(&partition) {
+                return Err(Rejection::AlreadyMoving(partition));
+            }
+            if from != to {
+                begun.insert(
+                    partition,
+                    Move { id: MoveId(version), from, to, producers: None, left: None },
+                );
+            }
+        }
+        if begun.is_empty() {
+            return Ok(Accepted::Unchanged);
+        }
+        if self.moves.len() + begun.len() > MAX_MOVES {
+            return Err(Rejection::TooManyMoves);
+        }
+        Arc::make_mut(&mut self.moves).append(&mut begun);
+        Ok(Accepted::Changed(Outcome::Done, Reveals::Moves))
+    }
+
+    pub(crate) fn cancel_move(
+        &mut self,
+        partition: PartitionId,
+        id: MoveId,
+        version: CatalogVersion,
+    ) -> Result<Accepted, Rejection> {
+        let from = self.leaving(partition, id)?.from;
+        Arc::make_mut(&mut self.moves).remove(&partition);
+        self.rebrief(from, version);
+        Ok(Accepted::DONE)
+    }
+
+    pub(crate) fn hand_over(
+        &mut self,
+        HandOver { partition, id, end, term, producers }: HandOver,
+        version: CatalogVersion,
+    ) -> Result<Accepted, Rejection> {
+        let &Move { from, to, .. } = self.leaving(partition, id)?;
+        let before = self.placement_epoch(partition).ok_or(Rejection::NotLeaving(partition))?;
+        if end != self.sealed_end_past_holes(partition) {
+            return Err(Rejection::NotLeaving(partition));
+        }
+
+        let first_epoch = before.shift.epoch(term) + EPOCH_GAP;
+        let first_term = self.progress(to).incarnation.first_term();
+        let shift = EpochShift(first_epoch.0.wrapping_sub(first_term.0).cast_signed());
+        let placement_epoch =
+            PlacementEpoch { moves: before.moves.saturating_add(1), from: end, shift };
+        Arc::make_mut(&mut self.topics).transfer(partition, to, placement_epoch);
+
+        let handed_over =
+            Move { id, from, to, producers: Some(producers), left: Some((version, before)) };
+        Arc::make_mut(&mut self.moves).insert(partition, handed_over);
+        Ok(Accepted::Changed(Outcome::Done, Reveals::Moves))
+    }
+
+    /// The shard and the placement epoch that assignments still give a partition whose hand-over is
+    /// not archived. Were the target told sooner, a catalog that lost the hand-over would give the
+    /// partition back to the source, without the records that the target had taken.
+    pub(crate) fn unarchived_hand_over(
+        &self,
+        partition: PartitionId,
+    ) -> Option<(ShardId, PlacementEpoch)> {
+        let moving = self.moves.get(&partition)?;
+        let (at, placement_epoch) = moving.left?;
+        (at > self.archive.through).then_some((moving.from, placement_epoch))
+    }
+
+    pub(crate) fn arrived(&mut self, partition: PartitionId, id: MoveId) -> Accepted {
+        if !self.moves.get(&partition).is_some_and(|it| it.id == id && it.producers.is_some()) {
+            return Accepted::Unchanged;
+        }
+        Arc::make_mut(&mut self.moves).remove(&partition);
+        Accepted::DONE
+    }
+
+    /// For partitions that are deleted, or whose log is lost.
+    pub(crate) fn forget_moves(&mut self, gone: impl Fn(&Self, PartitionId) -> bool) {
+        let mut moves = (*self.moves).clone();
+        moves.retain(|&partition, _| !gone(self, partition));
+        self.moves = Arc::new(moves);
+    }
+
+    /// Tells the shards that moves, or hand-overs, are archived. A source does not freeze before that,
+    /// so a bucket that is down stops no partition, and no epoch runs far ahead of the archive.
+    pub(crate) fn reveal_moves(&mut self, version: CatalogVersion) {
+        for moving in self.moves.clone().values() {
+            self.rebrief(moving.from, version);
+            if moving.producers.is_some() {
+                self.rebrief(moving.to, version);
+            }
+        }
+    }
+
+    fn leaving(&self, partition: PartitionId, id: MoveId) -> Result<&Move, Rejection> {
+        let leaving = self.moves.get(&partition).filter(|it| it.id == id && it.producers.is_none());
+        leaving.ok_or(Rejection::NotLeaving(partition))
+    }
+}

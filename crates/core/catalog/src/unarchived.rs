@@ -1,0 +1,39 @@
+//! What a revival needs in order to get back the changes that were not yet archived.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use weir_types::{CatalogVersion, Offset, ShardId, TopicId};
+
+use crate::{Topic, TopicSettings};
+
+/// Kept from a revival until every shard has logged an assignment of the revived catalog.
+#[derive(Clone, Debug)]
+pub(crate) struct Revival {
+    /// These differ if the catalog was revived again meanwhile.
+    pub earliest: CatalogVersion,
+    pub latest: CatalogVersion,
+    /// A lost command may have created this topic, or any later one.
+    pub first_lost: TopicId,
+    /// Those of them that are known to be deleted, and that a late shard must not bring back.
+    pub deleted: BTreeSet<TopicId>,
+}
+
+/// The topics that were created, grown or deleted (`None`) by commands that are not yet archived.
+pub type UnarchivedTopics = BTreeMap<TopicId, Option<TopicOutline>>;
+
+/// Enough to create a topic again, around the records that its shards hold.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TopicOutline {
+    pub(crate) name: String,
+    pub(crate) settings: TopicSettings,
+    /// Each partition's shard and first offset.
+    pub(crate) partitions: Vec<(ShardId, Offset)>,
+}
+
+impl TopicOutline {
+    pub(crate) fn of(topic: &Topic) -> Self {
+        let firsts = topic.numberings.iter().map(|numbering| numbering.first());
+        let partitions = topic.shards.iter().copied().zip(firsts).collect();
+        Self { name: topic.name.clone(), settings: topic.settings.clone(), partitions }
+    }
+}
