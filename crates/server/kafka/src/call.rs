@@ -3,7 +3,6 @@
 use std::cell::{Cell, RefCell};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use kafka_protocol::protocol::{Decodable, Encodable, StrBytes};
@@ -16,7 +15,7 @@ use weir_types::{PartitionId, ProducerId, ShardId};
 
 use crate::budget::Headroom;
 use crate::codes::{self, Code};
-use crate::fetch::{Redirects, Session};
+use crate::fetcher::{Redirects, Session};
 use crate::frame::Frame;
 use crate::names::NamedTopic;
 use crate::pass::Pass;
@@ -235,11 +234,6 @@ pub fn mismatched(reply: impl std::fmt::Debug) -> ! {
 
 pub fn text(text: impl Into<String>) -> StrBytes {
     StrBytes::from_string(text.into())
-}
-
-/// A negative time is none at all.
-pub fn millis(millis: i32) -> Duration {
-    Duration::from_millis(millis.try_into().unwrap_or(0))
 }
 
 /// Runs up to `at_once` of the items at a time, and returns their results in order.

@@ -5,6 +5,7 @@
 //! request has more than [`MAX_ELEMENTS`] in a list.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use kafka_protocol::protocol::Decodable;
@@ -248,4 +249,9 @@ impl ByteBuf for Guarded {
     fn try_get_bytes(&mut self, size: usize) -> Result<Bytes, NotEnoughBytesError> {
         (size <= self.body.len()).then(|| self.get_bytes(size)).ok_or(NotEnoughBytesError)
     }
+}
+
+/// A negative time is none at all.
+pub fn millis(millis: i32) -> Duration {
+    Duration::from_millis(millis.try_into().unwrap_or(0))
 }

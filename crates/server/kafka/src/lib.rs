@@ -8,10 +8,10 @@
 //!
 //! | subject | modules |
 //! |---|---|
-//! | one client's socket | `listener`, `connection`, `security`, `pass`, `closed` |
+//! | one client's socket | `listener`, `login`, `connection`, `security`, `pass`, `closed` |
 //! | bounds on memory | `budget`, `unsent` |
 //! | one request | `api`, `frame`, `codec`, `response`, `call`, `dispatch` |
-//! | records | `produce`, `producer_id`, `fetch`, `offsets` |
+//! | records | `produce`, `producer_id`, `fetcher`, `fetch`, `offsets` |
 //! | the other requests | `api_versions`, `metadata`, `groups`, `admin`, `unsupported` |
 //! | slow work | `routing`, `fairness` |
 //! | Kafka's words for Weir's | `names`, `leaders`, `codes` |
@@ -32,10 +32,12 @@ mod connection;
 mod dispatch;
 mod fairness;
 mod fetch;
+mod fetcher;
 mod frame;
 mod groups;
 mod leaders;
 mod listener;
+mod login;
 mod metadata;
 mod meters;
 mod names;
@@ -66,14 +68,15 @@ pub use fairness::Fairness;
 pub use fetch::{BytesByRack, ReaderRack};
 pub use groups::assignment::assigned_partitions;
 pub use listener::Listener;
+pub use login::log_in;
 pub use meters::{ClientTotals, MOST_TOPICS, Meters, TopicTotals};
 pub use quirks::hang_ups::HangUps;
 pub use routing::{Forwarded, Routes};
-pub use security::{Security, log_in};
+pub use security::Security;
 
 use budget::Budget;
 use connection::ReadBuffer;
-use fetch::Sessions;
+use fetcher::Sessions;
 use groups::pattern::RecentPatterns;
 use meters::ThreadMeters;
 use quirks::gaps::Gaps;

@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use weir_access::{Denied, Hello, Mechanism, Principal, Verifier};
 use weir_node::View;
 
-use super::Security;
+use crate::Security;
 use crate::api::Api;
 use crate::api_versions::api_versions;
 use crate::call::text;

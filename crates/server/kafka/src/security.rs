@@ -2,8 +2,6 @@
 //!
 //! Invariant: until it has a pass, a connection never reaches the code that serves requests.
 
-mod login;
-
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,8 +13,6 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use weir_access::{Denied, Gate, Mechanism, Operation, Resource, Verifier};
 use weir_catalog::Catalog;
-
-pub use login::log_in;
 
 use crate::Backend;
 use crate::call::Call;
@@ -55,7 +51,7 @@ impl Security {
             && Pass::new(identity, from).allows(catalog, Operation::Describe, Resource::Cluster)
     }
 
-    async fn check(&self, verifier: Verifier, password: Vec<u8>) -> Result<(), Denied> {
+    pub(crate) async fn check(&self, verifier: Verifier, password: Vec<u8>) -> Result<(), Denied> {
         // Those who wait do so here, where their deadline can end the wait. A job, once queued, stays.
         let turn = self.turns.clone().acquire_owned().await;
         let hashed = self.hashers.spawn_blocking(move || {

@@ -14,10 +14,10 @@ use kafka_protocol::messages::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Address, BrokerId, REQUEST_TIMEOUT, connect, unless_refused};
+use crate::bench::Bench;
 use crate::check::Offset;
+use crate::client::{Address, BrokerId, REQUEST_TIMEOUT, connect, unless_refused};
 use crate::layout::Partition;
-use crate::run::Bench;
 
 pub const LATEST: i64 = -1;
 pub const EARLIEST: i64 = -2;

@@ -1,15 +1,12 @@
 //! The command line of `weir bench`.
 
-use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anstream::{print, println};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 
 use crate::client::security::SecurityArgs;
 use crate::part::Part;
-use crate::report::{Outcome, Report};
 use crate::workload::Workload;
 
 const EXAMPLES: &str = "\
@@ -97,45 +94,8 @@ pub struct Args {
     pub plot: Option<PathBuf>,
 }
 
-/// Fails if an answer was wrong, or if an acknowledged record could not be read back.
-pub fn run(args: Args) -> Result<()> {
-    let outcome = if args.workload == "merge" {
-        merge(&args.files)?
-    } else {
-        ensure!(args.files.is_empty(), "give one workload; only `merge` takes files");
-        args.security.install()?;
-        crate::run::run(&args, args.load_workload()?)?
-    };
-    if let Some(path) = &args.save {
-        let saved = fs::write(path, serde_json::to_vec(&outcome)?);
-        saved.with_context(|| format!("writing {}", path.display()))?;
-    }
-    let report = Report::new(&outcome);
-    match args.json {
-        true => println!("{}", serde_json::to_string(&report)?),
-        false => print!("{report}"),
-    }
-    if let Some(path) = &args.plot {
-        fs::write(path, report.plot()).with_context(|| format!("writing {}", path.display()))?;
-    }
-    report.check.as_result()
-}
-
-fn merge(files: &[PathBuf]) -> Result<Outcome> {
-    let mut parts = files.iter().map(|path| {
-        let hint = || format!("reading {}, which should come from --save", path.display());
-        serde_json::from_slice(&fs::read(path).with_context(hint)?).with_context(hint)
-    });
-    let mut whole: Outcome = parts.next().context("name the files that the parts saved")??;
-    for part in parts {
-        whole.merge(part?)?;
-    }
-    ensure!(whole.is_whole(), "some parts are missing; give the file of every one");
-    Ok(whole)
-}
-
 impl Args {
-    fn load_workload(&self) -> Result<Workload> {
+    pub(crate) fn load_workload(&self) -> Result<Workload> {
         ensure!(self.scale > 0.0 && self.scale.is_finite(), "set --scale above 0");
         let mut workload = Workload::load(&self.workload, &self.set)?;
         workload.producers.values_mut().for_each(|class| class.records_per_s *= self.scale);

@@ -4,8 +4,9 @@ use std::io;
 
 use crate::clock::Time;
 use crate::compression::Compression;
+use crate::data::KEY_BYTES;
 use crate::primitives::{Input, put_frame, put_zigzag, zigzag_bytes};
-use crate::record::{KEY_BYTES, Payloads, Stamp};
+use crate::record::{Payloads, Stamp};
 
 pub const HEADER_BYTES: u32 = 61;
 /// About what a record takes beyond its key and value.

@@ -1,19 +1,19 @@
 //! What every thread of a run shares, and how each hands in what it counted and saw.
 
-use std::sync::{Mutex, MutexGuard, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 
 use crate::check::{BlockSize, Evidence, Offset, Reading, Violation};
 use crate::client::{Address, Leaders};
 use crate::layout::{Group, GroupNo, Layout, Partition};
+use crate::outcome::Outcome;
 use crate::record::Payloads;
-use crate::report::Outcome;
 use crate::tally::Tally;
 use crate::workload::Workload;
 
 pub struct Bench {
     pub workload: Workload,
     pub layout: Layout,
-    pub leaders: Leaders,
+    pub leaders: Arc<Leaders>,
     pub payloads: Payloads,
     pub block: BlockSize,
     /// Holds at most a second's tallies, one from each thread.
@@ -28,7 +28,7 @@ impl Bench {
         Bench {
             workload: workload.clone(),
             layout: Layout::new(workload, run_id),
-            leaders: Leaders::new(bootstrap),
+            leaders: Arc::new(Leaders::new(bootstrap)),
             payloads: Payloads::new(run_id, workload.data, workload.random_share),
             block: outcome.block_size(),
             tallies,

@@ -8,8 +8,6 @@
 //! Invariant: every field but the time is drawn evenly over its whole range, afresh for each record.
 //! So events compress by their shape alone, and never because they repeat.
 
-use crate::record::mix;
-
 /// The mean length. Events are a few bytes longer or shorter, and rates count each as this.
 pub const MEAN_BYTES: usize = 148;
 
@@ -90,6 +88,13 @@ impl Event {
         self.length += bytes;
         &mut self.text[self.length - bytes..self.length]
     }
+}
+
+/// Scatters the bits of a number by folding a 128-bit product.
+pub fn mix(bits: u64) -> u64 {
+    let product =
+        u128::from(bits ^ 0x243f_6a88_85a3_08d3) * u128::from(bits ^ 0xb7e1_5162_8aed_2a6b);
+    (product >> 64) as u64 ^ product as u64
 }
 
 #[cfg(test)]

@@ -10,31 +10,36 @@
 //!
 //! | subject | modules |
 //! |---|---|
-//! | what to run | `args`, `workload`, `layout`, `part`, `topic_names` |
-//! | running it | `run`, `produce`, `consume`, `client`, `clock` |
-//! | the bytes | `record`, `event`, `batch` |
-//! | what came of it | `check`, `tally`, `observe`, `report` |
+//! | what to run | `args`, `workload`, `layout`, `part` |
+//! | running it | `command`, `run`, `bench`, `produce`, `consume`, `admin`, `client`, `clock` |
+//! | the bytes | `data`, `record`, `event`, `batch` |
+//! | what came of it | `check`, `tally`, `observe`, `outcome`, `report` |
 //! | the floor to measure against | [`null_broker`] |
 
+mod admin;
 mod args;
 mod batch;
+mod bench;
 mod check;
 mod client;
 mod clock;
+mod command;
 mod consume;
+mod data;
 mod event;
 mod layout;
 pub mod null_broker;
 mod observe;
+mod outcome;
 mod part;
 mod produce;
 mod record;
 mod report;
 mod run;
 mod tally;
-mod topic_names;
 mod workload;
 
 use weir_client::{compression, primitives};
 
-pub use args::{Args, run};
+pub use args::Args;
+pub use command::run;

@@ -6,29 +6,13 @@
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use serde::{Deserialize, Serialize};
-
 use crate::clock::Time;
-use crate::event::{self, Event};
+use crate::data::{Data, EVENT_RECORD_BYTES, KEY_BYTES, STAMP_BYTES};
+use crate::event::{Event, mix};
 use crate::layout::{Partition, ProducerNo};
-
-pub const KEY_BYTES: usize = 8;
-pub const STAMP_BYTES: usize = KEY_BYTES + 8;
-/// The mean size of a record that holds an event.
-pub const EVENT_RECORD_BYTES: u32 = (STAMP_BYTES + event::MEAN_BYTES) as u32;
 
 /// What fills the share of a value that is not random.
 const REPEATED: u64 = u64::from_le_bytes(*b"parcel, ");
-
-/// What follows the stamp.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Data {
-    #[default]
-    Random,
-    /// One [`Event`] a record.
-    Events,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Stamp {
@@ -125,11 +109,4 @@ impl Payloads {
             mix(seed.wrapping_add(word.wrapping_mul(0x9e37_79b9_7f4a_7c15)))
         }
     }
-}
-
-/// Scatters the bits of a number by folding a 128-bit product.
-pub fn mix(bits: u64) -> u64 {
-    let product =
-        u128::from(bits ^ 0x243f_6a88_85a3_08d3) * u128::from(bits ^ 0xb7e1_5162_8aed_2a6b);
-    (product >> 64) as u64 ^ product as u64
 }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::compression::Compression;
-use crate::record::{self, Data};
+use crate::data::{Data, EVENT_RECORD_BYTES, STAMP_BYTES};
 
 const BUILT_IN: [(&str, &str); 4] = [
     ("peak", include_str!("../../../../workloads/peak.toml")),
@@ -186,7 +186,7 @@ impl Workload {
             table.try_into().with_context(|| format!("in workload {name}"))?;
         if workload.data == Data::Events {
             let classes = workload.producers.values_mut();
-            classes.for_each(|class| class.record_bytes = record::EVENT_RECORD_BYTES);
+            classes.for_each(|class| class.record_bytes = EVENT_RECORD_BYTES);
         }
         workload.validate().with_context(|| format!("in workload {name}"))?;
         Ok(workload)
@@ -215,9 +215,9 @@ impl Workload {
                 "set count, records_per_s and partitions_each of producers.{name} above 0"
             );
             ensure!(
-                class.record_bytes as usize >= record::STAMP_BYTES,
+                class.record_bytes as usize >= STAMP_BYTES,
                 "set producers.{name}.record_bytes to {} or more: each record carries a stamp",
-                record::STAMP_BYTES
+                STAMP_BYTES
             );
         }
         for (name, class) in &self.consumers {

@@ -18,7 +18,8 @@ use weir_catalog::{Command, Outcome};
 use weir_node::{BrokerReport, Refusal};
 use weir_types::format::encode;
 
-use crate::call::{Call, millis, side_by_side, text};
+use crate::call::{Call, side_by_side, text};
+use crate::codec::millis;
 use crate::codes::{self, Code};
 use crate::{Backend, Security};
 

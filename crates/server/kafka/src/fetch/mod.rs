@@ -7,50 +7,28 @@
 mod cold;
 mod min_bytes;
 mod racks;
-mod request;
 mod response;
-mod session;
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use tokio::time::{Instant, sleep_until};
 use weir_access::{Operation, Resource};
 use weir_catalog::Topic;
 use weir_node::{Fetch, FetchPartition, Fetched, Records, Refusal, Slices, View};
-use weir_types::{BrokerId, Offset, empty_batch_before};
+use weir_types::Offset;
 
-pub use racks::{BytesByRack, ReaderRack, Redirects};
-pub use session::{Session, Sessions};
+pub use racks::{BytesByRack, ReaderRack};
 
 use crate::call::Call;
 use crate::codes::{self, Code};
+use crate::fetcher::{FetchRequest, Part, Served, TopicKey, Wanted};
 use crate::names::locate_at;
 use crate::response::Response;
 use crate::{Backend, Closed};
-use request::{FetchRequest, TopicKey, Wanted};
 
 /// No client waits this long by default. A fetch that does holds memory for as long.
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
-
-/// One partition of a fetch, and what will be said of it.
-struct Part {
-    topic: TopicKey,
-    wanted: Wanted,
-    outcome: Result<Served, Code>,
-    /// The replica that the client should ask instead.
-    preferred: Option<BrokerId>,
-}
-
-struct Served {
-    asked: FetchPartition,
-    start: Offset,
-    end: Offset,
-    records: Slices,
-    /// The records are in the bucket, and have not been read from there.
-    is_cold: bool,
-}
 
 pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let mut request = FetchRequest::decode(&call.frame).map_err(|_| call.malformed())?;
@@ -228,39 +206,4 @@ fn take_warm<B: Backend>(
         }
     }
     assert_eq!(answers.len(), 0, "one partition for each answer");
-}
-
-impl Part {
-    /// Gives a consumer that is in a hole an empty batch that ends where the hole does. With no
-    /// record after the hole yet, it would stay there: 2³² behind by any tool's count.
-    fn lead_out_of_a_hole(&mut self) {
-        let Ok(served) = &mut self.outcome else { return };
-        let hole_end = served.asked.offset;
-        let is_in_a_hole = hole_end.0 != self.wanted.offset as u64;
-        if is_in_a_hole && served.end == hole_end && self.preferred.is_none() {
-            served.records = [empty_batch_before(hole_end)].into();
-        }
-    }
-
-    fn needs_action(&self) -> bool {
-        self.outcome.is_err() || self.preferred.is_some()
-    }
-
-    fn is_cold(&self) -> bool {
-        self.outcome.as_ref().is_ok_and(|served| served.is_cold)
-    }
-
-    fn records(&self) -> &[Bytes] {
-        self.outcome.as_ref().map_or(&[], |served| &served.records)
-    }
-
-    fn record_bytes(&self) -> usize {
-        self.outcome.as_ref().map_or(0, Served::record_bytes)
-    }
-}
-
-impl Served {
-    fn record_bytes(&self) -> usize {
-        self.records.iter().map(Bytes::len).sum()
-    }
 }

@@ -8,23 +8,17 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep_until};
 use weir_node::{Lookup, View};
-use weir_types::{BrokerId, ClusterVersion, Offset, PartitionId, ShardId};
+use weir_types::{BrokerId, ClusterVersion, PartitionId, ShardId};
 
 use super::Part;
 use crate::Backend;
 use crate::call::Call;
-use crate::codec::MAX_ELEMENTS;
 use crate::codes::Code;
 use crate::leaders::listed_replicas;
 use crate::names::locate_at;
 
-/// A round trip to a follower that refuses costs a reader up to 2.5 s, so it loses a fifth at most.
-const STAYS_FOR: Duration = Duration::from_secs(10);
-/// A reader that is away for longer has met no refusal, or none worth remembering.
-const REMEMBERED_FOR: Duration = Duration::from_secs(60);
 /// franz-go goes wherever it is sent without a pause, and would spin while no replica has a leader.
 const PAUSE_WITHOUT_A_LEADER: Duration = Duration::from_millis(100);
 
@@ -61,43 +55,6 @@ impl BytesByRack {
     }
 }
 
-/// The partitions for which one connection was lately sent to a follower.
-#[derive(Default)]
-pub struct Redirects(FxHashMap<PartitionId, Redirect>);
-
-#[derive(Clone, Copy)]
-enum Redirect {
-    Sent { offset: Offset, at: Instant },
-    Returned { at: Instant },
-}
-
-impl Redirect {
-    fn is_current(self, now: Instant) -> bool {
-        match self {
-            Self::Sent { at, .. } => now - at < REMEMBERED_FOR,
-            Self::Returned { at } => now - at < STAYS_FOR,
-        }
-    }
-}
-
-impl Redirects {
-    fn should_stay(&mut self, now: Instant, partition: PartitionId, asked: Offset) -> bool {
-        let Some(last) = self.0.get_mut(&partition).filter(|it| it.is_current(now)) else {
-            return false;
-        };
-        if matches!(*last, Redirect::Sent { offset, .. } if offset == asked) {
-            *last = Redirect::Returned { at: now };
-        }
-        matches!(last, Redirect::Returned { .. })
-    }
-
-    fn note(&mut self, now: Instant, partition: PartitionId, offset: Offset) {
-        if self.0.len() < MAX_ELEMENTS {
-            self.0.insert(partition, Redirect::Sent { offset, at: now });
-        }
-    }
-}
-
 /// Names a follower in `rack` for each part that this broker leads, if there is one.
 ///
 /// Such an answer has no records, but it has bounds, so the leader is confirmed first (P6). An offset
@@ -124,7 +81,7 @@ pub(super) async fn send_to_followers<B: Backend>(
     let lookups = leaving.iter().map(|(served, ..)| (served.asked.partition, Lookup::Bounds));
     let bounds = call.ask_lookup(lookups.collect()).await;
     let redirects = &mut *call.client.redirects.borrow_mut();
-    redirects.0.retain(|_, redirect| redirect.is_current(now));
+    redirects.forget_old(now);
     for ((served, preferred, follower), found) in leaving.into_iter().zip(bounds) {
         let Ok(found) = found else { continue };
         if (found.start..=found.end).contains(&served.asked.offset) {

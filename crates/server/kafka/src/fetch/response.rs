@@ -5,12 +5,12 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::Part;
-use super::request::TopicKey;
 use crate::Backend;
 use crate::api::Api;
 use crate::call::Call;
 use crate::codec::{Writer, put_size};
 use crate::codes::Code;
+use crate::fetcher::TopicKey;
 use crate::frame::Frame;
 use crate::leaders::{Hints, end_partition};
 use crate::meters::{FetchSource, Tally};

@@ -7,7 +7,7 @@ use uuid::Uuid;
 use weir_catalog::Topic;
 use weir_node::View;
 
-use crate::call::millis;
+use crate::codec::millis;
 use crate::codec::{Malformed, Reader};
 use crate::frame::Frame;
 use crate::names::topic_by_uuid;

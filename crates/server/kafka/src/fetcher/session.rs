@@ -51,7 +51,7 @@ impl Sessions {
     }
 
     /// Opens, continues or ends the connection's session, and lists every partition to fetch.
-    pub(super) fn expand(
+    pub fn expand(
         &self,
         current: &mut Option<Session>,
         request: FetchRequest,
@@ -136,7 +136,7 @@ impl Session {
     }
 
     /// Leaves the parts that tell the client something, and decides who goes first next time.
-    pub(super) fn omit_unchanged(&mut self, parts: &mut Vec<Part>) {
+    pub fn omit_unchanged(&mut self, parts: &mut Vec<Part>) {
         let mut in_turn = (self.first..self.followed.len()).chain(0..self.first);
         // The client cannot rotate a list that it does not send. So the first partition that was
         // crowded out leads the next round, where it is sure to get at least one batch.

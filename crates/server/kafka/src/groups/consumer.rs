@@ -16,7 +16,8 @@ use weir_types::{PartitionId, TopicId};
 use super::membership::{client_host, given};
 use super::{make_room, pattern};
 use crate::Backend;
-use crate::call::{Call, millis, mismatched, text};
+use crate::call::{Call, mismatched, text};
+use crate::codec::millis;
 use crate::codes::{self, Code};
 use crate::names::{topic_id, topic_uuid};
 

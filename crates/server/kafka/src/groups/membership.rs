@@ -13,7 +13,8 @@ use weir_group::{
 };
 
 use super::{ask, ask_each, authorize};
-use crate::call::{Call, millis, mismatched, text};
+use crate::call::{Call, mismatched, text};
+use crate::codec::millis;
 use crate::{Backend, codes};
 
 pub async fn join<B: Backend>(call: &Call<'_, B>, request: JoinGroupRequest) -> JoinGroupResponse {

@@ -9,8 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::{Offset, Violation, Wrong};
+use crate::event::mix;
 use crate::layout::{GroupNo, Partition};
-use crate::record::{Stamp, mix};
+use crate::record::Stamp;
 
 /// Past this many, a run has failed just as surely.
 const MAX_VIOLATIONS: usize = 100;

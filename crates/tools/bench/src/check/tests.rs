@@ -4,8 +4,9 @@ use super::*;
 use crate::batch::{Idempotence, Writer};
 use crate::clock::Time;
 use crate::compression::Compression;
+use crate::data::{Data, EVENT_RECORD_BYTES};
 use crate::layout::{GroupNo, ProducerNo};
-use crate::record::{Data, EVENT_RECORD_BYTES, Payloads, Stamp};
+use crate::record::{Payloads, Stamp};
 
 const GROUP: GroupNo = GroupNo(0);
 const PARTITION: Partition = Partition(3);

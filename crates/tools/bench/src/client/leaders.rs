@@ -14,9 +14,8 @@ use tokio::time::{sleep, timeout};
 
 use super::{Address, Connection, connect};
 use crate::layout::Partition;
+use crate::layout::TopicNames;
 use crate::primitives::Input;
-use crate::run::Bench;
-use crate::topic_names::TopicNames;
 
 const REFRESH_GAP: Duration = Duration::from_millis(40);
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -156,24 +155,24 @@ impl Leaders {
 
     /// Answers doubts for ever, asking the brokers in turn. It does not wait for one before it
     /// asks the next, because the broker in doubt may be the one that is paused.
-    pub async fn keep_fresh(bench: Arc<Bench>) {
+    pub async fn keep_fresh(self: Arc<Self>, topics: Arc<TopicNames>) {
         let mut connections = BTreeMap::<Address, Arc<Mutex<Option<Connection>>>>::new();
         for turn in 0.. {
-            bench.leaders.doubted.notified().await;
-            let brokers = bench.leaders.brokers();
+            self.doubted.notified().await;
+            let brokers = self.brokers();
             let idle = brokers.iter().cycle().skip(turn % brokers.len()).take(brokers.len());
             let idle = idle.cloned().find_map(|address| {
                 let slot = connections.entry(address.clone()).or_default().clone();
                 Some((address, slot.try_lock_owned().ok()?))
             });
             if let Some((address, mut slot)) = idle {
-                let bench = bench.clone();
+                let (leaders, topics) = (self.clone(), topics.clone());
                 tokio::spawn(timeout(REFRESH_TIMEOUT, async move {
                     let mut connection = match slot.take() {
                         Some(connection) => connection,
                         None => connect(&address).await?,
                     };
-                    bench.leaders.refresh(&mut connection, &bench.layout.topics).await?;
+                    leaders.refresh(&mut connection, &topics).await?;
                     *slot = Some(connection);
                     anyhow::Ok(())
                 }));

@@ -1,6 +1,5 @@
-//! The ordinary half of a Kafka client: logins, who leads what, and admin requests.
+//! The ordinary half of a Kafka client: logins, and who leads what.
 
-pub mod admin;
 mod leaders;
 pub mod security;
 

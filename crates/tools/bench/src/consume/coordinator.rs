@@ -26,10 +26,10 @@ use kafka_protocol::protocol::{Decodable, Encodable, Request, StrBytes};
 use rand::seq::IndexedRandom;
 use tokio::time::timeout;
 
+use crate::bench::Bench;
 use crate::check::Offset;
 use crate::client::{Connection, REQUEST_TIMEOUT, connect, unless_refused};
 use crate::layout::{Group, GroupNo, Partition};
-use crate::run::Bench;
 
 const SESSION_TIMEOUT: Duration = Duration::from_secs(45);
 const REBALANCE_TIMEOUT: Duration = Duration::from_secs(300);

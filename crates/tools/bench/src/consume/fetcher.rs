@@ -20,9 +20,10 @@ use super::Reader;
 use super::cursor::{Cursor, Pace};
 use super::request::{Answer, Position, Request};
 use super::sources::Sources;
+use crate::admin;
 use crate::check::{Offset, Wrong};
 use crate::client::{
-    BACK_OFF, BrokerId, Connection, OVERDUE, REQUEST_TIMEOUT, admin, connect, unless_refused,
+    BACK_OFF, BrokerId, Connection, OVERDUE, REQUEST_TIMEOUT, connect, unless_refused,
 };
 use crate::clock::Time;
 use crate::layout::{GroupNo, Partition};

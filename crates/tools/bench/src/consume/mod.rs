@@ -17,15 +17,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use member::Member;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, LocalSet};
 
+use crate::bench::Bench;
 use crate::check::{Evidence, Offset};
 use crate::clock::Schedule;
 use crate::layout::{GroupNo, Partition};
-use crate::run::Bench;
 use crate::tally::Tally;
-use member::Member;
 
 /// What the run has told its readers so far.
 #[derive(Default)]

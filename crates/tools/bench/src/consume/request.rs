@@ -4,8 +4,8 @@
 use crate::check::Offset;
 use crate::client::{BrokerId, Leader};
 use crate::layout::Partition;
+use crate::layout::TopicNames;
 use crate::primitives::{Encoding, Input};
-use crate::topic_names::TopicNames;
 use crate::workload::Consumers;
 
 const NONE: i32 = -1;

@@ -3,6 +3,8 @@
 //! Invariant: the layout depends only on the workload and the run's id, so every part of a run
 //! that is spread over processes computes the same one.
 
+mod topic_names;
+
 use std::collections::BinaryHeap;
 use std::sync::Arc;
 
@@ -11,7 +13,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
-use crate::topic_names::TopicNames;
+pub use self::topic_names::TopicNames;
 use crate::workload::{Consumers, Producers, Workload};
 
 /// A partition, numbered across all the topics of a run, one topic after another.

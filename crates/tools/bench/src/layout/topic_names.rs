@@ -6,6 +6,7 @@ use crate::layout::Partition;
 use crate::primitives::{Encoding, Input};
 
 /// Translates between `Partition`s and Kafka's topic names and indexes.
+#[derive(Clone)]
 pub struct TopicNames {
     prefix: String,
     names: Vec<String>,

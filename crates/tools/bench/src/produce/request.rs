@@ -4,8 +4,8 @@ use kafka_protocol::messages::ApiKey;
 
 use crate::client::{CLIENT_ID, Leader, REQUEST_TIMEOUT};
 use crate::layout::Partition;
+use crate::layout::TopicNames;
 use crate::primitives::{Encoding, Input, put_frame};
-use crate::topic_names::TopicNames;
 
 const ACKS_ALL: i16 = -1;
 const CURRENT_LEADER_TAG: u64 = 0;

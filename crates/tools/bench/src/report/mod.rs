@@ -4,7 +4,6 @@
 
 mod finding;
 mod monitor;
-mod outcome;
 mod plot;
 mod summary;
 
@@ -12,13 +11,12 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+use crate::outcome::{Outcome, Second};
 pub use finding::Check;
 use finding::Finding;
 pub use monitor::Monitor;
-pub use outcome::Outcome;
-use outcome::Second;
 
-use crate::record::Data;
+use crate::data::Data;
 use crate::tally::Percentiles;
 
 const MB: f64 = 1e6;

@@ -8,10 +8,10 @@ use std::time::Duration;
 use anstream::eprintln;
 use tokio::sync::watch;
 
-use super::outcome::{Outcome, Second};
+use crate::bench::Bench;
 use crate::clock::{Schedule, Time};
 use crate::observe::{Observer, Sample};
-use crate::run::Bench;
+use crate::outcome::{Outcome, Second};
 use crate::tally::{Percentiles, Tally};
 
 /// How long after a second's end the threads have to hand it in. A later tally joins the next.

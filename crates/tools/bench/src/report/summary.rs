@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
 use super::{Brokers, Finding, Generator, Replay, Report, Sealing};
-use crate::record::Data;
+use crate::data::Data;
 use crate::tally::Percentiles;
 
 const VIOLATIONS_SHOWN: usize = 10;

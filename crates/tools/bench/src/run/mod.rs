@@ -4,7 +4,6 @@
 //! Readers stop only when they have reached the ends that the cluster named after the last
 //! acknowledgement, or time is up.
 
-mod bench;
 mod readers;
 mod senders;
 mod sizing;
@@ -16,23 +15,24 @@ use std::time::Duration;
 
 use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
+use readers::Readers;
+use senders::Senders;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{sleep, timeout};
 
-pub use bench::Bench;
-use readers::Readers;
-use senders::Senders;
-
+use crate::admin;
 use crate::args::Args;
+use crate::bench::Bench;
 use crate::check::Offset;
-use crate::client::{Address, Leaders, admin};
+use crate::client::Address;
 use crate::clock::{Schedule, Time};
 use crate::consume::Progress;
 use crate::layout::Partition;
 use crate::observe::{ClusterFile, Observer};
+use crate::outcome::Outcome;
 use crate::part::Part;
-use crate::report::{Check, Monitor, Outcome};
+use crate::report::{Check, Monitor};
 use crate::workload::Workload;
 
 const GROUPS_TIMEOUT: Duration = Duration::from_secs(180);
@@ -70,7 +70,7 @@ impl Run<'_> {
         let bench = &self.bench;
         let produce_version = admin::discover(bench).await?;
         sizing::allow_connections(bench, self.part)?;
-        tokio::spawn(Leaders::keep_fresh(bench.clone()));
+        tokio::spawn(bench.leaders.clone().keep_fresh(Arc::new(bench.layout.topics.clone())));
         eprintln!("run {}: creating {} partitions", outcome.run_id, bench.layout.shares.len());
         self.create_topics().await?;
         let ids = self.producer_ids().await?;

@@ -4,7 +4,7 @@
 
 use anyhow::{Result, ensure};
 
-use super::Bench;
+use crate::bench::Bench;
 use crate::layout::Group;
 use crate::part::Part;
 

@@ -21,13 +21,13 @@ use super::request::Codec;
 use super::routes::{Route, RouteNo, Routes};
 use super::stream::Batching;
 use crate::batch::{HEADER_BYTES, RECORD_OVERHEAD_BYTES};
+use crate::bench::Bench;
 use crate::check::Acked;
 use crate::client::{OVERDUE, REQUEST_TIMEOUT};
 use crate::clock::{Schedule, Time};
 use crate::compression::Compression;
 use crate::layout::{self, Partition, ProducerNo};
 use crate::record::Stamp;
-use crate::run::Bench;
 use crate::tally::Tally;
 use crate::workload::Producers;
 
