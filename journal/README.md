@@ -67,6 +67,7 @@ options were measured and which only reasoned about. Entries tell what was true 
 
 - [The wire](wire.md): what pipelines, what is written by hand, and who pays for memory.
 - [Reading from followers](reading-from-followers.md): a read index in one round trip, a tail only for what is read, and how four clients leave a follower.
+- [Where a follower's readers lose their time](where-a-followers-readers-lose-time.md): verdicts, the wait before asking the leader, two cures that gained nothing, and the targets.
 - [Readers that come to a cold follower](readers-that-come-to-a-cold-follower.md): why a zone fell 6 s behind, and serving new readers from the recent entries.
 - [Groups](groups.md): what goes through the log.
 - [Commits beyond the end](commits-beyond-the-end.md): asking another shard's leader, cheaply, and never refusing a true offset.

@@ -124,6 +124,7 @@ All 19 verdicts named one broker, most for slow writes. No fault was injected, s
 
 **Some readers fell 6 s behind**, in the two runs whose p99 is over a second. Only that broker's zone suffered, and both stalls came about when a 10 s verdict ended and readers could return to it.
 The cause was not found. A likely one is that the follower was reading its partitions back from a slow disk, and did not send their readers away meanwhile.
+That [proved right](readers-that-come-to-a-cold-follower.md), and [the targets were measured again](where-a-followers-readers-lose-time.md).
 
 Overlapping requests showed no gain. End to end exceeded the ack by 17 ms at p50, against 10 from leaders. The round trip was twice as long, though, and no run compared the two designs.
 
