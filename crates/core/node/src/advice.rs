@@ -12,6 +12,7 @@ use weir_log::Standing;
 use weir_raft::Remains;
 use weir_types::{BrokerId, CatalogVersion, LogId};
 
+use crate::Holding;
 use crate::View;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,14 +30,6 @@ pub enum Remedy {
     Vouch(Vec<BrokerId>),
     /// It loses what neither the best survivor nor the bucket has.
     Revive { from: Option<BrokerId> },
-}
-
-/// What one broker holds of one log.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Holding {
-    pub remains: Remains,
-    /// Of the records that it knows to be committed.
-    pub unsealed_bytes: u64,
 }
 
 impl View {

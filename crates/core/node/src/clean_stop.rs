@@ -9,61 +9,17 @@
 
 use std::time::Duration;
 
-use weir_catalog::Catalog;
 use weir_index::BucketError;
 use weir_log::CleanStop;
-use weir_types::{BootId, BrokerId, ClusterId, Moment};
+use weir_types::{BootId, Moment};
 
+use crate::Proofs;
 use crate::interface::job::BucketJob;
 use crate::output::Output;
-use crate::{BucketStanding, View};
 
 /// A rejoin holds back this long for the first attempt at a claim.
 pub(crate) const CLAIM_EXPECTED_WITHIN: Duration = Duration::from_secs(2);
 const CLAIM_AGAIN_AFTER: Duration = Duration::from_millis(500);
-
-/// Where one broker's proofs and claims are.
-#[derive(Clone)]
-pub struct Proofs {
-    pub prefix: String,
-    /// The bucket is known to be the cluster's, so old keys may be deleted from it.
-    pub may_delete: bool,
-}
-
-/// Why a broker that is stopping does not try to leave a proof.
-#[derive(Debug, thiserror::Error)]
-pub enum NoProof {
-    #[error("it has not joined a cluster yet")]
-    NoCluster,
-    #[error("another disk or process has its id")]
-    Superseded,
-    #[error("the next start can still claim that of the stop before")]
-    Unclaimed,
-    #[error("its bucket is not the cluster's")]
-    WrongBucket,
-}
-
-impl Proofs {
-    /// `None` for a broker that belongs to no cluster yet.
-    pub(crate) fn of(catalog: &Catalog, broker: BrokerId) -> Option<Self> {
-        let (cluster, generation) = (catalog.cluster(), catalog.generation());
-        let prefix = format!("stops/{:016x}-{generation}/{broker}/", cluster.0);
-        (cluster != ClusterId(0)).then_some(Self { prefix, may_delete: false })
-    }
-
-    /// For a broker that is stopping. A new proof voids the one before, so there is none while this
-    /// disk still needs that, or the one that has taken its place may.
-    pub fn for_stop(view: &View, broker: BrokerId) -> Result<Self, NoProof> {
-        let standing = view.brokers.get(&broker).ok_or(NoProof::NoCluster)?.bucket.standing;
-        let proofs = Self::of(&view.catalog, broker).ok_or(NoProof::NoCluster)?;
-        match standing {
-            _ if view.superseded => Err(NoProof::Superseded),
-            _ if view.awaits_clean_stop => Err(NoProof::Unclaimed),
-            BucketStanding::Wrong => Err(NoProof::WrongBucket),
-            _ => Ok(Self { may_delete: standing == BucketStanding::Confirmed, ..proofs }),
-        }
-    }
-}
 
 /// The claim of the proof that the disk names. The replicas rejoin meanwhile, so a start does not
 /// depend on the bucket.

@@ -7,31 +7,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_catalog::Catalog;
-use weir_health::{Condition, Detector, Quarantines, Suspects, Symptom, TICK, limping_among};
-use weir_raft::Replica;
+use weir_health::{Detector, Quarantines, Suspects, Symptom, TICK, limping_among};
 use weir_types::{BrokerId, ClusterVersion, LogId, Moment};
 
+use crate::Health;
 use crate::interface::message::Body;
+use crate::interface::traffic::Strain;
 use crate::output::Output;
 use crate::peer_table::PeerTable;
-use crate::shard::leader::traffic::Strain;
 use crate::{NodeConfig, PlanRules};
 
 /// When a broker whose link limps hangs up on its clients, after it last led a shard. By the first, the others
 /// know its successor and it has answered what it could. The second is for those that came straight back.
 const HANG_UP_AFTER: [Duration; 2] = [Duration::from_millis(250), Duration::from_millis(1000)];
-
-/// The verdicts, as the rest of the broker reads them.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Health {
-    /// The brokers that limp, or have and are still in quarantine.
-    pub unfit: BTreeMap<BrokerId, Condition>,
-    /// The voters that a majority of each log suspects. Only these lose a lead that they have.
-    limping: BTreeMap<LogId, BTreeSet<BrokerId>>,
-    /// Each time that this rises, the broker resets its clients' connections. A request that is
-    /// stuck on a bad link gets no answer, so nothing else would make a client look for the new leader.
-    pub hang_ups: u64,
-}
 
 pub(crate) struct HealthMonitor {
     pub detector: Detector,
@@ -43,30 +31,6 @@ pub(crate) struct HealthMonitor {
     tick_at: Moment,
     /// When this broker last led a shard, and how often it has hung up since.
     led: Option<(Moment, usize)>,
-}
-
-impl Health {
-    pub fn is_fit_to_lead(&self, broker: BrokerId) -> bool {
-        !self.unfit.contains_key(&broker)
-    }
-
-    pub fn limps(&self, broker: BrokerId) -> bool {
-        self.unfit.get(&broker).is_some_and(|condition| condition.symptom.is_some())
-    }
-
-    pub(crate) fn limps_in(&self, log: LogId, broker: BrokerId) -> bool {
-        self.limping.get(&log).is_some_and(|here| here.contains(&broker))
-    }
-
-    /// How long ago the broker was last fit, if it limps now.
-    pub(crate) fn limping_for(&self, now: Moment, broker: BrokerId) -> Option<Duration> {
-        self.limps(broker).then(|| now - self.unfit[&broker].since)
-    }
-
-    pub(crate) fn inform(&self, log: LogId, replica: &mut Replica) {
-        replica.set_limping(self.limping.get(&log).cloned().unwrap_or_default());
-        replica.set_quarantined(self.unfit.keys().copied().collect());
-    }
 }
 
 impl HealthMonitor {

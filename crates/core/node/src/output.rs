@@ -11,9 +11,9 @@ use weir_log::{Change, Checkpoint, Entry};
 use weir_raft::{DamageNews, Effect, Replica, WriteId};
 use weir_types::{BrokerId, ClusterVersion, Incarnation, LogId, Moment, ShardId, Ticket};
 
-use crate::catalog_copy::proposals::Purpose;
 use crate::interface::message::Body;
 use crate::interface::outbox::ReplySlot;
+use crate::interface::shard_event::Purpose;
 use crate::{
     Address, Answers, Appended, Envelope, Event, Refusal, RouterId, ShardEvent, ShardNews,
 };

@@ -6,24 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use weir_types::{BrokerId, Incarnation, LogId, Moment};
+use weir_types::{BrokerId, LogId, Moment};
 
+use crate::interface::message::BrokerHeartbeat;
 use crate::{BrokerReport, BucketStanding, Health, Leader, LogReport};
 
 pub(crate) const BROKER_HEARTBEAT_EVERY: Duration = Duration::from_millis(200);
 const DOWN_AFTER: Duration = Duration::from_millis(1500);
 /// As long as Kafka takes to fence a dead broker, which is what clients are used to.
 const LINGERS_FOR: Duration = Duration::from_secs(9);
-
-#[derive(Clone, Debug)]
-pub(crate) struct BrokerHeartbeat {
-    pub broker: BrokerReport,
-    /// Of the catalog's log.
-    pub incarnation: Incarnation,
-    pub leading: BTreeMap<LogId, LogReport>,
-    /// The voters that its mute replicas have yet to hear from.
-    pub awaited: Vec<(LogId, BrokerId)>,
-}
 
 #[derive(Default)]
 pub(crate) struct PeerTable {

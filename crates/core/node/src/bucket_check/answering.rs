@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use weir_types::{BrokerId, Moment};
 
-use super::{Question, RETRY_AFTER};
+use super::RETRY_AFTER;
+use crate::interface::bucket_check::Question;
 
 /// Holds each broker's present question, for as long as it is asked.
 #[derive(Default)]

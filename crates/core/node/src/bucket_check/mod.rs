@@ -9,7 +9,6 @@
 //! Nothing else waits for that, so brokers start and acknowledge while the bucket is down (I3).
 
 mod answering;
-pub(crate) mod jobs;
 mod signs_of_life;
 #[cfg(test)]
 mod tests;
@@ -22,8 +21,13 @@ use weir_index::BucketError;
 use weir_types::{BootId, BrokerId, ClusterId, Incarnation, LogId, Moment};
 
 use self::answering::Answering;
-use self::jobs::{CheckJob, Checked, Marker};
 use self::signs_of_life::SignsOfLife;
+use crate::BucketReport;
+use crate::BucketStanding;
+use crate::interface::bucket_check::CheckJob;
+use crate::interface::bucket_check::Checked;
+use crate::interface::bucket_check::Marker;
+use crate::interface::bucket_check::Question;
 use crate::interface::job::BucketJob;
 use crate::output::Output;
 use crate::peer_table::PeerTable;
@@ -36,43 +40,6 @@ const RETRY_WRONG_AFTER: Duration = Duration::from_secs(3);
 const RECHECK_EVERY: Duration = Duration::from_secs(30);
 /// How long the others may take to answer before that is a trouble.
 const ANSWERS_TAKE: Duration = Duration::from_secs(5);
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum BucketStanding {
-    /// The process has only just started.
-    Checking,
-    /// The bucket is down, or the others have not answered. The broker leads as usual.
-    #[default]
-    Unconfirmed,
-    Confirmed,
-    /// It leads a log only if no other broker can.
-    Wrong,
-}
-
-/// What a broker announces of its check, and of the others'.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct BucketReport {
-    pub standing: BucketStanding,
-    /// It would have heard a roll call.
-    pub is_in_reach: bool,
-    pub(crate) question: Option<Question>,
-    /// Whether this broker found each marker that is asked about.
-    pub(crate) answers: Vec<(Question, bool)>,
-}
-
-impl BucketReport {
-    fn answer(&self, question: Question) -> Option<bool> {
-        self.answers.iter().find(|(asked, _)| *asked == question).map(|&(_, found)| found)
-    }
-}
-
-/// Is this marker in your bucket? It is asked only after the try to write it has ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Question {
-    pub marker: Marker,
-    /// Counts the tries, so that an answer about an earlier one is not taken for this one's.
-    pub round: u32,
-}
 
 pub(crate) struct BucketCheck {
     me: BrokerId,

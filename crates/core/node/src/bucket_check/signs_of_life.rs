@@ -7,7 +7,7 @@ use weir_catalog::{ANSWER_ROLL_CALL_EVERY, Catalog, HEARTBEAT_EVERY};
 use weir_types::{BrokerId, Moment};
 
 use super::RETRY_AFTER;
-use super::jobs::CheckJob;
+use crate::interface::bucket_check::CheckJob;
 
 /// Less than a roll call lasts, so a broker that was cut off all through one says so at its end.
 const IN_REACH_FOR: Duration = Duration::from_secs(10);

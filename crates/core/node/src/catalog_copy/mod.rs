@@ -22,9 +22,12 @@ use weir_types::{
 
 use self::contact::Contact;
 use self::decoding::{Decoding, Ready};
-use self::proposals::{Forwarded, Proposal, Proposals, Purpose, Taken};
+use self::proposals::{Proposals, Taken};
 use crate::interface::job::BlockingJob;
 use crate::interface::message::Body;
+use crate::interface::message::Forwarded;
+use crate::interface::message::Proposal;
+use crate::interface::shard_event::Purpose;
 use crate::output::Output;
 use crate::{LogReport, NodeConfig, Refusal, quotas};
 

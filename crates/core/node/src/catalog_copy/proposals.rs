@@ -9,49 +9,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_catalog::Command;
-use weir_types::{BootId, LogId, LogIndex, Moment, Position, Term, Ticket, format};
+use weir_types::{BootId, LogIndex, Moment, Position, format};
 
 use crate::Refusal;
+use crate::interface::message::Forwarded;
+use crate::interface::message::Proposal;
+use crate::interface::message::ProposalId;
+use crate::interface::shard_event::Purpose;
 
 const RESEND_AFTER: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(3);
 const MOST_PENDING: usize = 1024;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct ProposalId {
-    pub origin: BootId,
-    pub number: u64,
-}
-
-/// An entry of the catalog's log. Every broker applies it, so its origin sees the outcome there,
-/// and from then on reads its own write.
-pub(crate) struct Proposal {
-    pub id: ProposalId,
-    pub command: Command,
-}
-
-#[derive(Clone, Debug)]
-pub(crate) struct Forwarded {
-    pub term: Term,
-    pub id: ProposalId,
-    /// No copy of it is in the log up to here, so the leader need not remember that far back.
-    pub absent_through: LogIndex,
-    /// The encoded [`Proposal`].
-    pub entry: Bytes,
-}
-
-/// Who wants to know the outcome.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Purpose {
-    Client(Ticket),
-    ProducerIds,
-    Seed(LogId),
-    Revival(LogId),
-    /// The planner makes no new plan while a step of the last may still take effect.
-    Plan,
-    /// The proposer watches the catalog, and proposes again if it must.
-    Unwatched,
-}
 
 pub(crate) struct Proposals {
     boot_id: BootId,
@@ -192,6 +160,8 @@ impl Taken {
 
 #[cfg(test)]
 mod tests {
+    use weir_types::Term;
+
     use super::*;
 
     const NOW: Moment = Moment::START;

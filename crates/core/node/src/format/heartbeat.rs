@@ -11,10 +11,11 @@ use weir_types::{PartitionId, format_as_enum};
 
 use super::each;
 use super::probe::{suspects_from_proto, suspects_to_proto};
-use crate::bucket_check::jobs::Marker;
-use crate::bucket_check::{BucketReport, Question};
-use crate::peer_table::BrokerHeartbeat;
-use crate::shard::leader::traffic::Traffic;
+use crate::BucketReport;
+use crate::Traffic;
+use crate::interface::bucket_check::Marker;
+use crate::interface::bucket_check::Question;
+use crate::interface::message::BrokerHeartbeat;
 use crate::{BrokerReport, BucketStanding, Holding, LogReport};
 
 format_as_enum!(BucketStanding, proto::BucketStanding, [Checking, Unconfirmed, Confirmed, Wrong]);

@@ -15,9 +15,13 @@ use weir_types::format::{Decoded, Format, live, required};
 use weir_types::{ClusterVersion, LogId, ShardId};
 
 use crate::PeerMessage;
-use crate::catalog_copy::proposals::{Forwarded, Proposal, ProposalId};
 use crate::interface::message::Body;
-use crate::shard::commits::{EndsRequest, EndsResponse, RequestId};
+use crate::interface::message::EndsRequest;
+use crate::interface::message::EndsResponse;
+use crate::interface::message::Forwarded;
+use crate::interface::message::Proposal;
+use crate::interface::message::ProposalId;
+use crate::interface::message::RequestId;
 
 impl PeerMessage {
     /// Appends the frame's parts to `out`. A replica's entries are among them, and are not copied.

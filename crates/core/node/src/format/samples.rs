@@ -11,13 +11,18 @@ use weir_types::format::{Format, encode};
 use weir_types::sample::{check_sample, check_sample_bytes};
 use weir_types::*;
 
-use crate::bucket_check::jobs::Marker;
-use crate::bucket_check::{BucketReport, Question};
-use crate::catalog_copy::proposals::{Forwarded, Proposal, ProposalId};
+use crate::BucketReport;
+use crate::Traffic;
+use crate::interface::bucket_check::Marker;
+use crate::interface::bucket_check::Question;
 use crate::interface::message::Body;
-use crate::peer_table::BrokerHeartbeat;
-use crate::shard::commits::{EndsRequest, EndsResponse, RequestId};
-use crate::shard::leader::traffic::Traffic;
+use crate::interface::message::BrokerHeartbeat;
+use crate::interface::message::EndsRequest;
+use crate::interface::message::EndsResponse;
+use crate::interface::message::Forwarded;
+use crate::interface::message::Proposal;
+use crate::interface::message::ProposalId;
+use crate::interface::message::RequestId;
 use crate::{BrokerReport, BucketStanding, Holding, LogReport, PeerMessage};
 
 const LOG: LogId = LogId::Shard(ShardId(3), Incarnation(2));

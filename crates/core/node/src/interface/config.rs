@@ -8,7 +8,7 @@ use weir_raft::{Memory, ReplicaConfig, Timing};
 use weir_shard::SealRules;
 use weir_types::{BootId, BrokerId};
 
-use crate::{PlanRules, ShardMemory};
+use crate::ShardMemory;
 
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
@@ -44,6 +44,28 @@ impl NodeConfig {
             timing: self.timing,
             quota,
             memory: Memory::small(quota),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct PlanRules {
+    /// How long a broker is gone, or limps, before its replicas are rebuilt elsewhere.
+    pub repair_after: Duration,
+    pub moves_partitions: bool,
+    /// How long a broker carries too much before partitions are moved.
+    pub balance_after: Duration,
+    /// In bytes a second. A broker that leads no more than this never carries too much.
+    pub balance_above: u64,
+}
+
+impl Default for PlanRules {
+    fn default() -> Self {
+        Self {
+            repair_after: Duration::from_secs(5 * 60),
+            moves_partitions: true,
+            balance_after: Duration::from_secs(5 * 60),
+            balance_above: 5_000_000,
         }
     }
 }

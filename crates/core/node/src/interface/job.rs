@@ -17,10 +17,11 @@ use weir_shard::{Contents, LedgerCopy, ReadBack, Salvage, Salvaged, Slab, SlabOr
 use weir_types::format::Undecodable;
 use weir_types::{BootId, BrokerId, ClusterVersion, LogId, LogIndex, Position, ShardId, Term};
 
-pub use crate::bucket_check::Question;
-pub use crate::bucket_check::jobs::{CheckJob, Checked, Marker};
-use crate::clean_stop::Proofs;
-pub use crate::shard::replica::lost_checkpoint::Source;
+use crate::Proofs;
+pub use crate::interface::bucket_check::CheckJob;
+pub use crate::interface::bucket_check::Checked;
+pub use crate::interface::bucket_check::Marker;
+pub use crate::interface::bucket_check::Question;
 
 /// The result of either kind of job, and the log that it was for.
 pub struct Done(pub LogId, pub Finished);
@@ -189,4 +190,12 @@ pub enum ReadBackError {
     Log(#[from] ReadError),
     #[error(transparent)]
     Entry(#[from] Undecodable),
+}
+
+/// Which checkpoint it is.
+#[derive(Clone, Copy)]
+pub struct Source {
+    pub(crate) at: Position,
+    /// It is an earlier incarnation's, from which this one began.
+    pub is_seed: bool,
 }

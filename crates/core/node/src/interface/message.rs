@@ -2,13 +2,18 @@
 //!
 //! The transport may drop, delay, repeat and reorder these. It adds the length and the checksum.
 
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use weir_catalog::Command;
 use weir_health::{Probe, ProbeAnswer, ProbeSize};
 use weir_raft::{Lane, Message};
-use weir_types::{ClusterVersion, Incarnation, LogId};
+use weir_types::{
+    BootId, BrokerId, ClusterVersion, Incarnation, LogId, LogIndex, Offset, PartitionId, ShardId,
+    Term,
+};
 
-use crate::catalog_copy::proposals::Forwarded;
-use crate::peer_table::BrokerHeartbeat;
-use crate::shard::commits::{EndsRequest, EndsResponse};
+use crate::{BrokerReport, LogReport};
 
 #[derive(Clone, Debug)]
 pub struct PeerMessage {
@@ -44,4 +49,65 @@ impl PeerMessage {
             },
         }
     }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct BrokerHeartbeat {
+    pub broker: BrokerReport,
+    /// Of the catalog's log.
+    pub incarnation: Incarnation,
+    pub leading: BTreeMap<LogId, LogReport>,
+    /// The voters that its mute replicas have yet to hear from.
+    pub awaited: Vec<(LogId, BrokerId)>,
+}
+
+/// Asks a shard's leader where these partitions start and end.
+#[derive(Clone, Debug)]
+pub struct EndsRequest {
+    pub(crate) id: RequestId,
+    pub(crate) partitions: Vec<PartitionId>,
+}
+
+#[derive(Clone, Debug)]
+pub struct EndsResponse {
+    pub(crate) id: RequestId,
+    /// Starts and ends. It lacks the partitions that are not on this shard just now.
+    pub bounds: Vec<(PartitionId, Offset, Offset)>,
+    pub is_complete: bool,
+    pub is_read_only: bool,
+}
+
+/// With the requester's boot, so that an answer to an earlier process passes for no answer to this
+/// one.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RequestId {
+    pub boot_id: BootId,
+    /// The group's shard, which the answer goes to.
+    pub asker: ShardId,
+    pub serial: u64,
+    /// The shard that is asked.
+    pub shard: ShardId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ProposalId {
+    pub origin: BootId,
+    pub number: u64,
+}
+
+/// An entry of the catalog's log. Every broker applies it, so its origin sees the outcome there,
+/// and from then on reads its own write.
+pub(crate) struct Proposal {
+    pub id: ProposalId,
+    pub command: Command,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Forwarded {
+    pub term: Term,
+    pub id: ProposalId,
+    /// No copy of it is in the log up to here, so the leader need not remember that far back.
+    pub absent_through: LogIndex,
+    /// The encoded [`Proposal`].
+    pub entry: Bytes,
 }

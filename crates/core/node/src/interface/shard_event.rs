@@ -7,12 +7,12 @@ use weir_types::{
     Batch, BrokerId, CatalogVersion, ClusterVersion, LogId, Moment, PartitionId, Ticket,
 };
 
-use crate::catalog_copy::proposals::Purpose;
+use crate::interface::message::EndsRequest;
+use crate::interface::message::EndsResponse;
 use crate::interface::outbox::ReplySlot;
+use crate::interface::query::Query;
+use crate::interface::shard_status::ShardStatus;
 use crate::quotas::{Grant, SpaceRequest};
-use crate::shard::commits::{EndsRequest, EndsResponse};
-use crate::shard::reads::query::Query;
-use crate::shard::status::ShardStatus;
 use crate::{Done, FlushId, PeerMessage, Refusal};
 
 pub enum ShardEvent {
@@ -65,4 +65,17 @@ pub enum ShardNews {
     Superseded,
     /// A peer's message was of a later cluster version than the shard knew of.
     Version(BrokerId, ClusterVersion),
+}
+
+/// Who wants to know the outcome.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    Client(Ticket),
+    ProducerIds,
+    Seed(LogId),
+    Revival(LogId),
+    /// The planner makes no new plan while a step of the last may still take effect.
+    Plan,
+    /// The proposer watches the catalog, and proposes again if it must.
+    Unwatched,
 }

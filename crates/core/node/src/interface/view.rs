@@ -9,14 +9,15 @@ use std::sync::Arc;
 use weir_catalog::Catalog;
 use weir_health::Suspects;
 use weir_log::Membership;
+use weir_raft::Remains;
 use weir_raft::Replica;
 use weir_types::{
     BrokerId, CatalogVersion, ClusterVersion, LeaderEpoch, LogId, LogIndex, Moment, PartitionId,
     ShardId, Term,
 };
 
-use crate::shard::leader::traffic::Strain;
-use crate::{BucketReport, BucketStanding, Health, Holding, Traffic};
+use crate::interface::traffic::Strain;
+use crate::{BucketReport, BucketStanding, Health, Traffic};
 
 #[derive(Clone)]
 pub struct View {
@@ -203,4 +204,12 @@ impl View {
     pub fn shard(&self, shard: ShardId) -> Option<&LogReport> {
         self.logs.get(&LogId::Shard(shard, self.catalog.shards().get(&shard)?.incarnation))
     }
+}
+
+/// What one broker holds of one log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Holding {
+    pub remains: Remains,
+    /// Of the records that it knows to be committed.
+    pub unsealed_bytes: u64,
 }

@@ -4,11 +4,9 @@
 
 use weir_group::Groups;
 use weir_log::Space;
-use weir_shard::Room;
 use weir_types::ShardId;
 
 use crate::NodeMetrics;
-use crate::shard::replica::ShardReplica;
 
 #[derive(Default)]
 pub struct Sample {
@@ -27,17 +25,6 @@ pub struct LedShard {
 impl Sample {
     pub(crate) fn of_node(metrics: &NodeMetrics, space: Space) -> Self {
         Self { metrics: metrics.clone(), space, ..Self::default() }
-    }
-
-    pub(crate) fn of_shard(metrics: &NodeMetrics, replica: Option<&ShardReplica>) -> Self {
-        let mut sample = Self { metrics: metrics.clone(), ..Self::default() };
-        let Some(replica) = replica.filter(|it| it.leading_since().is_some()) else {
-            return sample;
-        };
-        let (id, raft, shard) = (replica.id, &replica.raft, replica.shard());
-        let room = Room::Records.bytes_left(raft.fullness(), raft.smallest_quota());
-        sample.led.push(LedShard { id, room, groups: shard.groups().clone() });
-        sample
     }
 
     /// The node's sample becomes the broker's once every shard's has been added.

@@ -10,8 +10,8 @@ use weir_raft::TransferReason;
 use weir_types::{ClusterVersion, Incarnation, LogId, Moment};
 
 use super::Node;
-use crate::catalog_copy::proposals::Purpose;
 use crate::interface::machine::next_housekeeping;
+use crate::interface::shard_event::Purpose;
 use crate::interface::view::Stopping;
 
 const REGISTER_EVERY: Duration = Duration::from_millis(500);

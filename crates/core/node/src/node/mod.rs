@@ -18,18 +18,18 @@ use weir_types::{BrokerId, ClusterVersion, Incarnation, LogId, Moment, ShardId, 
 
 use crate::bucket_check::BucketCheck;
 use crate::catalog_copy::producer_ids::ProducerIds;
-use crate::catalog_copy::proposals::Purpose;
 use crate::catalog_copy::revival::CatalogRevival;
 use crate::catalog_copy::{CatalogCopy, Settled};
 use crate::health::HealthMonitor;
 use crate::interface::message::Body;
+use crate::interface::shard_event::Purpose;
+use crate::interface::shard_status::ShardStatus;
 use crate::interface::view::Stopping;
 use crate::output::Output;
 use crate::peer_table::PeerTable;
 use crate::planner::Planner;
 use crate::quotas::Quotas;
 use crate::scrubber::Scrubber;
-use crate::shard::status::ShardStatus;
 use crate::{
     Address, Event, LogReport, Machine, NodeConfig, Outbox, OwnState, PeerMessage, Refusal, Reply,
     Sample, ShardEvent, View, clean_stop,

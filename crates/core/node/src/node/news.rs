@@ -7,8 +7,9 @@ use weir_types::{BrokerId, LogId, Moment};
 
 use super::Node;
 use crate::interface::message::Body;
+use crate::interface::message::BrokerHeartbeat;
 use crate::interface::view::Stopping;
-use crate::peer_table::{BROKER_HEARTBEAT_EVERY, BrokerHeartbeat};
+use crate::peer_table::BROKER_HEARTBEAT_EVERY;
 use crate::{BrokerReport, Holding, LogReport, View};
 
 impl Node {

@@ -8,8 +8,9 @@ use weir_log::Recovered;
 use weir_types::{LogId, Moment, ShardId};
 
 use super::Node;
+use crate::interface::shard_status::ReplicaStatus;
+use crate::interface::shard_status::ShardStatus;
 use crate::interface::view::OwnState;
-use crate::shard::status::{ReplicaStatus, ShardStatus};
 use crate::{BucketStanding, Machine, ShardEvent, ShardMachine, ShardNews, View};
 
 /// Each new leader reads a range back from its disk, so shards are handed back one at a time.

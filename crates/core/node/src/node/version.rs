@@ -13,7 +13,7 @@ use weir_catalog::Command;
 use weir_types::{BrokerId, ClusterVersion, Moment};
 
 use super::Node;
-use crate::catalog_copy::proposals::Purpose;
+use crate::interface::shard_event::Purpose;
 
 const REPEAT_UPGRADE_EVERY: Duration = Duration::from_secs(1);
 

@@ -20,6 +20,7 @@ use weir_types::{BrokerId, LogId, Moment};
 
 use self::load::Balancer;
 use self::replicas::Layout;
+use crate::PlanRules;
 use crate::{LogReport, View};
 
 const PLAN_EVERY: Duration = Duration::from_millis(250);
@@ -29,28 +30,6 @@ const LISTEN_FIRST: Duration = Duration::from_secs(2);
 const STEADY_AFTER: Duration = Duration::from_secs(3);
 /// In hundredths of the mean load. Skewed traffic alone makes about 135.
 const FAR_MORE: u64 = 150;
-
-#[derive(Clone, Copy, Debug)]
-pub struct PlanRules {
-    /// How long a broker is gone, or limps, before its replicas are rebuilt elsewhere.
-    pub repair_after: Duration,
-    pub moves_partitions: bool,
-    /// How long a broker carries too much before partitions are moved.
-    pub balance_after: Duration,
-    /// In bytes a second. A broker that leads no more than this never carries too much.
-    pub balance_above: u64,
-}
-
-impl Default for PlanRules {
-    fn default() -> Self {
-        Self {
-            repair_after: Duration::from_secs(5 * 60),
-            moves_partitions: true,
-            balance_after: Duration::from_secs(5 * 60),
-            balance_above: 5_000_000,
-        }
-    }
-}
 
 impl PlanRules {
     /// Whether the broker leads far more than the others, in partitions that can be shared out.

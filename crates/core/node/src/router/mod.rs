@@ -16,9 +16,9 @@ use weir_types::{Batch, CatalogVersion, Moment, PartitionId, ShardId, Ticket};
 
 use self::split_fetch::SplitFetch;
 use crate::interface::outbox::ReplySlot;
+use crate::interface::query::Query;
 use crate::interface::shard_event::{Produce, ShardEvent};
 use crate::shard::reads::WORK_IN_A_TURN;
-use crate::shard::reads::query::Query;
 use crate::{Answers, Envelope, Event, Fetch, Lookup, Refusal, Reply, Request, RouterId};
 
 /// `T` says whom to give a reply to.

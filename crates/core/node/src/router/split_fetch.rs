@@ -10,8 +10,8 @@
 
 use weir_types::{Limit, Moment};
 
-use crate::shard::reads::fetch_pace::FetchTick;
-use crate::shard::reads::query::Query;
+use crate::interface::query::FetchTick;
+use crate::interface::query::Query;
 use crate::{Fetch, Fetched, Records, Refusal};
 
 type Results = [Result<Fetched, Refusal>];

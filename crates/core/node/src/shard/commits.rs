@@ -21,40 +21,16 @@ use weir_group::{Commit, End, limits};
 use weir_shard::Shard;
 use weir_types::{BootId, Moment, Offset, PartitionId, ShardId, Ticket};
 
+use crate::interface::message::EndsRequest;
+use crate::interface::message::EndsResponse;
+use crate::interface::message::RequestId;
+
 /// Long enough for a change of leader. The member's heartbeats wait behind its commit.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// With more partitions than this in doubt, a large commit is told at once to try again.
 const MOST_IN_DOUBT: usize = 8 * limits::PARTITIONS_AT_ONCE;
 const SMALL_COMMIT: usize = 16;
-
-/// Asks a shard's leader where these partitions start and end.
-#[derive(Clone, Debug)]
-pub struct EndsRequest {
-    pub(crate) id: RequestId,
-    pub(crate) partitions: Vec<PartitionId>,
-}
-
-#[derive(Clone, Debug)]
-pub struct EndsResponse {
-    pub(crate) id: RequestId,
-    /// Starts and ends. It lacks the partitions that are not on this shard just now.
-    pub bounds: Vec<(PartitionId, Offset, Offset)>,
-    pub is_complete: bool,
-    pub is_read_only: bool,
-}
-
-/// With the requester's boot, so that an answer to an earlier process passes for no answer to this
-/// one.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct RequestId {
-    pub boot_id: BootId,
-    /// The group's shard, which the answer goes to.
-    pub asker: ShardId,
-    pub serial: u64,
-    /// The shard that is asked.
-    pub shard: ShardId,
-}
 
 pub(crate) struct Commits {
     here: ShardId,

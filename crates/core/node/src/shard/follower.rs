@@ -13,7 +13,8 @@ use weir_shard::{FollowerTail, RecentEntries, Shard};
 use weir_types::{LogId, Moment, ShardId, Ticket};
 
 use crate::interface::job::{BlockingJob, ForTail, TailOwner};
-use crate::shard::reads::query::{Query, ReplicaTail, Source};
+use crate::interface::query::Query;
+use crate::shard::reads::query::{ReplicaTail, Source};
 use crate::shard::reads::{Reads, WORK_IN_A_TURN};
 use crate::shard::turn::Turn;
 

@@ -4,8 +4,9 @@ use weir_group::{GroupRefusal, GroupReply, GroupRequest};
 use weir_types::{ClusterVersion, LogId, Moment, Ticket};
 
 use super::ShardMachine;
-use super::commits::{EndsRequest, Waiting};
+use super::commits::Waiting;
 use crate::interface::message::Body;
+use crate::interface::message::EndsRequest;
 use crate::{Refusal, Reply, ShardEvent};
 
 impl ShardMachine {

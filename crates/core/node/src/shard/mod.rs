@@ -26,7 +26,6 @@ pub(crate) mod reads;
 pub(crate) mod replica;
 mod revival;
 mod seeds;
-pub(crate) mod status;
 mod tombstones;
 mod turn;
 
@@ -34,19 +33,22 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use weir_log::{CleanStop, Recovered};
+use weir_shard::Room;
 use weir_types::{BrokerId, LogId, Moment, Offset, PartitionId, ShardId};
 
 use self::commits::Commits;
 use self::credit::Credit;
 use self::placement::Placement;
 use self::revival::Revivals;
-use self::status::{ReplicaStatus, ShardStatus};
 use self::turn::Turn;
-use crate::catalog_copy::proposals::Purpose;
+use crate::LedShard;
 use crate::interface::job::Finished;
 use crate::interface::machine::next_housekeeping;
 use crate::interface::message::Body;
 use crate::interface::shard_event::Produce;
+use crate::interface::shard_event::Purpose;
+use crate::interface::shard_status::ReplicaStatus;
+use crate::interface::shard_status::ShardStatus;
 use crate::output::Output;
 use crate::quotas::Grant;
 use crate::{
@@ -345,7 +347,13 @@ impl Machine for ShardMachine {
     }
 
     fn sample(&mut self) -> Sample {
-        Sample::of_shard(&self.around.out.metrics, self.placement.replica.as_ref())
+        let led = self.placement.replica.iter().filter(|it| it.leading_since().is_some());
+        let led = led.map(|replica| LedShard {
+            id: self.id,
+            room: Room::Records.bytes_left(replica.raft.fullness(), replica.raft.smallest_quota()),
+            groups: replica.shard().groups().clone(),
+        });
+        Sample { metrics: self.around.out.metrics.clone(), led: led.collect(), ..Sample::default() }
     }
 
     fn end(&self, partition: PartitionId) -> Option<Offset> {

@@ -13,11 +13,11 @@ use weir_log::{Membership, Recovered};
 use weir_raft::{Quota, Replica, ReplicaConfig, TransferReason};
 use weir_types::{BootId, BrokerId, Incarnation, LogId, ShardId};
 
-use super::leader::traffic::Strain;
 use super::replica::ShardReplica;
 use super::seeds::{Claim, Seeds};
 use super::tombstones::Tombstones;
 use super::turn::Turn;
+use crate::interface::traffic::Strain;
 use crate::interface::view::Stopping;
 use crate::{BucketStanding, Refusal, quotas};
 

@@ -14,9 +14,9 @@ use weir_types::{Incarnation, LogId, LogIndex, Moment, ShardId};
 
 use super::placement::is_replaced;
 use crate::Refusal;
-use crate::catalog_copy::proposals::Purpose;
 use crate::catalog_copy::revival::{TRY_AGAIN_AFTER, UNSURE_OF_THE_BUCKET};
 use crate::interface::job::{BlockingJob, BucketJob, ForRevival, ReadBackError, Uploaded};
+use crate::interface::shard_event::Purpose;
 use crate::shard::leader::sealing::range_name;
 use crate::shard::replica::ShardReplica;
 use crate::shard::turn::Turn;

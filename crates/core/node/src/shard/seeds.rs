@@ -20,8 +20,8 @@ use weir_types::{ClusterVersion, Incarnation, LogId, Moment, Position};
 
 use super::placement::is_replaced;
 use crate::FlushId;
-use crate::catalog_copy::proposals::Purpose;
 use crate::interface::job::BucketJob;
+use crate::interface::shard_event::Purpose;
 use crate::output::Output;
 use crate::shard::turn::Turn;
 

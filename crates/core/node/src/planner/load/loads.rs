@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use weir_types::{BrokerId, ShardId};
 
-use crate::shard::leader::traffic::Strain;
+use crate::interface::traffic::Strain;
 use crate::{Traffic, View};
 
 /// In hundredths of the mean. Evening out starts a little below the 130 that is promised, and goes

@@ -28,8 +28,10 @@ use weir_types::{BrokerId, Moment, ShardId};
 
 use self::loads::{Load, Loads, START_ABOVE, STOP_BELOW};
 use self::streaks::Streaks;
-use super::{FAR_MORE, PlanRules};
-use crate::shard::leader::traffic::{Strain, WINDOW};
+use super::FAR_MORE;
+use crate::PlanRules;
+use crate::interface::traffic::Strain;
+use crate::shard::leader::traffic::WINDOW;
 use crate::{Traffic, View};
 
 /// Just long enough to have been measured in two windows, and in three.

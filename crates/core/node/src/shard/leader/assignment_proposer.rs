@@ -11,7 +11,7 @@ use weir_raft::Replica;
 use weir_shard::{Room, Shard, ShardCommand};
 use weir_types::{CatalogVersion, Moment, ShardId};
 
-use crate::catalog_copy::proposals::Purpose;
+use crate::interface::shard_event::Purpose;
 use crate::shard::turn::Turn;
 
 /// To build an assignment of many partitions is slow, so one that did not fit is not built at every

@@ -11,8 +11,8 @@ use weir_raft::Replica;
 use weir_shard::{Room, Shard, ShardCommand};
 use weir_types::{ClusterVersion, Incarnation, LogId, Moment, ShardId, Term, Ticket};
 
-use crate::catalog_copy::proposals::Purpose;
 use crate::interface::job::{BlockingJob, ForGroups};
+use crate::interface::shard_event::Purpose;
 use crate::output::Output;
 use crate::shard::turn::Turn;
 use crate::{Refusal, Reply};

@@ -13,8 +13,8 @@ use weir_shard::{MoveStage, Room, Shard, ShardCommand};
 use weir_types::{LogIndex, Moment, PartitionId, ShardId, Term};
 
 use crate::Refusal;
-use crate::catalog_copy::proposals::Purpose;
 use crate::interface::outbox::ReplySlot;
+use crate::interface::shard_event::Purpose;
 use crate::shard::reads::Reads;
 use crate::shard::turn::Turn;
 

@@ -10,7 +10,7 @@ use weir_group::GroupRequest;
 use weir_raft::{ReadRound, Replica};
 use weir_types::{BrokerId, Moment, Ticket};
 
-use crate::shard::commits::EndsRequest;
+use crate::interface::message::EndsRequest;
 
 const WAIT_FOR_AN_ENTRY: Duration = Duration::from_millis(2);
 

@@ -10,8 +10,8 @@ use weir_raft::Replica;
 use weir_shard::{Room, SealStep, Sealer, Shard, Tail};
 use weir_types::{Incarnation, LogIndex, Moment, ShardId, Term};
 
-use crate::catalog_copy::proposals::Purpose;
 use crate::interface::job::{BucketJob, Uploaded};
+use crate::interface::shard_event::Purpose;
 use crate::shard::turn::Turn;
 
 pub(crate) struct Sealing {

@@ -15,6 +15,7 @@ use rustc_hash::FxBuildHasher;
 use weir_types::{Moment, PartitionId};
 
 use crate::Fetch;
+use crate::interface::query::FetchTick;
 
 /// The pace stretches to keep to this rate, which takes about half a core.
 const FETCHES_PER_S: u32 = 25_000;
@@ -34,10 +35,6 @@ pub(crate) struct FetchPace {
     since: Moment,
     held: u32,
 }
-
-/// Which tick of each pace is a fetch's own.
-#[derive(Clone, Copy, Default)]
-pub struct FetchTick(u32);
 
 impl FetchTick {
     pub(crate) fn of(fetch: &Fetch) -> Self {

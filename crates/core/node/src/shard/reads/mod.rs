@@ -14,7 +14,8 @@ use smallvec::SmallVec;
 use weir_types::{Moment, PartitionId, Ticket};
 
 use self::fetch_pace::{FetchPace, end_of_wait};
-use self::query::{Query, Source, Wait};
+use self::query::{Source, Wait};
+use crate::interface::query::Query;
 use crate::output::Output;
 
 /// How often to look again at a read whose range is on its way from the disk.

@@ -6,7 +6,9 @@ use weir_catalog::{Catalog, EpochShift};
 use weir_shard::{Bounds, FollowerTail, Loading, ReadTail, Shard, Slices, Tail};
 use weir_types::{Limit, Moment, Offset, PartitionId, ShardId, Term, Ticket};
 
-use super::fetch_pace::FetchTick;
+use crate::interface::query::FetchTick;
+use crate::interface::query::Query;
+use crate::interface::query::Search;
 use crate::output::Output;
 use crate::{Fetch, FetchPartition, Fetched, Found, Lookup, Records, Refusal, Reply};
 
@@ -18,19 +20,6 @@ const BYTES_PER_LOOK: usize = 1 << 10;
 const LOOKS_PER_SEARCH: usize = 256;
 const LONGEST_FETCH_WAIT: Duration = Duration::from_secs(30);
 const LONGEST_LOOKUP_WAIT: Duration = Duration::from_secs(5);
-
-/// One shard's part of a client's request.
-pub enum Query {
-    Fetch(Fetch, FetchTick),
-    Lookup(Vec<Search>),
-}
-
-/// Searches may need different ranges in turn, so each keeps its answer once it has one.
-pub struct Search {
-    partition: PartitionId,
-    lookup: Lookup,
-    found: Option<Result<Found, Refusal>>,
-}
 
 pub(crate) enum Wait {
     Records,

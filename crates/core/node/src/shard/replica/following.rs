@@ -7,8 +7,8 @@ use weir_shard::FollowerTail;
 use weir_types::{ClusterVersion, Ticket};
 
 use super::ShardReplica;
+use crate::interface::query::Query;
 use crate::shard::follower::ShardFollower;
-use crate::shard::reads::query::Query;
 use crate::shard::turn::Turn;
 
 impl ShardReplica {

@@ -17,6 +17,7 @@ use weir_types::{Moment, Position};
 
 use super::ShardReplica;
 use crate::interface::job::BucketJob;
+use crate::interface::job::Source;
 use crate::shard::turn::Turn;
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -25,14 +26,6 @@ const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 pub(super) struct CheckpointDownload {
     due: Moment,
     pub failure: Option<ReadFailure>,
-}
-
-/// Which checkpoint it is.
-#[derive(Clone, Copy)]
-pub struct Source {
-    at: Position,
-    /// It is an earlier incarnation's, from which this one began.
-    pub is_seed: bool,
 }
 
 impl ShardReplica {

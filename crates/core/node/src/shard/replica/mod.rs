@@ -23,11 +23,11 @@ use self::draining::Draining;
 use self::in_flight::InFlight;
 use self::lost_checkpoint::CheckpointDownload;
 use crate::interface::job::{ForGroups, ForTail, ReadBackError, TailOwner};
+use crate::interface::message::EndsRequest;
 use crate::interface::outbox::ReplySlot;
-use crate::shard::commits::EndsRequest;
+use crate::interface::query::Query;
 use crate::shard::follower::ShardFollower;
 use crate::shard::leader::{Reader, ShardLeader};
-use crate::shard::reads::query::Query;
 use crate::shard::turn::Turn;
 use crate::{Holding, LogReport, NodeConfig, Refusal, Reply};
 
