@@ -109,6 +109,7 @@ def check_a_move(source, target, tmp_path, **more):
         "offset-syncs.topic.location": "target",
         "sync.group.offsets.enabled": "true",
         "offset.lag.max": "0",
+        "target.offset.flush.interval.ms": "2000",
         "emit.checkpoints.interval.seconds": "2",
         "sync.group.offsets.interval.seconds": "2",
     }
