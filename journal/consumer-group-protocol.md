@@ -28,7 +28,7 @@ against this protocol before Kafka 4.3, for want of that rule.
 
 | option | verdict |
 |---|---|
-| On the shard's thread | The largest groups take 40 to 115 ms. |
+| On the shard's thread | The largest groups take 40 to 150 ms. |
 | There, in bounded steps | Every loop becomes a state machine, over members that change meanwhile. Reasoned. |
 | **As a job** | Chosen. The members are in a persistent map, so the job's copy costs nothing. |
 
@@ -64,3 +64,8 @@ under the new topic's name as it revokes, and is refused.
 ## Left out
 
 Kafka can change a running group's protocol, by translating for its classic members. That is a third state machine, for an operation done once. Here the group must be empty.
+
+## How it was checked
+
+The stock clients' tests that are not about Weir's own promises also pass against Apache Kafka. 4,600 seeds of the simulator passed, about a third of them with such a group.
+With the check for free partitions taken out, 13 of 60 seeds failed, and so did the random test in `consumer_chaos.rs`.

@@ -61,3 +61,35 @@ Two steps were known to be long: the first commit after a cut copied its group, 
 | deleting a topic, which walked every group on every replica | Once groups weigh 256 KiB, an entry tells the replicas to keep such offsets. The leader then proposes their deletion, 4,096 at a time. |
 | the search for expired offsets, which took a group at a time | It can stop within a group. |
 | saving a classic group | Its metadata is no longer encoded again at apply, since checkpoints are now encoded by a job. Its members may offer 8,192 protocols together, not 65,536. |
+| encoding it | Metadata of over 128 KiB is encoded by a job, and the changes behind it wait. |
+| the end of 4,096 consumers' sessions | They are put out 512 at a time. |
+
+Encoding surprised us. 12,288 protocols with *empty* metadata took 11 ms, and 8,192 with two bytes each about 1 ms. Probably the comparison of an empty buffer
+is slow on this processor, and prost makes it once for each level of nesting. We did not confirm that, and moved the encoding off the thread.
+
+`cargo run --release -p weir-group --example longest_steps` times each call that a shard's thread makes. Here are the longest, in ms, on a virtual machine of 8 cores, with
+053ae816 running beside the new code. Each figure is the median of five runs, and we did that twice.
+
+| step | before | after |
+|---|---|---|
+| a cut, with 29,000 groups | 2.1, 2.1 | 0.00, 0.00 |
+| the first commit after a cut, with 200,000 offsets | 8.3, 9.7 | 0.02, 0.01 |
+| the search for expired offsets, in that group | 10, 11 | 0.2, 0.1 |
+| deleting that group | 9.3, 9.6 | 3.7, 3.0 |
+| a commit of 4,000 new offsets to it | 1.1, 1.1 | 2.2, 1.7 |
+| deleting the topics of 260 groups of 4,000 offsets | 167, 169 | 1.5, 1.8 |
+| a new coordinator of 800 classic groups of 40 | 18, 22 | 2.4, 2.2 |
+| a rebalance of 4,096 classic members | 8.3, 7.6 | 4.6, 4.7 |
+| a rebalance of 2,300 with 16 protocols each | 12, 12 | refused |
+| a rebalance of 512 with 16 protocols each | 3.1, 3.8 | 1.6, 1.6 |
+| a rebalance of 4,096 consumers over 200,000 partitions | | 0.8, 1.1 |
+| a new coordinator of that group | | 5.1, 6.4 |
+| a consumer with 10,000 names of 249 bytes | | 1.8, 1.7 |
+| the assignor's job, on another thread, for 700 consumers over 200,000 partitions | | 119, 143 |
+
+The worst single step of the new code took 8.5 ms. Steps that take 0.2 ms in most runs also took 6 ms in some, so the machine is part of that.
+**The longest that remain** are those that touch every member of one group of 4,096: about 5 ms, once for each rebalance or change of coordinator.
+Until `weir upgrade finish`, deleting a topic still takes its one long step.
+
+With the three attacks on consumer groups running at once, on that machine, the others' ack p99 was 35, 22 and 49 ms, against 46, 19 and 22 ms alone. There was no election.
+Three brokers and the load shared its 8 cores, so that shows little more than that nothing broke.
