@@ -152,10 +152,7 @@ impl Acceptor {
             None => Socket::Plain(Tcp::new(stream)),
         };
         let view = || self.node.view();
-        let mut arrival =
-            log_in(self.security.as_deref(), view, socket, id, from, listener).await?;
-        arrival.stream.tcp().leave_thread()?;
-        Ok(arrival)
+        log_in(self.security.as_deref(), view, socket, id, from, listener).await
     }
 
     async fn admit(

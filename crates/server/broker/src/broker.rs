@@ -271,10 +271,9 @@ impl<'a> Broker<'a> {
             background: self.pools.background.handle().clone(),
         });
         let log = log_thread::spawn(log, self.node.clone(), hand_back)?;
-        let driver =
-            Driver::new(node, self.node.inbox().clone(), outlets.clone(), log, Arc::default());
-        driver.run_on(outlets.threads.first());
-        self.pools.background.spawn(outlets.threads.clone().balance(self.node.clone()));
+        let driver = Driver::new(node, self.node.inbox().clone(), outlets.clone(), log);
+        outlets.threads.first().spawn(driver.run());
+        self.pools.background.spawn(outlets.threads.clone().balance());
         self.pools.background.spawn(self.node.clone().route_rare_requests());
         Ok(outlets)
     }
@@ -287,7 +286,7 @@ impl<'a> Broker<'a> {
             trust: Trust::new(self.settings.secret()?, self.pools.peer_logins.handle().clone()),
             links: outlets.links.clone(),
             node: self.node.clone(),
-            first_thread: outlets.threads.first().clone(),
+            threads: outlets.threads.clone(),
         };
         threads::dedicated("peers".into(), None, move || async move {
             let listener = TcpListener::from_std(listener).expect("this thread has a reactor");

@@ -105,10 +105,7 @@ async fn begin(
 ) {
     let served = slot.during(Box::pin(arrival.serve_unless_consumer(wire))).await;
     match served.unwrap_or(Err(Closed::Evicted)) {
-        Ok(Some(mut arrival)) => match arrival.stream.tcp().leave_thread() {
-            Ok(()) => drop(consumers.send(LoggedIn { arrival, from, slot, counted }).await),
-            Err(error) => report(from, counted, error.into()),
-        },
+        Ok(Some(arrival)) => drop(consumers.send(LoggedIn { arrival, from, slot, counted }).await),
         Ok(None) => {}
         Err(why) => report(from, counted, why),
     }

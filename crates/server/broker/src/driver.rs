@@ -15,7 +15,7 @@ use weir_wal::LogReader;
 use crate::clock;
 use crate::node_handle::{Inbox, Input, NodeHandle};
 use crate::peers::Links;
-use crate::shard_threads::{BusyTime, ShardThreads};
+use crate::shard_threads::ShardThreads;
 
 /// A machine with nothing to do wakes `NEVER`, which no real clock can hold.
 const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
@@ -39,7 +39,6 @@ pub(crate) struct Driver<M: Machine> {
     outlets: Arc<Outlets>,
     /// The log's thread ends once every machine has dropped its sender.
     log: mpsc::Sender<(Address, Flush)>,
-    busy: Arc<BusyTime>,
 }
 
 impl<M: Machine<Event: Send> + Send + 'static> Driver<M> {
@@ -48,27 +47,21 @@ impl<M: Machine<Event: Send> + Send + 'static> Driver<M> {
         inbox: Inbox<M::Event>,
         outlets: Arc<Outlets>,
         log: mpsc::Sender<(Address, Flush)>,
-        busy: Arc<BusyTime>,
     ) -> Self {
         let mut views = outlets.node.views.clone();
         views.mark_changed();
-        Self { machine, inbox, views, outlets, log, busy }
+        Self { machine, inbox, views, outlets, log }
     }
 
-    pub fn run_on(self, thread: &Handle) {
-        thread.spawn(self.run());
-    }
-
-    async fn run(mut self) {
+    pub async fn run(mut self) {
         let (clock, mut inputs) = (self.outlets.node.clock, Vec::new());
-        let mut timer = std::pin::pin!(sleep_until(clock.instant(clock.now()).into()));
         loop {
             self.inbox.take(&mut inputs);
             let now = clock.now();
             if self.views.has_changed().unwrap_or(false) {
                 self.machine.see(self.views.borrow_and_update().clone());
             }
-            let (mut samplers, mut next_thread) = (Vec::new(), None);
+            let mut samplers = Vec::new();
             for input in inputs.drain(..) {
                 match input {
                     Input::Event(event) => self.machine.handle(now, event),
@@ -78,17 +71,12 @@ impl<M: Machine<Event: Send> + Send + 'static> Driver<M> {
                         let ends = partitions.iter().map(|&id| Some((id, self.machine.end(id)?)));
                         drop(asker.send(ends.flatten().collect()));
                     }
-                    Input::MoveTo(thread) => next_thread = Some(thread),
                     Input::Halt => return self.halt().await,
                 }
             }
             let address = self.machine.address();
             self.outlets.carry_out(address, self.machine.poll(now), &self.log);
             samplers.into_iter().for_each(|it| drop(it.send(self.machine.sample())));
-            self.busy.add(clock.now() - now);
-            if let Some(thread) = next_thread {
-                return self.run_on(&thread);
-            }
 
             let (mut wake, paced_until) = (self.machine.next_wake(now), self.machine.paced_until());
             if paced_until > now {
@@ -100,11 +88,12 @@ impl<M: Machine<Event: Send> + Send + 'static> Driver<M> {
                 tokio::task::yield_now().await;
                 continue;
             }
-            timer.as_mut().reset(clock.instant(wake.min(now + LONGEST_SLEEP)).into());
+            // A new timer each time, since one belongs to the thread that made it, and a shard may move.
+            let timer = sleep_until(clock.instant(wake.min(now + LONGEST_SLEEP)).into());
             tokio::select! {
                 biased;
                 () = self.inbox.arrival() => {}
-                () = &mut timer => {}
+                () = timer => {}
             }
         }
     }
@@ -156,7 +145,7 @@ impl Outlets {
 
     /// It begins on the node's thread, so it has no turn before the view that names it is published.
     fn start(self: &Arc<Self>, shard: ShardMachine, log: &mpsc::Sender<(Address, Flush)>) {
-        let (inbox, busy) = (self.node.add_shard(shard.id()), self.threads.add_shard(shard.id()));
-        Driver::new(shard, inbox, self.clone(), log.clone(), busy).run_on(self.threads.first());
+        let (inbox, name) = (self.node.add_shard(shard.id()), format!("shard {}", shard.id()));
+        self.threads.spawn(name, Driver::new(shard, inbox, self.clone(), log.clone()).run());
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! clients (n pairs of threads) ──► shards (1 to m threads) ──► log (1 thread)
-//!    │                                │   the first also has the node and the peers' sockets
+//!    │                                │   with the peers' sockets; the first also has the node
 //!    ├► cold reads                    └► background: uploads, log reads, maintenance
 //!    └► admin requests, inflating
 //! ```

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use weir_node::{
     Answers, Envelope, Event, Reply, Request, Router, RouterId, Sample, ShardEvent, View,
@@ -33,8 +32,6 @@ pub(crate) enum Input<E> {
     NewView,
     Sample(oneshot::Sender<Sample>),
     Ends(Vec<PartitionId>, oneshot::Sender<Vec<(PartitionId, Offset)>>),
-    /// The machine is to go on on this thread.
-    MoveTo(Handle),
     /// The machine is never polled again.
     Halt,
 }
@@ -90,7 +87,7 @@ impl NodeHandle {
         }
     }
 
-    pub fn post_to_shard(&self, shard: ShardId, input: Input<ShardEvent>) {
+    fn post_to_shard(&self, shard: ShardId, input: Input<ShardEvent>) {
         if let Some(inbox) = read(&self.mailboxes.shards).get(&shard) {
             inbox.post([input]);
         }

@@ -1,26 +1,27 @@
-//! The threads that run the machines, and which shard runs on which.
+//! The threads that run the machines and the peers' sockets, and which of those runs on which.
 //!
-//! Every shard begins on the first thread, beside the node and the sockets to peers. There a message
-//! wakes nobody, so a small load pays nothing for the other threads. When a thread is nearly always
-//! busy, its busiest shard moves to the idlest one, and it moves back when it would fit.
-//! Between moves a shard stays where it is, because its speed depends on its processor's cache.
+//! Each shard, and each connection to a peer, is a task that begins on the first thread, beside the node.
+//! There a message wakes nobody, so a small load pays nothing for the other threads. When a thread is
+//! nearly always busy, its busiest task moves to the idlest one, and it moves back when it would fit.
+//! Between moves a task stays where it is, because its speed depends on its processor's cache.
 //!
-//! Invariant: where a shard runs changes only how fast it is.
+//! Invariant: where a task runs changes only how fast it is.
 
-use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::pin::Pin;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::Poll;
 use std::time::Duration;
 
 use tokio::runtime::Handle;
-use weir_types::{Moment, ShardId};
+use weir_types::Moment;
 
 use crate::clock::Clock;
-use crate::node_handle::{Input, NodeHandle};
 use crate::threads;
 
-/// One shard may move this often.
+/// One task may move this often.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// These are shares of a thread's time. They are high because a busy thread does more in each turn, and
 /// so keeps up until it is nearly never idle. For the same reason two loads together are less than their sum.
@@ -32,29 +33,36 @@ const WORTH_A_MOVE: f64 = 0.05;
 const AVERAGED_OVER: f64 = 3.0;
 
 pub(crate) struct ShardThreads {
+    clock: Clock,
     threads: Vec<(Handle, Arc<AwakeTime>)>,
-    shards: Mutex<BTreeMap<ShardId, Arc<BusyTime>>>,
+    tasks: Mutex<Vec<(Arc<Task>, Load)>>,
 }
 
-/// How long a machine's turns have taken, in nanoseconds.
-#[derive(Default)]
-pub(crate) struct BusyTime(AtomicU64);
+/// What a task shares with the balancer.
+struct Task {
+    name: String,
+    /// It goes there when it next wakes.
+    thread: AtomicUsize,
+    busy_nanos: AtomicU64,
+}
+
+type Work = Pin<Box<dyn Future<Output = ()> + Send>>;
 
 /// How long a thread has been awake, apart from now, and since when it is.
 #[derive(Default)]
 struct AwakeTime(Mutex<(Duration, Option<Moment>)>);
 
-/// The share of the time that a thread or a shard has lately been busy.
+/// The share of the time that a thread or a task has lately been busy.
 #[derive(Clone, Copy, Default)]
 struct Load {
     share: f64,
     total: Duration,
 }
 
-#[derive(Clone, Copy, Default)]
-struct PlacedShard {
+#[derive(Clone, Copy)]
+struct PlacedTask {
     thread: usize,
-    load: Load,
+    share: f64,
 }
 
 impl ShardThreads {
@@ -70,73 +78,85 @@ impl ShardThreads {
             Ok((thread?, awake))
         };
         let threads = (0..count).map(start).collect::<io::Result<_>>()?;
-        Ok(Self { threads, shards: Mutex::default() })
+        Ok(Self { clock, threads, tasks: Mutex::default() })
     }
 
+    /// For what never moves.
     pub fn first(&self) -> &Handle {
         &self.threads[0].0
     }
 
-    pub fn add_shard(&self, shard: ShardId) -> Arc<BusyTime> {
-        lock(&self.shards).entry(shard).or_default().clone()
+    /// Runs `work` on the first thread, until it is better off on another.
+    pub fn spawn(self: &Arc<Self>, name: String, work: impl Future<Output = ()> + Send + 'static) {
+        let task = Arc::new(Task { name, thread: 0.into(), busy_nanos: 0.into() });
+        let mut tasks = lock(&self.tasks);
+        tasks.retain(|(task, _)| Arc::strong_count(task) > 1);
+        tasks.push((task.clone(), Load::default()));
+        self.clone().run_on(0, task, Box::pin(work));
     }
 
-    /// Moves shards between the threads for as long as the process runs.
-    pub async fn balance(self: Arc<Self>, node: NodeHandle) {
+    fn run_on(self: Arc<Self>, thread: usize, task: Arc<Task>, mut work: Work) {
+        self.threads[thread].0.clone().spawn(async move {
+            let next_thread = poll_fn(|cx| match task.thread.load(Relaxed) {
+                other if other != thread => Poll::Ready(Some(other)),
+                _ => {
+                    let began = self.clock.now();
+                    let polled = work.as_mut().poll(cx);
+                    task.busy_nanos
+                        .fetch_add((self.clock.now() - began).as_nanos() as u64, Relaxed);
+                    polled.map(|()| None)
+                }
+            });
+            if let Some(next_thread) = next_thread.await {
+                self.run_on(next_thread, task, work);
+            }
+        });
+    }
+
+    /// Moves tasks between the threads for as long as the process runs.
+    pub async fn balance(self: Arc<Self>) {
         let mut threads = vec![Load::default(); self.threads.len()];
-        let mut shards = BTreeMap::<ShardId, PlacedShard>::new();
-        let mut looked_at = node.clock.now();
+        let mut looked_at = self.clock.now();
         while threads.len() > 1 {
             tokio::time::sleep(LOOK_EVERY).await;
-            let now = node.clock.now();
+            let now = self.clock.now();
             let elapsed = now - std::mem::replace(&mut looked_at, now);
             for (load, (_, awake)) in threads.iter_mut().zip(&self.threads) {
                 load.update(awake.total(now), elapsed);
             }
-            for (&id, busy) in lock(&self.shards).iter() {
-                shards.entry(id).or_default().load.update(busy.total(), elapsed);
-            }
-            if let Some((id, to)) = next_move(&threads, &shards) {
-                let shard = shards.get_mut(&id).expect("it was chosen from these");
-                tracing::debug!(shard = %id, from = shard.thread, to, "moves to another thread");
+            let mut tasks = lock(&self.tasks);
+            let place = |(task, load): &mut (Arc<Task>, Load)| {
+                load.update(Duration::from_nanos(task.busy_nanos.load(Relaxed)), elapsed);
+                PlacedTask { thread: task.thread.load(Relaxed), share: load.share }
+            };
+            let placed = Vec::from_iter(tasks.iter_mut().map(place));
+            if let Some((moving, to)) = next_move(&threads, &placed) {
+                let ((task, load), from) = (&tasks[moving], placed[moving].thread);
+                tracing::debug!(task = task.name, from, to, "moves to another thread");
                 // The averages would take several looks to show it, and more would move meanwhile.
-                threads[shard.thread].share -= shard.load.share;
-                threads[to].share += shard.load.share;
-                shard.thread = to;
-                node.post_to_shard(id, Input::MoveTo(self.threads[to].0.clone()));
+                threads[from].share -= load.share;
+                threads[to].share += load.share;
+                task.thread.store(to, Relaxed);
             }
         }
     }
 }
 
-/// A shard, and the thread that it should go to.
-fn next_move(
-    threads: &[Load],
-    shards: &BTreeMap<ShardId, PlacedShard>,
-) -> Option<(ShardId, usize)> {
+/// The place of a task in `tasks`, and the thread that it should go to.
+fn next_move(threads: &[Load], tasks: &[PlacedTask]) -> Option<(usize, usize)> {
     let busy = |thread: usize| threads[thread].share;
     let idlest = (1..threads.len()).min_by(|&a, &b| busy(a).total_cmp(&busy(b)))?;
-    let should_leave = |shard: &PlacedShard| {
-        busy(shard.thread) > SPREAD_ABOVE
-            && shard.load.share > WORTH_A_MOVE
-            && busy(idlest) + shard.load.share < busy(shard.thread) - WORTH_A_MOVE
+    let should_leave = |task: &PlacedTask| {
+        busy(task.thread) > SPREAD_ABOVE
+            && task.share > WORTH_A_MOVE
+            && busy(idlest) + task.share < busy(task.thread) - WORTH_A_MOVE
     };
-    let leaving = shards.iter().filter(|(_, shard)| should_leave(shard));
-    if let Some((&id, _)) = leaving.max_by(|a, b| a.1.load.share.total_cmp(&b.1.load.share)) {
-        return Some((id, idlest));
+    let leaving = tasks.iter().enumerate().filter(|(_, task)| should_leave(task));
+    if let Some((place, _)) = leaving.max_by(|a, b| a.1.share.total_cmp(&b.1.share)) {
+        return Some((place, idlest));
     }
-    let fits = |shard: &PlacedShard| shard.thread > 0 && busy(0) + shard.load.share < GATHER_BELOW;
-    shards.iter().find(|(_, shard)| fits(shard)).map(|(&id, _)| (id, 0))
-}
-
-impl BusyTime {
-    pub fn add(&self, turn: Duration) {
-        self.0.fetch_add(turn.as_nanos() as u64, Relaxed);
-    }
-
-    fn total(&self) -> Duration {
-        Duration::from_nanos(self.0.load(Relaxed))
-    }
+    let fits = |task: &PlacedTask| task.thread > 0 && busy(0) + task.share < GATHER_BELOW;
+    tasks.iter().position(fits).map(|place| (place, 0))
 }
 
 impl AwakeTime {
@@ -170,13 +190,12 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 mod tests {
     use super::*;
 
-    /// Each shard is its thread and its load. Returns the number of the shard that moves, and where.
-    fn moved(threads: &[f64], shards: &[(usize, f64)]) -> Option<(u16, usize)> {
-        let load = |share| Load { share, ..Load::default() };
-        let place = |&(thread, share)| PlacedShard { thread, load: load(share) };
-        let shards = (0..).map(ShardId).zip(shards.iter().map(place)).collect();
-        let threads = Vec::from_iter(threads.iter().copied().map(load));
-        next_move(&threads, &shards).map(|(shard, to)| (shard.0, to))
+    /// Each task is its thread and its load. Returns the number of the task that moves, and where.
+    fn moved(threads: &[f64], tasks: &[(usize, f64)]) -> Option<(usize, usize)> {
+        let threads =
+            Vec::from_iter(threads.iter().map(|&share| Load { share, ..Load::default() }));
+        let place = |&(thread, share)| PlacedTask { thread, share };
+        next_move(&threads, &Vec::from_iter(tasks.iter().map(place)))
     }
 
     #[test]
@@ -187,13 +206,13 @@ mod tests {
     }
 
     #[test]
-    fn a_busy_thread_gives_its_busiest_shard_to_the_idlest() {
+    fn a_busy_thread_gives_its_busiest_task_to_the_idlest() {
         assert_eq!(moved(&[0.95, 0.4, 0.1], &[(0, 0.2), (0, 0.5), (1, 0.4)]), Some((1, 2)));
         assert_eq!(moved(&[0.6, 0.95, 0.0], &[(1, 0.5), (1, 0.4)]), Some((0, 2)));
     }
 
     #[test]
-    fn a_shard_does_not_move_if_it_would_be_no_better_off() {
+    fn a_task_does_not_move_if_it_would_be_no_better_off() {
         assert_eq!(moved(&[0.6, 1.0, 0.0], &[(1, 0.98)]), None);
         assert_eq!(moved(&[0.9, 0.9], &[(0, 0.4), (1, 0.9)]), None);
         assert_eq!(moved(&[1.0], &[(0, 0.5), (0, 0.5)]), None);

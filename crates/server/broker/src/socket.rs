@@ -3,7 +3,7 @@
 //! A connection proves itself on a thread that does not acknowledge, and only then goes to one that
 //! does. Whoever writes must flush before waiting.
 //!
-//! Invariant: only the thread that uses a socket watches it, so no other is woken for its bytes.
+//! Invariant: only the thread that last used a socket watches it, so no other is woken for its bytes.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::runtime::{self, Handle};
 use tokio_rustls::TlsStream;
 
 use crate::connection_slots::LastHeard;
@@ -24,10 +25,10 @@ pub(crate) enum Socket<T = Tcp> {
     Encrypted(Box<TlsStream<T>>),
 }
 
-/// It has one of its two forms.
 pub(crate) struct Tcp {
-    watched: Option<TcpStream>,
-    unwatched: Option<std::net::TcpStream>,
+    /// `None` if it could not be moved.
+    stream: Option<TcpStream>,
+    watcher: runtime::Id,
     pub last_heard: Option<LastHeard>,
     pub must_reset: Option<Arc<AtomicBool>>,
 }
@@ -43,30 +44,26 @@ impl Socket {
 
 impl Tcp {
     pub fn new(stream: TcpStream) -> Self {
-        Self { watched: Some(stream), unwatched: None, last_heard: None, must_reset: None }
+        let watcher = Handle::current().id();
+        Self { stream: Some(stream), watcher, last_heard: None, must_reset: None }
     }
 
-    /// The next thread to use it will watch it.
-    pub fn leave_thread(&mut self) -> io::Result<()> {
-        if let Some(stream) = self.watched.take() {
-            self.unwatched = Some(stream.into_std()?);
-        }
-        Ok(())
-    }
-
+    /// As a stream that the caller's runtime watches.
     #[inline]
     pub fn stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
-        if self.watched.is_none() {
-            self.watched = self.unwatched.take().map(TcpStream::from_std).transpose()?;
+        let here = Handle::current().id();
+        if std::mem::replace(&mut self.watcher, here) != here {
+            let moved = self.stream.take().map(|it| it.into_std().and_then(TcpStream::from_std));
+            self.stream = moved.transpose()?;
         }
-        self.watched.as_mut().map(Pin::new).ok_or_else(|| io::ErrorKind::NotConnected.into())
+        self.stream.as_mut().map(Pin::new).ok_or_else(|| io::ErrorKind::NotConnected.into())
     }
 }
 
 impl Drop for Tcp {
     fn drop(&mut self) {
         if self.must_reset.as_ref().is_some_and(|it| it.load(Ordering::Relaxed))
-            && let Some(stream) = &self.watched
+            && let Some(stream) = &self.stream
         {
             // If this fails the socket is closed in the usual way.
             let _ = socket2::SockRef::from(stream).set_linger(Some(Duration::ZERO));

@@ -1,7 +1,7 @@
 //! One lane to one peer: a bounded queue that any thread may send to, and a socket under it.
 //!
-//! A sender only queues its message. The checksum and the system call are a task on the first shard
-//! thread, so a shard that has a thread of its own does not pay for them.
+//! A sender only queues its message. The checksum and the system call are a task of their own, which
+//! can move to another thread than the sender's.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, IoSlice};
@@ -81,8 +81,7 @@ impl Link {
                 && answered == to
             {
                 peers.shared.node.tell(Event::PeerUp(to));
-                let why =
-                    peers.carry_on_first_thread(to, stream, |it| self.clone().carry(it)).await;
+                let why = peers.carry(to, self.clone().carry(stream)).await;
                 tracing::debug!(peer = %to, ?lane, "lost a connection: {why}");
                 peers.shared.node.tell(Event::PeerClosed(to));
             }

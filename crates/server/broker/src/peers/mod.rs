@@ -1,5 +1,5 @@
 //! The sockets between brokers. They are dialled and greeted on a thread of their own, and then
-//! carry their messages on the first shard thread, beside the node.
+//! carry their messages on the shard threads: beside the node, until that thread is full.
 //!
 //! Each broker dials every other once for each lane, and sends only on what it dialled. Heartbeats
 //! and votes therefore never wait behind entries. A message that cannot be sent is dropped: the
@@ -22,12 +22,12 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::io::BufReader;
 use tokio::net::TcpListener;
-use tokio::runtime::Handle;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 use weir_catalog::Catalog;
@@ -43,6 +43,7 @@ use self::greeting::Greeting;
 use self::lineage::Lineage;
 use self::trust::Side;
 use crate::node_handle::NodeHandle;
+use crate::shard_threads::ShardThreads;
 use crate::socket::{self, Tcp};
 
 type Socket = socket::Socket<BufReader<Tcp>>;
@@ -69,7 +70,7 @@ struct Shared {
     links: Links,
     trust: Trust,
     node: NodeHandle,
-    first_thread: Handle,
+    threads: Arc<ShardThreads>,
 }
 
 struct Peer {
@@ -91,13 +92,13 @@ pub(crate) struct PeersConfig {
     pub trust: Trust,
     pub links: Links,
     pub node: NodeHandle,
-    pub first_thread: Handle,
+    pub threads: Arc<ShardThreads>,
 }
 
 impl Peers {
     /// Dials every broker that it hears of, and answers those that dial. It never returns.
     pub async fn run(config: PeersConfig, listener: TcpListener) {
-        let PeersConfig { address, boot_id, join, trust, links, node, first_thread } = config;
+        let PeersConfig { address, boot_id, join, trust, links, node, threads } = config;
         let mut views = node.views.clone();
         let shared = Shared {
             address,
@@ -110,7 +111,7 @@ impl Peers {
             links,
             trust,
             node,
-            first_thread,
+            threads,
         };
         let peers = Self { shared: Rc::new(shared) };
         spawn_local(peers.clone().accept(listener));
@@ -254,7 +255,7 @@ impl Peers {
         // It is evidently back, so there is no need to wait before dialling it.
         self.shared.links.hurry(from);
         let node = self.shared.node.clone();
-        let receiving = self.carry_on_first_thread(from, stream, move |stream| async move {
+        let receiving = self.carry(from, async move {
             let Err(why) = receive(from, stream, node).await;
             why
         });
@@ -265,31 +266,22 @@ impl Peers {
         Ok(())
     }
 
-    /// Moves a greeted connection to the first shard thread, until it breaks or another process takes the
-    /// peer's id. The result says which.
-    fn carry_on_first_thread<F, T>(
+    /// Runs a greeted connection's `traffic` on the shard threads, until it breaks or another process
+    /// takes the peer's id. The result says which.
+    fn carry<F: Future<Output = io::Error> + Send + 'static>(
         &self,
         peer: BrokerId,
-        mut stream: Socket,
-        traffic: T,
-    ) -> impl Future<Output = io::Error> + use<F, T>
-    where
-        F: Future<Output = io::Error> + Send + 'static,
-        T: FnOnce(Socket) -> F,
-    {
-        let (left, replacement) = (tcp(&mut stream).leave_thread(), self.replacement_of(peer));
-        let traffic = traffic(stream);
-        let task = self.shared.first_thread.spawn(async move {
-            if let Err(why) = left {
-                return why;
-            }
-            tokio::select! {
+        traffic: F,
+    ) -> impl Future<Output = io::Error> + use<F> {
+        let (replacement, (ended, end)) = (self.replacement_of(peer), oneshot::channel());
+        self.shared.threads.spawn(format!("a connection with broker {peer}"), async move {
+            let _ = ended.send(tokio::select! {
                 biased;
                 why = replacement => why,
                 why = traffic => why,
-            }
+            });
         });
-        async { task.await.unwrap_or_else(io::Error::other) }
+        async { end.await.unwrap_or_else(io::Error::other) }
     }
 }
 

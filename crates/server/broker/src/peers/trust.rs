@@ -84,8 +84,7 @@ impl Secured {
         stream: TcpStream,
         to: mpsc::Sender<Socket>,
     ) -> io::Result<()> {
-        let mut socket = self.shake_hands(stream, Side::Answering).await?;
-        super::tcp(&mut socket).leave_thread()?;
+        let socket = self.shake_hands(stream, Side::Answering).await?;
         to.send(socket).await.map_err(|_| io::ErrorKind::BrokenPipe.into())
     }
 
