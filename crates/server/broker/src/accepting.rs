@@ -15,14 +15,13 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::sync::mpsc;
 use tokio::time::sleep;
 use weir_catalog::BrokerInfo;
 use weir_kafka::{Arrival, Closed, ConnectionId, Listener, Security, log_in};
 use weir_node::Event;
 use weir_types::ClusterVersion;
 
-use crate::client_threads::{LoggedIn, report};
+use crate::client_threads::{Dealer, LoggedIn, report};
 use crate::connection_counts::{ConnectionCounts, Counted};
 use crate::connection_slots::ConnectionSlots;
 use crate::descriptors;
@@ -57,7 +56,7 @@ pub(crate) struct Acceptor {
     unauthenticated: ConnectionSlots,
     clients: ConnectionSlots,
     counts: ConnectionCounts,
-    threads: Vec<mpsc::Sender<LoggedIn>>,
+    threads: Arc<Dealer>,
 }
 
 impl Acceptor {
@@ -65,7 +64,7 @@ impl Acceptor {
         node: NodeHandle,
         security: Option<Arc<Security>>,
         counts: ConnectionCounts,
-        threads: Vec<mpsc::Sender<LoggedIn>>,
+        threads: Arc<Dealer>,
     ) -> Self {
         let files = descriptors::for_clients();
         let unauthenticated = (files / 16).clamp(1, MOST_UNAUTHENTICATED);
@@ -165,8 +164,7 @@ impl Acceptor {
         let slot = self.clients.take(id, arrival.user()).await;
         arrival.stream.tcp().last_heard = Some(slot.last_heard.clone());
         arrival.stream.tcp().must_reset = Some(slot.must_reset.clone());
-        let thread = &self.threads[id.0 as usize % self.threads.len()];
-        let _ = thread.send(LoggedIn { arrival, from, slot, counted: counted.logged_in() }).await;
+        self.threads.deal(LoggedIn { arrival, from, slot, counted: counted.logged_in() }).await;
     }
 
     /// See [`Health::hang_ups`](weir_node::Health::hang_ups).

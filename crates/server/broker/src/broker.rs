@@ -195,6 +195,7 @@ impl<'a> Broker<'a> {
             coalescing: PollCoalescing(settings.tuning.client_nap),
         };
         let threads = threads.spawn(threads_within_limit(settings.tuning.client_threads))?;
+        pools.background.spawn(threads.clone().follow_the_load());
         Ok(Acceptor::new(node.clone(), security.clone(), self.connections.clone(), threads))
     }
 
@@ -264,7 +265,7 @@ impl<'a> Broker<'a> {
             node: self.node.clone(),
             links: Links::default(),
             views,
-            threads: Arc::new(ShardThreads::start(count, self.node.clock)?),
+            threads: Arc::new(ShardThreads::start(count)?),
             reader: log.reader(),
             bucket: self.bucket.clone(),
             bucket_jobs: Default::default(),

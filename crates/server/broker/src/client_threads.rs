@@ -1,20 +1,24 @@
-//! The threads that serve Kafka connections: pairs of one for producers and one for consumers, and
-//! one more that answers everybody's admin requests.
+//! The threads that serve Kafka connections: some for producers, as many for consumers, and one more
+//! that answers everybody's admin requests.
 //!
-//! Every connection begins on the first of a pair, and moves to the second if it comes to consume.
+//! Every connection begins among the producers, and moves if it comes to consume. It also moves when
+//! the number of threads in use changes.
 //! Invariant (I10): the thread that acknowledges never builds a fetch, or any other large answer.
 
 use std::cell::Cell;
 use std::io;
+use std::iter::zip;
 use std::net::SocketAddr;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc;
 use tokio::task::spawn_local;
 use weir_cold::ColdReader;
-use weir_kafka::{Arrival, Closed, Forwarded, Routes, Wire, WireConfig};
+use weir_kafka::{Arrival, Closed, Forwarded, Role, Routes, Wire, WireConfig};
 
+use crate::awake_time::AwakeTime;
 use crate::connection_counts::Counted;
 use crate::connection_slots::ConnectionSlot;
 use crate::node_client::NodeClient;
@@ -22,6 +26,7 @@ use crate::node_handle::NodeHandle;
 use crate::poll_coalescing::PollCoalescing;
 use crate::socket::Socket;
 use crate::threads;
+use crate::threads_in_use::ThreadsInUse;
 
 /// When processors are short, acknowledgements go first.
 const OTHERS_NICER: i32 = 3;
@@ -43,48 +48,125 @@ pub(crate) struct LoggedIn {
     pub counted: Counted,
 }
 
+/// Sends each connection to the thread that it belongs on.
+pub(crate) struct Dealer {
+    producers: Threads,
+    consumers: Threads,
+}
+
+/// The threads of one role.
+struct Threads {
+    in_use: ThreadsInUse,
+    doors: Vec<mpsc::Sender<LoggedIn>>,
+}
+
+/// What a thread's connections know of where they are.
+#[derive(Clone)]
+struct Here {
+    role: Role,
+    number: usize,
+    dealer: Arc<Dealer>,
+}
+
 impl ClientThreads {
-    /// Returns where to send new connections.
-    pub fn spawn(&self, pairs: usize) -> io::Result<Vec<mpsc::Sender<LoggedIn>>> {
+    pub fn spawn(&self, of_each_role: usize) -> io::Result<Arc<Dealer>> {
         let (admin, requests) = mpsc::unbounded_channel();
-        self.spawn_one("admin-requests".into(), Routes::default(), async move |wire| {
+        let name = "admin-requests".into();
+        self.spawn_one(name, Routes::default(), Arc::default(), async move |wire| {
             weir_process::lower_thread_priority(OTHERS_NICER);
             answer_forwarded(wire, requests).await;
         })?;
         let routes = Routes { admin: Some(admin), consumers: None };
-        (0..pairs).map(|number| self.spawn_pair(number, &routes)).collect()
-    }
 
-    fn spawn_pair(&self, number: usize, routes: &Routes) -> io::Result<mpsc::Sender<LoggedIn>> {
-        let (to_producers, mut accepted) = mpsc::channel(64);
-        let (to_consumers, mut moved) = mpsc::channel(64);
-        let (consumers, requests) = mpsc::unbounded_channel();
-        let both_routes = Routes { consumers: Some(consumers), ..routes.clone() };
-        self.spawn_one(format!("producers-{number}"), both_routes, async move |wire| {
-            while let Some(accepted) = accepted.recv().await {
-                spawn_local(begin(wire.clone(), accepted, to_consumers.clone()));
-            }
-        })?;
-        self.spawn_one(format!("consumers-{number}"), routes.clone(), async move |wire| {
-            weir_process::lower_thread_priority(OTHERS_NICER);
-            spawn_local(answer_forwarded(wire.clone(), requests));
-            while let Some(moved) = moved.recv().await {
-                spawn_local(carry_on(wire.clone(), moved));
-            }
-        })?;
-        Ok(to_producers)
+        let ((producers, to_producers), (consumers, to_consumers)) =
+            (Threads::new(of_each_role), Threads::new(of_each_role));
+        let dealer = Arc::new(Dealer { producers, consumers });
+        for (number, (producing, consuming)) in zip(to_producers, to_consumers).enumerate() {
+            let here = |role| Here { role, number, dealer: dealer.clone() };
+            let (consumers, requests) = mpsc::unbounded_channel();
+
+            let both_routes = Routes { consumers: Some(consumers), ..routes.clone() };
+            let (name, at) = (format!("producers-{number}"), here(Role::Producer));
+            self.spawn_one(name, both_routes, at.awake(), |wire| at.serve_all(wire, producing))?;
+
+            let (name, at) = (format!("consumers-{number}"), here(Role::Consumer));
+            self.spawn_one(name, routes.clone(), at.awake(), async move |wire| {
+                weir_process::lower_thread_priority(OTHERS_NICER);
+                spawn_local(answer_forwarded(wire.clone(), requests));
+                at.serve_all(wire, consuming).await;
+            })?;
+        }
+        Ok(dealer)
     }
 
     fn spawn_one(
         &self,
         name: String,
         routes: Routes,
+        awake: Arc<AwakeTime>,
         main: impl AsyncFnOnce(Rc<Wire<NodeClient>>) + Send + 'static,
     ) -> io::Result<()> {
         let Self { node, cold, wire, coalescing } = self.clone();
-        threads::dedicated(name, Some(coalescing), move || {
+        threads::dedicated(name, Some((coalescing, awake)), move || {
             main(Wire::new(NodeClient::open(node, cold), WireConfig { routes, ..wire }))
         })
+    }
+}
+
+impl Dealer {
+    pub async fn deal(&self, connection: LoggedIn) {
+        let Threads { in_use, doors } = self.threads_for(connection.arrival.role());
+        let _ = doors[in_use.thread_for(connection.arrival.id())].send(connection).await;
+    }
+
+    pub async fn follow_the_load(self: Arc<Self>) {
+        tokio::join!(self.producers.in_use.adjust(), self.consumers.in_use.adjust());
+    }
+
+    fn threads_for(&self, role: Role) -> &Threads {
+        match role {
+            Role::Producer => &self.producers,
+            Role::Consumer => &self.consumers,
+        }
+    }
+}
+
+impl Threads {
+    fn new(count: usize) -> (Self, Vec<mpsc::Receiver<LoggedIn>>) {
+        let (doors, arrivals) = (0..count).map(|_| mpsc::channel(64)).unzip();
+        (Self { in_use: ThreadsInUse::new(count), doors }, arrivals)
+    }
+}
+
+impl Here {
+    async fn serve_all(self, wire: Rc<Wire<NodeClient>>, mut arrivals: mpsc::Receiver<LoggedIn>) {
+        while let Some(connection) = arrivals.recv().await {
+            spawn_local(self.clone().serve(wire.clone(), connection));
+        }
+    }
+
+    /// Serves a connection until it ends, or belongs on another thread and is sent on.
+    async fn serve(self, wire: Rc<Wire<NodeClient>>, connection: LoggedIn) {
+        let LoggedIn { arrival, from, mut slot, counted } = connection;
+        let id = arrival.id();
+        let belongs_here = |role| {
+            self.in_use().spread_if_swamped(self.number);
+            role == self.role && self.in_use().thread_for(id) == self.number
+        };
+        let served = slot.during(Box::pin(arrival.serve(wire, &belongs_here))).await;
+        match served.unwrap_or(Err(Closed::Evicted)) {
+            Ok(Some(arrival)) => self.dealer.deal(LoggedIn { arrival, from, slot, counted }).await,
+            Ok(None) => {}
+            Err(why) => report(from, counted, why),
+        }
+    }
+
+    fn in_use(&self) -> &ThreadsInUse {
+        &self.dealer.threads_for(self.role).in_use
+    }
+
+    fn awake(&self) -> Arc<AwakeTime> {
+        self.in_use().awake[self.number].clone()
     }
 }
 
@@ -94,30 +176,6 @@ async fn answer_forwarded(
 ) {
     while let Some(request) = requests.recv().await {
         spawn_local(request.answer(wire.clone()));
-    }
-}
-
-/// Serves a new connection until it ends, or turns out to be a consumer's and is sent on.
-async fn begin(
-    wire: Rc<Wire<NodeClient>>,
-    LoggedIn { arrival, from, mut slot, counted }: LoggedIn,
-    consumers: mpsc::Sender<LoggedIn>,
-) {
-    let served = slot.during(Box::pin(arrival.serve_unless_consumer(wire))).await;
-    match served.unwrap_or(Err(Closed::Evicted)) {
-        Ok(Some(arrival)) => drop(consumers.send(LoggedIn { arrival, from, slot, counted }).await),
-        Ok(None) => {}
-        Err(why) => report(from, counted, why),
-    }
-}
-
-async fn carry_on(
-    wire: Rc<Wire<NodeClient>>,
-    LoggedIn { arrival, from, mut slot, counted }: LoggedIn,
-) {
-    let served = slot.during(Box::pin(arrival.serve(wire))).await;
-    if let Err(why) = served.unwrap_or(Err(Closed::Evicted)) {
-        report(from, counted, why);
     }
 }
 

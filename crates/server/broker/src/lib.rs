@@ -1,7 +1,7 @@
 //! A broker process: the threads, sockets, disk and bucket around the machines of [`weir_node`].
 //!
 //! ```text
-//! clients (n pairs of threads) ──► shards (1 to m threads) ──► log (1 thread)
+//! clients (2 to 2n threads) ─────► shards (1 to m threads) ──► log (1 thread)
 //!    │                                │   with the peers' sockets; the first also has the node
 //!    ├► cold reads                    └► background: uploads, log reads, maintenance
 //!    └► admin requests, inflating
@@ -12,12 +12,12 @@
 //! | subject | modules |
 //! |---|---|
 //! | before it runs, and at its end | `settings`, `founding`, `stopping` |
-//! | a client's way to a shard | `accepting`, `client_threads`, `node_client` |
+//! | a client's way to a shard | `accepting`, `client_threads`, `threads_in_use`, `node_client` |
 //! | the machines, and how they are reached | `driver`, `shard_threads`, `node_handle` |
 //! | where their outboxes go | `peers`, `log_thread`, `maintenance` |
 //! | the admin port | `admin_port`, `admin`, `status`, `observe` |
 //! | who gets in, and how many | `security`, `descriptors`, `connection_slots` |
-//! | what threads are made of | `threads`, `socket`, `mailbox`, `poll_coalescing`, `clock` |
+//! | what threads are made of | `threads`, `socket`, `mailbox`, `poll_coalescing`, `awake_time`, `clock` |
 //!
 //! Nothing here decides anything that a promise depends on. It only carries events to the node and
 //! does what the node's outbox says.
@@ -25,6 +25,7 @@
 mod accepting;
 mod admin;
 mod admin_port;
+mod awake_time;
 mod broker;
 mod client_threads;
 mod clock;
@@ -49,6 +50,7 @@ mod status;
 pub mod still_running;
 mod stopping;
 mod threads;
+mod threads_in_use;
 
 pub use admin::{AddShards, Drain, MovePartition, Revive, Upgrade, Vouch};
 pub use admin_port::send_signed;

@@ -13,12 +13,11 @@ use std::pin::Pin;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::Poll;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::runtime::Handle;
-use weir_types::Moment;
 
-use crate::clock::Clock;
+use crate::awake_time::AwakeTime;
 use crate::threads;
 
 /// One task may move this often.
@@ -33,7 +32,6 @@ const WORTH_A_MOVE: f64 = 0.05;
 const AVERAGED_OVER: f64 = 3.0;
 
 pub(crate) struct ShardThreads {
-    clock: Clock,
     threads: Vec<(Handle, Arc<AwakeTime>)>,
     tasks: Mutex<Vec<(Arc<Task>, Load)>>,
 }
@@ -47,10 +45,6 @@ struct Task {
 }
 
 type Work = Pin<Box<dyn Future<Output = ()> + Send>>;
-
-/// How long a thread has been awake, apart from now, and since when it is.
-#[derive(Default)]
-struct AwakeTime(Mutex<(Duration, Option<Moment>)>);
 
 /// The share of the time that a thread or a task has lately been busy.
 #[derive(Clone, Copy, Default)]
@@ -66,19 +60,13 @@ struct PlacedTask {
 }
 
 impl ShardThreads {
-    pub fn start(count: usize, clock: Clock) -> io::Result<Self> {
+    pub fn start(count: usize) -> io::Result<Self> {
         let start = |number| {
             let awake = Arc::<AwakeTime>::default();
-            let (parking, waking) = (awake.clone(), awake.clone());
-            let thread = threads::for_machines(
-                format!("shards-{number}"),
-                move || parking.falls_asleep(clock.now()),
-                move || waking.wakes(clock.now()),
-            );
-            Ok((thread?, awake))
+            Ok((threads::for_machines(format!("shards-{number}"), awake.clone())?, awake))
         };
         let threads = (0..count).map(start).collect::<io::Result<_>>()?;
-        Ok(Self { clock, threads, tasks: Mutex::default() })
+        Ok(Self { threads, tasks: Mutex::default() })
     }
 
     /// For what never moves.
@@ -100,10 +88,9 @@ impl ShardThreads {
             let next_thread = poll_fn(|cx| match task.thread.load(Relaxed) {
                 other if other != thread => Poll::Ready(Some(other)),
                 _ => {
-                    let began = self.clock.now();
+                    let began = Instant::now();
                     let polled = work.as_mut().poll(cx);
-                    task.busy_nanos
-                        .fetch_add((self.clock.now() - began).as_nanos() as u64, Relaxed);
+                    task.busy_nanos.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
                     polled.map(|()| None)
                 }
             });
@@ -116,13 +103,13 @@ impl ShardThreads {
     /// Moves tasks between the threads for as long as the process runs.
     pub async fn balance(self: Arc<Self>) {
         let mut threads = vec![Load::default(); self.threads.len()];
-        let mut looked_at = self.clock.now();
+        let mut looked_at = Instant::now();
         while threads.len() > 1 {
             tokio::time::sleep(LOOK_EVERY).await;
-            let now = self.clock.now();
+            let now = Instant::now();
             let elapsed = now - std::mem::replace(&mut looked_at, now);
             for (load, (_, awake)) in threads.iter_mut().zip(&self.threads) {
-                load.update(awake.total(now), elapsed);
+                load.update(awake.total(), elapsed);
             }
             let mut tasks = lock(&self.tasks);
             let place = |(task, load): &mut (Arc<Task>, Load)| {
@@ -157,22 +144,6 @@ fn next_move(threads: &[Load], tasks: &[PlacedTask]) -> Option<(usize, usize)> {
     }
     let fits = |task: &PlacedTask| task.thread > 0 && busy(0) + task.share < GATHER_BELOW;
     tasks.iter().position(fits).map(|place| (place, 0))
-}
-
-impl AwakeTime {
-    fn wakes(&self, now: Moment) {
-        lock(&self.0).1 = Some(now);
-    }
-
-    fn falls_asleep(&self, now: Moment) {
-        let (total, since) = &mut *lock(&self.0);
-        *total += since.take().map_or(Duration::ZERO, |since| now - since);
-    }
-
-    fn total(&self, now: Moment) -> Duration {
-        let (total, since) = *lock(&self.0);
-        total + since.map_or(Duration::ZERO, |since| now - since)
-    }
 }
 
 impl Load {

@@ -1,23 +1,31 @@
 //! The kinds of thread that a broker has.
 
 use std::io;
+use std::sync::Arc;
 
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::LocalSet;
 
+use crate::awake_time::AwakeTime;
 use crate::poll_coalescing::PollCoalescing;
 
 /// A thread on the acknowledgement path. Its tasks never move, so they share without locks.
 pub(crate) fn dedicated<F: Future<Output = ()>>(
     name: String,
-    coalescing: Option<PollCoalescing>,
+    for_clients: Option<(PollCoalescing, Arc<AwakeTime>)>,
     main: impl FnOnce() -> F + Send + 'static,
 ) -> io::Result<()> {
     let mut builder = Builder::new_current_thread();
-    if let Some(coalescing) = coalescing {
-        builder
-            .on_thread_park(move || coalescing.sleep())
-            .on_thread_unpark(move || coalescing.wake());
+    if let Some((coalescing, awake)) = for_clients {
+        let parking = awake.clone();
+        builder.on_thread_park(move || {
+            parking.falls_asleep();
+            coalescing.sleep();
+        });
+        builder.on_thread_unpark(move || {
+            awake.wakes();
+            coalescing.wake();
+        });
     }
     // Looking at the sockets in mid-turn would only break a batch of requests in two.
     let runtime = builder.event_interval(1024).enable_all().build()?;
@@ -25,16 +33,11 @@ pub(crate) fn dedicated<F: Future<Output = ()>>(
     std::thread::Builder::new().name(name).spawn(run).map(drop)
 }
 
-/// A thread for the node or for shards. It runs the tasks that are spawned on the handle, and tells
-/// when it sleeps and wakes.
-pub(crate) fn for_machines(
-    name: String,
-    falls_asleep: impl Fn() + Send + Sync + 'static,
-    wakes: impl Fn() + Send + Sync + 'static,
-) -> io::Result<Handle> {
-    let mut builder = Builder::new_current_thread();
-    let runtime =
-        builder.on_thread_park(falls_asleep).on_thread_unpark(wakes).enable_all().build()?;
+/// A thread for the node, shards and peers' sockets. It runs the tasks that are spawned on the handle.
+pub(crate) fn for_machines(name: String, awake: Arc<AwakeTime>) -> io::Result<Handle> {
+    let (mut builder, parking) = (Builder::new_current_thread(), awake.clone());
+    builder.on_thread_park(move || parking.falls_asleep()).on_thread_unpark(move || awake.wakes());
+    let runtime = builder.enable_all().build()?;
     let handle = runtime.handle().clone();
     std::thread::Builder::new().name(name).spawn(move || {
         weir_process::ask_for_short_turns();

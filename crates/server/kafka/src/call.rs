@@ -48,12 +48,6 @@ pub struct Client {
     pub forwarded_from: Option<Headroom>,
 }
 
-/// Where nobody logs in, an address stands for a user.
-pub fn user_of(pass: Option<&Pass>, peer: SocketAddr) -> String {
-    pass.filter(|pass| !pass.is_anonymous())
-        .map_or_else(|| peer.ip().to_string(), |pass| pass.user().into())
-}
-
 impl Client {
     pub fn new(connection: ConnectionId, peer: SocketAddr, listener: Listener) -> Self {
         Self {
@@ -78,9 +72,10 @@ impl Client {
         self.pass.as_ref().map_or("", |pass| pass.user())
     }
 
-    /// Whose turn its slow work takes.
+    /// Whose turn its slow work takes. Where nobody logs in, an address stands for a user.
     pub fn user(&self) -> String {
-        user_of(self.pass.as_deref(), self.peer)
+        let pass = self.pass.as_ref().filter(|pass| !pass.is_anonymous());
+        pass.map_or_else(|| self.peer.ip().to_string(), |pass| pass.user().into())
     }
 
     /// For choosing what to show it. What it has asked for goes through [`Wire::authorize`].

@@ -52,10 +52,9 @@ mod security;
 mod unsent;
 mod unsupported;
 
-use std::cell::RefCell;
 use std::net::SocketAddr;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -63,7 +62,7 @@ use weir_types::BrokerId;
 
 pub use backend::{Backend, ConnectionId};
 pub use closed::Closed;
-pub use connection::{AdmissionControl, Arrival};
+pub use connection::{AdmissionControl, Arrival, Role};
 pub use fairness::Fairness;
 pub use fetch::{BytesByRack, ReaderRack};
 pub use groups::assignment::assigned_partitions;
@@ -101,6 +100,8 @@ pub struct WireConfig {
     pub security: Option<Arc<Security>>,
     pub hang_ups: HangUps,
     pub admission: AdmissionControl,
+    /// One for all threads, since a connection may move between a refusal and the batch behind it.
+    pub gaps: Arc<Mutex<Gaps>>,
     pub fairness: Arc<Fairness>,
     pub routes: Routes,
     pub bytes_by_rack: BytesByRack,
@@ -120,6 +121,7 @@ impl Default for WireConfig {
             session_bytes: 64 << 20,
             security: None,
             hang_ups: HangUps::default(),
+            gaps: Arc::new(Gaps::new().into()),
             admission: AdmissionControl::default(),
             fairness: Fairness::new(None),
             routes: Routes::default(),
@@ -136,7 +138,6 @@ pub struct Wire<B> {
     budget: Budget,
     read_buffer: ReadBuffer,
     sessions: Sessions,
-    gaps: RefCell<Gaps>,
     patterns: RecentPatterns,
     meters: ThreadMeters,
 }
@@ -152,10 +153,12 @@ impl<B: Backend> Wire<B> {
     ) -> Result<(), Closed> {
         let (security, view) = (self.config.security.as_deref(), || self.backend.view());
         let arrival = log_in(security, view, stream, connection, peer, listener).await?;
-        match arrival.serve_unless_consumer(self.clone()).await? {
-            Some(consumer) => consumer.serve(self).await,
-            None => Ok(()),
-        }
+        // It moves once if it comes to consume, as it would in a broker.
+        let Some(consumer) = arrival.serve(self.clone(), &|role| role == Role::Producer).await?
+        else {
+            return Ok(());
+        };
+        consumer.serve(self, &|_| true).await.map(drop)
     }
 
     pub fn new(backend: B, config: WireConfig) -> Rc<Self> {
@@ -164,7 +167,6 @@ impl<B: Backend> Wire<B> {
             budget: Budget::new(config.thread_bytes),
             read_buffer: ReadBuffer::default(),
             sessions: Sessions::new(config.session_bytes),
-            gaps: RefCell::new(Gaps::new()),
             patterns: RecentPatterns::default(),
             meters: config.meters.for_a_thread(),
             config,

@@ -1,5 +1,5 @@
-//! A connection on its way to a thread: from its login to a producers' thread, and if it has come to
-//! consume, on from there.
+//! A connection on its way to a thread: from its login to a producers' thread, and on from there if it
+//! has come to consume, or if that thread is no longer its own.
 //!
 //! Fetches are long and produces are short, so on one thread acknowledgements would wait behind
 //! replays (I10). Which of the two a client has come for shows only after its first few requests.
@@ -14,21 +14,34 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use super::Connection;
 use super::inbox::Inbox;
 use crate::api::Api;
-use crate::call::{Client, user_of};
+use crate::call::Client;
 use crate::pass::Pass;
 use crate::{Backend, Closed, ConnectionId, Listener, Wire};
 
 /// Nothing of it is in flight. Its next request may be in `inbox`.
 pub struct Arrival<S> {
     pub stream: S,
-    connection: ConnectionId,
-    peer: SocketAddr,
-    listener: Listener,
-    pass: Option<Box<Pass>>,
+    client: Box<Client>,
     inbox: Inbox,
+    /// `None` until a request has shown it.
+    role: Option<Role>,
+}
+
+/// What a connection has come for. Its first produce or consumer's request settles that for good.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Producer,
+    Consumer,
 }
 
 impl Api {
+    pub(super) fn role(self) -> Option<Role> {
+        match self {
+            Api::Produce => Some(Role::Producer),
+            _ => self.marks_a_consumer().then_some(Role::Consumer),
+        }
+    }
+
     /// A connection that sends this has come to consume.
     pub(crate) fn marks_a_consumer(self) -> bool {
         use Api::*;
@@ -54,42 +67,33 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Arrival<S> {
         listener: Listener,
         pass: Option<Box<Pass>>,
     ) -> Self {
-        Self { stream, connection, peer, listener, pass, inbox: Inbox::default() }
+        let client = Box::new(Client { pass, ..Client::new(connection, peer, listener) });
+        Self { stream, client, inbox: Inbox::default(), role: None }
+    }
+
+    pub fn id(&self) -> ConnectionId {
+        self.client.connection
     }
 
     pub fn user(&self) -> String {
-        user_of(self.pass.as_deref(), self.peer)
+        self.client.user()
     }
 
-    /// Serves it until it hangs up (`None`) or has to be cut off. One that has come to consume is
-    /// given back, for another thread to [serve](Self::serve).
-    pub async fn serve_unless_consumer<B: Backend>(
+    /// One that has yet to show it counts as a producer.
+    pub fn role(&self) -> Role {
+        self.role.unwrap_or(Role::Producer)
+    }
+
+    /// Serves it until it hangs up (`None`) or has to be cut off. Before each request it asks whether it
+    /// `belongs_here`. If not, it is given back once the earlier ones are answered, for another thread.
+    pub async fn serve<B: Backend>(
         self,
         wire: Rc<Wire<B>>,
+        belongs_here: &dyn Fn(Role) -> bool,
     ) -> Result<Option<Self>, Closed> {
-        self.run(wire, true).await
-    }
-
-    /// Serves it until it hangs up (`Ok`) or has to be cut off.
-    pub async fn serve<B: Backend>(self, wire: Rc<Wire<B>>) -> Result<(), Closed> {
-        self.run(wire, false).await.map(drop)
-    }
-
-    async fn run<B: Backend>(
-        self,
-        wire: Rc<Wire<B>>,
-        may_move: bool,
-    ) -> Result<Option<Self>, Closed> {
-        let Self { stream, connection, peer, listener, pass, inbox } = self;
-        let client = Client { pass, ..Client::new(connection, peer, listener) };
-        let moving = Connection::new(&wire, &client, stream, inbox, may_move).run().await?;
-        Ok(moving.map(|(stream, inbox)| Self {
-            stream,
-            connection,
-            peer,
-            listener: client.listener,
-            pass: client.pass,
-            inbox,
-        }))
+        let Self { stream, client, inbox, role } = self;
+        let connection = Connection::new(&wire, &client, stream, inbox, role, belongs_here);
+        let moving = connection.run().await?;
+        Ok(moving.map(|(stream, inbox, role)| Self { stream, client, inbox, role }))
     }
 }

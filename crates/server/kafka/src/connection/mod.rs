@@ -22,7 +22,7 @@ use kafka_protocol::messages::ApiKey;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use admission::AdmissionControl;
-pub use arrival::Arrival;
+pub use arrival::{Arrival, Role};
 pub use inbox::ReadBuffer;
 
 use crate::api::Api;
@@ -52,7 +52,7 @@ const READ_AHEAD_OF_OTHERS: usize = 4 << 10;
 
 enum Pause {
     TurnIsOver,
-    IsAConsumer,
+    IsToMove,
     HungUp,
 }
 
@@ -74,8 +74,10 @@ struct Connection<'a, B: Backend, S> {
     /// Its last request was a produce.
     is_producing: bool,
     response_queue: ResponseQueue,
-    /// It has not produced here, so this thread remembers nothing of it.
-    may_move: bool,
+    role: Option<Role>,
+    belongs_here: &'a dyn Fn(Role) -> bool,
+    /// Its next request is for another thread, and waits until those before it are answered.
+    is_to_move: bool,
     /// Requests are timed by this, which spares them a look at the clock.
     turn_began: Instant,
     last_read_at: Instant,
@@ -89,7 +91,14 @@ enum Queued<'a, B: Backend> {
 }
 
 impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
-    fn new(wire: &'a Wire<B>, client: &'a Client, stream: S, inbox: Inbox, may_move: bool) -> Self {
+    fn new(
+        wire: &'a Wire<B>,
+        client: &'a Client,
+        stream: S,
+        inbox: Inbox,
+        role: Option<Role>,
+        belongs_here: &'a dyn Fn(Role) -> bool,
+    ) -> Self {
         Self {
             wire,
             client,
@@ -103,20 +112,22 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             queued_others: 0,
             is_producing: false,
             response_queue: ResponseQueue::default(),
-            may_move,
+            role,
+            belongs_here,
+            is_to_move: false,
             turn_began: Instant::now(),
             last_read_at: Instant::now(),
         }
     }
 
     /// Ends when the client hangs up, or with what another thread needs to carry on.
-    async fn run(mut self) -> Result<Option<(S, Inbox)>, Closed> {
+    async fn run(mut self) -> Result<Option<(S, Inbox, Option<Role>)>, Closed> {
         loop {
             match poll_fn(|cx| self.poll(cx)).await? {
                 // A task that only woke itself would get dozens of turns before the thread next
                 // looked at its sockets, and so before any other was known to want one.
                 Pause::TurnIsOver => tokio::task::yield_now().await,
-                Pause::IsAConsumer => return Ok(Some((self.stream, self.inbox))),
+                Pause::IsToMove => return Ok(Some((self.stream, self.inbox, self.role))),
                 Pause::HungUp => return Ok(None),
             }
         }
@@ -127,13 +138,13 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         let turn_ends = self.turn_began + TURN;
         let turn_is_over = || Instant::now() >= turn_ends;
         loop {
-            if self.is_to_move() && self.in_flight() == 0 {
-                return Poll::Ready(Ok(Pause::IsAConsumer));
-            }
             let mut busy = self.accept(cx, &turn_is_over)?;
             busy |= self.answer(cx, &turn_is_over)?;
             busy |= self.permit.poll(cx, self.queued_bytes);
             busy |= self.response_queue.send(cx, Pin::new(&mut self.stream))?;
+            if self.is_to_move && self.in_flight() == 0 && self.response_queue.is_flushed() {
+                return Poll::Ready(Ok(Pause::IsToMove));
+            }
             match self.receive(cx)? {
                 Poll::Ready(0) => return Poll::Ready(Ok(Pause::HungUp)),
                 Poll::Ready(_) => busy = true,
@@ -169,9 +180,9 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             self.check(*checking, turn_is_over);
             busy = true;
         }
-        while self.checking.is_none() && self.has_room() && !self.is_to_move() {
-            // The first request always goes through. An empty inbox spares a look at the clock.
-            if busy && (self.inbox.is_empty() || turn_is_over()) {
+        while self.checking.is_none() && self.has_room() && self.stays_for_the_next() {
+            // The first request always goes through.
+            if busy && turn_is_over() {
                 break;
             }
             let Some(frame) = self.inbox.next()? else { break };
@@ -190,7 +201,6 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         self.last_read_at = self.turn_began;
         self.is_producing = frame.api == Api::Produce && Api::Produce.serves(frame.version);
         if self.is_producing {
-            self.may_move = false;
             let malformed = |_| Closed::Malformed { api: ApiKey::Produce };
             self.check(Checking::decode(frame).map_err(malformed)?, turn_is_over);
         } else {
@@ -270,8 +280,12 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         Ok(self.inbox.receive(cx, stream, &self.wire.read_buffer, limit)?)
     }
 
-    fn is_to_move(&self) -> bool {
-        self.may_move && self.inbox.api().is_some_and(Api::marks_a_consumer)
+    /// Whether a request has begun to arrive, and this thread is to serve it.
+    fn stays_for_the_next(&mut self) -> bool {
+        let Some(api) = self.inbox.api() else { return false };
+        self.role = self.role.or(api.role());
+        self.is_to_move = !(self.belongs_here)(self.role.unwrap_or(Role::Producer));
+        !self.is_to_move
     }
 
     fn has_room(&self) -> bool {

@@ -56,6 +56,10 @@ impl ResponseQueue {
         self.bytes() == 0
     }
 
+    pub fn is_flushed(&self) -> bool {
+        !self.unflushed
+    }
+
     pub fn open(&mut self) -> &mut Vec<u8> {
         &mut self.open
     }

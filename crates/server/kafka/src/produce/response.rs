@@ -43,7 +43,9 @@ impl Produce {
             for part in parts {
                 let mut outcome = self.outcome(part, &mut results);
                 if outcome.code.is_some() {
-                    self.account_for_gaps(&mut wire.gaps.borrow_mut(), client, part, &mut outcome);
+                    let gaps =
+                        &mut wire.config.gaps.lock().expect("nothing panics while it is locked");
+                    self.account_for_gaps(gaps, client, part, &mut outcome);
                 }
                 outcome.write(&mut writer, part.index, version);
                 let hint = match outcome.code {

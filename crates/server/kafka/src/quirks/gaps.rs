@@ -22,6 +22,7 @@ const KEPT_FOR: Duration = Duration::from_secs(30);
 const KEPT: usize = 100_000;
 
 /// Holds fingerprints, so that no name's length counts. A false match would cost one retry.
+#[derive(Debug)]
 pub struct Gaps {
     hasher: RandomState,
     newer: HashSet<u64>,
@@ -39,7 +40,7 @@ pub struct Pipeline<'a> {
 }
 
 impl Gaps {
-    pub fn new() -> Self {
+    pub(crate) fn new() -> Self {
         Self {
             hasher: RandomState::new(),
             newer: HashSet::new(),

@@ -1,6 +1,7 @@
 //! A client that insists on responses being, byte for byte, what `kafka-protocol` would write.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -39,11 +40,16 @@ impl Client {
     }
 
     pub fn through(listener: Listener, wire: &Rc<Wire<Fake>>) -> Self {
+        Self::served_by(|stream, id, peer| wire.clone().serve_alone(stream, id, peer, listener))
+    }
+
+    pub fn served_by<F: Future<Output = Result<(), Closed>> + 'static>(
+        serve: impl FnOnce(DuplexStream, ConnectionId, SocketAddr) -> F,
+    ) -> Self {
         static CONNECTIONS: AtomicU64 = AtomicU64::new(0);
         let id = ConnectionId(CONNECTIONS.fetch_add(1, Ordering::Relaxed));
         let (stream, theirs) = duplex(64 << 10);
-        let (wire, peer) = (wire.clone(), ([10, 0, 0, 9], 5000).into());
-        let server = spawn_local(wire.serve_alone(theirs, id, peer, listener));
+        let server = spawn_local(serve(theirs, id, ([10, 0, 0, 9], 5000).into()));
         Self { stream, server, awaited: VecDeque::new(), sent: 0 }
     }
 

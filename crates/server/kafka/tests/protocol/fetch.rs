@@ -137,7 +137,7 @@ async fn only_a_consumer_that_goes_on_from_the_ends_it_was_told_is_said_to_keep_
     }
 }
 
-fn in_session(id: i32, epoch: i32, positions: &[(i32, i64)]) -> FetchRequest {
+pub fn in_session(id: i32, epoch: i32, positions: &[(i32, i64)]) -> FetchRequest {
     fetch(positions).with_session_id(id).with_session_epoch(epoch)
 }
 

@@ -11,6 +11,7 @@ mod fetch;
 mod gaps;
 mod groups;
 mod memory;
+mod moving;
 mod offsets;
 mod produce;
 mod racks;

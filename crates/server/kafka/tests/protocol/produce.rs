@@ -14,7 +14,7 @@ pub fn partitions(response: &ProduceResponse) -> Vec<&PartitionProduceResponse> 
     response.responses.iter().flat_map(|topic| &topic.partition_responses).collect()
 }
 
-fn appended(base: u64) -> Result<Appended, Refusal> {
+pub fn appended(base: u64) -> Result<Appended, Refusal> {
     Ok(Appended { base: Offset(base), start: Offset(3) })
 }
 
