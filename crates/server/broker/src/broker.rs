@@ -27,7 +27,6 @@ use crate::descriptors::threads_within_limit;
 use crate::driver::{Driver, Outlets};
 use crate::node_handle::NodeHandle;
 use crate::peers::{Links, Peers, PeersConfig, Trust};
-use crate::poll_coalescing::PollCoalescing;
 use crate::security::{ClientTls, Expiries, keep_passwords_open};
 use crate::settings::KafkaListener;
 use crate::shard_threads::ShardThreads;
@@ -192,7 +191,7 @@ impl<'a> Broker<'a> {
                 meters: self.meters.clone(),
                 ..wire_config(settings)
             },
-            coalescing: PollCoalescing(settings.tuning.client_nap),
+            nap: settings.tuning.client_nap,
         };
         let threads = threads.spawn(threads_within_limit(settings.tuning.client_threads))?;
         pools.background.spawn(threads.clone().follow_the_load());

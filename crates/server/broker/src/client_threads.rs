@@ -37,7 +37,7 @@ pub(crate) struct ClientThreads {
     pub node: NodeHandle,
     pub cold: ColdReader,
     pub wire: WireConfig,
-    pub coalescing: PollCoalescing,
+    pub nap: Duration,
 }
 
 /// A connection that has logged in, between two threads.
@@ -106,9 +106,12 @@ impl ClientThreads {
         awake: Arc<AwakeTime>,
         main: impl AsyncFnOnce(Rc<Wire<NodeClient>>) + Send + 'static,
     ) -> io::Result<()> {
-        let Self { node, cold, wire, coalescing } = self.clone();
-        threads::dedicated(name, Some((coalescing, awake)), move || {
-            main(Wire::new(NodeClient::open(node, cold), WireConfig { routes, ..wire }))
+        let Self { node, cold, wire, nap } = self.clone();
+        let (router, answers) = node.add_router();
+        let coalescing = PollCoalescing { nap, answers: answers.clone(), awake };
+        threads::dedicated(name, Some(coalescing), move || {
+            let client = NodeClient::open(node, cold, router, answers);
+            main(Wire::new(client, WireConfig { routes, ..wire }))
         })
     }
 }

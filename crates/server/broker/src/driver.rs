@@ -80,7 +80,7 @@ impl<M: Machine<Event: Send> + Send + 'static> Driver<M> {
 
             let (mut wake, paced_until) = (self.machine.next_wake(now), self.machine.paced_until());
             if paced_until > now {
-                self.inbox.promise_a_look();
+                self.inbox.promise_a_look(clock.instant(paced_until));
                 wake = wake.min(paced_until);
             }
             // The thread's other tasks and sockets are served only while this task waits.

@@ -4,21 +4,28 @@
 //! receiver is waiting. It has no bound of its own: every sender limits what it has outstanding.
 
 use std::future::poll_fn;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Condvar, Mutex, MutexGuard};
 use std::task::{Poll, Waker};
+use std::time::{Duration, Instant};
 
-pub(crate) struct Mailbox<T>(Mutex<Contents<T>>);
+pub(crate) struct Mailbox<T> {
+    contents: Mutex<Contents<T>>,
+    nap_is_over: Condvar,
+}
 
 struct Contents<T> {
     items: Vec<T>,
     receiver: Option<Waker>,
-    /// The receiver has promised to look again soon, whether it is woken or not.
-    is_look_promised: bool,
+    is_napping: bool,
+    /// The receiver has promised to look again at about this time, whether it is woken or not.
+    promised_look: Option<Instant>,
 }
 
 impl<T> Default for Mailbox<T> {
     fn default() -> Self {
-        Self(Mutex::new(Contents { items: Vec::new(), receiver: None, is_look_promised: false }))
+        let contents =
+            Contents { items: Vec::new(), receiver: None, is_napping: false, promised_look: None };
+        Self { contents: contents.into(), nap_is_over: Condvar::new() }
     }
 }
 
@@ -27,9 +34,13 @@ impl<T> Mailbox<T> {
         let mut contents = self.lock();
         contents.items.extend(batch);
         let receiver = contents.receiver.take();
+        let was_napping = std::mem::take(&mut contents.is_napping);
         drop(contents);
         if let Some(receiver) = receiver {
             receiver.wake();
+        }
+        if was_napping {
+            self.nap_is_over.notify_one();
         }
     }
 
@@ -38,18 +49,19 @@ impl<T> Mailbox<T> {
         self.lock().items.push(item);
     }
 
-    /// For what can wait for the look that the receiver has promised, if it has.
+    /// For what can wait for the look that the receiver has promised, if it has. The runtime's timers are
+    /// up to 2 ms late, so whoever posts once that look is due wakes the receiver.
     pub fn post_for_next_look(&self, item: T) {
         let mut contents = self.lock();
-        if contents.is_look_promised {
+        if contents.promised_look.is_some_and(|at| Instant::now() < at) {
             return contents.items.push(item);
         }
         drop(contents);
         self.post([item]);
     }
 
-    pub fn promise_a_look(&self) {
-        self.lock().is_look_promised = true;
+    pub fn promise_a_look(&self, at: Instant) {
+        self.lock().promised_look = Some(at);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -69,15 +81,25 @@ impl<T> Mailbox<T> {
         .await;
     }
 
+    /// Stops the receiver's whole thread, until there is something to take or the time is up.
+    pub fn nap(&self, longest: Duration) {
+        let mut contents = self.lock();
+        if contents.items.is_empty() && !longest.is_zero() {
+            contents.is_napping = true;
+            let woken = self.nap_is_over.wait_timeout(contents, longest);
+            woken.expect("a panic ends the process").0.is_napping = false;
+        }
+    }
+
     /// Swaps the contents for `empty`, whose memory is then used again.
     pub fn take(&self, empty: &mut Vec<T>) {
         let mut contents = self.lock();
-        (contents.receiver, contents.is_look_promised) = (None, false);
+        (contents.receiver, contents.promised_look) = (None, None);
         std::mem::swap(&mut contents.items, empty);
     }
 
     fn lock(&self) -> MutexGuard<'_, Contents<T>> {
-        self.0.lock().expect("a panic ends the process")
+        self.contents.lock().expect("a panic ends the process")
     }
 }
 
@@ -98,12 +120,18 @@ mod tests {
         }
     }
 
+    const HOUR: Duration = Duration::from_secs(3600);
+
     #[test]
     fn only_what_comes_before_a_promised_look_wakes_nobody() {
         let (mailbox, wakes) = (Mailbox::default(), Arc::<Wakes>::default());
         let (waker, mut taken) = (wakes.clone().into(), Vec::new());
-        mailbox.promise_a_look();
-        for (item, wakes_so_far) in [("before the look", 0), ("after it", 1)] {
+        for (item, look_in, wakes_so_far) in [
+            ("before it", Some(HOUR), 0),
+            ("after it", None, 1),
+            ("as it is due", Some(Duration::ZERO), 2),
+        ] {
+            look_in.inspect(|&wait| mailbox.promise_a_look(Instant::now() + wait));
             let arrival = std::pin::pin!(mailbox.arrival());
             assert!(arrival.poll(&mut Context::from_waker(&waker)).is_pending());
             mailbox.post_for_next_look(item);
@@ -111,5 +139,17 @@ mod tests {
             mailbox.take(&mut taken);
             assert_eq!(std::mem::take(&mut taken), [item]);
         }
+    }
+
+    #[test]
+    fn mail_ends_a_nap() {
+        let mailbox = Mailbox::default();
+        std::thread::scope(|threads| {
+            threads.spawn(|| mailbox.nap(HOUR));
+            while !mailbox.lock().is_napping {
+                std::thread::yield_now();
+            }
+            mailbox.post(["an answer"]);
+        });
     }
 }

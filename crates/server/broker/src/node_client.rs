@@ -52,9 +52,13 @@ pub(crate) struct Answer {
 }
 
 impl NodeClient {
-    pub fn open(node: NodeHandle, cold: ColdReader) -> Self {
+    pub fn open(
+        node: NodeHandle,
+        cold: ColdReader,
+        router: Router<oneshot::Sender<Reply>>,
+        answers: Arc<Mailbox<Answers>>,
+    ) -> Self {
         let view = RefCell::new(OwnView { published: node.views.clone(), copy: node.view() });
-        let (router, answers) = node.add_router();
         let (has_mail, is_due) = Default::default();
         let shared = Rc::new(Shared { node, router: RefCell::new(router), has_mail, is_due });
         spawn_local(post_mail(shared.clone()));

@@ -12,20 +12,13 @@ use crate::poll_coalescing::PollCoalescing;
 /// A thread on the acknowledgement path. Its tasks never move, so they share without locks.
 pub(crate) fn dedicated<F: Future<Output = ()>>(
     name: String,
-    for_clients: Option<(PollCoalescing, Arc<AwakeTime>)>,
+    coalescing: Option<PollCoalescing>,
     main: impl FnOnce() -> F + Send + 'static,
 ) -> io::Result<()> {
     let mut builder = Builder::new_current_thread();
-    if let Some((coalescing, awake)) = for_clients {
-        let parking = awake.clone();
-        builder.on_thread_park(move || {
-            parking.falls_asleep();
-            coalescing.sleep();
-        });
-        builder.on_thread_unpark(move || {
-            awake.wakes();
-            coalescing.wake();
-        });
+    if let Some(coalescing) = coalescing {
+        let parking = coalescing.clone();
+        builder.on_thread_park(move || parking.sleep()).on_thread_unpark(move || coalescing.wake());
     }
     // Looking at the sockets in mid-turn would only break a batch of requests in two.
     let runtime = builder.event_interval(1024).enable_all().build()?;
