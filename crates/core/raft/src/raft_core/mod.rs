@@ -156,6 +156,11 @@ impl RaftCore {
         }
     }
 
+    /// Whether its effects so far hand entries to the disk.
+    pub fn is_appending(&self) -> bool {
+        self.effects.iter().any(|effect| matches!(effect, Effect::Write(_, Change::Append(_))))
+    }
+
     pub fn take_effects(&mut self, out: &mut Vec<Effect>) {
         out.append(&mut self.effects);
     }

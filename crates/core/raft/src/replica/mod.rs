@@ -53,6 +53,7 @@ pub struct Replica {
     is_stirred: bool,
     wake: Moment,
     overslept: bool,
+    has_put_off_applying: bool,
 }
 
 enum Role {
@@ -133,6 +134,7 @@ impl Replica {
             is_stirred: true,
             wake: raft.now,
             overslept: false,
+            has_put_off_applying: false,
             raft,
         }
     }
@@ -152,14 +154,20 @@ impl Replica {
         self.go_mute_if_another_was_promoted();
         self.run_ouster();
         wake = wake.min(self.run_election());
-        self.raft.apply_committed();
+        // The leader waits for a follower's write, and nobody for its applying. So that comes one poll later.
+        self.has_put_off_applying = matches!(self.role, Role::Follower)
+            && self.raft.is_appending()
+            && !self.has_put_off_applying;
+        if !self.has_put_off_applying {
+            self.raft.apply_committed();
+        }
         wake = wake.min(self.run_leader()).min(self.raft.hint_if_idle());
         let is_follower = matches!(self.role, Role::Follower);
         wake = wake.min(self.follower_reads.run(&mut self.raft, is_follower));
         let replicated = self.as_leader().and_then(|it| it.replicated_everywhere(&self.raft));
         self.raft.shrink_cache(replicated.unwrap_or(self.raft.store().last.index));
         self.wake = wake.min(self.raft.now + self.raft.config.timing.heartbeat);
-        self.is_stirred = self.raft.has_more_to_apply;
+        self.is_stirred = self.raft.has_more_to_apply || self.has_put_off_applying;
         self.raft.take_effects(out);
     }
 

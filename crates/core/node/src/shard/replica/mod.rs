@@ -55,6 +55,7 @@ pub(crate) struct ShardReplica {
     download: CheckpointDownload,
     /// The last cut that is sealed. The log is truncated there once its checkpoint is encoded.
     truncate_at: LogIndex,
+    has_put_off_reads: bool,
 }
 
 impl ShardReplica {
@@ -77,6 +78,7 @@ impl ShardReplica {
             outdated_in: None,
             download: CheckpointDownload::default(),
             truncate_at: LogIndex(0),
+            has_put_off_reads: false,
         }
     }
 
@@ -177,10 +179,15 @@ impl ShardReplica {
         self.in_flight.waits_since().inspect(|&since| turn.out.activity.waited(turn.now - since));
     }
 
-    /// Once in a turn, after `poll`.
+    /// Once in a turn, after `poll`. An outbox leaves only when its turn ends, so a leader's reads wait
+    /// for the next turn if this one has an entry to send or producers to answer.
     pub fn answer_reads(&mut self, turn: &mut Turn) {
         if let Some(leader) = &mut self.leader {
-            leader.answer_reads(turn, &self.shard);
+            let is_urgent = turn.out.outbox.flush.is_some() || !turn.out.outbox.answers.is_empty();
+            self.has_put_off_reads = is_urgent && !self.has_put_off_reads;
+            if !self.has_put_off_reads {
+                leader.answer_reads(turn, &self.shard);
+            }
         }
         self.serve_as_follower(turn);
     }
