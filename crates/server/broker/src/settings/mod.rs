@@ -177,12 +177,13 @@ pub struct Logging {
 #[derive(Clone, Debug, Serialize, Deserialize, DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// Threads for producers, and as many for consumers. By default a quarter of the cores, at most 8.
+    /// The most threads for producers, and as many for consumers. A small load uses one of each.
+    /// By default a quarter of the cores, at most 8.
     pub client_threads: u8,
-    /// The most threads that the shards spread over. A small load uses only the first. By default half
-    /// of the cores, at most 8.
+    /// The most threads that the shards and the peers' sockets spread over. A small load uses only the
+    /// first. By default half of the cores, at most 8.
     pub shard_threads: u8,
-    /// A busy client thread looks at its sockets at most this often.
+    /// A busy client thread waits this long between looks at its sockets, unless it has answers to send.
     #[serde(with = "humantime_serde")]
     pub client_nap: Duration,
     /// A busy shard proposes an entry at most this often.
