@@ -99,10 +99,17 @@ impl Session {
     fn updated(mut self, request: &FetchRequest) -> Option<Self> {
         self.next_epoch = following(self.next_epoch);
         let mut added = Vec::new();
-        for (topic, wanted) in &request.wanted {
-            match self.find(topic, wanted.index) {
-                Some(place) => self.followed[place].wanted = *wanted,
-                None => added.push(Followed { topic: topic.clone(), wanted: *wanted, told: None }),
+        // A busy consumer names most of its partitions in every fetch, and names are slow to compare.
+        for of_topic in request.wanted.chunk_by(|a, b| a.0 == b.0) {
+            let topic = &of_topic[0].0;
+            let start = self.followed.partition_point(|it| it.topic < *topic);
+            let count = self.followed[start..].partition_point(|it| it.topic == *topic);
+            let followed = &mut self.followed[start..start + count];
+            for &(_, wanted) in of_topic {
+                match followed.binary_search_by_key(&wanted.index, |it| it.wanted.index) {
+                    Ok(place) => followed[place].wanted = wanted,
+                    Err(_) => added.push(Followed { topic: topic.clone(), wanted, told: None }),
+                }
             }
         }
         if added.is_empty() && request.forgotten.is_empty() {
