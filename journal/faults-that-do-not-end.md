@@ -2,7 +2,7 @@
 
 The simulator's faults lasted five seconds at most, and it asked for progress only once they were over. A cluster that merely waited a fault out passed.
 
-Now one plan in five ends with a broker that falls ill for good (`sim/lasting.rs`): dead, unplugged, cut off in one direction or both or from one peer,
+Now one plan in five ends with a broker that falls ill for good (`sim/scenarios/lasting.rs`): dead, unplugged, cut off in one direction or both or from one peer,
 paused, stuttering, or with a disk that is stalled or full. While it stays so, every partition must take a write, serve it and seal it, every group must be
 served, the catalog must take a command, the logs must drain, and no term may rise for 5 s. Without the last, progress between endless elections would
 pass. `weir-sim run --lasting` ends every seed so.

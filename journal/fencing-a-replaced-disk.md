@@ -64,5 +64,5 @@ Two clean stops with a crash did not finish in 150 s.
 Without any one of nine rules it finds two leaders or a lost commit, in 8 to 19 steps. The other two, ignoring a superseded voter and its standing down, cover for each
 other there, because a reply follows its request at once. **Not modelled:** five voters, late replies, vouching, and the removal of voters.
 
-The simulator has those, with six new faults (`sim/identity.rs`). With every disk given the same id, as before, two of its stories break a promise.
+The simulator has those, with six new faults (`sim/faults/identity.rs`). With every disk given the same id, as before, two of its stories break a promise.
 It does not have the choice between two live processes, which is made at the sockets: it sends each broker's messages to either, and ends one process after a while.

@@ -5,45 +5,33 @@
 //! shape and the kinds of fault that it meets. Clients tell an oracle all that they send and get
 //! back, and it holds that against the promises. When the faults stop, the cluster must recover.
 //!
+//! Each module uses only those below it:
+//!
+//! | module | what it holds |
+//! |---|---|
+//! | `run` | a runtime for each run, whose clock moves only when nothing else can |
+//! | `scenarios` | the acts of a run, what each demands of the cluster, and the final audit |
+//! | `faults` | what can be done to a machine, a disk, the network or the bucket |
+//! | `clients` | producers, consumers, groups and the operator |
+//! | `world` | the fake machines, network and bucket, with real brokers on them |
+//! | `oracle` | what clients have been told, and so what they may be told next |
+//! | `plan` | what a seed decides before its run begins |
+//! | `dice` | the one source of chance |
+//!
 //! Invariant: one seed gives one run, on any machine. A broken promise is a panic, and so ends the
 //! run just as a panic in Weir's own code does.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
-mod audit;
-mod bucket;
 mod clients;
-mod cluster;
 mod dice;
-mod disaster;
 mod faults;
-mod full_disks;
-mod harm;
-mod identity;
-mod lasting;
-mod limping;
-mod lost_majority;
-mod machine;
-mod maintenance;
-mod network;
-mod node_client;
-mod operator;
 mod oracle;
 mod plan;
-mod process;
-mod reshaping;
-mod returning_readers;
-mod rot;
 mod run;
-mod storm;
-mod turns;
+mod scenarios;
 mod world;
-mod wrong_bucket;
 
-pub use faults::Fault;
-pub use lasting::Illness;
-pub use limping::Limp;
-pub use lost_majority::Fate;
-pub use plan::{Act, Plan};
+pub use plan::{Act, Fate, Fault, Illness, Limp, Plan};
 pub use run::{Run, run, run_many};
 pub use world::Counts;

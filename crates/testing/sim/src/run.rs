@@ -11,8 +11,9 @@ use tokio::runtime::Builder;
 use tokio::task::{LocalSet, spawn_local};
 use tokio::time::sleep;
 
-use crate::world::World;
-use crate::{Counts, Plan, storm};
+use crate::plan::Plan;
+use crate::scenarios;
+use crate::world::{Counts, World};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Run {
@@ -38,7 +39,7 @@ pub fn run(plan: Plan, is_traced: bool) -> Run {
     let runtime = runtime.expect("a runtime without I/O needs nothing from the system");
     let (fingerprint, counts) = LocalSet::new().block_on(&runtime, async {
         let world = World::new(plan, is_traced);
-        let story = spawn_local(storm::play(world.clone()));
+        let story = spawn_local(scenarios::play(world.clone()));
         while !story.is_finished() && FAILURE.with_borrow(Option::is_none) {
             sleep(Duration::from_millis(20)).await;
         }

@@ -10,9 +10,8 @@ use weir_types::{ClusterVersion, Offset, PartitionId, TopicId};
 use super::consumer::look_up;
 use super::producer::{write_one, write_to_replaced};
 use super::{any_broker, next_turn, patiently, some_partitions};
-use crate::cluster::Cluster;
 use crate::oracle::Era;
-use crate::world::World;
+use crate::world::{Cluster, World};
 
 const FIRST_TOPIC: &str = "kept";
 const MOST_TOPICS: usize = 4;

@@ -10,11 +10,10 @@ use weir_cold::{ConsumerId, UserId};
 use weir_node::{Fetch, FetchPartition, Fetched, Found, Lookup, Records, Refusal, Reply, Request};
 use weir_types::{Offset, PartitionId, Timestamp};
 
-use super::member::groups;
 use super::{leader_of, next_turn, patiently, replica_of, some_partitions};
 use crate::oracle::{Era, Expected, Stay};
-use crate::process::Process;
-use crate::world::World;
+use crate::plan::groups;
+use crate::world::{Process, World};
 
 pub struct Reader {
     world: Rc<World>,

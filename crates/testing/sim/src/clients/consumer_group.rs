@@ -15,9 +15,8 @@ use super::admin::is_kept;
 use super::member::{commit_at, coordinator, fetch_offsets, send};
 use super::{next_turn, patiently};
 use crate::oracle::Era;
+use crate::plan::CONSUMER_GROUP;
 use crate::world::World;
-
-pub const GROUP: &str = "dispatch";
 
 /// One life of a consumer, from its joining until it is out.
 struct Member {
@@ -42,7 +41,7 @@ pub async fn run(world: Rc<World>, number: usize) {
             }
             match world.dice.within(0..10) {
                 0..4 => drop(member.commit(&world).await),
-                4 => drop(fetch_offsets(&world, GROUP).await),
+                4 => drop(fetch_offsets(&world, CONSUMER_GROUP).await),
                 _ if member.heartbeat(&world).await.is_err() => break,
                 _ => {}
             }
@@ -100,10 +99,10 @@ impl Member {
     /// Fails if the member is out.
     async fn heartbeat(&mut self, world: &Rc<World>) -> Result<(), GroupRefusal> {
         use GroupRefusal::*;
-        let Some(broker) = coordinator(world, GROUP) else { return Ok(()) };
+        let Some(broker) = coordinator(world, CONSUMER_GROUP) else { return Ok(()) };
         let request = self.request(&broker.node_client.view().catalog);
         let ousted = world.oracle.borrow().owners.why_ousted(&self.id);
-        let Some(reply) = send(world, &broker, GROUP, request) else { return Ok(()) };
+        let Some(reply) = send(world, &broker, CONSUMER_GROUP, request) else { return Ok(()) };
         match patiently(reply).await {
             Some(GroupReply::Heartbeat(answer)) => {
                 self.epoch = answer.epoch;
@@ -130,7 +129,7 @@ impl Member {
     fn request(&self, catalog: &Catalog) -> GroupRequest {
         let matches = catalog.topics().map(|topic| topic.id).collect();
         GroupRequest::ConsumerHeartbeat(Box::new(ConsumerHeartbeat {
-            group: GROUP.into(),
+            group: CONSUMER_GROUP.into(),
             member: self.id.clone(),
             epoch: self.epoch,
             instance: self.instance.clone(),
@@ -145,7 +144,7 @@ impl Member {
     }
 
     async fn commit(&self, world: &Rc<World>) -> Option<()> {
-        let broker = coordinator(world, GROUP)?;
+        let broker = coordinator(world, CONSUMER_GROUP)?;
         let catalog = broker.node_client.view().catalog.clone();
         let kept = self.owned.iter().filter(|&it| {
             catalog.shard_of(it).is_some() && catalog.topic_by_id(it.topic).is_some_and(is_kept)
@@ -154,7 +153,7 @@ impl Member {
         let generation = GroupGeneration(self.epoch.0);
         let caller = Caller { member: self.id.clone(), instance: None, generation };
         let ousted = world.oracle.borrow().owners.why_ousted(&self.id);
-        let reply = commit_at(world, &broker, GROUP, Some(caller), partition).await?;
+        let reply = commit_at(world, &broker, CONSUMER_GROUP, Some(caller), partition).await?;
         if reply == GroupReply::Each(vec![Ok(())]) && self.era == world.oracle.borrow().era() {
             assert_eq!(ousted, None, "a partition had two owners, and {} still commits", self.id);
         }

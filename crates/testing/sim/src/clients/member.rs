@@ -15,17 +15,9 @@ use weir_types::{Offset, PartitionId};
 
 use super::admin::is_kept;
 use super::consumer::look_up;
-use super::{consumer_group, leader, next_turn, patiently};
-use crate::process::Process;
-use crate::world::World;
-
-pub const WITH_MEMBERS: [&str; 2] = ["billing", "search"];
-/// They begin one after another, so that some are older than a shard that is added, and some younger.
-const OUTSIDERS: [&str; 6] = ["backfill", "audit", "export", "fraud", "routes", "vans"];
-
-pub fn groups() -> impl Iterator<Item = &'static str> {
-    WITH_MEMBERS.into_iter().chain(OUTSIDERS).chain([consumer_group::GROUP])
-}
+use super::{leader, next_turn, patiently};
+use crate::plan::{OUTSIDERS, groups};
+use crate::world::{Process, World};
 
 pub async fn run(world: Rc<World>, group: &'static str) {
     let mut member = None;

@@ -7,6 +7,7 @@ pub mod admin;
 pub mod consumer;
 pub mod consumer_group;
 pub mod member;
+pub mod operator;
 pub mod producer;
 mod stock_producer;
 
@@ -18,9 +19,8 @@ use tokio::time::timeout;
 use weir_catalog::Catalog;
 use weir_types::{PartitionId, ShardId};
 
-use crate::cluster::Cluster;
-use crate::process::Process;
-use crate::world::World;
+use crate::plan::WITH_MEMBERS;
+use crate::world::{Cluster, Process, World};
 
 const GIVE_UP_AFTER: Duration = Duration::from_millis(1500);
 
@@ -41,8 +41,7 @@ pub fn start(world: &Rc<World>) -> Vec<JoinHandle<()>> {
     for _ in 0..world.plan.more_stock_producers {
         spawn_local(stock_producer::run(world.clone()));
     }
-    let member =
-        |_| spawn_local(member::run(world.clone(), world.dice.pick(&member::WITH_MEMBERS)));
+    let member = |_| spawn_local(member::run(world.clone(), world.dice.pick(&WITH_MEMBERS)));
     let outsider = spawn_local(member::run_outsider(world.clone()));
     let consumer = |number| spawn_local(consumer_group::run(world.clone(), number));
     let consumers = (0..world.plan.consumer_group_members).map(consumer);

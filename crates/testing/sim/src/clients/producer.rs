@@ -8,10 +8,8 @@ use weir_node::{Appended, Refusal, Reply, Request};
 use weir_types::{Offset, PartitionId, ProducerId, Sequence, Timestamp, TopicId};
 
 use super::{any_broker, leader_of, next_turn, patiently, some_partitions};
-use crate::cluster::Cluster;
 use crate::oracle::{BatchId, Era, Padding};
-use crate::process::Process;
-use crate::world::World;
+use crate::world::{Cluster, Process, World};
 
 /// As in Kafka.
 pub(super) const MOST_IN_FLIGHT: usize = 5;

@@ -5,8 +5,7 @@ use std::sync::atomic::Ordering;
 use weir_bucket::Faults;
 
 use super::Strike;
-use crate::bucket::healthy;
-use crate::world::World;
+use crate::world::{World, healthy};
 
 impl Strike<'_> {
     pub(super) fn refuse_the_archive(self) {

@@ -1,7 +1,12 @@
 //! Everything that can go wrong short of a disaster. Each fault ends by itself after a while.
 
 mod bucket;
+mod harm;
+mod identity;
+mod limping;
 mod network;
+pub mod reshaping;
+mod wrong_bucket;
 
 use std::rc::Rc;
 use std::sync::atomic::Ordering;
@@ -11,75 +16,8 @@ use tokio::time::Instant;
 use weir_node::Event;
 
 use self::bucket::{bucket_errors, dead_bucket, slow_bucket};
-use crate::cluster::Cluster;
-use crate::machine::Machine;
-use crate::world::World;
-use crate::{Limp, reshaping, wrong_bucket};
-
-const LONGEST_FAULT_MS: u64 = 5000;
-pub const LONGEST_FAULT: Duration = Duration::from_millis(LONGEST_FAULT_MS);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fault {
-    Kill,
-    Leave,
-    PowerLoss,
-    PowerLossEverywhere,
-    Pause,
-    /// The process runs for 10 ms in every 200.
-    Stutter,
-    /// Any kind of [`Limp`], for up to four times as long as other faults.
-    Limp,
-    PauseAfterUpload,
-    KillAfterUpload,
-    Wipe,
-    RollBack,
-    /// The trap of I12: a broker forgets a commit while the only other that has it is down.
-    Ambush,
-    /// The trap of P1: a broker dies before its disk has what it wrote, with the only other that
-    /// has it. Stories use it; a storm would rarely find the calm that it needs.
-    Outrun,
-    CleanReboot,
-    ChangeMachine,
-    ChangeDisk,
-    /// An ambush by the disk that was replaced, which still has its mark.
-    OldDiskAmbush,
-    /// An ambush by a copy that names the proof of a clean stop.
-    StoppedCopyAmbush,
-    Duplicate,
-    FlipBits,
-    SpoilSectors,
-    LoseFile,
-    FailFsync,
-    /// Something else takes all the free space.
-    FillDisk,
-    FillEveryDisk,
-    StallDisk,
-    Isolate,
-    Split,
-    CutLinks,
-    /// The catalog's learners do not hear its leader, but go on leading shards. Stories use it.
-    DeafenLearners,
-    BadWeather,
-    ResetSockets,
-    JumpClocks,
-    BucketErrors,
-    BucketSlow,
-    BucketDown,
-    ArchiveDown,
-    WrongBucket,
-    MoveReplicas,
-    MovePartitions,
-    AddShard,
-    Drain,
-}
-
-/// Waits for the next broker that has finished an upload, and has yet to record it.
-#[derive(Clone, Copy)]
-pub enum Trap {
-    Pause,
-    Kill,
-}
+use crate::plan::{Fault, LONGEST_FAULT_MS, Limp};
+use crate::world::{Cluster, Machine, Trap, World};
 
 /// One fault, at one machine, for one while.
 pub struct Strike<'a> {
@@ -90,48 +28,6 @@ pub struct Strike<'a> {
 }
 
 impl Fault {
-    pub const ALL: [Self; 39] = [
-        Self::Kill,
-        Self::Leave,
-        Self::PowerLoss,
-        Self::PowerLossEverywhere,
-        Self::Pause,
-        Self::Stutter,
-        Self::PauseAfterUpload,
-        Self::KillAfterUpload,
-        Self::Wipe,
-        Self::RollBack,
-        Self::Ambush,
-        Self::CleanReboot,
-        Self::ChangeMachine,
-        Self::ChangeDisk,
-        Self::OldDiskAmbush,
-        Self::StoppedCopyAmbush,
-        Self::Duplicate,
-        Self::FlipBits,
-        Self::SpoilSectors,
-        Self::LoseFile,
-        Self::FailFsync,
-        Self::FillDisk,
-        Self::FillEveryDisk,
-        Self::StallDisk,
-        Self::Isolate,
-        Self::Split,
-        Self::CutLinks,
-        Self::BadWeather,
-        Self::ResetSockets,
-        Self::JumpClocks,
-        Self::BucketErrors,
-        Self::BucketSlow,
-        Self::BucketDown,
-        Self::ArchiveDown,
-        Self::WrongBucket,
-        Self::MoveReplicas,
-        Self::MovePartitions,
-        Self::AddShard,
-        Self::Drain,
-    ];
-
     pub(crate) fn strike(self, world: &Rc<World>) {
         let (cluster, dice) = (world.cluster(), &world.dice);
         let lasts = if dice.chance(0.5) {
@@ -147,7 +43,7 @@ impl Fault {
             Self::Leave => strike.leave(),
             Self::PowerLoss => strike.crash(true),
             Self::PowerLossEverywhere => strike.black_out(),
-            Self::Pause => strike.pause(),
+            Self::Pause => strike.machine.pause_for(world, lasts),
             Self::Stutter => strike.stutter(190, 10),
             Self::Limp => Strike { lasts: lasts * 4, ..strike }.limp(dice.pick(&Limp::ALL)),
             Self::PauseAfterUpload => strike.cluster.trap.set(Some(Trap::Pause)),
@@ -189,18 +85,6 @@ impl Fault {
     }
 }
 
-pub fn spring_trap(world: &Rc<World>, cluster: &Rc<Cluster>, machine: &Rc<Machine>) {
-    let Some(trap) = cluster.trap.take() else { return };
-    world.counts.borrow_mut().uploads_interrupted += 1;
-    // Long enough for a successor to seal the same range.
-    let lasts = world.dice.millis(1000..=3000);
-    let strike = Strike { world, cluster: cluster.clone(), machine: machine.clone(), lasts };
-    match trap {
-        Trap::Pause => strike.pause(),
-        Trap::Kill => strike.kill(),
-    }
-}
-
 /// Ends every fault. What was lost stays lost.
 pub fn calm(world: &Rc<World>) {
     world.note(format_args!("CALM"));
@@ -229,8 +113,7 @@ pub fn calm(world: &Rc<World>) {
 
 impl Strike<'_> {
     pub fn kill(&self) {
-        self.machine.kill(self.world, &self.cluster);
-        self.machine.start_after(self.world, &self.cluster, self.lasts);
+        self.machine.kill_for(self.world, &self.cluster, self.lasts);
     }
 
     /// Kills the present process after `wait`, if it lives so long.
@@ -286,12 +169,6 @@ impl Strike<'_> {
         process.node_client.tell(Event::Leave);
         let wait = self.world.dice.millis_of_any_scale(500);
         self.kill_after(wait);
-    }
-
-    fn pause(&self) {
-        let Some(process) = self.machine.process() else { return };
-        process.pause();
-        self.world.after(self.lasts, move |_| process.resume());
     }
 
     fn fill_disk(self) {

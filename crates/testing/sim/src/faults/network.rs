@@ -4,8 +4,9 @@ use tokio::time::Instant;
 use weir_node::Event;
 use weir_types::{BrokerId, LogId};
 
-use super::{LONGEST_FAULT, Strike};
-use crate::network::{Cut, Weather};
+use super::Strike;
+use crate::plan::LONGEST_FAULT;
+use crate::world::{Cut, Weather};
 
 impl Strike<'_> {
     pub fn brokers(&self) -> impl Iterator<Item = BrokerId> {
@@ -31,6 +32,13 @@ impl Strike<'_> {
             self.world.note(format_args!("{from} is cut from {to}"));
             self.cluster.network.cuts.borrow_mut().insert((from, to), cut);
         }
+    }
+
+    /// Nothing is delivered when it ends: no socket keeps messages for so long.
+    pub fn sever(&self, is_cut: impl Fn(BrokerId, BrokerId) -> bool) {
+        self.cut(is_cut);
+        let mut cuts = self.cluster.network.cuts.borrow_mut();
+        cuts.values_mut().for_each(|cut| cut.holds_messages = false);
     }
 
     pub(super) fn deafen_learners(self) {

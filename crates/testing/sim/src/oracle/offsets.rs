@@ -14,7 +14,7 @@ use weir_node::ExpiryRules;
 use weir_types::{Offset, PartitionId, ShardId};
 
 use super::records::stretch;
-use crate::process::FASTEST_CLOCK;
+use crate::plan::{FASTEST_CLOCK, groups};
 
 /// What a fetch must at least find, if it begins at that instant.
 #[derive(Clone)]
@@ -128,7 +128,7 @@ impl Offsets {
     }
 
     pub fn saw(&mut self, catalog: &Catalog) {
-        for name in crate::clients::member::groups() {
+        for name in groups() {
             let group = self.groups.entry(name.into()).or_default();
             group.shard = group.shard.max(catalog.shard_of_group(name));
         }

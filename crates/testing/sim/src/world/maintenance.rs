@@ -13,9 +13,8 @@ use weir_catalog::{Catalog, Command, Outcome, Rejection};
 use weir_node::{Event, Reply, Request, View};
 use weir_types::{CatalogVersion, Timestamp};
 
-use crate::machine::Machine;
-use crate::node_client::NodeClient;
-use crate::world::{World, wall};
+use super::node_client::NodeClient;
+use super::{Machine, World, wall};
 
 pub async fn run(world: Rc<World>, machine: Rc<Machine>, node_client: Arc<NodeClient>) {
     let leads = |view: &View| view.runs_maintenance(machine.id);

@@ -14,13 +14,10 @@ use tokio::time::timeout;
 use weir_archive::{LocalBroker, maintain, restore};
 use weir_bucket::MemoryBucket;
 use weir_catalog::{Catalog, Command, Founding, Outcome, Rejection};
-use weir_node::BucketStanding;
-use weir_types::{BootId, BrokerId, CatalogVersion, ClusterId, ClusterVersion, Timestamp};
+use weir_types::{BootId, CatalogVersion, ClusterId, ClusterVersion, Timestamp};
 
-use crate::bucket::WatchedBucket;
-use crate::cluster::Cluster;
-use crate::faults::Strike;
-use crate::world::World;
+use super::Strike;
+use crate::world::{Cluster, WatchedBucket, World};
 
 #[derive(Clone, Copy, Debug)]
 enum Mistake {
@@ -64,15 +61,6 @@ impl Strike<'_> {
             });
         });
     }
-}
-
-pub async fn wait_until_it_leads_nothing(world: &World, ill: BrokerId) {
-    let stands_aside = async || {
-        let view = world.cluster().machine(ill).process()?.node_client.view();
-        let says_so = view.brokers.get(&ill)?.bucket.standing == BucketStanding::Wrong;
-        (says_so && view.logs.values().all(|log| log.leader != Some(ill))).then_some(())
-    };
-    world.eventually("the broker with the wrong bucket leads nothing", stands_aside).await;
 }
 
 pub fn put_right(world: &Rc<World>, cluster: &Rc<Cluster>) {

@@ -1,5 +1,16 @@
 //! The course of one run: a cluster is founded, works through its acts, and is audited.
 
+mod audit;
+mod disaster;
+mod full_disks;
+mod lasting;
+mod limping;
+mod lost_broker;
+mod lost_majority;
+mod recovery;
+mod returning_readers;
+mod rot;
+
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -7,15 +18,12 @@ use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 use weir_bucket::Faults;
 use weir_catalog::{Catalog, Founding};
-use weir_types::{ClusterId, ClusterVersion, LogId};
+use weir_types::{ClusterId, ClusterVersion};
 
-use crate::bucket::healthy;
-use crate::cluster::Cluster;
-use crate::world::World;
-use crate::{
-    Act, Fault, audit, clients, disaster, faults, full_disks, lasting, limping, lost_majority,
-    operator, reshaping, returning_readers, rot,
-};
+use crate::clients;
+use crate::clients::operator;
+use crate::plan::{Act, Fault};
+use crate::world::{Cluster, World, healthy};
 
 pub async fn play(world: Rc<World>) {
     let (brokers, shards) = (world.plan.brokers, world.plan.shards);
@@ -37,7 +45,7 @@ pub async fn play(world: Rc<World>) {
             Act::Strike(fault) => fault.strike(&world),
             Act::Wait(lasts) => sleep(lasts).await,
             Act::LoseTheBucket => world.bucket.store.set_faults(Faults { down: true, ..healthy() }),
-            Act::Recover => recover(&world).await,
+            Act::Recover => recovery::recover(&world).await,
             Act::Endure(illness) => lasting::endure(&world, illness).await,
             Act::Outlast(limp) => limping::outlast(&world, limp).await,
             Act::FillTheDisks => full_disks::fill_all(&world),
@@ -50,41 +58,14 @@ pub async fn play(world: Rc<World>) {
             Act::RebootInTurn => lasting::reboot_in_turn(&world).await,
             Act::Rot => rot::spread(&world).await,
             Act::VisitColdFollowers => returning_readers::visit_cold_followers(&world).await,
-            Act::CatchUp => catch_up(&world).await,
+            Act::CatchUp => recovery::catch_up(&world).await,
             Act::Restore { with_survivors } => disaster::restore(&world, with_survivors).await,
-            Act::LoseABroker { is_drained } => reshaping::lose_a_broker(&world, is_drained).await,
+            Act::LoseABroker { is_drained } => lost_broker::lose_a_broker(&world, is_drained).await,
             Act::Revive => lost_majority::lose_a_shard(&world).await,
             Act::LoseTheCatalog(fate) => lost_majority::lose_the_catalog(&world, fate).await,
         }
     }
     audit::conclude(&world, &members).await;
-}
-
-pub async fn recover(world: &Rc<World>) {
-    faults::calm(world);
-    let is_whole = async || {
-        reshaping::undrain(world);
-        world.cluster().is_whole().then_some(())
-    };
-    world.eventually("every log is whole", is_whole).await;
-}
-
-/// Likewise, and for long enough that "in sync" is no old news, about a disk or a process that has gone.
-pub async fn settle(world: &Rc<World>) {
-    faults::calm(world);
-    sleep(Duration::from_secs(1)).await;
-    recover(world).await;
-}
-
-pub async fn catch_up(world: &World) {
-    let has_room = async || {
-        let cluster = world.cluster();
-        let catalog = cluster.catalog()?;
-        let shards = catalog.shards().iter().map(|(&id, info)| LogId::Shard(id, info.incarnation));
-        let has_room = |log| cluster.report(log).is_some_and(|report| report.fullness < 0.5);
-        shards.chain([LogId::Catalog]).all(has_room).then_some(())
-    };
-    world.eventually("the backlog is sealed", has_room).await;
 }
 
 async fn storm(world: &Rc<World>, lasts: Duration) {

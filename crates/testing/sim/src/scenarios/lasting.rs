@@ -11,15 +11,15 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use weir_catalog::Command;
-use weir_node::Lookup;
+use weir_node::{BucketStanding, Lookup};
 use weir_types::{BrokerId, LogId, PartitionId, Term};
 
+use super::{audit, recovery};
 use crate::clients::{admin, consumer, member};
-use crate::faults::Strike;
-use crate::harm::Victim;
-use crate::machine::Machine;
-use crate::world::World;
-use crate::{Fault, audit, faults, reshaping, storm, wrong_bucket};
+use crate::faults;
+use crate::faults::{Strike, reshaping};
+use crate::plan::{Fault, Illness};
+use crate::world::{Machine, Victim, World};
 
 pub const FOR_GOOD: Duration = Duration::from_secs(24 * 3600);
 /// By then every broker has been heard in its present boot, so "in sync" is no old news.
@@ -27,42 +27,7 @@ const SETTLES_IN_MS: u64 = 1000;
 /// Longer than a stand-in leads before it hands back, so that a slow flap is no rest.
 const LEADERS_REST_FOR: Duration = Duration::from_secs(5);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Illness {
-    /// Its process has ended, and its sockets have closed.
-    Dead,
-    /// Its machine has gone without a word.
-    Unplugged,
-    CutOff,
-    /// It hears the others, who do not hear it.
-    Unheard,
-    /// The others hear it, and it does not hear them.
-    Deaf,
-    /// From one other broker only.
-    HalfCutOff,
-    Paused,
-    /// It runs for 10 ms in every 200.
-    Stuttering,
-    DiskStalled,
-    DiskFull,
-    WrongBucket,
-}
-
 impl Illness {
-    pub const ALL: [Self; 11] = [
-        Self::Dead,
-        Self::Unplugged,
-        Self::CutOff,
-        Self::Unheard,
-        Self::Deaf,
-        Self::HalfCutOff,
-        Self::Paused,
-        Self::Stuttering,
-        Self::DiskStalled,
-        Self::DiskFull,
-        Self::WrongBucket,
-    ];
-
     fn befall(self, strike: Strike) {
         let (world, ill) = (strike.world, strike.machine.id);
         world.note(format_args!("{ill} is {self:?} for good"));
@@ -97,14 +62,14 @@ pub async fn endure(world: &Rc<World>, illness: Illness) {
 
     demand_progress(world).await;
     if illness == Illness::WrongBucket {
-        wrong_bucket::wait_until_it_leads_nothing(world, ill).await;
+        wait_until_it_leads_nothing(world, ill).await;
     }
     if world.plan.faults.contains(&Fault::CleanReboot) {
         reboot_another(world, ill).await;
     }
     wait_for_leaders_to_rest(world, ill).await;
     demand_progress(world).await;
-    storm::catch_up(world).await;
+    recovery::catch_up(world).await;
     world.counts.borrow_mut().illnesses_endured += 1;
     faults::calm(world);
 }
@@ -120,7 +85,7 @@ async fn reboot_another(world: &Rc<World>, ill: BrokerId) {
 
 /// Returns once the cluster is whole, and so can do without that broker.
 pub async fn choose_a_minority(world: &Rc<World>) -> Rc<Machine> {
-    storm::recover(world).await;
+    recovery::recover(world).await;
     // A catalog that has just been revived is whole with one voter, and then with two.
     let has_its_voters = async || {
         reshaping::undrain(world);
@@ -128,7 +93,7 @@ pub async fn choose_a_minority(world: &Rc<World>) -> Rc<Machine> {
     };
     world.eventually("the catalog wants three voters", has_its_voters).await;
     world.rest(SETTLES_IN_MS..=2 * SETTLES_IN_MS).await;
-    storm::recover(world).await;
+    recovery::recover(world).await;
     let cluster = world.cluster();
     // Rot may come to light at any time, and two brokers in trouble are no minority.
     let rotten = cluster.victim.get().and_then(Victim::rotten);
@@ -190,26 +155,11 @@ pub async fn reboot_in_turn(world: &Rc<World>) {
     }
 }
 
-impl Strike<'_> {
-    /// Nothing is delivered when it ends: no socket keeps messages for so long.
-    pub fn sever(&self, is_cut: impl Fn(BrokerId, BrokerId) -> bool) {
-        self.cut(is_cut);
-        let mut cuts = self.cluster.network.cuts.borrow_mut();
-        cuts.values_mut().for_each(|cut| cut.holds_messages = false);
-    }
-
-    pub fn stutter(self, stops_ms: u64, runs_ms: u64) {
-        let rhythm = [stops_ms, runs_ms].map(Duration::from_millis);
-        stutter_until(self.world, self.machine, rhythm, Instant::now() + self.lasts);
-    }
-}
-
-fn stutter_until(world: &Rc<World>, machine: Rc<Machine>, rhythm: [Duration; 2], end: Instant) {
-    let Some(process) = machine.process().filter(|_| Instant::now() < end) else { return };
-    let [stops, runs] = rhythm;
-    process.pause();
-    world.after(stops, move |world| {
-        process.resume();
-        world.after(runs, move |world| stutter_until(world, machine, rhythm, end));
-    });
+async fn wait_until_it_leads_nothing(world: &World, ill: BrokerId) {
+    let stands_aside = async || {
+        let view = world.cluster().machine(ill).process()?.node_client.view();
+        let says_so = view.brokers.get(&ill)?.bucket.standing == BucketStanding::Wrong;
+        (says_so && view.logs.values().all(|log| log.leader != Some(ill))).then_some(())
+    };
+    world.eventually("the broker with the wrong bucket leads nothing", stands_aside).await;
 }

@@ -9,27 +9,11 @@ use tokio::time::sleep;
 use weir_log::{Change, Membership};
 use weir_types::{BrokerId, LogId, format};
 
+use super::recovery;
 use crate::clients::admin;
-use crate::cluster::Cluster;
-use crate::faults::Strike;
-use crate::harm::Victim;
-use crate::world::{PATIENCE, World};
-use crate::{Fault, reshaping, storm};
-
-/// What becomes of the brokers that a disaster takes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fate {
-    /// They start again on empty disks.
-    Wiped,
-    /// They are given up for lost, and come back with their disks once the rest has gone on.
-    BackLater,
-    /// They are given up for lost, but are only cut off, and go on as a catalog of their own.
-    NeverStopped,
-}
-
-impl Fate {
-    pub const ALL: [Self; 3] = [Self::Wiped, Self::BackLater, Self::NeverStopped];
-}
+use crate::faults::{Strike, reshaping};
+use crate::plan::{Fate, Fault};
+use crate::world::{Cluster, PATIENCE, Victim, World};
 
 /// Most or all of one shard's replicas lose that log alone.
 pub async fn lose_a_shard(world: &Rc<World>) {
@@ -37,7 +21,7 @@ pub async fn lose_a_shard(world: &Rc<World>) {
     if world.plan.faults.contains(&Fault::MovePartitions) {
         reshaping::move_partitions(world);
         sleep(world.dice.millis_of_any_scale(400)).await;
-        storm::recover(world).await;
+        recovery::recover(world).await;
     }
     let (dice, catalog) = (&world.dice, cluster.catalog().expect("the cluster is whole"));
     let (&shard, info) = dice.pick(&Vec::from_iter(catalog.shards()));
@@ -140,7 +124,7 @@ pub async fn lose_the_catalog(world: &Rc<World>, fate: Fate) {
     cluster.losses.far_side.take();
     // A log that was revived on fewer brokers would not survive the faults that come next.
     let has_grown = async || {
-        storm::recover(world).await;
+        recovery::recover(world).await;
         let catalog = cluster.catalog()?;
         let sizes = catalog.shards().values().map(|info| info.replicas.len());
         let is_full = sizes.chain([catalog.voters().len()]).all(|size| size >= 3);
@@ -153,7 +137,7 @@ pub async fn lose_the_catalog(world: &Rc<World>, fate: Fate) {
 
 /// The operator must know who the members are, so no replica may be moving.
 async fn settle(world: &Rc<World>) -> Rc<Cluster> {
-    storm::settle(world).await;
+    recovery::settle(world).await;
     world.counts.borrow_mut().disasters += 1;
     let cluster = world.cluster();
     // Every disk is current again, so the operator may vouch for any.

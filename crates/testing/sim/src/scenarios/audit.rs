@@ -9,9 +9,10 @@ use weir_archive::verify;
 use weir_catalog::Command;
 use weir_types::{LogId, PartitionId};
 
+use super::{disaster, recovery};
 use crate::clients::{admin, consumer, consumer_group, member, producer};
+use crate::faults;
 use crate::world::{PATIENCE, World};
-use crate::{disaster, faults, storm};
 
 /// Ten times as many as the least cold memory has cursors for. A reader's time begins when it does,
 /// so with many more it would run out in the queue, however well the broker worked.
@@ -33,7 +34,7 @@ pub async fn conclude(world: &Rc<World>, members: &[JoinHandle<()>]) {
 
 async fn audit(world: &Rc<World>) {
     let cluster = world.cluster();
-    storm::recover(world).await;
+    recovery::recover(world).await;
     let resume = async || admin::command(world, &cluster, Command::Resume).await?.ok();
     world.eventually("the catalog takes a command", resume).await;
     let have_finished =
@@ -70,7 +71,7 @@ async fn audit(world: &Rc<World>) {
     world.rest(300..=300).await;
     let all_sealed = async || catalog.shards().iter().all(is_sealed).then_some(());
     world.eventually("everything is sealed", all_sealed).await;
-    storm::recover(world).await;
+    recovery::recover(world).await;
 
     world.bucket.store.land_late_puts();
     check_orphans_are_deleted(world).await;

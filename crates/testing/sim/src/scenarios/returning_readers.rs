@@ -10,10 +10,9 @@ use tokio::time::{Instant, sleep};
 use weir_node::{Fetch, FetchPartition, Fetched, Lookup, Records, Reply, Request};
 use weir_types::{BrokerId, Offset, PartitionId};
 
+use super::recovery;
 use crate::clients::{admin, consumer, producer};
-use crate::process::Process;
-use crate::storm;
-use crate::world::World;
+use crate::world::{Process, World};
 
 /// Ample for a follower's patience, on the slowest clock.
 const SERVED_WITHIN: Duration = Duration::from_millis(1500);
@@ -54,7 +53,7 @@ pub async fn visit_cold_followers(world: &Rc<World>) {
         world.counts.borrow_mut().readers_sent_to_leaders += u64::from(is_sent_on);
     }
     cluster.machines.iter().for_each(|machine| machine.followers_reads_hang.set(false));
-    storm::recover(world).await;
+    recovery::recover(world).await;
 }
 
 /// Returns an offset that has only just been given.

@@ -13,12 +13,8 @@ use weir_node::Event;
 use weir_types::{BootId, BrokerId, ClusterVersion, LogId};
 use weir_wal::{DiskImage, Log, LogConfig, LogError, MemoryDisk};
 
-use crate::bucket::WatchedBucket;
-use crate::cluster::Cluster;
-use crate::limping::Limping;
-use crate::network::Inbound;
-use crate::process::Process;
-use crate::world::World;
+use super::network::Inbound;
+use super::{Cluster, Limping, Process, WatchedBucket, World};
 
 const RESTART_AFTER_AN_ERROR_MS: u64 = 1000;
 
@@ -152,6 +148,17 @@ impl Machine {
         for peer in cluster.processes().filter(|peer| !loses_power && peer.id != self.id) {
             peer.node_client.tell(Event::PeerClosed(self.id));
         }
+    }
+
+    pub fn kill_for(self: &Rc<Self>, world: &Rc<World>, cluster: &Rc<Cluster>, lasts: Duration) {
+        self.kill(world, cluster);
+        self.start_after(world, cluster, lasts);
+    }
+
+    pub fn pause_for(&self, world: &Rc<World>, lasts: Duration) {
+        let Some(process) = self.process() else { return };
+        process.pause();
+        world.after(lasts, move |_| process.resume());
     }
 
     /// The log has ended the process, which only a faulty disk may make it do.

@@ -7,38 +7,11 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_types::BrokerId;
-
-use crate::cluster::Cluster;
-use crate::faults::Strike;
-use crate::machine::Machine;
+use super::Strike;
+use crate::world::{Machine, Victim};
 
 /// By then, what leaders say of a broker is about its present boot.
 const REPORTS_ARE_FRESH_AFTER: Duration = Duration::from_millis(700);
-
-/// The one broker whose disk may have lost something.
-#[derive(Clone, Copy)]
-pub struct Victim {
-    broker: BrokerId,
-    /// Rot can lie unnoticed for any length of time, so nothing shows that it has been mended.
-    has_rot: bool,
-}
-
-impl Victim {
-    pub fn is(self, broker: BrokerId) -> bool {
-        self.broker == broker
-    }
-
-    pub fn rotten(self) -> Option<BrokerId> {
-        self.has_rot.then_some(self.broker)
-    }
-}
-
-impl Cluster {
-    pub fn is_victim(&self, broker: BrokerId) -> bool {
-        self.victim.get().is_some_and(|victim| victim.is(broker))
-    }
-}
 
 impl Strike<'_> {
     pub fn harm_disk(self, is_rot: bool, harm: impl FnOnce(&Self)) {

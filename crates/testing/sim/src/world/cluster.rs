@@ -10,14 +10,9 @@ use weir_catalog::Catalog;
 use weir_node::{LogReport, View, first_changes};
 use weir_types::{BrokerId, LogId};
 
-use crate::faults::Trap;
-use crate::harm::Victim;
-use crate::identity::Duplicate;
-use crate::machine::Machine;
-use crate::network::Network;
-use crate::operator::Losses;
-use crate::process::Process;
-use crate::world::World;
+use super::losses::Losses;
+use super::network::Network;
+use super::{Duplicate, Machine, Process, Trap, Victim, World};
 
 #[derive(Default)]
 pub struct Cluster {

@@ -8,10 +8,10 @@ use std::time::Duration;
 use weir_bucket::Faults;
 use weir_types::ShardId;
 
-use crate::bucket::healthy;
+use super::lasting;
+use crate::faults;
 use crate::faults::Strike;
-use crate::world::World;
-use crate::{faults, lasting};
+use crate::world::{World, healthy};
 
 pub fn fill_all(world: &World) {
     world.cluster().machines.iter().for_each(|machine| machine.disk.set_full(true));

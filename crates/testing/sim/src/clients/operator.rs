@@ -4,30 +4,15 @@
 //! forgives a loss only if a disaster did take that shard's majority, and then only what no
 //! surviving disk holds. So advice that is hasty, or names the wrong survivor, fails the run.
 
-use std::cell::RefCell;
-use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use weir_index::History;
 use weir_node::{Advice, Event, Remedy};
 use weir_shard::{AppendOutcome, Shard};
-use weir_types::{BrokerId, LogId, Stripped};
+use weir_types::{LogId, Stripped};
 
-use crate::cluster::Cluster;
-use crate::machine::Machine;
 use crate::oracle::Held;
-use crate::world::World;
-
-/// What a disaster has done to a cluster.
-#[derive(Default)]
-pub struct Losses {
-    /// The operator has given up waiting for these.
-    pub gone: RefCell<BTreeSet<BrokerId>>,
-    /// The logs whose majority is lost.
-    pub logs: RefCell<BTreeSet<LogId>>,
-    /// It is cut off with a majority of the catalog's voters, which still runs.
-    pub far_side: RefCell<BTreeSet<BrokerId>>,
-}
+use crate::world::{Cluster, Machine, World};
 
 pub async fn run(world: Rc<World>) {
     loop {

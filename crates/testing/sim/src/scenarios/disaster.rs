@@ -8,11 +8,9 @@ use tokio::time::sleep;
 use weir_catalog::Command;
 use weir_types::BootId;
 
-use crate::bucket::ARCHIVE;
-use crate::clients::{self, admin};
-use crate::cluster::Cluster;
-use crate::faults;
-use crate::world::World;
+use crate::clients::admin;
+use crate::world::{ARCHIVE, Cluster, World};
+use crate::{clients, faults};
 
 /// Survivors go on acknowledging, sealing and deleting for as long as they can.
 pub async fn restore(world: &Rc<World>, with_survivors: bool) {

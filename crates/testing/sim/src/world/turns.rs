@@ -9,9 +9,9 @@ use std::sync::Arc;
 use weir_node::{Address, Machine, Node, Outbox, ShardMachine, View};
 use weir_types::{Moment, ShardId};
 
+use super::World;
+use super::node_client::NodeClient;
 use crate::dice::Dice;
-use crate::node_client::NodeClient;
-use crate::world::World;
 
 /// A broker whose threads wait this long limps, so like any other fault that ends with the storm.
 const LONGEST_HOLD_UP_IN_A_STORM_MS: u64 = 300;

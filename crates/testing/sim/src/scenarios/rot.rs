@@ -13,13 +13,10 @@ use weir_log::{Recovered, Standing};
 use weir_types::{BootId, BrokerId, LogId, LogIndex, Position};
 use weir_wal::Log;
 
-use crate::bucket::healthy;
-use crate::cluster::Cluster;
+use super::recovery;
 use crate::faults::Strike;
-use crate::harm::Victim;
-use crate::machine::Machine;
-use crate::world::World;
-use crate::{Fault, storm};
+use crate::plan::Fault;
+use crate::world::{Cluster, Machine, Victim, World, healthy};
 
 /// They come between the rounds of damage, and so in the middle of repairs.
 const MEANWHILE: [Fault; 8] = [
@@ -45,7 +42,7 @@ enum Discovery {
 }
 
 pub async fn spread(world: &Rc<World>) {
-    storm::recover(world).await;
+    recovery::recover(world).await;
     let (cluster, dice) = (world.cluster(), &world.dice);
     // That disk may have lost files, and does not know it yet.
     if cluster.victim.get().and_then(Victim::rotten).is_some() {
@@ -69,7 +66,7 @@ pub async fn spread(world: &Rc<World>) {
     if world.plan.scrub_rate == 0 {
         cluster.machines.iter().for_each(|machine| machine.kill(world, &cluster));
     }
-    storm::recover(world).await;
+    recovery::recover(world).await;
     let is_repaired = async || {
         world.rest(500..=500).await;
         let is_sound = |machine: &Rc<Machine>| {

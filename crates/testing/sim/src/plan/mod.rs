@@ -3,6 +3,9 @@
 //! Each run meets only some kinds of fault. With all of them at once a cluster is mostly down, and
 //! the rare states that need one fault many times over are never reached.
 
+mod groups;
+mod troubles;
+
 use std::time::Duration;
 
 use weir_node::{ExpiryRules, PlanRules, SealRules, ShardMemory};
@@ -10,7 +13,9 @@ use weir_types::BrokerId;
 use weir_wal::LogMemory;
 
 use crate::dice::Dice;
-use crate::{Fate, Fault, Illness, Limp};
+
+pub use groups::{CONSUMER_GROUP, OUTSIDERS, WITH_MEMBERS, groups};
+pub use troubles::{FASTEST_CLOCK, Fate, Fault, Illness, LONGEST_FAULT, LONGEST_FAULT_MS, Limp};
 
 /// It repairs and balances within the few seconds that a run lasts.
 const HASTY_PLANNER: PlanRules = PlanRules {

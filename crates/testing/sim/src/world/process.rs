@@ -22,21 +22,16 @@ use weir_node::{Address, Envelope, Event, Flush, Machine as _, Node, NodeConfig,
 use weir_types::{BootId, BrokerId, LogId, Moment};
 use weir_wal::{Log, LogError, LogReader};
 
-use crate::cluster::Cluster;
-use crate::machine::Machine;
-use crate::node_client::NodeClient;
-use crate::turns::Turns;
-use crate::world::World;
-use crate::{faults, maintenance};
+use super::node_client::NodeClient;
+use super::turns::Turns;
+use super::{Cluster, Machine, World, maintenance};
+use crate::plan::{FASTEST_CLOCK, LONGEST_FAULT};
 
 /// A machine that asks to be polled again this often in one instant would burn a core.
 const MOST_TURNS_AT_ONCE: u32 = 10_000;
 const PEERS_ARE_HEARD_AFTER: Duration = Duration::from_millis(2);
 const LOOK_AT_DISK_EVERY: Duration = Duration::from_millis(250);
 const STALL_STEP: Duration = Duration::from_millis(200);
-
-/// How fast a process's monotonic clock may run.
-pub const FASTEST_CLOCK: f64 = 1.3;
 
 pub struct Process {
     pub id: BrokerId,
@@ -142,7 +137,7 @@ impl Process {
 
     /// It has been paused for longer than any passing fault lasts.
     pub fn is_long_gone(&self) -> bool {
-        !self.is_running() && self.paused_at.get().elapsed() > faults::LONGEST_FAULT
+        !self.is_running() && self.paused_at.get().elapsed() > LONGEST_FAULT
     }
 
     pub fn pause(&self) {
@@ -273,7 +268,7 @@ impl Threads {
                 let is_upload = job.is_upload();
                 let done = job.run(&*this.machine.bucket(&this.world), this.world.wall()).await;
                 if is_upload {
-                    faults::spring_trap(&this.world, &this.cluster, &this.machine);
+                    this.cluster.spring_trap(&this.world, &this.machine);
                 }
                 this.process.node_client.tell(from.done(done));
             });

@@ -12,8 +12,7 @@ use tokio::time::Instant;
 use weir_node::PeerMessage;
 use weir_types::{BrokerId, crc32c};
 
-use crate::machine::Machine;
-use crate::world::World;
+use super::{Machine, World};
 
 #[derive(Default)]
 pub struct Network {

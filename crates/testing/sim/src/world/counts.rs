@@ -1,0 +1,82 @@
+//! What a run counts.
+
+use std::ops::AddAssign;
+use std::time::Duration;
+
+/// How much happened, to show that runs do not pass by doing nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counts {
+    pub simulated: Duration,
+    pub faults: u64,
+    pub uploads_interrupted: u64,
+    pub disks_harmed: u64,
+    pub logs_damaged_on_several_disks: u64,
+    pub wrong_buckets: u64,
+    pub clean_stops: u64,
+    /// Second processes under a broker's id.
+    pub duplicates: u64,
+    /// Topics that were created under the name of a deleted one.
+    pub recreated_topics: u64,
+    pub disasters: u64,
+    pub upgrades: u64,
+    /// How often the operator followed advice to revive a log, and to vouch for disks.
+    pub revivals: u64,
+    pub vouches: u64,
+    pub partitions_moved: u64,
+    pub brokers_replaced: u64,
+    pub illnesses_endured: u64,
+    pub limps_outlasted: u64,
+    pub acknowledged: u64,
+    pub refused_as_full: u64,
+    /// Batches that were acknowledged only after five later ones of the same producer.
+    pub late_retries: u64,
+    pub evictions: u64,
+    pub tail_reads: u64,
+    /// Those of them that a broker answered which knew of another leader.
+    pub follower_reads: u64,
+    pub readers_sent_to_leaders: u64,
+    pub cold_reads: u64,
+    pub searches: u64,
+    pub commits: u64,
+    pub commits_beyond_the_end: u64,
+    pub offsets_expired: u64,
+    /// Partitions that a consumer group gave to a member.
+    pub partitions_granted: u64,
+    pub groups_on_added_shards: u64,
+}
+
+impl AddAssign for Counts {
+    fn add_assign(&mut self, more: Self) {
+        self.simulated += more.simulated;
+        self.faults += more.faults;
+        self.uploads_interrupted += more.uploads_interrupted;
+        self.logs_damaged_on_several_disks += more.logs_damaged_on_several_disks;
+        self.disks_harmed += more.disks_harmed;
+        self.wrong_buckets += more.wrong_buckets;
+        self.clean_stops += more.clean_stops;
+        self.duplicates += more.duplicates;
+        self.recreated_topics += more.recreated_topics;
+        self.disasters += more.disasters;
+        self.upgrades += more.upgrades;
+        self.revivals += more.revivals;
+        self.vouches += more.vouches;
+        self.partitions_moved += more.partitions_moved;
+        self.brokers_replaced += more.brokers_replaced;
+        self.illnesses_endured += more.illnesses_endured;
+        self.limps_outlasted += more.limps_outlasted;
+        self.acknowledged += more.acknowledged;
+        self.refused_as_full += more.refused_as_full;
+        self.late_retries += more.late_retries;
+        self.evictions += more.evictions;
+        self.tail_reads += more.tail_reads;
+        self.follower_reads += more.follower_reads;
+        self.readers_sent_to_leaders += more.readers_sent_to_leaders;
+        self.cold_reads += more.cold_reads;
+        self.searches += more.searches;
+        self.commits += more.commits;
+        self.commits_beyond_the_end += more.commits_beyond_the_end;
+        self.offsets_expired += more.offsets_expired;
+        self.partitions_granted += more.partitions_granted;
+        self.groups_on_added_shards += more.groups_on_added_shards;
+    }
+}
