@@ -45,6 +45,9 @@ struct Group {
     partitions: BTreeMap<PartitionId, Committed>,
     /// When the latest commit was sent that it is known to have taken.
     used_at: Option<Instant>,
+    /// When it was last found to have gone unused for an expiry's interval, and for its retention.
+    idle_at: Option<Instant>,
+    past_retention_at: Option<Instant>,
     /// The last on its route that any catalog has given it.
     shard: Option<ShardId>,
 }
@@ -79,6 +82,9 @@ impl Offsets {
 
     pub fn acknowledged(&mut self, group: &str, id: PartitionId, offset: Offset, sent: Instant) {
         self.excuse_what_may_have_expired(group);
+        if self.may_have_expired_unanswered(group, id, offset, sent) {
+            return;
+        }
         let committed = self.of(group, id);
         (committed.floor, committed.was_acknowledged) = (committed.floor.max(Some(offset)), true);
         let group = self.groups.entry(group.into()).or_default();
@@ -168,15 +174,39 @@ impl Offsets {
         }
     }
 
+    /// A coordinator that was paused answers a commit long after it has taken effect.
+    fn may_have_expired_unanswered(
+        &self,
+        group: &str,
+        id: PartitionId,
+        offset: Offset,
+        sent: Instant,
+    ) -> bool {
+        let Some(group) = self.groups.get(group) else { return false };
+        let has_outlived = |time, at: Option<Instant>| {
+            at.is_some_and(|at| at.saturating_duration_since(sent).mul_f64(FASTEST_CLOCK) >= time)
+        };
+        let is_below_start = self.starts.get(&id).is_some_and(|&start| offset < start);
+        (is_below_start && has_outlived(self.expiry.interval, group.idle_at))
+            || self.expiry.retention.is_some_and(|it| has_outlived(it, group.past_retention_at))
+    }
+
     fn excuse_what_may_have_expired(&mut self, group: &str) {
-        let Some(Group { partitions, used_at, .. }) = self.groups.get_mut(group) else { return };
+        let Some(Group { partitions, used_at, idle_at, past_retention_at, .. }) =
+            self.groups.get_mut(group)
+        else {
+            return;
+        };
         let has_been_idle = |time| {
             let used_at = used_at.filter(|&at| Some(at) > self.clock_jumped_at);
             used_at.is_none_or(|at| at.elapsed().mul_f64(FASTEST_CLOCK) >= time)
         };
         let is_past_retention = self.expiry.retention.is_some_and(has_been_idle);
+        let is_idle = has_been_idle(self.expiry.interval);
+        *idle_at = is_idle.then(Instant::now).or(*idle_at);
+        *past_retention_at = is_past_retention.then(Instant::now).or(*past_retention_at);
         for (id, committed) in partitions.iter_mut() {
-            let start = self.starts.get(id).filter(|_| has_been_idle(self.expiry.interval));
+            let start = self.starts.get(id).filter(|_| is_idle);
             let is_below_start = committed.floor.zip(start).is_some_and(|(it, start)| it < *start);
             if is_past_retention || is_below_start {
                 (committed.floor, committed.sealed) = (None, None);
