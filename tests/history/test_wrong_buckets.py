@@ -5,7 +5,8 @@ import tomllib
 import boto3
 import pytest
 
-from cluster import wait_until
+import raw_kafka
+from cluster import http, wait_until
 from traffic import Topic
 
 QUICK = {"log.capacity": "128MiB", "seal.interval": "200ms", "tuning.chore_interval": "200ms"}
@@ -112,6 +113,25 @@ def test_a_broker_with_the_wrong_bucket_says_so_leads_nothing_and_loses_nothing(
     restart(cluster.brokers[0])
     cluster.wait_for_all(lambda status: 0 in leaders(status), "broker 0 to lead again")
     cluster.wait_for_all(lambda status: not status["troubles"], "the alarm to end")
+    topic.check()
+
+
+def test_brokers_that_all_have_the_wrong_bucket_are_not_ready_and_take_no_record(start_cluster):
+    cluster = start_cluster(shards=1, settings=QUICK | {"seal.interval": "1h"})
+    topic = Topic(cluster)
+    topic.write(1000)
+    for broker in cluster.brokers:
+        restart(broker, "bucket.prefix=typo", "seal.interval=1h")
+        cluster.wait_for_trouble(f"broker {broker.id}: bucket: .*takes no records")
+        cluster.wait_in_sync()
+        # A rolling restart would have ended here.
+        with pytest.raises(OSError, match="503"):
+            http(f"{broker.admin}/readyz")
+    assert {raw_kafka.probe(broker, topic) for broker in cluster.brokers} <= raw_kafka.RETRIABLE
+    topic.check()
+
+    restart(cluster.brokers[0])
+    topic.write(1000)
     topic.check()
 
 

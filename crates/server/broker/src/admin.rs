@@ -93,6 +93,7 @@ async fn ready(State(node): State<NodeHandle>) -> Answer {
         Some(own) if own.troubles.iter().any(|trouble| trouble.starts_with(RELOCKING)) => {
             "passwords still need the old secret".into()
         }
+        Some(_) if view.doubts_its_bucket(node.me) => "its bucket may not be the cluster's".into(),
         Some(own) if own.catching_up.is_empty() => return (StatusCode::OK, "ok\n".into()),
         Some(own) => {
             let logs: Vec<_> = own.catching_up.iter().map(LogId::to_string).collect();

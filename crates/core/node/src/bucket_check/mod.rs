@@ -52,10 +52,21 @@ pub(crate) struct BucketCheck {
     began: Option<Moment>,
     /// The archive's end was in the bucket at the last look, so this broker's answers are of use.
     has_archive: bool,
+    settings: Settings,
     answering: Answering,
     signs_of_life: SignsOfLife,
     /// The report has changed, and should be announced at once.
     pub has_news: bool,
+}
+
+/// What is known of this process's bucket settings. An outage or a denial tells nothing.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Settings {
+    Untried,
+    /// The bucket has answered, and is not the cluster's.
+    Mistaken,
+    /// It was the cluster's once. Whatever befalls it then is no mistake of this broker's.
+    Right,
 }
 
 enum Stage {
@@ -80,6 +91,7 @@ impl BucketCheck {
             rounds: 0,
             began: None,
             has_archive: false,
+            settings: Settings::Untried,
             answering: Answering::default(),
             signs_of_life: SignsOfLife::default(),
             has_news: false,
@@ -88,6 +100,11 @@ impl BucketCheck {
 
     pub fn is(&self, standing: BucketStanding) -> bool {
         self.report.standing == standing
+    }
+
+    /// This process could never seal what it took, so it takes no record even if nobody else can.
+    pub fn is_mistaken(&self) -> bool {
+        self.settings == Settings::Mistaken
     }
 
     /// For a revival of the catalog, whose voters can confirm nobody: most of the brokers that
@@ -125,6 +142,11 @@ impl BucketCheck {
     pub fn trouble(&self) -> Option<String> {
         let why = self.trouble.as_ref()?;
         Some(match self.report.standing {
+            _ if self.is_mistaken() => {
+                format!(
+                    "bucket: this broker cannot seal, takes no records, and leads nothing that another can: {why}"
+                )
+            }
             BucketStanding::Wrong => {
                 format!(
                     "bucket: this broker cannot seal, and leads nothing that another can: {why}"
@@ -159,6 +181,7 @@ impl BucketCheck {
             }
             (Stage::Asking { .. }, Some(true)) => {
                 self.stand(BucketStanding::Confirmed, None);
+                self.settings = Settings::Right;
                 self.report.question = None;
                 self.stage = Stage::Resting { until: now + RECHECK_EVERY };
                 if catalog.is_writable() {
@@ -169,6 +192,7 @@ impl BucketCheck {
                 let why = "the other brokers do not find what it writes, so its bucket is a copy of \
                            theirs or another one; give it their bucket.name, prefix and endpoint";
                 self.stand(BucketStanding::Wrong, Some(why.into()));
+                self.settings = self.settings.max(Settings::Mistaken);
                 self.stage = Stage::Resting { until: now + RETRY_WRONG_AFTER };
             }
             (_, None) if self.is_overdue(now) && !catalog.shards().is_empty() => {
@@ -223,6 +247,7 @@ impl BucketCheck {
         match outcome {
             Err(error @ (Empty | Foreign { .. } | OldCopy { .. })) => {
                 (self.has_archive, self.report.question) = (false, None);
+                self.settings = self.settings.max(Settings::Mistaken);
                 self.stand(BucketStanding::Wrong, Some(error.to_string()));
                 rest(RETRY_WRONG_AFTER)
             }

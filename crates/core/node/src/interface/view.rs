@@ -59,6 +59,8 @@ pub struct OwnState {
     pub(crate) is_bucket_confirmed: bool,
     /// Its bucket is wrong, and some other broker's is not.
     pub(crate) alone_has_wrong_bucket: bool,
+    /// It was started with a bucket that is not the cluster's.
+    pub(crate) has_mistaken_bucket: bool,
     /// It is out of touch with the catalog, and some other broker is not.
     pub(crate) alone_lacks_catalog: bool,
     /// The logs in which another broker's replica waits for this one's answer or vote.
@@ -193,6 +195,13 @@ impl View {
     pub fn unsealed_on(&self, broker: BrokerId) -> impl Iterator<Item = u64> {
         let led = self.logs.values().filter(|log| log.leader.is_some());
         led.filter(move |log| log.members.contains(&broker)).map(|log| log.unsealed_bytes)
+    }
+
+    /// A rolling restart that went on past such a broker would give its settings to the others.
+    pub fn doubts_its_bucket(&self, me: BrokerId) -> bool {
+        self.bucket_standing(me) == BucketStanding::Checking
+            || self.own.alone_has_wrong_bucket
+            || self.own.has_mistaken_bucket
     }
 
     /// Whether this broker should run maintenance (I13).

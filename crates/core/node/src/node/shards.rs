@@ -108,8 +108,8 @@ impl Node {
     }
 
     /// A broker with the wrong bucket could neither seal nor serve history, and one that is out of
-    /// touch with the catalog could record no seal. If all are so they go on leading, as they would
-    /// if the bucket or the catalog were down.
+    /// touch with the catalog could record no seal. If all are so they go on leading, or nobody could
+    /// read what is unsealed.
     pub(super) fn own_state(&self, now: Moment) -> OwnState {
         let reports = || self.peer_table.brokers.values();
         OwnState {
@@ -121,6 +121,7 @@ impl Node {
             is_bucket_confirmed: self.bucket_check.is(BucketStanding::Confirmed),
             alone_has_wrong_bucket: self.bucket_check.is(BucketStanding::Wrong)
                 && reports().any(|it| it.bucket.standing != BucketStanding::Wrong),
+            has_mistaken_bucket: self.bucket_check.is_mistaken(),
             alone_lacks_catalog: self.copy.contact.is_lost(now)
                 && reports().any(|it| it.reaches_catalog),
             awaited_in: self.peer_table.logs_that_await(self.config.me),
