@@ -128,11 +128,27 @@ def test_brokers_that_all_have_the_wrong_bucket_are_not_ready_and_take_no_record
         with pytest.raises(OSError, match="503"):
             http(f"{broker.admin}/readyz")
     assert {raw_kafka.probe(broker, topic) for broker in cluster.brokers} <= raw_kafka.RETRIABLE
-    topic.check()
+    assert sum(topic.bounds(partition)[1] for partition in topic.partitions) == 1000
 
     restart(cluster.brokers[0])
     topic.write(1000)
     topic.check()
+
+
+def test_a_majority_that_starts_together_on_one_empty_prefix_seals_nothing_there(start_cluster):
+    cluster = start_cluster(shards=1, settings=QUICK)
+    topic = Topic(cluster)
+    topic.write(400)
+    cluster.wait_sealed()
+    for broker in cluster.brokers:
+        broker.kill()
+        broker.command.append("--set=bucket.prefix=typo")
+        broker.log.unlink(missing_ok=True)
+    for broker in cluster.brokers:
+        broker.restart()
+    for broker in cluster.brokers:
+        wait_until(lambda: "holds no archive" in broker.log.read_text(), "it to find the mistake")
+        assert "the bucket is the cluster's" not in broker.log.read_text()
 
 
 @pytest.mark.parametrize("prefix", ["", "objects/0"], ids=["the same prefix", "a nested prefix"])

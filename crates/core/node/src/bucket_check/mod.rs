@@ -52,6 +52,9 @@ pub(crate) struct BucketCheck {
     began: Option<Moment>,
     /// The archive's end was in the bucket at the last look, so this broker's answers are of use.
     has_archive: bool,
+    /// That look went by a current catalog. The one that a process starts with may be days old, and
+    /// would take an old copy of the bucket, or an empty one, for whole.
+    has_looked_for_all: bool,
     settings: Settings,
     answering: Answering,
     signs_of_life: SignsOfLife,
@@ -91,6 +94,7 @@ impl BucketCheck {
             rounds: 0,
             began: None,
             has_archive: false,
+            has_looked_for_all: false,
             settings: Settings::Untried,
             answering: Answering::default(),
             signs_of_life: SignsOfLife::default(),
@@ -176,6 +180,7 @@ impl BucketCheck {
         match (&self.stage, self.verdict(now, catalog, peer_table)) {
             (&Stage::Resting { until }, _) if now >= until => {
                 self.stage = Stage::Reading;
+                self.has_looked_for_all = is_current(catalog, peer_table);
                 let to_write = (!self.is(BucketStanding::Confirmed)).then_some(marker);
                 start(CheckJob::Own(catalog.clone(), to_write));
             }
@@ -194,6 +199,11 @@ impl BucketCheck {
                 self.stand(BucketStanding::Wrong, Some(why.into()));
                 self.settings = self.settings.max(Settings::Mistaken);
                 self.stage = Stage::Resting { until: now + RETRY_WRONG_AFTER };
+            }
+            (Stage::Asking { .. }, None)
+                if !self.has_looked_for_all && is_current(catalog, peer_table) =>
+            {
+                self.stage = Stage::Resting { until: now };
             }
             (_, None) if self.is_overdue(now) && !catalog.shards().is_empty() => {
                 let why = "it waits for the other brokers to find what it writes; see that the \
@@ -310,7 +320,7 @@ impl BucketCheck {
         let has_majority = |&found: &bool| {
             voters.iter().filter(|id| answer_of(id) == Some(found)).count() > voters.len() / 2
         };
-        [true, false].into_iter().find(has_majority)
+        [true, false].into_iter().find(has_majority).filter(|_| self.has_looked_for_all)
     }
 
     fn is_overdue(&self, now: Moment) -> bool {
@@ -333,4 +343,11 @@ impl BucketCheck {
         }
         (self.report.standing, self.trouble, self.has_news) = (standing, trouble, true);
     }
+}
+
+/// Whether it has all that the catalog's leader last said it had.
+fn is_current(catalog: &Catalog, peer_table: &PeerTable) -> bool {
+    let leader =
+        peer_table.leader(LogId::Catalog).and_then(|it| peer_table.brokers.get(&it.broker));
+    leader.is_some_and(|leader| leader.catalog_version <= catalog.version())
 }

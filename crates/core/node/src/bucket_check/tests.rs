@@ -24,6 +24,7 @@ async fn survivor() -> (BucketCheck, Catalog, PeerTable) {
     peer_table.brokers.insert(ME, BrokerReport::default());
     peer_table.logs.insert(LogId::Catalog, LogReport { leader: Some(ME), ..LogReport::default() });
     let mut check = BucketCheck::new(ME, BootId(2));
+    check.has_looked_for_all = true;
     check.finished(Moment::START, Checked::Own(Ok(())), &catalog, &peer_table);
     (check, catalog, peer_table)
 }
@@ -44,4 +45,12 @@ async fn the_only_voter_waits_for_the_other_brokers_and_they_outvote_it() {
 async fn the_only_broker_that_is_left_goes_on_alone() {
     let (check, catalog, peer_table) = survivor().await;
     assert_eq!(check.verdict(Moment::START + ANSWERS_TAKE, &catalog, &peer_table), Some(true));
+}
+
+#[tokio::test]
+async fn no_majority_confirms_a_bucket_that_was_judged_by_the_catalog_that_the_process_began_with()
+{
+    let (mut check, catalog, peer_table) = survivor().await;
+    check.has_looked_for_all = false;
+    assert_eq!(check.verdict(Moment::START + ANSWERS_TAKE, &catalog, &peer_table), None);
 }
