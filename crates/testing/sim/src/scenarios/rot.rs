@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use weir_bucket::Faults;
 use weir_catalog::Catalog;
-use weir_log::{Recovered, Standing};
+use weir_log::{ReadError, Recovered, Standing};
 use weir_types::{BootId, BrokerId, LogId, LogIndex, Position};
 use weir_wal::Log;
 
@@ -91,13 +91,13 @@ fn damage_some_disks(world: &Rc<World>, cluster: &Rc<Cluster>) {
             let (lasts, cluster) = (dice.millis_of_any_scale(1500), cluster.clone());
             Strike { world, cluster, machine: machine.clone(), lasts }.kill();
         }
-        disks.insert(machine.id, inspect(world, machine, way == AfterACrash).1);
+        disks.insert(machine.id, as_it_finds_them(world, machine, way == AfterACrash));
     }
     for _ in 0..dice.within(2..=25) {
         let (machine, way) = dice.pick(&machines);
         let (image, has_mark) = (machine.disk.image(), way == AfterACrash);
         let Some(place) = damage(world, machine) else { continue };
-        let after = inspect(world, machine, has_mark).1;
+        let after = as_it_finds_them(world, machine, has_mark);
         let has_lost_writes = outline(&after) != outline(&disks[&machine.id]);
         let before = disks.insert(machine.id, after).expect("each was inspected");
         if has_lost_writes || !has_good_copies(&catalog, &disks) {
@@ -150,6 +150,27 @@ fn inspect(world: &World, machine: &Machine, has_mark: bool) -> (Log, Logs) {
     }
     let config = machine.log_config(world, BootId(0));
     Log::open(Arc::new(disk), config).expect("damage does not keep a log from opening")
+}
+
+/// A restart can piece an entry together from its damaged original and its damaged repair. A process that
+/// runs knows only the repair, and neither is a good copy.
+fn as_it_finds_them(world: &World, machine: &Machine, has_mark: bool) -> Logs {
+    let mut logs = inspect(world, machine, has_mark).1;
+    let Some(process) = machine.process() else { return logs };
+    for (&log, found) in &mut logs {
+        let mut next = found.checkpoint.position.index.next();
+        while next <= found.last.index {
+            match process.log.read(log, next, found.last.index, 1 << 20) {
+                Ok(entries) => next = next + entries.len() as u64,
+                Err(ReadError::Damaged { first, last }) => {
+                    found.damage.add(first.max(next), last.min(found.last.index));
+                    next = last.max(next).next();
+                }
+                Err(_) => next = next.next(),
+            }
+        }
+    }
+    logs
 }
 
 /// All that damage must leave as it is.

@@ -37,6 +37,7 @@ pub struct Process {
     pub id: BrokerId,
     pub node_client: Arc<NodeClient>,
     pub cold: ColdReader,
+    pub log: LogReader,
     /// How far its monotonic clock has jumped.
     pub clock_ahead: Cell<Duration>,
     /// When it started, or was last resumed.
@@ -61,7 +62,6 @@ struct Threads {
     cluster: Rc<Cluster>,
     machine: Rc<Machine>,
     process: Rc<Process>,
-    reader: LogReader,
     bucket_jobs: BucketJobs,
     flushes: UnboundedSender<(Address, Flush)>,
 }
@@ -103,6 +103,7 @@ impl Process {
             id: machine.id,
             node_client: Arc::new(NodeClient::new(view)),
             cold: ColdReader::new(machine.bucket(world), Handle::current(), cold),
+            log: log.reader(),
             clock_ahead: Cell::default(),
             running_since: Cell::new(Instant::now()),
             is_leaving: Cell::new(false),
@@ -117,7 +118,6 @@ impl Process {
             cluster: cluster.clone(),
             machine: machine.clone(),
             process: process.clone(),
-            reader: log.reader(),
             bucket_jobs: BucketJobs::default(),
             flushes,
         });
@@ -257,7 +257,7 @@ impl Threads {
                     sleep(STALL_STEP).await;
                 }
                 this.wait_for_the_disk().await;
-                let done = run_blocking(job, &this.reader);
+                let done = run_blocking(job, &this.process.log);
                 this.world.rest(0..=2).await;
                 this.process.node_client.tell(from.done(done));
             });
