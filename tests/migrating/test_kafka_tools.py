@@ -1,9 +1,10 @@
-"""MirrorMaker 2, Kafka Connect and Kafka Streams, from Maven Central and on their defaults."""
+"""MirrorMaker 2, Kafka Connect, Kafka Streams and Spring, from Maven Central and on their defaults."""
 
 import contextlib
 import os
 import subprocess
 import time
+from collections import Counter
 from pathlib import Path
 
 from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, Producer, TopicPartition
@@ -182,3 +183,26 @@ def test_streams_repartitions_counts_in_windows_and_restores_from_its_changelog(
         # Each run has an empty folder for its state.
         with java(Path(__file__).with_name("ScanCounts.java"), weir.bootstrap, tmp_path / f"state-{run}"):
             wait_until(lambda: counts() == expected, f"the counts of run {run}", PATIENCE_S)
+
+
+def test_a_spring_listener_seeks_back_reads_it_all_again_and_goes_on(start_cluster):
+    weir = Broker(start_cluster(settings=SMALL_LOG).bootstrap)
+    weir.create("scans")
+    weir.create("seen")
+
+    def scan(parcels):
+        weir.write("scans", ((f"parcel {n}", "sorted") for n in parcels))
+
+    def wait_until_seen(expected):
+        def seen():
+            return Counter(key.decode() for records in weir.read("seen").values() for key, _, _ in records)
+
+        wait_until(lambda: seen() == {f"parcel {n}": times for n, times in expected.items()}, "each scan", PATIENCE_S)
+
+    scan(range(1000))
+    with java(Path(__file__).with_name("ReplayScans.java"), weir.bootstrap, "1000"):
+        wait_until_seen(dict.fromkeys(range(1000), 2))
+        scan(range(1000, 1100))
+        wait_until_seen(dict.fromkeys(range(1000), 2) | dict.fromkeys(range(1000, 1100), 1))
+    asked = weir.admin.list_consumer_group_offsets([ConsumerGroupTopicPartitions("spring")])
+    assert sum(it.offset for it in asked["spring"].result().topic_partitions) == 1100
