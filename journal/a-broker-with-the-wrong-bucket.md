@@ -35,8 +35,7 @@ A prefix nested in another cluster's was safe already, since the outer cluster c
 It cannot wait for the check, because brokers must start while the bucket is down. So it leads, and only sealing waits.
 
 "Leads nothing" could not be taken to the letter. If a broker never stood, a shard would stop whenever that broker had the longest log and
-another was down. So it stands late, and hands over as soon as somebody has caught up. And if every broker is wrong they all
-lead on, as in an outage: stopping would turn a typo into downtime and save nothing.
+another was down. So it stands late, and hands over as soon as somebody has caught up. [If every broker is wrong](#when-all-are-wrong), they lead only for the readers.
 
 A wrong endpoint looks like an outage. The broker asks about its marker even though it could not write it. If the others' bucket *answers*
 "not found" between two of its own failures, the outage is its alone. That takes about 20 s.
@@ -52,6 +51,22 @@ Each was found by reading the design again, before a test met it.
 The simulator found one more. A revived catalog may have a single voter, which confirmed its own copy of the bucket. To ask the brokers that are up
 instead was not enough: a process that has just started has heard none. So it needs a majority of all brokers, and only after 5 s one of those that are up.
 To insist on a second broker would keep a lone survivor from ever sealing.
+
+## When all are wrong
+
+At first they all led on, as in an outage. But a rolling restart was an easy way to get there, since `/readyz` passed, and then every record went into logs that could never be sealed.
+
+| option | verdict |
+|---|---|
+| Nobody leads. | If the bucket itself was emptied, the unsealed records are all that is left, and nobody could read them. |
+| Nobody takes records, whatever the trouble with the bucket. | An expired key would stop the producers, though the logs have room for hours. |
+| **A process whose bucket has answered, and never was the cluster's, takes no record and is not ready.** | Chosen. It can only follow from a restart with new settings, so the operator is at hand. |
+
+**The test of that found a worse hole.** Three brokers were started on an empty prefix, and one logged that the bucket was the cluster's. Each had looked for the archive's
+end as its catalog's *checkpoint* had it, before applying the log. In a young or quiet cluster that is the founding, which has archived nothing, so an empty bucket passed.
+They then found each other's markers. The keeper still refused to archive there, but ranges could be uploaded and recorded, and would have been archived once the settings were put right.
+We had believed that only a *complete* copy could fool a majority. Now that is so: its verdict counts only after a look by a catalog that is as new as the leader's.
+The first look stays early, because the proof of a clean stop is claimed before any leader exists. The simulator missed this, as it gives only one broker a wrong bucket.
 
 ## The first slot
 

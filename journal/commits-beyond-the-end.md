@@ -40,3 +40,14 @@ coordinator decides.
 less, a little more, or a million more. The oracle fails a refusal of an offset that was seen, and any later look-up that ends before an accepted one.
 Offsets now repeat, so each commit carries a serial as its leader epoch. The chaos run's clerk also counted upward without regard to the end, and now waits for records.
 With the check planted away, 39 of 40 seeds failed. With a refusal by an older answer planted, 29 did.
+
+## Spring and Flink, run at last
+
+What the documents said of these two came from reading their sources. Both turned out so.
+
+| client | what it did | what happened |
+|---|---|---|
+| spring-kafka 4.2.1 | read 1,000 records, called `seekToBeginning`, and committed after every 50 | It read each again, then 100 new ones, and the group ended at 1,100. No commit failed. |
+| Flink 2.0.0, with its Kafka connector 4.0.1 | read 1,000 with a checkpoint every 300 ms; a second job under that group began at the earliest offset | It read each again, then 100 new ones, and the group ended at 1,100. It logged 18 failed commits, and never restarted. |
+
+Spring's is a system test. Flink's was run once: it takes 80 MB of downloads, its own Kafka client and 45 s. A restore from a savepoint was not tried.

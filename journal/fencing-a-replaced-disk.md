@@ -66,3 +66,10 @@ other there, because a reply follows its request at once. **Not modelled:** five
 
 The simulator has those, with six new faults (`sim/faults/identity.rs`). With every disk given the same id, as before, two of its stories break a promise.
 It does not have the choice between two live processes, which is made at the sockets: it sends each broker's messages to either, and ends one process after a while.
+
+## A healthy broker that was put out
+
+Once, in a system test, a second process with broker 0's id rejoined and superseded the first, in a cluster that was 0.7 s old. The logs had it all: the second had been
+let in by both other voters. For a second after a process is let in, its peers went by its greeting, in case it had not yet announced itself. But a process greets *before* it is ready.
+So two processes seemed not to serve, and the higher boot id won. It needed a young incumbent and a coin to fall one way.
+A test that restarts the incumbent, and starts the second as soon as that serves, failed at once. Now a heartbeat that says "ready" always counts.

@@ -64,6 +64,20 @@ within its bound that was simply the count at the time. Rows that came between t
 **A check that could not fail.** At first the simulator passed all of 60 seeds with Kafka's rule planted. Its producers lost only answers, so a first batch was hardly
 ever missing when the second arrived. Now they lose requests too, and most often the first.
 
+## Why an eviction can still duplicate
+
+A retry is the same bytes as a first attempt. Only a memory of the first tells them apart, and a client may retry for minutes. So a shard that meets more new pairs in that time than it
+can remember must either make some producers wait, or take some retries for new. All of these were only reasoned about.
+
+| option | verdict |
+|---|---|
+| Evict no row that is younger than the longest retry, and refuse new producers meanwhile. | No duplicates. But 500,000 rows for ten minutes admit 830 new pairs a second, and the fleet brings 5,000. Anyone who invents ids could shut a topic. |
+| Keep a fingerprint of each evicted batch. | It has no offset to answer with, and sarama mishandles error 46. It also only moves the bound. |
+| Refuse an unknown producer's batch that is dated before the partition's last eviction. | A van that was out of reach sends old records all the time, and would be stopped for good. |
+| Search the partition for the batch. | To be unknown is a van's usual state, so nearly every batch would cost a search, perhaps in the bucket. |
+
+So it stays, and [P3](../docs/promises.md#p3-offsets-are-dense-increasing-and-never-reused) says when it can happen.
+
 ## What is left
 
 - A producer that is evicted between a batch and its retry stores that batch twice. No bounded memory can prevent it.

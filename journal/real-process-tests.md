@@ -65,3 +65,21 @@ No test lost, duplicated or altered an acknowledged record.
   The log now shrinks without waiting for writes.
 - Brokers that are all told to stop hand their shards to one another, six terms in 30 ms, until they exit.
   One that is stopping no longer takes over.
+
+## An offset that seemed to be reused
+
+`test_full_logs_survive_a_lost_disk_and_a_loss_of_power` once ended with failures in the producer's account, which did not print them. 338 repeats passed, and so did 49 kills of a broker under a nearly full log.
+So we went through what can put an entry there.
+
+| cause | verdict |
+|---|---|
+| a fatal error of librdkafka, such as 45 for its oldest batch | No. `poll` and `flush` raise those, and neither did. |
+| a batch that is too large for the log | No. The bound comes from `log.capacity`, which a full or wiped disk does not change, and was over a hundred times the batch. |
+| an unknown topic | No. librdkafka waits 30 s before it believes that, and the run took 12. |
+| a batch in flight across a new producer epoch | Not excluded. It needs a 45 first, which the 49 kills never drew. |
+| an offset given twice | Not excluded by the account. But in the brokers' logs each leader that is shown begins beyond its predecessor, and all three voters rejoin with equal logs. |
+| an acknowledgement with no offset | **Yes, it can.** |
+
+If a batch fails retriably and the next succeeds, librdkafka reports the first as delivered, with no offset. The account filed such records under `None`, and called the second one reused.
+A proxy that turns one answer into error 6 gives that failure every time. In the test it takes a batch that was stored and not answered, which a kill makes, and whose successor reaches the new leader
+first, [which librdkafka does now and then](gaps-after-a-refusal.md). That this is what happened is an inference. The account now looks those records up, and demands each exactly once.

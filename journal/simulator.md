@@ -145,13 +145,39 @@ voters, counted 1 and 4 as lost, and two of four are a lost majority (see above)
 
 The argument is at `RecoveryResponses::lost_majority`. It holds for commits, but [the model](model-checking.md#two-wipes-at-once) then showed that elections needed one more rule.
 
-## Seeds that still fail
+## Twenty thousand fresh seeds
 
-These are of `a0c8402`. None has been fixed.
+`scripts/seeds FIRST COUNT` spreads seeds evenly over ten plans. 20,000 take about eight core-hours. Every run took seeds that had never been used.
 
-| seed | what happens | cause |
+| first seed | code | failed of 20,000 |
 |---|---|---|
-| 30008883 `--reshaping --survivors` | P2: an acknowledged record is not at its offset after a revival. | The scenario's, as far as the trace shows. The shard had just replaced a voter, so the wipe took its majority, and the revival put the uncertain entry after the hole, as it should. The scenario reads the voters from views that were a moment old, and did not count the shard as lost. It should read the disks. |
-| 30010697 `--reshaping` | A shard stays without a leader. | The scenario's, likewise. A duplicate process had superseded one voter, and was ended just as another voter was lost for good. That is two of three. |
-| 30004439 `--limping --lasting` | A broker that limps keeps a lead. | Not known. Its catalog is too large for its log. |
-| 13, 22, 40 and 42 of `a_leader_killed_between_upload_and_record` | Reading back takes over a minute. | 400 readers share 256 KiB of `cold.memory`. They do progress. |
+| 40000000 | 053ae816 | 6 |
+| 42000000 | with the first cures below | 1 |
+| 43000000 | also a new detector of limping, short logs for laggards, and KIP-848 | 2 |
+
+Three more were left from 14,500 earlier seeds.
+
+**Where the broker was wrong**
+
+| seed | what happened | why | cure |
+|---|---|---|---|
+| 40001761 | A partition's leader epoch fell. | It was added in a command that was lost with the catalog, and its shard was lost too. It was added again on a shard of a lower incarnation. | Such a partition skips epochs as it skips offsets. |
+| 40009157, 40014149 | A voter downloaded the catalog for ever. | The leader dropped its whole log every 0.4 s, and a download took 0.45. A finished offer was also repeated for 1.8 s. | The sender keeps the entries meanwhile, and offers the next checkpoint at once. |
+| 30004439 | A broker that stopped for 80 ms in every 100 was never named. | Batches that had waited for room were proposed into an emptied log, and their wait counted as strain. So the leader suspected nobody. | The queue knows when its wait for room ended. |
+| 42019893 | A learner had no room for the catalog, and named no cause. | Two checkpoints filled a log of few segments, though each was under a quarter of it. | The trouble also goes by what is left for entries. |
+
+40009434 was a limping leader that stayed, under the detector that has since been replaced. It was not looked into, and no later seed has done the same.
+
+**Where the simulator was wrong.** Each was shown by its trace, or by printing what the disks and the cursors held.
+
+| seed | what it assumed | what was so |
+|---|---|---|
+| 30008883 | A shard's voters are what the brokers last announced. | They announced {1,3,4}, and the disks had committed {1,2,4}. The wipe of 1, 2 and 5 did take its majority. |
+| 30010697, 40003829, 40004693 | "In sync" is true at the very end of a storm. | A disk had been replaced 0 to 100 ms before another broker was killed for good. A leader now withdraws that word when a socket closes. |
+| 42019893 | Every disk holds the catalog. | With a fanout of two it grows in a minute as it would in decades. The operator now grows a disk when the status says so. |
+| 43016996 | An offset stands from its acknowledgement on. | A paused coordinator answered after 12 s, and the offset had expired meanwhile. |
+| 43017956 | An entry is good if a restart finds it so. | A restart pieced one together from a damaged original and a damaged repair. The running process had neither whole. |
+| 13, 22, 40 and 42 of a story | 400 readers are served within one minute. | 17 cursors were busy all the time, with 28,000 extents at 30 ms each. It now starts 170 at a time. |
+
+**Wrong guesses.** We had taken 30004439 for a leader that kept its lead, behind a catalog that was too large. It led nothing, and the catalog played no part.
+For the 400 readers we blamed cursors that had been left behind: closing them after 1 s changed next to nothing. Four times the cache of index pages gained about a tenth. Neither was kept.
