@@ -253,8 +253,11 @@ impl ConsumerGroup {
     fn insert(&mut self, now: Moment, id: Arc<str>, saved: Arc<Consumer>, earlier: Option<Member>) {
         let revoke_by = match &earlier {
             _ if saved.revoking.is_empty() => Moment::NEVER,
-            Some(earlier) => earlier.revoke_by.min(now + saved.rebalance_timeout),
-            None => now + saved.rebalance_timeout,
+            // With a new epoch it has given up what it had to, and this is the next revocation.
+            Some(earlier) if earlier.saved.epoch == saved.epoch => {
+                earlier.revoke_by.min(now + saved.rebalance_timeout)
+            }
+            _ => now + saved.rebalance_timeout,
         };
         let (subscribed_by, target, matched) = earlier
             .map_or((self.last_change, None, None), |it| (it.subscribed_by, it.target, it.matched));

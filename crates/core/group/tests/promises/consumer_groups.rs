@@ -274,3 +274,21 @@ fn small_heartbeats_cannot_put_a_large_subscription_in_the_log_at_will() {
     });
     assert!((1..=4).contains(&saved.count()));
 }
+
+#[test]
+fn each_revocation_has_a_whole_rebalance_timeout() {
+    let mut stage = with_scans(6);
+    let [mut ann, mut bob, mut cat] = ["ann", "bob", "cat"].map(|id| Client::new(id, &["scans"]));
+    converge(&mut stage, [&mut ann]);
+    bob.ask(&mut stage).unwrap();
+    stage.wait(LULL);
+    ann.ask(&mut stage).unwrap();
+    cat.ask(&mut stage).unwrap();
+    // The answer to its giving up the first three tells it to give up another.
+    for left in [3, 2] {
+        assert_eq!(ann.told.count(), left);
+        stage.wait(REBALANCE * 2 / 3);
+        ann.obey();
+        assert_eq!(ann.ask(&mut stage), Ok(()));
+    }
+}
