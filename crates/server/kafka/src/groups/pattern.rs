@@ -12,7 +12,8 @@ use quick_cache::unsync::Cache;
 use regex_automata::dfa::{Automaton, StartKind, dense};
 use regex_automata::nfa::thompson::{self, WhichCaptures};
 use regex_automata::{Anchored, Input};
-use regex_syntax::ParserBuilder;
+use regex_syntax::ast::{self, Ast, Flag};
+use regex_syntax::hir::translate::TranslatorBuilder;
 use regex_syntax::hir::{Hir, Look};
 use weir_access::{Operation, Resource};
 use weir_catalog::{Catalog, Topic};
@@ -25,6 +26,8 @@ use crate::call::Call;
 
 /// For each stage of compiling. A list of 150 topics' names needs about half.
 const AUTOMATON_BYTES: usize = 2 << 20;
+/// For a pattern that ignores case and needs Unicode. Each class in it can take 7 ms to parse.
+const FOLDED_PATTERN_BYTES: usize = 100;
 /// On each thread. One takes 44 KB at most.
 const RECENT_PATTERNS: usize = 128;
 
@@ -89,13 +92,7 @@ impl Matcher {
         if pattern.len() > limits::PATTERN_BYTES {
             return Err(BadPattern::TooComplex);
         }
-        // Names are ASCII, as RE2's `\w` is. Unicode's classes are large, and only `\p` needs them.
-        let pattern = escape_quotations(pattern);
-        let parse = |unicode| {
-            let parsed = ParserBuilder::new().unicode(unicode).utf8(false).build().parse(&pattern);
-            parsed.map_err(|error| BadPattern::Invalid(error.to_string()))
-        };
-        let whole = Hir::concat(vec![parse(false).or_else(|_| parse(true))?, Hir::look(Look::End)]);
+        let whole = Hir::concat(vec![parse(&escape_quotations(pattern))?, Hir::look(Look::End)]);
 
         let limit = Some(AUTOMATON_BYTES);
         let nfa = thompson::Config::new().which_captures(WhichCaptures::None).utf8(false);
@@ -112,6 +109,39 @@ impl Matcher {
     fn matches(&self, name: &str) -> bool {
         matches!(self.0.try_search_fwd(&Input::new(name).anchored(Anchored::Yes)), Ok(Some(_)))
     }
+}
+
+/// Names are ASCII, as RE2's `\w` is. Unicode's classes are large, and only `\p` needs them.
+fn parse(pattern: &str) -> Result<Hir, BadPattern> {
+    let ast = ast::parse::Parser::new().parse(pattern).map_err(invalid)?;
+    let translate = |unicode| {
+        if (unicode || sets(&ast, Flag::Unicode))
+            && sets(&ast, Flag::CaseInsensitive)
+            && pattern.len() > FOLDED_PATTERN_BYTES
+        {
+            return Err(BadPattern::TooComplex);
+        }
+        let mut translator = TranslatorBuilder::new().unicode(unicode).utf8(false).build();
+        translator.translate(pattern, &ast).map_err(invalid)
+    };
+    translate(false).or_else(|_| translate(true))
+}
+
+/// Whether any part of the pattern turns the flag on. The parser has bounded its depth.
+fn sets(pattern: &Ast, flag: Flag) -> bool {
+    let is_on = |flags: &ast::Flags| flags.flag_state(flag) == Some(true);
+    match pattern {
+        Ast::Flags(it) => is_on(&it.flags),
+        Ast::Group(it) => it.flags().is_some_and(is_on) || sets(&it.ast, flag),
+        Ast::Repetition(it) => sets(&it.ast, flag),
+        Ast::Alternation(it) => it.asts.iter().any(|part| sets(part, flag)),
+        Ast::Concat(it) => it.asts.iter().any(|part| sets(part, flag)),
+        _ => false,
+    }
+}
+
+fn invalid(error: impl ToString) -> BadPattern {
+    BadPattern::Invalid(error.to_string())
 }
 
 /// RE2 takes what stands between `\Q` and `\E` literally, and Java's `Pattern.quote` writes that.
@@ -166,6 +196,18 @@ mod tests {
             [".*a.{30}", "((a{999}){999}){999}", "(.?){999}(.*[a-m].{9}){99}", &"a".repeat(5000)]
         {
             assert_eq!(Matcher::new(slow).err(), Some(BadPattern::TooComplex), "{slow}");
+        }
+    }
+
+    #[test]
+    fn one_that_would_fold_the_case_of_all_unicode_again_and_again_is_refused() {
+        let classes = r"[\S]".repeat(40);
+        for flags in [r"(?i)\pL", "(?iu)", "(?x)( ?u:(?i)a)"] {
+            let refusal = Matcher::new(&format!("{flags}{classes}")).err();
+            assert_eq!(refusal, Some(BadPattern::TooComplex), "{flags}");
+        }
+        for quick in [format!("(?i){classes}"), format!(r"\pL{classes}"), r"(?i)\pL+".into()] {
+            assert!(Matcher::new(&quick).is_ok(), "{quick}");
         }
     }
 }
