@@ -2,7 +2,7 @@
 //!
 //! A shard holds a fetch back only for its open range. An earlier range, or an extent in the bucket,
 //! is served by itself however small it is. So a response that falls short is continued: each partition
-//! is read on from where its records end, until there is enough or the wait is over.
+//! is read on from where its records end, until there is enough, there is no more room, or the wait is over.
 //!
 //! Invariant: what waits here is a copy, and counts against its user. It pins neither the cold
 //! reader's memory nor the tail's.
@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use weir_node::{FetchPartition, Slices, View};
 use weir_types::batches;
 
-use super::{Limits, Part, Served, fill, record_bytes};
+use super::{Limits, Part, Served, fill, record_bytes, served};
 use crate::Backend;
 use crate::call::Call;
 
@@ -21,6 +21,18 @@ pub(super) fn falls_short(parts: &[Part], limits: Limits) -> bool {
     (1..limits.min_bytes).contains(&record_bytes(parts))
         && Instant::now() < limits.deadline
         && !parts.iter().any(Part::needs_action)
+        && has_room(parts, limits)
+}
+
+/// Whether the response, and each of its partitions, could take another batch as large as those that
+/// it read last. A cold batch that is read and then left out costs its consumer its cursor.
+fn has_room(parts: &[Part], limits: Limits) -> bool {
+    let left = limits.max_bytes - record_bytes(parts);
+    served(parts).all(|served| {
+        let batches = served.records.last().into_iter().flat_map(|records| batches(records));
+        let largest = batches.map(|batch| batch.bytes().len()).max().unwrap_or(0);
+        largest <= left.min(served.asked.max_bytes.saturating_sub(served.record_bytes()))
+    })
 }
 
 pub(super) async fn read_on<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], limits: Limits) {

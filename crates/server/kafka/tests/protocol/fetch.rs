@@ -4,7 +4,7 @@ use bytes::Bytes;
 use kafka_protocol::messages::fetch_request::ForgottenTopic;
 use kafka_protocol::messages::fetch_response::PartitionData;
 use kafka_protocol::messages::{FetchRequest, FetchResponse};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use weir_catalog::{Command, Rejection};
 use weir_kafka::{Backend, Wire, WireConfig};
 use weir_node::{Fetched, Records, Refusal, Reply, Request};
@@ -345,4 +345,17 @@ async fn a_continued_fetch_ends_with_what_it_has_at_a_refusal_a_limit_or_no_news
         serve(&fake, vec![sequel]).await;
         assert!(said(&client.receive().await) == [(0, 0, 90, first[0].clone())]);
     }
+}
+
+/// The cold reader would go past a batch that the response has no room for, and then lose its place.
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_partition_that_has_no_room_for_another_batch_is_not_read_on() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    let records = Bytes::from([batch_at(48, 600 << 10), batch_at(49, 100)].concat());
+    *fake.cold_read.borrow_mut() = (Duration::ZERO, Some(vec![records.clone()]));
+    client.send(&fetch(&[(0, 48)]).with_min_bytes(1 << 20), 12).await;
+    serve(&fake, vec![cold()]).await;
+    let response = timeout(SLOW, client.receive()).await.expect("it was read on");
+    assert!(said(&response) == [(0, 0, 90, records)]);
 }
