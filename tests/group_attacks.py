@@ -126,6 +126,7 @@ def many_groups(connect, stop, group, topic):
 def costly_patterns(connect, stop, group, _):
     """Each takes as long to compile as is allowed, or longer."""
     patterns = [".*a.{13}", ".*a.{30}", "((a{999}){999}){999}", "(.?){999}(.*[a-m].{9}){99}", "(" * 60_000]
+    patterns += ["(?iu)" + r"[\S]" * count for count in (23, 1000)]
     return repeat(connect, stop, itertools.cycle(groups.consumer_heartbeat(group, "m", pattern=it) for it in patterns))
 
 
