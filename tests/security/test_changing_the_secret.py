@@ -1,22 +1,33 @@
 """The cluster's secret is changed by rolling restarts, under load, and every password survives."""
 
+import contextlib
 import os
 import signal
 from concurrent.futures import wait
 
+import pytest
 from confluent_kafka import admin
 
-from cluster import wait_until
+from cluster import http, wait_until
 from secured import MECHANISMS, Secured, weir
 from traffic import Topic
 
 
-def restart_with(cluster, broker, *secrets):
-    broker.kill(signal.SIGTERM)
+def start_with(broker, *secrets):
     broker.command = [word for word in broker.command if not word.startswith("--set=auth.")]
     broker.command += [f"--set=auth.{key}={file}" for key, file in zip(["secret_file", "old_secret_file"], secrets)]
     broker.restart()
+
+
+def restart_with(cluster, broker, *secrets):
+    broker.kill(signal.SIGTERM)
+    start_with(broker, *secrets)
     cluster.wait_in_sync()
+
+
+def new_secret(file):
+    file.write_text(os.urandom(32).hex())
+    return file
 
 
 def troubles(cluster):
@@ -33,14 +44,13 @@ def add_vans(cluster, count):
     how, client = admin.ScramCredentialInfo(MECHANISMS[0], 4096), cluster.client()
     vans = [admin.UserScramCredentialUpsertion(f"van-{number}", how, b"diesel") for number in range(count)]
     assert not any(it.exception() for it in wait(client.alter_user_scram_credentials(vans).values()).done)
-    return [cluster.login(f"van-{number}", "diesel") for number in (0, count // 2, count - 1)]
+    return [cluster.login(f"van-{number}", "diesel") for number in range(0, count, 20)]
 
 
 def test_the_secret_is_changed_under_load_and_passwords_survive(tmp_path):
     with Secured(tmp_path, **{"tuning.chore_interval": "200ms"}) as cluster:
         cluster.start()
-        old, new = cluster.secrets / "secret", tmp_path / "new-secret"
-        new.write_text(os.urandom(32).hex())
+        old, new = cluster.secrets / "secret", new_secret(tmp_path / "new-secret")
         logins, topic = add_vans(cluster, 200), Topic(cluster)
         with topic.writing(per_second=200):
             for secrets in [(new, old), (new,)]:
@@ -63,9 +73,34 @@ def test_dropping_the_old_secret_too_soon_is_a_trouble_and_can_be_undone(tmp_pat
         login = cluster.add_user()
         old, new = tmp_path / "old-secret", cluster.secrets / "secret"
         new.rename(old)
-        new.write_text(os.urandom(32).hex())
+        new_secret(new)
 
         restart_with(cluster, broker, new)
         cluster.wait_for_trouble("2 passwords are locked under a secret that it lacks.*auth.old_secret_file")
         restart_with(cluster, broker, new, old)
         assert_admitted_everywhere(cluster, [login])
+
+
+@pytest.mark.parametrize("some_are_lost", [False, True])
+def test_a_broker_is_ready_only_once_no_password_needs_the_old_secret(tmp_path, some_are_lost):
+    def is_ready():
+        with contextlib.suppress(OSError):
+            return http(f"{broker.admin}/readyz")
+
+    with Secured(tmp_path, brokers=1, **{"tuning.chore_interval": "200ms"}) as cluster:
+        [broker] = cluster.start().brokers
+        old, new = new_secret(tmp_path / "old-secret"), cluster.secrets / "secret"
+        restart_with(cluster, broker, new_secret(tmp_path / "lost-secret"))
+        if some_are_lost:
+            cluster.add_user()
+        restart_with(cluster, broker, old)
+        logins = add_vans(cluster, 2000)
+
+        broker.kill(signal.SIGTERM)
+        start_with(broker, new, old)
+        # Without a pause, so as to drop the old secret at the first moment at which it says so.
+        wait_until(lambda: any(is_ready() for _ in range(1000)), "it to be ready")
+        broker.kill()
+        start_with(broker, new)
+        cluster.wait_in_sync()
+        assert_admitted_everywhere(cluster, logins)

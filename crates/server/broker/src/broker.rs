@@ -27,7 +27,7 @@ use crate::descriptors::threads_within_limit;
 use crate::driver::{Driver, Outlets};
 use crate::node_handle::NodeHandle;
 use crate::peers::{Links, Peers, PeersConfig, Trust};
-use crate::security::{ClientTls, Expiries, keep_passwords_open};
+use crate::security::{ClientTls, Expiries, hold_readiness, keep_passwords_open};
 use crate::settings::KafkaListener;
 use crate::shard_threads::ShardThreads;
 use crate::status::troubles;
@@ -73,6 +73,7 @@ pub fn run(settings: &Settings, build: &str) -> Result<()> {
 
     let routes = broker.admin_routes(log.reader())?;
     let (hand_back, idle_log) = oneshot::channel();
+    broker.security.iter().for_each(|security| hold_readiness(&broker.node, security));
     let outlets = broker.start_machines(node, views, log, hand_back)?;
     broker.start_peers(&outlets, ports.peer)?;
     let (acceptor, kafka) = (broker.start_client_threads()?, broker.kafka_ports(ports.kafka)?);

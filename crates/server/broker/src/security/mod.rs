@@ -13,7 +13,7 @@ use weir_access::{Gate, Secret};
 use weir_kafka::Security;
 
 pub(crate) use certificate::{ClientTls, Expiries};
-pub(crate) use relocking::{RELOCKING, keep_passwords_open};
+pub(crate) use relocking::{RELOCKING, hold_readiness, keep_passwords_open};
 
 use crate::Settings;
 

@@ -19,6 +19,12 @@ pub(crate) const RELOCKING: &str = "old secret";
 /// Every broker applies a command in one step, between produces.
 const RELOCKS_IN_A_COMMAND: usize = 64;
 
+/// Call it before the node starts, or that could be ready before any password has been looked at.
+pub(crate) fn hold_readiness(node: &NodeHandle, security: &Security) {
+    let trouble = "it has yet to see which passwords need it; keep auth.old_secret_file";
+    node.tell(Event::Alarm(RELOCKING, security.gate.is_changing_secret().then(|| trouble.into())));
+}
+
 /// Any broker may do this. Two at once only repeat each other's work.
 pub(crate) async fn keep_passwords_open(
     node: NodeHandle,
@@ -32,10 +38,7 @@ pub(crate) async fn keep_passwords_open(
             (catalog.access().version(), catalog.cluster_version() >= ClusterVersion::THIRD);
         let check = move || security.gate.check_locks(catalog.access(), rand::random);
         let locks = spawn_blocking(check).await.expect("a panic ends the process");
-        let trouble = trouble(&locks, may_relock);
-        let is_passing = may_relock && locks.unknown == 0;
-        node.tell(Event::Alarm(RELOCKING, trouble.clone().filter(|_| is_passing)));
-        node.tell(Event::Alarm("secret", trouble.filter(|_| !is_passing)));
+        raise_alarms(&node, &locks, may_relock);
 
         let is_done = locks.relocks.is_empty();
         if is_done || !may_relock || !relock(&node, &locks.relocks).await {
@@ -59,17 +62,19 @@ async fn relock(node: &NodeHandle, relocks: &[Relock]) -> bool {
     true
 }
 
-fn trouble(&Locks { only_old, unknown, .. }: &Locks, may_relock: bool) -> Option<String> {
-    if unknown > 0 {
-        return Some(format!(
+/// Only what ends by itself is raised as [`RELOCKING`], since readiness waits for that.
+fn raise_alarms(node: &NodeHandle, &Locks { only_old, unknown, .. }: &Locks, may_relock: bool) {
+    let only_old = |advice| {
+        let trouble = format!("{only_old} passwords open only with the old secret");
+        (only_old > 0).then(|| format!("{trouble}; keep auth.old_secret_file {advice}"))
+    };
+    let unknown = (unknown > 0).then(|| {
+        format!(
             "{unknown} passwords are locked under a secret that it lacks, so those users cannot \
              log in there; restart it with that secret as auth.old_secret_file, or set them again"
-        ));
-    }
-    let advice = if may_relock { "until this ends" } else { "and run `weir upgrade finish`" };
-    (only_old > 0).then(|| {
-        format!(
-            "{only_old} passwords open only with the old secret; keep auth.old_secret_file {advice}"
         )
-    })
+    });
+    let too_early = only_old("and run `weir upgrade finish`").filter(|_| !may_relock);
+    node.tell(Event::Alarm("secret", too_early.or(unknown)));
+    node.tell(Event::Alarm(RELOCKING, only_old("until this ends").filter(|_| may_relock)));
 }
