@@ -60,6 +60,8 @@ under the new topic's name as it revokes, and is refused.
 
 - Seven of the first 300 seeds were "stuck" before a member owned everything. They were clusters that had not been upgraded, and were right to refuse.
 - A member id and an instance id shared one set of locks, so a client that chose them alike could have had two changes under way. Found by reading.
+- A member that was asked for a second revocation as it confirmed the first kept the first one's deadline. No chaos test let that much time pass. Found in review.
+- The limit on the automaton did not bound the parser, which takes 7 ms to fold the case of one class over all of Unicode. A pattern of a thousand took 7 s. Found in review.
 
 ## Left out
 

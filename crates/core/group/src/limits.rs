@@ -8,7 +8,7 @@ use std::time::Duration;
 
 /// The groups of one shard.
 pub const GROUPS: usize = 40_000;
-/// One group's metadata and offsets. The first commit after a cut copies them.
+/// One group's metadata and offsets.
 pub const GROUP_BYTES: usize = 12 << 20;
 /// What a group weighs with no name, owner, members or offsets.
 pub const GROUP_OVERHEAD: usize = 128;
