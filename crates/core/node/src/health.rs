@@ -71,20 +71,10 @@ impl HealthMonitor {
 
     /// Works out the verdicts from what every broker has said.
     pub fn judge(&mut self, now: Moment, catalog: &Catalog, peers: &PeerTable) -> Health {
-        let suspects_of = |broker| peers.brokers.get(&broker).map(|report| &report.suspects);
-        let (mut limping, mut everywhere) = (BTreeMap::<_, BTreeSet<_>>::new(), Suspects::new());
-        if peers.brokers.values().any(|report| !report.suspects.is_empty()) {
-            for Jury { log, voters, members } in juries(catalog, peers) {
-                let mut here = limping_among(&members, &voters, suspects_of);
-                // Its load has filled its link, and would fill its successor's too.
-                here.retain(|&broker, symptom| {
-                    *symptom != Symptom::SlowLargeMessages
-                        || !self.plan.will_relieve(&peers.logs, broker)
-                });
-                limping.insert(log, here.keys().copied().collect());
-                everywhere.extend(here);
-            }
-        }
+        let (limping, everywhere) = match peers.brokers.values().all(|it| it.suspects.is_empty()) {
+            true => Default::default(),
+            false => self.verdicts(juries(catalog, peers), peers),
+        };
         self.quarantines.update(now, &everywhere, |broker| peers.is_ready(broker));
         for (&id, info) in catalog.shards() {
             let log = LogId::Shard(id, info.incarnation);
@@ -94,6 +84,30 @@ impl HealthMonitor {
         let hangs_up = self.is_hang_up_due(now, has_bad_link, peers);
         let hang_ups = peers.health.hang_ups + u64::from(hangs_up);
         Health { unfit: self.quarantines.conditions(), limping, hang_ups }
+    }
+
+    /// Who is to give up the lead of each log, and all of those with their symptoms.
+    fn verdicts(
+        &self,
+        juries: impl Iterator<Item = Jury>,
+        peers: &PeerTable,
+    ) -> (BTreeMap<LogId, BTreeSet<BrokerId>>, Suspects) {
+        let suspects_of = |broker| peers.brokers.get(&broker).map(|report| &report.suspects);
+        let (mut limping, mut everywhere) = (BTreeMap::new(), Suspects::new());
+        for Jury { log, voters, members } in juries {
+            let mut here = limping_among(&members, &voters, suspects_of);
+            // Its load has filled its link, and would fill its successor's too.
+            here.retain(|&broker, symptom| {
+                *symptom != Symptom::SlowLargeMessages
+                    || !self.plan.will_relieve(&peers.logs, broker)
+            });
+            limping.insert(log, here.keys().copied().collect());
+            everywhere.extend(here);
+        }
+        // Any verdict will do for the catalog, whose lead is no load on its successor. Its own jury
+        // sends the broker little, and may not notice a link that a shard's entries have filled.
+        limping.insert(LogId::Catalog, everywhere.keys().copied().collect());
+        (limping, everywhere)
     }
 
     /// A quarantine is not worth a stand-in that struggles under twice its load.
@@ -190,6 +204,24 @@ mod tests {
             let ticks = Vec::from_iter((0..200).filter(is_due));
             assert!(ticks.len() == expected && ticks.iter().all(|&it| it > 50), "{ticks:?}");
         }
+    }
+
+    #[test]
+    fn a_shards_verdict_takes_the_catalog_from_a_broker_but_no_other_shard() {
+        let (ill, mut peers) = (BrokerId(0), led_by([0, 1, 2]));
+        for juror in [1, 2] {
+            let report = peers.brokers.get_mut(&BrokerId(juror)).unwrap();
+            report.suspects.insert(ill, Symptom::SlowAnswers);
+        }
+        let shard = |id| LogId::Shard(ShardId(id), Incarnation(0));
+        let logs = [(shard(0), 0..3), (shard(1), 0..4), (LogId::Catalog, 0..5)];
+        let juries = logs.into_iter().map(|(log, voters)| {
+            let voters = Vec::from_iter(voters.map(BrokerId));
+            Jury { log, members: voters.iter().copied().collect(), voters }
+        });
+        let (limping, _) = monitor().verdicts(juries, &peers);
+        let loses = [shard(0), shard(1), LogId::Catalog].map(|log| limping[&log].contains(&ill));
+        assert_eq!(loses, [true, false, true]);
     }
 
     #[test]

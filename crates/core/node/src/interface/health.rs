@@ -12,7 +12,8 @@ use weir_types::{BrokerId, LogId, Moment};
 pub struct Health {
     /// The brokers that limp, or have and are still in quarantine.
     pub unfit: BTreeMap<BrokerId, Condition>,
-    /// The voters that a majority of each log suspects. Only these lose a lead that they have.
+    /// Those that must give up each log's lead: a majority of its voters suspects them, or for the
+    /// catalog of any log's.
     pub(crate) limping: BTreeMap<LogId, BTreeSet<BrokerId>>,
     /// Each time that this rises, the broker resets its clients' connections. A request that is
     /// stuck on a bad link gets no answer, so nothing else would make a client look for the new leader.

@@ -221,7 +221,10 @@ fn transfer_leadership_if_unfit(turn: &Turn, replica: &mut ShardReplica) {
             replica.raft.transfer_leadership(Some(preferred), TransferReason::Limping);
         }
     } else if own.alone_lacks_catalog {
-        transfer_to_better_connected(turn, &mut replica.raft);
+        // When the fault is at the catalog's end, each broker in turn seems to be the one.
+        if replica.leading_since().is_none_or(|since| turn.now - since >= LEAD_AT_LEAST) {
+            transfer_to_better_connected(turn, &mut replica.raft);
+        }
     }
 }
 
