@@ -281,6 +281,18 @@ fn a_fault_that_comes_and_goes_is_sat_out() {
 }
 
 #[test]
+fn a_machine_that_limps_only_while_it_leads_is_soon_tried_only_once_in_ten_minutes() {
+    let (mut cluster, mut tries) = (Cluster::settled(), 0);
+    while cluster.millis < 1_200_000 {
+        tries += 1;
+        cluster.machines[1] = Machine { delay: 100, ..WELL };
+        assert!(cluster.first_verdict(600).is_some(), "however often it has before");
+        cluster.millis_until_fit();
+    }
+    assert!(tries <= 6, "{tries}");
+}
+
+#[test]
 fn each_relapse_multiplies_the_quarantine_until_the_broker_has_long_been_well() {
     let mut cluster = Cluster::settled();
     let relapse = |cluster: &mut Cluster| {
