@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | A broker carries too much. | 4 s, doubled for each time lately | leadership transfers (`leads`) |
 //! | It carries more than most, and is behind. | 2 s | those |
-//! | The same. | 8 s, or 2 s if it carries far more | partition moves (`partitions`) |
+//! | The same. | 8 s; 2 s if it carries far more, and none if one shard surges | partition moves (`partitions`) |
 //! | It carries too much, as it stands in for another. | 20 s | partition moves |
 //! | It carries too much. | `balance.after` | partition moves |
 //! | A shard has far less than its share, as a new one does. | `balance.after` | moves from its leader's other shards |
@@ -43,6 +43,8 @@ const STILL_BEHIND_FOR: Duration = Duration::from_millis(4 * WINDOW.as_millis() 
 const STANDING_IN_FOR: Duration = Duration::from_secs(20);
 /// By then a whole window has been measured since the last step.
 const REST: Duration = Duration::from_secs(2 * WINDOW.as_secs() + 1);
+/// In hundredths of the mean broker's load. No hiccup's backlog makes one shard carry as much.
+const SURGE: u64 = 175;
 const MOST_DOUBLINGS: usize = 4;
 /// In hundredths of the mean of its leader's shards. Relieving a broker leaves no shard so empty.
 const FILL_FROM: u64 = 25;
@@ -236,8 +238,15 @@ impl Symptoms {
     /// Behind for long enough to pause partitions. Skew alone always leaves some broker above the
     /// mean, and a hiccup of its disk or link is no reason to.
     fn is_swamped(&self, now: Moment, loads: &Loads, broker: BrokerId) -> bool {
-        let carries_far_more = loads.brokers[&broker].rate > loads.share(FAR_MORE);
-        let long = if carries_far_more { BEHIND_FOR } else { STILL_BEHIND_FOR };
+        let load = &loads.brokers[&broker];
+        let long = if load.shards.iter().any(|(_, it)| it.rate > loads.share(SURGE)) {
+            // Its backlog grows meanwhile, and will be let loose on the other shards.
+            Duration::ZERO
+        } else if load.rate > loads.share(FAR_MORE) {
+            BEHIND_FOR
+        } else {
+            STILL_BEHIND_FOR
+        };
         self.behind.has_lasted(now, broker, long)
     }
 

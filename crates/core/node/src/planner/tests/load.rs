@@ -87,7 +87,7 @@ fn a_broker_that_is_behind_sheds_partitions_in_seconds_to_those_that_keep_up() {
     assert!(stage.run(20).is_empty(), "it keeps up");
     let leader = |shard| stage.catalog.shards()[&ShardId(shard)].replicas[0].0;
     stage.behind = [leader(3), leader(4)].into();
-    let steps = stage.run(4);
+    let steps = stage.run(1);
     assert!(steps.iter().all(|it| matches!(it, Command::Move { to, .. } if *to != ShardId(4))));
     assert!(stage.peak() <= 120, "{}", stage.peak());
 }
