@@ -54,6 +54,23 @@ def test_a_broker_that_limps_is_named_leads_nothing_and_leads_again_once_it_is_w
     topic.check()
 
 
+def test_a_broker_that_limps_for_long_loses_its_replicas(start_cluster):
+    cluster = start_cluster(brokers=4, shards=4, settings={"repair.after": "2s"})
+    topic = Topic(cluster, partitions=12, record_size=200)
+    cluster.wait_in_sync()
+    witness, victim = cluster.brokers[0], cluster.brokers[3]
+
+    def is_replaced():
+        shards = witness.status()["shards"]
+        return all(len({*it["replicas"]} & {*it["in_sync"]} - {victim.id}) == 3 for it in shards)
+
+    assert not is_replaced()
+    with topic.writing(per_second=500), stuttering(victim):
+        wait_until(is_replaced, "three other replicas of every shard to be in sync")
+        topic.wait_for_progress()
+    topic.check()
+
+
 def test_a_broker_whose_link_is_slow_hangs_up_on_its_clients(start_cluster, ports):
     cluster = start_cluster(shards=3)
     topic = Topic(cluster, partitions=12, record_size=200)
