@@ -249,7 +249,7 @@ impl ConsumerGroup {
         self.holders.get(instance?)
     }
 
-    /// `earlier` is what it was before this change, if its subscription is the same.
+    /// `earlier` is what it was before this change.
     fn insert(&mut self, now: Moment, id: Arc<str>, saved: Arc<Consumer>, earlier: Option<Member>) {
         let revoke_by = match &earlier {
             _ if saved.revoking.is_empty() => Moment::NEVER,
@@ -290,6 +290,11 @@ impl ConsumerGroup {
 impl Member {
     fn deadline(&self) -> Moment {
         self.session_ends.min(self.revoke_by)
+    }
+
+    /// Its target and its pattern's matches were for what it subscribed to before this change.
+    fn resubscribed(self, change: ChangeId) -> Self {
+        Self { subscribed_by: change, target: None, matched: None, ..self }
     }
 
     fn settle(&mut self) {

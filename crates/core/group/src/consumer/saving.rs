@@ -128,7 +128,9 @@ impl ConsumerGroup {
             let earlier = self.take(&id);
             former.extend(earlier.as_ref().map(|it| it.saved.clone()));
             kept = consumer.owned();
-            self.insert(now, id, consumer, earlier.filter(|_| !is_new));
+            let earlier =
+                earlier.map(|it| if is_new { it.resubscribed(self.last_change) } else { it });
+            self.insert(now, id, consumer, earlier);
         }
         self.taken = self.taken.minus(&owned_by(former.iter()).minus(&kept));
         reply.into_iter().for_each(|(ticket, reply)| out.reply(ticket, reply));

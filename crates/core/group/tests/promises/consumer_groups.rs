@@ -292,3 +292,18 @@ fn each_revocation_has_a_whole_rebalance_timeout() {
         assert_eq!(ann.ask(&mut stage), Ok(()));
     }
 }
+
+#[test]
+fn a_change_of_subscription_does_not_put_off_a_revocation() {
+    let (mut stage, mut ann) = (with_scans(2), Client::new("ann", &["scans"]));
+    converge(&mut stage, [&mut ann]);
+    Client::new("bob", &["scans"]).ask(&mut stage).unwrap();
+    let is_put_out = (0..2 * REBALANCE.as_secs()).any(|second| {
+        stage.wait(Duration::from_secs(1));
+        if second > 0 {
+            ann.heartbeat.topics = Some([second.to_string(), "scans".into()].into());
+        }
+        ann.ask(&mut stage) == Err(UnknownMember)
+    });
+    assert!(is_put_out);
+}
