@@ -98,7 +98,15 @@ def check_a_move(source, target, tmp_path, **more):
     written = source.read("scans")
     ends = {index: len(records) for index, records in written.items()}
     offsets = [TopicPartition("scans", index, end) for index, end in ends.items()]
-    source.admin.alter_consumer_group_offsets([ConsumerGroupTopicPartitions("billing", offsets)])["billing"].result()
+
+    # MirrorMaker looks for groups as it starts, and then not for ten minutes. A Kafka that has only just
+    # started may refuse the commit for single partitions, which raises nothing.
+    def is_committed():
+        source.admin.alter_consumer_group_offsets([ConsumerGroupTopicPartitions("billing", offsets)])["billing"].result()
+        listed = source.admin.list_consumer_groups().result().valid
+        return source.committed("billing") == ends and "billing" in [group.group_id for group in listed]
+
+    wait_until(is_committed, "the source to have the group", PATIENCE_S)
 
     mirror = {
         "clusters": "source, target",
