@@ -9,6 +9,7 @@
 //!
 //! | module | what it holds |
 //! |---|---|
+//! | `transcripts` | scripts of commands, and an account in words of what each brought about |
 //! | `run` | a runtime for each run, whose clock moves only when nothing else can |
 //! | `scenarios` | the acts of a run, what each demands of the cluster, and the final audit |
 //! | `faults` | what can be done to a machine, a disk, the network or the bucket |
@@ -30,8 +31,10 @@ mod oracle;
 mod plan;
 mod run;
 mod scenarios;
+mod transcripts;
 mod world;
 
 pub use plan::{Act, Fate, Fault, Illness, Limp, Plan};
 pub use run::{Run, run, run_many};
+pub use transcripts::Transcriber;
 pub use world::Counts;

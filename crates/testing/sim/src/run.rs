@@ -2,12 +2,13 @@
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
+use std::rc::Rc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, Once};
 use std::time::Duration;
 use std::{panic, thread};
 
-use tokio::runtime::Builder;
+use tokio::runtime::{Builder, Runtime};
 use tokio::task::{LocalSet, spawn_local};
 use tokio::time::sleep;
 
@@ -30,25 +31,48 @@ thread_local! {
     static FAILURE: RefCell<Option<String>> = const { RefCell::new(None) };
 }
 
+/// The tasks of one run. They, and its clock, stand still between two calls of `play`.
+pub struct Simulation {
+    seed: u64,
+    tasks: LocalSet,
+    runtime: Runtime,
+}
+
+impl Simulation {
+    pub fn new(plan: Plan, is_traced: bool) -> (Self, Rc<World>) {
+        catch_panics();
+        let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
+        let runtime = runtime.expect("a runtime without I/O needs nothing from the system");
+        let simulation = Self { seed: plan.seed, tasks: LocalSet::new(), runtime };
+        let world = simulation.runtime.block_on(async { World::new(plan, is_traced) });
+        (simulation, world)
+    }
+
+    /// Runs every task until `story` ends, or until the first panic in any of them.
+    pub fn play<T: 'static>(&self, story: impl Future<Output = T> + 'static) -> Result<T, String> {
+        RUNNING.set(Some(self.seed));
+        let outcome = self.tasks.block_on(&self.runtime, async {
+            let story = spawn_local(story);
+            while !story.is_finished() && FAILURE.with_borrow(Option::is_none) {
+                sleep(Duration::from_millis(20)).await;
+            }
+            match FAILURE.take() {
+                Some(failure) => Err(failure),
+                None => Ok(story.await.expect("nothing has panicked")),
+            }
+        });
+        RUNNING.set(None);
+        outcome
+    }
+}
+
 /// With `is_traced`, prints all that happens.
 pub fn run(plan: Plan, is_traced: bool) -> Run {
-    catch_panics();
-    let seed = plan.seed;
-    RUNNING.set(Some(seed));
-    let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
-    let runtime = runtime.expect("a runtime without I/O needs nothing from the system");
-    let (fingerprint, counts) = LocalSet::new().block_on(&runtime, async {
-        let world = World::new(plan, is_traced);
-        let story = spawn_local(scenarios::play(world.clone()));
-        while !story.is_finished() && FAILURE.with_borrow(Option::is_none) {
-            sleep(Duration::from_millis(20)).await;
-        }
-        let counts = Counts { simulated: world.began.elapsed(), ..*world.counts.borrow() };
-        (world.fingerprint(), counts)
-    });
-    drop(runtime);
-    RUNNING.set(None);
-    Run { seed, failure: FAILURE.take(), fingerprint, counts }
+    let (simulation, world) = Simulation::new(plan, is_traced);
+    let failure = simulation.play(scenarios::play(world.clone())).err();
+    let _clock = simulation.runtime.enter();
+    let counts = Counts { simulated: world.began.elapsed(), ..*world.counts.borrow() };
+    Run { seed: simulation.seed, failure, fingerprint: world.fingerprint(), counts }
 }
 
 /// Runs each seed's plan, and shows `report` the runs as they end.

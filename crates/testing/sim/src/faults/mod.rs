@@ -19,6 +19,8 @@ use self::bucket::{bucket_errors, dead_bucket, slow_bucket};
 use crate::plan::{Fault, LONGEST_FAULT_MS, Limp};
 use crate::world::{Cluster, Machine, Trap, World};
 
+pub const FOR_GOOD: Duration = Duration::from_secs(24 * 3600);
+
 /// One fault, at one machine, for one while.
 pub struct Strike<'a> {
     pub world: &'a Rc<World>,

@@ -17,7 +17,7 @@ use weir_types::ShardId;
 pub use offsets::{Offsets, Stay};
 pub use owners::Owners;
 pub use padding::Padding;
-pub use records::{BatchId, Expected, Records};
+pub use records::{BatchId, Expected, Records, STAMPED};
 pub use survivors::Held;
 pub use topics::Topics;
 

@@ -10,7 +10,7 @@ pub struct Padding {
 }
 
 impl Padding {
-    pub(super) fn of(self, batch: usize, record: usize) -> Vec<u8> {
+    pub fn of(self, batch: usize, record: usize) -> Vec<u8> {
         match batch * 37 % 100 < self.compressible_percent {
             true => vec![b'.'; self.bytes],
             false => noise((batch << 12 | record) as u64, self.bytes),

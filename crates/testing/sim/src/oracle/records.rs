@@ -20,7 +20,7 @@ use super::producers::Producers;
 use super::{Era, Held, Topics};
 
 /// The broker stamps a base offset and a leader epoch among these first bytes of a batch.
-const STAMPED: usize = 16;
+pub const STAMPED: usize = 16;
 
 #[derive(Default)]
 pub struct Records {

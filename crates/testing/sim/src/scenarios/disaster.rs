@@ -30,7 +30,11 @@ pub async fn restore(world: &Rc<World>, with_survivors: bool) {
 }
 
 pub async fn replace_cluster(world: &Rc<World>) {
-    let (brokers, boot_id) = (world.dice.within(3..=5), BootId(world.dice.number()));
+    restore_on(world, world.dice.within(3..=5)).await;
+}
+
+pub async fn restore_on(world: &Rc<World>, brokers: u16) {
+    let boot_id = BootId(world.dice.number());
     let mut is_first_try = true;
     let restore = async || {
         if !std::mem::take(&mut is_first_try) {

@@ -10,7 +10,7 @@ use weir_types::ShardId;
 
 use super::lasting;
 use crate::faults;
-use crate::faults::Strike;
+use crate::faults::{FOR_GOOD, Strike};
 use crate::world::{World, healthy};
 
 pub fn fill_all(world: &World) {
@@ -55,7 +55,7 @@ pub async fn link_voters_by_a_full_one(world: &Rc<World>) {
     let catalog = world.eventually("a broker serves", async || cluster.catalog()).await;
     let (preferred, others) = catalog.shards()[&ShardId(0)].replicas.split_first().expect("three");
     cluster.machine(*preferred).disk.set_full(true);
-    let strike = Strike { world, cluster, machine, lasts: lasting::FOR_GOOD };
+    let strike = Strike { world, cluster, machine, lasts: FOR_GOOD };
     strike.sever(|from, to| others.contains(&from) && others.contains(&to));
     world.rest(3000..=3000).await;
     lasting::wait_for_leaders_to_rest(world, *preferred).await;

@@ -17,11 +17,10 @@ use weir_types::{BrokerId, LogId, PartitionId, Term};
 use super::{audit, recovery};
 use crate::clients::{admin, consumer, member};
 use crate::faults;
-use crate::faults::{Strike, reshaping};
+use crate::faults::{FOR_GOOD, Strike, reshaping};
 use crate::plan::{Fault, Illness};
 use crate::world::{Machine, Victim, World};
 
-pub const FOR_GOOD: Duration = Duration::from_secs(24 * 3600);
 /// By then every broker has been heard in its present boot, so "in sync" is no old news.
 const SETTLES_IN_MS: u64 = 1000;
 /// Longer than a stand-in leads before it hands back, so that a slow flap is no rest.

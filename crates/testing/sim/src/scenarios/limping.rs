@@ -2,9 +2,8 @@
 
 use std::rc::Rc;
 
-use super::lasting::FOR_GOOD;
 use super::{lasting, recovery};
-use crate::faults::Strike;
+use crate::faults::{FOR_GOOD, Strike};
 use crate::plan::Limp;
 use crate::world::World;
 

@@ -1,13 +1,13 @@
 //! The course of one run: a cluster is founded, works through its acts, and is audited.
 
 mod audit;
-mod disaster;
+pub mod disaster;
 mod full_disks;
 mod lasting;
 mod limping;
 mod lost_broker;
 mod lost_majority;
-mod recovery;
+pub mod recovery;
 mod returning_readers;
 mod rot;
 

@@ -46,6 +46,7 @@ pub use trap::Trap;
 
 /// How long a cluster that is left in peace may take over any one step of its recovery.
 pub const PATIENCE: Duration = Duration::from_secs(60);
+pub const FIRST_WALL_TIME: Timestamp = Timestamp(1_800_000_000_000);
 
 pub struct World {
     /// Faults are striking at random.
@@ -161,5 +162,5 @@ impl World {
 }
 
 pub fn wall(began: Instant) -> Timestamp {
-    Timestamp(1_800_000_000_000 + began.elapsed().as_millis() as i64)
+    Timestamp(FIRST_WALL_TIME.0 + began.elapsed().as_millis() as i64)
 }

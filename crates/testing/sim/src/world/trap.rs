@@ -9,6 +9,8 @@ use super::{Cluster, Machine, World};
 pub enum Trap {
     Pause,
     Kill,
+    /// It pauses the broker until a script wakes it.
+    Hold,
 }
 
 impl Cluster {
@@ -20,6 +22,7 @@ impl Cluster {
         match trap {
             Trap::Pause => machine.pause_for(world, lasts),
             Trap::Kill => machine.kill_for(world, self, lasts),
+            Trap::Hold => machine.process().iter().for_each(|process| process.pause()),
         }
     }
 }
