@@ -7,7 +7,7 @@ options were measured and which only reasoned about. Entries tell what was true 
 ## The shape
 
 - [The job and the target](job-and-target.md): the load, the number that matters, and what Kafka made of it.
-- [One node on one thread](one-node-thread.md): one state machine, the leader's tail, confirmed reads, seeds and briefs.
+- [One node on one thread](a-broker-as-a-state-machine.md): one state machine, the leader's tail, confirmed reads, seeds and briefs.
 - [A state machine for each shard](a-state-machine-for-each-shard.md): what leaned on the one thread, credit for the log's space, and fetches that span shards.
 - [Threads for shards](threads-for-shards.md): sockets on a pool against shards that move when their thread is full; prefetching; why slabs stay.
 - [A core that links no I/O](a-core-that-links-no-io.md): splitting the index and the catalog, the state that the node shared with its jobs, and seals that outran the archive.
@@ -50,7 +50,7 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [Who shares an object](sharing-objects.md): a deleted topic that never left, and what it costs to let it.
 - [The tiered index](tiered-index.md): billions of extents, three reads away.
 - [Cold reads](cold-reads.md): 200 readers in 1 GiB.
-- [Searches by time in a crowd](a-crowd-that-seeks.md): why nearly all of 200 groups got an error, and a line that costs less the longer it is.
+- [Searches by time in a crowd](concurrent-searches-by-time.md): why nearly all of 200 groups got an error, and a line that costs less the longer it is.
 - [Replays in a crowd](replays-in-a-crowd.md): five ways in which groups starved or downloaded in vain, and eviction by Belady's rule.
 - [The archive](archive.md): the catalog's log in the bucket, and how to prune it.
 - [Deletion by proof](deletion-by-proof.md): only what an archived catalog shows to be dead.
@@ -65,7 +65,7 @@ options were measured and which only reasoned about. Entries tell what was true 
 
 ## Clients
 
-- [The wire](wire.md): what pipelines, what is written by hand, and who pays for memory.
+- [The wire](the-kafka-protocol.md): what pipelines, what is written by hand, and who pays for memory.
 - [Reading from followers](reading-from-followers.md): a read index in one round trip, a tail only for what is read, and how four clients leave a follower.
 - [Where a follower's readers lose their time](where-a-followers-readers-lose-time.md): verdicts, the wait before asking the leader, two cures that gained nothing, and the targets.
 - [Readers that come to a cold follower](readers-that-come-to-a-cold-follower.md): why a zone fell 6 s behind, and serving new readers from the recent entries.
@@ -76,7 +76,7 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [Expiring groups](expiring-groups.md): what may go unasked, a clock in the log, and room for each user.
 - [Groups on added shards](groups-on-added-shards.md): new groups spread, and none moves.
 - [What a group's request may cost](costly-group-requests.md): bounds, and turns for the requests that walk a group.
-- [Namesakes](namesakes.md): how a topic that was created again got the old one's offsets, and kept them; and why a deleted topic's name is held back.
+- [Namesakes](recreated-topics.md): how a topic that was created again got the old one's offsets, and kept them; and why a deleted topic's name is held back.
 - [Gaps after a refusal](gaps-after-a-refusal.md): how Kafka's own error code made duplicates.
 - [Retries across leaders](retries-across-leaders.md): why Java stalled or wrote duplicates after a failover.
 - [Forgotten producers](forgotten-producers.md): where an unknown producer may begin, and whom to evict.
@@ -85,7 +85,7 @@ options were measured and which only reasoned about. Entries tell what was true 
 
 ## Running it
 
-- [Room to drain](room-to-drain.md): five ways in which a log could stay full.
+- [Room to drain](reserving-log-space.md): five ways in which a log could stay full.
 - [A disk that fills](a-disk-that-fills.md): free space is no promise, so the log writes only into what it owns.
 - [Draining without a commit](draining-without-a-commit.md): emptying a log whose majority needs a voter that has no room.
 - [Copying a large catalog](copying-a-large-catalog.md): gigabytes in parts, beside the acknowledgements.
@@ -94,8 +94,8 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [Moving partitions](moving-partitions.md): seal first, then hand over.
 - [Scale](scale.md): floods, a thousand consumers, ninety brokers, and the limits at ten times Quillmark.
 - [The read side](the-read-side.md): fetches on a beat, and what a replay spent its time on.
-- [Fair turns](fair-turns.md): a turnstile for floods, twice the load that brokers can take, and the first minute's balance.
-- [What nobody counted](what-nobody-counted.md): strangers, fetches whose clients had gone, and a vouch for the wrong disk.
+- [Fair turns](admission-control.md): a turnstile for floods, twice the load that brokers can take, and the first minute's balance.
+- [What nobody counted](unauthenticated-clients-and-abandoned-fetches.md): strangers, fetches whose clients had gone, and a vouch for the wrong disk.
 - [What a client can cost](what-a-client-can-cost.md): batches that inflate, long lists, and which thread pays for them.
 - [The peer port, the admin port and open files](ports.md): a handshake that could be relayed, a login for a browser, and who leaves a full broker.
 - [Security](security.md): one secret, and a login before the request loop.
@@ -106,7 +106,7 @@ options were measured and which only reasoned about. Entries tell what was true 
 - [Founding twice](founding-twice.md): a note on the disk, an emptied broker 0, and a StatefulSet.
 - [Verifying petabytes](verifying-petabytes.md): listings in place of reads, pieces for workers, and progress that survives folds.
 - [Observability](observability.md): latency and lag, without slowing the node.
-- [Counting what clients do](counting-what-clients-do.md): metrics for each API and topic, in memory that each thread keeps to itself.
+- [Counting what clients do](metrics-for-apis-and-topics.md): metrics for each API and topic, in memory that each thread keeps to itself.
 - [The status page](the-status-page.md): searching one shared survey, saying a trouble once, and what looking at it found.
 
 ## Testing and measuring

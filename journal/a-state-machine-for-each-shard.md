@@ -3,7 +3,7 @@
 **Problem.** A shard's code lay in four folders, and shared one `Context` with the catalog's copy, the quotas and every waiting
 request. So no shard could run apart from the rest ([why that mattered](threads-for-shards.md)), and nobody could tell what a shard depended on.
 
-[The first design](one-node-thread.md) feared that with several machines the simulator would test an imitation of the joins. It need not.
+[The first design](a-broker-as-a-state-machine.md) feared that with several machines the simulator would test an imitation of the joins. It need not.
 The joins are messages and a `Router`, which have no I/O, so the simulator runs them as they are. Only the scheduler is its own. It draws
 which machine goes next, and holds some up between their decisions and their outboxes, as a thread that has lost its processor would be.
 

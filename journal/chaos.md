@@ -150,7 +150,7 @@ Another harness was written from the documents alone, with no sight of the code 
 
 | it found | because it | cure |
 |---|---|---|
-| Records were acknowledged into a deleted topic after its namesake had been created: 1,500 in one run | cut single links, and created topics again | [the name is held back](namesakes.md) |
+| Records were acknowledged into a deleted topic after its namesake had been created: 1,500 in one run | cut single links, and created topics again | [the name is held back](recreated-topics.md) |
 | `weir verify` called objects lost that retention had just deleted | ran it beside a live cluster | it holds what it missed against the archive as that ends |
 | One corrupt download raised an alarm for five minutes | waited for `weir status` to be clean | the alarm lasts one |
 

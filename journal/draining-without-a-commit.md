@@ -4,7 +4,7 @@ A shard stayed "116% full" for good, with a majority and the bucket up. Its smal
 voter's quota, and the log outgrew it. Then it came back and another died. Only a brief in the log could free it, and that lay behind
 entries for which it had no room.
 
-[An earlier entry](room-to-drain.md) lists five other ways to the same end, each closed by keeping room for that brief. Once quotas follow
+[An earlier entry](reserving-log-space.md) lists five other ways to the same end, each closed by keeping room for that brief. Once quotas follow
 the disk, no such rule can hold: a voter's disk can shrink while it is away.
 
 ## Options

@@ -1,7 +1,7 @@
 # What a client can cost
 
 A user with Write on one topic could depose leaders. Six kilobytes of zstd inflate to 64 MiB, and a search by time inflated them on the
-node's thread. We had [known that](what-nobody-counted.md#searches-by-time), allowed four such batches in a turn, and not timed one. With
+node's thread. We had [known that](unauthenticated-clients-and-abandoned-fetches.md#searches-by-time), allowed four such batches in a turn, and not timed one. With
 33 million empty headers in its one record, a batch takes hundreds of milliseconds to walk.
 
 The rule since: what a client sends costs in proportion to what was sent, and holds no thread that acknowledges for more than a few
