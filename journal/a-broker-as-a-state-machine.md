@@ -1,4 +1,4 @@
-# One node on one thread, and what followed
+# The first design: a broker as one state machine on one thread
 
 These decisions gave the broker its shape. **All were reasoned about, and none was measured against its
 alternative:** only the chosen way was built.

@@ -1,4 +1,4 @@
-# A broker with the wrong bucket
+# Detecting a broker that has the wrong bucket
 
 **Problem.** One broker was given a wrong `bucket.prefix`. It uploaded its shard's ranges there, the catalog recorded them, and all
 three replicas dropped them: 11,000 of 15,000 records could be read, and the status said that all was well. Only the keeper had ever

@@ -1,4 +1,4 @@
-# A clean reboot, and marks that are left behind
+# Proving after a clean reboot that a disk is current
 
 **Problem.** The mark dies with the machine, so every kernel patch and every new container was treated as a possible rollback, and waited for every voter.
 With a zone down, one graceful restart stopped the catalog, three shards, all sealing and all repair.

@@ -1,4 +1,4 @@
-# A core that links no I/O
+# Keeping I/O libraries out of the core's crates
 
 The node was meant to take events and return effects. But its crate linked tokio, hyper, reqwest and the S3 client, 168 crates in all,
 and only a lint kept it from using them. It also shared four things with other threads, behind locks: an upload's pace, the window of

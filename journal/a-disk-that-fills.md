@@ -1,4 +1,4 @@
-# A disk that fills
+# Surviving a full disk
 
 Nothing asked the file system what was free. With a disk smaller than `log.capacity`, an outage of the bucket ended every replica at
 "19% used", and each restart ended the same way, also once the bucket was back. The simulator had a fault that filled a disk, but it

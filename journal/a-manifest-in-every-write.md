@@ -1,4 +1,4 @@
-# A manifest in every write
+# Recovering the log from a manifest in every write
 
 **Problem.** In a shared log whose segments are freed out of order, and whose live bytes are moved,
 replaying records in the order found gives wrong answers. Entries 5 to 10 are written; 7 is

@@ -1,4 +1,4 @@
-# Fair turns: floods, twice the load, and the first minute's balance
+# Admission control for floods, overload, and a new cluster's balance
 
 All of this was measured on 20 processors that other work kept full, at a load average of 60 to 160. The generator itself was 5 to 400 ms late at p99.
 So the evidence is bytes and processor time. **No latency here shows that a target is met.**

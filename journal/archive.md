@@ -1,4 +1,4 @@
-# The archive: slots in the bucket, and pruning them safely
+# Archiving the catalog's log in the bucket, and pruning it safely
 
 **Problem.** A range counts as sealed only once the catalog's record of it is in the bucket. That log
 must be written by whoever leads, must not fork when two believe they do, and must not grow for ever

@@ -1,4 +1,4 @@
-# The baseline
+# The first version's performance, before any tuning
 
 The tag `baseline` (623b8b2) is the first full version, before any tuning. These are medians of three alternating runs of
 12 s on one machine. [performance.md](../docs/performance.md) has every run, and the conditions.

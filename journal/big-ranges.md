@@ -1,4 +1,4 @@
-# Big ranges, and no compaction
+# Uploading large ranges, so that nothing needs compacting
 
 **The problem.** A range mixes 400 partitions. The smaller it is, the smaller each partition's piece, and a
 replay pays one GET for each piece. Brokers that acknowledge from the bucket must upload every few hundred

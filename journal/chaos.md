@@ -1,4 +1,4 @@
-# The independent check
+# Checking the promises from outside, with real clients and faults
 
 **Problem.** Tests written beside the code share its assumptions. So `tests/chaos` was written from the
 public documents alone: 17 claims, checked offline against what clients sent and got back.

@@ -1,4 +1,4 @@
-# Cold reads: what to fetch, for whom, in how much memory
+# Reading from the bucket in bounded memory
 
 **Problem.** In a full replay one broker has 200 readers of about 11 partitions each. One 670 KB
 extent ahead for each is 1.5 GB, against 1 GiB of memory. Yet a lone partition must run at 100 MB/s

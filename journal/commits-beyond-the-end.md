@@ -1,4 +1,4 @@
-# Commits beyond the end
+# Refusing offset commits beyond a partition's end
 
 **Problem.** In Kafka a commit that is too high does little harm: the next fetch is out of range, the consumer resets, and it commits lower.
 In Weir an offset cannot be lowered. After one `seek` past the end, a librdkafka group skipped records at every start, and KafkaJS read nothing

@@ -1,4 +1,4 @@
-# Compacted topics that never compact
+# Accepting compacted topics without compacting them
 
 **Problem.** MirrorMaker 2, Kafka Connect and Kafka Streams did not start, so nobody could move in. They create their own topics with
 `cleanup.policy=compact`, `segment.bytes` and the like. Our rule had been that nothing is accepted and ignored, and it refused 26 of 35 common settings.

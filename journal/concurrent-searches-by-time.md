@@ -1,4 +1,4 @@
-# Searches by time in a crowd: a waiting list in place of cursors
+# Serving many searches by time at once
 
 **Problem.** Quillmark's replay begins with 200 groups that each seek 100 partitions by time. With `cold.memory` small against the history, nearly all of them got
 KAFKA_STORAGE_ERROR, though one alone took 0.2 s. `tests/history/test_seeking.py` shows it with librdkafka: at `b583c67`, over 190 of 200 failed.

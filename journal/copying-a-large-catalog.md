@@ -1,4 +1,4 @@
-# Copying a large catalog
+# Copying a large catalog to a peer in parts
 
 A checkpoint went to a peer as one message, and a frame holds 512 MiB. The catalog takes up to 9 KB for each aged partition, so
 from about 60,000 of the 200,000 that are accepted, no broker could join or be replaced. Below that it was merely harmful. The node's thread

@@ -1,4 +1,4 @@
-# What a group's request may cost
+# Bounding what a consumer group's request can cost
 
 **Problem.** A user who could read one group could take the cluster down. A member id was checked only by its ending, so a member could have one of 4 MB, lead, and have it copied into every
 answer: 501 joins took a broker from 36 MB to 3.5 GB. One LeaveGroup of 65,000 members held the node for a second. A protocol type of 40 KB broke everybody's list of groups.

@@ -1,4 +1,4 @@
-# Draining without a commit
+# Emptying a full log that can commit nothing
 
 A shard stayed "116% full" for good, with a majority and the bucket up. Its smallest voter was down, a new leader had never heard that
 voter's quota, and the log outgrew it. Then it came back and another died. Only a brief in the log could free it, and that lay behind

@@ -1,4 +1,4 @@
-# Exact retention
+# Retention that is exact to the record
 
 **Problem.** The index knows only extents, so retention stopped at an extent's edge: up to 1 MiB early. For a quiet partition
 that can be a minute of records, or all that was ever written to it.

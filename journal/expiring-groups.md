@@ -1,4 +1,4 @@
-# Expiring groups, and room for each user
+# Expiring idle consumer groups, and a share of room for each user
 
 **Problem.** Groups never went away. The 132nd group of 4,000 partitions on a shard was refused, and then every new group of every user, while the status said that all was
 well. Services that make up a group id at each start get there without malice. And the limit was 48 MiB whatever the disk, so in a 128 MiB log offset commits alone made

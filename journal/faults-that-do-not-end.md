@@ -1,4 +1,4 @@
-# Faults that do not end
+# Simulating faults that do not end
 
 The simulator's faults lasted five seconds at most, and it asked for progress only once they were over. A cluster that merely waited a fault out passed.
 

@@ -1,4 +1,4 @@
-# The first touch of memory, and of disk
+# Latency from page faults and new log segments
 
 **Problem.** With the default 256 MiB ranges, ack p99 was 35 to 60 ms for the first ten seconds of load, and 8 after that. Our benchmarks
 had used a small log, whose memory stops growing within the warm-up. A new leader's memory grows in just the same way, at the worst time.

@@ -1,4 +1,4 @@
-# Forgotten producers: where to let one begin, and whom to evict
+# Evicting idempotent producers, and letting them begin again
 
 **The problem.** Weir refused any first batch of an unknown producer that did not have sequence 0. That is right for a new producer whose batch 0 is still on its way.
 But a producer is also unknown after a day of silence, an eviction or a restore, and in a topic that was created again. It then got UNKNOWN_PRODUCER_ID or

@@ -1,4 +1,4 @@
-# Founding twice, and a StatefulSet
+# Making `weir found` safe to run again, as Kubernetes needs
 
 **The problem.** `weir found` failed when it was run again, so no init container or provisioning script could use it. And if it was interrupted between claiming the bucket
 and writing the log, it could never succeed: the bucket was in use, and no disk had the catalog.

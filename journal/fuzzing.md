@@ -1,4 +1,4 @@
-# Fuzzing
+# Fuzzing the decoders
 
 **Problem.** No bytes from a network, a disk or the bucket may cause a panic, a hang or an unbounded allocation.
 

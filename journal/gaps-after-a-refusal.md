@@ -1,4 +1,4 @@
-# Gaps after a refusal: why a pipelined batch is not told that it is out of order
+# Duplicates from an out-of-order error after a refused batch
 
 **The problem.** `scripts/chaos` found one record at two offsets in two of its first three six-minute
 runs. Both copies came from one idempotent librdkafka producer, under different epochs. Its

@@ -1,4 +1,4 @@
-# Going on from a survivor
+# Reviving a shard or the catalog from a surviving replica
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# Groups on added shards
+# Placing consumer groups on shards that are added
 
 **Problem.** A group's shard was its name's hash over the *founding* shards, for good. A cluster that tripled had all its groups, their limit and their work on the first third.
 

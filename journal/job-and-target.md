@@ -1,4 +1,4 @@
-# The job, and the number that matters
+# The workload and the latency target
 
 **The problem.** Weir is built for Quillmark, an invented parcel carrier. Its vans and sorting hubs send
 scans and positions through stock Kafka clients, and it keeps them for 90 days. On replicated disks that

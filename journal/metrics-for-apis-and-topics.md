@@ -1,4 +1,4 @@
-# Counting what clients do
+# Metrics for each API, topic and connection
 
 **Problem.** There were no metrics for an API, a topic, connections, logins or denials. Produced bytes counted log entries and fetched bytes counted batches, so
 the two could not be compared. A broker takes tens of thousands of requests a second, and none of this may slow them.

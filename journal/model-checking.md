@@ -1,4 +1,4 @@
-# Model checking, and a review of the safety core
+# Model checking of rejoining and sealing, and a review of the safety core
 
 **Problem.** The rule for rejoining had been checked for three fixed members. Its rules for changes of membership, and those
 of the archive, were only argued. Someone who had written none of it read the core line by line, and then modelled what the

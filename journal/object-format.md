@@ -1,4 +1,4 @@
-# Objects: checksums live in the index
+# The format of objects, with checksums in the index
 
 **The problem.** Every byte read from the bucket must be checked, and a record batch's own CRC will not do. It
 leaves out the base offset, length and leader epoch, and a sound batch from the wrong partition passes it. Yet one

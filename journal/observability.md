@@ -1,4 +1,4 @@
-# Seeing without slowing
+# Measuring latency and lag without slowing the broker
 
 **Problem.** At peak a cluster takes more than a million batches a second, and each broker's pass through one thread that
 may not read a clock. The operator still needs latency by stage, and the lag of 1,200 groups.

@@ -1,4 +1,4 @@
-# One log per broker
+# One log on disk for all of a broker's replicas
 
 **Problem.** Every acknowledgement waits for an fsync on two brokers. Should each replica have files
 and an fsync of its own, or should a broker's replicas share one log?

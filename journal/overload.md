@@ -1,4 +1,4 @@
-# Staying calm when every disk is slow
+# Preventing storms of elections when every disk is slow
 
 **Problem.** The first runs of full `peak` did not slow down. They collapsed: shards went 20 to 25 s without an
 acknowledgement, and clients met 740,000 "not leader" answers.

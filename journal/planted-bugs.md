@@ -1,4 +1,4 @@
-# Planted bugs
+# Planting bugs to show that the tests can fail
 
 **Problem.** A test that passes shows little until it has been seen to fail.
 

@@ -1,4 +1,4 @@
-# The peer port, the admin port and open files
+# Securing the peer port and the admin port, and the limit on open files
 
 A review of the secured cluster found that its peers' handshake could be relayed, that its admin port trusted anybody, and that a full
 broker kept the wrong connections. Each cure has a test on real processes that failed first. Alternatives were reasoned about, and

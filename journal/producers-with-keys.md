@@ -1,4 +1,4 @@
-# Producers with keys write to every partition
+# The state of producers that write to every partition
 
 **Problem.** In `peak` each producer writes to 40 partitions. A real one that keys its records by parcel writes to all 4,000. We ran twenty
 shapes of load other than our own four, and this one broke. On three brokers at 90 MB/s, producers were told **three million times in 20 s** that they were

@@ -1,4 +1,4 @@
-# raft-rs, and how little of it we use
+# Choosing raft-rs, and how little of it is used
 
 **Problem.** One replication layer must carry the shards and the catalog, replay exactly in a simulator, let a replica stay
 mute, and never copy an entry.

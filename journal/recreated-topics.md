@@ -1,4 +1,4 @@
-# Namesakes
+# Keeping a recreated topic apart from the deleted one
 
 A topic is deleted and created again while a group reads it. Consumers know it by name, and keep their positions. The next commit
 gave the new topic the old one's offsets. Kafka does the same, but there the next lower commit mends it. Here an offset never

@@ -1,4 +1,4 @@
-# Rejoining (I12)
+# Rejoining Raft with an old or empty disk
 
 **Problem.** Raft trusts a disk to remember. The rule for one that may not (mute, fence, collect, copy) had been model-checked
 for three fixed members. It left open how a fence works over a transport that knows nothing of lives, and all of membership.

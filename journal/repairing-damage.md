@@ -1,4 +1,4 @@
-# Repairing damage
+# Repairing damaged log entries from peers
 
 **Problem.** One flipped bit in record 100 on broker 0, one in record 900 on broker 1, and broker 2 whole: the shard stopped, and
 the status advised giving up all 1,000 records. Recovery cut a log at its first bad entry, and the replica then counted as a lost disk. Two of

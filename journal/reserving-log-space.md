@@ -1,4 +1,4 @@
-# Room to drain
+# Reserving log space so that a full log can empty
 
 A full log empties only through entries: a cut, and a brief that says "sealed". I11 keeps the last of the quota for
 them. Reading the node once more for ways to stop a shard for good turned up five in which that room was taken or never

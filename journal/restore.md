@@ -1,4 +1,4 @@
-# Restore: skipping what the archive never heard of
+# Restoring from the bucket without reusing an offset
 
 **Problem.** The lost cluster was ahead of its archive, and clients saw what it handed out. Nothing may be handed out
 twice, after any number of disasters. All of this was reasoned out and then tested; nothing here is a measurement.

@@ -1,4 +1,4 @@
-# Restoring over a running cluster
+# Refusing to restore over a running cluster
 
 **Problem.** `weir restore` with the wrong configuration file ended a healthy cluster for good, without a question. The victim's status then advised
 `weir resume`. A restore must refuse that. It must also refuse a cluster that has only just stopped, as in a power cut: its disks are whole, and hold

@@ -1,4 +1,4 @@
-# Sealing under a throttle
+# Draining a backlog into a throttled bucket
 
 **Problem.** After an outage of 30 s, a bucket that allowed 1.3 times the requests that the load needed never drained the backlog.
 Every range in the backlog sent all of its objects at once, and they all retried in step. When one of a range's 41 PUTs had failed ten

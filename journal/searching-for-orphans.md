@@ -1,4 +1,4 @@
-# Searching petabytes for orphans
+# Searching petabytes for orphaned objects
 
 **Problem.** Ninety days of peak are about 350 million objects. At a page of 1,000 keys a second, a pass took four days by arithmetic, and it began again at
 each change of the catalog's leader. So the end of the bucket might never be searched.

@@ -1,4 +1,4 @@
-# Security: one secret, and a login that happens before the request loop
+# Logins and ACLs, with one secret for the cluster
 
 The task was to close three ports without slowing the main job. The options below were reasoned
 about and not measured, unless a number is given.

@@ -1,4 +1,4 @@
-# Who shares an object
+# Which topics share an object in the bucket
 
 **Problem.** An object stays while any record in it does. Topics of equal retention shared objects, so a deleted topic stayed
 for as long as its neighbours: 90 days, or for ever. The test of deleted topics had only one topic, and never saw it.

@@ -1,4 +1,4 @@
-# What real clients turned up
+# What testing with stock clients found
 
 Nine clients and Kafka's tools run one set of scenarios (`tests/clients`). The suite was first run
 against Apache Kafka 4.4, so that a failure on Weir would be Weir's: the 103 tests that Kafka can

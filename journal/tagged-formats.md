@@ -1,4 +1,4 @@
-# Tagged formats, apart from the live types
+# Protobuf formats, apart from the live types
 
 **Problem.** One byte versioned the log, the peers' messages, the catalog and the bucket. Under it lay postcard, which is positional, derived on
 the live structs. One new field in `TopicSettings` made every old catalog unreadable, and no test noticed. Two commits of "format 3" aborted on each

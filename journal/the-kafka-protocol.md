@@ -1,4 +1,4 @@
-# The wire: what pipelines, what is written by hand, and who pays for memory
+# Serving Kafka's protocol: pipelining, decoding by hand, and memory
 
 A broker has to take 60,000 small produces and 10,000 fetches a second from 40,000 connections, and
 any of those connections may be hostile. The alternatives below were reasoned about, not built; the

@@ -1,4 +1,4 @@
-# The parts of a replica
+# Splitting the Raft replica into three layers
 
 **Problem.** `Replica` was one struct of 27 fields, whose methods lay in a dozen files. Each file could touch every field, so none
 could be read alone. The worst of it was the border with raft-rs. Whatever the library decided, the same call went on to start or stop

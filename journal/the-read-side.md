@@ -1,4 +1,4 @@
-# The read side: what a fetch costs, and what a replay does
+# The CPU cost of fetches and replays
 
 **Problem.** On one machine, reads take processors and the node's thread from acknowledgements. One broker's share of
 `fleet` cost twice `peak`'s CPU, 1,200 parked fetches a quarter of a core, and `replay` had never been profiled.

@@ -1,4 +1,4 @@
-# What nobody counted
+# Files and memory held by unauthenticated clients and abandoned fetches
 
 We read the protocol's code, the broker and the command once more, asking what one client, one stranger or one wrong
 address could do. The findings have tests, and all but the turns of a search were seen to fail first. The alternatives were reasoned about, and not measured.

@@ -1,4 +1,4 @@
-# Verifying petabytes
+# Verifying a bucket of petabytes
 
 **The problem.** `weir verify` read every byte, four GETs at a time, on one core, and began again if it was stopped. By the rate below that is over
 100 days at 2.3 PB, and the restore runbook put it before `resume`.

@@ -1,4 +1,4 @@
-# What a client can cost
+# Bounding the CPU and memory that one client can take
 
 A user with Write on one topic could depose leaders. Six kilobytes of zstd inflate to 64 MiB, and a search by time inflated them on the
 node's thread. We had [known that](unauthenticated-clients-and-abandoned-fetches.md#searches-by-time), allowed four such batches in a turn, and not timed one. With
