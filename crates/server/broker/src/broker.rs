@@ -52,6 +52,7 @@ const TASKS_PER_SEARCH_FOR_ORPHANS: u32 = 6;
 /// Runs a broker until it is told to stop by SIGTERM or Ctrl-C. `build` is its release and commit.
 pub fn run(settings: &Settings, build: &str) -> Result<()> {
     settings.check()?;
+    weir_process::manage_memory()?;
     if settings.cold_memory() < HUGE_PAGES_FROM {
         weir_process::use_small_pages();
     }
@@ -105,7 +106,7 @@ impl Pools {
     fn start(settings: &Settings) -> Result<Self> {
         Ok(Self {
             background: threads::pool("background", POOL_WORKERS, A_LITTLE_NICER)?,
-            cold: threads::pool("cold", settings.cold_threads(), MUCH_NICER)?,
+            cold: threads::seldom_busy_pool("cold", settings.cold_threads(), MUCH_NICER)?,
             logins: threads::pool("logins", POOL_WORKERS, A_LITTLE_NICER)?,
             peer_logins: threads::pool("peer-logins", 1, A_LITTLE_NICER)?,
             admin: threads::pool("admin-port", POOL_WORKERS, A_LITTLE_NICER)?,

@@ -41,11 +41,21 @@ pub(crate) fn for_machines(name: String, awake: Arc<AwakeTime>) -> io::Result<Ha
 
 /// Threads that yield the processor to the acknowledgement path (I10), the more the `nicer`.
 pub(crate) fn pool(name: &str, workers: usize, nicer: i32) -> io::Result<Runtime> {
-    Builder::new_multi_thread()
+    pool_builder(name, workers, nicer).build()
+}
+
+/// Likewise, for threads that take much memory for a while, and may then sleep for days.
+pub(crate) fn seldom_busy_pool(name: &str, workers: usize, nicer: i32) -> io::Result<Runtime> {
+    pool_builder(name, workers, nicer).on_thread_park(weir_process::collect_own_memory).build()
+}
+
+fn pool_builder(name: &str, workers: usize, nicer: i32) -> Builder {
+    let mut builder = Builder::new_multi_thread();
+    builder
         .thread_name(name)
         .worker_threads(workers)
         .max_blocking_threads(8)
         .on_thread_start(move || weir_process::lower_thread_priority(nicer))
-        .enable_all()
-        .build()
+        .enable_all();
+    builder
 }

@@ -1,8 +1,12 @@
-//! What a process asks of the operating system for itself: open files, turns on a processor, its name.
+//! What a process asks of the operating system for itself: open files, memory, turns on a processor, its name.
 //!
 //! Invariant: each is a wish that needs no privilege. If it is refused, things stay as they were.
 
+mod memory;
+
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+pub use self::memory::{collect_own_memory, manage_memory, use_small_pages};
 
 /// Stands in for "unlimited", which some systems refuse as a limit.
 const MOST_FILES: u64 = 1 << 20;
@@ -12,12 +16,6 @@ pub fn allow_many_files() -> u64 {
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(MOST_FILES)), maximum });
     getrlimit(Resource::Nofile).current.unwrap_or(MOST_FILES).min(MOST_FILES)
-}
-
-/// From now on, a first touch of memory takes 4 KiB and never 2 MiB.
-pub fn use_small_pages() {
-    #[cfg(target_os = "linux")]
-    let _ = rustix::thread::disable_transparent_huge_pages(true);
 }
 
 pub fn hostname() -> String {

@@ -158,7 +158,6 @@ fn run(command: Command) -> Result<()> {
         Command::Broker(args) => {
             let settings = args.settings()?;
             start_logging(settings.logging.json);
-            keep_freed_memory();
             weir_broker::run(&settings, BUILD)
         }
         Command::Found(args) => block_on(begin::found(args)),
@@ -190,12 +189,6 @@ fn run(command: Command) -> Result<()> {
 fn start_logging(json: bool) {
     logging::start(json);
     variables::warn_of_unknown(&Command::command());
-}
-
-/// A leader frees a whole range at a time, and fills as much again within seconds. Pages that went
-/// back to the system meanwhile would each cost a fault on the acknowledgement path.
-fn keep_freed_memory() {
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 15_000);
 }
 
 fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
