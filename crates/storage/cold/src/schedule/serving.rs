@@ -98,6 +98,8 @@ impl Schedule {
         if most > consumer.cursors().len() + 1 {
             let closed = self.with_consumer(largest, |this, largest| {
                 let spare = largest.find_near(key, Cursor::holds_nothing);
+                // In a steady replay they have all read ahead.
+                let spare = spare.or_else(|| largest.find_near(key, |it| !it.is_awaited));
                 spare.map(|spare| largest.close(spare, &mut this.cache))
             });
             if closed.is_some() {

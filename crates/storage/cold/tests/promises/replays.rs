@@ -141,7 +141,7 @@ async fn a_replay_that_is_over_gives_its_memory_back() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_partition_gets_a_cursor_though_all_the_others_of_its_group_are_reading_ahead() {
+async fn a_partition_gets_a_cursor_though_all_the_others_are_reading_ahead() {
     let sizes = Vec::from_iter((0..400).map(|index| (partition(1, index), 330)));
     let stage = Stage::folded_by(FANOUT, 8, &sizes, memory(4 * MIB)).await;
     // From its second fetch on, a cursor claims what comes next. Each partition begins a little later.
@@ -153,4 +153,7 @@ async fn a_partition_gets_a_cursor_though_all_the_others_of_its_group_are_readin
         }
     };
     join_all(sizes.iter().map(begin)).await;
+    sleep(Duration::from_secs(1)).await;
+    let (partition, _) = sizes[0];
+    assert!(stage.read(1, partition, 0, 1).await.is_ok(), "a group that comes later gets one too");
 }
