@@ -38,6 +38,7 @@ struct MemoryDiskState {
     crashed: bool,
     fail_next_sync: bool,
     full: bool,
+    sees_only_holes: bool,
     size: u64,
     reads: u64,
     bytes_read: u64,
@@ -54,6 +55,7 @@ impl MemoryDisk {
             crashed: false,
             fail_next_sync: false,
             full: false,
+            sees_only_holes: false,
             size: u64::MAX,
             reads: 0,
             bytes_read: 0,
@@ -66,6 +68,11 @@ impl MemoryDisk {
     /// [`Self::power_loss`].
     pub fn crash_after(&self, changes: u64) {
         self.state().changes_until_crash = Some(changes);
+    }
+
+    /// Like a file system with a bug in `SEEK_DATA`, it will call every file blank.
+    pub fn see_only_holes(&self) {
+        self.state().sees_only_holes = true;
     }
 
     pub fn has_crashed(&self) -> bool {
@@ -321,7 +328,9 @@ impl DiskFile for Handle {
     fn is_blank(&self) -> bool {
         let is_blank =
             |it: &FileContents| it.unreadable.is_empty() && it.bytes.iter().all(|&b| b == 0);
-        self.disk.alive().is_ok_and(|state| state.files.get(&self.name).is_some_and(is_blank))
+        self.disk.alive().is_ok_and(|state| {
+            state.sees_only_holes || state.files.get(&self.name).is_some_and(is_blank)
+        })
     }
 
     fn read_at(&self, at: u64, buffer: &mut [u8]) -> io::Result<()> {

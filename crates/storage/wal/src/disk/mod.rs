@@ -44,7 +44,7 @@ pub trait Disk: Send + Sync {
 
 pub trait DiskFile: Send + Sync {
     fn size(&self) -> io::Result<u64>;
-    /// True only if it is sure to read as zeros throughout, as when it has never been written.
+    /// Whether the file system says that it has never been written. Some have been wrong.
     fn is_blank(&self) -> bool {
         false
     }

@@ -46,13 +46,15 @@ impl WrittenSegment {
     pub fn all(volume: &Volume) -> io::Result<Vec<Self>> {
         let files: Vec<_> = (volume.segment_map().segments())
             .filter_map(|(id, segment)| Some((id, segment.file.clone()?)))
-            .filter(|(_, file)| !file.is_blank())
             .collect();
         let mut written = Vec::new();
         for (id, file) in files {
             let (framing, block) = (volume.framing(id), volume.block);
-            let mut first = framing.parse(&disk::read(&*file, block, 0..block)?, 0);
-            if first.is_none() {
+            let first_block = disk::read(&*file, block, 0..block)?;
+            let mut first = framing.parse(&first_block, 0);
+            // Zeros may be damage, and the file system may be wrong, but hardly both.
+            let is_unwritten = || first_block.iter().all(|&byte| byte == 0) && file.is_blank();
+            if first.is_none() && !is_unwritten() {
                 let bytes = disk::read(&*file, block, 0..volume.segment_size())?;
                 first = framing.frames(&bytes, 0).next();
             }

@@ -174,3 +174,12 @@ fn a_real_file_is_really_synced_and_its_errors_are_passed_on() {
     assert!(device.sync().is_err());
     assert!(device.read_at(0, &mut [0; BLOCK]).is_err());
 }
+
+#[test]
+fn a_file_system_that_calls_written_segments_blank_loses_no_entry() {
+    let (disk, mut log) = seeded();
+    append(&mut log, A, 1, 1..=100, 2000);
+    drop(log);
+    disk.see_only_holes();
+    assert_eq!(read_all(&open(&disk).0, A, 1..=100), entries(A, 1, 1..=100, 2000));
+}
