@@ -86,6 +86,8 @@ pub struct Sealer {
     uploading: BTreeMap<LogIndex, Uploading>,
     uploaded: BTreeMap<LogIndex, Uploaded>,
     pacing: Pacing,
+    /// When the uploads end that would be hastened, if the log were to be kept short.
+    leisure_ends: Moment,
     /// The last cut that this sealer did not ask for. A move waits for it, so nothing up to it is paced.
     awaited: LogIndex,
     /// A cut has come while an upload was keeping to its pace.
@@ -101,10 +103,7 @@ enum Pacing {
     #[default]
     None,
     Planned(Pace),
-    Begun {
-        ends_at: Moment,
-    },
-    Hastened,
+    Begun,
 }
 
 struct Uploading {
@@ -145,6 +144,7 @@ impl Sealer {
             uploading: BTreeMap::new(),
             uploaded: BTreeMap::new(),
             pacing: Pacing::None,
+            leisure_ends: now,
             awaited: LogIndex(0),
             must_hurry: false,
             has_time: false,
@@ -199,8 +199,7 @@ impl Sealer {
     pub fn cut_applied(&mut self, now: Moment, shard: &Shard, to: LogIndex) {
         let since = self.dirty_since.take().unwrap_or(now);
         self.unsealed_since.insert(to, since);
-        let pacing = std::mem::take(&mut self.pacing);
-        self.must_hurry |= matches!(pacing, Pacing::Begun { .. } | Pacing::Hastened);
+        self.must_hurry |= std::mem::take(&mut self.pacing) == Pacing::Begun;
         self.is_urgent = false;
         if let Some(proposed) = self.cut_proposed.take() {
             self.cut_at.insert(to, proposed);
@@ -241,9 +240,9 @@ impl Sealer {
         if std::mem::take(&mut self.must_hurry) {
             return Some(SealStep::Hurry(Duration::ZERO));
         }
-        if let (true, Pacing::Begun { ends_at }) = (self.keeps_log_short, self.pacing) {
-            self.pacing = Pacing::Hastened;
-            return Some(SealStep::Hurry((ends_at - now) / HASTE));
+        if self.keeps_log_short && now < self.leisure_ends {
+            let left = std::mem::replace(&mut self.leisure_ends, now) - now;
+            return Some(SealStep::Hurry(left / HASTE));
         }
         let unsealed = shard.unsealed();
         let unrecorded = unsealed.range(unsealed.partition_point(|it| it.to.index <= recorded)..);
@@ -280,17 +279,22 @@ impl Sealer {
     }
 
     fn pace_of(&mut self, now: Moment, range: &Range, waiting: usize) -> Option<Pace> {
-        if waiting == 1 && self.cut_at.contains_key(&range.to.index) {
-            return self.take_pace(now);
+        let pace = if waiting == 1 && self.cut_at.contains_key(&range.to.index) {
+            self.take_pace()?
+        } else {
+            (self.has_time && range.to.index > self.awaited)
+                .then(|| self.rules.pace_among(waiting, range.record_bytes, range.age))?
+        };
+        if waiting <= 2 {
+            self.leisure_ends = self.leisure_ends.max(now + pace.over);
         }
-        (self.has_time && range.to.index > self.awaited)
-            .then(|| self.rules.pace_among(waiting, range.record_bytes, range.age))
+        Some(pace)
     }
 
     /// Only an upload's first run has one. A second is late already.
-    fn take_pace(&mut self, now: Moment) -> Option<Pace> {
+    fn take_pace(&mut self) -> Option<Pace> {
         let Pacing::Planned(pace) = self.pacing else { return None };
-        self.pacing = Pacing::Begun { ends_at: now + pace.over };
+        self.pacing = Pacing::Begun;
         Some(pace)
     }
 
@@ -361,9 +365,17 @@ mod tests {
     fn an_upload_is_hastened_once_when_the_log_is_to_be_short() {
         let shard = Shard::restore(LogIndex(0), Shard::first_checkpoint()).unwrap();
         let mut sealer = Sealer::new(Moment::START, RULES, &shard);
-        sealer.pacing = Pacing::Planned(RULES.pace(256 << 20, Duration::from_secs(8)));
-        sealer.take_pace(Moment::START);
-        sealer.keeps_log_short = true;
+        (sealer.has_time, sealer.keeps_log_short) = (true, true);
+        let inherited = Range {
+            from: LogIndex(0),
+            to: Position { term: Term(1), index: LogIndex(9) },
+            record_bytes: 96_000_000,
+            before: None,
+            after: None,
+            age: None,
+            spans: Default::default(),
+        };
+        assert_eq!(sealer.pace_of(Moment::START, &inherited, 1).unwrap().over.as_secs(), 6);
         let tail = &mut Tail::new(0, 0, crate::RecentEntries::default());
         let half_way = Moment::START + Duration::from_secs(3);
         let mut poll = || sealer.poll(half_way, &shard, tail, LogIndex(0), |_| 0);
@@ -390,7 +402,7 @@ mod tests {
         let shard = Shard::restore(LogIndex(0), Shard::first_checkpoint()).unwrap();
         let mut sealer = Sealer::new(Moment::START, RULES, &shard);
         sealer.pacing = Pacing::Planned(RULES.pace(256 << 20, Duration::from_secs(8)));
-        assert!(sealer.take_pace(Moment::START).is_some());
+        assert!(sealer.take_pace().is_some());
         sealer.cut_applied(Moment::START, &shard, LogIndex(1));
         let tail = &mut Tail::new(0, 0, crate::RecentEntries::default());
         let mut poll = || sealer.poll(Moment::START, &shard, tail, LogIndex(0), |_| 0);
