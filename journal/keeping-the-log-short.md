@@ -22,8 +22,10 @@ At 7.2, each gets 0.6. We infer that this was the long run's case too: that brok
 | **seal what it has missed, and send the checkpoint** | nothing: those bytes go to the bucket anyway | Built. |
 | **let the shard that it is to lead go first** | 7.2 copies, and then five | Built. |
 
-**A short log** (`shard/sealer/mod.rs`). While a follower lacks an eighth of a range, the leader cuts as soon as the last range is sealed, and uploads at four times the shard's rate. The log is then about a second long.
+**A short log** (`shard/sealer/mod.rs`). While a follower is out of sync and lacks an eighth of `seal.size`, the leader cuts as soon as the last range is sealed, and uploads at four times the shard's rate. The log is then about a second long.
 A snapshot never sets a follower back, so it need only gain that second. This begins while the follower is still away, so the leader keeps next to nothing in memory for it.
+
+At first any follower counted that lacked an eighth of what its log's ranges really were. In a small log one burst in flight is that much, so healthy shards were cut early. Three tests of damage showed it.
 
 The price is up to eight times the ranges, with their PUTs and their rows in the index. So a follower that has been silent for a minute no longer counts, and a range is at least four times its checkpoint.
 

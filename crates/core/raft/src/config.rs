@@ -123,6 +123,11 @@ impl Timing {
         self.heartbeat / 5
     }
 
+    /// After it last held the recent entries, a follower is in sync for so long.
+    pub(crate) fn in_sync_for(&self) -> Duration {
+        self.election_max * 2
+    }
+
     /// A download of a checkpoint that has not moved for so long is over.
     pub(crate) fn part_patience(&self) -> Duration {
         self.election_max * 4

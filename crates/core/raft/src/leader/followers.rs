@@ -67,7 +67,7 @@ impl Followers {
 
     /// The voters that have kept up lately, and the leader itself, in order. None is damaged.
     pub fn in_sync(&self, raft: &RaftCore, now: Moment) -> Vec<BrokerId> {
-        let lately = raft.config.timing.election_max * 2;
+        let lately = raft.config.timing.in_sync_for();
         let others = self.staying_voters(raft).filter(|(_, it)| it.kept_up_within(lately, now));
         let me = raft.store().damage.is_empty().then_some(raft.config.me);
         let mut voters: Vec<_> = others.map(|(voter, _)| voter).chain(me).collect();
@@ -92,14 +92,16 @@ impl Followers {
         self.0.keys().map(|&peer| raft.raft_rs.matched(peer)).min()
     }
 
-    /// Whether one that is expected lacks so many `bytes` of the log, or is about to be restarted.
+    /// Whether one that is expected is out of sync by so many `bytes`, or is about to be restarted.
     pub fn any_must_catch_up(&self, raft: &RaftCore, bytes: u64) -> bool {
         let lacks = |peer| {
             let matched = raft.raft_rs.matched(peer);
             matched < raft.store().base() || raft.store().space.after(matched) >= bytes
         };
         let mut expected = self.0.iter().filter(|(_, it)| it.is_expected(raft.now));
-        expected.any(|(&peer, it)| it.report.is_leaving || lacks(peer))
+        let is_late =
+            |it: &Follower| !it.kept_up_within(raft.config.timing.in_sync_for(), raft.now);
+        expected.any(|(&peer, it)| it.report.is_leaving || (is_late(it) && lacks(peer)))
     }
 }
 

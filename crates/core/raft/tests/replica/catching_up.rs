@@ -146,3 +146,10 @@ fn a_leader_wants_a_short_log_for_a_laggard_and_for_a_restart_but_not_for_the_de
     cluster.replica(B).leave();
     cluster.run_until(200, wants_it);
 }
+
+#[test]
+fn a_burst_that_is_on_its_way_is_no_reason_for_a_short_log() {
+    let mut cluster = Cluster::with_quota(1, 3, &[A, B, C], 1 << 30);
+    (0..200).for_each(|_| load(&mut cluster, 0));
+    assert!(!cluster.replica(A).wants_a_short_log(1 << 20));
+}

@@ -169,8 +169,8 @@ impl Sealer {
         let footprint = shard.open_footprint(an_assignment_waits);
         let large = footprint >= quota / 16 || footprint + shard.open_saving() >= self.rules.size;
         let old = age.is_some_and(|age| age >= self.rules.interval);
-        let ends_short = self.keeps_log_short
-            && footprint + shard.open_saving() >= self.short_range(shard, quota);
+        let ends_short =
+            self.keeps_log_short && footprint + shard.open_saving() >= self.short_range(shard);
         // Behind a backlog, cutting early would only pile up small ranges and their checkpoints.
         let early = (old || ends_short) && shard.unsealed().is_empty();
         if self.cut_proposed.is_some() || !(large || early || self.is_urgent) {
@@ -182,8 +182,8 @@ impl Sealer {
 
     /// The least that a range holds in a log that is kept short. Each brings a checkpoint, which goes
     /// to the bucket, to every disk and to the laggard, so it must be well worth one.
-    pub fn short_range(&self, shard: &Shard, quota: u64) -> u64 {
-        (self.rules.size.min(quota / 16) / SHORT_RANGES).max(4 * shard.checkpoint_bytes())
+    pub fn short_range(&self, shard: &Shard) -> u64 {
+        (self.rules.size / SHORT_RANGES).max(4 * shard.checkpoint_bytes())
     }
 
     /// Makes the next cut due at once.

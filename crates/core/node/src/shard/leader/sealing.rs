@@ -39,15 +39,14 @@ impl Sealing {
         replica: &mut Replica,
     ) {
         self.sealer.has_time = replica.fullness() < Room::SLOW_FROM;
-        let quota = replica.quota_for_ranges();
-        self.sealer.keeps_log_short =
-            replica.wants_a_short_log(self.sealer.short_range(shard, quota));
+        self.sealer.keeps_log_short = replica.wants_a_short_log(self.sealer.short_range(shard));
         // No disk can give these records back, so this leader's memory has the only copy.
         if replica.damage_to_outlive().is_some_and(|index| index > shard.last_cut()) {
             self.sealer.cut_soon();
         }
         if replica.takes_proposals()
-            && let Some(cut) = self.sealer.cut_if_due(now, shard, quota, an_assignment_waits)
+            && let Some(cut) =
+                self.sealer.cut_if_due(now, shard, replica.quota_for_ranges(), an_assignment_waits)
             && replica.propose(cut.encode()).is_err()
         {
             self.sealer.cut_refused();
