@@ -49,3 +49,23 @@ It was run again with the listings in place, and with a need of 23.7 a second, m
 68 became 49, 30, 9 and 5. The allowance was a sixth higher than before, so the two runs do not show that the listings made it faster.
 
 `tests/history/test_throttling.py` holds this at half the scale. `crates/core/index/tests/tier/throttling.rs` holds the same in virtual time. There, 45 ranges became 0, 7 and 10 in two minutes, at 1, 50 and 500 ms a request.
+
+## A bucket that is down
+
+The window narrowed only on SlowDown. In an outage every waiting object tried again by itself, mostly with a listing, so the requests grew with the backlog.
+
+| option | why not |
+|---|---|
+| narrow on any error | It widens by an eighth for each success, so the backlog would start slowly just when the bucket is back. |
+| longer pauses | The rate would still grow with the backlog, and the outage's end be noticed later. |
+| four objects at a time after 32 failures in a row | Each new holder of a place began again with pauses of 50 ms: 75 requests a second. |
+| **that, and the longest pause at once** | |
+
+The width is kept, so the first success lets everything go. Three brokers under `weir bench fleet --scale 0.002`, one run each, on a busy machine:
+
+| | before | after |
+|---|---|---|
+| requests a second, healthy | 26 | 26 |
+| in the outage's first 10 s | 105 | 19 |
+| in its fifth 10 s | 534 | 12 |
+| seconds until the backlog of 48 MB was sealed | 3 | 3 |

@@ -112,7 +112,7 @@ impl Run<'_> {
             let permit = tokio::select! {
                 biased;
                 permit = self.window.enter(self.rank) => permit,
-                () = self.throttled_past(deadline) => return Err(BucketError::Throttled),
+                refusal = self.refused_past(deadline) => return Err(refusal),
             };
             let outcome = self.landings.store(bucket, &closed).await;
             permit.report(&outcome);
@@ -121,6 +121,9 @@ impl Run<'_> {
                 // It keeps its permit meanwhile. A bucket that refuses at once would otherwise be
                 // asked hundreds of times a second even through a window of one.
                 Err(error) if error.is_transient() && Instant::now() < deadline => {
+                    if self.window.is_down() {
+                        backoff.skip_the_short_pauses();
+                    }
                     backoff.pause().await;
                 }
                 Err(error) => return Err(error),
@@ -130,10 +133,13 @@ impl Run<'_> {
     }
 
     /// To wait behind PUTs that are merely slow is no error.
-    async fn throttled_past(&self, deadline: Instant) {
+    async fn refused_past(&self, deadline: Instant) -> BucketError {
         sleep_until(deadline).await;
-        while !self.window.is_throttled() {
-            sleep(PATIENCE).await;
+        loop {
+            match self.window.refusal() {
+                Some(refusal) => return refusal,
+                None => sleep(PATIENCE).await,
+            }
         }
     }
 

@@ -39,6 +39,11 @@ impl Backoff {
         Self { began: Instant::now(), salt: crc32c(key.as_bytes()), pause: FIRST_PAUSE }
     }
 
+    /// For a request that is known to be hopeless for now, though it has not failed often itself.
+    pub fn skip_the_short_pauses(&mut self) {
+        self.pause = LONGEST_PAUSE;
+    }
+
     /// From half the nominal pause to one and a half. The jitter is drawn from the nanoseconds that
     /// the tries have taken, which are noise on a real clock and repeat in the simulator.
     pub async fn pause(&mut self) {

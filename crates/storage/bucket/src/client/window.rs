@@ -1,5 +1,6 @@
 //! Limits how many objects a broker uploads at once, as TCP's congestion window limits packets:
-//! each SlowDown narrows the window, and each object that lands widens it.
+//! each SlowDown narrows the window, and each object that lands widens it. While the bucket is down
+//! only a few objects try it, and the first to land lets all the others go.
 //!
 //! Invariant: the oldest upload goes first, and the window never closes. So under any throttle
 //! whole ranges are finished one after another, and the requests that do get through are not spread
@@ -21,6 +22,10 @@ const NARROWS_BY: f64 = 0.5;
 const WIDENS_BY: f64 = 0.125;
 /// How long after a SlowDown the bucket is said to be throttling.
 const THROTTLED_FOR: Duration = Duration::from_secs(10);
+/// So many failures in a row are an outage, and no longer bad luck.
+const DOWN_AFTER: u32 = 32;
+/// More than one, so that a request that hangs does not hide the outage's end.
+const WIDTH_WHILE_DOWN: usize = 4;
 
 /// Clones are handles on the same window.
 #[derive(Clone, Debug, Default)]
@@ -35,6 +40,8 @@ struct State {
     /// Numbers both ranks and arrivals.
     count: u64,
     throttled_at: Option<Instant>,
+    /// Since the bucket last answered: how many tries have failed, and why the last did.
+    failures: Option<(u32, BucketError)>,
 }
 
 /// An upload's place in the queue, which it keeps through its retries.
@@ -47,18 +54,37 @@ pub(crate) struct Permit(UploadWindow);
 
 impl Default for State {
     fn default() -> Self {
-        Self { width: WIDEST, in_flight: 0, waiting: BTreeMap::new(), count: 0, throttled_at: None }
+        let (waiting, throttled_at, failures) = Default::default();
+        Self { width: WIDEST, in_flight: 0, waiting, count: 0, throttled_at, failures }
+    }
+}
+
+impl State {
+    fn outage(&self) -> Option<&BucketError> {
+        self.failures.as_ref().filter(|(count, _)| *count >= DOWN_AFTER).map(|(_, why)| why)
+    }
+
+    fn width(&self) -> usize {
+        let width = self.width as usize;
+        if self.outage().is_some() { width.min(WIDTH_WHILE_DOWN) } else { width }
     }
 }
 
 impl UploadWindow {
     /// How many objects may be on their way at once.
     pub fn width(&self) -> usize {
-        self.state().width as usize
+        self.state().width()
     }
 
-    pub(crate) fn is_throttled(&self) -> bool {
-        self.state().throttled_at.is_some_and(|at| at.elapsed() < THROTTLED_FOR)
+    pub(crate) fn is_down(&self) -> bool {
+        self.state().outage().is_some()
+    }
+
+    /// Why objects have to wait, if the bucket is to blame.
+    pub(crate) fn refusal(&self) -> Option<BucketError> {
+        let state = self.state();
+        let is_throttled = state.throttled_at.is_some_and(|at| at.elapsed() < THROTTLED_FOR);
+        state.outage().cloned().or(is_throttled.then_some(BucketError::Throttled))
     }
 
     /// Gives an upload its place behind all earlier ones, unless it has one.
@@ -82,7 +108,7 @@ impl UploadWindow {
     fn admit(&self) {
         loop {
             let mut state = self.state();
-            if state.in_flight >= state.width as usize {
+            if state.in_flight >= state.width() {
                 return;
             }
             let Some((_, waiter)) = state.waiting.pop_first() else { return };
@@ -101,9 +127,10 @@ impl UploadWindow {
 }
 
 impl Permit {
-    /// Other errors say nothing about how many requests the bucket takes.
+    /// Only a SlowDown says how many requests the bucket takes, so an outage leaves the width as it was.
     pub fn report(&self, outcome: &Result<(), BucketError>) {
         let mut state = self.0.state();
+        let failures = state.failures.take().map_or(0, |(count, _)| count);
         match outcome {
             Ok(()) => state.width = (state.width + WIDENS_BY).min(WIDEST),
             Err(BucketError::Throttled) => {
@@ -111,7 +138,8 @@ impl Permit {
                 state.width = (state.width.min(state.in_flight as f64) - NARROWS_BY).max(1.0);
                 state.throttled_at = Some(Instant::now());
             }
-            Err(_) => {}
+            Err(error) if error.is_an_answer() => {}
+            Err(error) => state.failures = Some((failures.saturating_add(1), error.clone())),
         }
     }
 }

@@ -163,6 +163,22 @@ async fn the_window_narrows_on_slow_down_and_widens_again() {
     assert!(window.width() > 41, "{}", window.width());
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_bucket_that_is_down_is_asked_seldom_and_gets_the_whole_backlog_once_it_is_back() {
+    let bucket = bucket(Faults { down: true, ..taking(10, None) });
+    let (window, back_at) = (UploadWindow::default(), Instant::now() + Duration::from_secs(80));
+    let requests = || bucket.counts().puts + bucket.counts().lists;
+    let outage = async {
+        sleep(Duration::from_secs(20)).await;
+        let before = requests();
+        sleep_until(back_at).await;
+        assert!(requests() - before < 60 * 10, "{} in a minute", requests() - before);
+        bucket.set_faults(taking(10, None));
+    };
+    futures::join!(join_all((0..8).map(|number| seal(&bucket, &window, 0, number))), outage);
+    assert!(back_at.elapsed() < Duration::from_secs(4), "{:?}", back_at.elapsed());
+}
+
 /// Each PUT takes a descriptor.
 #[tokio::test(start_paused = true)]
 async fn only_so_many_objects_go_up_at_once_and_the_archive_does_not_wait_for_them() {
