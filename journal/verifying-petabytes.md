@@ -29,6 +29,14 @@ back, run the same command, and it looks only at those 64 ranges.
 It stops at the first request that fails after its retries, and at 20,000 problems. Before, an outage cost ten seconds for each object, for ever.
 If a newer catalog excuses all those problems, retention has overtaken the check, and it goes on by itself.
 
+## Two ways in which it passed what it had not read
+
+A review found both.
+
+- **Late records.** The index has each extent's first time and its newest. `--until` passed over a whole index object whose first time was too late, though vans
+  that upload late put older records below it. No span of time would have had those. Now only extents of records are passed over, so `--until` reads all the later index.
+- **A copy of the bucket** has the same cluster id and keys, so the original's progress file vouched for it. The file now names its bucket.
+
 ## How long it takes
 
 Measured three times each, on a shared and busy machine, without TLS. The worst is used.

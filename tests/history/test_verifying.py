@@ -34,6 +34,8 @@ def test_a_check_goes_on_after_a_stop_and_reads_again_only_what_was_wrong(start_
     assert victim.name in weir(*verify, "--sample=100%", "--topic=scans", succeeds=False)
     assert victim.name in weir(*resumed, succeeds=False)
     assert "other flags" in weir(*resumed, "--index-only", succeeds=False)
+    # A copy of the bucket has the same cluster and the same keys, and none of it has been checked.
+    assert "another bucket" in weir(*resumed, "--set=bucket.prefix=copy", succeeds=False)
 
     victim.write_bytes(sound)
     before = cluster.bucket.stats()["get_bytes"]

@@ -1,5 +1,6 @@
 //! `weir verify`: audits a bucket, and prints what it holds and what is wrong with it.
 
+use std::fs::File;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use weir_local_s3::LocalS3;
 use crate::config::ConfigArgs;
 use crate::dev::Layout;
 use crate::progress::Progress;
-use crate::table::print_json;
+use crate::table::{counted, print_json};
 use crate::time;
 
 pub const EXAMPLES: &str = "\
@@ -47,6 +48,9 @@ pub struct Args {
     progress_file: Option<PathBuf>,
     #[arg(long)]
     json: bool,
+    /// Where the flags say that it is.
+    #[arg(skip)]
+    bucket: String,
 }
 
 /// As it was written, since `--since 7d` means another time tomorrow.
@@ -71,15 +75,18 @@ struct Wanted {
 
 #[derive(Serialize, Deserialize)]
 struct ProgressFile {
+    /// A copy of a bucket has the same cluster and keys, and may lack any object.
+    bucket: String,
     wanted: Wanted,
     plan: Plan,
 }
 
-pub fn run(args: Args) -> Result<()> {
+pub fn run(mut args: Args) -> Result<()> {
     let mut config = args.config.settings()?.bucket;
-    let _serving: Option<LocalS3> = match config.name.is_empty() {
-        true => Layout::reach_bucket(&args.dir, &mut config)?,
-        false => None,
+    let _serving: Option<LocalS3>;
+    (args.bucket, _serving) = match config.name.is_empty() {
+        true => (args.dir.display().to_string(), Layout::reach_bucket(&args.dir, &mut config)?),
+        false => (config.place(), None),
     };
     let runtime = tokio::runtime::Runtime::new()?;
     let report = runtime.block_on(async { verify(&args, S3Bucket::new(&config)?.into()).await })?;
@@ -88,7 +95,7 @@ pub fn run(args: Args) -> Result<()> {
     } else {
         print(&report);
     }
-    ensure!(report.is_sound(), "the bucket is not sound; the report names what is wrong");
+    ensure!(report.is_sound(), "the check did not pass; the report says why");
     Ok(args.progress_file.map_or(Ok(()), std::fs::remove_file)?)
 }
 
@@ -120,6 +127,8 @@ impl Args {
         {
             let advice = format!("{} is of a check with other flags; remove it", file.display());
             ensure!(saved.wanted == self.wanted, advice);
+            let advice = format!("{} is of another bucket; name another file", file.display());
+            ensure!(saved.bucket == self.bucket, advice);
             return Ok(saved.plan);
         }
         let Wanted { index_only, sample, topic, since, until } = &self.wanted;
@@ -159,10 +168,8 @@ impl Args {
 
     fn save(&self, verification: &Verification) -> Result<()> {
         let Some(file) = &self.progress_file else { return Ok(()) };
-        let saved = ProgressFile { wanted: self.wanted.clone(), plan: verification.saved() };
-        let draft = file.with_added_extension("draft");
-        let written = std::fs::write(&draft, serde_json::to_vec(&saved)?);
-        let written = written.and_then(|()| std::fs::rename(draft, file));
+        let (bucket, wanted) = (self.bucket.clone(), self.wanted.clone());
+        let written = ProgressFile { bucket, wanted, plan: verification.saved() }.write(file);
         written.with_context(|| format!("cannot write {}; check --progress-file", file.display()))
     }
 }
@@ -175,6 +182,14 @@ impl ProgressFile {
             bytes => serde_json::from_slice(&bytes.with_context(advice)?).with_context(advice),
         }
     }
+
+    /// Synced, or a power cut could leave an empty file in place of weeks of work.
+    fn write(&self, file: &Path) -> Result<()> {
+        let draft = file.with_added_extension("draft");
+        std::fs::write(&draft, serde_json::to_vec(self)?)?;
+        File::open(&draft)?.sync_all()?;
+        Ok(std::fs::rename(draft, file)?)
+    }
 }
 
 fn percent(text: &str) -> Result<f64, &'static str> {
@@ -184,13 +199,14 @@ fn percent(text: &str) -> Result<f64, &'static str> {
 
 fn print(report: &Report) {
     let Counts { objects, objects_read, bytes_read, .. } = report.counts;
-    println!("Checked {}, of {} topics.", totals(&report.counts), report.topics);
+    println!("Checked {}, of {}.", totals(&report.counts), counted(report.topics, "topic"));
     if objects_read < objects {
         let size = size(bytes_read);
         println!("Read {objects_read} of those ({size}). The others are listed, with their sizes.");
     }
-    if let Some(Strays { orphans, orphan_bytes, .. }) = report.strays {
-        println!("{orphans} orphans ({}) hold no data, and will be deleted.", size(orphan_bytes));
+    if let Some(Strays { orphans: orphans @ 1.., orphan_bytes, .. }) = report.strays {
+        let (orphans, size) = (counted(orphans, "orphan"), size(orphan_bytes));
+        println!("Found {orphans} ({size}). Orphans hold no data, and the cluster deletes them.");
     }
     report.problems.iter().for_each(|problem| println!("! {problem}"));
     if report.unnamed_problems > 0 {
@@ -198,11 +214,14 @@ fn print(report: &Report) {
     }
     if report.is_cut_short {
         println!("It stopped there. Mend that, and run it again.");
+    } else if report.is_sound() {
+        println!("Nothing is wrong in what was checked.");
     }
 }
 
 fn totals(&Counts { objects, records, bytes, batch_bytes, .. }: &Counts) -> String {
-    format!("{records} records ({}) in {objects} objects ({})", size(batch_bytes), size(bytes))
+    let (records, objects) = (counted(records, "record"), counted(objects, "object"));
+    format!("{records} ({}) in {objects} ({})", size(batch_bytes), size(bytes))
 }
 
 fn size(bytes: u64) -> String {

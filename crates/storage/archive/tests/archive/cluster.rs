@@ -35,6 +35,7 @@ pub struct Cluster {
     began: Instant,
     /// Each of one record.
     pub batches_per_run: u64,
+    pub records_are_late_by: Duration,
     /// The share of proposals whose fate is unknown. Half of those are applied.
     pub doubt: f64,
     /// What a deposed leader still sees. Its proposals reach the true catalog all the same.
@@ -98,6 +99,7 @@ impl Cluster {
             random: Arc::new(Mutex::new(StdRng::seed_from_u64(seed))),
             began: Instant::now(),
             batches_per_run: 1,
+            records_are_late_by: Duration::ZERO,
             doubt: 0.0,
             stale_view: None,
         };
@@ -160,7 +162,7 @@ impl Cluster {
 
     /// Uploads the shard's next range: a run for each of its partitions, made now.
     pub async fn upload(&self, shard: ShardId) -> Seal {
-        let (catalog, time) = (self.now(), self.wall());
+        let (catalog, time) = (self.now(), self.wall() - self.records_are_late_by);
         let assignment = catalog.assignment(shard);
         let mut runs = Vec::new();
         for partition in &assignment.partitions {

@@ -1,4 +1,5 @@
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -102,6 +103,26 @@ async fn what_a_running_cluster_deletes_meanwhile_is_not_missed_but_what_is_lost
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_checkpoint_that_is_replaced_before_it_is_read_is_not_missed() {
+    let (cluster, _) = sealed(3).await;
+    let [checkpoint] = &cluster.keys(".checkpoint")[..] else { panic!("one is left") };
+    let (latency_p50, latency_p99) = (Duration::from_millis(1), Duration::from_millis(1));
+    cluster.bucket.set_faults(Faults { latency_p50, latency_p99, ..Faults::default() });
+    let _maintenance = cluster.maintenance();
+    // It is held up after each number of steps in turn, while the cluster goes on.
+    for steps in 1..20 {
+        let mut verifying = pin!(verify(&cluster.bucket));
+        if timeout(steps * latency_p50, &mut verifying).await.is_err() {
+            cluster.seal(SHARD, 1).await;
+            settle().await;
+            assert_eq!(verifying.await.problems, [""; 0]);
+        }
+    }
+    assert!(cluster.bucket.peek(checkpoint).is_none());
+}
+
+const HOUR: Duration = Duration::from_secs(3600);
 const INDEX_ONLY: Scope =
     Scope { share_read: 0.0, seed: 0, topics: BTreeSet::new(), since: None, until: None };
 
@@ -173,6 +194,21 @@ async fn a_topic_or_a_span_of_time_is_checked_alone() {
     let problems = check(&cluster.bucket, earlier, &["scans"]).await.problems;
     assert!(problems[0].contains(&old[3]) && problems[1].contains("no readable"), "{problems:?}");
     assert!(!check(&cluster.bucket, INDEX_ONLY, &["lables"]).await.is_sound());
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_that_came_late_are_checked_with_the_time_that_they_bear() {
+    let (mut cluster, _) = sealed(0).await;
+    let (_maintenance, until) = (cluster.maintenance(), Some(cluster.wall() - HOUR));
+    cluster.seal(SHARD, 1).await;
+    cluster.records_are_late_by = 2 * HOUR;
+    cluster.seal(SHARD, 8).await;
+    settle().await;
+    let lost = &cluster.keys(".data")[1];
+    let earlier = Scope { until, ..Scope::default() };
+    assert_eq!(check(&cluster.bucket, earlier.clone(), &[]).await.counts.records, 8);
+    cluster.bucket.replace(lost, None);
+    assert!(!check(&cluster.bucket, earlier, &[]).await.is_sound());
 }
 
 #[tokio::test(start_paused = true)]

@@ -223,7 +223,7 @@ impl Audit {
         objects.retain(|(object, _)| !self.earlier.covers(object.key.range));
         objects.retain_mut(|(_, extents)| {
             extents.retain(|extent| self.is_live(starts, extent));
-            for trusted in extents.extract_if(.., |extent| !self.scope.has_time_of(extent)) {
+            for trusted in extents.extract_if(.., |extent| !self.scope.may_lead_into_span(extent)) {
                 found.see(trusted.partition, trusted.base.0..trusted.end.0);
             }
             !extents.is_empty()

@@ -44,6 +44,15 @@ impl Scope {
             && self.until.is_none_or(|until| extent.first_timestamp <= until)
     }
 
+    /// A pointer's first time says nothing of the later extents below it, whose records may have
+    /// come late. If it were passed over, spans that together cover all time could each miss those.
+    pub(super) fn may_lead_into_span(&self, extent: &Extent) -> bool {
+        match extent.is_pointer() {
+            true => self.since.is_none_or(|since| since <= extent.max_timestamp),
+            false => self.has_time_of(extent),
+        }
+    }
+
     pub(super) fn reads(&self, key: ObjectKey) -> bool {
         // A checksum is linear, so without the product neighbours would be drawn together.
         let drawn = || (crc32c(key.to_string().as_bytes()) ^ self.seed).wrapping_mul(0x9E37_79B1);

@@ -48,6 +48,13 @@ pub struct BucketConfig {
     pub secret_key: Option<String>,
 }
 
+impl BucketConfig {
+    /// No two clusters share one.
+    pub fn place(&self) -> String {
+        format!("{}/{}/{}", self.endpoint.as_deref().unwrap_or(""), self.name, self.prefix)
+    }
+}
+
 impl fmt::Debug for BucketConfig {
     /// Leaves the keys out, so that they reach no log.
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
