@@ -102,6 +102,7 @@ class Operator:
             self.add_machine(id)
 
     def found_the_cluster(self, found):
+        self.founding = found
         assert "Founded" in self.first.run(found)
         assert "Nothing was changed" in self.first.run(found)
         assert "in use" in self.brokers[1].run(found, succeeds=False)
@@ -125,7 +126,7 @@ class Operator:
 
     def checking_the_bucket(self, verify):
         self.wait_sealed()
-        assert "Checked 1 records" in self.first.run(verify)
+        assert "Checked 1 record (" in self.first.run(verify)
 
     def runbooks(self, exports):
         self.exports = exports
@@ -205,6 +206,7 @@ class Operator:
             machine.lose_disk()
         assert "--accept-data-loss" in self.first.run(restore, succeeds=False)
         self.first.run(f"{restore.strip()} --accept-data-loss")
+        assert "Nothing was changed" in self.first.run(self.founding)
         for machine in self.brokers.values():
             machine.run(self.starting)
         self.first.run(verify)

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use weir_archive::{bare_claim, check_unused, claim_unused};
-use weir_bucket::{BucketConfig, S3Bucket};
+use weir_bucket::S3Bucket;
 use weir_catalog::{ArchiveError, Catalog, Founding};
 use weir_log::Recovered;
 use weir_types::{BootId, BrokerId, ClusterId, LogId};
@@ -87,12 +87,12 @@ impl FoundingNote {
             bytes => bytes.with_context(|| format!("cannot read {}", file.display()))?,
         };
         let note: Option<(Self, String)> = serde_json::from_slice(&bytes).ok();
-        Ok(note.filter(|(_, bucket)| *bucket == place(&settings.bucket)).map(|(note, _)| note))
+        Ok(note.filter(|(_, bucket)| *bucket == settings.bucket.place()).map(|(note, _)| note))
     }
 
     fn write(self, settings: &Settings) -> Result<()> {
         let (dir, bytes) =
-            (&settings.data_dir, serde_json::to_vec(&(self, place(&settings.bucket)))?);
+            (&settings.data_dir, serde_json::to_vec(&(self, settings.bucket.place()))?);
         let write = || {
             std::fs::create_dir_all(dir)?;
             let draft = dir.join(Self::FILE).with_extension("draft");
@@ -103,11 +103,6 @@ impl FoundingNote {
         };
         write().with_context(|| format!("cannot write to {}; check data_dir", dir.display()))
     }
-}
-
-/// No two clusters share one.
-fn place(BucketConfig { endpoint, name, prefix, .. }: &BucketConfig) -> String {
-    format!("{}/{name}/{prefix}", endpoint.as_deref().unwrap_or(""))
 }
 
 /// What a restore does about a cluster that still uses the bucket.
@@ -130,7 +125,10 @@ pub async fn restore(settings: &Settings, brokers: u16, if_running: IfRunning) -
     if if_running != IfRunning::EndIt {
         still_running::check_none_is(settings, &bucket).await?;
     }
-    begin(settings, log, weir_archive::restore(&bucket, brokers, BootId(rand::random())).await?)
+    let catalog = weir_archive::restore(&bucket, brokers, BootId(rand::random())).await?;
+    let catalog = begin(settings, log, catalog)?;
+    note_as_founded(settings)?;
+    Ok(catalog)
 }
 
 /// Whether the broker's `data_dir` holds any replica. Files alone do not say so: a founding that was
@@ -150,7 +148,7 @@ pub(crate) fn open_log(
     settings.check()?;
     let disk = FileDisk::open(&settings.data_dir, settings.log.mark_dir.as_deref())?;
     // The cluster's id is not known before the log is read.
-    let disk = disk.of_cluster(place(&settings.bucket));
+    let disk = disk.of_cluster(settings.bucket.place());
     let config = LogConfig {
         broker: BrokerId(settings.id),
         capacity: settings.log.capacity.0,
