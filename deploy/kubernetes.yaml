@@ -143,8 +143,14 @@ spec:
             - {name: kafka, containerPort: 9092}
             - {name: peer, containerPort: 9117}
             - {name: admin, containerPort: 9142}
-          # Ready means that the next broker may be stopped. There is no liveness probe: a start may
-          # read its log for many minutes, and a broker that has broken an invariant exits by itself.
+          # A rollout looks only at the pods that it has replaced. So a new pod is first ready once
+          # every replica on every broker is in sync, and from then on answers for itself alone.
+          startupProbe:
+            httpGet: {path: "/readyz?cluster", port: 9142}
+            periodSeconds: 2
+            failureThreshold: 1000000000
+          # Nothing ever kills a broker, and there is no liveness probe: a start may read its log for
+          # many minutes, and a broker that has broken an invariant exits by itself.
           readinessProbe:
             httpGet: {path: /readyz, port: 9142}
             periodSeconds: 2

@@ -24,6 +24,18 @@ For a person, "the bucket is in use" is most likely a wrong prefix, and stays an
 ## Readiness at the first start
 
 "No broker is ready until all are" stalls a StatefulSet that starts pods in order. Calling a waiting broker ready would cure only the first start: after a power cut,
-the first pod cannot be ready without a majority either. So pods start in parallel, and `/readyz` keeps its one meaning.
+the first pod cannot be ready without a majority either. So pods start in parallel.
+
+## Readiness in a rollout
+
+`/readyz` speaks for one broker, and a rollout asks only the pods that it has replaced. So with one broker dead it went on, and took the majority of each shard that the dead one had.
+
+| option | why not |
+|---|---|
+| tell the operator to check first | A broker can die during the rollout. |
+| make `/readyz` wait for every replica | One dead broker would make all unready, and take them from a load balancer. |
+| **`/readyz?cluster` as the startup probe** | |
+
+Kubernetes asks a startup probe until it has succeeded once, and the readiness probe from then on.
 
 There is no liveness probe. A start can take many minutes, and a restart would begin it again.

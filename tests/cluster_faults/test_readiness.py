@@ -10,9 +10,9 @@ from traffic import Topic
 LOGS_ALONE = {"log.capacity": "256MiB", "seal.interval": "1h"}
 
 
-def is_ready(broker):
+def is_ready(broker, query=""):
     with contextlib.suppress(OSError):
-        return http(f"{broker.admin}/readyz")
+        return http(f"{broker.admin}/readyz{query}")
 
 
 def test_a_broker_is_ready_only_once_its_replicas_are_in_sync(start_cluster):
@@ -27,6 +27,17 @@ def test_a_broker_is_ready_only_once_its_replicas_are_in_sync(start_cluster):
         wait_until(lambda: any(is_ready(broker) for _ in range(1000)), "it to be ready")
         status = broker.status()
         assert all(broker.id in log["in_sync"] for log in [status["catalog"], *status["shards"]])
+
+
+def test_the_cluster_is_not_ready_while_another_stop_would_cost_a_majority(start_cluster):
+    first, second, _ = start_cluster(settings={"log.capacity": "64MiB"}).brokers
+    for broker in first, second:
+        broker.kill()
+    second.restart()
+    wait_until(lambda: is_ready(second), "it to be ready itself")
+    assert not is_ready(second, "?cluster")
+    first.restart()
+    wait_until(lambda: is_ready(second, "?cluster"), "every replica to be in sync")
 
 
 def test_brokers_that_start_together_get_ready_though_one_shard_is_down(start_cluster):

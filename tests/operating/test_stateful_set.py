@@ -61,8 +61,8 @@ class Pod(Machine):
         (self.root / "pid").unlink()
 
     def wait_ready(self):
-        probe = BROKER["readinessProbe"]["httpGet"]
-        wait_until(lambda: answer(f"http://{self.address}:{probe['port']}{probe['path']}"), f"pod {self.index}")
+        for probe in BROKER["startupProbe"]["httpGet"], BROKER["readinessProbe"]["httpGet"]:
+            wait_until(lambda: answer(f"http://{self.address}:{probe['port']}{probe['path']}"), f"pod {self.index}")
 
     def status(self):
         return json.loads(self.run("weir status --json"))

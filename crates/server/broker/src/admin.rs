@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use axum::extract::{Path, State};
+use axum::extract::{Path, RawQuery, State};
 use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
@@ -86,19 +86,23 @@ pub(crate) fn routes(node: NodeHandle) -> Router {
         .with_state(node)
 }
 
-/// The broker serves clients, and the next one may be stopped.
-async fn ready(State(node): State<NodeHandle>) -> Answer {
+/// The broker serves clients, and its logs have it in sync. With `?cluster` every log has all its
+/// replicas in sync, so that any one broker may be stopped.
+async fn ready(State(node): State<NodeHandle>, RawQuery(query): RawQuery) -> Answer {
     let view = node.view();
+    let waits_for_others =
+        || query.as_deref() == Some("cluster") && !Status::of(node.me, &view).is_whole();
     let why_not = match view.brokers.get(&node.me).filter(|own| own.ready) {
         Some(own) if own.troubles.iter().any(|trouble| trouble.starts_with(RELOCKING)) => {
             "passwords still need the old secret".into()
         }
         Some(_) if view.doubts_its_bucket(node.me) => "its bucket may not be the cluster's".into(),
-        Some(own) if own.catching_up.is_empty() => return (StatusCode::OK, "ok\n".into()),
-        Some(own) => {
+        Some(own) if !own.catching_up.is_empty() => {
             let logs: Vec<_> = own.catching_up.iter().map(LogId::to_string).collect();
             format!("catching up with {}", logs.join(", "))
         }
+        Some(_) if waits_for_others() => "some log is short of a replica".into(),
+        Some(_) => return (StatusCode::OK, "ok\n".into()),
         None => "catching up with the catalog, or stopping".into(),
     };
     (StatusCode::SERVICE_UNAVAILABLE, format!("{why_not}; see /v1/status\n"))
