@@ -70,6 +70,41 @@ def test_a_topic_is_created_changed_trimmed_and_deleted(run):
         assert f"there is no topic {name}" in run.refused(f"{command} {name}")
 
 
+def test_a_trim_that_some_partition_cannot_take_deletes_nothing(run):
+    name = run.topic(6)
+    for partition in range(5):
+        run(f"produce {name} --partition {partition}", input=lines(range(10)))
+    refusal = run.refused(f"topic trim {name} --before 4")
+    assert [it["start"] for it in run.json(f"topic describe {name}")["partitions"]] == [0] * 6
+    assert f"{name}/5 ends at offset 0" in refusal
+
+
+def test_a_follower_reads_partitions_that_are_added_from_their_start(run):
+    name = run.topic()
+    run(f"produce {name}", input="old")
+    command = [WEIR, "consume", name, run.bootstrap, "--follow", "--from=-1", "--count=3"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as reader:
+        try:
+            assert reader.stdout.readline() == "old\n"
+            run(f"topic alter {name} --partitions 2")
+            run(f"produce {name} --partition 1", input=lines(["first", "second"]))
+            assert reader.communicate(timeout=60)[0] == "first\nsecond\n"
+        finally:
+            reader.kill()
+
+
+def test_a_read_of_records_that_the_bucket_does_not_give_ends_and_says_so(start_cluster):
+    cluster = start_cluster(brokers=1, settings=SMALL_LOG | {"seal.interval": "1s"})
+    Commands(cluster)("produce scans", input="sealed")
+    cluster.wait_sealed()
+    cluster.stop()
+    cluster.start()
+    cluster.bucket.set_faults(down=True)
+    command = [WEIR, "consume", "scans", f"--bootstrap={cluster.bootstrap}", "--timeout=2s"]
+    ran = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert ran.returncode == 1 and "weir status" in ran.stderr
+
+
 def test_on_a_terminal_a_deletion_is_asked_about_first(run):
     name, (keyboard, terminal) = run.topic(), pty.openpty()
     with open(keyboard, "w", buffering=1) as keyboard, open(terminal) as terminal:

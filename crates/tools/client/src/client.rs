@@ -25,7 +25,7 @@ const BACK_OFF: Duration = Duration::from_millis(100);
 
 pub struct Client {
     dialer: Dialer,
-    patience: Duration,
+    pub(crate) patience: Duration,
     pub(crate) known: RefCell<Known>,
 }
 

@@ -4,12 +4,13 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::FetchRequest;
 use kafka_protocol::messages::fetch_request::{FetchPartition, FetchTopic};
 use rand::seq::SliceRandom;
+use tokio::time::Instant;
 
 use crate::partition::by_topic;
 use crate::record::{Batch, decode};
@@ -22,17 +23,19 @@ const WAIT_MS: i32 = 250;
 
 pub struct Consumer<'a> {
     client: &'a Client,
-    pub positions: Offsets,
+    positions: Offsets,
     /// Where to stop. A partition that is not here is read for ever.
     ends: Offsets,
     /// Offsets that were deleted before they could be read.
     pub missed: i64,
     is_caught_up: bool,
+    /// Since when no position has moved, though some are short of their ends.
+    stalled_since: Option<Instant>,
 }
 
 impl<'a> Consumer<'a> {
     pub fn new(client: &'a Client, positions: Offsets, ends: Offsets) -> Self {
-        Self { client, positions, ends, missed: 0, is_caught_up: false }
+        Self { client, positions, ends, missed: 0, is_caught_up: false, stalled_since: None }
     }
 
     /// The next records with their offsets, which may be none. `None` once all ends are reached.
@@ -40,7 +43,7 @@ impl<'a> Consumer<'a> {
         if self.unfinished().next().is_none() {
             return Ok(None);
         }
-        let mut records = Vec::new();
+        let (mut records, before) = (Vec::new(), self.positions.clone());
         for (partition, batches) in self.client.persist(async |_| self.fetch().await).await? {
             let Some(batches) = batches else {
                 self.skip_what_is_gone(partition).await?;
@@ -56,7 +59,31 @@ impl<'a> Consumer<'a> {
             }
         }
         self.is_caught_up = records.is_empty();
+        self.check_progress(&before)?;
         Ok(Some(records))
+    }
+
+    /// Takes on those of the topic's partitions that it does not read yet, from their starts.
+    pub async fn add_new_partitions(&mut self, topic: &str) -> Result<()> {
+        let mut new = self.client.topic(topic).await?.select(&[])?;
+        new.retain(|partition| !self.positions.contains_key(partition));
+        self.positions.extend(self.client.offsets(&new, Position::Start).await?);
+        Ok(())
+    }
+
+    /// A broker that cannot get records from its bucket answers as if there were none yet.
+    fn check_progress(&mut self, before: &Offsets) -> Result<()> {
+        let stalled_since = self.stalled_since.take().unwrap_or_else(Instant::now);
+        let short_of_its_end = self.unfinished().find(|(it, _)| self.ends.contains_key(it));
+        if let Some((partition, offset)) = short_of_its_end.filter(|_| self.positions == *before) {
+            ensure!(
+                stalled_since.elapsed() < self.client.patience,
+                "{partition} gives no records from offset {offset} on; see `weir status` for the \
+                 bucket, or wait longer with --timeout"
+            );
+            self.stalled_since = Some(stalled_since);
+        }
+        Ok(())
     }
 
     fn unfinished(&self) -> impl Iterator<Item = (&Partition, &i64)> {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::{BrokerId, ListOffsetsRequest};
@@ -46,6 +46,23 @@ impl Client {
                 offsets
             }
         })
+    }
+
+    /// For a change that cannot be undone. Left to the brokers, an offset beyond one partition's end
+    /// would be refused there, and taken by the others.
+    pub async fn offsets_within_ends(
+        &self,
+        partitions: &[Partition],
+        position: Position,
+    ) -> Result<Offsets> {
+        let wanted = self.offsets(partitions, position).await?;
+        for (partition, end) in self.offsets(partitions, Position::End).await? {
+            ensure!(
+                wanted.get(&partition) <= Some(&end),
+                "{partition} ends at offset {end}; give no more than that, or name other partitions"
+            );
+        }
+        Ok(wanted)
     }
 
     async fn list_offsets(&self, partitions: &[Partition], timestamp: i64) -> Result<Offsets> {

@@ -3,6 +3,7 @@
 //! Invariant: with a group, an offset is committed only after its record has been written out.
 
 use std::io::{ErrorKind, Write, stdout};
+use std::time::{Duration, Instant};
 
 use anstream::eprintln;
 use anyhow::{Result, ensure};
@@ -13,6 +14,8 @@ use super::json_record::JsonRecord;
 use super::position;
 use crate::table::counted;
 
+const LOOK_FOR_PARTITIONS_EVERY: Duration = Duration::from_secs(2);
+
 #[derive(clap::Args)]
 pub struct Args {
     topic: String,
@@ -22,7 +25,7 @@ pub struct Args {
     /// Stop before this, which is written likewise
     #[arg(long, value_name = "WHERE", default_value = "end", value_parser = position, allow_negative_numbers = true)]
     until: Position,
-    /// Do not stop at the end, but wait for more
+    /// Do not stop at the end, but wait for more, also in partitions that are added
     #[arg(long, short, conflicts_with = "until")]
     follow: bool,
     /// Stop after so many records
@@ -48,6 +51,7 @@ pub async fn run(args: Args) -> Result<()> {
     let client = args.client.connect().await?;
     let mut consumer = args.consumer(&client).await?;
     let mut left = args.count.unwrap_or(usize::MAX);
+    let (follows_all, mut looked_at) = (args.follow && args.partition.is_empty(), Instant::now());
     while left > 0
         && let Some(mut records) = consumer.poll().await?
     {
@@ -69,6 +73,10 @@ pub async fn run(args: Args) -> Result<()> {
         }
         if let Some(group) = args.group.as_ref().filter(|_| !read.is_empty()) {
             client.commit(group, &read).await?;
+        }
+        if follows_all && looked_at.elapsed() >= LOOK_FOR_PARTITIONS_EVERY {
+            consumer.add_new_partitions(&args.topic).await?;
+            looked_at = Instant::now();
         }
     }
     Ok(())

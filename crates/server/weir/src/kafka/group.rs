@@ -142,7 +142,8 @@ async fn describe(client: &Client, name: &str, json: bool) -> Result<()> {
 
     let GroupListing { state, protocol, .. } = &group.listing;
     let members = counted(group.members.len(), "member");
-    println!("Group {name} is {state}, with {members} and a lag of {lag}.");
+    let at_least = if progress.iter().any(|it| it.lag.is_none()) { "at least " } else { "" };
+    println!("Group {name} is {state}, with {members} and a lag of {at_least}{lag}.");
     if !group.members.is_empty() {
         let assignor = printable(&group.assignor);
         println!("It uses the {protocol} protocol, and the assignor {assignor}.\n");
@@ -177,12 +178,7 @@ async fn advance(client: &Client, args: Advance, json: bool) -> Result<()> {
         }
         None => before.keys().cloned().collect(),
     };
-    let wanted = client.offsets(&partitions, to).await?;
-    let ends = client.offsets(&partitions, Position::End).await?;
-    // Checked here as well, or some partitions would be advanced for good and the others not.
-    if let Some((partition, end)) = ends.iter().find(|&(it, end)| wanted.get(it) > Some(end)) {
-        bail!("{partition} ends at offset {end}; give --to no more than that");
-    }
+    let wanted = client.offsets_within_ends(&partitions, to).await?;
     let is_behind = |(it, to): &(Partition, i64)| before.get(it) < Some(to);
     let after = Offsets::from_iter(wanted.clone().into_iter().filter(is_behind));
     if after.is_empty() && wanted.iter().any(|(it, to)| before.get(it) > Some(to)) {

@@ -111,7 +111,7 @@ pub async fn run(Args { command, json, client }: Args) -> Result<()> {
         }
         Command::Trim { name, before, partition, confirmation } => {
             let partitions = client.topic(&name).await?.select(&partition)?;
-            let starts = client.offsets(&partitions, before).await?;
+            let starts = client.offsets_within_ends(&partitions, before).await?;
             let old = client.offsets(&partitions, Position::Start).await?;
             let gone: i64 =
                 starts.values().zip(old.values()).map(|(new, old)| 0.max(new - old)).sum();
