@@ -48,3 +48,4 @@ certificate is trusted, and then checks its names. webpki has checked its dates 
 ## `weir status` with a broker down
 
 It still exits with 0: scripts run it to *see* what is wrong, and a report that was given has not failed. `--check` exits with 1, and so does `--wait` when its `--timeout` is up.
+So that whoever writes a script learns of that, the plain command ends by naming `--check` whenever something is wrong.

@@ -308,6 +308,8 @@ def test_status_check_fails_while_anything_is_wrong(start_cluster):
     cluster.brokers[2].kill()
     cluster.wait_for_trouble("broker 2 is down")
     assert "broker 2 is down" in weir("status", "--check", admin, succeeds=False)
+    plain = subprocess.run([WEIR, "status", admin], capture_output=True, text=True, check=True)
+    assert "broker 2 is down" in plain.stdout and "--check" in plain.stderr
     # Off a terminal too, it says what it waits for.
     said = weir("status", "--wait", "--timeout=4s", admin, succeeds=False)
     assert "waiting: " in said and "not all is well after 4s" in said

@@ -86,7 +86,7 @@ enum Command {
     #[command(after_help = "Example:\n  weir bucket-gateway --stores store-a:9000,store-b:9000")]
     BucketGateway(weir_local_s3::GatewayArgs),
     /// Show brokers, shards, sealing and what is wrong
-    #[command(after_help = "Example:\n  weir status --admin http://127.0.0.1:9142")]
+    #[command(after_help = "Example:\n  weir status --check --admin http://127.0.0.1:9142")]
     Status(status::Args),
     /// Take everything off a broker and retire it, so that it can be switched off
     #[command(after_help = "Example:\n  weir drain --broker 4")]

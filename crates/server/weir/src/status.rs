@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io::{IsTerminal, stdout};
 use std::time::{Duration, Instant};
 
-use anstream::println;
+use anstream::{eprintln, println};
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use weir_broker::{BrokerStatus, LogStatus, Status};
@@ -25,7 +25,8 @@ pub struct Args {
     /// Wait no longer than this, and then exit with an error
     #[arg(long, requires = "wait", default_value = "30m", value_parser = humantime::parse_duration)]
     timeout: Duration,
-    /// Exit with an error if anything is wrong, or any replica is not in sync
+    /// Exit with an error if anything is wrong, or any replica is not in sync. Without this, it
+    /// fails only if it gets no status
     #[arg(long)]
     check: bool,
 }
@@ -46,6 +47,9 @@ pub async fn run(args: Args) -> Result<()> {
     let waited = humantime::format_duration(args.timeout);
     ensure!(!args.wait || is_well(&status), "not all is well after {waited}; see the status");
     ensure!(!args.check || is_well(&status), "not all is well; see what the status says");
+    if !args.json && !is_well(&status) {
+        eprintln!("Not all is well. For a script, `weir status --check` exits with 1 until it is.");
+    }
     Ok(())
 }
 
