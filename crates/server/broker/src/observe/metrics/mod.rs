@@ -131,7 +131,7 @@ fn logs(out: &mut Exposition, parts: &Parts, status: &Status, own: &Reading) {
         .is(metrics.damage_found);
     out.family("weir_log_damage_repaired_total", "Those of them that are repaired, or dropped.")
         .is(metrics.damage_repaired);
-    out.family("weir_log_attainable_bytes", "The same, or less if the disk has not got it.")
+    out.family("weir_log_attainable_bytes", "log.capacity, or less if the disk has not got it.")
         .is(own.log_attainable);
     out.family("weir_disk_free_bytes", "On the file system of data_dir.").is(own.disk_free);
 }

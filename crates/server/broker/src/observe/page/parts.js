@@ -97,7 +97,7 @@ export function table(columns, rows, ifEmpty, title = (column) => column.title) 
 export function list(id, { sort: usualSort = "name", rows = ROWS, search: fixedSearch } = {}) {
   const given = (name) => here().query.get(`${id}.${name}`);
   const changed = (changes) => hereWith(Object.fromEntries(Object.entries(changes).map(([name, to]) => [`${id}.${name}`, to])));
-  const from = Math.max(0, parseInt(given("from")) || 0);
+  const from = Math.min(Math.max(0, parseInt(given("from")) || 0), 1e9);
   const query = { search: fixedSearch ?? given("search"), sort: given("sort") ?? usualSort, reverse: !!given("reverse"), from, rows };
 
   function sorter({ title, sort }) {
