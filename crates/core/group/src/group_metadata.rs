@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::classic::subscription;
+use crate::subscription;
 use crate::topic_id_fence::TopicIdFence;
 use crate::{GroupGeneration, Protocol};
 

@@ -7,8 +7,9 @@ use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 use weir_types::{PartitionId, TopicId};
 
-use crate::classic::{ClassicGroup, subscription};
+use crate::classic::ClassicGroup;
 use crate::live::{LiveGroup, LiveGroups};
+use crate::subscription;
 use crate::{
     Committed, ConsumerDescription, DescribedMember, Description, GroupListing, GroupRefusal,
     GroupReply, GroupState, GroupType, Groups, Subscription, limits,

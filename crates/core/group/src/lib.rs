@@ -20,6 +20,7 @@ mod change;
 mod classic;
 mod commit;
 mod consumer;
+mod consumer_heartbeat;
 mod coordinator;
 mod expiry;
 mod format;
@@ -37,14 +38,15 @@ mod request;
 mod rotation;
 mod shares;
 mod split;
+mod stored_consumers;
 mod stored_group;
+mod subscription;
 mod topic_id_fence;
 
-pub use assignor::{AssignmentJob, Assignor, Targets};
+pub use assignor::{AssignmentJob, Targets};
 pub use change::{ChangeCount, ChangeId, Charge, GroupChange, GroupOutcome};
 pub use commit::{Commit, End, Reset};
-pub use consumer::heartbeat::*;
-pub use consumer::stored::{Consumer, ConsumersChange, Subscription};
+pub use consumer_heartbeat::*;
 pub use coordinator::Coordinator;
 pub use expiry::ExpiryRules;
 pub use group_metadata::GroupMetadata;
@@ -54,6 +56,7 @@ pub use partition_set::{PartitionSet, Run};
 pub use reply::*;
 pub use request::*;
 pub use split::{Split, shard_of};
+pub use stored_consumers::{Consumer, ConsumersChange, Subscription};
 pub use topic_id_fence::KnownTopics;
 
 /// An ordered map whose clone shares all with it. A change copies only the nodes on its way.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use weir_types::{PartitionId, TopicId};
 
-use crate::consumer::stored::Consumers;
+use crate::stored_consumers::Consumers;
 use crate::{
     ChangeCount, Committed, ConsumersChange, GroupMetadata, GroupRefusal, PersistentMap, limits,
 };

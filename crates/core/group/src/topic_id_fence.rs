@@ -8,7 +8,7 @@
 
 use weir_types::{CatalogVersion, Offset, PartitionId, TopicId};
 
-use crate::classic::subscription;
+use crate::subscription;
 
 /// The topics, as this broker's catalog has them. If that lags, fewer are within a fence.
 pub trait KnownTopics {

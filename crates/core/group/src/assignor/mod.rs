@@ -6,7 +6,6 @@
 //! finds no targets in the log, moves nothing.
 
 mod range;
-pub(crate) mod schedule;
 mod uniform;
 
 use std::cmp::Reverse;
@@ -15,23 +14,15 @@ use std::sync::Arc;
 
 use weir_types::{CatalogVersion, TopicId};
 
-use crate::consumer::stored::Consumers;
+use crate::Assignor;
+use crate::stored_consumers::Consumers;
 use crate::{ChangeId, KnownTopics, PartitionSet, Subscription};
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Assignor {
-    /// Evens out the members' counts over all topics, and moves as little as that needs.
-    #[default]
-    Uniform,
-    /// Divides each topic alike, so that topics of one size can be joined partition by partition.
-    Range,
-}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AssignmentJob {
-    group: Arc<str>,
-    change: ChangeId,
-    consumers: Consumers,
+    pub(crate) group: Arc<str>,
+    pub(crate) change: ChangeId,
+    pub(crate) consumers: Consumers,
 }
 
 /// What an [`AssignmentJob`] comes to.

@@ -8,9 +8,10 @@ use weir_types::{Moment, Ticket};
 
 use super::member::Member;
 use super::member_id::MemberIds;
-use super::{ClassicGroup, Phase, subscription};
+use super::{ClassicGroup, Phase};
 use crate::group_metadata::Profile;
 use crate::outbox::Outbox;
+use crate::subscription;
 use crate::topic_id_fence::TopicIdFence;
 use crate::{GroupRefusal, GroupReply, Join, Joined, limits};
 

@@ -15,7 +15,6 @@ mod admission;
 mod member;
 pub(crate) mod member_id;
 mod rebalance;
-pub(crate) mod subscription;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -13,8 +13,9 @@ use bytes::Bytes;
 use weir_types::{Moment, Ticket};
 
 use super::member::Member;
-use super::{ClassicGroup, Phase, Save, subscription};
+use super::{ClassicGroup, Phase, Save};
 use crate::outbox::{Awaited, Outbox};
+use crate::subscription;
 use crate::topic_id_fence::TopicIdFence;
 use crate::{
     ChangeId, GroupChange, GroupGeneration, GroupMetadata, GroupOutcome, GroupRefusal, GroupReply,

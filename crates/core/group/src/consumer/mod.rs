@@ -8,10 +8,8 @@
 //! leaves only once the log says that its owner gave it up or is gone.
 
 mod admission;
-pub(crate) mod heartbeat;
 mod reconciliation;
 mod saving;
-pub(crate) mod stored;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,9 +18,9 @@ use std::time::Duration;
 use weir_types::{CatalogVersion, Moment, PartitionId, Ticket};
 
 use self::saving::Proposal;
-use self::stored::{Consumer, Consumers, Progress};
 use crate::assignor::{Basis, Origin};
 use crate::outbox::Outbox;
+use crate::stored_consumers::{Consumer, Consumers, Progress};
 use crate::topic_id_fence::TopicIdFence;
 use crate::{
     Caller, ChangeId, ConsumerDescription, ConsumerHeartbeat, DescribedConsumer, GroupRefusal,

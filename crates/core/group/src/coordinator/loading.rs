@@ -13,8 +13,8 @@ use weir_types::Moment;
 use super::Coordinator;
 use crate::classic::ClassicGroup;
 use crate::consumer::ConsumerGroup;
-use crate::consumer::stored::Consumers;
 use crate::live::LiveGroup;
+use crate::stored_consumers::Consumers;
 use crate::stored_group::Group;
 use crate::{GroupMetadata, Groups, limits};
 

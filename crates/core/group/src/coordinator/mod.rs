@@ -7,13 +7,14 @@ mod cost;
 mod loading;
 mod members;
 mod offsets;
+mod schedule;
 
 use std::ops::Bound;
 use std::time::Duration;
 
 use weir_types::{Moment, Term, Ticket};
 
-use crate::assignor::schedule::Schedule;
+use self::schedule::Schedule;
 use crate::classic::member_id::MemberIds;
 use crate::expiry::Expiry;
 use crate::live::{LiveGroup, LiveGroups};

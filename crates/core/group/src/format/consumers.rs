@@ -8,7 +8,7 @@ use weir_types::format::{Decoded, Format, live, required};
 use weir_types::{TopicId, format_as_inner};
 
 use super::require;
-use crate::consumer::stored::{Consumers, Progress};
+use crate::stored_consumers::{Consumers, Progress};
 use crate::topic_id_fence::TopicIdFence;
 use crate::{
     Assignor, Consumer, ConsumersChange, MemberEpoch, PartitionSet, Pattern, Run, Subscription,

@@ -6,8 +6,8 @@ use weir_types::sample::check_sample;
 use weir_types::{CatalogVersion, Offset, PartitionId, ShardId, TopicId};
 
 use super::*;
-use crate::consumer::stored::Progress;
 use crate::group_metadata::tests::group_metadata;
+use crate::stored_consumers::Progress;
 
 fn partition(topic: u32, index: u32) -> PartitionId {
     PartitionId::new(TopicId(topic), index)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use weir_types::{CatalogVersion, TopicId};
 
-use crate::{Assignor, GroupRefusal, PartitionSet, limits};
+use crate::{GroupRefusal, PartitionSet, limits};
 
 /// Rises whenever the member's assignment changes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -108,4 +108,13 @@ impl ConsumerHeartbeat {
         let topics = self.topics.iter().flat_map(|topics| topics.iter().map(String::len));
         topics.sum::<usize>() + self.pattern.as_ref().map_or(0, |it| it.text.len())
     }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Assignor {
+    /// Evens out the members' counts over all topics, and moves as little as that needs.
+    #[default]
+    Uniform,
+    /// Divides each topic alike, so that topics of one size can be joined partition by partition.
+    Range,
 }

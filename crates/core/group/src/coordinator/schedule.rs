@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use weir_types::Moment;
 
-use super::AssignmentJob;
+use crate::assignor::AssignmentJob;
 use crate::live::LiveGroups;
 use crate::rotation::{Rotation, line_of};
 use crate::{Groups, KnownTopics};
