@@ -1,6 +1,6 @@
 //! One whole broker, with no I/O, as a few state machines that speak only by messages.
 //!
-//! The [`Node`] follows the catalog, and knows the other brokers. Each shard is a [`ShardMachine`].
+//! The [`Node`] follows the catalog, and knows the other brokers. Each shard is a `ShardMachine`.
 //! A [`Router`] sends each client's request to the one that answers it. Events go into a [`Machine`],
 //! and an [`Outbox`] of things to do comes out. The broker runs them on its threads, between real
 //! sockets and disks. The simulator runs the very same code between fake ones.
@@ -52,7 +52,7 @@ pub use interface::config::{NodeConfig, PlanRules};
 pub use interface::event::Event;
 pub use interface::health::Health;
 pub use interface::job::{self, BlockingJob, BucketJob, Done};
-pub use interface::machine::{Address, Envelope, Machine};
+pub use interface::machine::{Address, AnyMachine, Envelope, Machine};
 pub use interface::message::PeerMessage;
 pub use interface::outbox::{Answers, Flush, FlushId, Outbox, RouterId};
 pub use interface::proofs::{NoProof, Proofs};
@@ -66,7 +66,6 @@ pub use metrics::sample::{LedShard, Sample};
 pub use metrics::totals::NodeMetrics;
 pub use node::Node;
 pub use router::{RequestKey, Router};
-pub use shard::ShardMachine;
 pub use weir_group::ExpiryRules;
 pub use weir_health::{Condition, Symptom};
 pub use weir_raft::{Lane, Timing};

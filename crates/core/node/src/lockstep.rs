@@ -8,14 +8,14 @@ use weir_log::{Change, Recovered};
 use weir_types::{BrokerId, LogId, Moment, ShardId};
 
 use crate::{
-    Address, BlockingJob, BucketJob, Envelope, Machine, Node, NodeConfig, Outbox, PeerMessage,
-    Reply, Request, Router, RouterId, ShardMachine, View,
+    Address, AnyMachine, BlockingJob, BucketJob, Envelope, Machine, Node, NodeConfig, Outbox,
+    PeerMessage, Reply, Request, Router, RouterId, ShardEvent, View,
 };
 
 /// `T` names a request.
 pub struct Lockstep<T> {
     node: Node,
-    shards: BTreeMap<ShardId, ShardMachine>,
+    shards: BTreeMap<ShardId, AnyMachine<ShardEvent>>,
     router: Router<T>,
     pub view: Option<Arc<View>>,
 }
@@ -77,7 +77,7 @@ impl<T> Lockstep<T> {
             round.flushed.push(from.flushed(flush.id));
         }
         round.messages.extend(outbox.messages);
-        self.shards.extend(outbox.new_shards.into_iter().map(|shard| (shard.id(), shard)));
+        self.shards.extend(outbox.new_shards);
         if let Some(view) = outbox.view {
             self.shards.values_mut().for_each(|shard| shard.see(view.clone()));
             self.view = Some(view);

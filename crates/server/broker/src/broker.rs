@@ -273,7 +273,7 @@ impl<'a> Broker<'a> {
             background: self.pools.background.handle().clone(),
         });
         let log = log_thread::spawn(log, self.node.clone(), hand_back)?;
-        let driver = Driver::new(node, self.node.inbox().clone(), outlets.clone(), log);
+        let driver = Driver::new(Box::new(node), self.node.inbox().clone(), outlets.clone(), log);
         outlets.threads.first().spawn(driver.run());
         self.pools.background.spawn(outlets.threads.clone().balance());
         self.pools.background.spawn(self.node.clone().route_rare_requests());

@@ -9,7 +9,8 @@ use tokio::sync::watch;
 use tokio::time::sleep_until;
 use weir_bucket::Bucket;
 use weir_jobs::{BucketJobs, run_blocking};
-use weir_node::{Address, Flush, Machine, Outbox, ShardMachine, View};
+use weir_node::{Address, AnyMachine, Flush, Outbox, ShardEvent, View};
+use weir_types::ShardId;
 use weir_wal::LogReader;
 
 use crate::clock;
@@ -32,19 +33,19 @@ pub(crate) struct Outlets {
     pub background: Handle,
 }
 
-pub(crate) struct Driver<M: Machine> {
-    machine: M,
-    inbox: Inbox<M::Event>,
+pub(crate) struct Driver<E> {
+    machine: AnyMachine<E>,
+    inbox: Inbox<E>,
     views: watch::Receiver<Arc<View>>,
     outlets: Arc<Outlets>,
     /// The log's thread ends once every machine has dropped its sender.
     log: mpsc::Sender<(Address, Flush)>,
 }
 
-impl<M: Machine<Event: Send> + Send + 'static> Driver<M> {
+impl<E: Send + 'static> Driver<E> {
     pub fn new(
-        machine: M,
-        inbox: Inbox<M::Event>,
+        machine: AnyMachine<E>,
+        inbox: Inbox<E>,
         outlets: Arc<Outlets>,
         log: mpsc::Sender<(Address, Flush)>,
     ) -> Self {
@@ -122,8 +123,8 @@ impl Outlets {
         for (to, message) in outbox.messages.drain(..) {
             self.links.send(to, message);
         }
-        for shard in outbox.new_shards.drain(..) {
-            self.start(shard, log);
+        for (id, shard) in outbox.new_shards.drain(..) {
+            self.start(id, shard, log);
         }
         if let Some(view) = outbox.view.take() {
             self.views.send_replace(view);
@@ -144,8 +145,13 @@ impl Outlets {
     }
 
     /// It begins on the node's thread, so it has no turn before the view that names it is published.
-    fn start(self: &Arc<Self>, shard: ShardMachine, log: &mpsc::Sender<(Address, Flush)>) {
-        let (inbox, name) = (self.node.add_shard(shard.id()), format!("shard {}", shard.id()));
+    fn start(
+        self: &Arc<Self>,
+        id: ShardId,
+        shard: AnyMachine<ShardEvent>,
+        log: &mpsc::Sender<(Address, Flush)>,
+    ) {
+        let (inbox, name) = (self.node.add_shard(id), format!("shard {id}"));
         self.threads.spawn(name, Driver::new(shard, inbox, self.clone(), log.clone()).run());
     }
 }

@@ -51,6 +51,9 @@ pub trait Machine {
     }
 }
 
+/// A driver needs to know no more of a machine than this.
+pub type AnyMachine<E> = Box<dyn Machine<Event = E> + Send>;
+
 /// Deadlines that need no precision have no timers of their own, and are checked every 50 ms. All the
 /// machines do that at the same moments, so that they share the wake-up.
 pub(crate) fn next_housekeeping(now: Moment) -> Moment {

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use weir_log::Change;
+use weir_types::ShardId;
 use weir_types::{BrokerId, LogId, Ticket};
 
 use crate::{
-    Appended, BlockingJob, BucketJob, Envelope, PeerMessage, Refusal, Reply, ShardMachine, View,
+    AnyMachine, Appended, BlockingJob, BucketJob, Envelope, PeerMessage, Refusal, Reply,
+    ShardEvent, View,
 };
 
 /// The driver empties this after each poll, in the order of the fields. Only the node has new shards
@@ -17,7 +19,7 @@ pub struct Outbox {
     pub flush: Option<Flush>,
     pub messages: Vec<(BrokerId, PeerMessage)>,
     /// To be started before the view that names them is published.
-    pub new_shards: Vec<ShardMachine>,
+    pub new_shards: Vec<(ShardId, AnyMachine<ShardEvent>)>,
     /// To be published before any mail or answer is delivered, since they may depend on it.
     pub view: Option<Arc<View>>,
     /// For this broker's other machines.

@@ -11,7 +11,8 @@ use super::Node;
 use crate::interface::shard_status::ReplicaStatus;
 use crate::interface::shard_status::ShardStatus;
 use crate::interface::view::OwnState;
-use crate::{BucketStanding, Machine, ShardEvent, ShardMachine, ShardNews, View};
+use crate::shard::ShardMachine;
+use crate::{BucketStanding, Machine, ShardEvent, ShardNews, View};
 
 /// Each new leader reads a range back from its disk, so shards are handed back one at a time.
 const BETWEEN_LEADERSHIP_TRANSFERS: Duration = Duration::from_secs(1);
@@ -54,7 +55,7 @@ impl Node {
             shard.handle(now, ShardEvent::ExpectClaim(claim.stop, self.claim_expected_until));
         }
         self.shards.insert(id, shard.status(now));
-        self.out.outbox.new_shards.push(shard);
+        self.out.outbox.new_shards.push((id, Box::new(shard)));
     }
 
     pub(super) fn hear_from_shard(&mut self, now: Moment, id: ShardId, news: ShardNews) {

@@ -56,7 +56,7 @@ use crate::{
     ShardNews, View,
 };
 
-pub struct ShardMachine {
+pub(crate) struct ShardMachine {
     id: ShardId,
     placement: Placement,
     commits: Commits,
@@ -99,10 +99,6 @@ impl ShardMachine {
             has_news: false,
             around,
         }
-    }
-
-    pub fn id(&self) -> ShardId {
-        self.id
     }
 
     pub(crate) fn status(&mut self, now: Moment) -> ShardStatus {

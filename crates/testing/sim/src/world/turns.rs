@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use weir_node::{Address, Machine, Node, Outbox, ShardMachine, View};
+use weir_node::{Address, AnyMachine, Event, Node, Outbox, ShardEvent, View};
 use weir_types::{Moment, ShardId};
 
 use super::World;
@@ -18,14 +18,14 @@ const LONGEST_HOLD_UP_IN_A_STORM_MS: u64 = 300;
 const LONGEST_HOLD_UP_MS: u64 = 3;
 
 pub struct Turns {
-    node: Running<Node>,
-    shards: BTreeMap<ShardId, Running<ShardMachine>>,
+    node: Running<Event>,
+    shards: BTreeMap<ShardId, Running<ShardEvent>>,
     /// How likely each turn is to be held up.
     hold_ups: f64,
 }
 
-struct Running<M> {
-    machine: M,
+struct Running<E> {
+    machine: AnyMachine<E>,
     wake: Moment,
     has_new_view: bool,
     /// It is carried out at `wake`.
@@ -35,7 +35,7 @@ struct Running<M> {
 impl Turns {
     pub fn new(node: Node, dice: &Dice) -> Self {
         let hold_ups = dice.pick(&[0.0, 0.001, 0.01]);
-        Self { node: Running::new(node), shards: BTreeMap::new(), hold_ups }
+        Self { node: Running::new(Box::new(node)), shards: BTreeMap::new(), hold_ups }
     }
 
     /// Draws one of the machines that have something to do, and gives it a turn. Returns `None` if
@@ -67,9 +67,9 @@ impl Turns {
                 shard.turn(now, || events().expect("it has a mailbox"), || client.view(), hold_up)
             }
         };
-        for shard in outbox.new_shards.drain(..) {
-            client.with_mailboxes(|mail| _ = mail.shards.entry(shard.id()).or_default());
-            self.shards.insert(shard.id(), Running::new(shard));
+        for (id, shard) in outbox.new_shards.drain(..) {
+            client.with_mailboxes(|mail| _ = mail.shards.entry(id).or_default());
+            self.shards.insert(id, Running::new(shard));
         }
         if outbox.view.is_some() {
             self.shards.values_mut().for_each(|shard| shard.has_new_view = true);
@@ -82,19 +82,19 @@ impl Turns {
     }
 }
 
-impl<M: Machine> Running<M> {
-    fn new(machine: M) -> Self {
+impl<E> Running<E> {
+    fn new(machine: AnyMachine<E>) -> Self {
         Self { machine, wake: Moment::START, has_new_view: false, held_up: None }
     }
 
-    fn is_ready(&self, now: Moment, events: &[M::Event]) -> bool {
+    fn is_ready(&self, now: Moment, events: &[E]) -> bool {
         self.wake <= now || (self.held_up.is_none() && (self.has_new_view || !events.is_empty()))
     }
 
     fn turn(
         &mut self,
         now: Moment,
-        events: impl FnOnce() -> Vec<M::Event>,
+        events: impl FnOnce() -> Vec<E>,
         view: impl FnOnce() -> Arc<View>,
         hold_up_until: Option<Moment>,
     ) -> Outbox {
