@@ -13,6 +13,7 @@ use crate::format::live_range::{LiveRange, SparseIndexEntry};
 
 impl Log {
     pub(super) fn repair(&mut self, log: LogId, mut entries: &[Entry]) -> Result<(), LogError> {
+        self.writer.mend_active()?;
         // Where an entry belongs has to be read from the disk.
         self.writer.flush()?;
         self.damaged.clear();

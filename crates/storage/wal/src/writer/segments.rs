@@ -123,6 +123,14 @@ impl SegmentWriter {
         Ok(file)
     }
 
+    /// A repair that went into a file which is gone would be lost too, again and again.
+    pub fn mend_active(&self) -> Result<(), LogError> {
+        match self.active.map(|active| self.mend(active)) {
+            None | Some(Ok(_) | Err(LogError::DiskFull { .. })) => Ok(()),
+            Some(Err(error)) => Err(error),
+        }
+    }
+
     /// Makes a segment, if the capacity and the disk allow it.
     pub fn grow(&mut self) -> Result<bool, LogError> {
         if self.unmade_bytes() == 0 {

@@ -141,6 +141,16 @@ fn an_entry_is_repaired_though_the_one_before_it_is_still_damaged() {
 }
 
 #[test]
+fn a_repair_is_not_written_into_a_file_that_is_gone() {
+    let (disk, mut log) = seeded();
+    append(&mut log, A, 1, 1..=2, 600);
+    disk.remove_file(&disk.find(label(A, 1, 2).as_bytes()).unwrap().0);
+    assert!(log.reader().read(A, LogIndex(2), LogIndex(2), 1 << 20).is_err());
+    repair(&mut log, A, 1..=2);
+    assert_eq!(read_all(&log, A, 1..=2), entries(A, 1, 1..=2, 600));
+}
+
+#[test]
 fn a_repair_with_an_entry_of_another_term_changes_nothing() {
     let (_, mut log) = filled();
     log.write(&[(A, Change::Repair(entries(A, 2, 20..=20, 900)))]).unwrap();
