@@ -6,10 +6,12 @@
 
 use std::rc::Rc;
 
+use weir_catalog::{ArchiveSegment, Body, Command};
 use weir_index::History;
 use weir_node::{Advice, Event, Remedy};
 use weir_shard::{AppendOutcome, Shard};
-use weir_types::{LogId, Stripped};
+use weir_types::format::{decode, decode_versioned};
+use weir_types::{LogId, Medium, Position, Stripped};
 
 use crate::oracle::Held;
 use crate::world::{Cluster, Machine, World};
@@ -97,12 +99,42 @@ fn forgive(world: &World, cluster: &Cluster, log: LogId) {
         let is_rotten = cluster.victim.get().and_then(|it| it.rotten()) == Some(machine.id);
         !is_rotten && !cluster.losses.gone.borrow().contains(&machine.id)
     });
-    let held = Vec::from_iter(survivors.flat_map(|it| held_by(world, it, log, catalog.history())));
+    let (history, archived) = (catalog.history(), archived_seals(world, log));
+    let held = Vec::from_iter(survivors.flat_map(|it| held_by(world, it, log, history, &archived)));
     world.oracle.borrow_mut().lose_shard(&catalog, shard, &held);
 }
 
+/// Where each seal of `log` in the archive ends. If the catalog has lost its own majority, then its
+/// survivors learn of the last ones only once it is revived.
+fn archived_seals(world: &World, log: LogId) -> Vec<Position> {
+    let (store, mut ends) = (&world.bucket.store, Vec::new());
+    for key in store.keys().iter().filter(|key| key.starts_with("archive/slots/")) {
+        let object = store.peek(key).expect("it is listed");
+        let (body, _checksum) = object.split_last_chunk::<4>().expect("it is whole");
+        let segment = decode_versioned(Medium::Bucket, body);
+        let ArchiveSegment { body: Body::Commands(commands), .. } = segment.expect("it is sound")
+        else {
+            continue;
+        };
+        for applied in commands {
+            if let Ok(Command::Seal(seal)) = decode(&applied.command)
+                && log == LogId::Shard(seal.range.shard, seal.range.incarnation)
+            {
+                ends.push(Position { term: seal.last_term, index: seal.range.to });
+            }
+        }
+    }
+    ends
+}
+
 /// The batches in one log on one disk, found without the broker's help.
-fn held_by(world: &World, machine: &Machine, log: LogId, history: &History) -> Vec<Held> {
+fn held_by(
+    world: &World,
+    machine: &Machine,
+    log: LogId,
+    history: &History,
+    archived: &[Position],
+) -> Vec<Held> {
     let LogId::Shard(id, _) = log else { return Vec::new() };
     let sealed = history.last_recorded(id);
     let (opened, mut found) = machine.open_a_copy(world).expect("a sound disk opens");
@@ -116,7 +148,9 @@ fn held_by(world: &World, machine: &Machine, log: LogId, history: &History) -> V
         {
             at = entry.position.index;
             // This log was replaced from here on, or sooner, so nothing later in it was acknowledged.
-            if sealed.is_some_and(|sealed| sealed.index == at && sealed != entry.position) {
+            if let Some(sealed) = sealed.iter().chain(archived).find(|it| it.index == at)
+                && *sealed != entry.position
+            {
                 assert!(
                     at > found.commit,
                     "{sealed:?} was sealed, and {log} committed another entry"
