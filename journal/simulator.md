@@ -154,6 +154,7 @@ The argument is at `RecoveryResponses::lost_majority`. It holds for commits, but
 | 40000000 | 053ae816 | 6 |
 | 42000000 | with the first cures below | 1 |
 | 43000000 | also a new detector of limping, short logs for laggards, and KIP-848 | 2 |
+| 44000000 | with the cures for those | 3 |
 
 Three more were left from 14,500 earlier seeds.
 
@@ -165,6 +166,11 @@ Three more were left from 14,500 earlier seeds.
 | 40009157, 40014149 | A voter downloaded the catalog for ever. | The leader dropped its whole log every 0.4 s, and a download took 0.45. A finished offer was also repeated for 1.8 s. | The sender keeps the entries meanwhile, and offers the next checkpoint at once. |
 | 30004439 | A broker that stopped for 80 ms in every 100 was never named. | Batches that had waited for room were proposed into an emptied log, and their wait counted as strain. So the leader suspected nobody. | The queue knows when its wait for room ended. |
 | 42019893 | A learner had no room for the catalog, and named no cause. | Two checkpoints filled a log of few segments, though each was under a quarter of it. | The trouble also goes by what is left for entries. |
+| 44001411 | A leader sealed nothing more. | The file of its active segment was removed, and each repair was written into that same file. (A real file stays readable while it is open, so this needs the simulated disk.) | A repair first mends the active segment. |
+
+**Not cured: 44019960** (`--reshaping --rotting --lopsided`, at f8a36f98). An entry was damaged and repaired, and then the manifest of the repair's write was damaged too.
+The running broker reads the repair, so its scrubber finds nothing. A restart takes a write without a manifest for a torn one, prefers the damaged original, and so has to ask a peer again.
+Nothing is lost or served wrongly, but until then that copy is worth less than it seems. The opposite order fails with a torn repair: recovery should try the other frame when the first gives damage.
 
 40009434 was a limping leader that stayed, under the detector that has since been replaced. It was not looked into, and no later seed has done the same.
 
@@ -177,6 +183,7 @@ Three more were left from 14,500 earlier seeds.
 | 42019893 | Every disk holds the catalog. | With a fanout of two it grows in a minute as it would in decades. The operator now grows a disk when the status says so. |
 | 43016996 | An offset stands from its acknowledgement on. | A paused coordinator answered after 12 s, and the offset had expired meanwhile. |
 | 43017956 | An entry is good if a restart finds it so. | A restart pieced one together from a damaged original and a damaged repair. The running process had neither whole. |
+| 44013648 | The survivors' catalog has every seal. | The one that proved a survivor's last entries replaced was only in the archive. |
 | 13, 22, 40 and 42 of a story | 400 readers are served within one minute. | 17 cursors were busy all the time, with 28,000 extents at 30 ms each. It now starts 170 at a time. |
 
 **Wrong guesses.** We had taken 30004439 for a leader that kept its lead, behind a catalog that was too large. It led nothing, and the catalog played no part.
