@@ -1,5 +1,5 @@
 //! The task that turns one machine, the node or a shard: take the events, poll, do what the outbox
-//! says, sleep. It keeps the rules of [`Machine`], and decides nothing.
+//! says, sleep. It keeps the rules of [`weir_node::Machine`], and decides nothing.
 
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
