@@ -80,6 +80,8 @@ impl ConsumerGroup {
         let id = Arc::<str>::from(heartbeat.member.as_str());
         let before = self.members.get(replaces.as_ref().unwrap_or(&id)).map_or(0, |it| it.weight);
         let growth = consumer.weight(&id).saturating_sub(before);
+        // A refusal ends a client, so newcomers leave room for the partitions that members will be given.
+        let room = if is_new { room / 4 * 3 } else { room };
         if growth > room.saturating_sub(self.weight()) {
             return Err(GroupRefusal::Full);
         }

@@ -250,6 +250,26 @@ fn only_an_empty_group_changes_protocol_and_it_keeps_its_offsets() {
 }
 
 #[test]
+fn a_group_that_turns_newcomers_away_still_gives_its_members_their_partitions() {
+    let mut stage = with_scans(1000);
+    let mut members = Vec::new();
+    // Ever smaller ones, until not even the smallest fits.
+    for names in [1000, 100, 10, 1] {
+        let mut topics = Vec::from_iter((1..names).map(|it| format!("absent-{it}")));
+        topics.push("scans".into());
+        let topics = Vec::from_iter(topics.iter().map(String::as_str));
+        loop {
+            let mut client = Client::new(&members.len().to_string(), &topics);
+            match client.ask(&mut stage) {
+                Ok(_) => members.push(client),
+                Err(refusal) => break assert_eq!(refusal, Full),
+            }
+        }
+    }
+    converge(&mut stage, &mut members);
+}
+
+#[test]
 fn members_take_room_and_give_it_back() {
     let mut stage = with_scans(1);
     stage.coordinator.set_quota(24 * (64 << 10));
