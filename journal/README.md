@@ -117,6 +117,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 
 - [Model checking of rejoining and sealing, and a review of the safety core](model-checking.md). Three ways to lose a commit while promoting a learner.
 - [The simulator, and what it found](simulator.md). Whole clusters from a seed, and the bugs that they found.
+- [Transcripts: simulator tests that show what happens](transcripts.md). How to print nothing that depends on timing, and the planted bugs that the first drafts missed.
 - [Simulating faults that do not end](faults-that-do-not-end.md). Demanding progress of the majority, and what "ready" means.
 - [Planting bugs to show that the tests can fail](planted-bugs.md). What caught each.
 - [Testing the fsync, and asserting the invariants](testing-the-fsync.md). A preloaded volatile disk, assertions, and logs that explain an election.

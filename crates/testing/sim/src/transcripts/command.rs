@@ -32,8 +32,12 @@ pub enum Command {
     /// The next broker to finish an upload is paused before it can offer the seal.
     PauseAfterUpload,
     Wake(Name),
+    /// Its clock has stood still meanwhile.
+    WakeUnawares(Name),
     /// All that is sent between these two is lost.
     Cut(Name, Name),
+    /// Likewise between it and both the others.
+    Isolate(Name),
     /// Its writes take until the next `heal`.
     StallDisk(Vec<Name>),
     /// All that it sends takes 100 ms.
@@ -42,6 +46,10 @@ pub enum Command {
     Heal,
     /// Empties the disk of a broker that is down.
     Wipe(Vec<Name>),
+    /// Takes an image of its disk.
+    BackUp(Name),
+    /// Puts that image back, on a broker that is down.
+    RollBack(Name),
     /// Swaps the disk and mark of a broker that is down for its spare ones, which begin empty.
     SwapDisk(Name),
     BucketDown,

@@ -18,7 +18,7 @@ use crate::clients::admin;
 use crate::faults::{FOR_GOOD, Strike};
 use crate::plan::Limp;
 use crate::scenarios::{disaster, recovery};
-use crate::world::{Cluster, Machine, PATIENCE, Trap, World, healthy};
+use crate::world::{Cluster, Machine, PATIENCE, Process, Trap, World, healthy};
 
 /// A cluster is at rest once nothing has changed for this long. That is longer than a request
 /// may wait, and than a stand-in leads before it hands back.
@@ -68,12 +68,17 @@ impl Stage {
                 each(names).for_each(|machine| machine.start(world, &world.cluster()));
                 self.narrator.borrow_mut().repeat_roles();
             }
-            Command::Pause(name) => self.machine(name).process().expect("it must run").pause(),
+            Command::Pause(name) => self.process(name).pause(),
             Command::PauseAfterUpload => world.cluster().trap.set(Some(Trap::Hold)),
-            Command::Wake(name) => self.machine(name).process().expect("it must run").resume(),
+            Command::Wake(name) => self.process(name).resume(),
+            Command::WakeUnawares(name) => self.process(name).resume_unawares(),
             Command::Cut(one, other) => {
                 let pair = [one, other].map(|name| self.machine(name).id);
                 self.strike(one).sever(|from, to| pair.contains(&from) && pair.contains(&to));
+            }
+            Command::Isolate(name) => {
+                let strike = self.strike(name);
+                strike.sever(|from, to| [from, to].contains(&strike.machine.id));
             }
             Command::StallDisk(names) => {
                 each(names).for_each(|it| it.stalled_until.set(Instant::now() + FOR_GOOD));
@@ -87,6 +92,14 @@ impl Stage {
                 }
             }
             Command::Wipe(names) => each(names).for_each(|machine| machine.disk.wipe()),
+            Command::BackUp(name) => {
+                let machine = self.machine(name);
+                machine.backups.borrow_mut().push(machine.disk.image());
+            }
+            Command::RollBack(name) => {
+                let machine = self.machine(name);
+                machine.disk.roll_back(machine.backups.borrow().last().expect("it has a backup"));
+            }
             Command::SwapDisk(name) => {
                 let machine = self.machine(name);
                 machine.disk.swap_files(&machine.spare);
@@ -99,7 +112,7 @@ impl Stage {
 
             Command::Move(to) => self.move_to(SCANS, ShardId(to)).await,
             Command::Revive(name) => {
-                let node = self.machine(name).process().expect("it must run").node_client.clone();
+                let node = self.process(name).node_client.clone();
                 let advice = node.view().advice().into_iter().next().expect("it has no advice");
                 assert!(matches!(advice.last_resort, Remedy::Revive { .. }), "{advice:?}");
                 node.tell(Event::Revive(advice.log));
@@ -174,6 +187,10 @@ impl Stage {
         let broker = self.machine(at).process()?;
         let view = broker.node_client.view();
         (view.caught_up && !view.superseded).then(|| Client { broker, sent: self.sent.clone() })
+    }
+
+    fn process(&self, name: Name) -> Rc<Process> {
+        self.machine(name).process().expect("the broker runs")
     }
 
     fn machine(&self, name: Name) -> Rc<Machine> {

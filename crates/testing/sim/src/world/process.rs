@@ -45,6 +45,8 @@ pub struct Process {
     /// It has been told to stop, and will lead nothing more.
     pub is_leaving: Cell<bool>,
     paused_at: Cell<Instant>,
+    /// For how long its monotonic clock has stood still.
+    clock_stood: Cell<Duration>,
     state: Cell<State>,
     held_up: RefCell<Vec<Waker>>,
 }
@@ -108,6 +110,7 @@ impl Process {
             running_since: Cell::new(Instant::now()),
             is_leaving: Cell::new(false),
             paused_at: Cell::new(Instant::now()),
+            clock_stood: Cell::default(),
             state: Cell::new(State::Running),
             held_up: RefCell::default(),
         });
@@ -155,6 +158,13 @@ impl Process {
         }
     }
 
+    /// As a virtual machine does that was suspended: it cannot tell that any time has passed.
+    pub fn resume_unawares(&self) {
+        assert!(self.state.get() == State::Paused, "broker {} is not paused", self.id);
+        self.clock_stood.update(|stood| stood + self.paused_at.get().elapsed());
+        self.resume();
+    }
+
     pub fn end(&self) {
         self.state.set(State::Ended);
         self.node_client.close();
@@ -186,7 +196,8 @@ impl Threads {
         let mut alarm = pin!(sleep_until(started));
         loop {
             let instant = Instant::now();
-            let uptime = (instant - started).mul_f64(clock_rate) + process.clock_ahead.get();
+            let ran = instant - started - process.clock_stood.get();
+            let uptime = ran.mul_f64(clock_rate) + process.clock_ahead.get();
             let now = Moment::START + uptime;
 
             // Clients may be heard first after a pause, before the news that another leads.
