@@ -154,7 +154,7 @@ The argument is at `RecoveryResponses::lost_majority`. It holds for commits, but
 | 40000000 | 053ae816 | 6 |
 | 42000000 | with the first cures below | 1 |
 | 43000000 | also a new detector of limping, short logs for laggards, and KIP-848 | 2 |
-| 44000000 | with the cures for those | 3 |
+| 44000000 | with the cures for those | 4 |
 
 Three more were left from 14,500 earlier seeds.
 
@@ -167,10 +167,7 @@ Three more were left from 14,500 earlier seeds.
 | 30004439 | A broker that stopped for 80 ms in every 100 was never named. | Batches that had waited for room were proposed into an emptied log, and their wait counted as strain. So the leader suspected nobody. | The queue knows when its wait for room ended. |
 | 42019893 | A learner had no room for the catalog, and named no cause. | Two checkpoints filled a log of few segments, though each was under a quarter of it. | The trouble also goes by what is left for entries. |
 | 44001411 | A leader sealed nothing more. | The file of its active segment was removed, and each repair was written into that same file. (A real file stays readable while it is open, so this needs the simulated disk.) | A repair first mends the active segment. |
-
-**Not cured: 44019960** (`--reshaping --rotting --lopsided`, at f8a36f98). An entry was damaged and repaired, and then the manifest of the repair's write was damaged too.
-The running broker reads the repair, so its scrubber finds nothing. A restart takes a write without a manifest for a torn one, prefers the damaged original, and so has to ask a peer again.
-Nothing is lost or served wrongly, but until then that copy is worth less than it seems. The opposite order fails with a torn repair: recovery should try the other frame when the first gives damage.
+| 44004995, 44019960, 45006312 | A restart would have found damage that the scrubber did not. | The manifest of a repair's write was damaged. Recovery took that write for a torn one, and preferred the damaged original. | Only the last write of a start can be torn. |
 
 40009434 was a limping leader that stayed, under the detector that has since been replaced. It was not looked into, and no later seed has done the same.
 

@@ -192,25 +192,29 @@ fn survey(
             to_keep = to_keep.saturating_sub(live_range.bytes());
         }
     }
-    let mut doubtful = Vec::new();
+    let (mut doubtful, mut last_of_start) = (Vec::new(), BTreeMap::new());
     for segment in written.iter().filter(|segment| newest.manifest.uses(segment.id)) {
         let (bytes, writes) = segment.read(volume)?;
         for write in writes.iter().filter(|write| write.number <= newest.name.number) {
+            last_of_start.insert(write.number.start, write.number);
             for frame in &write.frames {
                 let Some(survey) = surveys.get_mut(&frame.stream) else { continue };
                 if write.whole.is_some() {
                     survey.offer(volume, frame, &bytes[frame.payload()]);
                     volume.segment_map().place(segment.id, frame);
                 } else {
-                    doubtful.push((write.has_manifest, segment.id, *frame));
+                    doubtful.push((write.number, write.has_manifest, segment.id, *frame));
                 }
             }
         }
     }
     // A frame of a damaged write may well be intact, but any other copy is better. Of two such
-    // frames, the later may be the repair of the earlier.
-    doubtful.sort_by_key(|&(has_manifest, ..)| has_manifest);
-    for (_, segment, frame) in doubtful.iter().rev() {
+    // frames, the later may be the repair of the earlier, unless it is torn. Only the last write of
+    // a start can be.
+    doubtful.sort_by_key(|&(number, has_manifest, ..)| {
+        has_manifest || number < last_of_start[&number.start]
+    });
+    for (.., segment, frame) in doubtful.iter().rev() {
         volume.segment_map().place_where_missing(*segment, frame);
     }
     surveys.values_mut().try_for_each(|survey| survey.finish(volume))?;

@@ -141,6 +141,19 @@ fn an_entry_is_repaired_though_the_one_before_it_is_still_damaged() {
 }
 
 #[test]
+fn a_restart_prefers_a_repair_to_the_original_though_the_repairs_manifest_is_lost() {
+    let (disk, mut log) = filled();
+    spoil(&disk, &label(A, 1, 20));
+    repair(&mut log, A, 20..=20);
+    let (file, at) = disk.find(label(A, 1, 20).as_bytes()).unwrap();
+    log.write(&[(B, vote(2))]).unwrap();
+    // The manifest's header begins within these bytes.
+    (at + 600..at + 640).for_each(|at| disk.flip_bit(&file, at));
+    assert!(scrub(&log, A).is_empty());
+    assert_eq!(open(&disk).1[&A].damage, Damage::default());
+}
+
+#[test]
 fn a_repair_is_not_written_into_a_file_that_is_gone() {
     let (disk, mut log) = seeded();
     append(&mut log, A, 1, 1..=2, 600);
