@@ -5,7 +5,7 @@
 //! Whoever learns of a later incarnation drops its own log, and copies the new one.
 
 use weir_catalog::Catalog;
-use weir_log::{Checkpoint, Membership};
+use weir_log::{Checkpoint, Membership, Recovered};
 use weir_raft::{Message, Replica, ReplicaConfig};
 use weir_types::{BootId, BrokerId, Incarnation, LogId, LogIndex, Moment, Position};
 
@@ -15,6 +15,12 @@ use crate::output::Output;
 
 /// Each incarnation has indexes of its own, as it has terms, so that neither ever goes back.
 const INDEX_BITS: u32 = 40;
+
+/// Its checkpoint says so too, but may be damaged. The log would then be dropped as an earlier one.
+pub(super) fn of_log(log: &Recovered) -> Incarnation {
+    let incarnation = log.checkpoint.position.index.0 >> INDEX_BITS;
+    Incarnation(incarnation.try_into().expect("each incarnation's indexes begin with its number"))
+}
 
 impl CatalogCopy {
     pub fn incarnation(&self) -> Incarnation {

@@ -91,6 +91,7 @@ pub fn first_changes(me: BrokerId, catalog: &Catalog) -> Vec<(LogId, Change)> {
 impl CatalogCopy {
     pub fn open(now: Moment, config: &NodeConfig, recovered: Option<Recovered>) -> Self {
         let replica = config.replica(config.boot_id, quotas::for_catalog(config.log_capacity));
+        let incarnation = recovered.as_ref().map_or(Incarnation(0), incarnations::of_log);
         let mut replica = Replica::open(replica, recovered, now);
         // Until its checkpoint says how many brokers there are.
         replica.expect_peers(usize::MAX);
@@ -103,7 +104,7 @@ impl CatalogCopy {
         };
         Self {
             replica,
-            incarnation: Incarnation(0),
+            incarnation,
             catalog: Arc::new(Catalog::found(unknown)),
             proposals: Proposals::new(config.boot_id),
             leading: None,

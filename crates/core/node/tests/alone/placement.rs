@@ -87,6 +87,10 @@ fn heartbeat() -> PeerMessage {
         leading: vec![proto::LedLog { log: Some(LOG.to_proto()), report: Some(report.to_proto()) }],
         ..Default::default()
     };
+    message_of(heartbeat)
+}
+
+fn message_of(heartbeat: proto::BrokerHeartbeat) -> PeerMessage {
     let body = Some(proto::peer_message::Body::Heartbeat(heartbeat));
     let head = proto::PeerMessage { body }.encode_to_vec();
     let lengths = [ClusterVersion::NEWEST.0, head.len() as u32].map(u32::to_le_bytes);
@@ -139,4 +143,34 @@ async fn damage_does_not_make_a_replica_drop_a_range_whose_seal_is_not_archived(
     assert!(
         !writes_to(LOG, &broker).any(|it| matches!(it, Change::Truncate(_) | Change::Reset(_)))
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revived_catalog_with_a_damaged_checkpoint_is_not_dropped_as_an_earlier_one() {
+    let (disk, mut changes) = (weir_wal::MemoryDisk::new(1), founding());
+    let term = Incarnation(1).first_term();
+    for (_, change) in &mut changes {
+        match change {
+            Change::Reset(checkpoint) => {
+                checkpoint.position = Position { term, index: LogIndex(1 << 40) };
+                checkpoint.state = "to be damaged".into();
+            }
+            Change::Vote(vote) => vote.term = term,
+            _ => {}
+        }
+    }
+    open(&disk, BootId(1)).0.write(&changes).unwrap();
+    let (file, at) = disk.find(b"to be damaged").unwrap();
+    disk.flip_bit(&file, at);
+
+    let mut broker = Broker::start(disk, BootId(2)).await;
+    for (catalog_incarnation, is_dropped) in [(1, false), (2, true)] {
+        let broker_report = Some(BrokerReport::default().to_proto());
+        let heartbeat =
+            proto::BrokerHeartbeat { broker: broker_report, catalog_incarnation, ..<_>::default() };
+        broker.hear(OTHER, message_of(heartbeat));
+        broker.run().await;
+        let removal = writes_to(LogId::Catalog, &broker).find(|it| matches!(it, Change::Remove));
+        assert_eq!(removal.is_some(), is_dropped);
+    }
 }
