@@ -155,6 +155,8 @@ The argument is at `RecoveryResponses::lost_majority`. It holds for commits, but
 | 42000000 | with the first cures below | 1 |
 | 43000000 | also a new detector of limping, short logs for laggards, and KIP-848 | 2 |
 | 44000000 | with the cures for those | 4 |
+| 45000000 | with one of those cured | 2 of about 13,000, stopped for the cures |
+| 46000000 | with all but 45007939 cured | 0 of 7,000, stopped for that cure |
 
 Three more were left from 14,500 earlier seeds.
 
@@ -168,6 +170,7 @@ Three more were left from 14,500 earlier seeds.
 | 42019893 | A learner had no room for the catalog, and named no cause. | Two checkpoints filled a log of few segments, though each was under a quarter of it. | The trouble also goes by what is left for entries. |
 | 44001411 | A leader sealed nothing more. | The file of its active segment was removed, and each repair was written into that same file. (A real file stays readable while it is open, so this needs the simulated disk.) | A repair first mends the active segment. |
 | 44004995, 44019960, 45006312 | A restart would have found damage that the scrubber did not. | The manifest of a repair's write was damaged. Recovery took that write for a torn one, and preferred the damaged original. | Only the last write of a start can be torn. |
+| 45007939 | A deleted topic came back. | After a revival, voters with a damaged checkpoint of the catalog took their logs for incarnation 0, and dropped them on hearing a peer. The majority was lost, and the status advised a second revival. | The log's indexes tell its incarnation. |
 
 40009434 was a limping leader that stayed, under the detector that has since been replaced. It was not looked into, and no later seed has done the same.
 
