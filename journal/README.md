@@ -125,6 +125,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Fuzzing the decoders](fuzzing.md).
 - [Testing the whole on real processes](real-process-tests.md). What the binary showed that no crate had.
 - [Checking the promises from outside, with real clients and faults](chaos.md).
+- [Checking the promises at full load](checking-at-full-load.md). Digests in place of records, and machines in place of relays.
 - [The load generator](load-generator.md). Two million checked records a second.
 - [The local bucket: fast, and polite to the logs](local-bucket.md).
 - [Why the disk delays threads that never touch it](wandering-threads.md).

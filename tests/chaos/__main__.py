@@ -15,12 +15,13 @@ import tempfile
 import time
 from pathlib import Path
 
+from chaos import machines
 from chaos.faults import FAULTS
 from chaos.history import Recorder
 from chaos.load import load, sweep
 from chaos.probe import Target
 from chaos.report import report
-from chaos.run import Stuck, run
+from chaos.run import Options, run
 from cluster import claim_ports
 
 
@@ -40,10 +41,14 @@ def parse():
     whole.add_argument("--minutes", type=float, default=5)
     whole.add_argument("--seed", type=int, default=random.randrange(1 << 31))
     whole.add_argument("--brokers", type=int, default=3)
-    whole.add_argument("--fault", action="append", choices=FAULTS, help="only this one; repeatable")
-    whole.add_argument("--set", action="append", type=setting, default=[], metavar="KEY=VALUE")
+    whole.add_argument("--fault", dest="faults", action="append", choices=FAULTS, help="only this one; repeatable")
+    whole.add_argument("--set", dest="settings", action="append", type=setting, default=[], metavar="KEY=VALUE")
     whole.add_argument("--secure", action="store_true", help="with SASL, and TLS everywhere")
     whole.add_argument("--java", action="store_true", help="with Kafka's Java clients too")
+    whole.add_argument("--machines", action="store_true", help="a network and a file system for each broker; needs root")
+    whole.add_argument("--rate", type=int, default=0, help="records a second of freight, from franz-go")
+    whole.add_argument("--tour", action="store_true", help="each fault once, before the minutes begin")
+    whole.add_argument("--upgrade-from", type=Path, metavar="BINARY", help="begin with this, and upgrade under load")
     whole.add_argument("--dir", type=Path, help="a new folder for the run, which is then kept")
     whole.add_argument("--port", type=int, help="the first of 101 free ports")
 
@@ -63,15 +68,18 @@ def parse():
 
 
 def run_command(options):
+    if options.machines:
+        machines.enter()
     folder = (options.dir or Path(tempfile.mkdtemp(prefix="weir-chaos-"))).resolve()
     claim, port = (contextlib.nullcontext(), options.port) if options.port else claim_ports()
     print(f"seed {options.seed}, {options.brokers} brokers, in {folder}", flush=True)
-    how = {"brokers": options.brokers, "settings": dict(options.set), "faults": options.fault}
-    how |= {"secure": options.secure, "java": options.java}
-    with claim, contextlib.suppress(Stuck):
-        run(folder, port, options.minutes * 60, options.seed, **how)
+    how = {key: value for key, value in vars(options).items() if key in Options.__annotations__}
+    with claim:
+        run(folder, port, Options(**how))
     held = report(folder / "history")
     if held and not options.dir:
+        for disk in filter(Path.is_mount, folder.iterdir()):
+            machines.run(f"umount {disk}")
         shutil.rmtree(folder)
     return held
 
@@ -79,7 +87,8 @@ def run_command(options):
 def load_command(options):
     target = Target(options.addresses.split(","), dict(options.client))
     recorder = Recorder(options.history, "load")
-    with load(target, recorder):
+    with load(target, recorder) as start_kip_848:
+        start_kip_848()
         time.sleep(options.minutes * 60)
     sweep(target, recorder)
     return True

@@ -9,7 +9,8 @@ import itertools
 import math
 from functools import partial
 
-from chaos.facts import Floor
+from chaos import check_freight  # noqa: F401 (it adds claims)
+from chaos.facts import CLAIMS, Floor, claim
 from chaos.plan import CAPPED, CAPPED_BATCHES, RETENTION_MS, TRIMMED
 
 # The slowest of the stock clients' timeouts gives up after this long, beyond any wait it asked for.
@@ -41,18 +42,12 @@ RETRIABLE = {
     "metadata": {3, 5},
     "coordinator": {14, 15},
     "commit": {3, 14, 15, 16, POLICY_VIOLATION},  # The last is judged by its own claim.
+    "overshoot": {OFFSET_OUT_OF_RANGE, 3, 14, 15, 16},
     "committed": {14, 15, 16},
     "producer_id": {14},
     "create": {36, 41},  # 36: it exists already.
     "delete": {3, 41},
 }
-
-CLAIMS = []
-
-
-def claim(function):
-    CLAIMS.append(function)
-    return function
 
 
 @claim
@@ -288,6 +283,9 @@ def access_is_only_as_granted(history):
     for event in history.of("allowed"):
         if event["error"] in NOT_AUTHORIZED:
             yield "a broker did not heed an ACL that it had acknowledged", [event]
+    for event in history.of("old_secret"):
+        if event["worked"]:
+            yield "a secret that was replaced still opens the admin port", [event]
 
 
 @claim
@@ -318,6 +316,8 @@ def committed_offsets_were_committed(history):
         stored, _ = highest.before((event["group"], event["partition"]), event["end"])
         if event["error"] == POLICY_VIOLATION and event["offset"] >= stored:
             yield "a commit was refused as a rewind, but was none", [event]
+    for event in history.successes("overshoot"):
+        yield "a commit beyond the partition's end was taken", [event]
 
 
 @claim
@@ -356,10 +356,14 @@ def refusals_are_retriable(history):
 
 @claim
 def answers_come_in_bounded_time(history):
-    silences = list(history.of("silence"))
+    silences, severed = list(history.of("silence")), list(history.of("severed"))
     for event in history.of(*RETRIABLE):
         allowed = ANSWER_SECONDS + event.get("wait", 0)
         if "broker" in event and event["end"] - event["start"] > allowed:
+            # A machine that lost power, or its link, can tell its clients nothing.
+            cuts = (cut for cut in severed if cut["broker"] == event["broker"])
+            if any(cut["start"] < event["end"] and event["start"] < cut["end"] for cut in cuts):
+                continue
             # The clock starts again when a paused broker, or a starved client, runs again.
             excuses = [
                 silence["end"]
@@ -389,6 +393,13 @@ def work_goes_on_where_promised(history):
     for event in history.of("settle"):
         if not event["settled"]:
             yield "replicas or sealing did not catch up after healing", [event]
+
+
+@claim
+def the_runbooks_work(history):
+    for event in history.of("step"):
+        if not event["worked"]:
+            yield f"the operator could not {event['what']}", [event]
 
 
 @claim

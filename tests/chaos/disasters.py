@@ -9,6 +9,7 @@ import math
 import time
 
 from chaos import starts, van
+from chaos.faults.runbooks import follow_the_status
 from chaos.load import PATIENCE_SECONDS, create_topic, sweep
 from chaos.plan import CONSUMER_GROUPS, LEDGERS, PARTITIONS, SCANS, TOPICS, TRIMMED
 from chaos.probe import Router, new_records
@@ -17,59 +18,63 @@ from chaos.probe import Router, new_records
 EVERYWHERE = [f"everywhere/{index}" for index in range(32)]
 
 
-def lose_every_broker(stage):
-    """Returns whether the cluster got as far as the disaster."""
+def lose_every_broker(stage, while_read_only):
     if not (ends := seal_everything(stage)):
-        return False
-    write_unsealed(stage, PARTITIONS, op="doomed")
-    destroy(stage, stage.brokers)
+        return
+    write_doomed(stage)
+    destroy(stage)
     stage.verify()
     stage.recorder.record("disaster", how="restore", sealed_ends=ends)
     stage.start("restore")
     sweep(stage.target, stage.recorder, "restored")
+    while_read_only()
     with Router(stage.target, stage.recorder, "restored") as router:
         for probe in router.probes.values():
             probe.produce(SCANS[0], new_records(1, 9), op="too_soon")
     stage.administer(0, "resume", seconds=PATIENCE_SECONDS)
     carry_on(stage, "resumed")
-    return True
-
-
-def lose_a_majority(stage):
-    """Two brokers lose their disks. Each shard that had both is revived, and no other is touched."""
-    if not seal_everything(stage):
-        return
-    status = stage.brokers[0].status()
-    shards_of = lambda pair: [s["id"] for s in status["shards"] if pair <= set(s["replicas"])]
-    pairs = map(set, itertools.combinations(range(len(stage.brokers)), 2))
-    lost = max(
-        (pair for pair in pairs if not pair <= set(status["catalog"]["replicas"])),
-        key=lambda pair: len(shards_of(pair)),
-    )
-    with Router(stage.target, stage.recorder, "disaster") as router:
-        placed = router.any().placement(TOPICS)
-    touched = [p for p, (_, replicas) in placed.items() if lost <= set(replicas)]
-
-    # The third replica has these, so they must be kept, and the holes come after them.
-    write_unsealed(stage, touched, op="produce")
-    stage.settle(unsealed_bytes=math.inf)
-    time.sleep(2)  # For it to note on its disk that they are committed.
-    with Router(stage.target, stage.recorder, "disaster") as router:
-        touched = latest_offsets(router, touched, time.monotonic() + PATIENCE_SECONDS)
-    destroy(stage, [stage.brokers[id] for id in lost])
-    stage.recorder.record("disaster", how="revive", sealed_ends=touched, shards=shards_of(lost))
-    for broker in stage.brokers:
-        broker.start()
-    survivor = min(set(status["catalog"]["replicas"]) - lost)
-    for shard in shards_of(lost):
-        command = "revive", f"--shard={shard}", "--accept-data-loss"
-        for _ in range(30):
-            time.sleep(1)
-            if stage.administer(survivor, *command, seconds=PATIENCE_SECONDS):
-                break
-    carry_on(stage, "revived")
     stage.settle(unsealed_bytes=0)
-    stage.verify()
+
+
+def lose_a_majority(stage, random):
+    """Two replicas of a shard lose their disks, while freight flows. The operator does what the status says.
+
+    Each shard that had both is revived, and no other is touched. So is the catalog, if they were most of its voters.
+    """
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    with Router(stage.target, stage.recorder, "disaster") as router:
+        create_topic(router, "everywhere", len(EVERYWHERE))
+    status = stage.brokers[0].status()
+    shards_of = lambda pair: [s["id"] for s in status["shards"] if set(pair) <= set(s["replicas"])]
+    pairs = list(itertools.permutations(range(len(stage.brokers)), 2))
+    random.shuffle(pairs)
+    lost = max(pairs, key=lambda pair: len(shards_of(pair)))
+    first, second = (stage.brokers[id] for id in lost)
+
+    # Once a shard has taken a write without the first, its third replica has all that was ever acknowledged.
+    stage.set_bucket_faults(down=True)
+    first.stop()
+    with Router(stage.target, stage.recorder, "disaster", [it.id for it in stage.brokers if it is not first]) as router:
+        write(router, EVERYWHERE, deadline, op="chaff")
+        write(router, PARTITIONS, deadline)
+        placed = router.any().placement(TOPICS)
+        touched = [p for p, (_, replicas) in placed.items() if set(lost) <= set(replicas)]
+        time.sleep(2)  # For it to note on its disk that they are committed.
+        touched = latest_offsets(router, touched, deadline)
+    # A survivor that has restarted knows only what is on its disk.
+    stopped = random.choice([[first, second], stage.brokers])
+    for broker in second, *stopped:
+        broker.stop()
+    stage.set_bucket_faults()
+    stage.recorder.record("disaster", how="revive", sealed_ends=touched, shards=shards_of(lost), brokers=lost, stopped=len(stopped))
+    for broker in first, second:
+        broker.wipe()
+        broker.lose_marks()
+    for broker in stopped:
+        broker.start()
+    follow_the_status(stage, stage.brokers, replaced=set(lost))
+    carry_on(stage, "revived")
+    stage.settle(unsealed_bytes=math.inf)
 
 
 def seal_everything(stage):
@@ -92,17 +97,16 @@ def latest_offsets(router, partitions, deadline):
     return {partition: latest(partition) for partition in partitions}
 
 
-def write_unsealed(stage, partitions, op):
+def write_doomed(stage):
     stage.set_bucket_faults(down=True)
     with Router(stage.target, stage.recorder, "disaster") as router:
-        write(router, partitions, time.monotonic() + PATIENCE_SECONDS, op=op)
+        write(router, PARTITIONS, time.monotonic() + PATIENCE_SECONDS, op="doomed")
 
 
-def destroy(stage, brokers):
+def destroy(stage):
     """Every broker stops before the bucket is back, so that none seals the last records."""
     for broker in stage.brokers:
         broker.stop()
-    for broker in brokers:
         broker.wipe()
         broker.lose_marks()
     stage.set_bucket_faults()

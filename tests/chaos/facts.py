@@ -7,6 +7,13 @@ import itertools
 # How far a partition goes on after its sealed end, when a disaster has touched it.
 HOLE = 1 << 32
 
+CLAIMS = []
+
+
+def claim(function):
+    CLAIMS.append(function)
+    return function
+
 
 class Floor:
     """For each key, the highest value that some client had been told of by a given time."""
@@ -120,7 +127,7 @@ def proven_end(event):
     match event["op"]:
         case "produce" if event["offset"] is not None:
             return event["offset"] + len(event["sent"])
-        case "latest":
+        case "latest" | "reached":
             return event["offset"]
         case "fetch" | "consume":
             read = event["records"][-1][0] + 1 if event["records"] else 0

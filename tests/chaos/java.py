@@ -13,12 +13,10 @@ from functools import partial
 from pathlib import Path
 
 from chaos.history import fingerprint
-from chaos.plan import SCANS
+from chaos.plan import SCANS, rack_of
 from chaos.probe import Router, new_records, split
 from chaos.stock import RECORDS_A_SECOND
 from cluster import ROOT
-
-GROUP = "java"
 
 
 def producers(target, recorder, stop):
@@ -26,7 +24,11 @@ def producers(target, recorder, stop):
 
 
 def consumers(target, recorder, stop):
-    return [partial(consume, target, recorder, stop)]
+    return [partial(consume, target, recorder, stop, "classic")]
+
+
+def kip_848_consumers(target, recorder, stop):
+    return [partial(consume, target, recorder, stop, "consumer", f"client.rack={rack_of(2)}")]
 
 
 def login(target):
@@ -52,7 +54,7 @@ def application(target, recorder, mode, hear, *settings):
     command += [Path(__file__).with_name("Applications.java"), mode, "scans", *settings]
     command += [f"bootstrap.servers={target.settings['bootstrap.servers']}", *login(target)]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, "bufsize": 1}
-    with open(recorder.folder / f"java-{mode}.log", "w") as log:
+    with open(recorder.folder / f"java-{mode}.log", "a") as log:
         java = subprocess.Popen(command, stderr=log, **pipes)
     listener = threading.Thread(target=lambda: [hear(*line.split()) for line in java.stdout])
     listener.start()
@@ -85,19 +87,19 @@ def produce(target, recorder, stop):
     assert not waiting, f"Java never reported on {len(waiting)} records"
 
 
-def consume(target, recorder, stop):
-    positions, reached = {}, dict.fromkeys(SCANS, 0)
+def consume(target, recorder, stop, protocol, *settings):
+    group, positions, reached = f"java-{protocol}", {}, dict.fromkeys(SCANS, 0)
 
     def read(index, offset=None, timestamp=None, key=None, value=""):
         if index == "assigned":
             return positions.clear()
         partition, offset = SCANS[int(index)], int(offset)
         record = [offset, *fingerprint(key.encode(), bytes.fromhex(value), int(timestamp))]
-        who = {"client": "consumer-java", "group": GROUP, "partition": partition}
+        who = {"client": group, "group": group, "partition": partition}
         recorder.record("consume", offset=positions.get(partition), records=[record], **who)
         positions[partition] = reached[partition] = offset + 1
 
-    settings = f"group.id={GROUP}", "auto.offset.reset=earliest"
+    settings += f"group.id={group}", f"group.protocol={protocol}", "auto.offset.reset=earliest"
     with application(target, recorder, "consume", read, *settings):
         stop.wait()
         start, deadline = recorder.now(), time.monotonic() + 90
@@ -106,4 +108,4 @@ def consume(target, recorder, stop):
                 latest = router.at_leader(partition, lambda p: p.list_offset(partition), deadline)
                 while time.monotonic() < deadline and reached[partition] < latest["offset"]:
                     time.sleep(0.2)
-    recorder.record("groups_finished", start, groups=[GROUP], partitions=SCANS)
+    recorder.record("groups_finished", start, groups=[group], partitions=SCANS)

@@ -58,7 +58,10 @@ def create_topics(router):
 
 @contextlib.contextmanager
 def load(target, recorder, with_java=False):
-    """Offers load during the block. The cluster should be healed by its end: clients then finish."""
+    """Offers load during the block. The cluster should be healed by its end: clients then finish.
+
+    Yields a function to call once the cluster speaks KIP-848's protocol, which starts those groups.
+    """
     with Router(target, recorder, "setup") as router:
         create_topics(router)
     if target.plain_token():
@@ -66,14 +69,15 @@ def load(target, recorder, with_java=False):
     spawn = multiprocessing.get_context("spawn")
     stop_writing, stop_reading = spawn.Event(), spawn.Event()
     writers = {"probes": probing.clients, "starts": starts.clients, "producers": stock.producers}
-    readers = {"consumers": stock.consumers}
+    readers, later = {"consumers": stock.consumers}, {"kip-848": stock.kip_848_consumers}
     if with_java:
         writers["java-producers"], readers["java-consumers"] = java.producers, java.consumers
+        later["java-kip-848"] = java.kip_848_consumers
     processes = {
         name: spawn.Process(
             target=run_clients, args=(clients, name, target, recorder.folder, stop), daemon=True
         )
-        for side, stop in [(writers, stop_writing), (readers, stop_reading)]
+        for side, stop in [(writers, stop_writing), (readers | later, stop_reading)]
         for name, clients in side.items()
     }
 
@@ -83,18 +87,22 @@ def load(target, recorder, with_java=False):
             if processes[name].exitcode != 0:
                 recorder.record("client_failed", why=f"the {name} did not finish")
 
+    def start(names):
+        for name in names:
+            processes[name].start()
+
     try:
-        for process in processes.values():
-            process.start()
-        yield
+        start(writers | readers)
+        yield lambda: start(later)
         stop_writing.set()
         finish(writers)
         let_groups_finish(target, recorder)
         stop_reading.set()
-        finish(readers)
+        finish(readers | later)
     finally:
         for process in processes.values():
-            process.kill()
+            if process.pid:
+                process.kill()
 
 
 def let_groups_finish(target, recorder):
@@ -112,10 +120,9 @@ def let_groups_finish(target, recorder):
 
 def sweep(target, recorder, name="sweep"):
     """Reads every partition from its start to its end. The checker expects nothing to be missing."""
-    start = recorder.now()
+    start, deadline = recorder.now(), time.monotonic() + PATIENCE_SECONDS
     with Router(target, recorder, name) as router:
         for partition in PARTITIONS:
-            deadline = time.monotonic() + PATIENCE_SECONDS
             latest = router.at_leader(partition, lambda p: p.list_offset(partition), deadline)
             offset = 0
             while latest and offset < latest["offset"]:

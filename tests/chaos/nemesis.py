@@ -9,23 +9,26 @@ import random
 import time
 
 from chaos.faults import FAULTS, Unavailable
-from chaos.plan import LEDGERS, SCANS
+from chaos.plan import FREIGHT_BYTES, LEDGERS, SCANS
 from chaos.probe import Router, new_records
 
 # Far more than it should take: this is to tell stuck from slow, also on a busy machine.
 PROGRESS_SECONDS = 45
-# Below this much, sealing has caught up with the load.
+# Below this much, and a shard's part of the freight of three `seal.interval`s, sealing has caught up with the load.
 CAUGHT_UP_BYTES = 1_000_000
 
 
 class Nemesis:
-    def __init__(self, stage, seed, names=None):
+    def __init__(self, stage, seed, names=None, rate=0):
         self.stage, self.recorder = stage, stage.recorder
         self.random = random.Random(seed)
-        self.faults = {name: FAULTS[name] for name in names or FAULTS}
+        self.faults = {name: FAULTS[name] for name in names or sorted(FAULTS)}
+        seal_seconds = int(stage.settings["seal.interval"].removesuffix("s"))
+        self.caught_up_bytes = CAUGHT_UP_BYTES + 3 * seal_seconds * rate * FREIGHT_BYTES / len(stage.brokers)
         self.taken, self.drained = set(), set()
         self.disk_destroyed = False
         self.catalog_voters, self.shards, self.placement = [], 1, {}
+        self.replicas = []  # Of each shard.
 
     def run(self, seconds):
         """Returns False if the cluster did not recover, after which more faults prove nothing."""
@@ -34,8 +37,16 @@ class Nemesis:
             self.storm() if self.random.random() < 0.5 else self.lone_fault()
         return recovered
 
-    def lone_fault(self):
-        with contextlib.suppress(Unavailable), self.draw() as out:
+    def tour(self):
+        """Each fault once, by itself. Returns what `run` does."""
+        for name in self.random.sample(list(self.faults), len(self.faults)):
+            if not self.recover():
+                return False
+            self.lone_fault([name])
+        return True
+
+    def lone_fault(self, names=None):
+        with contextlib.suppress(Unavailable), self.draw(names or list(self.faults)) as out:
             time.sleep(self.random.uniform(0.5, 8))
             if out is not None:
                 spared = [
@@ -47,23 +58,22 @@ class Nemesis:
 
     def storm(self):
         """Faults that overlap and follow each other, with no time to recover."""
-        active = []
+        active, names = [], [name for name, (*_, alone) in self.faults.items() if not alone]
         for _ in range(self.random.randint(4, 12)):
             if self.random.random() < len(active) / 3:
                 active.pop(self.random.randrange(len(active))).close()
-            else:
+            elif names:
                 with contextlib.suppress(Unavailable):
                     stack = contextlib.ExitStack()
-                    stack.enter_context(self.draw())
+                    stack.enter_context(self.draw(names))
                     active.append(stack)
             time.sleep(self.random.choice([0.05, 0.3, 1, 3]))
         for stack in active:
             stack.close()
 
     @contextlib.contextmanager
-    def draw(self):
-        weights = [weight for _, weight in self.faults.values()]
-        [name] = self.random.choices(list(self.faults), weights)
+    def draw(self, names):
+        [name] = self.random.choices(names, [self.faults[name][1] for name in names])
         start, self.notes = self.recorder.now(), {}
         notes = self.notes
         with self.faults[name][0](self) as out:
@@ -76,12 +86,13 @@ class Nemesis:
         for broker in self.drained:
             any(self.ask("drain", f"--broker={broker}", "--undo") for _ in range(20))
         self.drained.clear()
-        if not self.stage.settle(CAUGHT_UP_BYTES):
+        if not self.stage.settle(self.caught_up_bytes):
             return False
         self.disk_destroyed = False
         if status := self.stage.brokers[0].status():
             self.catalog_voters = status["catalog"]["replicas"]
             self.shards = len(status["shards"])
+            self.replicas = [shard["replicas"] for shard in status["shards"]]
         with Router(self.stage.target, self.recorder, "nemesis") as router:
             self.placement = router.any().placement(["scans"])
         return True
@@ -114,11 +125,18 @@ class Nemesis:
     def some(self, count):
         return self.random.sample(self.others(), count)
 
+    def a_shard(self):
+        """Its replicas. Of many brokers, three that are drawn at random seldom share one."""
+        return self.random.choice(self.replicas)
+
     @contextlib.contextmanager
-    def take(self, count, among=None, destroy=False):
-        """Brokers for one fault alone to stop and start. With `destroy` it may ruin one's disk."""
+    def take(self, count, among=None, destroy=False, disks=False):
+        """Brokers for one fault alone to stop and start. With `destroy` it may ruin one's disk.
+
+        With `disks`, they must have file systems of their own.
+        """
         free = [id for id in among or self.others() if id not in self.taken]
-        if len(free) < count or (destroy and self.disk_destroyed):
+        if len(free) < count or (destroy and self.disk_destroyed) or (disks and not self.stage.network.are_machines):
             raise Unavailable
         chosen = self.random.sample(free, count)
         self.note(brokers=chosen)

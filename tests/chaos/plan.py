@@ -12,7 +12,11 @@ CAPPED, CAPPED_BATCHES = "capped/0", 20
 # One whose start only DeleteRecords moves.
 TRIMMED = "trimmed/0"
 
-CONSUMER_GROUPS = ["sorters", "billing"]
+# The topic of the high load, which freight.py records apart. A record takes about this much of a log.
+FREIGHT, FREIGHT_PARTITIONS, FREIGHT_BYTES = "freight", 360, 150
+
+CLASSIC_GROUPS, KIP_848_GROUP = ["sorters", "billing"], "tracking"
+CONSUMER_GROUPS = [*CLASSIC_GROUPS, KIP_848_GROUP]
 # Groups without members, whose offsets only probes commit. Enough of them to land on every shard.
 LEDGERS = [f"ledger-{index}" for index in range(10)]
 

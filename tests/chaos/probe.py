@@ -248,7 +248,7 @@ class Probe:
         event = self.attempt("coordinator", request, FindCoordinatorResponse, outcome)
         return event["coordinator"] if event["error"] == 0 else None
 
-    def commit(self, group, partition, offset):
+    def commit(self, group, partition, offset, op="commit"):
         """Commits from outside the group, as a reset tool does."""
 
         def outcome(response):
@@ -263,7 +263,7 @@ class Probe:
             version=7, group_id=group, topics=[Topic(name=topic, partitions=offsets)]
         )
         asked = {"group": group, "partition": partition, "offset": offset}
-        return self.attempt("commit", request, OffsetCommitResponse, outcome, **asked)
+        return self.attempt(op, request, OffsetCommitResponse, outcome, **asked)
 
     def committed(self, group, partition):
         def outcome(response):

@@ -15,6 +15,8 @@ from chaos import van
 from chaos.plan import CONSUMER_GROUPS, LEDGERS, SCANS, rack_of
 from chaos.probe import EARLIEST, Probe, Router, Target, new_records
 
+FAR_BEYOND = 1 << 50
+
 
 def clients(target, recorder, stop):
     ends = collections.defaultdict(int)  # The newest end that any probe has been acknowledged.
@@ -127,6 +129,8 @@ class Offsets:
 def commit(offsets, probe, group):
     if group not in LEDGERS:
         return read_commits(probe, group)
+    if random.random() < 0.02:
+        return probe.commit(group, SCANS[0], FAR_BEYOND, op="overshoot")
     if (offset := offsets.take()) is None:
         return read_commits(probe, group)
     backward = random.random() < 0.05

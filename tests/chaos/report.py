@@ -2,6 +2,7 @@
 
 import collections
 import datetime
+import gc
 import itertools
 import json
 
@@ -14,9 +15,12 @@ EXAMPLES = 3
 
 def report(folder):
     """Prints the verdict, and returns whether every claim held."""
+    # A history is millions of objects in no cycle, and looking for one would take most of the time.
+    gc.disable()
     history = History(files.read(folder))
     print(*summary(history), sep="\n")
     broken = violations(history)
+    gc.enable()
     for name, found in broken.items():
         print(f"\nBROKEN, {len(found)} times: {name.replace('_', ' ')}")
         for what, events in found[:EXAMPLES]:
@@ -34,6 +38,7 @@ def summary(history):
     operations = sum(event["error"] is not None for event in history.of(*RETRIABLE))
     yield f"{minutes:.1f} minutes, {operations} requests answered"
     yield f"{len(acknowledged)} records acknowledged, {read} read"
+    yield from freight_summary(history)
     faults = collections.Counter(event["name"] for event in history.of("fault"))
     yield f"{faults.total()} faults: {tally(faults)}"
     for op in RETRIABLE:
@@ -47,12 +52,26 @@ def summary(history):
     if gaps := [(later - one, one) for one, later in itertools.pairwise(acks)]:
         longest, since = max(gaps)
         yield f"stock producers went without an ack for {longest:.1f} s at most, from {clock(since)}"
+    served = collections.Counter(event.get("client") for event in history.reads())
+    yield f"followers served {served['neighbour'] + served['lodger']} of the probes' reads"
     for event in history.of("disaster"):
         yield f"{event['how']} touched {len(event['sealed_ends'])} partitions"
     if slow := len(list(history.of("slow_relay"))):
         yield f"the relays themselves held up {slow} connections between brokers"
     if waits := sorted(event["end"] - event["start"] for event in history.of("progress")):
         yield f"progress took {waits[len(waits) // 2]:.1f} s, and {waits[-1]:.1f} s at worst"
+
+
+def freight_summary(history):
+    if not (rates := sorted(e["count"] / (e["end"] - e["start"]) for e in history.of("rate"))):
+        return
+    acknowledged, read = (sum(event["count"] for event in history.of(op)) for op in ("acks", "stretch"))
+    yield f"freight: {acknowledged:,} records acknowledged, {read:,} read"
+    mean, median, best = sum(rates) / len(rates), rates[len(rates) // 2], rates[len(rates) * 9 // 10]
+    yield f"  a second: {mean:,.0f} on average, {median:,.0f} at the median, {best:,.0f} in the best tenth"
+    followers, leaders = (sum(event[who] for event in history.of("sources")) for who in ("followers", "leaders"))
+    yield f"  followers served {followers / max(followers + leaders, 1):.0%} of the groups' batches"
+    yield f"  members gave up partitions: {tally(collections.Counter(e['how'] for e in history.of('held')))}"
 
 
 def tally(counts):

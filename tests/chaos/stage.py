@@ -6,19 +6,15 @@ capacity.
 
 import contextlib
 import json
-import shutil
-import signal
 import subprocess
 import threading
 import time
-from functools import partial
 
-from chaos.network import BUCKET, Network, owner
-from chaos.plan import rack_of
+from chaos.network import BUCKET
 from chaos.probe import Target
+from chaos.processes import Broker, Process
 from cluster import ROOT, WEIR, basic_login, http, wait_until
 
-LOG_CAPACITY = 64_000_000
 # Small and quick, so that sealing, truncation and cold reads never rest.
 SETTINGS = {
     "log.capacity": "64MB",
@@ -31,9 +27,14 @@ SETTINGS = {
 }
 
 
-def make_secrets(folder):
+def log_capacity(settings):
+    size = (SETTINGS | settings)["log.capacity"]
+    return int(size[:-2]) * {"MB": 10**6, "GB": 10**9}[size[-2:]]
+
+
+def make_secrets(folder, hosts):
     """The settings of a secured cluster, and those of its clients."""
-    flags = subprocess.check_output([ROOT / "scripts/secrets", folder], text=True).split()
+    flags = subprocess.check_output([ROOT / "scripts/secrets", folder, *hosts], text=True).split()
     settings = dict(flag.removeprefix("--set=").split("=", 1) for flag in flags)
     login = {
         "security.protocol": "SASL_SSL",
@@ -45,133 +46,35 @@ def make_secrets(folder):
     return settings, login
 
 
-class Process:
-    def __init__(self, name, command, log, recorder):
-        self.name, self.command, self.log, self.recorder = name, command, log, recorder
-        self.child = None
-        self.lock = threading.Lock()
-
-    def start(self):
-        with self.lock, open(self.log, "ab") as log:
-            self.child = subprocess.Popen(self.command, stdout=log, stderr=log)
-
-    def stop(self, how=signal.SIGKILL):
-        self.revive_if_dead()
-        with self.lock:
-            child, self.child = self.child, None
-        if child:
-            child.send_signal(how)
-            try:
-                child.wait(60)
-            except subprocess.TimeoutExpired:
-                self.recorder.record("exit", process=self.name, why=f"ignored {how.name}")
-                child.kill()
-                child.wait()
-
-    def revive_if_dead(self):
-        """Reports an exit that nobody asked for, and lets the run go on."""
-        with self.lock:
-            if self.child and self.child.poll() is not None:
-                why = self.log.read_text(errors="replace").splitlines()[-5:]
-                self.recorder.record("exit", process=self.name, code=self.child.returncode, why=why)
-                with open(self.log, "ab") as log:
-                    self.child = subprocess.Popen(self.command, stdout=log, stderr=log)
-
-
-class Broker(Process):
-    def __init__(self, id, folder, ports, recorder):
-        self.id = id
-        self.config = folder / f"broker-{id}.toml"
-        self.data_dir, self.mark_dir = folder / f"broker-{id}", folder / f"marks-{id}"
-        self.login = {}
-        self.old_copy = folder / f"broker-{id}-old"
-        self.kafka, self.admin, self.peer, self.peer_relay, self.bucket_relay = ports
-        command = [WEIR, "broker", "--config", self.config]
-        super().__init__(f"broker {id}", command, folder / f"broker-{id}.log", recorder)
-
-    def configure(self, brokers, settings):
-        own = {
-            "id": self.id,
-            "rack": rack_of(self.id),
-            "data_dir": str(self.data_dir),
-            "log.mark_dir": str(self.mark_dir),
-            "join": [f"127.0.0.1:{broker.peer_relay}" for broker in brokers],
-            "kafka.listen": f"127.0.0.1:{self.kafka}",
-            "admin.listen": f"127.0.0.1:{self.admin}",
-            "peer.listen": f"127.0.0.1:{self.peer}",
-            "peer.advertise": f"127.0.0.1:{self.peer_relay}",
-            "bucket.endpoint": f"http://127.0.0.1:{self.bucket_relay}",
-        }
-        lines = [f"{key} = {json.dumps(value)}\n" for key, value in {**own, **settings}.items()]
-        self.config.write_text("".join(lines))
-        self.mark_dir.mkdir()
-
-    @contextlib.contextmanager
-    def paused(self):
-        start = self.recorder.now()
-        self.child.send_signal(signal.SIGSTOP)
-        yield
-        self.child.send_signal(signal.SIGCONT)
-        self.recorder.record("silence", start, broker=self.id)
-
-    def lose_marks(self):
-        """What a reboot does to memory that outlives a process."""
-        for mark in self.mark_dir.iterdir():
-            mark.unlink()
-
-    def wipe(self):
-        shutil.rmtree(self.data_dir, ignore_errors=True)
-
-    def status(self):
-        with contextlib.suppress(OSError):
-            return json.loads(http(f"http://127.0.0.1:{self.admin}/v1/status", headers=self.login))
-
-    def ready(self):
-        with contextlib.suppress(OSError):
-            http(f"http://127.0.0.1:{self.admin}/readyz")
-            return True
-
-    def disk_use(self):
-        with contextlib.suppress(OSError):
-            return sum(path.stat().st_size for path in self.data_dir.rglob("*"))
-
-
 class Stage(contextlib.AbstractContextManager):
-    def __init__(self, folder, port, count, recorder, settings, secure):
-        self.recorder = recorder
-        secured, login = make_secrets(folder / "secrets") if secure else ({}, {})
-        self.secret = [f"--secret-file={secured['auth.secret_file']}"] if secure else []
-        self.network = Network()
-        self.brokers = [
-            Broker(id, folder, range(port + id, port + 100, 20), recorder) for id in range(count)
-        ]
-        bucket_port = port + 100
-        self.bucket_url = f"http://127.0.0.1:{bucket_port}"
-        command = [
-            WEIR,
-            "bucket",
-            f"--dir={folder / 'bucket'}",
-            f"--listen=127.0.0.1:{bucket_port}",
-        ]
+    """`network` is `Relays` or `Machines`. One machine is spare, for a broker that replaces another."""
+
+    def __init__(self, folder, network, count, recorder, settings, secure, binary=WEIR):
+        self.folder, self.network, self.recorder = folder, network, recorder
+        self.machines = [Broker(place, folder, network, recorder) for place in range(count + 1)]
+        *self.brokers, self.spare = self.machines
+        hosts = {broker.kafka.split(":")[0] for broker in self.machines}
+        secured, login = make_secrets(folder / "secrets", hosts) if secure else ({"insecure": True}, {})
+        self.settings = {**SETTINGS, "join": [broker.peer for broker in self.brokers], **secured, **settings}
+        self.bucket_url = f"http://{network.bucket}"
+        command = [*network.on(BUCKET), WEIR, "bucket", f"--dir={folder / 'bucket'}", f"--listen={network.bucket}"]
         self.bucket = Process("the bucket", command, folder / "bucket.log", recorder)
-        self.target = Target([f"127.0.0.1:{broker.kafka}" for broker in self.brokers], login)
-        for broker in self.brokers:
+        self.target = Target([broker.kafka for broker in self.brokers], login)
+        slow_disk = folder / "slow_disk.so"
+        subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", slow_disk, ROOT / "scripts/slow_disk.c"], check=True)
+        for broker in self.machines:
             broker.login = basic_login("admin", login["sasl.password"]) if secure else {}
-            broker.configure(self.brokers, {**SETTINGS, **secured, **settings})
-            caller = partial(self.caller, broker.peer_relay)
-            self.network.relay(broker.peer_relay, broker.peer, broker.id, caller)
-            self.network.relay(broker.bucket_relay, bucket_port, BUCKET, lambda _, b=broker: b.id)
+            broker.environment = {"LD_PRELOAD": str(slow_disk), "BAD_DISKS": str(folder)}
+            broker.install(binary)
+            broker.configure(self.settings)
         self.over = threading.Event()
         self.watcher = threading.Thread(target=self.watch)
         self.watcher.start()
 
-    def caller(self, relay_port, port):
-        pids = {broker.id: child.pid for broker in self.brokers if (child := broker.child)}
-        start, name = self.recorder.now(), owner(port, relay_port, pids)
-        # The kernel's table grows with the whole machine's sockets. A slow look delays a connection.
-        if self.recorder.now() - start > 0.5:
-            self.recorder.record("slow_relay", start)
-        return name
+    @property
+    def secret(self):
+        """The flag that lets a command in."""
+        return [f"--secret-file={file}"] if (file := self.settings.get("auth.secret_file")) else []
 
     def start(self, how="found", count=None):
         """`how` is the command that begins the cluster, with `count` brokers: found or restore."""
@@ -179,7 +82,7 @@ class Stage(contextlib.AbstractContextManager):
         if not self.bucket.child:
             self.start_bucket()
         flags = [f"--config={brokers[0].config}", f"--brokers={len(brokers)}"]
-        done = self.weir(how, *flags, *(["--accept-data-loss"] if how == "restore" else []))
+        done = self.weir(how, *flags, *(["--accept-data-loss"] if how == "restore" else []), binary=brokers[0].binary)
         assert done.returncode == 0, f"weir {how} failed: {done.stderr}"
         for broker in brokers:
             broker.start()
@@ -191,7 +94,7 @@ class Stage(contextlib.AbstractContextManager):
     def __exit__(self, *_):
         self.over.set()
         self.watcher.join()
-        for process in [*self.brokers, self.bucket]:
+        for process in [*self.machines, self.bucket]:
             process.stop()
         self.network.close()
 
@@ -199,19 +102,19 @@ class Stage(contextlib.AbstractContextManager):
         most = 0
         while not self.over.wait(0.5):
             self.bucket.revive_if_dead()
-            for broker in self.brokers:
+            for broker in self.machines:
                 broker.revive_if_dead()
                 if (used := broker.disk_use() or 0) > most:
                     most = used
-                    self.recorder.record("disk", bytes=used, capacity=LOG_CAPACITY, of=broker.id)
+                    self.recorder.record("disk", bytes=used, capacity=log_capacity(self.settings), of=broker.id)
 
-    def weir(self, *arguments, seconds=600):
-        return subprocess.run([WEIR, *arguments], capture_output=True, text=True, timeout=seconds)
+    def weir(self, *arguments, seconds=600, binary=WEIR):
+        return subprocess.run([binary, *arguments], capture_output=True, text=True, timeout=seconds)
 
     def administer(self, broker, *command, seconds):
         """Returns whether the command is known to have worked."""
         start, worked, said = self.recorder.now(), False, "no answer"
-        admin = f"--admin=http://127.0.0.1:{self.brokers[broker].admin}"
+        admin = f"--admin={self.brokers[broker].admin}"
         with contextlib.suppress(subprocess.TimeoutExpired):
             done = self.weir(*command, admin, *self.secret, seconds=seconds)
             worked, said = done.returncode == 0, done.stdout + done.stderr
@@ -234,7 +137,7 @@ class Stage(contextlib.AbstractContextManager):
             "verify", code=done.returncode, said=(done.stdout + done.stderr)[-2000:]
         )
 
-    def settle(self, unsealed_bytes, seconds=120):
+    def settle(self, unsealed_bytes, seconds=120, brokers=None):
         """Waits until all brokers see all replicas in sync, no change going on, and little unsealed."""
 
         def whole(log):
@@ -244,13 +147,13 @@ class Stage(contextlib.AbstractContextManager):
             return (
                 status
                 and status["caught_up"]
-                and not status["changes"]
+                and all(change.startswith("the upgrade") for change in status["changes"])
                 and all(map(whole, [status["catalog"], *status["shards"]]))
                 and all(shard["unsealed_bytes"] <= unsealed_bytes for shard in status["shards"])
             )
 
         start = self.recorder.now()
-        while not all(map(settled, seen := [broker.status() for broker in self.brokers])):
+        while not all(map(settled, seen := [broker.status() for broker in brokers or self.brokers])):
             if self.recorder.now() - start > seconds:
                 self.recorder.record("settle", start, settled=False, statuses=seen)
                 return False

@@ -8,7 +8,7 @@ from functools import partial
 from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
 
 from chaos.history import fingerprint
-from chaos.plan import CONSUMER_GROUPS, SCANS, rack_of
+from chaos.plan import CLASSIC_GROUPS, KIP_848_GROUP, SCANS, rack_of
 from chaos.probe import Target, new_records, split
 
 CODECS = ["none", "lz4", "zstd"]
@@ -21,10 +21,17 @@ def producers(target, recorder, stop):
 
 
 def consumers(target, recorder, stop):
-    for group, member in itertools.product(CONSUMER_GROUPS, range(2)):
+    return [*members(CLASSIC_GROUPS, target, recorder, stop), partial(replay, target, recorder, stop)]
+
+
+def kip_848_consumers(target, recorder, stop):
+    return members([KIP_848_GROUP], target, recorder, stop)
+
+
+def members(groups, target, recorder, stop):
+    for group, member in itertools.product(groups, range(2)):
         yield partial(consume_in_group, target, recorder, group, f"{group}-{member}", stop)
-    yield partial(replay, target, recorder, stop)
-    for broker, group in enumerate(CONSUMER_GROUPS):
+    for broker, group in enumerate(groups):
         local = Target(target.addresses, {**target.settings, "client.rack": rack_of(broker)})
         yield partial(consume_in_group, local, recorder, group, f"{group}-local", stop)
 
@@ -68,12 +75,12 @@ def new_consumer(target, group, client):
         "enable.auto.commit": False,
         "auto.offset.reset": "earliest",
         "check.crcs": True,
-        "session.timeout.ms": 10_000,
-        "heartbeat.interval.ms": 1000,
         "queued.max.messages.kbytes": 1000,
         "fetch.queue.backoff.ms": 100,
     }
-    return Consumer({**target.settings, **QUIET, **settings})
+    classic = {"session.timeout.ms": 10_000, "heartbeat.interval.ms": 1000}
+    protocol = {"group.protocol": "consumer"} if group == KIP_848_GROUP else classic
+    return Consumer({**target.settings, **QUIET, **settings, **protocol})
 
 
 def poll(consumer, recorder, positions, **who):

@@ -49,13 +49,56 @@ def sweep(start, records, name="sweep"):
     return [read, event("sweep", start, start + 2, client=name, partitions=[P])]
 
 
+def stretch(start, offset, count, digest, client="member", expected=None, **more):
+    return event("stretch", start, offset=offset, count=count, digest=digest, client=client, expected=expected, **more)
+
+
+def held(start, end, how):
+    return event("held", start, end, group="g", how=how)
+
+
+def freight(start, swept, name="swept"):
+    """Each of `swept` is an offset, a count and a digest."""
+    return [*(stretch(start, *each, client=name) for each in swept), event("freight_sweep", start + 1, client=name)]
+
+
 # What follows the sweep, from time 10 on, is each case's own.
 SOUND = [produce(1, A, 0), produce(2, B, 1), answer("commit", 3, 2), *sweep(4, {0: A, 1: B})]
 UNKNOWN_C = produce(10, C, -1, error=7)
 TIMED = fetch(10, 0, {0: A, 1: B}, times=[5000, 9000])
 RESTORE = event("disaster", 10, how="restore", sealed_ends={P: 2})
+REVIVAL = event("disaster", 10, how="revive", sealed_ends={})
+# Five records of freight. The digest of the first two is 30, and of the others 70.
+ACKS = event("acks", 10, rank=0, count=5, digest=100)
+FREIGHT = [ACKS, *freight(11, [(0, 2, 30), (2, 3, 70)])]
 
 BROKEN = {
+    "freight_is_kept_as_it_was_acknowledged": {
+        "the last are lost": [ACKS, *freight(11, [(0, 2, 30)])],
+        "all are lost": [ACKS, *freight(11, [])],
+        "one is altered, or not at its offset": [ACKS, *freight(11, [(0, 5, 101)])],
+        "one was never acknowledged": [ACKS, *freight(11, [(0, 5, 100), (5, 1, 9)])],
+        "an offset was given twice": [{**ACKS, "count": 6}, *freight(11, [(0, 5, 100)])],
+        "a restore loses some": [*FREIGHT, *freight(20, [(0, 2, 30)], "restored")],
+    },
+    "freight_is_stored_once_and_in_order": {"a repeat": [event("leap", 10, number=3, expected=5)]},
+    "every_reader_gets_the_same_freight": {
+        "other records": [*FREIGHT, stretch(9, 2, 3, 71)],
+        "records that are gone": [*FREIGHT, stretch(9, 2, 4, 70)],
+    },
+    "freight_is_read_without_a_gap": {
+        "a reader skips": [*FREIGHT, stretch(9, 2, 3, 70, expected=1)],
+        "a reader is reset": [*FREIGHT, stretch(9, 0, 2, 30, expected=5)],
+        "a hole without a disaster": [*FREIGHT, stretch(12, 2 + HOLE, 3, 70, expected=2)],
+        "a reader skips beyond a hole": [*FREIGHT, REVIVAL, stretch(12, 2 + HOLE, 3, 70, expected=1)],
+    },
+    "groups_read_all_freight": {
+        "skipped": [*FREIGHT, stretch(9, 2, 3, 70, group="g"), event("group_done", 10, group="g")],
+        "stopped short": [*FREIGHT, stretch(9, 0, 2, 30, group="g"), event("group_done", 10, group="g")],
+    },
+    "a_partition_has_one_owner": {"two at once": [held(10, 20, "revoked"), held(19, 30, "revoked")]},
+    "the_freight_history_is_complete": {"never counted": [event("rate", 10, count=5)]},
+    "the_runbooks_work": {"a step fails": [event("step", 10, what="finish the upgrade", worked=False)]},
     "nothing_acknowledged_or_seen_is_lost": {
         "an ack": sweep(10, {0: A}, "later"),
         "an ack without an offset": [produce(10, C, None), *sweep(12, {0: A, 1: B}, "later")],
@@ -103,6 +146,7 @@ BROKEN = {
         ],
     },
     "what_was_acknowledged_is_visible": {
+        "a follower is behind an ack of freight": [answer("reached", 10, 9), fetch(11, 0, {}, watermark=8)],
         "a stale latest offset": [answer("latest", 10, 1)],
         "a stale empty fetch": [fetch(10, 1, {}, watermark=1)],
         "records with a stale watermark": [fetch(10, 0, {0: A}, watermark=1)],
@@ -152,6 +196,7 @@ BROKEN = {
     },
     "access_is_only_as_granted": {
         "a stranger is answered": [answer("trespass", 10, -1, error=6)],
+        "the old secret still works": [event("old_secret", 10, worked=True)],
         "a writer reads": [answer("forbidden", 10, 0)],
         "a grant is not heeded": [answer("allowed", 10, 0, error=30)],
     },
@@ -161,6 +206,7 @@ BROKEN = {
         "a rewind is reported": [answer("commit", 10, 1)],
     },
     "committed_offsets_were_committed": {
+        "beyond the end": [answer("overshoot", 10, 1 << 50)],
         "invented": [answer("committed", 10, 9)],
         "refused, yet stored": [
             answer("commit", 10, 9, error=None),
@@ -190,6 +236,10 @@ BROKEN = {
     },
     "answers_come_in_bounded_time": {
         "late": [answer("latest", 10, -1, error=6, end=21, broker=0)],
+        "never, after the power is back": [
+            answer("latest", 10, -1, error=None, end=25, broker=0),
+            event("severed", 5, 9, broker=0),
+        ],
         "never, while another broker is paused": [
             answer("latest", 10, -1, error=None, end=25, broker=0),
             event("silence", 9, 24, broker=1),
@@ -212,6 +262,18 @@ BROKEN = {
 
 ALLOWED = {
     "nothing more": [],
+    "a group reads freight in other stretches": [
+        *FREIGHT,
+        stretch(8, 0, 2, 30, group="g"),
+        stretch(9, 0, 5, 100, group="g"),
+        event("group_done", 10, group="g"),
+    ],
+    "freight that a revival moved is read again": [*FREIGHT, REVIVAL, stretch(12, 2 + HOLE, 3, 70, expected=5)],
+    "a member that was put out reads on": [held(10, 20, "lost"), held(19, 30, "revoked")],
+    "a machine without power never answers": [
+        answer("latest", 10, -1, error=None, end=25, broker=0),
+        event("severed", 11, 12, broker=0),
+    ],
     "an unknown fate commits": [UNKNOWN_C, fetch(11, 2, {2: C})],
     "a refused batch is sent again": [
         produce(10, C, -1, error=6),

@@ -7,6 +7,7 @@ import pytest
 
 from chaos.history import Recorder
 from chaos.plan import rack_of
+from chaos.relays import Relays
 from chaos.stage import Stage
 from cluster import claim_ports, http, wait_until
 from stock import LIBRDKAFKA, each_client
@@ -19,7 +20,8 @@ pytestmark = pytest.mark.weir_only
 def stage(tmp_path):
     """Three brokers in three racks, with one shard, and links that can be cut."""
     claim, port = claim_ports()
-    with claim, Stage(tmp_path, port, 3, Recorder(tmp_path / "history", "test"), {}, False) as stage:
+    recorder = Recorder(tmp_path / "history", "test")
+    with claim, Stage(tmp_path, Relays(port, recorder), 3, recorder, {}, False) as stage:
         stage.start_bucket()
         founded = stage.weir("found", f"--config={stage.brokers[0].config}", "--brokers=3", "--shards=1")
         assert founded.returncode == 0, founded.stderr
@@ -32,7 +34,7 @@ def stage(tmp_path):
 
 def served(broker, rack):
     """The bytes that it has sent to readers in the `same` rack, or an `other`."""
-    metrics = http(f"http://127.0.0.1:{broker.admin}/metrics")
+    metrics = http(f"{broker.admin}/metrics")
     return int(re.search(rf'by_rack_total{{rack="{rack}"}} (\d+)', metrics)[1])
 
 

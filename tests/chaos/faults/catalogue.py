@@ -1,0 +1,42 @@
+"""The faults. To add one, write a generator that does harm, yields, and undoes it.
+
+It yields the brokers that it has put out of action: every partition with a majority outside them
+must go on taking writes. It yields None if nothing can be expected while it lasts.
+"""
+
+import contextlib
+import itertools
+import signal
+
+FAULTS = {}
+
+
+class Unavailable(Exception):
+    """The fault cannot strike now, as when what it needs is in the hands of another."""
+
+
+def fault(weight=1, alone=False):
+    """One that strikes `alone` waits for the cluster on its way, which a storm would not let it."""
+
+    def register(generator):
+        FAULTS[generator.__name__] = contextlib.contextmanager(generator), weight, alone
+        return generator
+
+    return register
+
+
+def ids(brokers):
+    return {broker.id for broker in brokers}
+
+
+def both_ways(one, other):
+    return [*itertools.product(one, other), *itertools.product(other, one)]
+
+
+@contextlib.contextmanager
+def down(brokers, how=signal.SIGKILL):
+    for broker in brokers:
+        broker.stop(how)
+    yield
+    for broker in brokers:
+        broker.start()

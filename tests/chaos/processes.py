@@ -1,0 +1,106 @@
+"""A broker or the bucket as a process, which says in the history if it ever ends unasked."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import threading
+
+from chaos.plan import rack_of
+from cluster import http
+
+
+class Process:
+    def __init__(self, name, command, log, recorder):
+        self.name, self.command, self.log, self.recorder = name, command, log, recorder
+        self.child, self.environment = None, {}
+        self.lock = threading.RLock()
+
+    def start(self):
+        with self.lock, open(self.log, "ab") as log:
+            self.child = subprocess.Popen(self.command, stdout=log, stderr=log, env=os.environ | self.environment)
+
+    def stop(self, how=signal.SIGKILL):
+        with self.dying(how):
+            pass
+
+    @contextlib.contextmanager
+    def dying(self, how=signal.SIGKILL):
+        """It is stopped after the block, during which it may already end by itself."""
+        with self.lock:
+            self.revive_if_dead()
+            child, self.child = self.child, None
+        yield
+        if child:
+            child.send_signal(how)
+            try:
+                child.wait(60)
+            except subprocess.TimeoutExpired:
+                self.recorder.record("exit", process=self.name, why=f"ignored {how.name}")
+                child.kill()
+                child.wait()
+
+    def revive_if_dead(self):
+        """Reports an exit that nobody asked for, and lets the run go on."""
+        with self.lock:
+            if self.child and self.child.poll() is not None:
+                why = self.log.read_text(errors="replace").splitlines()[-5:]
+                self.recorder.record("exit", process=self.name, code=self.child.returncode, why=why)
+                self.start()
+
+
+class Broker(Process):
+    """Its `place` is the machine that it runs on. That is its id, unless it replaces another."""
+
+    def __init__(self, place, folder, network, recorder):
+        super().__init__(f"broker {place}", None, folder / f"broker-{place}.log", recorder)
+        self.id = self.place = place
+        self.config, self.disk = folder / f"broker-{place}.toml", folder / f"disk-{place}"
+        self.data_dir, self.mark_dir = self.disk / "log", folder / f"marks-{place}"
+        self.old_copy = folder / f"broker-{place}-old"
+        self.disk.mkdir()
+        self.mark_dir.mkdir()
+        self.addresses, self.wrapper, self.login = network.add(self), network.on(place), {}
+        self.kafka, self.admin = self.addresses["kafka.listen"], f"http://{self.addresses['admin.listen']}"
+        self.peer = self.addresses.get("peer.advertise", self.addresses["peer.listen"])
+
+    def install(self, binary):
+        """Like `configure`, it takes effect at the next start."""
+        self.binary = binary
+        self.command = [*self.wrapper, binary, "broker", "--config", self.config]
+
+    def configure(self, settings):
+        own = {"id": self.id, "rack": rack_of(self.id), "data_dir": str(self.data_dir), "log.mark_dir": str(self.mark_dir)}
+        lines = [f"{key} = {json.dumps(value)}\n" for key, value in {**own, **self.addresses, **settings}.items()]
+        self.config.write_text("".join(lines))
+
+    @contextlib.contextmanager
+    def paused(self):
+        start = self.recorder.now()
+        self.child.send_signal(signal.SIGSTOP)
+        yield
+        self.child.send_signal(signal.SIGCONT)
+        self.recorder.record("silence", start, broker=self.id)
+
+    def lose_marks(self):
+        """What a reboot does to memory that outlives a process."""
+        for mark in self.mark_dir.iterdir():
+            mark.unlink()
+
+    def wipe(self):
+        shutil.rmtree(self.data_dir, ignore_errors=True)
+
+    def status(self):
+        with contextlib.suppress(OSError):
+            return json.loads(http(f"{self.admin}/v1/status", headers=self.login))
+
+    def ready(self):
+        with contextlib.suppress(OSError):
+            http(f"{self.admin}/readyz")
+            return True
+
+    def disk_use(self):
+        with contextlib.suppress(OSError):
+            return sum(path.stat().st_size for path in self.data_dir.rglob("*"))
