@@ -157,6 +157,7 @@ The argument is at `RecoveryResponses::lost_majority`. It holds for commits, but
 | 44000000 | with the cures for those | 4 |
 | 45000000 | with one of those cured | 2 of about 13,000, stopped for the cures |
 | 46000000 | with all but 45007939 cured | 0 of 7,000, stopped for that cure |
+| 47000000 | d2cc6fd2 with af46c692 and 57bf71c9: every cure below | **0** |
 
 Three more were left from 14,500 earlier seeds.
 
