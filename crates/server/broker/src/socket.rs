@@ -65,8 +65,11 @@ impl Drop for Tcp {
         if self.must_reset.as_ref().is_some_and(|it| it.load(Ordering::Relaxed))
             && let Some(stream) = &self.stream
         {
-            // If this fails the socket is closed in the usual way.
-            let _ = socket2::SockRef::from(stream).set_linger(Some(Duration::ZERO));
+            // A reset is sent only once, on a link that may lose it. The end of the stream goes
+            // first, as a second chance. If these fail the socket is closed in the usual way.
+            let socket = socket2::SockRef::from(stream);
+            let _ = socket.shutdown(std::net::Shutdown::Write);
+            let _ = socket.set_linger(Some(Duration::ZERO));
         }
     }
 }
@@ -152,4 +155,25 @@ impl AsyncWrite for Tcp {
 
 impl<T: AsyncRead + AsyncWrite + Unpin> AsyncWrite for Socket<T> {
     pass_writes!(to_either);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_client_that_is_hung_up_on_is_told_twice() {
+        use std::io::{Read, Write};
+
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut served = Tcp::new(listener.accept().await.unwrap().0);
+        served.must_reset = Some(Arc::new(true.into()));
+        drop(served);
+        assert_eq!(client.read(&mut [0]).unwrap(), 0, "the end of the stream");
+        while client.take_error().unwrap().is_none() {
+            std::thread::yield_now();
+        }
+        assert!(client.write(&[0]).is_err(), "the reset");
+    }
 }
