@@ -4,7 +4,10 @@ import shutil
 import signal
 
 import pytest
+from confluent_kafka import KafkaError
+from confluent_kafka.admin import AdminClient
 
+import raw_kafka
 from cluster import wait_until
 from cluster_faults.test_disks import LOGS_ALONE, assert_waits, roll_back
 from traffic import Topic
@@ -148,3 +151,19 @@ def test_a_cluster_that_was_stopped_cleanly_starts_without_one_of_its_brokers(st
         broker.restart()
     topic.write(200)
     topic.check()
+
+
+def test_a_broker_that_cannot_reach_the_catalog_calls_no_topic_unknown(start_cluster):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
+    Topic(cluster).write(100)
+    gone, rebooted, absent = cluster.brokers
+    absent.kill()
+    missed = Topic(cluster, "missed")
+    gone.kill()
+    rebooted.kill()
+    cluster.lose_marks(rebooted)
+    rebooted.restart()
+    absent.restart()
+    assert wait_until(lambda: raw_kafka.probe(absent, missed), "it to serve") in raw_kafka.RETRIABLE
+    client = AdminClient(missed.client_settings(**{"bootstrap.servers": absent.kafka}))
+    assert client.list_topics(missed.name, timeout=60).topics[missed.name].error.code() == KafkaError.LEADER_NOT_AVAILABLE

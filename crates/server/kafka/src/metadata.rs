@@ -53,8 +53,9 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
 
     let view = call.view();
     let me = call.wire.config.me;
-    let caught_up = view.brokers.get(&me).is_some_and(|me| me.ready);
+    let caught_up = view.brokers.get(&me).is_some_and(|me| me.ready) && !view.may_lack_topics();
     let why_missing = |asked: &MetadataRequestTopic| match name_of(asked) {
+        None if view.may_lack_topics() => Code::LeaderNotAvailable,
         None => Code::UnknownTopicId,
         Some(name) if may_create && let Err(forbidden) = call.may_create(name) => forbidden,
         Some(_) if caught_up && !may_create => Code::UnknownTopicOrPartition,

@@ -25,6 +25,13 @@ impl NamedTopic<'_> {
     }
 }
 
+/// For a produce or a fetch. Some clients give up on a topic that is unknown, so a broker that is not
+/// sure sends them to look for its leader.
+pub fn unless_in_doubt(view: &View, code: Code) -> Code {
+    let is_unknown = matches!(code, Code::UnknownTopicOrPartition | Code::UnknownTopicId);
+    if is_unknown && view.may_lack_topics() { Code::NotLeaderOrFollower } else { code }
+}
+
 /// The partition of a topic, if this view knows both.
 pub fn locate(topic: Option<&Topic>, index: i32) -> Option<(PartitionId, ShardId)> {
     let (topic, index) = (topic?, u32::try_from(index).ok()?);

@@ -61,6 +61,7 @@ pub struct OwnState {
     pub(crate) alone_has_wrong_bucket: bool,
     /// It was started with a bucket that is not the cluster's.
     pub(crate) has_mistaken_bucket: bool,
+    pub(crate) lacks_catalog: bool,
     /// It is out of touch with the catalog, and some other broker is not.
     pub(crate) alone_lacks_catalog: bool,
     /// The logs in which another broker's replica waits for this one's answer or vote.
@@ -202,6 +203,11 @@ impl View {
         self.bucket_standing(me) == BucketStanding::Checking
             || self.own.alone_has_wrong_bucket
             || self.own.has_mistaken_bucket
+    }
+
+    /// Out of touch with the catalog, it cannot tell a topic that does not exist from one that it has missed.
+    pub fn may_lack_topics(&self) -> bool {
+        self.own.lacks_catalog
     }
 
     /// Whether this broker should run maintenance (I13).

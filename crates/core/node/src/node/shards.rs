@@ -123,6 +123,7 @@ impl Node {
             alone_has_wrong_bucket: self.bucket_check.is(BucketStanding::Wrong)
                 && reports().any(|it| it.bucket.standing != BucketStanding::Wrong),
             has_mistaken_bucket: self.bucket_check.is_mistaken(),
+            lacks_catalog: !self.copy.contact.is_good(now),
             alone_lacks_catalog: self.copy.contact.is_lost(now)
                 && reports().any(|it| it.reaches_catalog),
             awaited_in: self.peer_table.logs_that_await(self.config.me),

@@ -23,7 +23,7 @@ pub use racks::{BytesByRack, ReaderRack};
 use crate::call::Call;
 use crate::codes::{self, Code};
 use crate::fetcher::{FetchRequest, Part, Served, TopicKey, Wanted};
-use crate::names::locate_at;
+use crate::names::{locate_at, unless_in_doubt};
 use crate::response::Response;
 use crate::{Backend, Closed};
 
@@ -111,6 +111,7 @@ fn resolve<B>(call: &Call<B>, view: &View, wanted: Vec<(TopicKey, Wanted)>) -> V
             let asked = FetchPartition { partition, offset, max_bytes: wanted.max_bytes };
             Ok(Served { asked, start: offset, end: offset, records: Slices::new(), is_cold: false })
         });
+        let outcome = outcome.map_err(|code| unless_in_doubt(view, code));
         let is_repeat = outcome.as_ref().is_ok_and(|served| !named.insert(served.asked.partition));
         if !is_repeat {
             parts.push(Part { topic, wanted, outcome, preferred: None });

@@ -11,6 +11,7 @@ use crate::codec::{Writer, put_size};
 use crate::codes::{self, Code, Unfit};
 use crate::leaders::{Hints, end_partition};
 use crate::meters::Tally;
+use crate::names::unless_in_doubt;
 use crate::quirks::gaps::{Gaps, Pipeline};
 use crate::{Backend, Wire};
 
@@ -42,7 +43,8 @@ impl Produce {
             writer.count(parts.len());
             for part in parts {
                 let mut outcome = self.outcome(part, &mut results);
-                if outcome.code.is_some() {
+                if let Some(code) = &mut outcome.code {
+                    *code = unless_in_doubt(&wire.backend.view(), *code);
                     let gaps =
                         &mut wire.config.gaps.lock().expect("nothing panics while it is locked");
                     self.account_for_gaps(gaps, client, part, &mut outcome);
