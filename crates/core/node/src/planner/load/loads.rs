@@ -29,7 +29,7 @@ pub(super) struct Load<'a> {
     pub strain: Strain,
     /// It leads a shard that has a replica on a broker that is down or unfit.
     pub stands_in: bool,
-    /// It is fit, is not behind, and has no shard of its own still to take back.
+    /// It is fit, is neither in quarantine nor behind, and has no shard of its own still to take back.
     pub takes_more: bool,
 }
 
@@ -57,8 +57,10 @@ impl<'a> Loads<'a> {
         }
         for (broker, load) in &mut brokers {
             load.strain = view.strain(*broker);
-            load.takes_more =
-                fit.contains(broker) && load.strain < Strain::Behind && !owed.contains(broker);
+            load.takes_more = fit.contains(broker)
+                && view.health.is_fit_to_lead(*broker)
+                && load.strain < Strain::Behind
+                && !owed.contains(broker);
         }
         let total: u64 = brokers.values().map(|load| load.rate).sum();
         let leaders = brokers.values().filter(|load| !load.shards.is_empty()).count();

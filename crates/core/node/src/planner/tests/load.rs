@@ -126,6 +126,17 @@ fn a_hot_shards_leader_gives_its_other_shards_away_until_it_has_cooled() {
 }
 
 #[test]
+fn a_broker_in_quarantine_is_given_no_lead_however_little_it_carries() {
+    let mut stage = Stage::new(9, 3, 27);
+    stage.produce(270, |_, shard| if shard == 3 { 3_000_000 } else { 1_000_000 });
+    let hot = stage.catalog.shards()[&ShardId(3)].replicas[0];
+    let quarantine = Condition { symptom: None, since: stage.now };
+    let others = (0..9).map(BrokerId).filter(|&it| it != hot);
+    stage.health.unfit.extend(others.map(|it| (it, quarantine)));
+    assert!(stage.run(20).is_empty());
+}
+
+#[test]
 fn nothing_moves_while_most_brokers_are_behind() {
     for shards in [9, 27] {
         let mut stage = Stage::new(9, 3, shards);
