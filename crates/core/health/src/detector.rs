@@ -20,6 +20,10 @@ use crate::{Activity, Probe, ProbeAnswer, ProbeSize, Suspects, Symptom, Vitals};
 /// A late peer takes this many times as long as the others do at their worst.
 const CLEARLY_SLOWER: u32 = 3;
 
+/// Noise comes and goes. A peer that is slower than the others' worst for so many ticks on end is late,
+/// though it takes less than three times as long.
+const STEADILY: u32 = 20;
+
 pub struct Detector {
     /// No shorter delay is ever late.
     tolerated: Duration,
@@ -36,6 +40,8 @@ struct WatchedPeer {
     vitals: Vitals,
     /// What it is blamed for in this tick, besides its write.
     round_trip: Duration,
+    /// For how many ticks even its small probes have been slow.
+    slow_for: u32,
     peak: Peak,
     breakdown: Breakdown,
     harm: Harm,
@@ -47,6 +53,8 @@ struct WatchedPeer {
 struct Standard {
     /// Beyond this it is late.
     limit: Duration,
+    /// And beyond this, if it stays there.
+    steady_limit: Duration,
     /// Connections then stall at random, so lateness says nothing against anybody.
     is_overloaded: bool,
 }
@@ -103,9 +111,14 @@ impl Detector {
 
     fn judge(&mut self) {
         let standards = Vec::from_iter(self.peers.keys().map(|&id| self.standard_for(id)));
-        for (peer, Standard { limit, is_overloaded }) in self.peers.values_mut().zip(standards) {
+        for (peer, Standard { limit, steady_limit, is_overloaded }) in
+            self.peers.values_mut().zip(standards)
+        {
             // The followers commit without their leader's disk, so the slowest takes three seconds.
             let delay = peer.round_trip + peer.vitals.write.min(limit.saturating_add(limit / 2));
+            let is_slow = peer.small.latest > steady_limit;
+            peer.slow_for = if is_slow { STEADILY.min(peer.slow_for + 1) } else { 0 };
+            let delay = if peer.slow_for == STEADILY { delay.max(limit * 2) } else { delay };
             if delay <= limit {
                 peer.harm.on_time();
             } else if !is_overloaded {
@@ -119,16 +132,17 @@ impl Detector {
         let others = || self.peers.iter().filter(|(other, _)| **other != id).map(|(_, it)| it);
         let mut peaks = Vec::from_iter(others().map(|other| other.peak.get()));
         peaks.sort_unstable();
-        let limit = match peaks.get(peaks.len() / 2) {
+        let (limit, steady_limit) = match peaks.get(peaks.len() / 2) {
             Some(&median) if !self.gauge.is_outworked_by(self.peers[&id].vitals) => {
                 let quick = median.max(self.gauge.own_delay());
-                (quick * CLEARLY_SLOWER).max(self.gauge.own_ack()).max(self.tolerated)
+                let limit = (quick * CLEARLY_SLOWER).max(self.gauge.own_ack()).max(self.tolerated);
+                (limit, quick + self.tolerated)
             }
-            _ => Duration::MAX,
+            _ => (Duration::MAX, Duration::MAX),
         };
         let strained = others().filter(|other| other.vitals.is_strained).count();
         let is_overloaded = self.gauge.vitals().is_strained || strained * 2 >= peaks.len();
-        Standard { limit, is_overloaded }
+        Standard { limit, steady_limit, is_overloaded }
     }
 }
 

@@ -38,6 +38,8 @@ pub(crate) struct Prober {
     awaited: Option<Awaited>,
     /// The longest round trip that has ended since the last tick.
     longest: Duration,
+    /// The last round trip that has ended.
+    pub latest: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -63,7 +65,8 @@ impl Prober {
     /// Returns whether that was the answer it waited for.
     pub fn on_answer(&mut self, now: Moment, number: u64) -> bool {
         let Some(awaited) = self.awaited.take_if(|it| it.number == number) else { return false };
-        self.longest = self.longest.max(now - awaited.since);
+        self.latest = now - awaited.since;
+        self.longest = self.longest.max(self.latest);
         true
     }
 

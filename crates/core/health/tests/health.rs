@@ -171,6 +171,14 @@ fn a_broker_that_limps_is_named_with_its_symptom_and_the_sooner_the_worse_it_is(
 }
 
 #[test]
+fn a_steady_delay_is_found_though_it_is_within_three_times_the_noise() {
+    let mut cluster = Cluster::settled();
+    cluster.machines = [Machine { write: 45, ack: 50, ..WELL }; 3];
+    cluster.machines[1] = Machine { delay: 100, ack: 150, ..WELL };
+    assert!(cluster.first_verdict(3000).is_some());
+}
+
+#[test]
 fn nobody_limps_when_all_are_slow() {
     let slow = [Machine { delay: 100, ..WELL }, Machine { write: 90, ..WELL }];
     for machine in slow {
