@@ -24,6 +24,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Proving after a clean reboot that a disk is current](a-clean-reboot.md). A proof in the bucket that only one copy of a disk can claim; marks left behind; five voters.
 - [Catching up without holding up](catching-up.md): how a laggard was sent its log ten times over, and bad disks timed.
 - [A broker that limps](limping-brokers.md): peers judge a slow leader and replace it, without a storm under overload; how clients hear of it.
+- [Judging a slow broker by the harm that it does](judging-by-harm.md). A weak machine is not a limping one; what a change of leader cost; every fault's figures.
 - [One log on disk for all of a broker's replicas](one-log-per-broker.md). One fsync for all replicas.
 - [Recovery that does not feed on itself](recovery-that-does-not-feed-on-itself.md): restarts and backlogs that never ended on a disk of limited bandwidth, and one setting for memory.
 - [Keeping the log short](keeping-the-log-short.md): a laggard that chased snapshots behind a full link; sealing what it missed, and what a start reads.

@@ -35,7 +35,7 @@ Full `peak` on nine machines, each pair run back to back. The paced side of the 
 The median did not move, and at a third of the rate neither did p99 (60 ms). Other paced runs reached 239 ms, when the host took over three cores from one broker's machine.
 
 **The price.** The peak of unsealed bytes rose from 2.8 GB to 4.1, which the leaders hold in memory and a repair must copy. The background threads took 0.05 cores more on each broker.
-A new leader still uploads what it inherits in a burst, since it does not know how long that took to fill. The effect on one machine was not measured.
+A new leader uploaded what it inherited in a burst, [until later](judging-by-harm.md#what-a-move-cost). The effect on one machine was not measured.
 
 ## The next causes
 

@@ -78,6 +78,35 @@ That was measured only on a machine with a load average of 150, and before quick
 The hot shard's own p99 is still worse than b583c67's. The likely cause, not tested: a move first seals all that the shard has, through the link that is already full.
 Opening the partition at its target before sealing would avoid that. [Moving partitions](moving-partitions.md) says what that costs.
 
+## Measured again
+
+**The survivors,** on nine separate machines, from the leaders' own rates. Both builds ran at once, each at a quarter of `peak` on nine shards. Brokers 1, 4 and 7 were killed. The target is 1.35.
+
+| build | after 4 s | after 12 s | after 29 s | after 38 s |
+|---|---|---|---|---|
+| b583c67 | 1.79, 1.59, 1.72 | 1.87, 1.61, 1.74 | 1.88, 1.64, 1.75 | 1.87, 1.63, 1.73 |
+| this | 1.78, 1.56, 1.71 | 1.52, 1.59, 1.71 | 1.16, 1.13, 1.17 | 1.20, 1.19, 1.16 |
+
+The moves cost one second with a p99 of 600 to 800 ms, where it was otherwise 140.
+
+**The surge,** at 0.3 of `peak`. The target for the others is 1.5. It is met where the hot leader's link has room, and **missed** where it has not. These are single runs.
+
+| where | link, MB/s | build | the others' p99 | its own p99 at the end |
+|---|---|---|---|---|
+| one machine | 1,250 | this | 1.07 times | 12 ms |
+| | 135 | shedding after two windows | 5.1 times: three bad seconds, the worst 238 ms | 12 ms, from 13 s |
+| | 135 | **shedding at once** | 3.0 times: two bad seconds, the worst 138 ms | 12 ms, from 8 s |
+| | 110 | after two windows | 35 times: six bad seconds, the worst 826 ms | 3.7 s |
+| nine machines | 112 | b583c67 | unchanged | 3.0 s |
+| | 112 | after two windows | one bad second, of 432 ms | 100 ms, from 16 s |
+| | 112 | at once | nine bad seconds, the worst 1,273 ms | 9.7 s |
+
+On nine machines without a cap, at 0.5 and 0.75 of `peak`, the hot shard kept up and the others' p99 did not move beyond its noise.
+
+The others are untouched while the hot shard is behind. What hurts them is the cure: the partitions that move bring their producers' backlog, which fills their new leaders' links.
+So a shard with 1.75 times the mean now sheds as soon as it is behind. In the last run its move's upload kept the link full until it was [found to limp](judging-by-harm.md#what-is-left), and the lead moved too.
+Holding back a partition that has just arrived was not built: real producers write to it and to its neighbours on one connection, so those would wait as well.
+
 ## The choice
 
 The default stays at one shard for each broker. It is the cheapest, only a quarter of all pairs of disks stop a shard, and shards can be added but never removed. It gets even in half a minute.
