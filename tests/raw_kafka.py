@@ -5,7 +5,7 @@ import socket
 import struct
 import time
 
-PRODUCE, FETCH, METADATA = 0, 1, 3
+PRODUCE, FETCH, LIST_OFFSETS, METADATA = 0, 1, 2, 3
 CORRUPT_MESSAGE, NOT_LEADER, REQUEST_TIMED_OUT, MESSAGE_TOO_LARGE = 2, 6, 7, 10
 NOT_ENOUGH_REPLICAS, OUT_OF_ORDER, INVALID_RECORD = 19, 45, 87
 SEND_AGAIN = 20  # NOT_ENOUGH_REPLICAS_AFTER_APPEND, which a producer gets that is not known.
@@ -85,6 +85,12 @@ def exchange(address, data):
     with connect(address) as connection, contextlib.suppress(ConnectionError):
         connection.sendall(data)
         return receive(connection.makefile("rb"))
+
+
+def list_offsets_error(broker, topic, partition):
+    asked = struct.pack(">ii", -1, 1) + string(topic) + struct.pack(">iiq", 1, partition, -1)
+    # Its answer begins as a produce's does.
+    return produce_error(topic, exchange(broker.kafka, frame(LIST_OFFSETS, 1, asked)))
 
 
 def produce(broker, topic, partition, records):

@@ -165,5 +165,6 @@ def test_a_broker_that_cannot_reach_the_catalog_calls_no_topic_unknown(start_clu
     rebooted.restart()
     absent.restart()
     assert wait_until(lambda: raw_kafka.probe(absent, missed), "it to serve") in raw_kafka.RETRIABLE
+    assert raw_kafka.list_offsets_error(absent, missed.name, 0) == raw_kafka.NOT_LEADER
     client = AdminClient(missed.client_settings(**{"bootstrap.servers": absent.kafka}))
     assert client.list_topics(missed.name, timeout=60).topics[missed.name].error.code() == KafkaError.LEADER_NOT_AVAILABLE

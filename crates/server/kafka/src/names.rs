@@ -16,16 +16,17 @@ pub struct NamedTopic<'a> {
 
 impl NamedTopic<'_> {
     pub fn partition(&self, index: i32) -> Result<PartitionId, Code> {
-        self.partition_at(index, -1)
+        locate_at(self.view, self.topic?, index, -1)
     }
 
-    /// For a request that says which leader epoch its client believes in.
+    /// For a request to the partition's leader, which says what epoch its client believes in.
     pub fn partition_at(&self, index: i32, believed: i32) -> Result<PartitionId, Code> {
         locate_at(self.view, self.topic?, index, believed)
+            .map_err(|code| unless_in_doubt(self.view, code))
     }
 }
 
-/// For a produce or a fetch. Some clients give up on a topic that is unknown, so a broker that is not
+/// For a request to a leader. Some clients give up on a topic that is unknown, so a broker that is not
 /// sure sends them to look for its leader.
 pub fn unless_in_doubt(view: &View, code: Code) -> Code {
     let is_unknown = matches!(code, Code::UnknownTopicOrPartition | Code::UnknownTopicId);
