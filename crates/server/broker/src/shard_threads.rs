@@ -24,8 +24,8 @@ use crate::threads;
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// These are shares of a thread's time. They are high because a busy thread does more in each turn, and
 /// so keeps up until it is nearly never idle. For the same reason two loads together are less than their sum.
-const SPREAD_ABOVE: f64 = 0.92;
-const GATHER_BELOW: f64 = 0.87;
+const SPREAD_ABOVE: f64 = 0.97;
+const GATHER_BELOW: f64 = 0.95;
 /// A move must relieve its thread by this much, and leave the new one that much less busy than the old.
 const WORTH_A_MOVE: f64 = 0.05;
 /// Loads are averaged over about this many looks, so that one slow turn moves nothing.
@@ -173,13 +173,13 @@ mod tests {
     fn a_small_load_stays_on_one_thread_and_comes_back_to_it() {
         assert_eq!(moved(&[0.85, 0.0], &[(0, 0.3), (0, 0.2)]), None);
         assert_eq!(moved(&[0.2, 0.2], &[(0, 0.1), (1, 0.2)]), Some((1, 0)));
-        assert_eq!(moved(&[0.5, 0.4], &[(0, 0.1), (1, 0.4)]), None);
+        assert_eq!(moved(&[0.6, 0.4], &[(0, 0.1), (1, 0.4)]), None);
     }
 
     #[test]
     fn a_busy_thread_gives_its_busiest_task_to_the_idlest() {
-        assert_eq!(moved(&[0.95, 0.4, 0.1], &[(0, 0.2), (0, 0.5), (1, 0.4)]), Some((1, 2)));
-        assert_eq!(moved(&[0.6, 0.95, 0.0], &[(1, 0.5), (1, 0.4)]), Some((0, 2)));
+        assert_eq!(moved(&[0.99, 0.4, 0.1], &[(0, 0.2), (0, 0.5), (1, 0.4)]), Some((1, 2)));
+        assert_eq!(moved(&[0.6, 0.99, 0.0], &[(1, 0.5), (1, 0.4)]), Some((0, 2)));
     }
 
     #[test]
