@@ -40,6 +40,9 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Compressing the log: zstd against LZ4 and nothing](compressing-the-log.md). On full links, full disks and neither.
 - [Threads for clients](threads-for-clients.md): against work stealing, io_uring and priorities.
 - [Counting wake-ups](wake-ups.md): what wakes each thread, the one kind that was waste, and the guess that a consumer keeps up.
+- [Where an acknowledgement waits inside a broker](where-an-acknowledgement-waits.md): a timer that rounded up, and outboxes that left late; bundles, tried again.
+- [Using only as many client threads as the load needs](client-threads-in-use.md). Connections that move between requests.
+- [Filling one write of the log while another is made](overlapping-log-writes.md). What `bulk` fills once the peers' sockets can move.
 - [Latency from page faults and new log segments](first-touches.md).
 - [The state of producers that write to every partition](producers-with-keys.md). 1.2 million live producers against a bound of 100,000, and a checkpoint that is encoded late.
 - [Rolling restarts at full peak](rolling-restarts.md): three causes of a five-second gap.

@@ -48,7 +48,7 @@ The same message ends the wait of a fetch whose client has hung up. That replace
 
 A bundle was one request to the node for many clients' batches, which the node split again, and answered only when its last batch was.
 Now each batch carries its own reply slot to its shard and back. A thread still posts one message to each shard in a turn, so nothing was lost but the copy
-into one buffer, which [had shown no effect](the-produce-path.md). That was not measured apart from the rest of this change.
+into one buffer, which [had shown no effect](the-produce-path.md). Put back for a trial, [it again showed none](where-an-acknowledgement-waits.md#what-made-no-difference).
 
 ## What the simulator found
 

@@ -40,7 +40,8 @@ on moving half again as many bytes. On the limited link its end-to-end p99 was 8
   and the p99 was already near what linger allows. What was gained there is headroom: the same disks are now 28% full.
 - **With neither limit** the medians are level, but the runs scatter too much to show a difference of 10%. The run of 47 ms was in a round in which the machine's host was busy.
 - **The bytes** fell to 0.30 between brokers and 0.35 on disk. We aimed for a half, and at best a quarter. A quarter of what is left is the plain table.
-- **One shard's ceiling** must be lower for records that compress, since zstd takes about 3 ms of its thread for each MB. That was not measured.
+- **One shard's ceiling** is lower for records that compress, since zstd runs on its thread. One broker with one shard, on 8 EPYC cores, was offered 460 MB/s of events in the shape of `bulk`.
+  It took 338, 328 and 322 with that thread full. With `log.compress=false` it took all 460, and the thread was 54% busy. So zstd takes about 1.9 ms for each MB.
   More shards, or `log.compress=false`, get it back.
 
 ## Which bytes count

@@ -85,3 +85,10 @@ It was not kept. The shards' threads spent this long on page faults, in ms, over
 | twice `bulk` | 882 | 3,349 | 3,695 |
 
 Memory that is handed to the tail is there when the tail needs it. What is left with the allocator goes to whoever asks first.
+
+Slabs also earn their place in the p99. One broker on 8 EPYC cores took a quarter of `peak` with ranges of the default size, for 7 s after 1, in turn with and without them:
+
+| | slabs | none |
+|---|---|---|
+| ack p99, ms | 20.8, 15.6, 22.8 | 65.2, 51.8, 33.1 |
+| cores | 3.05, 2.74, 2.97 | 2.51, 2.54, 2.23 |

@@ -60,7 +60,7 @@ On a quiet machine, with three replicas and a switch in one binary (at `c45b4ef`
 | the same: cores | 12.6, 13.3, 13.3 | 10.2, 10.8, 10.4 |
 
 So we guessed wrong that it costs no latency: it costs 0.4 to 1.1 ms, and saves a fifth of the processors at a small load. It stays, since without it a small load
-takes more than it did before shards had threads (11.3 cores). It has not been compared at full `peak`, and should go if it costs as much there.
+takes more than it did before shards had threads (11.3 cores). It cost as much at full `peak`. [The cause was a timer](where-an-acknowledgement-waits.md), and is gone.
 
 The time that a batch spends in the mailbox is not in the metrics of its stages. That was always so, but it can now be most of a millisecond.
 
@@ -92,5 +92,4 @@ Each was a switch in a trial build, on top of the change above.
 
 ## What is left
 
-**A small load still pays for every client thread.** Shards gather on one thread when they fit, and connections do not. To move a producer's connection,
-it must first be drained, and a sudden burst would meet one thread until that was done. That was not built, since its cost in p99 could not be measured here.
+**A small load still paid for every client thread.** [Connections now gather too](client-threads-in-use.md).

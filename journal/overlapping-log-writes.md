@@ -1,0 +1,1 @@
+# Filling one write of the log while another is made
