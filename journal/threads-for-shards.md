@@ -60,14 +60,40 @@ At half `peak` an earlier build, on one thread, had matched the old commit (belo
 
 **The wrong guess** was that a thread which is busy 80% of the time needs help. At half `peak` that moved a shard away in two runs of three, which took 9.1
 and 9.4 cores and gave a p99 of 12.4 and 11.0 ms. Kept on one thread it took 8.1, 8.1 and 7.9, with 9.2, 8.9 and 8.8. A busier thread takes more
-batches in a turn, so it has more left than it seems. Shards now spread from 92%.
+batches in a turn, so it has more left than it seems. Shards then spread from 92%, and [now from 97%](where-an-acknowledgement-waits.md).
+
+## The whole table
+
+Since then [connections gather](client-threads-in-use.md), [entries leave on time](where-an-acknowledgement-waits.md) and [the peers' sockets move](overlapping-log-writes.md).
+These three alternating rounds are of LOSER, whose overlapping writes were then removed. They act only with 2 MiB waiting, and the row for `bulk` is without them.
+
+| | b583c67 | now | ratio of medians | wanted |
+|---|---|---|---|---|
+| three brokers: the highest rate of `peak` under 30 ms, MB/s | 376, 336, 240 | 431, 481, 308 | 1.28 | 1.5: **missed** |
+| one broker with four shards: the same | 255, 193, 270 | 712, 430, 431 | 1.69 | 2: **missed** |
+| three brokers: `bulk` saturates at, MB/s | 841, 1,109, 974 | 1,223, 1,167, 1,066 | 1.20 | 1.5: **missed** |
+| three brokers at half `peak`: MB/s a core | 20.5, 19.3, 16.3 | 16.1, 18.1, 14.4 | 0.84 | 1: **missed** |
+| the same: ack p99, ms | 38.5, 8.8, 13.9 | 14.5, 9.0, 13.2 | 0.95 | 1 |
+| nine brokers at a tenth of `peak`: cores | 12.9, 12.1, 13.5 | 13.5, 10.8, 10.9 | 0.84 | 1 |
+| the same: ack p99, ms | 15.7, 8.9, 9.7 | 13.0, 8.3, 8.3 | 0.86 | |
+
+The host was busy for much of this: the processors waited for it 5 to 170 s in each part of a round, where a quiet one shows 1 or 2. Only the second round of the last five rows was quiet.
+There the p99 at half `peak` was level, for 7% more CPU. The two ceilings are below the 1.67 and 3.4 above, and we do not know how much of that is the host, and how much the later moves at 97%.
+Their runs were 4 s after a warm-up of only 2, so one stall fails a rate: one broker failed 540 MB/s twice, and had passed 712 at 12 ms.
+
+```sh
+# With TMPDIR=/dev/shm. For the old commit, add --weir with its binary.
+logs="--set log.capacity=4GB --set seal.interval=5s"
+scripts/ceiling --start 2 --step 1.25 --runs 4 -- $logs --brokers 3 peak --warmup 2s --duration 4s
+scripts/bench $logs --brokers 3 bulk --scale 11 --warmup 3s --duration 5s
+scripts/bench $logs --brokers 3 peak --scale 0.5 --warmup 4s --duration 8s
+```
 
 ## What limits it now
 
-- **`bulk`: the sockets.** They all stay on the first thread, which is 90% busy at 1,200 MB/s. The log's thread is at 70%, so moving them too
-  would gain a third at most. To go beyond that, the log must build one write while it makes another. Neither was built.
+- **`bulk`:** the log's thread, and [something close behind it](overlapping-log-writes.md).
 - **One shard: its leader.** A batch costs it 0.6 to 1 µs, and the profile is flat. A broker that leads one shard can use one core for that, so more shards are the remedy.
-- **A slow step of the node** still delays the sockets, and the shards that share its thread.
+- **A slow step of the node** still delays the sockets and the shards that share its thread.
 
 ## Smaller trials
 
