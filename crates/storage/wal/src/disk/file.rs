@@ -6,7 +6,7 @@ use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, OnceLock, mpsc};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -14,7 +14,6 @@ use rustix::fs::OFlags;
 use rustix::io::Errno;
 use weir_types::{BrokerId, crc32c};
 
-use super::BackgroundWrite;
 use super::read_queue::{QueuedFile, ReadQueue};
 use crate::{Disk, DiskFile, LogError};
 
@@ -32,8 +31,6 @@ pub struct FileDisk {
     cluster: String,
     mark: OnceLock<Option<File>>,
     reads: Arc<ReadQueue>,
-    /// Its thread starts when it is first needed, and ends when this is dropped.
-    background: OnceLock<mpsc::Sender<BackgroundWrite>>,
 }
 
 #[derive(Clone)]
@@ -72,8 +69,8 @@ impl FileDisk {
         }
         let mark_dir = mark_dir.unwrap_or(Path::new("/dev/shm")).to_owned();
         let folder = DataDir { path, directory: directory.into() };
-        let (foreseen, cluster, mark, reads, background) = Default::default();
-        Ok(Self { folder, location, foreseen, mark_dir, cluster, mark, reads, background })
+        let (foreseen, cluster, mark, reads) = Default::default();
+        Ok(Self { folder, location, foreseen, mark_dir, cluster, mark, reads })
     }
 
     /// `cluster` is any text that no other cluster on this machine has.
@@ -217,17 +214,6 @@ impl Disk for FileDisk {
         if let (Ok(file), Ok(mut foreseen)) = (file, self.foreseen.lock()) {
             *foreseen = Some(Foreseen { name: name.into(), size, file });
         }
-    }
-
-    fn in_background(&self, write: BackgroundWrite) {
-        let background = self.background.get_or_init(|| {
-            let (sender, writes) = mpsc::channel::<BackgroundWrite>();
-            let thread = std::thread::Builder::new().name("log-writes".into());
-            drop(thread.spawn(move || writes.into_iter().for_each(|write| write())));
-            sender
-        });
-        // The system may have refused the thread.
-        background.send(write).unwrap_or_else(|mpsc::SendError(write)| write());
     }
 
     fn free_bytes(&self) -> u64 {

@@ -17,8 +17,6 @@ use weir_types::BrokerId;
 pub use self::file::FileDisk;
 pub use self::memory::{DiskImage, MemoryDisk};
 
-pub type BackgroundWrite = Box<dyn FnOnce() + Send>;
-
 /// One data directory, and the mark that is kept for it somewhere else.
 pub trait Disk: Send + Sync {
     /// How errors name this disk to the operator.
@@ -31,10 +29,6 @@ pub trait Disk: Send + Sync {
     fn allocate(&self, name: &str, size: u64) -> io::Result<Arc<dyn DiskFile>>;
     /// A hint that the next `allocate` will be for this new file, which another thread may begin.
     fn foresee(&self, _name: &str, _size: u64) {}
-    /// Makes a write on another thread, if there is one. The log asks for one at a time.
-    fn in_background(&self, write: BackgroundWrite) {
-        write();
-    }
     /// What the file system says that `allocate` could still get.
     fn free_bytes(&self) -> u64;
     /// Lets a moment pass in which someone may free some space. False if time does not pass here.

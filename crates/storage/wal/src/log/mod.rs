@@ -91,11 +91,8 @@ impl Log {
     /// On return the changes are durable and the mark has advanced. An error must end the process.
     pub fn write(&mut self, changes: &[(LogId, Change)]) -> Result<(), LogError> {
         self.unless_failed(|log| {
-            let mut to_come: usize = changes.iter().map(|(_, change)| entry_bytes(change)).sum();
             for (id, change) in changes {
-                log.writer.write_ahead_of(to_come)?;
                 log.apply(*id, change)?;
-                to_come -= entry_bytes(change);
             }
             // A hint is not worth a write of its own. It goes with the next.
             if changes.iter().all(|(_, change)| change.is_hint()) {
@@ -348,9 +345,4 @@ impl Log {
     fn slice_bytes(&self) -> usize {
         self.writer.volume.segment_size() / 4
     }
-}
-
-fn entry_bytes(change: &Change) -> usize {
-    let Change::Append(entries) = change else { return 0 };
-    entries.iter().map(|entry| entry.data.len()).sum()
 }

@@ -63,14 +63,14 @@ impl WriteDraft {
     }
 
     /// Ends the write, which will go at `at`, with its manifest and a checksum of the whole.
-    /// Returns that checksum.
+    /// Returns the blocks to write and that checksum.
     pub fn close(
         &mut self,
         framing: Framing,
         at: usize,
         write: WriteNumber,
         manifest: &[u8],
-    ) -> u32 {
+    ) -> (&[u8], u32) {
         self.push(StreamId::MANIFEST, at as u64, manifest);
         self.push(StreamId::MANIFEST, (at + manifest.len()) as u64, &[0; CHECKSUM]);
         for frame in &mut self.frames {
@@ -83,12 +83,7 @@ impl WriteDraft {
         let checksum = crc32c(covered);
         rest.copy_from_slice(&checksum.to_le_bytes());
         self.pad_to(framing.block);
-        checksum
-    }
-
-    /// Of a closed draft.
-    pub fn blocks(&self) -> &[u8] {
-        &self.memory[..self.len]
+        (&self.memory[..self.len], checksum)
     }
 
     /// Empties a closed draft, and tells where its frames went.

@@ -5,7 +5,6 @@
 //! write can end anywhere, so the replicas' metadata must make sense whenever bytes are put.
 
 mod draft;
-mod flushing;
 mod segments;
 
 use std::collections::BTreeMap;
@@ -15,10 +14,10 @@ use std::sync::Arc;
 use weir_types::{ClusterVersion, LogId};
 
 use self::draft::{FRAME_OVERHEAD, WriteDraft};
-use self::flushing::UnderWay;
+use crate::error::is_out_of_space;
 use crate::format::frame::{CHECKSUM, SegmentId, StreamId, WriteNumber};
 use crate::format::live_range::LiveRange;
-use crate::format::manifest::{Manifest, ReplicaMetadata};
+use crate::format::manifest::{Manifest, ReplicaMetadata, WriteName};
 use crate::mark;
 use crate::volume::Volume;
 use crate::{Disk, LogError};
@@ -55,9 +54,6 @@ pub struct SegmentWriter {
     /// The last write only repeated the manifest before it.
     pub has_repeated: bool,
     draft: WriteDraft,
-    /// `None` while it is the write that is `under_way`.
-    spare_draft: Option<WriteDraft>,
-    under_way: Option<UnderWay>,
     /// The part of each stream to keep, once the draft is durable.
     trims: Vec<(StreamId, Range<u64>)>,
     number: WriteNumber,
@@ -85,11 +81,8 @@ impl SegmentWriter {
         segment_limit: usize,
         Resume { manifest, number, end }: Resume,
     ) -> Result<Self, LogError> {
-        let new_draft = || {
-            WriteDraft::new(volume.segment_size().min(LARGEST_WRITE))
-                .map_err(|source| LogError::io("map memory for the log", disk.location(), source))
-        };
-        let (draft, spare_draft) = (new_draft()?, Some(new_draft()?));
+        let draft = WriteDraft::new(volume.segment_size().min(LARGEST_WRITE))
+            .map_err(|source| LogError::io("map memory for the log", disk.location(), source))?;
         let mut writer = Self {
             active: end.map(|(segment, _)| segment),
             at: end.map_or(volume.segment_size(), |(_, at)| at),
@@ -103,8 +96,6 @@ impl SegmentWriter {
             changed: true,
             has_repeated: false,
             draft,
-            spare_draft,
-            under_way: None,
             trims: Vec::new(),
             number,
             streams_made: 0,
@@ -221,6 +212,54 @@ impl SegmentWriter {
 
     pub fn unwritten(&self) -> usize {
         self.draft.len()
+    }
+
+    /// Makes all that was put or changed durable, and advances the mark.
+    pub fn flush(&mut self) -> Result<(), LogError> {
+        if self.draft.is_empty() && !self.changed {
+            return Ok(());
+        }
+        if self.draft.is_empty() {
+            self.measure_if_short_of(1);
+            if self.room() == 0 {
+                self.next_segment()?;
+            }
+            if self.room() == 0 {
+                return Err(self.out_of_space());
+            }
+        }
+        let active = self.active.expect("there is room, so there is a segment");
+        let file = self.file(active)?;
+        let broker = self.volume.identity.broker;
+        self.describe_segments(active);
+        let framing = self.volume.framing(active);
+        let manifest = self.manifest.encode();
+        assert!(manifest.len() <= self.manifest_room, "the manifest has outgrown its room");
+        self.manifest_bytes = self.manifest_bytes.max(manifest.len());
+        let (blocks, checksum) = self.draft.close(framing, self.at, self.number, &manifest);
+        assert!(self.at + blocks.len() <= self.volume.segment_size(), "a write fits its segment");
+        while let Err(source) = file.write_at(self.at as u64, blocks) {
+            // A file system that copies on write needs free space even within a file. Nothing
+            // counts on this write yet, so it is safe to make the whole of it again.
+            if !(is_out_of_space(&source) && self.waits_for_space && self.disk.wait_for_space()) {
+                return Err(mark::sync_failed(&*self.disk, broker, source));
+            }
+        }
+        self.at += blocks.len();
+
+        let name = WriteName { boot_id: self.manifest.boot_id, number: self.number, checksum };
+        self.measure(manifest.len());
+        mark::advance(&*self.disk, &self.volume.identity, name, &self.manifest, manifest)?;
+        self.manifest.previous = name;
+        self.number = self.number.next();
+        self.changed = false;
+        self.has_repeated = false;
+
+        let mut segment_map = self.volume.segment_map();
+        self.draft.drain().for_each(|frame| segment_map.place(active, &frame));
+        self.trims.drain(..).for_each(|(stream, kept)| segment_map.keep_only(stream, kept));
+        segment_map.replicas.clone_from(&self.manifest.replicas);
+        Ok(())
     }
 
     pub fn repeat_manifest(&mut self) -> Result<(), LogError> {

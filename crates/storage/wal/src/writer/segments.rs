@@ -68,7 +68,6 @@ impl SegmentWriter {
 
     pub(super) fn next_segment(&mut self) -> Result<(), LogError> {
         assert!(self.draft.is_empty(), "a write lies in one segment");
-        assert!(self.under_way.is_none(), "the segment map knows what the last segment holds");
         self.choose_spare();
         if self.manifest.spare.is_none() && self.wait_to_grow()? {
             self.choose_spare();

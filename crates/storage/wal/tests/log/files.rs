@@ -39,25 +39,6 @@ fn entries_and_the_mark_outlive_the_process() {
 }
 
 #[test]
-fn a_run_of_changes_that_is_written_on_two_threads_is_durable_and_marked_on_return() {
-    let root = TempDir::new().unwrap();
-    let (mut log, _) = open(disk(&root).unwrap());
-    seed(&mut log);
-    let all = |id| entries(id, 1, 1..=150, 20_001);
-    let appends = |id| all(id).into_iter().map(move |entry| (id, Change::Append(vec![entry])));
-    let changes = Vec::from_iter(appends(A).zip(appends(B)).flat_map(<[_; 2]>::from));
-    log.write(&changes).unwrap();
-    assert!(read_all(&log, B, 1..=150) == all(B));
-    drop(log);
-
-    let (log, found) = open(disk(&root).unwrap());
-    for id in [A, B] {
-        assert_eq!(found[&id].standing, Standing::Current);
-        assert!(read_all(&log, id, 1..=150) == all(id));
-    }
-}
-
-#[test]
 fn a_data_dir_that_is_in_use_or_anothers_or_of_another_format_is_refused() {
     let root = TempDir::new().unwrap();
     let (log, _) = open(disk(&root).unwrap());
