@@ -81,6 +81,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Refusing offset commits beyond a partition's end](commits-beyond-the-end.md). Asking another shard's leader, cheaply, and never refusing a true offset.
 - [KafkaJS seeks by committing](kafkajs-seeks.md). How to turn a silent skip into an error, and stop nobody else.
 - [KIP-848's consumer groups](consumer-group-protocol.md). One member to an entry, targets that are not stored, and where assignors and patterns run.
+- [Ending a dead member's session while coordinators keep changing](sessions-across-coordinators.md). Why a group read nothing for ten minutes, and a roll call.
 - [Expiring idle consumer groups, and a share of room for each user](expiring-groups.md).
 - [Placing consumer groups on shards that are added](groups-on-added-shards.md). New groups spread, and none moves.
 - [Bounding what a consumer group's request can cost](costly-group-requests.md). Bounds, and turns for the requests that walk a group.

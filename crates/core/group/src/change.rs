@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use weir_types::{PartitionId, ShardId};
 
-use crate::{Committed, ConsumersChange, GroupMetadata, GroupRefusal, Split};
+use crate::{Committed, ConsumersChange, GroupMetadata, GroupRefusal, PersistentMap, Split};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum GroupChange {
@@ -50,7 +50,16 @@ pub enum GroupChange {
     /// The groups have grown too large to lose a deleted topic's offsets in one step. From here on
     /// the leader proposes that, a few at a time.
     KeepDeletedTopics,
+    /// Replaces those that the group had.
+    Absences {
+        group: String,
+        absences: Absences,
+    },
 }
+
+/// The members that have not been heard since a change of coordinator, and what is left of their
+/// sessions.
+pub type Absences = PersistentMap<Arc<str>, Duration>;
 
 /// Who pays for a change that may take room, and how much there is. The leader puts the limit in
 /// the log, so that replicas with unlike disks refuse the same changes (I1).

@@ -69,6 +69,10 @@ impl Groups {
                 self.keeps_deleted_topics = true;
                 Ok(GroupOutcome::Done)
             }
+            GroupChange::Absences { group, absences } => self.edit(group, |group| {
+                group.set_absences(absences);
+                GroupOutcome::Done
+            }),
         };
         outcome.unwrap_or_else(GroupOutcome::Refused)
     }

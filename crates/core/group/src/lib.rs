@@ -44,7 +44,7 @@ mod subscription;
 mod topic_id_fence;
 
 pub use assignor::{AssignmentJob, Targets};
-pub use change::{ChangeCount, ChangeId, Charge, GroupChange, GroupOutcome};
+pub use change::{Absences, ChangeCount, ChangeId, Charge, GroupChange, GroupOutcome};
 pub use commit::{Commit, End, Reset};
 pub use consumer_heartbeat::*;
 pub use coordinator::Coordinator;

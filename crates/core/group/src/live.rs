@@ -58,6 +58,15 @@ impl LiveGroup {
         either!(self, group => group.saved(now, id, outcome, out))
     }
 
+    /// When the session ends of a member that the log has, if this coordinator has not heard it.
+    pub fn absent_until(&self, id: &str) -> Option<Moment> {
+        either!(self, group => group.absent_until(id))
+    }
+
+    pub fn end_session_by(&mut self, id: &str, end: Moment) {
+        either!(self, group => group.end_session_by(id, end))
+    }
+
     /// A consumer group counts, from its first member's request on.
     pub fn has_members(&self) -> bool {
         !matches!(self, Self::Classic(group) if group.members.is_empty())

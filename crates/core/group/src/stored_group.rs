@@ -11,7 +11,8 @@ use weir_types::{PartitionId, TopicId};
 
 use crate::stored_consumers::Consumers;
 use crate::{
-    ChangeCount, Committed, ConsumersChange, GroupMetadata, GroupRefusal, PersistentMap, limits,
+    Absences, ChangeCount, Committed, ConsumersChange, GroupMetadata, GroupRefusal, PersistentMap,
+    limits,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -26,6 +27,8 @@ pub(crate) struct Group {
     pub group_metadata: Arc<GroupMetadata>,
     /// `Some` if its members, or its last ones, are those of a consumer group.
     pub consumers: Option<Consumers>,
+    /// Of members only. A member's own weight covers the few bytes that this takes in a checkpoint.
+    pub absences: Absences,
     pub weight: usize,
 }
 
@@ -36,6 +39,22 @@ impl Group {
 
     pub fn consumer_count(&self) -> usize {
         self.consumers.as_ref().map_or(0, |it| it.members.len())
+    }
+
+    /// In order.
+    pub fn member_ids(&self) -> impl Iterator<Item = &str> {
+        let consumers = self.consumers.iter().flat_map(|it| &it.members).map(|(id, _)| &**id);
+        self.group_metadata.members.keys().map(String::as_str).chain(consumers)
+    }
+
+    /// Passes over those who are no longer members.
+    pub fn set_absences(&mut self, absences: &Absences) {
+        let is_member = |id: &str| match &self.consumers {
+            Some(consumers) => consumers.members.get(id).is_some(),
+            None => self.group_metadata.members.contains_key(id),
+        };
+        let kept = absences.into_iter().filter(|(id, _)| is_member(id));
+        self.absences = kept.map(|(id, left)| (id.clone(), *left)).collect();
     }
 
     pub fn is_empty(&self) -> bool {
@@ -92,6 +111,7 @@ impl Group {
             Err(_) if group_metadata.members.is_empty() && self.member_count() == 0 => {}
             Err(refusal) => return Err(refusal),
         }
+        self.set_absences(&self.absences.clone());
         Ok(())
     }
 
@@ -105,10 +125,13 @@ impl Group {
         }
         let replaced = removed.iter().chain(saved.iter().map(|(id, _)| id));
         let old = match &self.consumers {
-            Some(consumers) => replaced.map(|id| consumers.weight_of(id)).sum(),
+            Some(consumers) => replaced.clone().map(|id| consumers.weight_of(id)).sum(),
             None => self.group_metadata.weight(),
         };
         self.reweigh(old, saved.as_ref().map_or(0, |(id, it)| it.weight(id)), most)?;
+        for id in replaced {
+            self.absences.remove_cow(id);
+        }
         if self.consumers.is_none() {
             self.group_metadata = Arc::default();
         }

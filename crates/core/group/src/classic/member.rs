@@ -18,14 +18,17 @@ pub(crate) struct Member {
     /// The profile's, since every join adds up all members'.
     pub weight: usize,
     pub fence: TopicIdFence,
-    heard: Moment,
+    /// It was loaded from the log, and has not been heard since.
+    pub is_absent: bool,
+    pub session_ends: Moment,
     /// Its join while the group gathers joins, and its sync at any other time.
     held: Option<Ticket>,
 }
 
 impl Member {
     pub fn new(profile: Arc<Profile>, fence: TopicIdFence, now: Moment) -> Self {
-        Self { weight: profile.weight(), profile, fence, heard: now, held: None }
+        let (weight, session_ends) = (profile.weight(), now + profile.session_timeout);
+        Self { weight, profile, fence, is_absent: false, session_ends, held: None }
     }
 
     pub fn assign(&mut self, assignment: Bytes) {
@@ -34,12 +37,12 @@ impl Member {
     }
 
     pub fn hear(&mut self, now: Moment) {
-        self.heard = now;
+        (self.is_absent, self.session_ends) = (false, now + self.profile.session_timeout);
     }
 
     /// A member that waits for an answer sends no heartbeats, so its session cannot run out.
     pub fn expiry(&self) -> Moment {
-        if self.held.is_some() { Moment::NEVER } else { self.heard + self.profile.session_timeout }
+        if self.held.is_some() { Moment::NEVER } else { self.session_ends }
     }
 
     pub fn held(&self) -> Option<Ticket> {
@@ -55,7 +58,7 @@ impl Member {
     /// Answers the held request, if there is one.
     pub fn answer(&mut self, now: Moment, reply: GroupReply, out: &mut Outbox) {
         if let Some(ticket) = self.held.take() {
-            self.heard = now;
+            self.hear(now);
             out.reply(ticket, reply);
         }
     }

@@ -85,9 +85,10 @@ impl ClassicGroup {
     ) -> Self {
         let fences =
             group_metadata.fences.iter().copied().chain(std::iter::repeat(TopicIdFence::NONE));
-        let members: BTreeMap<_, _> = (group_metadata.members.iter().zip(fences))
+        let mut members: BTreeMap<_, _> = (group_metadata.members.iter().zip(fences))
             .map(|((id, profile), fence)| (id.clone(), Member::new(profile.clone(), fence, now)))
             .collect();
+        members.values_mut().for_each(|member| member.is_absent = true);
         let phase = if members.is_empty() { Phase::Empty } else { Phase::Stable };
         let agreement = group_metadata.agreement.clone();
         let holder =
@@ -157,6 +158,21 @@ impl ClassicGroup {
         self.remove(now, &id, GroupRefusal::UnknownMember, out);
         self.rebalance(now, out);
         Ok(())
+    }
+
+    pub fn absent_until(&self, id: &str) -> Option<Moment> {
+        match self.members.get(id) {
+            Some(member) => member.is_absent.then_some(member.session_ends),
+            // It is gone, but the log has it until the rebalance ends. In a stable group it may only
+            // have restarted under another id.
+            None => (self.phase != Phase::Stable).then_some(Moment::START),
+        }
+    }
+
+    pub fn end_session_by(&mut self, id: &str, end: Moment) {
+        if let Some(member) = self.members.get_mut(id) {
+            member.session_ends = member.session_ends.min(end);
+        }
     }
 
     pub fn state(&self) -> GroupState {

@@ -67,6 +67,8 @@ struct Member {
     is_settled: bool,
     /// When its pattern's matches were last found to be right.
     matched: Option<TopicsSeen>,
+    /// It was loaded from the log, and has not been heard since.
+    is_absent: bool,
     session_ends: Moment,
     /// `NEVER` unless it is revoking.
     revoke_by: Moment,
@@ -100,6 +102,7 @@ impl ConsumerGroup {
         for (id, consumer) in &stored.members {
             group.insert(now, id.clone(), consumer.clone(), None);
         }
+        group.members.values_mut().for_each(|member| member.is_absent = true);
         group
     }
 
@@ -153,6 +156,17 @@ impl ConsumerGroup {
 
     pub fn next_wake(&self) -> Moment {
         self.look_at
+    }
+
+    pub fn absent_until(&self, id: &str) -> Option<Moment> {
+        self.members.get(id).filter(|member| member.is_absent).map(|member| member.session_ends)
+    }
+
+    pub fn end_session_by(&mut self, id: &str, end: Moment) {
+        if let Some(member) = self.members.get_mut(id) {
+            member.session_ends = member.session_ends.min(end);
+            self.look_at = self.look_at.min(end);
+        }
     }
 
     /// Topics may have been created, grown or deleted.
@@ -267,6 +281,7 @@ impl ConsumerGroup {
             target,
             is_settled: false,
             matched,
+            is_absent: false,
             session_ends: now + self.session_timeout,
             revoke_by,
         };

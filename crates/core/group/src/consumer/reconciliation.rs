@@ -120,7 +120,7 @@ impl ConsumerGroup {
     /// Renews the member's session, and sees to it that its pattern's matches are up to date.
     fn hear(&mut self, now: Moment, heartbeat: &mut ConsumerHeartbeat) -> Result<(), GroupRefusal> {
         let member = self.members.get_mut(heartbeat.member.as_str()).expect("it was identified");
-        member.session_ends = now + self.session_timeout;
+        (member.is_absent, member.session_ends) = (false, now + self.session_timeout);
         let pattern = &member.saved.subscription.pattern;
         // A catalog that lags would take topics away that another has matched.
         let lags = heartbeat.seen.topics < self.progress.topics_version;

@@ -1,7 +1,8 @@
 //! Brings to life the groups whose members a new coordinator finds in the log.
 //!
 //! All at once that would take tens of milliseconds. So a group is loaded by its first request, or by a
-//! walk that goes on whenever the `queue` has time to spare. Its members' sessions begin then.
+//! walk that goes on whenever the `queue` has time to spare. Its members' sessions begin then, or go on
+//! from an earlier `roll_call`.
 //!
 //! Invariant: no request acts on a group that has members in the log and is not live.
 
@@ -30,10 +31,11 @@ impl Coordinator {
     /// Does nothing unless the group has yet to be loaded.
     pub(super) fn load(&mut self, now: Moment, groups: &Groups, name: &str) {
         let Some(stored) = self.unloaded(groups, name) else { return };
-        let group = match stored.consumer_count() {
+        let mut group = match stored.consumer_count() {
             0 => LiveGroup::Classic(classic_group(now, groups, name, "")),
             _ => LiveGroup::Consumer(self.consumer_group(now, groups, name, "")),
         };
+        self.roll_calls.begin(now, name, stored, &mut group);
         self.file(now, group);
         let (members, weight) = self.live.size(name);
         self.queue.charge_for_reading(now, members + weight / limits::RUN_WEIGHT / 4, 0);

@@ -7,13 +7,15 @@ mod cost;
 mod loading;
 mod members;
 mod offsets;
+mod roll_call;
 mod schedule;
 
 use std::ops::Bound;
 use std::time::Duration;
 
-use weir_types::{Moment, Term, Ticket};
+use weir_types::{ClusterVersion, Moment, Term, Ticket};
 
+use self::roll_call::RollCalls;
 use self::schedule::Schedule;
 use crate::classic::member_id::MemberIds;
 use crate::expiry::Expiry;
@@ -34,6 +36,8 @@ pub struct Coordinator {
     live: LiveGroups,
     /// Where the loading of the groups that an earlier coordinator left goes on, until it is done.
     load_from: Option<String>,
+    roll_calls: RollCalls,
+    version: ClusterVersion,
     session_timeout: Duration,
     ids: MemberIds,
     schedule: Schedule,
@@ -48,6 +52,8 @@ impl Coordinator {
         Self {
             live: LiveGroups::default(),
             load_from: Some(String::new()),
+            roll_calls: RollCalls::default(),
+            version: ClusterVersion::NONE,
             session_timeout: expiry.session_timeout,
             ids: MemberIds::new(term),
             schedule: Schedule::default(),
@@ -60,6 +66,11 @@ impl Coordinator {
     /// The groups' limit follows the quota of their shard's log. Call before any request.
     pub fn set_quota(&mut self, quota: u64) {
         self.outbox.limit = limits::stored_bytes(quota);
+    }
+
+    /// It proposes nothing of its own accord that this version does not allow.
+    pub fn set_version(&mut self, version: ClusterVersion) {
+        self.version = version;
     }
 
     pub fn request(
@@ -139,6 +150,7 @@ impl Coordinator {
             self.with_live(now, &name, |_, _| ());
         }
         self.load_some(now, groups);
+        self.call_rolls(now, groups);
         let job = self.schedule.next_job(now, &self.live, groups, topics);
         self.outbox.effects.extend(job.map(GroupEffect::Assign));
         let is_live = |name: &str| self.live.get(name).is_some();
@@ -148,7 +160,7 @@ impl Coordinator {
 
     pub fn next_wake(&self) -> Moment {
         let waiting = self.queue.next_wake().min(self.schedule.next_wake()).min(self.next_load());
-        waiting.min(self.live.next_wake()).min(self.expiry.next_wake())
+        waiting.min(self.live.next_wake()).min(self.next_roll_call()).min(self.expiry.next_wake())
     }
 
     /// For a change that no client waits for. Whoever wants it sees in `groups` what came of it.
@@ -224,7 +236,10 @@ impl Coordinator {
         if request.group().is_some_and(|group| !groups.split().holds(group)) {
             return Err(GroupRefusal::OnAnotherShard);
         }
-        request.group().into_iter().for_each(|name| self.load(now, groups, name));
+        if let Some(name) = request.group() {
+            self.load(now, groups, name);
+            self.roll_calls.hasten(now, groups, name);
+        }
         Ok(match request {
             GroupRequest::Join(join) => {
                 self.join(now, groups, ticket, &join)?;

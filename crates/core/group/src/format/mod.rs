@@ -9,6 +9,7 @@ mod samples;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use weir_proto::group as proto;
 use weir_types::format::Undecodable::Malformed;
@@ -44,8 +45,11 @@ impl Format for Groups {
                 last_change_at,
                 group_metadata,
                 consumers,
+                absences,
                 weight: _,
             } = &**group;
+            let places = (0..).zip(group.member_ids());
+            let absent = places.filter_map(|(at, id)| Some((at, absences.get(id)?.to_proto())));
             proto::Group {
                 id: name.to_string(),
                 owner: owner.to_string(),
@@ -54,6 +58,7 @@ impl Format for Groups {
                 last_change: last_change.to_proto(),
                 last_change_micros: last_change_at.to_proto(),
                 consumers: consumers.to_proto(),
+                absences: absent.take(absences.len()).collect(),
             }
         });
         proto::Groups {
@@ -79,15 +84,21 @@ impl Format for Groups {
         for stored in proto.groups {
             let offsets = offsets::from_proto(stored.offsets)?;
             require(offsets.is_sorted_by(|a, b| a.0 < b.0))?;
-            let group = Group {
+            let mut group = Group {
                 owner: stored.owner.into(),
                 offsets: offsets.into_iter().collect(),
                 last_change: live(stored.last_change)?,
                 last_change_at: live(stored.last_change_micros)?,
                 group_metadata: decode(&stored.group_metadata)?,
                 consumers: live(stored.consumers)?,
+                absences: Absences::default(),
                 weight: 0,
             };
+            let absent = (0..).zip(group.member_ids()).filter_map(|(at, id)| {
+                Some((id.into(), Duration::from_micros(*stored.absences.get(&at)?)))
+            });
+            group.absences = absent.collect();
+            require(group.absences.len() == stored.absences.len())?;
             require(!group.is_empty())?;
             require(
                 group.consumers.is_none() || *group.group_metadata == GroupMetadata::default(),
@@ -145,6 +156,10 @@ impl Format for GroupChange {
             }),
             Self::AdoptSplit(split) => Kind::AdoptSplit(split.to_proto()),
             Self::KeepDeletedTopics => Kind::KeepDeletedTopics(KeepDeletedTopics {}),
+            Self::Absences { group, absences } => {
+                let left = absences.into_iter().map(|(id, left)| (id.to_string(), left.to_proto()));
+                Kind::SetAbsences(SetAbsences { group: group.clone(), left_micros: left.collect() })
+            }
         };
         proto::GroupChange { kind: Some(kind) }
     }
@@ -183,6 +198,11 @@ impl Format for GroupChange {
             }
             Kind::AdoptSplit(split) => Self::AdoptSplit(live(split)?),
             Kind::KeepDeletedTopics(_) => Self::KeepDeletedTopics,
+            Kind::SetAbsences(it) => {
+                let absence = |(id, left): (String, _)| (id.into(), Duration::from_micros(left));
+                let absences = it.left_micros.into_iter().map(absence).collect();
+                Self::Absences { group: it.group, absences }
+            }
         })
     }
 }

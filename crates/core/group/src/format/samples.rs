@@ -110,6 +110,19 @@ fn consumer_groups_are_read_as_they_were_written_and_weigh_what_they_did() {
 }
 
 #[test]
+fn absences_are_read_as_they_were_written_and_only_those_of_members_are_kept() {
+    let mut groups = groups();
+    let absences = ["n", "o"].map(|id| (id.into(), Duration::from_secs(40))).into_iter().collect();
+    let change = GroupChange::Absences { group: "billing".into(), absences };
+    check_sample("group/absences", &change);
+    groups.apply(&change);
+    assert_eq!(decode(&encode(&change)), Ok(change));
+    assert_eq!(groups.get("billing").unwrap().absences.len(), 1);
+    check_sample("group/groups-with-absences", &groups);
+    assert_eq!(decode(&encode(&groups)), Ok(groups));
+}
+
+#[test]
 fn changes_and_checkpoints_are_read_as_they_were_written() {
     for (name, change) in changes() {
         check_sample(&format!("group/{name}"), &change);

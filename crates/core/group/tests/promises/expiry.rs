@@ -111,6 +111,7 @@ fn large_groups_lose_a_deleted_topics_offsets_a_few_at_a_time() {
 
     stage.fail_over();
     stage.is_slow = true;
+    stage.heartbeat(&member);
     keep_beating(&mut stage, &member, 1);
     for _ in 0..3 {
         let before = stage.groups.offsets(GROUP).count();

@@ -1,5 +1,6 @@
 //! What groups promise, told as stories against a coordinator and a log that is a queue.
 
+mod absences;
 mod assignors;
 mod attacks;
 mod chaos;

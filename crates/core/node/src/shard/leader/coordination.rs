@@ -125,6 +125,7 @@ impl Coordination {
         replica: &mut Replica,
     ) {
         self.follow_quota(replica);
+        self.coordinator.set_version(turn.out.version);
         self.coordinator.poll(turn.now, shard.groups(), turn.catalog, &mut self.effects);
         for effect in std::mem::take(&mut self.effects) {
             match effect {

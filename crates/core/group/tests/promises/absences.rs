@@ -1,0 +1,111 @@
+//! Members that die, or are slow, while one coordinator follows another.
+
+use std::time::Duration;
+
+use weir_group::*;
+use weir_types::ClusterVersion;
+
+use crate::consumer::{Client, SESSION, converge, described, with_scans};
+use crate::stage::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A classic group of two, with the clients' usual timeouts.
+fn a_pair() -> (Stage, [Caller; 2]) {
+    let mut stage = Stage::new();
+    let join = Join { session_timeout: SESSION, rebalance_timeout: 300 * SECOND, ..newcomer() };
+    let callers = stage.settle([join.clone(), join]);
+    (stage, callers)
+}
+
+/// Has coordinators reign for 3 s and 4 s in turn. Returns the first second at which `is_over`.
+fn unrest(stage: &mut Stage, mut is_over: impl FnMut(&mut Stage, u32) -> bool) -> Option<u32> {
+    (0..300).find(|&second| {
+        if [0, 3].contains(&(second % 7)) {
+            stage.fail_over();
+        }
+        stage.wait(SECOND);
+        is_over(stage, second)
+    })
+}
+
+#[test]
+fn a_dead_classic_member_is_put_out_for_good_however_often_the_coordinator_changes() {
+    let (mut stage, [ann, bob]) = a_pair();
+    let end = unrest(&mut stage, |stage, _| stage.heartbeat(&ann) != GroupReply::Done);
+    assert!(matches!(end, Some(45..90)), "{end:?}");
+
+    // The rebalance has not ended, so the group metadata still names him.
+    stage.fail_over();
+    assert_eq!(stage.heartbeat(&bob), refused(GroupRefusal::UnknownMember));
+    let [ann] = stage.settle([again(&ann)]);
+    assert_eq!(stage.ask(commit(Some(&ann), &[(SCANS, 1)])), accepted());
+}
+
+#[test]
+fn a_dead_consumer_is_put_out_however_often_the_coordinator_changes() {
+    let mut stage = with_scans(4);
+    let [mut ann, mut bob] = ["ann", "bob"].map(|id| Client::new(id, &["scans"]));
+    converge(&mut stage, [&mut ann, &mut bob]);
+    let end = unrest(&mut stage, |stage, _| {
+        ann.ask(stage).unwrap();
+        described(stage).members.len() == 1
+    });
+    assert!(matches!(end, Some(45..90)), "{end:?}");
+    converge(&mut stage, [&mut ann]);
+    assert_eq!(ann.owned.count(), 4);
+}
+
+#[test]
+fn a_member_that_misses_several_coordinators_in_a_row_keeps_its_place() {
+    let (mut stage, pair) = a_pair();
+    let is_refused = |stage: &mut Stage, it| stage.heartbeat(it) != GroupReply::Done;
+    let end = unrest(&mut stage, |stage, second| {
+        let is_out = second % 40 == 0 && pair.iter().any(|it| is_refused(stage, it));
+        // The log needs a moment to learn that they have come.
+        stage.wait(SECOND / 9);
+        is_out
+    });
+    assert_eq!(end, None);
+}
+
+#[test]
+fn a_member_has_some_seconds_to_find_a_coordinator_and_then_a_whole_session_again() {
+    let (mut stage, pair) = a_pair();
+    for silence in [40, 3] {
+        stage.fail_over();
+        stage.wait(silence * SECOND);
+    }
+    for silence in [3 * SECOND, SESSION - SECOND] {
+        stage.fail_over();
+        stage.wait(silence);
+        pair.iter().for_each(|it| assert_eq!(stage.heartbeat(it), GroupReply::Done));
+        stage.wait(SECOND);
+    }
+}
+
+#[test]
+fn a_member_that_is_heard_just_before_each_change_keeps_its_place() {
+    let (mut stage, pair) = a_pair();
+    for _ in 0..30 {
+        stage.fail_over();
+        stage.wait(SECOND * 11 / 2);
+        pair.iter().for_each(|it| assert_eq!(stage.heartbeat(it), GroupReply::Done));
+        stage.wait(SECOND / 5);
+    }
+}
+
+#[test]
+fn nothing_is_logged_of_a_healthy_group_or_before_the_cluster_version_allows_it() {
+    for (version, present) in [(ClusterVersion::THIRD, 2), (ClusterVersion::SECOND, 1)] {
+        let (mut stage, pair) = a_pair();
+        stage.fail_over();
+        stage.coordinator.set_version(version);
+        stage.is_slow = true;
+        for pause in [3, 15, 15] {
+            stage.wait(pause * SECOND);
+            pair[..present].iter().for_each(|it| assert_eq!(stage.heartbeat(it), GroupReply::Done));
+        }
+        assert_eq!(stage.log, []);
+    }
+}
