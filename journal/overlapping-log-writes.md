@@ -10,7 +10,7 @@ above 80%, and the log's thread at 93 to 98%. Timers in it showed 45% for the wr
 | at most 1 MB to a write, so that the draft stays in the cache | 1,092; 1,263 | 1,068; 1,233 |
 | 8 MiB in flight for a shard, not 4 | 1,018 | 1,068 |
 
-**So the log was made to overlap the two** (LOSER). With 2 MiB or more waiting, a second thread made each write while the next was filled.
+**So the log was made to overlap the two** (708cc51). With 2 MiB or more waiting, a second thread made each write while the next was filled.
 A write still began only when the one before it was durable and marked. The log's model of crashes passed with it, and so did 600 seeds.
 
 | three brokers, `bulk` offered at 2,200 MB/s, in turn | MB/s |

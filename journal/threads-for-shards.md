@@ -65,7 +65,7 @@ batches in a turn, so it has more left than it seems. Shards then spread from 92
 ## The whole table
 
 Since then [connections gather](client-threads-in-use.md), [entries leave on time](where-an-acknowledgement-waits.md) and [the peers' sockets move](overlapping-log-writes.md).
-These three alternating rounds are of LOSER, whose overlapping writes were then removed. They act only with 2 MiB waiting, and the row for `bulk` is without them.
+These three alternating rounds are of 708cc51, before it was rebased. Its overlapping writes were then removed. They act only with 2 MiB waiting, and the row for `bulk` is without them.
 
 | | b583c67 | now | ratio of medians | wanted |
 |---|---|---|---|---|
