@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use weir_catalog::{Command, FinalSeals, Outcome, Rejection, UnarchivedTopics};
-use weir_index::{Attempt, BucketError, FinishedRun, Seal, Upload};
+use weir_index::{Attempt, BucketError, FinishedRun, HistoryRejection, Seal, Upload};
 use weir_shard::{Certainty, RangeEnd, Salvage, Salvaged};
 use weir_types::{Incarnation, LogId, LogIndex, Moment, ShardId};
 
@@ -25,6 +25,9 @@ use crate::shard::turn::Turn;
 const SURVIVORS_ATTEMPT: u64 = 1 << 63;
 const WAITS_FOR_A_CHECKPOINT: &str =
     "its log is damaged, and it waits for the shard's last checkpoint from the bucket";
+const DOES_NOT_CONTINUE: &str = "its copy does not continue the shard's sealed history, as after \
+    a vouch for an old disk. Restart this broker, and revive --from another. One \
+    that has no copy of the shard keeps only what is sealed";
 
 /// Those that the operator has asked for. One keeps nothing that matters: if the process ends halfway,
 /// the log is as it was. If the log finds a leader meanwhile, its revival is called off.
@@ -40,6 +43,8 @@ struct ShardRevival {
     step: Step,
     /// What it set out from: every entry up to here is recorded, or known to be committed.
     known: LogIndex,
+    /// Where the recorded history ended at its last proposal.
+    recorded: LogIndex,
     seals: FinalSeals,
     /// As of the last assignment that has been read.
     unarchived: UnarchivedTopics,
@@ -101,6 +106,12 @@ impl Revivals {
     pub fn settled(&mut self, log: LogId, outcome: Result<Result<Outcome, Rejection>, Refusal>) {
         let Some(revival) = self.by_log.get_mut(&log) else { return };
         revival.failure = match outcome {
+            // Not a race with a lost leader's seal, which would have moved the end.
+            Ok(Err(Rejection::History(HistoryRejection::NotAtEnd { end })))
+                if end == revival.recorded =>
+            {
+                Some(DOES_NOT_CONTINUE.into())
+            }
             Ok(outcome) => outcome.err().map(|rejection| rejection.to_string()),
             Err(_) => Some("the catalog does not answer".into()),
         };
@@ -137,6 +148,7 @@ impl ShardRevival {
         if turn.now < self.try_at {
             return;
         }
+        self.recorded = recorded;
         if let Some(lost) = turn.catalog.lost_change(&self.unarchived) {
             return self.propose(turn, log, lost);
         }

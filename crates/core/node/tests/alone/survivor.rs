@@ -32,8 +32,8 @@ async fn seal_the_first_range_in_a_later_term(broker: Broker) -> Broker {
 }
 
 /// Starts on the log of a follower that made these writes, but heard of no commit, and whose two
-/// peers are gone. Returns the sealed end once it has revived the shard.
-async fn revive_from(mut broker: Broker, mut writes: Vec<Change>) -> Offset {
+/// peers are gone. Asks it to revive the shard.
+async fn try_reviving_from(mut broker: Broker, mut writes: Vec<Change>) -> Broker {
     writes.retain(|change| !matches!(change, Change::Commit(_)));
     for change in &mut writes {
         if let Change::Reset(checkpoint) = change {
@@ -45,6 +45,12 @@ async fn revive_from(mut broker: Broker, mut writes: Vec<Change>) -> Offset {
 
     let mut broker = Broker::start(broker.disk, BootId(4)).await;
     broker.revive(LOG).await;
+    broker
+}
+
+/// Returns the sealed end once the shard is revived.
+async fn revive_from(broker: Broker, writes: Vec<Change>) -> Offset {
+    let broker = try_reviving_from(broker, writes).await;
     let catalog = &broker.view.as_ref().unwrap().catalog;
     assert_eq!(catalog.shards()[&SHARD].incarnation, Incarnation(1));
     catalog.history().sealed_end(SCANS)
@@ -75,4 +81,24 @@ async fn a_log_that_was_replaced_before_the_last_seal_adds_nothing() {
         }
     }
     assert_eq!(revive_from(broker, writes).await, Offset(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_begins_beyond_the_recorded_history_says_what_to_do() {
+    let (broker, mut writes) = three_unsealed_ranges().await;
+    for change in &mut writes {
+        match change {
+            Change::Append(entries) => entries.iter_mut().for_each(|it| it.position.index.0 += 50),
+            Change::Reset(checkpoint) => checkpoint.position.index.0 += 50,
+            _ => {}
+        }
+    }
+    let mut broker = try_reviving_from(broker, writes).await;
+    // `weir revive` gives up after a minute, but only if the failure is there whenever it looks.
+    for _ in 0..1000 {
+        broker.turn().await;
+        let failure = &broker.view.as_ref().unwrap().brokers[&BrokerId(0)].reviving[&LOG];
+        assert!(failure.as_ref().is_some_and(|it| it.contains("--from")), "{failure:?}");
+    }
+    assert_eq!(revive_from(broker, Vec::new()).await, Offset(0));
 }
