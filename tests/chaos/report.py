@@ -52,6 +52,10 @@ def summary(history):
     if gaps := [(later - one, one) for one, later in itertools.pairwise(acks)]:
         longest, since = max(gaps)
         yield f"stock producers went without an ack for {longest:.1f} s at most, from {clock(since)}"
+    for group in sorted({event["group"] for event in history.of("commit") if event.get("member")}):
+        commits = [event["end"] for event in history.successes("commit") if event["group"] == group]
+        longest, since = max(((later - one, one) for one, later in itertools.pairwise(commits)), default=(0, 0))
+        yield f"{group} went without a commit for {longest:.1f} s at most, from {clock(since)}"
     served = collections.Counter(event.get("client") for event in history.reads())
     yield f"followers served {served['neighbour'] + served['lodger']} of the probes' reads"
     for event in history.of("disaster"):
