@@ -7,6 +7,7 @@ scripts/chaos check HISTORY
 
 import argparse
 import contextlib
+import json
 import random
 import shutil
 import signal
@@ -27,7 +28,7 @@ from cluster import claim_ports
 
 def setting(text):
     key, value = text.split("=", 1)
-    return key, int(value) if value.isdigit() else value
+    return key, json.loads(value) if value.isdigit() or value in ("true", "false") else value
 
 
 def parse():

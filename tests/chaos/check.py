@@ -10,19 +10,18 @@ import math
 from functools import partial
 
 from chaos import check_freight  # noqa: F401 (it adds claims)
+from chaos.check_groups import POLICY_VIOLATION
 from chaos.facts import CLAIMS, Floor, claim
 from chaos.plan import CAPPED, CAPPED_BATCHES, RETENTION_MS, TRIMMED
 
 # The slowest of the stock clients' timeouts gives up after this long, beyond any wait it asked for.
 ANSWER_SECONDS = 10
 
-OFFSET_OUT_OF_RANGE, POLICY_VIOLATION, UNKNOWN_TOPIC_ID = 1, 44, 100
+OFFSET_OUT_OF_RANGE, UNKNOWN_TOPIC_ID = 1, 100
 OUT_OF_ORDER_SEQUENCE_NUMBER, INVALID_PRODUCER_EPOCH = 45, 47
 NOT_AUTHORIZED = {29, 30}  # For a topic, and for a group.
 # Success, no answer and REQUEST_TIMED_OUT. Every other code says "not written".
 MAYBE_WRITTEN = {0, None, 7}
-# Success, no answer and NOT_COORDINATOR.
-MAYBE_COMMITTED = {0, None, 16}
 # For each request, the refusals that every stock client retries.
 WRITE_AGAIN = {3, 5, 6, 7, 19, 20, 56, UNKNOWN_TOPIC_ID}
 READ_AGAIN = {3, 6, 56, UNKNOWN_TOPIC_ID}
@@ -286,51 +285,6 @@ def access_is_only_as_granted(history):
     for event in history.of("old_secret"):
         if event["worked"]:
             yield "a secret that was replaced still opens the admin port", [event]
-
-
-@claim
-def committed_offsets_never_go_back(history):
-    for event in history.successes("committed"):
-        floor, proof = history.commit_before(event)
-        if event["offset"] < floor:
-            yield f"committed {event['offset']} after {floor}", [proof, event]
-    for event in history.successes("commit"):
-        floor, proof = history.commit_before(event)
-        if event["offset"] < floor and not event.get("member"):
-            yield "a rewind from outside the group was reported as done", [proof, event]
-
-
-@claim
-def committed_offsets_were_committed(history):
-    sent, highest = {}, Floor()
-    for event in sorted(history.of("commit"), key=lambda event: event["start"]):
-        if event["error"] in MAYBE_COMMITTED:
-            key = event["group"], event["partition"]
-            sent.setdefault((key, event["offset"]), event["start"])
-            highest.lift(key, event["offset"], {**event, "end": event["start"]})
-    for event in history.successes("committed"):
-        since = sent.get(((event["group"], event["partition"]), event["offset"]), event["end"])
-        if event["offset"] != -1 and since >= event["end"]:
-            yield "nobody had committed this offset", [event]
-    for event in history.of("commit"):
-        stored, _ = highest.before((event["group"], event["partition"]), event["end"])
-        if event["error"] == POLICY_VIOLATION and event["offset"] >= stored:
-            yield "a commit was refused as a rewind, but was none", [event]
-    for event in history.successes("overshoot"):
-        yield "a commit beyond the partition's end was taken", [event]
-
-
-@claim
-def groups_read_everything(history):
-    reads = collections.defaultdict(list)
-    for event in history.of("consume"):
-        reads[event.get("group"), event["partition"]].append(event)
-    for finish in history.of("groups_finished"):
-        for group, partition in itertools.product(finish["groups"], finish["partitions"]):
-            end, _ = history.ends.before(partition, finish["start"])
-            missing = history.first_missing(partition, reads[group, partition], end)
-            if missing is not None:
-                yield f"{group} never got {partition} at {missing} of {end}", []
 
 
 @claim

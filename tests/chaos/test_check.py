@@ -53,6 +53,10 @@ def stretch(start, offset, count, digest, client="member", expected=None, **more
     return event("stretch", start, offset=offset, count=count, digest=digest, client=client, expected=expected, **more)
 
 
+def member_commits(*times):
+    return [answer("commit", at, 2, member=True) for at in times]
+
+
 def held(start, end, how):
     return event("held", start, end, group="g", how=how)
 
@@ -225,6 +229,9 @@ BROKEN = {
             event("groups_finished", 11, groups=["g"], partitions=[P]),
         ],
     },
+    "groups_go_on": {
+        "a rebalance without end": [*member_commits(10, 200), *(answer("committed", at, 2) for at in range(20, 180))],
+    },
     "producer_ids_are_never_reused": {
         "twice": [event("producer_id", at, error=0, id=7) for at in (10, 11)],
     },
@@ -262,6 +269,7 @@ BROKEN = {
 
 ALLOWED = {
     "nothing more": [],
+    "a group waits while it has no coordinator": [*member_commits(10, 200), *(answer("committed", at, 2) for at in range(20, 99))],
     "a group reads freight in other stretches": [
         *FREIGHT,
         stretch(8, 0, 2, 30, group="g"),

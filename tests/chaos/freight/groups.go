@@ -31,8 +31,13 @@ func startGroup(ctx context.Context, running *sync.WaitGroup, name string, newPr
 	for index := range members {
 		running.Go(func() {
 			for life := 0; ctx.Err() == nil; life++ {
-				stay, leave := context.WithTimeout(ctx, time.Minute+rand.N(3*time.Minute))
-				g.member(stay, index, fmt.Sprintf("%s-%d.%d", name, index, life))
+				// One member dies early in each run without a word, and the others have to wait out its session.
+				span, dies := time.Minute+rand.N(3*time.Minute), life == 0 && index == members-1
+				if dies {
+					span = 20 * time.Second
+				}
+				stay, leave := context.WithTimeout(ctx, span)
+				g.member(stay, index, fmt.Sprintf("%s-%d.%d", name, index, life), dies)
 				leave()
 			}
 		})
@@ -73,7 +78,7 @@ func (s *sources) OnFetchBatchRead(broker kgo.BrokerMetadata, _ string, partitio
 
 // Two members in three name a rack, and so read mostly from followers. Every other one waits for large fetches.
 // The first two are static.
-func (g *group) member(ctx context.Context, index int, client string) {
+func (g *group) member(ctx context.Context, index int, client string, dies bool) {
 	var lock sync.Mutex
 	stretches, since := map[int32]*stretch{}, map[int32]float64{}
 	release := func(how string) func(context.Context, *kgo.Client, map[string][]int32) {
@@ -114,8 +119,14 @@ func (g *group) member(ctx context.Context, index int, client string) {
 		options = append(options, kgo.ServerSideBalancer())
 	}
 	var from sources
-	consumer := connect(client, append(options, kgo.WithHooks(&from))...)
+	alive, die := context.WithCancel(context.Background())
+	defer die()
+	consumer := connect(client, append(options, kgo.WithHooks(&from), dialUntil(alive))...)
 	defer func() {
+		if dies {
+			die()
+			time.Sleep(100 * time.Millisecond)
+		}
 		consumer.CloseAllowingRebalance()
 		record("sources", now(), event{"client": client, "leaders": from.leaders.Load(), "followers": from.followers.Load()})
 	}()

@@ -11,6 +11,7 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"fmt"
+	"net"
 	"os"
 	"sync"
 	"time"
@@ -72,14 +73,9 @@ func must(err error) {
 
 // A client has its defaults, but for these options.
 func connect(client string, options ...kgo.Opt) *kgo.Client {
-	options = append(options, kgo.SeedBrokers(plan.Addresses...), kgo.ClientID(client))
+	options = append([]kgo.Opt{kgo.SeedBrokers(plan.Addresses...), kgo.ClientID(client), dialUntil(context.Background())}, options...)
 	if plan.User != "" {
-		pem, err := os.ReadFile(plan.CA)
-		must(err)
-		trusted := x509.NewCertPool()
-		trusted.AppendCertsFromPEM(pem)
-		login := scram.Auth{User: plan.User, Pass: plan.Password}.AsSha256Mechanism()
-		options = append(options, kgo.DialTLSConfig(&tls.Config{RootCAs: trusted}), kgo.SASL(login))
+		options = append(options, kgo.SASL(scram.Auth{User: plan.User, Pass: plan.Password}.AsSha256Mechanism()))
 	}
 	if os.Getenv("FREIGHT_LOG") != "" {
 		prefix := func() string { return time.Now().UTC().Format("15:04:05.000 ") + client + " " }
@@ -88,6 +84,29 @@ func connect(client string, options ...kgo.Opt) *kgo.Client {
 	connected, err := kgo.NewClient(options...)
 	must(err)
 	return connected
+}
+
+// When `alive` ends, so do the client's connections, and it makes no more.
+func dialUntil(alive context.Context) kgo.Opt {
+	plain := &net.Dialer{Timeout: 10 * time.Second}
+	dial := plain.DialContext
+	if plan.CA != "" {
+		pem, err := os.ReadFile(plan.CA)
+		must(err)
+		trusted := x509.NewCertPool()
+		trusted.AppendCertsFromPEM(pem)
+		dial = (&tls.Dialer{NetDialer: plain, Config: &tls.Config{RootCAs: trusted}}).DialContext
+	}
+	return kgo.Dialer(func(ctx context.Context, network, address string) (net.Conn, error) {
+		if alive.Err() != nil {
+			return nil, net.ErrClosed
+		}
+		connection, err := dial(ctx, network, address)
+		if err == nil {
+			context.AfterFunc(alive, func() { connection.Close() })
+		}
+		return connection, err
+	})
 }
 
 // Returns whether to go on.
