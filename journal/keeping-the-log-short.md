@@ -55,6 +55,20 @@ Nine brokers on machines of their own, at half of `peak`, with links capped at 1
 | ack p99 | 3,396 ms | 149 ms |
 | longest gap | 5,942 ms | 1,293 ms |
 
-CHASE
+`scripts/spread chase` brings the loop about on one machine. Nine brokers carry a tenth of `peak`, and the stand-in's link has a quarter more than it sends while the broker is away.
+
+| | in sync after | snapshots |
+|---|---|---|
+| `053ae816`, three runs | not in 54 s | 11, 14, 8 |
+| a short log alone, one run | 2.3 s | 4 |
+| and giving way, four runs | 1.9 to 2.5 s | 4 |
+
+**A second wrong guess:** that giving way would be the cure, as the arithmetic above says. The short log was enough, even with less to spare. Once a laggard is only a second behind, we suppose, a lucky second will do.
+Giving way stays, since it was quicker in every pair:
+
+| the link has to spare | a short log alone | and giving way |
+|---|---|---|
+| 18% | 3.4, 2.5 s | 3.1, 1.5 s |
+| 10% | 4.4, 3.3 s | 3.4, 2.7 s |
 
 [The table of recoveries](recovery-that-does-not-feed-on-itself.md#what-it-came-to) has the restarts on a disk of limited bandwidth.

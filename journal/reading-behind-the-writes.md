@@ -38,5 +38,14 @@ On a disk that is kept full, a write waits for about the reads in flight divided
 
 Strict priority for writes was only reasoned about: on a distant disk one is always in flight, so nothing would ever be read. Nor would `io_uring` help the model, which has to see each request.
 
-The last rule is the only one that kept draining everywhere, but it is not the gentlest. On the quiet machine a drain held ack p99 at 1.1 to 1.5 times calm, where 1.2 was wanted.
-We believe that its yardstick drifts up: a write that meets no read, but follows some, is larger than usual. That is the next thing to try.
+That rule was the only one that kept draining everywhere, but it was not gentle. On the quiet machine a drain held ack p99 at 1.1 to 1.5 times calm, where 1.2 was wanted.
+
+**Its yardstick drifted up.** A write that meets no read, but follows some, carries what piled up behind them. So each rise of the limit justified the next. Now only a write that is 5 ms clear of any read counts,
+and reads pause for 25 ms in each second so that there are some, as BBR does to measure its round trip. A write may be a quarter of a millisecond late, where it had half. We changed both at once.
+
+| on the model of 200 MB/s | MB/s read back | p50 of a write meanwhile | p99 |
+|---|---|---|---|
+| before, one run | 75 | 2.2 ms | 4.1 ms |
+| after, on another machine | 71, 71, 70 | 0.66, 0.66, 0.64 ms | 1.7, 1.7, 1.3 ms |
+
+A backlog of 65% now shrinks at about 0.9 W and not 1.6. Part of that is the slower reading, and part is that these runs end before the log's last jump.

@@ -43,11 +43,37 @@ With `cold.memory=256MiB` the cursors of 200 groups only just fit, or do not. Th
 
 **That was a regression of ours,** which the model had not shown. We had let a new cursor replace only one that held nothing, and in a steady replay nearly all hold their next extent.
 The old code probably did better by luck: its searches had filled half the cursors' memory first, so every plan was short.
-The last row still misses 0.9 twice. We did not find out why. With the default, these cursors take half of their memory.
+With the default, these cursors take half of their memory.
+
+**The last row still missed 0.9 twice, because that cure was only half made.** A new cursor could replace one of its *own* group's that had read ahead, but not another group's. So the groups that began last kept
+the few cursors that they had found room for. With a history of 45 s and 15 s of replay it was far worse:
+
+| | the slowest group's share of its pace |
+|---|---|
+| `b583c67` | 0.37, 0.54, 0.38 |
+| as above | 0.13, 0.17, 0.34, 0.20 |
+| with twice the memory for cursors, which only moves the cliff | 0.99 in four runs |
+| **any idle cursor of the largest group may be closed** | 1.00, 1.00, 0.99, 0.99, 1.00, 0.99 |
+| the same, with half the memory for cursors | 0.98 |
+
+One that holds nothing must still go first, even if a read is waiting on it. Without that, the model's slowest group took 28 s and not 10.5.
 
 **Huge pages.** `test_replay.py` now measures a replay in a fresh broker, with the producers stopped. On a starved machine their backlog alone had moved the process by over 100 MB.
 With `cold.memory` at 32 MB that broker grew by 50 to 65 MiB, and by 35 to 39 without huge pages. So below 256 MiB a broker does without them.
-After a replay with 1 GiB, a broker of 210 MB went to 910, and two minutes later back to 560. Without huge pages it went back to about 300. Whether a large broker should do without them too was not measured: [page faults delay acknowledgements](first-touches.md).
+After a replay with 1 GiB, a broker of 210 MB went to 910, and two minutes later back to 560. Without huge pages it went back to about 300. A large broker keeps them, since [page faults delay acknowledgements](first-touches.md).
+
+**Giving memory back** (`process/memory.rs`). In the first long run a broker ended at 1.4 times its size. The allocator returns only whole huge pages, and a thread that sleeps never collects what others have freed of its memory.
+Three brokers went through an outage and a replay. This is their size three and a half minutes later, against before. Each row is one run, and the last is two.
+
+| | |
+|---|---|
+| as it was | 1.21 |
+| every purge returns pieces of 64 KiB | 1.16 |
+| every pool's threads collect before they sleep | 1.19 |
+| both | 1.07 |
+| **the cold threads collect, and one such purge follows each fall in size** | 1.07, 1.08 |
+
+The last costs a steady broker nothing, and splits none of its huge pages.
 
 **Looked at, and left.**
 - *A bucket that fails.* A failing GET is tried four times in 0.4 s, so a broker then asks less often than it does when all is well. Hedges are earned by answers. Reasoned.
