@@ -43,35 +43,54 @@ Consumers are milliseconds behind, so an eighth of a range is plenty.
 
 ## What it came to
 
-At `fc5a27a`, on a quiet machine of 32 processors, with random data. W was 122 MB/s there, so the disk gave 1.64 W. Calm p99 was 9 to 10 ms. **Each row is one run.**
+The first version, `fc5a27a`, missed two rows in single runs: a rolling restart's p99 was 3.2 times calm, and after a backlog of 65% p99 took 30 s to come back. A restart took 23 to 25 s.
+[Keeping the log short](keeping-the-log-short.md) and [a truer limit on reads](reading-behind-the-writes.md#how-many-reads-may-be-in-flight) came after that.
 
-| | measured | wanted | |
+**At full size,** on a quiet machine of 32 processors, one run at a time, with random data. W was 122 MB/s, so the disk gave 1.64 W. Calm p99 was 9 to 10 ms.
+The code is that of `975e310d` or later. Figures in brackets are from `61c8149d`, which did not yet hasten a new leader's inherited range.
+
+| | measured | must | goal | |
+|---|---|---|---|---|
+| a broker that was stopped is in sync after | ROLLSYNC | 30 s | 5 s | met, and the goal |
+| before that, it took to stop | ROLLSTOP | | | |
+| rolling restart: p99 against calm | ROLLP99 (1.22, 1.66, 1.22) | 1.5 | 1.1 | ROLLV |
+| rolling restart: longest gap, with no error | ROLLGAP | 300 ms | 100 ms | met |
+| bucket away for 20 s: p99 is within 1.2 times calm after | OUTAGE | 10 s | | OUTV |
+| until a log of 18 GB is 65% full: the same | BACKLOG | 10 s | | BACKV |
+| the short backlog shrank at | OUTRATE | 0.5 W | | met |
+| the long one, in its first 20 s | BACKRATE | 0.5 W | | met |
+| `replay`: the slowest group's share of its pace | REPACE | 0.9 | 0.99 | met, and the goal |
+| `replay`: p99 against calm | REPLAY | 1.25 | 1.1 | **missed** |
+| the largest broker | 1.3 to 2.1 GB | 8 GiB | | met |
+
+"Within 1.2 times" means five seconds in a row, and 1.2 times is 11 ms. A calm run has a second above that now and then too, so those two rows are partly luck. A drain's usual second had 10 to 12 ms.
+
+Each time that a restarted broker takes its lead back, one second has a p99 of 40 to 90 ms. Its producers back off for 25 ms and connect anew.
+
+**A replay's first seconds** have a p99 of 25 to 65 ms, while its groups join and seek. Later seconds had 10 to 20. `053ae816` does the same, though [earlier runs](replays-in-a-crowd.md) did not show it. We did not find the cause.
+It lasts about as long as the cold cache takes to fill, so we suspect that the cache takes [the touched memory](first-touches.md#slabs-were-not-enough) that the shards' threads count on.
+
+**Beside `b583c67`,** in turn, on machines of 8 cores. All is halved there: W, the disk and the ranges. The logs that fill have 5 GB. Those machines were too busy to judge p99 by, with 17 to 91 ms in calm.
+"Now" is `1963bcce`. Each cell has three runs.
+
+| | `b583c67` | now | must |
 |---|---|---|---|
-| a restarted broker is in sync after | 25 and 23 s | 30 s | met |
-| rolling restart: p99 | 3.2 times calm | 1.5 | **missed** |
-| rolling restart: longest gap, with no error | 121 ms | 300 ms | met |
-| bucket away for 20 s: p99 is within 1.2 times calm after | 7 s | 10 s | met |
-| until a log of 18 GB is 65% full: the same | 30 s, and 10 to 14 ms until then | 10 s | **missed** |
-| those backlogs shrank at, on average | 1.8 and 1.6 W | 0.5 W | met |
-| a leader is killed with a full log of 9 GB: reads resume after | 0.1 s | 2 s | met |
-| the bucket returns at that moment: there is room after | 2.1 s | | |
-| writes resume after that in | 0.4 s | 2 s | met |
-| bytes read for each one needed | 1.06 to 1.11 | 1.3 | met |
-| one of four brokers is replaced: whole after | 21 s, with p99 at 45 ms | | |
-| the largest broker | 2.1 to 4.6 GB | 8 GiB | met |
+| a broker that was stopped is in sync after | not in 45 s, twice; once it did not start, as its port was taken | 4.0 to 6.1 s, in 11 restarts | 30 s |
+| one that was killed | not in 40 s | 14.5, 13.9, 13.0 s | 30 s |
+| rolling restart: p99 against calm | 3.7, 9.0 | 1.51, 1.25, 1.02 | 1.5 |
+| rolling restart: longest gap | 418, 591 ms | **332**, 203, 203 ms | 300 ms |
+| bucket away for 20 s: p99 is back after | not in 30 s | **not in 30 s**, 0, **17 s** | 10 s |
+| that backlog shrank at | 0.22, 0.22, 0.23 W | 0.75, 0.75, 0.75 W | 0.5 W |
+| until 65% full: p99 is back after | not in 40 s | **18 s, not in 42 s**, 7 s | 10 s |
+| that backlog shrank at | 0.10, -0.01, 0.03 W | 3.05, 3.05, 3.13 W, as nearly all of it was in memory | 0.5 W |
+| a leader is killed with a full log: reads resume after | not in 40 s | 0.1, 0.1, 0.1 s | 2 s |
+| the bucket returns at that moment: there is room after | not in 40 s | 2.5, 0.5, 1.9 s | |
+| writes resume after that in | | 0.2, 0.0, 0.0 s | 2 s |
+| bytes read from the log for each one needed | 1.8 to 2.0 for each of a backlog that never ended | 1.06, 1.06, 1.06, in `wal/examples/layout.rs` | 1.3 |
+| `replay` x0.06 with `cold.memory=256MiB`: the slowest group's pace | 0.37, 0.54, 0.38 | 0.99, 1.00, 0.99 | 0.9 |
+| 200 groups seek, with `cold.memory=32MiB`, on a larger machine | 181, 174 and 170 failed | none failed; 2.6, 2.2, 2.0 s | 10 s |
 
-Most of the rolling restart's p99 came from eight seconds of 20 to 95 ms while the first broker was down. The second restart had no such stretch, only 11 to 17 ms and three single
-seconds of 27 to 82. We suspect the first touches of the memory in which leaders keep entries for the absent follower, but did not show it.
-An earlier build, with one restart, gave 21 s and 1.56 times.
-
-`b583c67` was run only on a machine with four times as many busy threads as processors, so its latencies say nothing. Single runs there, with logs of 4.5 GB in the last three rows:
-
-| | `b583c67` | now |
-|---|---|---|
-| a restarted broker is in sync after | not in 60 s, twice | 25 and 55 s |
-| a backlog of 65% is gone after | not in 40 s | 13 and 14 s |
-| bytes read for each of that backlog | 2.0 by then | 0.7 |
-| a leader is killed with a full log: reads resume after | 28 s | 0.3 s |
+[The half hour on separate machines](../docs/fleet.md#a-long-run) is with the other runs of that kind.
 
 ## Wrong guesses
 
@@ -80,9 +99,10 @@ An earlier build, with one restart, gave 21 s and 1.56 times.
   In a repair it was the serving brokers' disks that queued. Stopping the laggard while its pieces queue would never let it catch up on a noisy machine, so it only slows to 1.2.
 - *That a backlog should drain at full speed.* p99 was 30 to 80 ms in the first five seconds of a drain, against 12, while the ranges in memory went up unpaced.
 - *That a tail should use all of its budget.* With ranges of 2 MiB a broker then grew by 266 MB where it had needed under 100. It now holds twelve times `seal.size` at most.
+- *That a rolling restart's p99 came from page faults,* on the entries that were kept for the absent follower. That was never shown. Short logs took away those entries and the stand-in's reading together.
 
 ## Left as it is
 
-- A start reads all the segments that hold anything live: half of a restart's time, and minutes with a full log of 400 GB. Joining first and scanning behind would need a segment map that is kept on disk.
+- A start reads [all that is live](keeping-the-log-short.md#what-a-start-reads): half of the time after a crash, and minutes with a full log of 400 GB.
 - Each unsealed range has its checkpoint in memory, outside the budget. With half a million producers that is about 10 MB a range.
 - A consumer deep in a backlog has a whole range read back, for however few partitions.
