@@ -28,6 +28,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [One log on disk for all of a broker's replicas](one-log-per-broker.md). One fsync for all replicas.
 - [Recovery that does not feed on itself](recovery-that-does-not-feed-on-itself.md): restarts and backlogs that never ended on a disk of limited bandwidth, and one setting for memory.
 - [Keeping the log short](keeping-the-log-short.md): a laggard that chased snapshots behind a full link; sealing what it missed, and what a start reads.
+- [Long runs that failed](long-runs-that-failed.md). A storm of verdicts, a restart that took minutes, and memory that stayed.
 - [Reading the log behind its writes](reading-behind-the-writes.md): four limits on the reads in flight, and the shared log against one for each replica.
 - [Recovering the log from a manifest in every write](a-manifest-in-every-write.md). Recovery that replays nothing.
 - [Repairing damaged log entries from peers](repairing-damage.md). Two flipped bits stopped a shard for good; entries are now put back one by one, and the logs are scrubbed.

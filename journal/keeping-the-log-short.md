@@ -1,6 +1,6 @@
 # Keeping the log short for a replica that must catch up
 
-**Problem.** In [the first long run](../docs/fleet.md#a-long-run) a restarted broker installed snapshot after snapshot for three and a half minutes. It got about 0.6 of what its logs grew by,
+**Problem.** In [a long run](long-runs-that-failed.md) a restarted broker installed snapshot after snapshot for three and a half minutes. It got about 0.6 of what its logs grew by,
 though its pace allows 1.2. And on a disk of 200 MB/s a restart took 23 to 25 s, with ack p99 at three times calm.
 
 **Seeing it.** We suspected the leader's read limit, the follower's credit and the window on the bulk lane. On nine machines with free links none of them showed: nine restarts took 3 to 4 s each.
