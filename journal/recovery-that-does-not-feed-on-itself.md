@@ -51,23 +51,25 @@ The code is that of `975e310d` or later. Figures in brackets are from `61c8149d`
 
 | | measured | must | goal | |
 |---|---|---|---|---|
-| a broker that was stopped is in sync after | ROLLSYNC | 30 s | 5 s | met, and the goal |
-| before that, it took to stop | ROLLSTOP | | | |
-| rolling restart: p99 against calm | ROLLP99 (1.22, 1.66, 1.22) | 1.5 | 1.1 | ROLLV |
-| rolling restart: longest gap, with no error | ROLLGAP | 300 ms | 100 ms | met |
-| bucket away for 20 s: p99 is within 1.2 times calm after | OUTAGE | 10 s | | OUTV |
-| until a log of 18 GB is 65% full: the same | BACKLOG | 10 s | | BACKV |
-| the short backlog shrank at | OUTRATE | 0.5 W | | met |
-| the long one, in its first 20 s | BACKRATE | 0.5 W | | met |
-| `replay`: the slowest group's share of its pace | REPACE | 0.9 | 0.99 | met, and the goal |
-| `replay`: p99 against calm | REPLAY | 1.25 | 1.1 | **missed** |
-| the largest broker | 1.3 to 2.1 GB | 8 GiB | | met |
+| a broker that was stopped is in sync after | 3.1 to 4.1 s, in nine restarts of three runs | 30 s | 5 s | met, and the goal |
+| before that, it took to stop | 0.4 to 3.9 s | | | |
+| rolling restart: p99 against calm | 1.46, 1.48, **1.72** (1.22, 1.66, 1.22) | 1.5 | 1.1 | **missed once**, while the host took processors away |
+| rolling restart: longest gap, with no error | 117, 138, 186 ms | 300 ms | 100 ms | met |
+| bucket away for 20 s: p99 is within 1.2 times calm after | (7.0), **11.0**, 0 s | 10 s | | **missed once** |
+| until a log of 18 GB is 65% full: the same | (9.5), 8.6, 6.4 s | 10 s | | met |
+| the short backlog shrank at | (1.43), 1.50, 1.39 W | 0.5 W | | met |
+| the long one, in its first 20 s | (0.96), 0.85, 0.87 W | 0.5 W | | met |
+| `replay`: the slowest group's share of its pace | (1.00), 1.00, 1.00 | 0.9 | 0.99 | met, and the goal |
+| `replay`: p99 against calm | (2.8), 2.8, 2.1 | 1.25 | 1.1 | **missed** |
+| the largest broker | 1.3 to 2.2 GB | 8 GiB | | met |
 
 "Within 1.2 times" means five seconds in a row, and 1.2 times is 11 ms. A calm run has a second above that now and then too, so those two rows are partly luck. A drain's usual second had 10 to 12 ms.
 
-Each time that a restarted broker takes its lead back, one second has a p99 of 40 to 90 ms. Its producers back off for 25 ms and connect anew.
+On a disk of only 1.3 W, one outage of 20 s drained in 18 s and not 14, and p99 was no worse. Most of so short a backlog is still in memory.
 
-**A replay's first seconds** have a p99 of 25 to 65 ms, while its groups join and seek. Later seconds had 10 to 20. `053ae816` does the same, though [earlier runs](replays-in-a-crowd.md) did not show it. We did not find the cause.
+Each time that a restarted broker takes its lead back, one second has a p99 of 40 to 120 ms. Its producers back off for 25 ms and connect anew.
+
+**A replay's first seconds** have a p99 of 25 to 65 ms, while its groups join and seek. Later seconds mostly had 10 to 20. These replays lasted 12 to 25 s, so the start weighs more than in a real one. `053ae816` does the same, though [earlier runs](replays-in-a-crowd.md) did not show it. We did not find the cause.
 It lasts about as long as the cold cache takes to fill, so we suspect that the cache takes [the touched memory](first-touches.md#slabs-were-not-enough) that the shards' threads count on.
 
 **Beside `b583c67`,** in turn, on machines of 8 cores. All is halved there: W, the disk and the ranges. The logs that fill have 5 GB. Those machines were too busy to judge p99 by, with 17 to 91 ms in calm.
