@@ -36,7 +36,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 ## Speed
 
 - [The first version's performance, before any tuning](baseline.md). Beside Kafka, and how little tuning added.
-- [Trade-offs in storage, built both ways](trade-offs.md). A log for each shard, buffered writes, reading ranges back, and the size of a range.
+- [Trade-offs in storage, built both ways](storage-trade-offs.md). A log for each shard, buffered writes, reading ranges back, and the size of a range.
 - [Making a small produce cheap](the-produce-path.md): naps, bundles and stripped headers, and why threads are not tied to processors.
 - [Compressing the log: zstd against LZ4 and nothing](compressing-the-log.md). On full links, full disks and neither.
 - [Threads for clients](threads-for-clients.md): against work stealing, io_uring and priorities.
@@ -44,7 +44,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Where an acknowledgement waits inside a broker](where-an-acknowledgement-waits.md): a timer that rounded up, and outboxes that left late; bundles, tried again.
 - [Using only as many client threads as the load needs](client-threads-in-use.md). Connections that move between requests.
 - [Filling one write of the log while another is made](overlapping-log-writes.md). What `bulk` fills once the peers' sockets can move.
-- [Latency from page faults and new log segments](first-touches.md).
+- [Latency from page faults and new log segments](page-faults-and-new-segments.md).
 - [The state of producers that write to every partition](producers-with-keys.md). 1.2 million live producers against a bound of 100,000, and a checkpoint that is encoded late.
 - [Rolling restarts at full peak](rolling-restarts.md): three causes of a five-second gap.
 - [Preventing storms of elections when every disk is slow](overload.md).
@@ -103,7 +103,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Spreading a lost broker's load](spreading-a-lost-brokers-load.md): more shards and wider placement, against moving partitions.
 - [Moving a partition between shards](moving-partitions.md). Seal first, then hand over.
 - [Scaling to floods, a thousand consumers and ten times the load](scale.md).
-- [The CPU cost of fetches and replays](the-read-side.md). Answering fetches on a tick.
+- [The CPU cost of fetches and replays](the-cost-of-fetches.md). Answering fetches on a tick.
 - [Admission control for floods, overload, and a new cluster's balance](admission-control.md). Heavy connections take turns.
 - [Files and memory held by unauthenticated clients and abandoned fetches](unauthenticated-clients-and-abandoned-fetches.md). Also a vouch for the wrong disk.
 - [Bounding the CPU and memory that one client can take](what-a-client-can-cost.md). Batches that inflate, long lists, and which thread pays for them.

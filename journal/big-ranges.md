@@ -24,7 +24,7 @@ was recorded is retention.
 bucket at 200 ms latency (`examples/upload_speed.rs`, five uploads, loopback without TLS, on a busy machine). That
 is about 18 times a shard's ingest; a backlog needs 3. Real S3 was not tried.
 
-[Later runs](trade-offs.md) of 16, 64 and 256 MiB found far fewer GETs than this table, since neighbours are joined.
+[Later runs](storage-trade-offs.md) of 16, 64 and 256 MiB found far fewer GETs than this table, since neighbours are joined.
 
 **The price.**
 - Up to a minute of acknowledged records is on the brokers' disks alone.

@@ -31,7 +31,7 @@ shared the machine and its disk with compilers (load average 27 to 41 on 32 core
 
 Direct had the lower p50 in every pair, and never fell behind for good as buffered once did, so it
 is the default. But buffered had the lower p99 in three pairs of five: that was
-[settled later](trade-offs.md), on whole brokers, as a draw. A restart on 384 to 448 MiB of segments
+[settled later](storage-trade-offs.md), on whole brokers, as a draw. A restart on 384 to 448 MiB of segments
 took 0.5 s alone, and 1.2 to 1.9 s with nine at once. It reads every segment that has anything live.
 
 **Blocks are 4 KiB,** though the disk takes 512-byte writes: it reports 4 KiB physical sectors, and

@@ -32,7 +32,7 @@ Single runs on the Xeon. The first three shared it with builds.
 | tables shared | 0 | 47 | 10 to 36 | 1,320 |
 | rows of 64 bytes | 0 | 42 | 12 to 43 | 1,211 |
 | 150 MB/s, on a quiet machine | 0 | 62, 74, 143 | 10 to 24 | 1,300 |
-| the same, [with memory touched ahead](first-touches.md#slabs-were-not-enough) | 0 | 46 | 10 to 24 | 1,332 |
+| the same, [with memory touched ahead](page-faults-and-new-segments.md#slabs-were-not-enough) | 0 | 46 | 10 to 24 | 1,332 |
 
 About 400 MB of the growth is the tables and their copies. The rest is ranges of full size, which the early cuts had kept small.
 

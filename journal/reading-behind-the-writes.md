@@ -18,7 +18,7 @@ The shared log now reads only the fragments that it needs. Times are of a write,
 | the same, 0.7 ms away | shared | 490 | 3.0 | 4.5 | 67 | 1.11 | 7.4 |
 | | apart | 2,700 | 1.7 | 2.8 | 73 | 1.06 | 5.0 |
 
-**The shared log stays.** Reading was the reason to lay replicas apart, and for that it gains nothing. [Whole brokers](trade-offs.md) were slower with a log for each shard, and its writes grow with the number of shards.
+**The shared log stays.** Reading was the reason to lay replicas apart, and for that it gains nothing. [Whole brokers](storage-trade-offs.md) were slower with a log for each shard, and its writes grow with the number of shards.
 
 **But on a distant disk of little bandwidth it loses,** by 1.7 ms at p99, which we had not expected. It has one write in flight, so the disk idles while that travels, and the next write is larger for it.
 Two writes in flight should mend that. It was not built, since recovery counts on only the last write being torn.

@@ -70,7 +70,7 @@ On a disk of only 1.3 W, one outage of 20 s drained in 18 s and not 14, and p99 
 Each time that a restarted broker takes its lead back, one second has a p99 of 40 to 120 ms. Its producers back off for 25 ms and connect anew.
 
 **A replay's first seconds** have a p99 of 25 to 65 ms, while its groups join and seek. Later seconds mostly had 10 to 20. These replays lasted 12 to 25 s, so the start weighs more than in a real one. `053ae816` does the same, though [earlier runs](replays-in-a-crowd.md) did not show it. We did not find the cause.
-It lasts about as long as the cold cache takes to fill, so we suspect that the cache takes [the touched memory](first-touches.md#slabs-were-not-enough) that the shards' threads count on.
+It lasts about as long as the cold cache takes to fill, so we suspect that the cache takes [the touched memory](page-faults-and-new-segments.md#slabs-were-not-enough) that the shards' threads count on.
 
 **Beside `b583c67`,** in turn, on machines of 8 cores. All is halved there: W, the disk and the ranges. The logs that fill have 5 GB. Those machines were too busy to judge p99 by, with 17 to 91 ms in calm.
 "Now" is `1963bcce`. Each cell has three runs.

@@ -60,7 +60,7 @@ One that holds nothing must still go first, even if a read is waiting on it. Wit
 
 **Huge pages.** `test_replay.py` now measures a replay in a fresh broker, with the producers stopped. On a starved machine their backlog alone had moved the process by over 100 MB.
 With `cold.memory` at 32 MB that broker grew by 50 to 65 MiB, and by 35 to 39 without huge pages. So below 256 MiB a broker does without them.
-After a replay with 1 GiB, a broker of 210 MB went to 910, and two minutes later back to 560. Without huge pages it went back to about 300. A large broker keeps them, since [page faults delay acknowledgements](first-touches.md).
+After a replay with 1 GiB, a broker of 210 MB went to 910, and two minutes later back to 560. Without huge pages it went back to about 300. A large broker keeps them, since [page faults delay acknowledgements](page-faults-and-new-segments.md).
 
 **Giving memory back** (`process/memory.rs`). In [a long run](long-runs-that-failed.md) a broker ended at 1.4 times its size. The allocator returns only whole huge pages, and a thread that sleeps never collects what others have freed of its memory.
 Three brokers went through an outage and a replay. This is their size three and a half minutes later, against before. Each row is one run, and the last is two.

@@ -1,6 +1,6 @@
 # Seeking into history, with big ranges
 
-**Problem.** With 256 MiB ranges `replay` [missed its pace](trade-offs.md) in three runs of three, where 64 MiB kept it. The suspects were a seek that
+**Problem.** With 256 MiB ranges `replay` [missed its pace](storage-trade-offs.md) in three runs of three, where 64 MiB kept it. The suspects were a seek that
 opens an unsealed range, cold reads that give way to sealing, and `cold.memory` against large extents.
 
 **The cause** showed once each ListOffsets and each read-back was timed. Three things met:

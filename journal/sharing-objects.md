@@ -26,7 +26,7 @@ An index object of level 1 grew from 3.2 MB to 3.7, partly for [another reason](
 An upload lasts as long as the slowest of 45 PUTs, so all go at once, and small ranges may have 4 MiB in flight. (It was 16 at first, and a broker with a full log then sometimes outgrew its bound: 55 MB became 75, and now and then 110.)
 Deletion sent 100 keys and then paused; it now sends a second's worth, and the request counts toward the pause.
 
-**Later:** with a small log that was 270 PUTs a second, [which the logs felt](first-touches.md). The 64 is now seven for each second of the range's age, and 4 at least.
+**Later:** with a small log that was 270 PUTs a second, [which the logs felt](page-faults-and-new-segments.md). The 64 is now seven for each second of the range's age, and 4 at least.
 
 **Still weak.** The small partitions of one topic share, though `retention.bytes` trims each at its own pace.
 [docs/history.md](../docs/history.md) has the figure.

@@ -102,7 +102,7 @@ These ran on a busy machine, so they count samples or time a loop.
 **Prefetching was kept.** A fifth of a leader's samples fell on one small store, which waited behind the copies to the partitions' chunks. In a loop of
 packing and applying alone, prefetching took packing from 120 to 95 ns a batch, and applying from 660 to 590. In a whole broker that was lost in the noise.
 
-**Slabs stay in the core.** We hoped to replace [them](first-touches.md) with a task in the broker, which allocated 64 MiB every 50 ms, touched it and freed it.
+**Slabs stay in the core.** We hoped to replace [them](page-faults-and-new-segments.md) with a task in the broker, which allocated 64 MiB every 50 ms, touched it and freed it.
 It was not kept. The shards' threads spent this long on page faults, in ms, over the first 6.5 s of load on three brokers:
 
 | | slabs | nothing | the task |

@@ -67,7 +67,7 @@ The time that a batch spends in the mailbox is not in the metrics of its stages.
 ## Kept: the guess that a consumer keeps up
 
 A fetch that goes on from the ends that its client was last told is not looked at before its fetch tick, and may wait 2 ms to share a confirmation
-([the read side](the-read-side.md)). We expected that to be dead weight. For the trial, `Query::keeps_up` always said no.
+([the read side](the-cost-of-fetches.md)). We expected that to be dead weight. For the trial, `Query::keeps_up` always said no.
 
 | side by side, three pairs | with the guess | without |
 |---|---|---|
