@@ -12,7 +12,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [The workload and the latency target](job-and-target.md).
 - [The first design: a broker as one state machine on one thread](a-broker-as-a-state-machine.md). The leader's tail, confirmed reads, seeds and shard assignments.
 - [A state machine for each shard](a-state-machine-for-each-shard.md). What leaned on the one thread, credit for the log's space, and fetches that span shards.
-- [Threads for shards](threads-for-shards.md): sockets on a pool against shards that move when their thread is full; prefetching; why slabs stay.
+- [Spreading a broker's shards over several threads](threads-for-shards.md). Sockets on a pool against shards that move when their thread is full; prefetching; why slabs stay.
 - [Keeping I/O libraries out of the core's crates](a-core-that-links-no-io.md). Splitting the index and the catalog, the state that the node shared with its jobs, and seals that outran the archive.
 
 ## Replication and the disk
@@ -22,14 +22,14 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Rejoining Raft with an old or empty disk](rejoining.md).
 - [Fencing a replaced disk](fencing-a-replaced-disk.md). Disk ids that spread with every message, and two live processes with one id.
 - [Proving after a clean reboot that a disk is current](a-clean-reboot.md). A proof in the bucket that only one copy of a disk can claim; marks left behind; five voters.
-- [Catching up without holding up](catching-up.md): how a laggard was sent its log ten times over, and bad disks timed.
-- [A broker that limps](limping-brokers.md): peers judge a slow leader and replace it, without a storm under overload; how clients hear of it.
+- [Catching up a follower without delaying acknowledgements](catching-up.md). How a laggard was sent its log ten times over, and bad disks timed.
+- [Detecting and replacing a leader that is slow but alive](limping-brokers.md). Peers judge a slow leader and replace it, without a storm under overload; how clients hear of it.
 - [Judging a slow broker by the harm that it does](judging-by-harm.md). A weak machine is not a limping one; what a change of leader cost; every fault's figures.
 - [One log on disk for all of a broker's replicas](one-log-per-broker.md). One fsync for all replicas.
-- [Recovery that does not feed on itself](recovery-that-does-not-feed-on-itself.md): restarts and backlogs that never ended on a disk of limited bandwidth, and one setting for memory.
-- [Keeping the log short](keeping-the-log-short.md): a laggard that chased snapshots behind a full link; sealing what it missed, and what a start reads.
+- [Restarts and backlogs on a disk of limited bandwidth](recovery-that-does-not-feed-on-itself.md). Why they never ended, and one setting for memory.
+- [Keeping the log short for a replica that must catch up](keeping-the-log-short.md). A laggard that chased snapshots behind a full link; sealing what it missed, and what a start reads.
 - [Long runs that failed](long-runs-that-failed.md). A storm of verdicts, a restart that took minutes, and memory that stayed.
-- [Reading the log behind its writes](reading-behind-the-writes.md): four limits on the reads in flight, and the shared log against one for each replica.
+- [Limiting reads of the log so that writes stay fast](reading-behind-the-writes.md). Four limits on the reads in flight, and the shared log against one for each replica.
 - [Recovering the log from a manifest in every write](a-manifest-in-every-write.md). Recovery that replays nothing.
 - [Repairing damaged log entries from peers](repairing-damage.md). Two flipped bits stopped a shard for good; entries are now put back one by one, and the logs are scrubbed.
 
@@ -37,30 +37,30 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 
 - [The first version's performance, before any tuning](baseline.md). Beside Kafka, and how little tuning added.
 - [Trade-offs in storage, built both ways](storage-trade-offs.md). A log for each shard, buffered writes, reading ranges back, and the size of a range.
-- [Making a small produce cheap](the-produce-path.md): naps, bundles and stripped headers, and why threads are not tied to processors.
+- [Making a small produce cheap](the-produce-path.md). Naps, bundles and stripped headers, and why threads are not tied to processors.
 - [Compressing the log: zstd against LZ4 and nothing](compressing-the-log.md). On full links, full disks and neither.
-- [Threads for clients](threads-for-clients.md): against work stealing, io_uring and priorities.
-- [Counting wake-ups](wake-ups.md): what wakes each thread, the one kind that was waste, and the guess that a consumer keeps up.
-- [Where an acknowledgement waits inside a broker](where-an-acknowledgement-waits.md): a timer that rounded up, and outboxes that left late; bundles, tried again.
+- [Threads for clients: dedicated, or a shared work-stealing runtime](threads-for-clients.md). Against work stealing, io_uring and priorities.
+- [Counting a broker's wake-ups](wake-ups.md). What wakes each thread, the one kind that was waste, and the guess that a consumer keeps up.
+- [Where an acknowledgement waits inside a broker](where-an-acknowledgement-waits.md). A timer that rounded up, and outboxes that left late; bundles, tried again.
 - [Using only as many client threads as the load needs](client-threads-in-use.md). Connections that move between requests.
 - [Filling one write of the log while another is made](overlapping-log-writes.md). What `bulk` fills once the peers' sockets can move.
 - [Latency from page faults and new log segments](page-faults-and-new-segments.md).
 - [The state of producers that write to every partition](producers-with-keys.md). 1.2 million live producers against a bound of 100,000, and a checkpoint that is encoded late.
-- [Rolling restarts at full peak](rolling-restarts.md): three causes of a five-second gap.
+- [Rolling restarts at full peak](rolling-restarts.md). Three causes of a five-second gap.
 - [Preventing storms of elections when every disk is slow](overload.md).
 
 ## The bucket
 
 - [Uploading large ranges, so that nothing needs compacting](big-ranges.md).
 - [Seeking into history, with big ranges](seeking-into-history.md). Why a replay began late with big ranges.
-- [Pacing uploads](pacing-uploads.md): a range leaves as slowly as it came, and what else a real network put in the tail.
+- [Pacing uploads, and other causes of tail latency on separate machines](pacing-uploads.md). A range leaves as slowly as it came, and what else a real network put in the tail.
 - [The format of objects, with checksums in the index](object-format.md).
 - [Packing extents: a fifth of the bytes in the bucket](packing-extents.md).
 - [Which topics share an object in the bucket](sharing-objects.md). A deleted topic that never left, and what it costs to let it.
 - [The tiered index, and deleting from under it](tiered-index.md). Billions of extents, three reads away.
 - [Reading from the bucket in bounded memory](cold-reads.md). 200 readers in 1 GiB.
 - [Serving many searches by time at once](concurrent-searches-by-time.md). Why nearly all of 200 groups got an error, and a line that costs less the longer it is.
-- [Replays in a crowd](replays-in-a-crowd.md): five ways in which groups starved or downloaded in vain, and eviction by Belady's rule.
+- [Many groups replaying history at once: eviction, fairness and a window for GETs](replays-in-a-crowd.md). Five ways in which groups starved or downloaded in vain, and eviction by Belady's rule.
 - [Archiving the catalog's log in the bucket, and pruning it safely](archive.md).
 - [Deleting only what the archived catalog proves dead](deletion-by-proof.md).
 - [Retention that is exact to the record](exact-retention.md). One extent read for each start, within a ration.
@@ -100,7 +100,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Emptying a full log that can commit nothing](draining-without-a-commit.md).
 - [Copying a large catalog to a peer in parts](copying-a-large-catalog.md). Gigabytes in parts, beside the acknowledgements.
 - [Placement: repair, joining, draining and even load](placement.md).
-- [Spreading a lost broker's load](spreading-a-lost-brokers-load.md): more shards and wider placement, against moving partitions.
+- [Spreading a lost broker's load, and relieving one that is behind](spreading-a-lost-brokers-load.md). More shards and wider placement, against moving partitions.
 - [Moving a partition between shards](moving-partitions.md). Seal first, then hand over.
 - [Scaling to floods, a thousand consumers and ten times the load](scale.md).
 - [The CPU cost of fetches and replays](the-cost-of-fetches.md). Answering fetches on a tick.

@@ -1,4 +1,4 @@
-# Catching up without holding up
+# Catching up a follower without delaying acknowledgements
 
 **Problem.** On separate machines, rebuilding a lost broker's replicas took 36 to 38 s, and ended only once the load had
 stopped. Other replicas fell out of sync meanwhile. On loopback it had always taken a few seconds.

@@ -1,4 +1,4 @@
-# A broker that limps
+# Detecting and replacing a leader that is slow but alive
 
 A dead leader cost 100 ms. A slow one cost seconds, for as long as it was slow, while the status said that all was well. Only silence and a stalled
 disk were noticed. On nine separate machines that, and not the steady state, set the p99: a broker whose host took its processor kept its shard for a

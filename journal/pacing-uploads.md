@@ -1,4 +1,4 @@
-# Pacing uploads, and what else was in the tail on separate machines
+# Pacing uploads, and other causes of tail latency on separate machines
 
 **Problem.** On three machines, a broker's share of `peak` had an ack p99 of 105 to 141 ms, where loopback gave 9 to 12. With ranges of 8 MiB it was 56. A range of
 256 MiB went up as fast as the link allowed, for a second or more in every seven, and replication and acknowledgements stood in the same queue.

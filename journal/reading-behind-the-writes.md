@@ -1,4 +1,4 @@
-# Reading the log behind its writes, and whether to lay replicas apart
+# Limiting reads of the log so that writes stay fast
 
 **Problem.** A replica's entries lie in [the shared log](one-log-per-broker.md) in fragments of about 40 KB, with twice as much of other replicas' between them.
 [To be quick](rolling-restarts.md), a read took a whole MiB and threw two thirds away. On a disk of 200 MB/s a write then waited 5 ms behind each, and

@@ -1,4 +1,4 @@
-# Recovery that does not feed on itself
+# Restarts and backlogs on a disk of limited bandwidth
 
 **Problem.** On a disk of limited bandwidth, a restarted broker did not catch up, and a backlog did not end. Small logs on a fast disk had hidden this:
 the runs that "ran away" had been put down to the machine's disk. `scripts/recovery` shows it. Three brokers each have their share of `peak` on nine, and

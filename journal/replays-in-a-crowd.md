@@ -1,4 +1,4 @@
-# Replays in a crowd: eviction by distance, fair cursors, and a window for GETs
+# Many groups replaying history at once: eviction, fairness and a window for GETs
 
 **Problem.** In `replay` at a third of its rate, the slowest group had once kept 0.3 of its pace. And groups that replay the same stretch should share its downloads.
 

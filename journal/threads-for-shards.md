@@ -1,4 +1,4 @@
-# Threads for shards
+# Spreading a broker's shards over several threads
 
 **Problem.** One thread ran all of a broker's shards, and its sockets to peers. With three brokers at full `peak` it was 96% busy, and p99 was 45 ms,
 while half of the machine idled. In `bulk` it spent its time on copies and sockets. In `peak` it spent it on each small batch, mostly waiting for memory.
