@@ -90,8 +90,24 @@ We timed the node's turns and the producers' polls in processor time, under each
 | 90,000 records in a batch | producers' | 2.9 ms | 5 ms |
 | gzip's empty blocks | producers' | 2.7 ms | 7 ms |
 
-One fetch is still one step, at about 0.3 µs for each partition in that build. Nothing limits a user's rate, so whoever floods with ordinary requests on many
+Nothing limits a user's rate, so whoever floods with ordinary requests on many
 connections gets a turn for each. Quotas would be the cure.
+
+We timed them again in a release build, with the worst layout that the limits allow: 62,000 partitions on one shard. The machine was loaded, so these are
+the threads' own processor time.
+
+| the step | before | now |
+|---|---|---|
+| the widest fetch, of 60,000 partitions | one step | split; at most 2.9 ms |
+| a new topic, which gives the shard a new assignment | 29 ms | about 10 ms |
+| 16,000 batches in a produce | | median 7 ms; up to 149 ms when each partition is touched for the first time |
+| frames of 99 MiB | | about 5 ms |
+| 90,000 records in a batch | | about 3.5 ms |
+| cutting a range to seal it | | 27 to 67 ms |
+| summing the partitions' traffic, every 2 s | | 4 ms |
+
+The assignment, the cut and the sum walk the shard's partitions. We left them, since a cut must see one instant, and since at 450 partitions a shard the
+same walks come to a fraction of a millisecond, by arithmetic. The remedy for a shard that wide is more shards.
 
 `tests/security/bench_attacks.py` compares the others' ack p99 with and without every attack. On that same machine the noise was the larger: 103 and 193 ms
 alone, and 86 and 105 ms attacked. On a quiet EPYC, at 0af9946, three rounds gave the figures below, with no election.
