@@ -2,8 +2,12 @@
 //!
 //! The leader takes no more proposals, and sends the transferee TimeoutNow as soon as that holds
 //! every entry. If the transferee has not won within a timeout, the leader carries on.
+//!
+//! That timeout does not run while the entries that were under way are still being committed. Behind
+//! a full link that takes seconds, a new proposal would only queue behind them, and the transfer may
+//! be all that can relieve the link.
 
-use weir_types::{BrokerId, Moment};
+use weir_types::{BrokerId, LogIndex, Moment};
 
 use super::followers::Followers;
 use super::quota;
@@ -12,6 +16,11 @@ use crate::raft_core::RaftCore;
 
 pub(super) struct LeadershipTransfer {
     pub transferee: BrokerId,
+    began: Moment,
+    /// When an entry was last seen waiting to be committed.
+    drained_at: Moment,
+    /// How far the transferee had come at the last look.
+    matched: LogIndex,
     call_at: Moment,
     deadline: Moment,
 }
@@ -26,19 +35,37 @@ impl LeadershipTransfer {
             let is_well = !raft.orders.quarantined.contains(&voter);
             (follower.is_ready(), is_wanted, is_well, raft.raft_rs.matched(voter))
         })?;
-        let deadline = raft.now + raft.config.timing.election_min;
-        Some(Self { transferee, call_at: raft.now, deadline })
+        let (now, matched) = (raft.now, raft.raft_rs.matched(transferee));
+        let deadline = now + raft.config.timing.election_min;
+        Some(Self { transferee, began: now, drained_at: now, matched, call_at: now, deadline })
     }
 
     /// Sends TimeoutNow, if that is due. Returns whether the transferee may yet campaign.
     pub fn run(&mut self, raft: &mut RaftCore, followers: &Followers) -> bool {
-        let holds_all = raft.raft_rs.matched(self.transferee) == raft.store().last.index;
+        self.wait_for_a_queue(raft);
+        let holds_all = self.matched == raft.store().last.index;
         if holds_all && raft.now >= self.call_at {
             self.call_at = raft.now + raft.config.timing.round_trip();
             raft.send(self.transferee, Rpc::TimeoutNow { term: raft.term() });
         }
         raft.now < self.deadline
             && followers.staying_voters(raft).any(|(it, _)| it == self.transferee)
+    }
+
+    /// Puts the deadline off. A leader that commits nothing steps down, so that is not for ever. The
+    /// transferee may be further back in the queue than the majority, and gets as long again while it gains.
+    fn wait_for_a_queue(&mut self, raft: &RaftCore) {
+        let (store, now) = (raft.store(), raft.now);
+        let has_committed_in_term = store.term_at(store.commit) == Some(raft.term());
+        let is_draining = has_committed_in_term && store.commit < store.last.index;
+        if is_draining {
+            self.drained_at = now;
+        }
+        let matched = raft.raft_rs.matched(self.transferee);
+        let has_gained = std::mem::replace(&mut self.matched, matched) < matched;
+        if is_draining || (has_gained && now - self.drained_at < self.drained_at - self.began) {
+            self.deadline = now + raft.config.timing.election_min;
+        }
     }
 }
 

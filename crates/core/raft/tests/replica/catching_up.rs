@@ -1,7 +1,7 @@
 //! A replica that is far behind, on a link that has little room to spare. Times are simulated.
 
 use bytes::Bytes;
-use weir_raft::Lane;
+use weir_raft::{Lane, TransferReason};
 
 use crate::cluster::{A, B, C, Cluster, D, id, membership};
 use crate::uplink::Uplink;
@@ -152,4 +152,33 @@ fn a_burst_that_is_on_its_way_is_no_reason_for_a_short_log() {
     let mut cluster = Cluster::with_quota(1, 3, &[A, B, C], 1 << 30);
     (0..200).for_each(|_| load(&mut cluster, 0));
     assert!(!cluster.replica(A).wants_a_short_log(1 << 20));
+}
+
+/// A's link has been offered twice what it carries for 3 s, so seconds of entries are queued on it.
+fn behind_a_full_link() -> Cluster {
+    let mut cluster = Cluster::with_quota(1, 3, &[A, B, C], 1 << 30);
+    cluster.brokers[A].uplink = Some(Uplink::new(4000));
+    (0..3000 / ENTRY_EVERY_MS).for_each(|_| load(&mut cluster, ENTRY_EVERY_MS));
+    cluster
+}
+
+#[test]
+fn a_leader_behind_a_full_link_can_still_transfer_leadership() {
+    let mut cluster = behind_a_full_link();
+    cluster.replica(A).transfer_leadership(Some(id(B)), TransferReason::Preferred);
+    while cluster.leader() == Some(A) {
+        assert!(!cluster.replica(A).takes_proposals(), "it gave up, and would fill the link again");
+        cluster.run(1);
+    }
+    cluster.run_until(500, |it| it.leader() == Some(B));
+}
+
+#[test]
+fn once_its_queue_is_gone_it_waits_no_longer_than_usual_for_a_silent_transferee() {
+    let mut cluster = behind_a_full_link();
+    let last = cluster.propose(A, 1).unwrap();
+    cluster.replica(A).transfer_leadership(Some(id(B)), TransferReason::Preferred);
+    cluster.isolate(B);
+    cluster.run_until(5000, |it| it.has_applied(A, last));
+    cluster.run_until(400, |it| it.replica(A).takes_proposals());
 }
