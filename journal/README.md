@@ -25,6 +25,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Catching up a follower without delaying acknowledgements](catching-up.md). How a laggard was sent its log ten times over, and bad disks timed.
 - [Detecting and replacing a leader that is slow but alive](limping-brokers.md). Peers judge a slow leader and replace it, without a storm under overload; how clients hear of it.
 - [Judging a slow broker by the harm that it does](judging-by-harm.md). A weak machine is not a limping one; what a change of leader cost; every fault's figures.
+- [Handing a lead back over a full link](handing-back-over-a-full-link.md). A transfer waits while entries are still being committed.
 - [One log on disk for all of a broker's replicas](one-log-per-broker.md). One fsync for all replicas.
 - [Restarts and backlogs on a disk of limited bandwidth](recovery-that-does-not-feed-on-itself.md). Why they never ended, and one setting for memory.
 - [Keeping the log short for a replica that must catch up](keeping-the-log-short.md). A laggard that chased snapshots behind a full link; sealing what it missed, and what a start reads.

@@ -115,6 +115,8 @@ The processor's fault went unnoticed in some of its turns, so its quarantine ran
 
 [A surge, and the survivors' load](spreading-a-lost-brokers-load.md#measured-again) have their own entry.
 
+**Hiccups everywhere** showed [a stand-in that could not hand back](handing-back-over-a-full-link.md).
+
 ## What went wrong
 
 - **The catalog stayed with a broker whose link was thin.** Its other voters send that broker little, and under the new rule did not notice. Seals went unanswered, and the neighbours each thought that they

@@ -78,8 +78,17 @@ These three alternating rounds are of 708cc51, before it was rebased. Its overla
 | the same: ack p99, ms | 15.7, 8.9, 9.7 | 13.0, 8.3, 8.3 | 0.86 | |
 
 The host was busy for much of this: the processors waited for it 5 to 170 s in each part of a round, where a quiet one shows 1 or 2. Only the second round of the last five rows was quiet.
-There the p99 at half `peak` was level, for 7% more CPU. The two ceilings are below the 1.67 and 3.4 above, and we do not know how much of that is the host, and how much the later moves at 97%.
+There the p99 at half `peak` was level, for 7% more CPU. The two ceilings are below the 1.67 and 3.4 above, through either the host or the later moves at 97%.
 Their runs were 4 s after a warm-up of only 2, so one stall fails a rate: one broker failed 540 MB/s twice, and had passed 712 at 12 ms.
+
+It was the host. On a quiet one the two thresholds took turns, three times, for 5 s after 3:
+
+| ack p99, ms | spreading from 92% | from 97% |
+|---|---|---|
+| three brokers at 150 MB/s | 10.1, 8.6, 8.7 | 9.1, 8.2, 8.7 |
+| at 391 MB/s | 21.6, 10.5, 10.8 | 10.8, 10.4, 10.9 |
+| at 783 MB/s | 49, 39, 34 | 45, 57, 45 |
+| one broker at 782 MB/s | 52.3, 12.2, 10.0 | 10.1, 9.6, 13.6 |
 
 ```sh
 # With TMPDIR=/dev/shm. For the old commit, add --weir with its binary.
