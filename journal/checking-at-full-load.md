@@ -42,6 +42,46 @@ The sweep's check of each producer's order usually does.
 
 **Token buckets for bad links.** The kernels at hand had no netem. A long queue gives delay, a short one loss, and a burst of 1,400 bytes drops large packets.
 
+## The runs
+
+All had `--machines` and `--secure`, and all but one had `--java`. Each ended with a revival under load and a restore. Disks and the bucket were in memory,
+so these rates say nothing of a real disk. The clients shared the brokers' cores. The mean rate includes every outage, and counts only freight.
+
+Machines of 8 cores, each with a whole cluster. Without faults, one took 580,000 records a second, and a quicker one about 750,000.
+
+| commit | seed | brokers | what else | offered a second | mean | acknowledged | faults | claims held |
+|---|---|---|---|---|---|---|---|---|
+| 7cc59067 | 11 | 5 | tour | 450,000 | 393,000 | 220 million | 41 | 33 of 33 |
+| 7cc59067 | 12 | 5 | upgrade from 8f070054 | 400,000 | 347,000 | 146 million | 73 | 33 of 33 |
+| 7cc59067 | 13 | 5 | `repair.after=4s`, `balance.after=10s` | 450,000 | 390,000 | 278 million | 116 | 33 of 33 |
+| 86c36e9a | 14 | 7 | upgrade from 053ae816 | 350,000 | 303,000 | 206 million | 97 | 33 of 33 |
+| 86c36e9a | 15 | 3 | tour | 600,000 | 457,000 | 340 million | 92 | 33 of 33, **but a group starved** |
+| 95eb909b | 16 | 5 | tour, overloaded | 900,000 | 643,000 | 465 million | 80 | 33 of 33 |
+| baf8d1c1 | 17 | 4 | `repair.after=6s`, logs of 128 MB | 500,000 | 400,000 | 256 million | 125 | 33 of 33 |
+| baf8d1c1 | 18 | 9 | tour | 300,000 | 259,000 | 167 million | 50 | 33 of 33 |
+| a71e057e | 19 | 3 | only restarts | 300,000 | 286,000 | 88 million | 49 | **33 of 34** |
+| a71e057e | 20 | 5 | `seal.interval=60s` | 450,000 | 418,000 | 259 million | 77 | **33 of 34** |
+| 682d6836 | 19 | 3 | only restarts | 300,000 | 283,000 | 87 million | 49 | 34 of 34 |
+| 682d6836 | 15 | 3 | tour | 600,000 | 474,000 | 239 million | 41 | 34 of 34 |
+SMALL
+Machines of 32 cores, with nine brokers. Offered four million a second, one took 2.7 million for ten seconds, before other work began on it.
+
+| commit | seed | what else | offered a second | mean | acknowledged | faults | claims held |
+|---|---|---|---|---|---|---|---|
+| 682d6836 | 21 | tour; the machine had other work | 2,000,000 | 1,665,000 | 889 million | 43 | 34 of 34 |
+| 21330e2f | 22 | no Java | 2,600,000 | 1,966,000 | 346 million | 22 | 34 of 34 |
+LARGE
+## What it found
+
+No record was lost, altered, repeated or reordered. No offset was reused, no answer was stale, and no group went back.
+
+1. **A classic group read nothing for almost ten minutes,** and no claim broke, since it caught up in the end. A member's goodbye had been lost in a restart, and each new
+   coordinator began that member's session anew. The claim *groups go on* was added for it. It broke with seeds 19 and 20, by 196 and 316 s, and holds with both since
+   [the cure](sessions-across-coordinators.md). With a restart every few seconds, a classic group still went 88 s without a commit.
+2. **A shard's lead went back and forth every 7 s** for most of a minute (seed 13), while a lead was planned for a broker in quarantine. The planner no longer plans
+   those. The swinging was seen once and not reproduced, so that this was its cause is inferred.
+3. **After a false vouch, `weir revive --shard` waited without end** and gave no advice. The log no longer matched what was sealed. That is outside the promises.
+
 ## The check can fail
 
 `test_check.py` gives each claim doctored histories, and expects that claim alone to break. Two controls used a real cluster.
@@ -58,3 +98,10 @@ The sweep's check of each producer's order usually does.
 - It asked for progress while a replaced broker ran beside its replacement, but its probes knew only the old address.
 - Its first lossy link passed 200 Mbit/s. The broker behind it carried its full share of 600,000 records a second, and kept its leads for 28 s.
   The harness would have blamed it at 45 s. The link now passes 20 Mbit/s, and nothing demands that such a broker be replaced.
+- It looked only at whether a group had read everything in the end. The starved group was noticed because it took 98 s to finish.
+
+## What is still weak
+
+- A log keeps the space that it has laid out, so filling its disk may take little from it: in one run it kept 221 of 244 MiB.
+- Every run was on one kernel, with one clock. None at these rates was on separate machines.
+- Only franz-go runs at the full rate. librdkafka and Java write 400 records a second between them.
