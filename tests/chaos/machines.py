@@ -83,13 +83,16 @@ class Machines:
     @contextlib.contextmanager
     def without_power(self, brokers):
         """No connection is closed, and each disk keeps only what had been synced."""
-        for broker in brokers:
-            run(f"ip -n {broker.place} route del default", f"ip -n {broker.place} address flush dev eth0")
-        for broker in brokers:
-            disk = os.open(broker.disk, os.O_RDONLY)
-            with broker.dying():
+        with contextlib.ExitStack() as dying:
+            # From here on a broker may end by itself, as one does that is starting and finds its address gone.
+            for broker in brokers:
+                dying.enter_context(broker.dying())
+            for broker in brokers:
+                run(f"ip -n {broker.place} route del default", f"ip -n {broker.place} address flush dev eth0")
+            for broker in brokers:
+                disk = os.open(broker.disk, os.O_RDONLY)
                 fcntl.ioctl(disk, EXT4_SHUT_DOWN, struct.pack("I", WITHOUT_FLUSHING))
-            os.close(disk)
+                os.close(disk)
         yield
         for broker in brokers:
             wait_until(lambda: subprocess.run(["umount", broker.disk], capture_output=True).returncode == 0, "an idle disk")

@@ -73,10 +73,10 @@ class Nemesis:
 
     @contextlib.contextmanager
     def draw(self, names):
-        [name] = self.random.choices(names, [self.faults[name][1] for name in names])
+        [name] = self.random.choices(names, [FAULTS[name][1] for name in names])
         start, self.notes = self.recorder.now(), {}
         notes = self.notes
-        with self.faults[name][0](self) as out:
+        with FAULTS[name][0](self) as out:
             self.recorder.record("fault", start, name=name, **notes)
             yield out
         self.recorder.record("healed", name=name)
