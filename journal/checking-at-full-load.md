@@ -63,24 +63,35 @@ Machines of 8 cores, each with a whole cluster. Without faults, one took 580,000
 | a71e057e | 20 | 5 | `seal.interval=60s` | 450,000 | 418,000 | 259 million | 77 | **33 of 34** |
 | 682d6836 | 19 | 3 | only restarts | 300,000 | 283,000 | 87 million | 49 | 34 of 34 |
 | 682d6836 | 15 | 3 | tour | 600,000 | 474,000 | 239 million | 41 | 34 of 34 |
-SMALL
+| 682d6836 | 20 | 5 | `seal.interval=60s` | 450,000 | 411,000 | 233 million | 62 | 34 of 34 |
+| 682d6836 | 23 | 3 | upgrade from 8f070054 | 450,000 | 334,000 | 181 million | 114 | **33 of 34**, by [a race in the harness](#what-went-wrong-with-the-check) |
+| 29dd5da4 | 24 | 5 | | 600,000 | 509,000 | 178 million | 46 | 34 of 34 |
+| **90db8283** | 26 | 5 | a third of the tour | 450,000 | 428,000 | 81 million | 14 | 34 of 34 |
+| **90db8283** | 27 | 5 | another third | 600,000 | 496,000 | 113 million | 15 | 34 of 34 |
+| **90db8283** | 28 | 5 | the last third | 450,000 | 404,000 | 89 million | 16 | 34 of 34 |
+
+90db8283 is the last change to the broker. It was also upgraded to from 8f070054, without freight, and all claims held.
+
 Machines of 32 cores, with nine brokers. Offered four million a second, one took 2.7 million for ten seconds, before other work began on it.
 
 | commit | seed | what else | offered a second | mean | acknowledged | faults | claims held |
 |---|---|---|---|---|---|---|---|
 | 682d6836 | 21 | tour; the machine had other work | 2,000,000 | 1,665,000 | 889 million | 43 | 34 of 34 |
 | 21330e2f | 22 | no Java | 2,600,000 | 1,966,000 | 346 million | 22 | 34 of 34 |
-LARGE
+
 ## What it found
 
 No record was lost, altered, repeated or reordered. No offset was reused, no answer was stale, and no group went back.
 
 1. **A classic group read nothing for almost ten minutes,** and no claim broke, since it caught up in the end. A member's goodbye had been lost in a restart, and each new
    coordinator began that member's session anew. The claim *groups go on* was added for it. It broke with seeds 19 and 20, by 196 and 316 s, and holds with both since
-   [the cure](sessions-across-coordinators.md). With a restart every few seconds, a classic group still went 88 s without a commit.
+   [the cure](sessions-across-coordinators.md). With a restart every few seconds, a classic group still went 88 s without a commit, and in storms 108 s.
 2. **A shard's lead went back and forth every 7 s** for most of a minute (seed 13), while a lead was planned for a broker in quarantine. The planner no longer plans
    those. The swinging was seen once and not reproduced, so that this was its cause is inferred.
 3. **After a false vouch, `weir revive --shard` waited without end** and gave no advice. The log no longer matched what was sealed. That is outside the promises.
+4. **Open: "is missing from the bucket; put it back" was said twice at 90db8283, though nothing was found lost.** Once it was for a cold read, by a shard's leader that had been cut off
+   from the catalog for 7 s (seed 25). That held up `weir status --wait` for 57 s. Once it was for retention, as a rolling restart began (seed 27), and that run's `weir verify` passed.
+   Probably a broker with an older catalog met an object that had been deleted on purpose. Neither was reproduced, and no claim looks for false alarms.
 
 ## The check can fail
 
@@ -99,6 +110,7 @@ No record was lost, altered, repeated or reordered. No offset was reused, no ans
 - Its first lossy link passed 200 Mbit/s. The broker behind it carried its full share of 600,000 records a second, and kept its leads for 28 s.
   The harness would have blamed it at 45 s. The link now passes 20 Mbit/s, and nothing demands that such a broker be replaced.
 - It looked only at whether a group had read everything in the end. The starved group was noticed because it took 98 s to finish.
+- A power cut took away the address of a broker that was still starting, which exited and was blamed for it (seed 23). That run was not repeated.
 
 ## What is still weak
 
