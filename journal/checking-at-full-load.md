@@ -78,6 +78,7 @@ Machines of 32 cores, with nine brokers. Offered four million a second, one took
 |---|---|---|---|---|---|---|---|
 | 682d6836 | 21 | tour; the machine had other work | 2,000,000 | 1,665,000 | 889 million | 43 | 34 of 34 |
 | 21330e2f | 22 | no Java | 2,600,000 | 1,966,000 | 346 million | 22 | 34 of 34 |
+| **90db8283** | 25 | upgrade from 053ae816; the machine had other work | 2,400,000 | 1,596,000 | 687 million | 59 | 34 of 34 |
 
 ## What it found
 
@@ -90,7 +91,7 @@ No record was lost, altered, repeated or reordered. No offset was reused, no ans
    those. The swinging was seen once and not reproduced, so that this was its cause is inferred.
 3. **After a false vouch, `weir revive --shard` waited without end** and gave no advice. The log no longer matched what was sealed. That is outside the promises.
 4. **Open: "is missing from the bucket; put it back" was said twice at 90db8283, though nothing was found lost.** Once it was for a cold read, by a shard's leader that had been cut off
-   from the catalog for 7 s (seed 25). That held up `weir status --wait` for 57 s. Once it was for retention, as a rolling restart began (seed 27), and that run's `weir verify` passed.
+   from the catalog for 7 s (seed 25). That held up `weir status --wait` for 57 s. Once it was for retention, as a rolling restart began (seed 27). `weir verify` passed in both runs.
    Probably a broker with an older catalog met an object that had been deleted on purpose. Neither was reproduced, and no claim looks for false alarms.
 
 ## The check can fail
