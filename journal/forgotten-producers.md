@@ -82,4 +82,6 @@ So it stays, and [P3](../docs/promises.md#p3-offsets-are-dense-increasing-and-ne
 
 - A producer that is evicted between a batch and its retry stores that batch twice. No bounded memory can prevent it.
 - franz-go refuses, by design, to follow a name to a new topic id. No answer of a broker's changes that.
-- sarama retries three times. An evicted one that also has to find a new leader uses all three.
+- sarama retries three times. An evicted one that also has to find a new leader uses all three. **That is a defect after a restore,** where a dead connection takes
+  one attempt and the new leader wants three: `test_a_producer_carries_on_after_a_restore` failed 3 times in 150, with error 20. We have not seen what takes the extra attempt.
+  Two attempts should be enough there, since no earlier leader is left to answer. But every replica applies that rule, so the change has to be in the log, behind a cluster version.

@@ -173,6 +173,8 @@ Three more were left from 14,500 earlier seeds.
 | 44004995, 44019960, 45006312 | A restart would have found damage that the scrubber did not. | The manifest of a repair's write was damaged. Recovery took that write for a torn one, and preferred the damaged original. | Only the last write of a start can be torn. |
 | 45007939 | A deleted topic came back. | After a revival, voters with a damaged checkpoint of the catalog took their logs for incarnation 0, and dropped them on hearing a peer. The majority was lost, and the status advised a second revival. | The log's indexes tell its incarnation. |
 
+On 90db8283, 20,400 more seeds from 48000000 all passed, over the ten plans.
+
 40009434 was a limping leader that stayed, under the detector that has since been replaced. It was not looked into, and no later seed has done the same.
 
 **Where the simulator was wrong.** Each was shown by its trace, or by printing what the disks and the cursors held.

@@ -81,7 +81,7 @@ The host was busy for much of this: the processors waited for it 5 to 170 s in e
 There the p99 at half `peak` was level, for 7% more CPU. The two ceilings are below the 1.67 and 3.4 above, through either the host or the later moves at 97%.
 Their runs were 4 s after a warm-up of only 2, so one stall fails a rate: one broker failed 540 MB/s twice, and had passed 712 at 12 ms.
 
-It was the host. On a quiet one the two thresholds took turns, three times, for 5 s after 3:
+The threshold is not the cause. On a quiet host the two thresholds took turns, three times, for 5 s after 3:
 
 | ack p99, ms | spreading from 92% | from 97% |
 |---|---|---|
@@ -89,6 +89,18 @@ It was the host. On a quiet one the two thresholds took turns, three times, for 
 | at 391 MB/s | 21.6, 10.5, 10.8 | 10.8, 10.4, 10.9 |
 | at 783 MB/s | 49, 39, 34 | 45, 57, 45 |
 | one broker at 782 MB/s | 52.3, 12.2, 10.0 | 10.1, 9.6, 13.6 |
+
+Three last rounds alternated b583c67 with 90db8283, at fixed rates. The new commit was given 1.5 and 2 times the old one's. Its second and third rounds had a busier host.
+
+| | b583c67 | 90db8283 |
+|---|---|---|
+| three brokers at 400 and at 602 MB/s: ack p99, ms | 76, 43, 26 | 44, 27, 31 |
+| one broker at 361 and at 721 MB/s: the same | 48, 38, 41 | 84, 12, 13 |
+| half `peak`: ack p99, ms | 10.8, 8.6, 8.6 | 8.6, 8.5, 10.2 |
+| the same: cores | 8.2, 7.5, 7.3 | 7.7, 7.7, 8.6 |
+| nine brokers at a tenth: cores | 12.3, 11.2, 11.4 | 10.0, 9.9, 10.6 |
+
+So both ceilings reach what was wanted in two rounds of three, and half `peak` takes about 3% more processor.
 
 ```sh
 # With TMPDIR=/dev/shm. For the old commit, add --weir with its binary.
