@@ -16,6 +16,7 @@ const FORMATS: &[Formats] = &[
     Formats { bucket: 4, log: 4, peers: 4 },
     Formats { bucket: 5, log: 5, peers: 5 },
     Formats { bucket: 6, log: 6, peers: 6 },
+    Formats { bucket: 7, log: 7, peers: 7 },
 ];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,6 +45,7 @@ impl ClusterVersion {
     /// docs/upgrades.md lists what this and each later one brought.
     pub const SECOND: Self = Self(2);
     pub const THIRD: Self = Self(3);
+    pub const FOURTH: Self = Self(4);
     pub const NEWEST: Self = Self(FORMATS.len() as u32);
 
     /// The version of the format that such a cluster writes there.
