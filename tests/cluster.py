@@ -30,12 +30,12 @@ PORTS_PER_CLUSTER = 101
 PORT_BLOCKS = range(12000, 20000 - PORTS_PER_CLUSTER, PORTS_PER_CLUSTER + 1)
 
 
-def wait_until(condition, what, seconds=120):
+def wait_until(condition, what, seconds=120, every=0.1):
     """Returns the first true value of `condition()`. The limit is for hangs, so it is generous."""
     deadline = time.monotonic() + seconds
     while not (value := condition()):
         assert time.monotonic() < deadline, f"waited {seconds} s for {what}"
-        time.sleep(0.1)
+        time.sleep(every)
     return value
 
 
@@ -82,12 +82,13 @@ class Process:
         self.paused = False
         self.child = None
 
+    def thread_states(self):
+        ps = subprocess.run(["ps", "-L", "-o", "stat=", "-p", str(self.pid)], capture_output=True, text=True)
+        return {state[0] for state in ps.stdout.split()}
+
     def running(self):
-        if self.pid is None:
-            return False
         # A dead process whose parent has not yet collected it still takes signals.
-        ps = subprocess.run(["ps", "-L", "-o", "stat=", "-p", str(self.pid)], capture_output=True)
-        return any(not state.startswith(b"Z") for state in ps.stdout.split())
+        return self.pid is not None and bool(self.thread_states() - {"Z"})
 
     def kill(self, how=signal.SIGKILL):
         os.kill(self.pid, how)
@@ -99,6 +100,8 @@ class Process:
     def pause(self):
         os.kill(self.pid, signal.SIGSTOP)
         self.paused = True
+        # One thread takes the signal and then stops the others, which on busy cores go on answering meanwhile.
+        wait_until(lambda: self.thread_states() <= set("TtZX"), f"process {self.pid} to stop", every=0.001)
 
     def resume(self):
         os.kill(self.pid, signal.SIGCONT)
