@@ -1,0 +1,1 @@
+"""What the tests of faults share, beside `cluster` and `traffic`. Each module is for one kind of fault or request."""
