@@ -137,6 +137,12 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [The local bucket: fast, and polite to the logs](local-bucket.md).
 - [Why the disk delays threads that never touch it](wandering-threads.md).
 
+## Bugs
+
+One entry for each: how it showed, what caused it, how it was fixed, and which test shows it.
+
+- [A pause in the tests that returned too early](a-pause-that-returned-too-early.md).
+
 ## Old words for Raft and the disk
 
 The earlier entries use words that the code has since dropped for those of Raft, etcd and Kafka.
