@@ -1,4 +1,4 @@
-"""A real upgrade, from the oldest commit that docs/upgrades.md supports. scripts/test builds it."""
+"""A real upgrade, from each of the two commits that docs/upgrades.md names. scripts/test builds them."""
 
 import os
 import re
@@ -11,7 +11,8 @@ from cluster import ROOT, SMALL_LOG, WEIR, weir
 from traffic import TextTopic
 
 OLDEST = os.environ.get("WEIR_OLDEST_BIN")
-pytestmark = pytest.mark.skipif(not OLDEST, reason="this checkout lacks the oldest commit")
+PREVIOUS = os.environ.get("WEIR_PREVIOUS_BIN")
+pytestmark = pytest.mark.skipif(not (OLDEST and PREVIOUS), reason="this checkout lacks the earlier commits")
 
 
 def roll(cluster, topic, broker, binary):
@@ -29,8 +30,9 @@ def roll(cluster, topic, broker, binary):
     cluster.wait_for_all(lambda _: cluster.bucket.stats()["puts"] > objects + 10, "more seals")
 
 
-def test_a_cluster_is_upgraded_under_load_and_restored_from_the_mixed_bucket(start_cluster):
-    cluster = start_cluster(binary=OLDEST, settings=SMALL_LOG | {"seal.interval": "1s"})
+@pytest.mark.parametrize("earlier", [OLDEST, PREVIOUS], ids=["oldest", "previous"])
+def test_a_cluster_is_upgraded_under_load_and_restored_from_the_mixed_bucket(start_cluster, earlier):
+    cluster = start_cluster(binary=earlier, settings=SMALL_LOG | {"seal.interval": "1s"})
     # The old build could not read these if a new one compressed them too soon.
     topic, first_version = TextTopic(cluster, partitions=12), cluster.status()["cluster_version"]
     topic.write(5000)
@@ -39,7 +41,7 @@ def test_a_cluster_is_upgraded_under_load_and_restored_from_the_mixed_bucket(sta
     with topic.writing(per_second=500):
         for broker in cluster.brokers:
             roll(cluster, topic, broker, WEIR)
-        roll(cluster, topic, cluster.brokers[0], OLDEST)
+        roll(cluster, topic, cluster.brokers[0], earlier)
         # The old build can also make sense of what only new ones can give it.
         cluster.brokers[0].kill()
         cluster.brokers[0].wipe()
@@ -68,8 +70,9 @@ def test_a_cluster_is_upgraded_under_load_and_restored_from_the_mixed_bucket(sta
     assert topic.committed("auditors") == committed > 0
 
 
-def test_the_fixtures_of_that_commit_have_not_changed():
+@pytest.mark.parametrize("label", ["Oldest supported commit", "Last commit of the previous cluster version"], ids=["oldest", "previous"])
+def test_the_fixtures_of_that_commit_have_not_changed(label):
     documented = (ROOT / "docs/upgrades.md").read_text()
-    commit = re.search(r"^Oldest supported commit: (\w+)$", documented, re.MULTILINE)[1]
+    commit = re.search(rf"^{label}: (\w+)$", documented, re.MULTILINE)[1]
     changed = ["git", "diff", "--name-only", "--no-renames", "--diff-filter=MD", commit, "fixtures"]
     assert subprocess.check_output(changed, cwd=ROOT, text=True) == ""
