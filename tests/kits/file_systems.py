@@ -47,6 +47,11 @@ def keep_mounts_private():
     run("mount", "--make-rprivate", "/")
 
 
+def has_loop_devices():
+    found = subprocess.run(["losetup", "--find"], capture_output=True, text=True)
+    return found.returncode == 0 and os.access(found.stdout.strip(), os.W_OK)
+
+
 class FileSystem:
     """One of ext4, ext3, xfs, btrfs and tmpfs."""
 
@@ -61,12 +66,17 @@ class FileSystem:
             return
         if not shutil.which(f"mkfs.{kind}"):
             pytest.skip(f"this needs mkfs.{kind}")
+        if not has_loop_devices():
+            pytest.skip("this needs a loop device")
         with open(self.image, "wb") as image:
             image.truncate(mebibytes << 20)
         run(f"mkfs.{kind}", *MKFS[kind], *mkfs, self.image)
 
     def mount(self):
-        run("mount", "-t", self.kind, "-o", self.options, self.source, self.path)
+        mounted = subprocess.run(["mount", "-t", self.kind, "-o", self.options, self.source, self.path], capture_output=True, text=True)
+        if "unknown filesystem type" in mounted.stderr:
+            pytest.skip(f"this needs a kernel with {self.kind}")
+        assert mounted.returncode == 0, mounted.stderr
         self.is_mounted = True
         return self
 
@@ -118,7 +128,10 @@ class Drives:
         make = lambda number: FileSystem(folder / f"disk-{number}", kind, mebibytes, options)
         self.disks = [make(number) for number in range(count)]
         self.folder.mkdir()
-        device = os.open("/dev/fuse", os.O_RDWR)
+        try:
+            device = os.open("/dev/fuse", os.O_RDWR)
+        except OSError:
+            pytest.skip("this needs FUSE")
         how = f"fd={device},rootmode=40000,user_id=0,group_id=0".encode()
         if LIBC.mount(b"drives", bytes(self.folder), b"fuse", 0, how) != 0:
             pytest.skip("this needs FUSE")
