@@ -1,0 +1,50 @@
+"""A batch that is accepted can be read by every consumer (crates/core/types/src/validation.rs).
+
+librdkafka inflates only the first member of a gzip stream, and Weir validates all of them together.
+"""
+
+import gzip
+import subprocess
+import sys
+
+import pytest
+
+import raw_kafka as kafka
+from cluster import SMALL_LOG, wait_until, weir
+
+GZIP = 1
+RECORDS = kafka.record(b"odd 0") + kafka.record(b"odd 1", 1)
+# In a process of its own, since it may abort.
+READER = """
+import sys, time
+from confluent_kafka import Consumer, TopicPartition
+consumer, ends = Consumer({"bootstrap.servers": sys.argv[1], "group.id": "billing"}), time.monotonic() + 20
+consumer.assign([TopicPartition("scans", 0, 0)])
+while time.monotonic() < ends:
+    if (message := consumer.poll(0.2)) is not None and not message.error():
+        print(message.value().decode(), flush=True)
+        if message.value() == b"after":
+            break
+"""
+
+
+@pytest.mark.weir_only
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="one batch stopped a consumer"),
+    reason="a gzip stream of two members is accepted",
+)
+@pytest.mark.parametrize("cut", [len(RECORDS) - 3])
+def test_no_accepted_batch_stops_librdkafka(start_cluster, cut):
+    cluster = start_cluster(brokers=1, shards=1, settings=SMALL_LOG)
+    (broker,) = cluster.brokers
+    weir("topic", "create", "scans", "--partitions=1", f"--dir={cluster.dir}")
+    members = [RECORDS] if cut is None else [RECORDS[:cut], RECORDS[cut:]]
+    wait_until(lambda: kafka.produce(broker, "scans", 0, kafka.batch(kafka.record(b"before"))) == 0, "a first record")
+    code = kafka.produce(broker, "scans", 0, kafka.batch(b"".join(map(gzip.compress, members)), 2, GZIP))
+    assert kafka.produce(broker, "scans", 0, kafka.batch(kafka.record(b"after"))) == 0
+
+    reader = subprocess.run([sys.executable, "-c", READER, cluster.bootstrap], capture_output=True, text=True)
+    print(f"the batch got {code}; the reader ended with {reader.returncode}: {reader.stderr[-200:]}")
+    odd = ["odd 0", "odd 1"] if code == 0 else []
+    assert reader.stdout.splitlines() == ["before", *odd, "after"], "one batch stopped a consumer"

@@ -1,0 +1,150 @@
+"""Running groups are not ended by a new topic, nor held up for good by one stuck member."""
+
+import contextlib
+import signal
+import struct
+import threading
+import time
+
+import pytest
+from confluent_kafka import Consumer
+from confluent_kafka.admin import AdminClient, NewTopic
+
+import raw_groups as groups
+import raw_kafka as kafka
+from cluster import wait_until
+from kits.slow_links import is_whole, settle, within
+from raw_groups import ask, compact
+from raw_kafka import sized, string
+from traffic import Topic
+
+HEARTBEAT, GROUP = 12, "readers"
+REBALANCE_MS, SESSION_MS = 10_000, 30_000
+
+
+def heartbeat_848(member, epoch, topics=None, pattern=None):
+    """It never says that it has given up a partition."""
+    optional = lambda text: b"\0" if text is None else compact(text.encode())
+    body = b"\0" + optional(GROUP) + optional(member) + struct.pack(">i", epoch) + b"\0\0"
+    body += struct.pack(">i", -1 if epoch else REBALANCE_MS)
+    body += b"\0" if topics is None else compact(b"".join(map(optional, topics)), len(topics))
+    return kafka.frame(groups.CONSUMER_HEARTBEAT, 1, body + optional(pattern) + b"\0" + (b"\0" if epoch else b"\1") + b"\0")
+
+
+def answer_848(answer):
+    """The error, and without one the member's epoch and whether it is given any partition."""
+    if error := struct.unpack_from(">h", answer, 9)[0]:
+        return error, None, False
+    at = 12 + answer[12]
+    return 0, struct.unpack_from(">i", answer, at)[0], answer[at + 8] == 1 and answer[at + 9] > 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new match counts as a subscription that does not fit")
+@pytest.mark.parametrize("members", [64])
+def test_one_new_topic_ends_no_running_member_of_a_pattern_group(start_cluster, members):
+    """2,000 topics match. Four members are librdkafka's, and the others only take their places."""
+    cluster = start_cluster(brokers=1, shards=1, settings={"log.capacity": "2GiB"})
+    address = cluster.brokers[0].kafka
+    admin = AdminClient({"bootstrap.servers": address, "log_level": 0})
+
+    def create(numbers):
+        [it.result() for it in admin.create_topics([NewTopic(f"depot-{it}", 1) for it in numbers]).values()]
+
+    for first in range(0, 2000, 200):
+        create(range(first, first + 200))
+
+    with kafka.connect(address) as link, contextlib.ExitStack() as stack:
+        epochs, errors = {}, []
+
+        def beat(member):
+            request = heartbeat_848(member, epochs.get(member, 0), pattern=None if member in epochs else "depot-.*")
+            error, epoch, _ = answer_848(ask(link, request))
+            if not error:
+                epochs[member] = epoch
+            return error
+
+        for number in range(members - 4):
+            wait_until(lambda: beat(f"member-{number}") == 0, "a member to be let in", 20)
+        settings = {"bootstrap.servers": address, "group.id": GROUP, "group.protocol": "consumer", "log_level": 0}
+        stock = [Consumer(settings | {"error_cb": errors.append}) for _ in range(4)]
+        for consumer in stock:
+            stack.callback(consumer.close)
+            consumer.subscribe(["^depot-.*"])
+
+        def poll():
+            errors.extend(it.error() for consumer in stock if (it := consumer.poll(0)) and it.error())
+
+        def run_for(seconds):
+            until, codes = time.monotonic() + seconds, set()
+            while time.monotonic() < until:
+                poll()
+                codes |= {beat(member) for member in epochs}
+                time.sleep(0.5)
+            return codes - groups.RETRIABLE - {0}
+
+        wait_until(lambda: poll() or all(consumer.assignment() for consumer in stock), "partitions", 30)
+        assert not run_for(8) and not errors and all(consumer.assignment() for consumer in stock), "it never ran well"
+
+        create([2000])
+        codes = run_for(10)
+        print(f"the others got {codes}; librdkafka's: {errors}")
+        assert not codes and not errors, f"running members got {codes}, and librdkafka's {errors[:1]}"
+
+
+class Member(threading.Thread):
+    """Follows the coordinator. Once it has partitions it only sends heartbeats, five a second, whatever it is told."""
+
+    def __init__(self, cluster, name, protocol):
+        super().__init__(daemon=True)
+        self.cluster, self.name = cluster, name
+        self.step = self.classic if protocol == "classic" else self.kip_848
+        self.me, self.epoch, self.has_partitions, self.is_over = None, 0, False, False
+        self.start()
+
+    def run(self):
+        while not self.is_over:
+            with contextlib.suppress(OSError, AssertionError, StopIteration):
+                with kafka.connect(groups.coordinator(self.cluster, GROUP).kafka) as link:
+                    self.step(link)
+            time.sleep(0.2)
+
+    def classic(self, link):
+        if self.has_partitions:
+            return ask(link, kafka.frame(HEARTBEAT, 0, string(GROUP) + struct.pack(">i", self.me.generation) + string(self.me.member)))
+        body = string(GROUP) + struct.pack(">ii", SESSION_MS, REBALANCE_MS) + string("")
+        me = groups.joined(ask(link, kafka.frame(groups.JOIN, 2, body + string("raw") + groups.array([string("range") + sized(b"")]))))
+        if not me.error and ask(link, groups.sync(GROUP, me, b"all"))[4:6] == b"\0\0":
+            self.me, self.has_partitions = me, True
+
+    def kip_848(self, link):
+        error, epoch, is_given = answer_848(ask(link, heartbeat_848(self.name, self.epoch, None if self.epoch else ["scans"])))
+        if not error:
+            self.epoch, self.has_partitions = epoch, self.has_partitions or is_given
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="each coordinator begins the timeout afresh, and these must change within it")
+@pytest.mark.parametrize("changes", [True])
+@pytest.mark.parametrize("protocol", ["classic"])
+def test_a_stuck_member_is_put_out_after_its_rebalance_timeout(start_cluster, protocol, changes):
+    """It sends heartbeats, and never joins again or gives up a partition. Its timeout is 10 s."""
+    cluster = start_cluster(shards=1, settings={"log.capacity": "128MiB"})
+    Topic(cluster, partitions=4)
+    settle(cluster)
+    with contextlib.ExitStack() as stack:
+
+        def start(name):
+            member = Member(cluster, name, protocol)
+            stack.callback(setattr, member, "is_over", True)
+            return member
+
+        stuck = start("stuck")
+        wait_until(lambda: stuck.has_partitions, "the first member to have all partitions")
+        newcomer, began, restarts = start("newcomer"), time.monotonic(), 0
+        while not within(5, lambda: newcomer.has_partitions) and time.monotonic() - began < 60:
+            if changes:
+                coordinator, restarts = cluster.leader(), restarts + 1
+                coordinator.kill(signal.SIGTERM)
+                coordinator.restart()
+                wait_until(lambda: is_whole(coordinator), "the broker to be back")
+        print(f"{time.monotonic() - began:.0f} s, {restarts} restarts; the newcomer has partitions: {newcomer.has_partitions}")
+        assert newcomer.has_partitions, "the stuck member has held up the group for six times its timeout"

@@ -1,0 +1,53 @@
+"""operations.md, A wrong bucket: "Its bucket is empty, another cluster's, a copy, or out of its
+reach. […] Its `/readyz` fails meanwhile, so a rolling restart goes no further."
+"""
+
+import contextlib
+import signal
+import socket
+import time
+
+import pytest
+
+from cluster import http
+from kits.operating import comes_true, operate
+from traffic import Topic
+
+
+def readyz(broker):
+    """What deploy/kubernetes.yaml waits for."""
+
+    def is_ready():
+        with contextlib.suppress(OSError):
+            return http(f"{broker.admin}/readyz?cluster")
+
+    return comes_true(is_ready, 20)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a broker counts as ready until its bucket has failed twice")
+@pytest.mark.parametrize("may_go_on", [readyz])
+@pytest.mark.parametrize("mistake", ["refused"])
+def test_a_rolling_restart_stops_at_the_first_broker_with_a_wrong_bucket(
+    start_cluster, ports, mistake, may_go_on
+):
+    """An endpoint behind a firewall is silent."""
+    cluster = start_cluster(brokers=3, settings={"log.capacity": "128MiB"})
+    Topic(cluster, partitions=3).write(100)
+    cluster.wait_sealed()
+    operate(cluster.brokers[0], "status", "--wait")
+
+    port, passed = next(ports), []
+    endpoint = f"bucket.endpoint=http://127.0.0.1:{port}"
+    setting = "bucket.prefix=other" if mistake == "prefix" else endpoint
+    with contextlib.ExitStack() as stack:
+        if mistake == "silent":
+            stack.enter_context(socket.create_server(("127.0.0.1", port), backlog=1024))
+        for broker in cluster.brokers:
+            broker.kill(signal.SIGTERM)
+            broker.command.append(f"--set={setting}")
+            broker.restart()
+            began = time.monotonic()
+            if not may_go_on(broker):
+                break
+            passed.append(f"broker {broker.id} after {time.monotonic() - began:.1f} s")
+        assert not passed, f"none of these can reach the bucket, and each was let pass: {passed}"

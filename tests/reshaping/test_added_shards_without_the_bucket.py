@@ -1,0 +1,45 @@
+"""With the bucket down, produces and commits carry on until the logs fill."""
+
+import subprocess
+import time
+
+import pytest
+
+import raw_groups as groups
+import raw_kafka as kafka
+from cluster import WEIR, weir
+from kits.founding_by_hand import Site
+from traffic import Topic
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="; from "),
+    reason="a shard takes its share of the log before it can start",
+)
+@pytest.mark.parametrize("total", [6])
+def test_shards_that_cannot_start_yet_take_nothing_from_those_that_serve(tmp_path, total):
+    with Site(tmp_path) as site:
+        first, topic = site.brokers[0], Topic(site.found(), partitions=3)
+        topic.write(3)
+        fullness = lambda: [round(shard["fullness"], 2) for shard in first.status()["shards"][:3]]
+        site.bucket.set_faults(down=True)
+        while min(fullness()) < 0.47:
+            topic.write(1500)
+        before = fullness()
+
+        # It may be refused, for as long as the bucket is down.
+        code = subprocess.run([WEIR, "add-shards", f"--total={total}", "--no-wait", site.admin()], timeout=300).returncode
+        time.sleep(3)
+        assert (code, len(first.status()["shards"])) in [(0, total), (1, 3)]
+        # One of the three leads the partition. The others answer 6.
+        produced = [kafka.probe(broker, topic) for broker in site.brokers]
+        commit = groups.commit("readers", topic.name, [(0, 10, "")])
+        coordinator = groups.coordinator(site, "readers")
+        committed = groups.commit_errors(topic.name, kafka.exchange(coordinator.kafka, commit))
+        assert 0 in produced and committed == [0], f"{produced}, {committed}; from {before} to {fullness()}"
+
+        site.bucket.set_faults()
+        site.wait_sealed()
+        weir("add-shards", f"--total={total}", site.admin())
+        assert len(first.status()["shards"]) == total

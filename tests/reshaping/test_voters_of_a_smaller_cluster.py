@@ -1,0 +1,51 @@
+"""The number of the catalog's voters, as a cluster shrinks."""
+
+import subprocess
+import time
+
+import pytest
+
+from cluster import WEIR, wait_until
+from kits.operating import add_broker, comes_true, operate
+
+SMALL = {"log.capacity": "64MiB"}
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="one zone of three"), reason="the catalog keeps a fourth voter")
+def test_a_cluster_that_has_shrunk_still_survives_the_loss_of_a_zone(start_cluster):
+    """promises.md: the catalog "has three voters, or five from seven brokers"."""
+    cluster = start_cluster("--racks=3", brokers=7, shards=4, settings=SMALL)
+    operate(cluster.brokers[1], "status", "--wait")
+    for leaving in (6, 5, 4):
+        assert "retired" in operate(cluster.brokers[1], "drain", f"--broker={leaving}")
+        cluster.brokers[leaving].kill()
+    # Brokers 0 and 3 are in rack-0, 1 in rack-1 and 2 in rack-2.
+    comes_true(lambda: len(cluster.status()["catalog"]["replicas"]) == 3, 20)
+    before = operate(cluster.brokers[1], "status", "--wait")
+    assert "All is well" in before
+
+    cluster.brokers[0].kill()
+    cluster.brokers[3].kill()
+    time.sleep(3)
+    is_led = lambda log: log["leader"] in (1, 2)
+    wait_until(lambda: all(map(is_led, cluster.status()["shards"])), "every shard to carry on")
+    assert comes_true(lambda: is_led(cluster.status()["catalog"]), 30), (
+        f"one zone of three took the catalog with it\n{before}\n{operate(cluster.brokers[1], 'status')}"
+    )
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="the drain never ends"),
+    reason="a draining voter waits for a spare that there is not",
+)
+def test_the_only_broker_can_be_replaced_by_adding_one_and_draining_the_old(start_cluster):
+    """A drain that is accepted comes to an end."""
+    cluster = start_cluster(brokers=1, settings=SMALL)
+    new = add_broker(cluster)
+    cluster.wait_for_all(lambda seen: len(seen["catalog"]["in_sync"]) == 2, "its vote")
+    drain = [WEIR, "drain", "--broker=0", "--no-wait", f"--admin={new.admin}"]
+    # To refuse it would be an answer too.
+    if subprocess.run(drain, capture_output=True).returncode == 0:
+        is_done = comes_true(lambda: len(new.status()["brokers"]) == 1, 30)
+        assert is_done, "the drain never ends:\n" + operate(new, "status")
