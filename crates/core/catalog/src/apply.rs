@@ -102,7 +102,7 @@ impl Catalog {
             Command::ChooseVoters(voters) => self.choose_voters(voters),
             Command::Drain(broker) => self.drain(broker),
             Command::Undrain(broker) => self.undrain(broker),
-            Command::Upgrade { to } => self.upgrade(to),
+            Command::Upgrade { to } => self.upgrade(to, version),
             Command::Retire(broker) => self.retire(broker),
             Command::AddShards { total, among } => self.add_shards(total, &among, version),
             Command::SplitGroups { incarnation, split } => {
@@ -112,6 +112,7 @@ impl Catalog {
             Command::CancelMove { partition, id } => self.cancel_move(partition, id, version),
             Command::HandOver(hand_over) => self.hand_over(hand_over, version),
             Command::Arrived { partition, id } => Ok(self.arrived(partition, id)),
+            Command::Requested { seen, command } => self.execute_requested(seen, *command, version),
         }
     }
 

@@ -20,6 +20,7 @@ use weir_types::{
 use crate::backlog::Backlog;
 use crate::broker::Roles;
 use crate::numbering::Numbering;
+use crate::recent_changes::RecentChanges;
 use crate::shards::Progress;
 use crate::topics::Topics;
 use crate::unarchived::Revival;
@@ -57,6 +58,7 @@ pub struct Catalog {
     pub(crate) archive: ArchiveEnd,
     pub(crate) backlog: Arc<Backlog>,
     pub(crate) access: Arc<Access>,
+    pub(crate) recent_changes: Arc<RecentChanges>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -120,6 +122,7 @@ impl Catalog {
             archive: ArchiveEnd::default(),
             backlog: Arc::default(),
             access: Arc::default(),
+            recent_changes: Arc::default(),
         }
     }
 

@@ -148,11 +148,17 @@ pub enum Command {
         incarnation: Incarnation,
         split: weir_group::Split,
     },
+    /// A client's or an operator's command, which is rejected if what it assumes has changed.
+    Requested {
+        /// The version on which it was decided.
+        seen: CatalogVersion,
+        command: Box<Command>,
+    },
 }
 
 impl Command {
     pub(crate) fn urgency(&self) -> Urgency {
-        match self {
+        match self.bare() {
             Self::ReserveProducerIds => Urgency::StartsProducers,
             Self::Register { .. }
             | Self::ClaimSeed { .. }

@@ -40,6 +40,7 @@ impl Catalog {
         let (claim, version) = (self.archive.next_segment, self.archive.through.next());
         self.archive = ArchiveEnd { next_segment: claim.next(), through: version, claim };
         (self.version, self.assignments_version) = (version, version);
+        self.forget_changes(version);
         self.generation = self.generation.next();
         self.founding.brokers = brokers;
         (self.brokers, self.roles, self.shards, self.moves) = Default::default();

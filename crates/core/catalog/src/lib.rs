@@ -12,6 +12,7 @@
 //! | shards | `shards` | `shard_commands`, `placement`, `group_splits` |
 //! | topics | `topics`, `settings`, `numbering` | `topic_commands`, `deleted_names` |
 //! | partitions that move | `moves` | `move_commands` |
+//! | commands that come late | `recent_changes` | `requested` |
 //! | what is sealed | those of `weir-index` | `history_commands` |
 //! | the way to the bucket | `backlog`, `segment_number` | `archive` |
 //! | the way back | `unarchived` | `disaster`, `revival` |
@@ -41,7 +42,9 @@ mod move_commands;
 mod moves;
 mod numbering;
 mod placement;
+mod recent_changes;
 mod rejection;
+mod requested;
 mod revival;
 mod segment_number;
 mod settings;
@@ -61,6 +64,7 @@ pub use disaster::{ANSWER_ROLL_CALL_EVERY, HEARTBEAT_EVERY};
 pub use format::{CatalogHeader, Notice, pack_unarchived_topics, unpack_unarchived_topics};
 pub use limits::MAX_MOVES;
 pub use moves::{EpochShift, HandOver, Move, MoveId, PlacementEpoch};
+pub use recent_changes::Subject;
 pub use rejection::Rejection;
 pub use segment_number::ArchiveSegmentNumber;
 pub use settings::{

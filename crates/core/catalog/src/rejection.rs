@@ -25,6 +25,9 @@ pub enum Rejection {
     )]
     Fenced { by: Generation },
 
+    #[error("it was changed after this was asked for, so nothing was done; look, and ask again")]
+    Outdated,
+
     #[error("topic {0} already exists")]
     TopicExists(String),
     #[error("there is no topic {0}")]

@@ -56,6 +56,7 @@ impl Catalog {
         let (claim, version) = (self.archive.next_segment, self.archive.through + VERSIONS_SKIPPED);
         self.archive = ArchiveEnd { next_segment: claim.next(), through: version, claim };
         (self.version, self.assignments_version) = (version, version);
+        self.forget_changes(version);
         (self.incarnation, self.is_superseded) = (self.incarnation.next(), false);
 
         let mut candidates = (*self.brokers).clone();

@@ -2,7 +2,7 @@
 //!
 //! Invariant: it only rises, and never beyond what a registered broker's build knows.
 
-use weir_types::ClusterVersion;
+use weir_types::{CatalogVersion, ClusterVersion};
 
 use crate::command::Accepted;
 use crate::{Catalog, Rejection};
@@ -14,7 +14,11 @@ impl Catalog {
         self.cluster_version
     }
 
-    pub(crate) fn upgrade(&mut self, to: ClusterVersion) -> Result<Accepted, Rejection> {
+    pub(crate) fn upgrade(
+        &mut self,
+        to: ClusterVersion,
+        version: CatalogVersion,
+    ) -> Result<Accepted, Rejection> {
         if to <= self.cluster_version {
             return Ok(Accepted::Unchanged);
         }
@@ -23,6 +27,7 @@ impl Catalog {
             return Err(Rejection::BrokerTooOld { broker, knows: info.knows, needed: to });
         }
         self.cluster_version = to;
+        self.forget_changes(version);
         Ok(Accepted::DONE)
     }
 }

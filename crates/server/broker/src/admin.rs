@@ -8,13 +8,16 @@ use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
 use tokio::time::timeout;
-use weir_catalog::Command;
-use weir_node::{Event, Reply, Request};
+use weir_catalog::{Catalog, Command};
+use weir_node::Event;
 use weir_types::{BrokerId, ClusterId, ClusterVersion, Incarnation, LogId, PartitionId, ShardId};
 
 use crate::Status;
 use crate::node_handle::NodeHandle;
+use crate::orders::{Answer, Orders};
+use crate::pauses::PauseWatch;
 use crate::security::RELOCKING;
 
 /// Longer than an election takes, or than a broker that has just started needs to hear of a leader.
@@ -68,22 +71,24 @@ pub struct Upgrade {
     pub to: ClusterVersion,
 }
 
-type Answer = (StatusCode, String);
-
-pub(crate) fn routes(node: NodeHandle) -> Router {
-    Router::new()
-        .route("/healthz", get(|| async { "ok\n" }))
-        .route("/readyz", get(ready))
-        .route("/v1/status", get(status))
+pub(crate) fn routes(node: NodeHandle, runtime: &Handle) -> Router {
+    let orders = Orders { pauses: PauseWatch::start(runtime, node.clone()), node: node.clone() };
+    let changes = Router::new()
         .route("/v1/resume", post(resume))
-        .route("/v1/revive", post(revive))
-        .route("/v1/vouch", post(vouch))
         .route("/v1/drain", post(drain))
         .route("/v1/upgrade", post(upgrade))
         .route("/v1/shards", post(add_shards))
         .route("/v1/move", post(move_partition))
+        .with_state(orders);
+    Router::new()
+        .route("/healthz", get(|| async { "ok\n" }))
+        .route("/readyz", get(ready))
+        .route("/v1/status", get(status))
+        .route("/v1/revive", post(revive))
+        .route("/v1/vouch", post(vouch))
         .route("/v1/topics/{topic}/shards", get(shards_of))
         .with_state(node)
+        .merge(changes)
 }
 
 /// The broker serves clients, and its logs have it in sync. With `?cluster` every log has all its
@@ -112,8 +117,8 @@ async fn status(State(node): State<NodeHandle>) -> Json<Status> {
     Json(Status::of(node.me, &*node.fresh_view().await))
 }
 
-async fn resume(State(node): State<NodeHandle>) -> Answer {
-    propose(&node, Command::Resume).await
+async fn resume(State(orders): State<Orders>) -> Answer {
+    orders.propose(|_| Ok(Command::Resume)).await
 }
 
 async fn revive(State(node): State<NodeHandle>, Json(revive): Json<Revive>) -> Answer {
@@ -174,39 +179,36 @@ fn refusal_to_vouch(broker: BrokerId, log: LogId) -> String {
     )
 }
 
-async fn drain(
-    State(node): State<NodeHandle>,
-    Json(Drain { broker, undo }): Json<Drain>,
-) -> Answer {
-    propose(&node, if undo { Command::Undrain(broker) } else { Command::Drain(broker) }).await
+async fn drain(State(orders): State<Orders>, Json(Drain { broker, undo }): Json<Drain>) -> Answer {
+    orders
+        .propose(|_| Ok(if undo { Command::Undrain(broker) } else { Command::Drain(broker) }))
+        .await
 }
 
-async fn upgrade(State(node): State<NodeHandle>, Json(Upgrade { to }): Json<Upgrade>) -> Answer {
-    propose(&node, Command::Upgrade { to }).await
+async fn upgrade(State(orders): State<Orders>, Json(Upgrade { to }): Json<Upgrade>) -> Answer {
+    orders.propose(|_| Ok(Command::Upgrade { to })).await
 }
 
-async fn add_shards(State(node): State<NodeHandle>, Json(add): Json<AddShards>) -> Answer {
-    propose(&node, Command::AddShards { total: add.total, among: add.among }).await
+async fn add_shards(State(orders): State<Orders>, Json(add): Json<AddShards>) -> Answer {
+    orders.propose(|_| Ok(Command::AddShards { total: add.total, among: add.among.clone() })).await
 }
 
-async fn move_partition(
-    State(node): State<NodeHandle>,
-    Json(asked): Json<MovePartition>,
-) -> Answer {
-    let catalog = node.view().catalog.clone();
-    let topic = catalog.topic(&asked.topic);
-    let partition = topic.map(|topic| PartitionId::new(topic.id, asked.partition));
-    let Some(partition) = partition.filter(|&id| catalog.shard_of(id).is_some()) else {
-        let missing = format!("there is no partition {}/{}", asked.topic, asked.partition);
-        return (StatusCode::NOT_FOUND, missing);
+async fn move_partition(State(orders): State<Orders>, Json(asked): Json<MovePartition>) -> Answer {
+    let decide = |catalog: &Catalog| {
+        let topic = catalog.topic(&asked.topic);
+        let partition = topic.map(|topic| PartitionId::new(topic.id, asked.partition));
+        let Some((partition, on)) = partition.and_then(|id| Some((id, catalog.shard_of(id)?)))
+        else {
+            let missing = format!("there is no partition {}/{}", asked.topic, asked.partition);
+            return Err((StatusCode::NOT_FOUND, missing));
+        };
+        Ok(match (asked.to, catalog.moves().get(&partition)) {
+            (None, Some(under_way)) => Command::CancelMove { partition, id: under_way.id },
+            // With no move to cancel, it is to stay: also against one that is still on its way.
+            (to, _) => Command::Move { partitions: vec![partition], to: to.unwrap_or(on) },
+        })
     };
-    match (asked.to, catalog.moves().get(&partition)) {
-        (Some(to), _) => propose(&node, Command::Move { partitions: vec![partition], to }).await,
-        (None, Some(under_way)) => {
-            propose(&node, Command::CancelMove { partition, id: under_way.id }).await
-        }
-        (None, None) => (StatusCode::OK, String::new()),
-    }
+    orders.propose_once_current(decide).await
 }
 
 /// The shard of each of the topic's partitions, in order.
@@ -217,15 +219,4 @@ async fn shards_of(
     let view = node.view();
     let topic = view.catalog.topic(&topic).ok_or(StatusCode::NOT_FOUND)?;
     Ok(Json(topic.shards.clone()))
-}
-
-async fn propose(node: &NodeHandle, command: Command) -> Answer {
-    match node.ask(Request::Catalog(command)).await {
-        Reply::Catalog(Ok(Ok(_))) => (StatusCode::OK, String::new()),
-        Reply::Catalog(Ok(Err(rejection))) => (StatusCode::CONFLICT, rejection.to_string()),
-        _ => {
-            let advice = "the catalog did not answer; see `weir status`, then ask again";
-            (StatusCode::SERVICE_UNAVAILABLE, advice.into())
-        }
-    }
 }

@@ -239,7 +239,7 @@ impl<'a> Broker<'a> {
             secret: self.settings.secret()?,
         };
         let observed = observe::routes(parts, self.pools.admin.handle())?;
-        Ok(admin::routes(self.node.clone()).merge(observed))
+        Ok(admin::routes(self.node.clone(), self.pools.admin.handle()).merge(observed))
     }
 
     fn start_admin_port(&self, listener: std::net::TcpListener, routes: Router) -> Result<()> {

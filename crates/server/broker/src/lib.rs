@@ -40,6 +40,8 @@ mod maintenance;
 mod node_client;
 mod node_handle;
 mod observe;
+mod orders;
+mod pauses;
 mod peers;
 mod poll_coalescing;
 mod security;

@@ -12,23 +12,26 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
+use tokio::runtime::Handle;
 use tokio::sync::oneshot::error::TryRecvError;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::spawn_local;
 use weir_cold::{ColdReader, ConsumerId, UserId};
 use weir_index::History;
-use weir_kafka::{Backend, ConnectionId};
+use weir_kafka::{Backend, ConnectionId, Received};
 use weir_node::{Answers, Reply, Request, RequestKey, Router, View};
 use weir_types::{Offset, PartitionId, RecordTime, Timestamp};
 
 use crate::mailbox::Mailbox;
 use crate::node_handle::NodeHandle;
+use crate::pauses::PauseWatch;
 use crate::{clock, poll_coalescing};
 
 pub(crate) struct NodeClient {
     shared: Rc<Shared>,
     view: RefCell<OwnView>,
     cold: ColdReader,
+    pauses: PauseWatch,
 }
 
 /// A copy for this thread alone, so that threads do not fight over one reference count.
@@ -60,10 +63,11 @@ impl NodeClient {
     ) -> Self {
         let view = RefCell::new(OwnView { published: node.views.clone(), copy: node.view() });
         let (has_mail, is_due) = Default::default();
+        let pauses = PauseWatch::start(&Handle::current(), node.clone());
         let shared = Rc::new(Shared { node, router: RefCell::new(router), has_mail, is_due });
         spawn_local(post_mail(shared.clone()));
         spawn_local(take_answers(shared.clone(), answers));
-        Self { shared, view, cold }
+        Self { shared, view, cold, pauses }
     }
 
     fn history(&self) -> Arc<History> {
@@ -125,6 +129,10 @@ impl Backend for NodeClient {
 
     fn wall(&self) -> Timestamp {
         clock::wall()
+    }
+
+    fn received(&self) -> Received {
+        self.pauses.received(self.view().catalog.version())
     }
 
     fn read_cold(

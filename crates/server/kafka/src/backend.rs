@@ -4,8 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tokio::time::Instant;
 use weir_node::{Reply, Request, View};
 use weir_types::{Offset, PartitionId, RecordTime, Timestamp};
+
+use crate::received::Received;
 
 /// Tells one client connection from every other that this process has had.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -21,10 +24,15 @@ pub trait Backend: 'static {
     fn view(&self) -> Arc<View>;
 
     /// Enqueues the request before it returns, so requests reach the node in the order of the
-    /// calls. Dropping the answer does not withdraw the request.
+    /// calls. Dropping the answer withdraws a change that has not left, and no other request.
     fn ask(&self, request: Request) -> Self::Answer;
 
     fn wall(&self) -> Timestamp;
+
+    /// For a request that is found now, in a socket that this thread was waiting on.
+    fn received(&self) -> Received {
+        Received { seen: self.view().catalog.version(), at: Some(Instant::now()) }
+    }
 
     /// Whole batches, from the one that holds `offset`. Ready at the first poll if they are
     /// cached; otherwise that poll starts a download, which outlives the future.

@@ -11,7 +11,7 @@ use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Outcome, Rejection};
 use weir_group::{GroupReply, GroupRequest};
 use weir_node::{Fetch, Fetched, Found, Lookup, Refusal, Reply, Request, View};
-use weir_types::{PartitionId, ProducerId, ShardId};
+use weir_types::{CatalogVersion, PartitionId, ProducerId, ShardId};
 
 use crate::budget::Headroom;
 use crate::codes::{self, Code};
@@ -20,6 +20,7 @@ use crate::frame::Frame;
 use crate::names::NamedTopic;
 use crate::pass::Pass;
 use crate::quirks::kafkajs::Rewinds;
+use crate::received::Received;
 use crate::response::Response;
 use crate::unsent::Unsent;
 use crate::{Backend, Closed, ConnectionId, Listener, Wire};
@@ -42,6 +43,8 @@ pub struct Client {
     pub pass: Option<Box<Pass>>,
     /// Until when its trivial requests have used up their share of the thread.
     pub paced_until: Cell<Option<Instant>>,
+    /// When a change of its was last made promptly.
+    pub progress: Cell<Received>,
     /// What other threads know of it. This goes with each request that is forwarded, and comes back.
     pub elsewhere: Cell<Option<Box<Client>>>,
     /// Set in that copy.
@@ -62,6 +65,7 @@ impl Client {
             unsent: Unsent::default(),
             pass: None,
             paced_until: Cell::new(None),
+            progress: Cell::default(),
             elsewhere: Cell::new(None),
             forwarded_from: None,
         }
@@ -203,15 +207,59 @@ impl<B: Backend> Call<'_, B> {
         self.ask_shard(shard.ok_or(Refusal::CatchingUp)?, request).await
     }
 
+    /// Proposes, once, a command that was decided on version `seen` of the catalog.
     pub async fn ask_catalog(
         &self,
         command: Command,
+        seen: CatalogVersion,
+        deadline: Instant,
     ) -> Result<Result<Outcome, Rejection>, Refusal> {
         let _turn = self.wire.config.fairness.commands.turn(&self.client.user()).await;
-        match self.wire.backend.ask(Request::Catalog(command)).await {
-            Reply::Catalog(reply) => reply,
+        let command = self.view().catalog.requested(command, seen);
+        match self.wire.backend.ask(Request::Change(command, deadline - Instant::now())).await {
+            Reply::Catalog(reply) => reply.inspect(|outcome| {
+                if outcome
+                    .as_ref()
+                    .err()
+                    .is_none_or(|it| !it.is_retriable() && *it != Rejection::Outdated)
+                {
+                    self.note_progress();
+                }
+            }),
             other => mismatched(other),
         }
+    }
+
+    /// Whether its client surely still waits: it has just come, or its changes go through steadily.
+    pub fn is_prompt(&self) -> bool {
+        self.present().is_some()
+    }
+
+    /// Before cluster version 4 the catalog cannot tell that a change is no longer wanted.
+    pub fn may_begin_a_change(&self) -> bool {
+        self.view().catalog.checks_requests() || self.is_prompt()
+    }
+
+    /// The newest version of the catalog on which the request may be carried out. A prompt request
+    /// is concurrent with whatever else has happened, so it may as well come after that.
+    pub fn seen(&self) -> CatalogVersion {
+        self.present().unwrap_or(self.received()).seen
+    }
+
+    /// One of its changes is settled, so those behind it on the connection do not wait in vain.
+    pub fn note_progress(&self) {
+        if let Some(present) = self.present() {
+            self.client.progress.set(present);
+        }
+    }
+
+    fn present(&self) -> Option<Received> {
+        let present = self.wire.backend.received();
+        (present.is_recent() && self.received().is_recent()).then_some(present)
+    }
+
+    fn received(&self) -> Received {
+        self.frame.received.max(self.client.progress.get())
     }
 
     pub async fn ask_producer_id(&self) -> Result<ProducerId, Refusal> {

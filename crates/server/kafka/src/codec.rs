@@ -91,14 +91,20 @@ impl<'a> Reader<'a> {
 
     /// Skips the tagged fields that end every struct at a flexible version.
     pub fn end_struct(&mut self) -> Result<(), Malformed> {
+        self.tagged_field(0).map(drop)
+    }
+
+    /// The same, but returns the field that has this tag.
+    pub fn tagged_field(&mut self, wanted: u8) -> Result<Option<Range<usize>>, Malformed> {
+        let mut found = None;
         if self.flexible {
             let count = self.varint()?;
             for _ in 0..self.add_elements(count)? {
-                let (_tag, size) = (self.varint()?, self.varint()?);
-                self.skip(size)?;
+                let (tag, size) = (self.varint()?, self.varint()?);
+                found = Some(self.skip(size)?).filter(|_| tag == wanted.into()).or(found);
             }
         }
-        Ok(())
+        Ok(found)
     }
 
     pub fn skip(&mut self, length: usize) -> Result<Range<usize>, Malformed> {

@@ -244,6 +244,7 @@ pub fn catalog(rejection: &Rejection) -> Code {
         | Rejection::NotArchivedYet
         | Rejection::Superseded
         | Rejection::AwaitsShards
+        | Rejection::Outdated
         | Rejection::NameHeldBack(_)
         | Rejection::TooManyNamesHeldBack => CATALOG_DOWN,
         Rejection::TopicExists(_) => Code::TopicAlreadyExists,
@@ -277,6 +278,11 @@ pub fn catalog(rejection: &Rejection) -> Code {
         | Rejection::BrokerTooOld { .. }
         | Rejection::NotLeaving(_) => Code::UnknownServerError,
     }
+}
+
+/// Clients ask again after any of [`coordinator`]'s codes, and would then delete twice.
+pub fn group_deletion(refusal: Refusal) -> Code {
+    if refusal == Refusal::FateUnknown { Code::RequestTimedOut } else { coordinator(refusal) }
 }
 
 /// A topic that Metadata could not create on first use.

@@ -4,19 +4,29 @@ use std::ops::Range;
 
 use bytes::{BufMut, Bytes};
 use kafka_protocol::protocol::{Decodable, Encodable};
+use weir_types::CatalogVersion;
 
 use crate::Closed;
 use crate::api::Api;
 use crate::codec::{self, Malformed, Reader, Writer};
+use crate::received::Received;
 use crate::response::{Response, finish};
 
 const LONGEST_CLIENT_ID: usize = 255;
+/// A tagged field of both headers, which only the `weir` command sends. A response's has the version
+/// of the catalog that it is from. A request's is empty, or has the one that its change was decided on.
+const CATALOG_VERSION_TAG: u8 = 119;
 
 /// One whole request, of which only the header has been read.
 pub struct Frame {
     pub api: Api,
     pub version: i16,
     pub bytes: Bytes,
+    /// The connection fills this in.
+    pub received: Received,
+    /// The version of the catalog that the client had looked at, if it says.
+    pub decided_on: Option<CatalogVersion>,
+    asks_for_version: bool,
     correlation: i32,
     client_id: Range<usize>,
     body: usize,
@@ -30,9 +40,21 @@ impl Frame {
         let client_id = header.string()?.unwrap_or_default();
         let flexible = api.serves(version) && version >= api.flexible_from();
         let mut header = Reader::new(&bytes, header.position(), flexible);
-        header.end_struct()?;
-        let body = header.position();
-        Ok(Self { api, version, bytes, correlation, client_id, body })
+        let tagged = header.tagged_field(CATALOG_VERSION_TAG)?.map(|field| &bytes[field]);
+        let decided_on = tagged.and_then(|it| it.try_into().ok()).map(u64::from_be_bytes);
+        let (decided_on, asks_for_version) = (decided_on.map(CatalogVersion), tagged.is_some());
+        let (body, received) = (header.position(), Received::default());
+        Ok(Self {
+            api,
+            version,
+            bytes,
+            received,
+            decided_on,
+            asks_for_version,
+            correlation,
+            client_id,
+            body,
+        })
     }
 
     pub fn is_flexible(&self) -> bool {
@@ -70,11 +92,14 @@ impl Frame {
     pub fn begin_response<'a>(&self, out: &'a mut Vec<u8>) -> Writer<'a> {
         out.put_i32(0);
         out.put_i32(self.correlation);
-        let mut writer = Writer::new(out, self.is_flexible());
-        // A client must be able to read this one before it knows which versions we speak.
-        if self.api != Api::ApiVersions {
-            writer.end_struct();
+        // A client must be able to read ApiVersions before it knows which versions we speak.
+        if self.api != Api::ApiVersions && self.is_flexible() {
+            out.put_u8(self.asks_for_version.into());
+            if self.asks_for_version {
+                out.put_slice(&[CATALOG_VERSION_TAG, size_of::<u64>() as u8]);
+                out.put_u64(self.received.seen.0);
+            }
         }
-        writer
+        Writer::new(out, self.is_flexible())
     }
 }

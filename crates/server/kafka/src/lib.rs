@@ -46,6 +46,7 @@ mod pass;
 mod produce;
 mod producer_id;
 mod quirks;
+mod received;
 mod response;
 mod routing;
 mod security;
@@ -70,6 +71,7 @@ pub use listener::Listener;
 pub use login::log_in;
 pub use meters::{ClientTotals, MOST_TOPICS, Meters, TopicTotals};
 pub use quirks::hang_ups::HangUps;
+pub use received::Received;
 pub use routing::{Forwarded, Routes};
 pub use security::Security;
 

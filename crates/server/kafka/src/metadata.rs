@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use kafka_protocol::messages::MetadataRequest;
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 use uuid::Uuid;
 use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Topic};
@@ -138,10 +138,10 @@ async fn create_missing<B: Backend>(
     call: &Call<'_, B>,
     asked: &[MetadataRequestTopic],
 ) -> BTreeMap<String, Code> {
-    let view = call.view();
+    let (seen, view) = (call.seen(), call.view());
     let missing =
         asked.iter().filter_map(name_of).filter(|name| view.catalog.topic(name).is_none());
-    let allowed = missing.filter(|name| call.can_create(name));
+    let allowed = missing.filter(|name| call.can_create(name) && call.may_begin_a_change());
     let creations = allowed.take(CREATIONS_PER_REQUEST).map(async |name| {
         if name.len() > LONGEST_TOPIC_NAME {
             return Some((name.to_owned(), Code::InvalidTopicException));
@@ -152,7 +152,8 @@ async fn create_missing<B: Backend>(
             settings: Vec::new(),
             validate_only: false,
         };
-        match timeout(CREATION_WAIT, call.ask_catalog(command)).await {
+        let deadline = Instant::now() + CREATION_WAIT;
+        match timeout_at(deadline, call.ask_catalog(command, seen, deadline)).await {
             Ok(Ok(Err(rejection))) => Some((name.to_owned(), codes::auto_creation(&rejection))),
             Ok(Ok(Ok(_created))) => {
                 wait_until_topics_have_spread(call).await;

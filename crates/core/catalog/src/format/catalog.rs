@@ -9,13 +9,14 @@ use weir_proto::catalog::shard::Placement;
 use weir_types::ShardId;
 use weir_types::format::{Decoded, Format, live, required};
 
-use super::require;
 use super::topics::{pack_move, unpack_move, unpack_topics};
+use super::{require, rows};
 use crate::broker::Roles;
 use crate::catalog::Writes;
+use crate::recent_changes::RecentChanges;
 use crate::shards::Progress;
 use crate::unarchived::Revival;
-use crate::{Address, BrokerInfo, Catalog, Founding, Seed, ShardInfo};
+use crate::{Address, BrokerInfo, Catalog, Founding, Seed, ShardInfo, Subject};
 
 impl Format for Catalog {
     type Proto = proto::Catalog;
@@ -46,6 +47,7 @@ impl Format for Catalog {
             archive,
             backlog,
             access,
+            recent_changes,
         } = self;
         let restored = Founding { brokers: founding.brokers, ..*first_founding };
         assert_eq!(*founding, restored, "a restore changes only the number of brokers");
@@ -77,6 +79,8 @@ impl Format for Catalog {
             access: Some(access.to_proto()),
             history: Some(history.to_proto()),
             orphan_search: orphan_search.clone(),
+            // Before cluster version 4 there are none, and they take no bytes.
+            recent_changes: Some(recent_changes.to_proto()).filter(|it| *it != Default::default()),
         }
     }
 
@@ -108,6 +112,7 @@ impl Format for Catalog {
             archive: required(proto.archive_end)?,
             backlog: live(proto.backlog)?,
             access: required(proto.access)?,
+            recent_changes: live(proto.recent_changes.unwrap_or_default())?,
         })
     }
 }
@@ -222,6 +227,25 @@ impl Format for Revival {
             first_lost: live(proto.first_lost_topic)?,
             deleted: live(proto.deleted_topics)?,
         })
+    }
+}
+
+impl Format for RecentChanges {
+    type Proto = proto::RecentChanges;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { forgotten_through, changes } = self;
+        proto::RecentChanges {
+            forgotten_through_version: forgotten_through.to_proto(),
+            version: changes.iter().map(|(version, _)| version.to_proto()).collect(),
+            subject: changes.iter().map(|(_, subject)| subject.0).collect(),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let subjects = proto.subject.into_iter().map(Subject).collect();
+        let changes = rows(live(proto.version)?, subjects)?.into();
+        Ok(Self { forgotten_through: live(proto.forgotten_through_version)?, changes })
     }
 }
 

@@ -8,7 +8,7 @@ use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
 
 use super::assignment::{pack_unarchived_topic, unpack_unarchived_topic};
-use super::rows;
+use super::{require, rows};
 use crate::{Command, FinalSeals, HandOver};
 
 impl Format for Command {
@@ -126,6 +126,11 @@ impl Format for Command {
             Self::Supersede { incarnation } => {
                 Kind::Supersede(Supersede { incarnation: incarnation.to_proto() })
             }
+
+            Self::Requested { seen, command } => Kind::Requested(Box::new(Requested {
+                seen_version: seen.to_proto(),
+                command: Some(Box::new(Self::to_proto(command))),
+            })),
         };
         proto::Command { kind: Some(kind) }
     }
@@ -217,6 +222,12 @@ impl Format for Command {
             }
             Kind::Fence(it) => Self::Fence { by: live(it.by_generation)? },
             Kind::Supersede(it) => Self::Supersede { incarnation: live(it.incarnation)? },
+
+            Kind::Requested(it) => {
+                let command: Self = required(it.command.map(|command| *command))?;
+                require(!matches!(command, Self::Requested { .. }))?;
+                Self::Requested { seen: live(it.seen_version)?, command: Box::new(command) }
+            }
         })
     }
 }

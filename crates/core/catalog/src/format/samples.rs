@@ -16,6 +16,7 @@ use crate::backlog::{Applied, Backlog, Reveals};
 use crate::broker::Roles;
 use crate::catalog::Writes;
 use crate::numbering::{Hole, Numbering};
+use crate::recent_changes::RecentChanges;
 use crate::shards::Progress;
 use crate::topics::Topics;
 use crate::unarchived::Revival;
@@ -175,6 +176,7 @@ fn catalog() -> Catalog {
         },
         backlog: Arc::new(backlog),
         access: Arc::default(),
+        recent_changes: Arc::default(),
     }
 }
 
@@ -231,6 +233,7 @@ fn commands() -> Vec<(&'static str, Command)> {
         ("recover-topic", RecoverTopic { id: TOPIC, outline: Some(outline()) }),
         ("fence", Fence { by: Generation(2) }),
         ("supersede", Supersede { incarnation }),
+        ("requested", Requested { seen: through, command: Box::new(Drain(broker)) }),
     ]
 }
 
@@ -242,6 +245,18 @@ fn the_catalog_keeps_its_encoding() {
     {
         check_sample(&format!("catalog/{name}"), &Catalog { writes, ..Catalog::found(FOUNDING) });
     }
+}
+
+#[test]
+fn recent_changes_keep_their_encoding() {
+    let mut recent = RecentChanges::starting_after(CatalogVersion(40));
+    let named = [Subject::topic, Subject::settings, Subject::user, Subject::acls_added];
+    let others = [Subject::acls_removed("a"), Subject::role(BROKER), Subject::placement(PARTITION)];
+    for (version, subject) in (41..).zip(named.map(|of| of("a")).into_iter().chain(others)) {
+        recent.push(CatalogVersion(version), subject);
+    }
+    let catalog = Catalog { recent_changes: Arc::new(recent), ..Catalog::found(FOUNDING) };
+    check_sample("catalog/recent-changes", &catalog);
 }
 
 #[test]

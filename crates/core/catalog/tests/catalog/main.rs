@@ -1,5 +1,6 @@
 //! What the catalog decides by itself. Whatever involves the archive is tested in `weir-archive`.
 
 mod commands;
+mod late_commands;
 mod placement;
 mod topics;

@@ -19,7 +19,7 @@ pub(crate) struct Contact {
     /// A version that a peer had and this broker lacks, and when that was first seen.
     lacks: Option<(CatalogVersion, Moment)>,
     leaderless_since: Option<Moment>,
-    /// A proposal has expired, and no entry has been applied since.
+    /// A proposal is overdue, and no entry has been applied since.
     pub is_unanswered: bool,
 }
 

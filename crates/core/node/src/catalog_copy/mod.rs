@@ -143,13 +143,13 @@ impl CatalogCopy {
                 },
             }
         }
-        for (purpose, why) in self.proposals.expire(now) {
-            // A checkpoint also ends proposals, and that is no silence. Nor is a seal that the leader
-            // leaves until the archive has caught up: it would leave any other broker's too.
+        // A seal that the leader leaves until the archive has caught up is no sign of silence: it
+        // would leave any other broker's too.
+        if self.proposals.take_overdue(now) {
             self.contact.is_unanswered =
                 self.applied == applied_before && self.catalog.unarchived_bytes() == 0;
-            settled.push((purpose, Err(why)));
         }
+        settled.extend(self.proposals.expire(now).map(|(purpose, why)| (purpose, Err(why))));
 
         let leading = self.replica.leading().filter(|&term| term == self.applied.term);
         if leading != self.leading {
@@ -201,21 +201,21 @@ impl CatalogCopy {
     /// Proposes a command if we lead its term. If not, its origin will send it again.
     pub fn take(&mut self, forwarded: Forwarded) {
         let is_new = !self.taken.may_contain(&forwarded);
-        let Forwarded { term, id, entry, .. } = forwarded;
+        let Forwarded { term, id, absent_through, entry } = forwarded;
         let leads = self.leading == Some(term) && self.replica.leading() == Some(term);
+        if !(leads && is_new && self.replica.fullness() < TAKES_COMMANDS_BELOW) {
+            return;
+        }
         // An entry that could not be decoded would stop every broker, again at each restart.
-        let is_welcome = || match format::decode::<Proposal>(&entry).map(|it| it.command) {
-            Ok(Command::Seal(_)) => self.has_room_for_a_seal(),
-            command => command.is_ok(),
+        let Ok(Proposal { command, .. }) = format::decode(&entry) else { return };
+        let is_welcome = match &command {
+            Command::Seal(_) => self.has_room_for_a_seal(),
+            Command::Requested { .. } => true,
+            // Before cluster version 4, only this stands between a late command and the catalog.
+            bare => !self.taken.has_overtaken(absent_through, &self.catalog.assumes(bare)),
         };
-        let has_room = self.replica.fullness() < TAKES_COMMANDS_BELOW;
-        if leads
-            && has_room
-            && is_new
-            && is_welcome()
-            && let Ok(at) = self.replica.propose(entry)
-        {
-            self.taken.insert(at.index, id);
+        if is_welcome && let Ok(at) = self.replica.propose(entry) {
+            self.taken.insert(at.index, id, self.catalog.changes(&command));
         }
     }
 

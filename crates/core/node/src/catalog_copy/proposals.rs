@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_catalog::Command;
+use weir_catalog::{Command, Subject};
 use weir_types::{BootId, LogIndex, Moment, Position, format};
 
 use crate::Refusal;
@@ -36,6 +36,8 @@ struct Pending {
     offered_to: Option<Position>,
     send_at: Moment,
     deadline: Moment,
+    /// When the lack of an outcome becomes a sign of trouble, until that has been noted.
+    overdue_at: Option<Moment>,
     /// It may have been applied unseen. So it keeps its term, and expires with its fate unknown.
     is_lost_track_of: bool,
 }
@@ -54,21 +56,45 @@ impl Proposals {
     }
 
     pub fn propose(&mut self, now: Moment, command: Command, purpose: Purpose) {
+        // A seed is granted only once, so its claim must not be given up while it may yet succeed.
+        let is_claim = matches!(purpose, Purpose::Seed(_));
+        let deadline = if is_claim { Moment::NEVER } else { now + PATIENCE };
+        self.propose_until(now, deadline, command, purpose);
+    }
+
+    pub fn propose_until(
+        &mut self,
+        now: Moment,
+        deadline: Moment,
+        command: Command,
+        purpose: Purpose,
+    ) {
         self.last_number += 1;
         let id = ProposalId { origin: self.boot_id, number: self.last_number };
         let entry = format::encode(&Proposal { id, command });
-        // A seed is granted only once, so its claim must not be given up while it may yet succeed.
-        let deadline =
-            if matches!(purpose, Purpose::Seed(_)) { Moment::NEVER } else { now + PATIENCE };
         let pending = Pending {
             entry,
             purpose,
             offered_to: None,
             send_at: now,
             deadline,
+            overdue_at: (deadline != Moment::NEVER).then(|| now + PATIENCE),
             is_lost_track_of: false,
         };
         self.pending.insert(id.number, pending);
+    }
+
+    /// It is sent no more, and expires with the next poll.
+    pub fn withdraw(&mut self, now: Moment, purpose: Purpose) {
+        for pending in self.pending.values_mut().filter(|pending| pending.purpose == purpose) {
+            pending.deadline = now;
+        }
+    }
+
+    /// Whether some proposal has now waited longer than a catalog that is well takes.
+    pub fn take_overdue(&mut self, now: Moment) -> bool {
+        let times = self.pending.values_mut().map(|pending| &mut pending.overdue_at);
+        times.filter_map(|time| time.take_if(|at| now >= *at)).count() > 0
     }
 
     /// What to send now to a leader, given the last entry that it is known to have applied.
@@ -77,7 +103,10 @@ impl Proposals {
         // News of a leader can be older than the log, and an idle log would never say so again.
         let is_over = leader.term < reached.term;
         self.pending.iter_mut().filter_map(move |(&number, pending)| {
-            if is_over || now < pending.send_at || pending.is_lost_track_of {
+            if is_over
+                || !(pending.send_at..pending.deadline).contains(&now)
+                || pending.is_lost_track_of
+            {
                 return None;
             }
             let offered = *pending.offered_to.get_or_insert(leader);
@@ -134,6 +163,8 @@ impl Proposals {
 pub(crate) struct Taken {
     ids: BTreeSet<ProposalId>,
     in_order: VecDeque<(LogIndex, ProposalId)>,
+    /// What those of them changed that change anything.
+    changes: VecDeque<(LogIndex, Vec<Subject>)>,
     forgotten_through: LogIndex,
 }
 
@@ -146,13 +177,22 @@ impl Taken {
         forwarded.absent_through < self.forgotten_through || self.ids.contains(&forwarded.id)
     }
 
-    pub fn insert(&mut self, at: LogIndex, id: ProposalId) {
+    /// Whether a command that changes any of these was taken after this copy left its origin. If its
+    /// client still waits, the origin sends a newer copy.
+    pub fn has_overtaken(&self, absent_through: LogIndex, assumed: &[Subject]) -> bool {
+        let later = self.changes.iter().rev().take_while(|(at, _)| *at > absent_through);
+        !assumed.is_empty() && later.flat_map(|(_, changed)| changed).any(|it| assumed.contains(it))
+    }
+
+    pub fn insert(&mut self, at: LogIndex, id: ProposalId, changes: Vec<Subject>) {
         self.ids.insert(id);
+        self.changes.extend((!changes.is_empty()).then_some((at, changes)));
         self.in_order.push_back((at, id));
         if self.in_order.len() > Self::REMEMBERED
             && let Some((at, oldest)) = self.in_order.pop_front()
         {
             self.ids.remove(&oldest);
+            self.changes.pop_front_if(|(changed_at, _)| *changed_at == at);
             self.forgotten_through = at;
         }
     }
@@ -186,6 +226,14 @@ mod tests {
     }
 
     #[test]
+    fn a_command_whose_client_has_gone_is_offered_to_nobody() {
+        let mut proposals = proposing(1);
+        proposals.withdraw(NOW, Purpose::Unwatched);
+        assert_eq!(proposals.due(NOW, at(1, 1)).count(), 0);
+        assert!(proposals.expire(NOW).eq([(Purpose::Unwatched, Refusal::NoMajority)]));
+    }
+
+    #[test]
     fn old_news_of_a_leader_does_not_strand_a_command() {
         let mut proposals = proposing(1);
         proposals.reached(at(3, 9));
@@ -201,7 +249,7 @@ mod tests {
         for boot_id in 0..end {
             let forwarded = proposing(boot_id).due(NOW, at(1, boot_id)).next().unwrap();
             assert!(!taken.may_contain(&forwarded));
-            taken.insert(LogIndex(boot_id + 1), forwarded.id);
+            taken.insert(LogIndex(boot_id + 1), forwarded.id, Vec::new());
         }
         assert_eq!(taken.ids.len(), Taken::REMEMBERED);
 

@@ -2,13 +2,15 @@
 
 use weir_catalog::Command;
 use weir_log::Space;
-use weir_types::{BrokerId, LogId, ShardId, Ticket};
+use weir_types::{BrokerId, LogId, Moment, ShardId, Ticket};
 
 use crate::{Done, FlushId, PeerMessage, ShardNews};
 
 pub enum Event {
-    /// A client's, like the next. The reply will carry the same ticket.
-    Command(Ticket, Command),
+    /// A client's, with its deadline if it has one. The reply will carry the same ticket.
+    Command(Ticket, Command, Option<Moment>),
+    /// Nobody waits for that command any more, so it is not to be sent again.
+    Withdraw(Ticket),
     ProducerId(Ticket),
     Shard(ShardId, ShardNews),
     Message(BrokerId, PeerMessage),

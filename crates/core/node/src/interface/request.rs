@@ -20,6 +20,8 @@ pub enum Request {
     Lookup(Vec<(PartitionId, Lookup)>),
     Group(ShardId, GroupRequest),
     Catalog(Command),
+    /// The same, for a client who waits just so long. After that it is offered to no leader.
+    Change(Command, Duration),
     ProducerId,
 }
 

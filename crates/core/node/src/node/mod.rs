@@ -138,7 +138,8 @@ impl Machine for Node {
             return;
         }
         match event {
-            Event::Command(ticket, command) => self.command(now, ticket, command),
+            Event::Command(ticket, command, until) => self.command(now, ticket, command, until),
+            Event::Withdraw(ticket) => self.copy.proposals.withdraw(now, Purpose::Client(ticket)),
             Event::ProducerId(ticket) => self.producer_ids.ask(ticket, &mut self.out),
             Event::Shard(id, news) => self.hear_from_shard(now, id, news),
             Event::Message(from, PeerMessage { version, body }) => {
@@ -239,13 +240,15 @@ impl Machine for Node {
 }
 
 impl Node {
-    fn command(&mut self, now: Moment, ticket: Ticket, command: Command) {
+    fn command(&mut self, now: Moment, ticket: Ticket, command: Command, until: Option<Moment>) {
         let adds_partitions =
-            matches!(command, Command::CreateTopic { .. } | Command::GrowTopic { .. });
+            matches!(command.bare(), Command::CreateTopic { .. } | Command::GrowTopic { .. });
         if self.copy.proposals.is_full() {
             self.out.reply(ticket, Reply::Catalog(Err(Refusal::QueueFull)));
         } else if adds_partitions && self.quotas.is_crowded_by_checkpoints() {
             self.out.reply(ticket, Reply::Catalog(Err(Refusal::LogFull)));
+        } else if let Some(until) = until {
+            self.copy.proposals.propose_until(now, until, command, Purpose::Client(ticket));
         } else {
             self.copy.proposals.propose(now, command, Purpose::Client(ticket));
         }

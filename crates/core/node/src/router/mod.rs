@@ -44,6 +44,7 @@ struct Open<T> {
     /// For each part of a fetch or a lookup, which of the request's partitions it has.
     parts: Vec<Part>,
     split_fetch: Option<Box<SplitFetch>>,
+    is_change: bool,
 }
 
 struct Part {
@@ -64,8 +65,14 @@ impl<T> Router<T> {
         request: Request,
         requester: T,
     ) -> RequestKey {
-        let whole =
-            Open { requester, missing: 1, reply: None, parts: Vec::new(), split_fetch: None };
+        let whole = Open {
+            requester,
+            missing: 1,
+            reply: None,
+            parts: Vec::new(),
+            split_fetch: None,
+            is_change: false,
+        };
         let key = self.open.insert(whole);
         let ticket = self.id.ticket(key, 0);
         match request {
@@ -76,7 +83,13 @@ impl<T> Router<T> {
                 self.mail.push(ShardEvent::Group(ticket, Box::new(request)).to(shard));
             }
             Request::Group(..) => self.take_reply(ticket, Reply::Group(Err(Refusal::NotLeader))),
-            Request::Catalog(command) => self.mail.push(Event::Command(ticket, command).into()),
+            Request::Catalog(command) => {
+                self.mail.push(Event::Command(ticket, command, None).into())
+            }
+            Request::Change(command, within) => {
+                self.open[key].is_change = true;
+                self.mail.push(Event::Command(ticket, command, Some(now + within)).into());
+            }
             Request::ProducerId => self.mail.push(Event::ProducerId(ticket).into()),
         }
         self.finish_if_whole(now, key);
@@ -84,8 +97,11 @@ impl<T> Router<T> {
     }
 
     /// Nobody waits for this request any more. A fetch would otherwise be held for its whole wait,
-    /// in no connection's budget (I5). It is still replied to.
+    /// in no connection's budget (I5), and a change might undo a later one. It is still replied to.
     pub fn abandon(&mut self, RequestKey(key): RequestKey) {
+        if self.open[key].is_change {
+            self.mail.push(Event::Withdraw(self.id.ticket(key, 0)).into());
+        }
         if let Some(split) = &mut self.open[key].split_fetch {
             split.give_up();
         }

@@ -23,7 +23,8 @@ use weir_access::{
 };
 use weir_catalog::{Command, Outcome};
 
-use super::{Failure, LONGEST_WAIT, code_and_message, each, secured, submit};
+use super::submit::submit;
+use super::{Failure, LONGEST_WAIT, code_and_message, each, secured};
 use crate::Backend;
 use crate::call::{Call, mismatched, text};
 use crate::codes::Code;
@@ -98,7 +99,7 @@ pub async fn create<B: Backend>(
     let deadline = Instant::now() + LONGEST_WAIT;
     let create_one = async |creation| {
         secured(call, Operation::Alter)?;
-        submit(call, Command::Access(AccessChange::AddAcl(acl(creation)?)), deadline).await
+        change(call, Command::Access(AccessChange::AddAcl(acl(creation)?)), deadline).await
     };
     let results = request.creations.into_iter().map(async |creation| {
         let (code, message) = code_and_message(&create_one(creation).await);
@@ -139,9 +140,8 @@ async fn for_each_user<B: Backend>(
 ) -> Result<impl Iterator<Item = Filter>, Failure> {
     let mut users = Vec::from_iter(filter.user.clone());
     if users.is_empty() {
-        // No user has an empty name, so this removes nothing. Once it is answered, this broker's
-        // copy of the catalog has every ACL that was added before, through whichever broker.
-        remove(call, Filter { user: Some(String::new()), ..Filter::default() }, deadline).await?;
+        // After this the view has every ACL that was added before, through whichever broker.
+        change(call, Command::BARRIER, deadline).await?;
         users.extend(call.view().catalog.access().acls(&filter).map(|acl| acl.user.clone()));
         users.dedup();
     }
@@ -153,10 +153,18 @@ async fn remove<B: Backend>(
     filter: Filter,
     deadline: Instant,
 ) -> Result<Vec<Acl>, Failure> {
-    match submit(call, Command::Access(AccessChange::RemoveAcls(filter)), deadline).await? {
+    match change(call, Command::Access(AccessChange::RemoveAcls(filter)), deadline).await? {
         Outcome::AccessChanged(removed) => Ok(removed),
         other => mismatched(other),
     }
+}
+
+async fn change<B: Backend>(
+    call: &Call<'_, B>,
+    command: Command,
+    deadline: Instant,
+) -> Result<Outcome, Failure> {
+    submit(call, deadline, || secured(call, Operation::Alter).map(|_| command.clone())).await
 }
 
 pub async fn describe<B: Backend>(

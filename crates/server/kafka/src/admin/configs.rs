@@ -18,7 +18,8 @@ use weir_catalog::{Command, Rejection, Setting, SettingKind, Topic, TopicSetting
 use weir_node::View;
 use weir_types::ClusterVersion;
 
-use super::{Failure, USUAL_WAIT, authorize, code_and_message, each, submit};
+use super::submit::submit;
+use super::{Failure, USUAL_WAIT, authorize, code_and_message, each};
 use crate::Backend;
 use crate::call::{Call, distinct, text};
 use crate::codes::{self, Code};
@@ -239,8 +240,20 @@ impl Alteration {
         call: &Call<'_, B>,
         kind: i8,
         name: &str,
-        changes: impl Iterator<Item = Result<(String, Option<String>), Failure>>,
+        changes: impl Iterator<Item = Result<(String, Option<String>), Failure>> + Clone,
     ) -> Result<(), Failure> {
+        // An APPEND is worked out from the present list, which may be another at each attempt.
+        let decide = || self.command(call, kind, name, changes.clone());
+        submit(call, self.deadline, decide).await.map(drop)
+    }
+
+    fn command<B: Backend>(
+        self,
+        call: &Call<'_, B>,
+        kind: i8,
+        name: &str,
+        changes: impl Iterator<Item = Result<(String, Option<String>), Failure>>,
+    ) -> Result<Command, Failure> {
         authorize(call, Operation::AlterConfigs, guarded_by(kind, name))?;
         if kind != TOPIC {
             let message = "only topics can be altered; a broker takes its settings when it starts";
@@ -251,10 +264,8 @@ impl Alteration {
         TopicSettings::default()
             .altered(&changes, ClusterVersion::NEWEST)
             .map_err(|bad| Failure::new(Code::InvalidConfig, bad))?;
-        let Self { replace, validate_only, deadline } = self;
-        let command =
-            Command::AlterTopic { name: name.to_owned(), changes, replace, validate_only };
-        submit(call, command, deadline).await.map(drop)
+        let Self { replace, validate_only, .. } = self;
+        Ok(Command::AlterTopic { name: name.to_owned(), changes, replace, validate_only })
     }
 }
 

@@ -6,21 +6,20 @@ pub mod acls;
 pub mod cluster;
 pub mod configs;
 pub mod records;
+mod submit;
 pub mod topics;
 pub mod users;
 
 use std::time::Duration;
 
 use kafka_protocol::protocol::StrBytes;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep};
 use weir_access::{Operation, Resource};
-use weir_catalog::{Command, Outcome};
-use weir_node::{BrokerReport, Refusal};
-use weir_types::format::encode;
+use weir_node::BrokerReport;
 
 use crate::call::{Call, side_by_side, text};
 use crate::codec::millis;
-use crate::codes::{self, Code};
+use crate::codes::Code;
 use crate::{Backend, Security};
 
 /// For a request that names no time of its own.
@@ -34,7 +33,6 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const SPREADS_WITHIN: Duration = Duration::from_secs(2);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(2);
 const COMMANDS_AT_ONCE: usize = 32;
-const LARGEST_COMMAND: usize = 4 << 10;
 
 /// A message may quote the client, and must still fit in one of Kafka's strings.
 const MESSAGE_BYTES: usize = 1 << 10;
@@ -87,40 +85,6 @@ fn deadline(timeout_ms: i32) -> Instant {
 /// The result of each item of one request, in order.
 async fn each<T>(items: impl Iterator<Item = impl Future<Output = T>>) -> Vec<T> {
     side_by_side(COMMANDS_AT_ONCE, items).await
-}
-
-/// Offers the command to the catalog until it is applied or rejected, or the deadline passes.
-async fn submit<B: Backend>(
-    call: &Call<'_, B>,
-    command: Command,
-    deadline: Instant,
-) -> Result<Outcome, Failure> {
-    // Every broker's node reads it, even to reject it. New starts are as many as the partitions.
-    if !matches!(command, Command::RaiseStart(_)) && encode(&command).len() > LARGEST_COMMAND {
-        let message = format!("its names and values take over {LARGEST_COMMAND} bytes");
-        return Err(Failure::new(Code::InvalidRequest, message));
-    }
-    let mut trouble = "the catalog's brokers have no majority; see `weir status`".to_owned();
-    while Instant::now() < deadline
-        && let Ok(reply) = timeout_at(deadline, call.ask_catalog(command.clone())).await
-    {
-        match reply {
-            Ok(Ok(outcome)) => return Ok(outcome),
-            Ok(Err(rejection)) if rejection.is_retriable() => trouble = rejection.to_string(),
-            Ok(Err(rejection)) => return Err(Failure::new(codes::catalog(&rejection), rejection)),
-            // If it did go through, a second try could delete a new topic of the same name.
-            // Whether to risk that is left to the client.
-            Err(Refusal::FateUnknown) if matches!(command, Command::DeleteTopic { .. }) => {
-                return Err(Failure::new(
-                    codes::CATALOG_DOWN,
-                    "the topic may or may not be deleted",
-                ));
-            }
-            Err(_) => {}
-        }
-        sleep(RETRY_PAUSE).await;
-    }
-    Err(Failure::new(codes::CATALOG_DOWN, format!("{trouble}; the change may yet take effect")))
 }
 
 /// Returns once every broker that follows the catalog has the topics that this one has. A client's

@@ -11,12 +11,13 @@ use kafka_protocol::messages::delete_records_response::{
 };
 use kafka_protocol::messages::{DeleteRecordsRequest, DeleteRecordsResponse};
 use tokio::time::{Instant, sleep};
-use weir_access::Operation;
+use weir_access::{Operation, Resource};
 use weir_catalog::Command;
 use weir_node::{Found, Lookup};
 use weir_types::{Offset, PartitionId};
 
-use super::{RETRY_PAUSE, deadline, submit};
+use super::submit::submit;
+use super::{RETRY_PAUSE, authorize, deadline};
 use crate::Backend;
 use crate::call::Call;
 use crate::codes::{self, Code};
@@ -44,10 +45,14 @@ pub async fn delete<B: Backend>(
         }
     }
     let bounds = look_up(call, &questions).await;
+    // The end that it finds now may be past records that were written after its client gave up.
+    let is_prompt = call.is_prompt();
     let each = questions.into_iter().zip(bounds).zip(offsets);
     let raises = each.map(|((question, found), offset)| {
         let (partition, _) = question?;
-        Ok((partition, new_start(offset, found?)?))
+        let start = new_start(offset, found?)?;
+        let is_meant = is_prompt || offset != EVERYTHING;
+        if is_meant { Ok((partition, start)) } else { Err(Code::RequestTimedOut) }
     });
 
     let mut starts = raise(call, raises.collect(), deadline).await.into_iter();
@@ -84,8 +89,16 @@ async fn raise<B: Backend>(
     starts.sort_by_key(|&start| Reverse(start));
     starts.dedup_by_key(|&mut (partition, _)| partition);
     starts.reverse();
+    let decide = || {
+        let catalog = call.view().catalog.clone();
+        for topic in starts.iter().filter_map(|(partition, _)| catalog.topic_by_id(partition.topic))
+        {
+            authorize(call, Operation::Delete, Resource::Topic(&topic.name))?;
+        }
+        Ok(Command::RaiseStart(starts.clone()))
+    };
     if !starts.is_empty()
-        && let Err(failure) = submit(call, Command::RaiseStart(starts), deadline).await
+        && let Err(failure) = submit(call, deadline, decide).await
     {
         // This request does not go to the controller, so clients do not expect to hear of one.
         let code =

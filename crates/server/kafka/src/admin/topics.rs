@@ -20,9 +20,8 @@ use weir_catalog::{BadSetting, Command, Outcome, REPLICATION_FACTOR, Rejection, 
 use weir_types::ClusterVersion;
 
 use super::configs::{source, value_of};
-use super::{
-    Failure, authorize, code_and_message, deadline, each, submit, wait_until_topics_have_spread,
-};
+use super::submit::submit;
+use super::{Failure, authorize, code_and_message, deadline, each, wait_until_topics_have_spread};
 use crate::Backend;
 use crate::call::{Call, distinct, text};
 use crate::codes::{self, Code};
@@ -67,7 +66,8 @@ async fn create_one<B: Backend>(
     deadline: Instant,
 ) -> Result<CreatableTopicResult, Failure> {
     let forbidden = |code| Failure::new(code, "no ACL allows this user to create that topic");
-    call.may_create(&topic.name).map_err(forbidden)?;
+    let allowed = || call.may_create(&topic.name).map_err(forbidden);
+    allowed()?;
     let NewTopic { partitions, replicas, settings, parsed } =
         judge(call, topic).map_err(|failure| {
             // Tools create their topics at every start, and carry on only if told that they exist.
@@ -78,7 +78,9 @@ async fn create_one<B: Backend>(
     let name = topic.name.to_string();
     let command = Command::CreateTopic { name, partitions, settings, validate_only };
     let mut created = CreatableTopicResult::default();
-    if let Outcome::Created(id) = submit(call, command, deadline).await? {
+    if let Outcome::Created(id) =
+        submit(call, deadline, || allowed().map(|()| command.clone())).await?
+    {
         created.topic_id = topic_uuid(&call.view(), id);
     }
     let configs = parsed.describe(call.view().catalog.cluster_version()).map(|setting| {
@@ -155,7 +157,7 @@ pub async fn grow<B: Backend>(
 ) -> CreatePartitionsResponse {
     let deadline = deadline(request.timeout_ms);
     let validate_only = request.validate_only;
-    let grow_one = async |topic: &CreatePartitionsTopic| {
+    let decide = |topic: &CreatePartitionsTopic| {
         authorize(call, Operation::Alter, Resource::Topic(&topic.name))?;
         let (name, partitions) = (topic.name.to_string(), topic.count.try_into().unwrap_or(0));
         let has = call.view().catalog.topic(&name).map_or(u32::MAX, |it| it.shards.len() as u32);
@@ -164,10 +166,10 @@ pub async fn grow<B: Backend>(
             let message = "the assignment must have a row for each new partition";
             return Err(Failure::new(Code::InvalidReplicaAssignment, message));
         }
-        submit(call, Command::GrowTopic { name, partitions, validate_only }, deadline).await
+        Ok(Command::GrowTopic { name, partitions, validate_only })
     };
     let results = request.topics.into_iter().map(async |topic| {
-        let (code, message) = code_and_message(&grow_one(&topic).await);
+        let (code, message) = code_and_message(&submit(call, deadline, || decide(&topic)).await);
         CreatePartitionsTopicResult::default()
             .with_name(topic.name)
             .with_error_code(code)
@@ -185,8 +187,8 @@ pub async fn delete<B: Backend>(
     let early = request.topic_names.into_iter().map(|name| (Some(name), Uuid::nil()));
     let asked = early.chain(request.topics.into_iter().map(|topic| (topic.name, topic.topic_id)));
     let results = distinct(asked.collect(), Clone::clone).into_iter().map(async |(name, id)| {
-        let (code, message) =
-            code_and_message(&delete_one(call, name.as_ref(), id, deadline).await);
+        let deleted = submit(call, deadline, || deletion(call, name.as_ref(), id)).await;
+        let (code, message) = code_and_message(&deleted);
         DeletableTopicResult::default()
             .with_name(name)
             .with_topic_id(id)
@@ -196,12 +198,11 @@ pub async fn delete<B: Backend>(
     DeleteTopicsResponse::default().with_responses(each_and_spread(call, results).await)
 }
 
-async fn delete_one<B: Backend>(
+fn deletion<B: Backend>(
     call: &Call<'_, B>,
     name: Option<&TopicName>,
     id: Uuid,
-    deadline: Instant,
-) -> Result<Outcome, Failure> {
+) -> Result<Command, Failure> {
     let (name, command) = match name {
         Some(name) if id.is_nil() => {
             (name.to_string(), Command::DeleteTopic { name: name.to_string() })
@@ -213,11 +214,16 @@ async fn delete_one<B: Backend>(
             let view = call.view();
             let unknown = || Failure::new(Code::UnknownTopicId, "no topic has this id");
             let topic = topic_by_uuid(&view, id).ok_or_else(unknown)?;
-            (topic.name.clone(), Command::DeleteTopicById(topic.id))
+            // By name, a broker that has missed the topic's deletion finds that out.
+            let command = match view.catalog.checks_requests() {
+                true => Command::DeleteTopic { name: topic.name.clone() },
+                false => Command::DeleteTopicById(topic.id),
+            };
+            (topic.name.clone(), command)
         }
     };
     // The message leaves out the name, which whoever gave an id may not be allowed to learn.
     let forbidden = |code| Failure::new(code, "no ACL allows this user to delete that topic");
     call.may(Operation::Delete, Resource::Topic(&name)).map_err(forbidden)?;
-    submit(call, command, deadline).await
+    Ok(command)
 }

@@ -17,7 +17,8 @@ use weir_access::{AccessChange, Mechanism, Operation, User, Verifier};
 use weir_catalog::Command;
 use weir_types::ClusterVersion;
 
-use super::{Failure, LONGEST_WAIT, code_and_message, each, secured, submit};
+use super::submit::submit;
+use super::{Failure, LONGEST_WAIT, code_and_message, each, secured};
 use crate::Backend;
 use crate::call::{Call, text};
 use crate::codes::Code;
@@ -41,8 +42,8 @@ pub async fn alter<B: Backend>(
     }
     let deadline = Instant::now() + LONGEST_WAIT;
     let results = users.into_iter().map(async |(user, alterations)| {
-        let (code, message) =
-            code_and_message(&alter_one(call, &user, alterations, deadline).await);
+        let altered = submit(call, deadline, || change(call, &user, &alterations)).await;
+        let (code, message) = code_and_message(&altered);
         AlterUserScramCredentialsResult::default()
             .with_user(user)
             .with_error_code(code)
@@ -51,12 +52,11 @@ pub async fn alter<B: Backend>(
     AlterUserScramCredentialsResponse::default().with_results(each(results).await)
 }
 
-async fn alter_one<B: Backend>(
+fn change<B: Backend>(
     call: &Call<'_, B>,
     user: &str,
-    alterations: Vec<Alteration>,
-    deadline: Instant,
-) -> Result<(), Failure> {
+    alterations: &[Alteration],
+) -> Result<Command, Failure> {
     let gate = &secured(call, Operation::Alter)?.gate;
     if gate.is_changing_secret() && call.view().catalog.cluster_version() < ClusterVersion::THIRD {
         let advice = "a broker with auth.old_secret_file needs `weir upgrade finish` first";
@@ -66,15 +66,14 @@ async fn alter_one<B: Backend>(
     for (number, new) in alterations {
         let unknown = || Failure::new(Code::UnsupportedSaslMechanism, "use SCRAM-SHA-256 or -512");
         let &(_, mechanism) =
-            MECHANISMS.iter().find(|(known, _)| *known == number).ok_or_else(unknown)?;
-        let verifier = new.map(|new| verifier(mechanism, &new)).transpose()?;
+            MECHANISMS.iter().find(|(known, _)| known == number).ok_or_else(unknown)?;
+        let verifier = new.as_ref().map(|new| verifier(mechanism, new)).transpose()?;
         let credential = verifier.map(|verifier| gate.credential(user, verifier, rand::random()));
         if credentials.insert(mechanism, credential).is_some() {
             return Err(Failure::new(Code::DuplicateResource, "alter each password only once"));
         }
     }
-    let change = AccessChange::Passwords { user: user.to_owned(), credentials };
-    submit(call, Command::Access(change), deadline).await.map(drop)
+    Ok(Command::Access(AccessChange::Passwords { user: user.to_owned(), credentials }))
 }
 
 fn verifier(mechanism: Mechanism, new: &ScramCredentialUpsertion) -> Result<Verifier, Failure> {

@@ -42,6 +42,25 @@ impl Api {
         }
     }
 
+    /// It could undo or delete something, if it were carried out after its client has gone.
+    pub(super) fn changes_something(self) -> bool {
+        use Api::*;
+        matches!(
+            self,
+            CreateTopics
+                | DeleteTopics
+                | CreatePartitions
+                | DeleteRecords
+                | AlterConfigs
+                | IncrementalAlterConfigs
+                | CreateAcls
+                | DeleteAcls
+                | AlterUserScramCredentials
+                | DeleteGroups
+                | OffsetDelete
+        )
+    }
+
     /// A connection that sends this has come to consume.
     pub(crate) fn marks_a_consumer(self) -> bool {
         use Api::*;

@@ -32,7 +32,7 @@ use crate::dispatch::Running;
 use crate::frame::Frame;
 use crate::produce::{Checking, Producing};
 use crate::routing::route;
-use crate::{Backend, Closed, Wire};
+use crate::{Backend, Closed, Received, Wire};
 use admission::AdmissionPermit;
 use inbox::Inbox;
 use response_queue::ResponseQueue;
@@ -81,6 +81,10 @@ struct Connection<'a, B: Backend, S> {
     /// Requests are timed by this, which spares them a look at the clock.
     turn_began: Instant,
     last_read_at: Instant,
+    /// Since when it may have had bytes to read or to admit. `None` while it waits for a request.
+    unread_since: Option<Received>,
+    /// It has admitted a change, and has yet to look whether the client is still there.
+    has_new_change: bool,
 }
 
 #[expect(clippy::large_enum_variant, reason = "nearly all are produces, which a box would slow")]
@@ -117,6 +121,8 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             is_to_move: false,
             turn_began: Instant::now(),
             last_read_at: Instant::now(),
+            unread_since: None,
+            has_new_change: false,
         }
     }
 
@@ -139,7 +145,9 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         let turn_is_over = || Instant::now() >= turn_ends;
         loop {
             let mut busy = self.accept(cx, &turn_is_over)?;
-            busy |= self.answer(cx, &turn_is_over)?;
+            if !std::mem::take(&mut self.has_new_change) {
+                busy |= self.answer(cx, &turn_is_over)?;
+            }
             busy |= self.permit.poll(cx, self.queued_bytes);
             busy |= self.response_queue.send(cx, Pin::new(&mut self.stream))?;
             if self.is_to_move && self.in_flight() == 0 && self.response_queue.is_flushed() {
@@ -194,7 +202,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
     }
 
     /// Every request passes here, in order and before it has had any effect.
-    fn admit(&mut self, frame: Frame, turn_is_over: &impl Fn() -> bool) -> Result<(), Closed> {
+    fn admit(&mut self, mut frame: Frame, turn_is_over: &impl Fn() -> bool) -> Result<(), Closed> {
         if let Some(pass) = &self.client.pass {
             pass.check_user(&self.wire.backend.view().catalog)?;
         }
@@ -206,6 +214,8 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         } else {
             let (api, bytes) = (frame.api, frame.bytes.len());
             self.queued_others += 1;
+            self.has_new_change |= api.changes_something();
+            frame.received = self.unread_since.unwrap_or_else(|| self.wire.backend.received());
             let running = route(Call { wire: self.wire, client: self.client, frame });
             self.enqueue(Queued::Other(api, running), bytes);
         }
@@ -268,16 +278,27 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
 
     /// Reads once, if there is room for more. Zero means that the client has hung up.
     fn receive(&mut self, cx: &mut Context) -> Result<Poll<usize>, Closed> {
+        let read = self.read(cx)?;
+        if read == Some(Poll::Pending) && self.inbox.is_empty() {
+            self.unread_since = None;
+        } else if self.unread_since.is_none() {
+            self.unread_since = Some(self.wire.backend.received());
+        }
+        Ok(read.unwrap_or(Poll::Pending))
+    }
+
+    /// `None` if it has no room.
+    fn read(&mut self, cx: &mut Context) -> Result<Option<Poll<usize>>, Closed> {
         self.share.hold(self.inbox.bytes(), self.in_flight());
         if self.checking.is_some() || !self.has_room() || self.inbox.has_frame()? {
-            return Ok(Poll::Pending);
+            return Ok(None);
         }
-        let Poll::Ready(mut limit) = self.share.poll_room(cx) else { return Ok(Poll::Pending) };
+        let Poll::Ready(mut limit) = self.share.poll_room(cx) else { return Ok(None) };
         if !self.is_producing && self.inbox.api() != Some(Api::Produce) {
             limit = limit.min(self.inbox.missing().max(READ_AHEAD_OF_OTHERS));
         }
         let stream = Pin::new(&mut self.stream);
-        Ok(self.inbox.receive(cx, stream, &self.wire.read_buffer, limit)?)
+        Ok(Some(self.inbox.receive(cx, stream, &self.wire.read_buffer, limit)?))
     }
 
     /// Whether a request has begun to arrive, and this thread is to serve it.

@@ -59,10 +59,26 @@ async fn each_group<T>(groups: impl Iterator<Item = impl Future<Output = T>>) ->
 /// The coordinator's reply, or the code of whoever refused.
 async fn ask<B: Backend>(call: &Call<'_, B>, request: GroupRequest) -> Result<GroupReply, Code> {
     authorize(call, &request)?;
-    match call.ask_group(request).await.map_err(codes::coordinator)? {
+    let reply = match request {
+        GroupRequest::Delete { .. } | GroupRequest::DeleteOffsets { .. } => {
+            delete(call, request).await
+        }
+        _ => call.ask_group(request).await.map_err(codes::coordinator),
+    };
+    match reply? {
         GroupReply::Refused(refusal) => Err(codes::group(&refusal)),
         reply => Ok(reply),
     }
+}
+
+/// A group has no version, so a deletion that is late or repeated would take later commits.
+async fn delete<B: Backend>(call: &Call<'_, B>, request: GroupRequest) -> Result<GroupReply, Code> {
+    if !call.is_prompt() {
+        return Err(Code::CoordinatorNotAvailable);
+    }
+    let reply = call.ask_group(request).await.map_err(codes::group_deletion)?;
+    call.note_progress();
+    Ok(reply)
 }
 
 fn authorize<B: Backend>(call: &Call<B>, request: &GroupRequest) -> Result<(), Code> {

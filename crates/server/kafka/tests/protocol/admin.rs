@@ -273,7 +273,7 @@ async fn records_count_as_deleted_only_once_their_shard_says_so() {
     fake.answer(Reply::Found(vec![Ok(FOUND)])).await;
     let asked = fake.answer(Reply::Catalog(Ok(Ok(Outcome::Done)))).await;
     assert!(
-        matches!(asked, Request::Catalog(Command::RaiseStart(starts)) if starts[0].1 == Offset(90))
+        matches!(asked, Request::Change(it, _) if matches!(it.bare(), Command::RaiseStart(starts) if starts[0].1 == Offset(90)))
     );
     fake.answer(Reply::Found(vec![Ok(FOUND)])).await;
     sleep(Duration::from_secs(1)).await;

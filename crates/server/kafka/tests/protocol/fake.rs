@@ -170,7 +170,7 @@ impl Fake {
             }
             Request::Lookup(lookups) => Reply::Found(vec![Ok(FOUND); lookups.len()]),
             Request::Group(_, request) => Reply::Group(Ok(agree_on_group(request))),
-            Request::Catalog(command) => {
+            Request::Catalog(command) | Request::Change(command, _) => {
                 let outcome = self.apply(command);
                 // Only now, so that the first try at a deleted topic's name is rejected.
                 if matches!(outcome, Err(Rejection::NameHeldBack(_))) {

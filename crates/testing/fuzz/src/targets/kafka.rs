@@ -80,7 +80,7 @@ impl Backend for Broker {
             Request::Fetch(fetch) => Reply::Fetched(vec![Err(why); fetch.partitions.len()]),
             Request::Lookup(lookups) => Reply::Found(vec![Err(why); lookups.len()]),
             Request::Group(..) => Reply::Group(Err(why)),
-            Request::Catalog(_) => Reply::Catalog(Err(why)),
+            Request::Catalog(_) | Request::Change(..) => Reply::Catalog(Err(why)),
             Request::ProducerId => Reply::ProducerId(Err(why)),
         };
         ready(self.0.borrow_mut().ask(request).unwrap_or(refusal))

@@ -143,7 +143,7 @@ fn kind(request: &Request) -> &'static str {
         Request::Fetch(_) => "a fetch",
         Request::Lookup(_) => "a lookup",
         Request::Group(..) => "a group's request",
-        Request::Catalog(_) => "a command to the catalog",
+        Request::Catalog(_) | Request::Change(..) => "a command to the catalog",
         Request::ProducerId => "a request for a producer id",
     }
 }

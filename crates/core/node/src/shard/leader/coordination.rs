@@ -1,6 +1,6 @@
 //! Joins a shard's group coordinator to its log: proposes its changes, and reports what they did.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -29,6 +29,8 @@ pub(crate) struct Coordination {
     unproposed: VecDeque<(ChangeId, Option<Bytes>)>,
     /// Not yet applied, in the log's order.
     proposed: VecDeque<ChangeId>,
+    /// The unanswered requests to delete a group or its offsets.
+    deletions: BTreeSet<Ticket>,
     keep_house_at: Moment,
 }
 
@@ -43,6 +45,7 @@ impl Coordination {
             effects: Vec::new(),
             unproposed: VecDeque::new(),
             proposed: VecDeque::new(),
+            deletions: BTreeSet::new(),
             keep_house_at: turn.now,
         }
     }
@@ -59,6 +62,9 @@ impl Coordination {
         ticket: Ticket,
         request: GroupRequest,
     ) {
+        if matches!(request, GroupRequest::Delete { .. } | GroupRequest::DeleteOffsets { .. }) {
+            self.deletions.insert(ticket);
+        }
         self.coordinator.request(now, shard.groups(), catalog, ticket, request, &mut self.effects);
     }
 
@@ -130,6 +136,7 @@ impl Coordination {
         for effect in std::mem::take(&mut self.effects) {
             match effect {
                 GroupEffect::Reply(ticket, reply) => {
+                    self.deletions.remove(&ticket);
                     turn.out.reply(ticket, Reply::Group(Ok(reply)))
                 }
                 GroupEffect::Propose(id, change) if change.is_large() => {
@@ -181,7 +188,10 @@ impl Coordination {
             }
         }
         for ticket in self.coordinator.unanswered() {
-            out.reply(ticket, Reply::Group(Err(Refusal::NotLeader)));
+            // Anything else can be asked again. A second deletion would take later commits.
+            let is_deletion = self.deletions.contains(&ticket);
+            let why = if is_deletion { Refusal::FateUnknown } else { Refusal::NotLeader };
+            out.reply(ticket, Reply::Group(Err(why)));
         }
         if self.coordinator.is_large() {
             out.start(BlockingJob::Free(Box::new(self.coordinator)));

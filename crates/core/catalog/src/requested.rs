@@ -1,0 +1,124 @@
+//! The commands of clients and operators, which say on which version of the catalog they were decided.
+//!
+//! A command can be held up for any time: on a link, in a paused broker or in a log without a
+//! majority. Its client may meanwhile give up, have it done elsewhere, and undo it.
+//!
+//! Invariant: such a command is applied only if nothing that it assumes has changed since that
+//! version. So it never undoes a change that its broker had not seen.
+
+use std::sync::Arc;
+
+use weir_access::AccessChange;
+use weir_types::{CatalogVersion, ClusterVersion};
+
+use crate::command::Accepted;
+use crate::recent_changes::RecentChanges;
+use crate::{Catalog, Command, Rejection, Subject};
+
+impl Catalog {
+    /// What to propose for a client who decided on `command` when the catalog had version `seen`.
+    pub fn requested(&self, command: Command, seen: CatalogVersion) -> Command {
+        match self.checks_requests() {
+            true => Command::Requested { seen, command: Box::new(command) },
+            false => command,
+        }
+    }
+
+    pub fn checks_requests(&self) -> bool {
+        self.cluster_version >= ClusterVersion::FOURTH
+    }
+
+    /// What the command takes to be as its client last knew it.
+    pub fn assumes(&self, command: &Command) -> Vec<Subject> {
+        match command.bare() {
+            Command::CreateTopic { name, .. }
+            | Command::DeleteTopic { name }
+            | Command::GrowTopic { name, .. } => vec![Subject::topic(name)],
+            Command::AlterTopic { name, .. } => vec![Subject::topic(name), Subject::settings(name)],
+            // The client named these topics, and its broker may have looked the names up late.
+            Command::RaiseStart(starts) => {
+                let by_topic = starts.chunk_by(|(a, _), (b, _)| a.topic == b.topic);
+                let topics = by_topic.filter_map(|starts| self.topics.get(starts[0].0.topic));
+                topics.map(|topic| Subject::topic(&topic.name)).collect()
+            }
+            Command::Access(AccessChange::AddAcl(acl)) => vec![Subject::acls_removed(&acl.user)],
+            Command::Access(AccessChange::RemoveAcls(filter)) => {
+                filter.user.iter().map(|user| Subject::acls_added(user)).collect()
+            }
+            Command::Move { partitions, .. } => {
+                let topics = partitions.iter().filter_map(|it| self.topics.get(it.topic));
+                let names = topics.map(|topic| Subject::topic(&topic.name));
+                names.chain(self.changes(command)).collect()
+            }
+            Command::Access(AccessChange::Passwords { .. })
+            | Command::Drain(_)
+            | Command::Undrain(_) => self.changes(command),
+            // The rest name what they mean by an id, or only ever raise something.
+            _ => Vec::new(),
+        }
+    }
+
+    /// What the command has the last word on, even if it finds that to be so already.
+    pub fn changes(&self, command: &Command) -> Vec<Subject> {
+        match command.bare() {
+            Command::CreateTopic { name, validate_only: false, .. }
+            | Command::DeleteTopic { name } => vec![Subject::topic(name)],
+            Command::DeleteTopicById(id) => {
+                self.topics.get(*id).iter().map(|topic| Subject::topic(&topic.name)).collect()
+            }
+            Command::AlterTopic { name, validate_only: false, .. } => vec![Subject::settings(name)],
+            Command::Access(AccessChange::Passwords { user, .. }) => vec![Subject::user(user)],
+            Command::Access(AccessChange::AddAcl(acl)) => vec![Subject::acls_added(&acl.user)],
+            Command::Access(AccessChange::RemoveAcls(filter)) => {
+                filter.user.iter().map(|user| Subject::acls_removed(user)).collect()
+            }
+            Command::Drain(broker) | Command::Undrain(broker) => vec![Subject::role(*broker)],
+            Command::Move { partitions, .. } => {
+                partitions.iter().copied().map(Subject::placement).collect()
+            }
+            Command::CancelMove { partition, .. } => vec![Subject::placement(*partition)],
+            _ => Vec::new(),
+        }
+    }
+
+    pub(crate) fn execute_requested(
+        &mut self,
+        seen: CatalogVersion,
+        command: Command,
+        version: CatalogVersion,
+    ) -> Result<Accepted, Rejection> {
+        // Only a catalog that has since been lost can have had a later version than this one.
+        if seen >= version || self.recent_changes.any_since(seen, &self.assumes(&command)) {
+            return Err(Rejection::Outdated);
+        }
+        let subjects = self.changes(&command);
+        let accepted = self.execute(command, version)?;
+        if subjects.is_empty() {
+            return Ok(accepted);
+        }
+        let recent = Arc::make_mut(&mut self.recent_changes);
+        subjects.into_iter().for_each(|subject| recent.push(version, subject));
+        // Otherwise a late `Drain` would pass after an `Undrain` that found nothing to undo.
+        Ok(if matches!(accepted, Accepted::Unchanged) { Accepted::DONE } else { accepted })
+    }
+
+    /// For when changes up to `version` may have been lost, or were not noted.
+    pub(crate) fn forget_changes(&mut self, version: CatalogVersion) {
+        if self.checks_requests() {
+            self.recent_changes = Arc::new(RecentChanges::starting_after(version));
+        }
+    }
+}
+
+impl Command {
+    /// Changes nothing. Once it is answered, its broker's copy has all that was committed before.
+    pub const BARRIER: Self = Self::FreeNames { through: CatalogVersion(0) };
+
+    /// Without its envelope, if it has one.
+    pub fn bare(&self) -> &Self {
+        match self {
+            Self::Requested { command, .. } => command,
+            bare => bare,
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! A command that was decided on an old version of the catalog undoes nothing.
+
+use weir_access::{AccessChange, Acl, Filter, Operation, Pattern, Permission, ResourceKind};
+use weir_catalog::{Catalog, Command, Founding, Outcome, Rejection};
+use weir_types::{BrokerId, ClusterVersion, Offset, PartitionId, ShardId, TopicId};
+
+use crate::commands::{create, founding, grow};
+use crate::placement::placed;
+
+fn scans() -> Catalog {
+    let mut catalog = placed(5, 1, 2);
+    catalog.apply(create("scans", 1, &[])).unwrap();
+    catalog
+}
+
+fn ask(catalog: &mut Catalog, command: Command) -> Result<Outcome, Rejection> {
+    let outcome = catalog.apply(catalog.requested(command, catalog.version()));
+    catalog.apply(Command::FreeNames { through: catalog.version() }).unwrap();
+    outcome
+}
+
+fn retain(millis: &str) -> Command {
+    let changes = vec![("retention.ms".into(), Some(millis.into()))];
+    Command::AlterTopic { name: "scans".into(), changes, replace: false, validate_only: false }
+}
+
+fn delete(name: &str) -> Command {
+    Command::DeleteTopic { name: name.into() }
+}
+
+fn grant(topic: &str) -> Command {
+    Command::Access(AccessChange::AddAcl(Acl {
+        kind: ResourceKind::Topic,
+        pattern: Pattern::Literal,
+        name: topic.into(),
+        user: "van".into(),
+        host: None,
+        operation: Operation::Read,
+        permission: Permission::Allow,
+    }))
+}
+
+fn revoke() -> Command {
+    let filter = Filter { user: Some("van".into()), ..Filter::default() };
+    Command::Access(AccessChange::RemoveAcls(filter))
+}
+
+#[test]
+fn a_late_command_never_overrules_a_later_one_even_one_that_found_nothing_to_do() {
+    let (broker, first) = (BrokerId(4), scans().topic("scans").unwrap().id);
+    let recreation = || vec![delete("scans"), create("scans", 1, &[])];
+    let move_to = |to| Command::Move { partitions: vec![PartitionId::new(first, 0)], to };
+    let on = scans().shard_of(PartitionId::new(first, 0)).unwrap();
+    let next_topics = PartitionId::new(TopicId(first.0 + 1), 0);
+    for (late, later) in [
+        (retain("1000"), vec![retain("-1")]),
+        (retain("1000"), recreation()),
+        (delete("scans"), recreation()),
+        (grow("scans", 8), recreation()),
+        (Command::RaiseStart(vec![(next_topics, Offset(5))]), recreation()),
+        (create("vans", 1, &[]), vec![create("vans", 1, &[]), delete("vans")]),
+        (grant("payroll"), vec![revoke()]),
+        (revoke(), vec![grant("payroll")]),
+        (Command::Drain(broker), vec![Command::Undrain(broker)]),
+        (Command::Undrain(broker), vec![Command::Drain(broker)]),
+        (move_to(ShardId(1 - on.0)), vec![move_to(on)]),
+    ] {
+        let mut catalog = scans();
+        let late = catalog.requested(late, catalog.version());
+        later.into_iter().for_each(|command| drop(ask(&mut catalog, command).unwrap()));
+        let mut from_a_checkpoint = Catalog::decode(&catalog.encode()).unwrap();
+        assert_eq!(from_a_checkpoint.apply(late.clone()), Err(Rejection::Outdated), "{late:?}");
+        assert_eq!(from_a_checkpoint.encode(), catalog.encode());
+    }
+}
+
+#[test]
+fn commands_whose_order_does_not_matter_do_not_reject_each_other() {
+    let mut catalog = scans();
+    let seen = catalog.version();
+    let others = [create("vans", 1, &[]), retain("1000"), grow("scans", 2), delete("scans")];
+    for command in [grant("a"), grant("b")].into_iter().chain(others) {
+        catalog.apply(catalog.requested(command, seen)).unwrap();
+    }
+}
+
+#[test]
+fn a_command_is_rejected_once_what_happened_since_is_forgotten() {
+    let mut catalog = scans();
+    let late = catalog.requested(retain("1000"), catalog.version());
+    let mut restored = catalog.clone();
+    restored.begin_generation(3);
+    assert_eq!(restored.apply(late.clone()), Err(Rejection::Outdated));
+
+    ask(&mut catalog, retain("-1")).unwrap();
+    for _ in 0..5000 {
+        ask(&mut catalog, Command::Undrain(BrokerId(0))).unwrap();
+        let (segment, through) = (catalog.archive_end().next_segment, catalog.version());
+        catalog.apply(Command::Archived { segment, through }).unwrap();
+    }
+    assert_eq!(catalog.apply(late), Err(Rejection::Outdated));
+}
+
+#[test]
+fn an_older_cluster_gets_no_envelope() {
+    let catalog = Catalog::found(Founding { version: ClusterVersion::THIRD, ..founding(1, 1, 1) });
+    assert!(matches!(catalog.requested(Command::Resume, catalog.version()), Command::Resume));
+}

@@ -1,0 +1,80 @@
+//! Takes one change to the catalog, and finds out what became of it.
+//!
+//! Invariant: a change is proposed again only when it is known not to have been made. And it is made
+//! on a newer catalog than its request found only while its client surely still waits.
+
+use tokio::time::{Instant, sleep, timeout_at};
+use weir_catalog::{Command, Outcome, Rejection};
+use weir_node::Refusal;
+use weir_types::format::encode;
+
+use super::{Failure, RETRY_PAUSE};
+use crate::Backend;
+use crate::call::Call;
+use crate::codes::{self, Code};
+
+const LARGEST_COMMAND: usize = 4 << 10;
+
+/// Offers a command to the catalog until it is applied or rejected, or the deadline passes.
+///
+/// `decide` authorizes and builds it, anew for each attempt. The catalog checks that what it saw in
+/// this broker's view still holds.
+pub(super) async fn submit<B: Backend>(
+    call: &Call<'_, B>,
+    deadline: Instant,
+    decide: impl Fn() -> Result<Command, Failure>,
+) -> Result<Outcome, Failure> {
+    if call.frame.decided_on > Some(call.view().catalog.version()) {
+        return Err(Failure::new(codes::CATALOG_DOWN, "this broker is behind the catalog"));
+    }
+    let not_after = |seen| call.frame.decided_on.map_or(seen, |own| own.min(seen));
+    let mut seen = not_after(call.seen());
+    let mut command = bounded(decide()?)?;
+    if !call.may_begin_a_change() {
+        return Err(waited_too_long());
+    }
+    let is_deletion = matches!(command, Command::DeleteTopic { .. });
+    let mut trouble = "the catalog's brokers have no majority; see `weir status`".to_owned();
+    while Instant::now() < deadline
+        && let Ok(reply) = timeout_at(deadline, call.ask_catalog(command, seen, deadline)).await
+    {
+        match reply {
+            Ok(Ok(outcome)) => return Ok(outcome),
+            // This broker has applied whatever it had missed, since it has the answer.
+            Ok(Err(Rejection::Outdated)) if not_after(call.seen()) > seen => {}
+            Ok(Err(Rejection::Outdated)) if call.frame.decided_on == Some(seen) => {
+                return Err(Failure::new(Code::InvalidUpdateVersion, Rejection::Outdated));
+            }
+            Ok(Err(rejection)) if rejection.is_retriable() => {
+                trouble = rejection.to_string();
+                sleep(RETRY_PAUSE).await;
+            }
+            Ok(Err(rejection)) => return Err(Failure::new(codes::catalog(&rejection), rejection)),
+            Err(Refusal::FateUnknown) => {
+                let message = match is_deletion {
+                    true => "the topic may or may not be deleted",
+                    false => "the change may or may not have been made; look before asking again",
+                };
+                return Err(Failure::new(codes::CATALOG_DOWN, message));
+            }
+            Err(_never_proposed) => sleep(RETRY_PAUSE).await,
+        }
+        seen = seen.max(not_after(call.seen()));
+        command = bounded(decide()?)?;
+    }
+    Err(Failure::new(codes::CATALOG_DOWN, format!("{trouble}; the change may yet take effect")))
+}
+
+fn waited_too_long() -> Failure {
+    let message = "the request has waited so long that it may no longer be wanted; ask again";
+    Failure::new(codes::CATALOG_DOWN, message)
+}
+
+/// Every broker's node reads it, even to reject it. New starts are as many as the partitions.
+fn bounded(command: Command) -> Result<Command, Failure> {
+    if !matches!(command, Command::RaiseStart(_)) && encode(&command).len() > LARGEST_COMMAND {
+        let message = format!("its names and values take over {LARGEST_COMMAND} bytes");
+        return Err(Failure::new(Code::InvalidRequest, message));
+    }
+    Ok(command)
+}

@@ -1,0 +1,27 @@
+//! When a request came, which decides what its client can have known.
+//!
+//! A client that gets no answer has its change made elsewhere, and may then undo it. So a request that
+//! has had to wait is judged by the catalog as it was when the request came, and not as it is now.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+use weir_types::CatalogVersion;
+
+/// No client gives up on a request so soon.
+const PROMPT_WITHIN: Duration = Duration::from_secs(1);
+
+/// No later than the first byte of a request can have reached this machine.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Received {
+    /// The version that this broker's copy of the catalog had.
+    pub seen: CatalogVersion,
+    /// `None` if the broker has been paused since.
+    pub at: Option<Instant>,
+}
+
+impl Received {
+    pub fn is_recent(&self) -> bool {
+        self.at.is_some_and(|at| at.elapsed() < PROMPT_WITHIN)
+    }
+}

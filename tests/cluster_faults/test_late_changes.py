@@ -1,0 +1,114 @@
+"""A command that is held up on its way to the catalog does not undo what was acknowledged after its client had finished."""
+
+import struct
+import time
+
+import pytest
+
+from cluster import wait_until
+from kits.late_commands import PATIENCE, QUICK, Operator, finish, head_and_bystander, log_in, pause, relays_between, secured, settle, within
+from kits.undone_changes import CHANGES
+from raw_kafka import connect, frame, receive, string
+
+# With "control", the link loses what it held.
+FATES = ["arrives_late"]
+
+
+def deliver_or_lose(network, broker, fate):
+    """Call it at the end of the cut. By then the broker has given the command up, and every client has gone."""
+    time.sleep(PATIENCE + 1)
+    if fate == "control":
+        network.reset(broker.id)
+        time.sleep(0.2)
+
+
+@pytest.mark.parametrize("fate", FATES)
+@pytest.mark.parametrize("name", ["retention"])
+def test_a_late_change_does_not_undo_a_later_one(start_cluster, tmp_path, ports, monkeypatch, name, fate):
+    settings, change = secured(tmp_path, monkeypatch), CHANGES[name]
+    cluster = start_cluster(shards=1, settings=QUICK | settings)
+    log_in(cluster, settings)
+    with relays_between(cluster, ports) as network:
+        head, broker = head_and_bystander(cluster)
+        operator = Operator(head)
+        for step in change.before:
+            operator.run(*step)
+        time.sleep(0.5)
+
+        with network.cut([(broker.id, head.id)]):
+            # It succeeds, at the second broker that it asks.
+            Operator(broker).run(*change.first)
+            assert change.look(operator) == change.after_first
+            for step in change.later:
+                operator.run(*step)
+            deliver_or_lose(network, broker, fate)
+            assert change.look(operator) == change.after_later
+
+        time.sleep(4)
+        assert change.look(operator) == change.after_later
+
+
+@pytest.mark.parametrize("fate", FATES)
+def test_a_broker_that_wakes_from_a_pause_does_not_set_an_old_retention(start_cluster, fate):
+    """No relay. The request lies unread in the paused broker's socket. In the control it is never sent."""
+    cluster = start_cluster(shards=1, settings=QUICK)
+    settle(cluster)
+    (head, broker), change = head_and_bystander(cluster), CHANGES["retention"]
+    operator = Operator(head)
+    operator.run(*change.before[0])
+    setting = struct.pack(">i", 1) + string("retention.ms") + b"\0" + string("1000")
+    with connect(broker.kafka) as connection:
+        connection.sendall(frame(18, 0, b""))
+        receive(connection.makefile("rb"))
+        pause(broker)
+        if fate != "control":
+            connection.sendall(frame(44, 0, struct.pack(">i", 1) + b"\2" + string("scans") + setting + b"\0"))
+        time.sleep(10)  # Twice as long as a broker gives such a request.
+        for step in [change.first, *change.later]:
+            operator.run(*step)
+        broker.resume()
+        time.sleep(4)
+        assert change.look(operator) == change.after_later
+
+
+def standing(asked, broker):
+    listed = [it for it in asked.status()["brokers"] if it["id"] == broker.id]
+    return "retired" if not listed else "draining" if listed[0]["draining"] else "in service"
+
+
+@pytest.mark.parametrize("fate", FATES)
+@pytest.mark.parametrize(("first", "later", "wanted"), [("", "--undo", "in service")], ids=["drain"])
+def test_a_late_drain_or_its_undoing_does_not_overrule_the_operators_last_word(start_cluster, ports, first, later, wanted, fate):
+    cluster = start_cluster(brokers=5, shards=1, settings=QUICK)
+    with relays_between(cluster, ports) as network:
+        status = cluster.status()
+        head = cluster.brokers[status["catalog"]["leader"]]
+        needed = {*status["catalog"]["replicas"], *status["shards"][0]["replicas"]}
+        spare = next((it for it in cluster.brokers if it.id not in needed), cluster.brokers[-1])
+        broker = next(it for it in cluster.brokers if it not in (head, spare) and it.id not in status["catalog"]["replicas"])
+        operator = Operator(head)
+
+        with network.cut([(broker.id, head.id)]):
+            code, said = finish(Operator(broker).begin(f"drain --broker {spare.id} {first}"))
+            assert code == 1 and "then ask again" in said, said
+            operator.run(f"drain --broker {spare.id} {later}")
+            deliver_or_lose(network, broker, fate)
+            wait_until(lambda: standing(head, spare) == wanted, f"the broker to be {wanted}", 10)
+
+        within(4, lambda: standing(head, spare) != wanted)
+        assert standing(head, spare) == wanted
+
+
+def test_nor_does_a_late_change_undo_one_before_the_upgrade_is_finished(start_cluster, ports):
+    cluster, change = start_cluster("--set=tuning.newest_version=3", shards=1, settings=QUICK), CHANGES["retention"]
+    assert cluster.status()["cluster_version"] == 3
+    with relays_between(cluster, ports) as network:
+        head, broker = head_and_bystander(cluster)
+        operator = Operator(head)
+        operator.run(*change.before[0])
+        with network.cut([(broker.id, head.id)]):
+            Operator(broker).run(*change.first)
+            for step in change.later:
+                operator.run(*step)
+        time.sleep(4)
+        assert change.look(operator) == change.after_later
