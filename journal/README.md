@@ -142,6 +142,13 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 One entry for each: how it showed, what caused it, how it was fixed, and which test shows it.
 
 - [A pause in the tests that returned too early](a-pause-that-returned-too-early.md).
+- [A change that was made twice](a-change-made-twice.md).
+- [A deletion that took the next topic of its name](a-deletion-that-took-the-next-topic.md).
+- [A late change that undid a later one](a-late-change-that-undid-a-later-one.md).
+- [Commands of `weir` that acted on an old view](commands-that-acted-on-an-old-view.md).
+- [A group that was deleted twice](a-group-deleted-twice.md).
+- [A change that was refused for its own success](a-change-refused-for-its-own-success.md).
+- [APPENDs to a setting that were lost](appends-to-a-setting-that-were-lost.md).
 
 ## Old words for Raft and the disk
 

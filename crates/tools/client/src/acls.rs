@@ -99,11 +99,11 @@ impl Client {
 
     pub async fn create_acl(&self, acl: &Acl) -> Result<()> {
         let request = CreateAclsRequest::default().with_creations(vec![acl.in_numbers()]);
-        self.persist(async |_| {
+        let attempt = async |_| {
             let result = self.call_any(&request).await?.results.pop().unwrap_or_default();
             Ok(check_explained(result.error_code, &result.error_message)?)
-        })
-        .await
+        };
+        self.change(attempt, async || Ok(false)).await
     }
 
     pub async fn delete_acl(&self, acl: &Acl) -> Result<()> {
@@ -117,11 +117,11 @@ impl Client {
             .with_operation(acl.operation)
             .with_permission_type(acl.permission_type);
         let request = DeleteAclsRequest::default().with_filters(vec![just_it]);
-        self.persist(async |_| {
+        let attempt = async |_| {
             let result = self.call_any(&request).await?.filter_results.pop().unwrap_or_default();
             Ok(check_explained(result.error_code, &result.error_message)?)
-        })
-        .await
+        };
+        self.change(attempt, async || Ok(false)).await
     }
 }
 

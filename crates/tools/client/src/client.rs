@@ -21,7 +21,7 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(10);
 pub(crate) const WORK_WITHIN_MS: i32 = 8_000;
 /// A broker has this long to answer a greeting before the next one is dialled as well.
 const HEAD_START: Duration = Duration::from_millis(250);
-const BACK_OFF: Duration = Duration::from_millis(100);
+pub(crate) const BACK_OFF: Duration = Duration::from_millis(100);
 
 pub struct Client {
     dialer: Dialer,
@@ -35,8 +35,17 @@ pub(crate) struct Known {
     pub candidates: Vec<Address>,
     pub brokers: BTreeMap<BrokerId, Address>,
     pub leaders: BTreeMap<Partition, BrokerId>,
+    /// Only within [`Client::decide`].
+    pub decision: Option<Decision>,
     responsive: Option<Address>,
     idle: BTreeMap<Address, Connection>,
+}
+
+#[derive(Default)]
+pub(crate) struct Decision {
+    /// The oldest version of the catalog that any answer was from.
+    pub seen: Option<u64>,
+    pub may_have_acted: bool,
 }
 
 impl Client {
@@ -79,8 +88,14 @@ impl Client {
 
     pub(crate) async fn call<R: Request>(&self, to: &Address, request: &R) -> Result<R::Response> {
         let mut connection = self.connection(to).await?;
+        connection.catalog_version = self.known.borrow().decision.as_ref().map(|it| it.seen);
         let response = promptly(to, connection.call(request)).await?;
-        self.known.borrow_mut().idle.insert(to.clone(), connection);
+        let known = &mut *self.known.borrow_mut();
+        if let Some(decision) = &mut known.decision {
+            decision.seen =
+                decision.seen.into_iter().chain(connection.catalog_version.flatten()).min();
+        }
+        known.idle.insert(to.clone(), connection);
         Ok(response)
     }
 

@@ -8,7 +8,9 @@ use kafka_protocol::messages::offset_commit_request::{
 use kafka_protocol::messages::offset_delete_request::{
     OffsetDeleteRequestPartition, OffsetDeleteRequestTopic,
 };
-use kafka_protocol::messages::{OffsetCommitRequest, OffsetDeleteRequest, OffsetFetchRequest};
+use kafka_protocol::messages::{
+    OffsetCommitRequest, OffsetDeleteRequest, OffsetDeleteResponse, OffsetFetchRequest,
+};
 
 use crate::groups::group_id;
 use crate::partition::by_topic;
@@ -68,12 +70,14 @@ impl Client {
         let request = OffsetDeleteRequest::default()
             .with_group_id(group_id(group))
             .with_topics(topics.collect());
-        self.persist(async |_| {
-            let response = self.call(&self.coordinator(group).await?, &request).await?;
+        let codes = |response: OffsetDeleteResponse| {
             let results = response.topics.iter().flat_map(|topic| &topic.partitions);
-            let mut codes = results.map(|it| it.error_code).chain([response.error_code]);
-            Ok(codes.try_for_each(check)?)
-        })
-        .await
+            results.map(|it| it.error_code).chain([response.error_code]).collect()
+        };
+        let is_done = async || {
+            let left = self.committed(group).await?;
+            Ok(!partitions.iter().any(|partition| left.contains_key(partition)))
+        };
+        self.delete_once(group, &request, codes, is_done).await
     }
 }

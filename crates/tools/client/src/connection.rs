@@ -19,6 +19,8 @@ const LARGE_BYTES: usize = 256 << 10;
 static LARGE_RESPONSES: Semaphore = Semaphore::const_new(LARGE_RESPONSES_BYTES);
 /// Responses up to this size all land in one buffer, and are used where they lie.
 const KEPT_BYTES: usize = 16 << 10;
+/// Weir's own field in both headers. See `changes`.
+const CATALOG_VERSION_TAG: i32 = 119;
 
 pub(crate) trait Socket: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send + Sync> Socket for T {}
@@ -30,12 +32,22 @@ pub struct Connection {
     correlation: i32,
     out: Vec<u8>,
     received: BytesMut,
+    /// If it is set, a request says this version, if any, and the response's takes its place.
+    pub(crate) catalog_version: Option<Option<u64>>,
 }
 
 impl Connection {
     pub(crate) async fn greet(socket: Box<dyn Socket>, client_id: &'static str) -> Result<Self> {
         let (served, correlation, out, received) = Default::default();
-        let mut connection = Connection { socket, client_id, served, correlation, out, received };
+        let mut connection = Connection {
+            socket,
+            client_id,
+            served,
+            correlation,
+            out,
+            received,
+            catalog_version: None,
+        };
         connection.served = connection.call_at(&ApiVersionsRequest::default(), 0).await?.api_keys;
         Ok(connection)
     }
@@ -47,7 +59,7 @@ impl Connection {
             ApiKey::Produce | ApiKey::Fetch | ApiKey::Metadata => 12,
             ApiKey::OffsetCommit => 8,
             ApiKey::OffsetFetch | ApiKey::ListOffsets => 7,
-            ApiKey::DeleteTopics => 5,
+            ApiKey::DeleteTopics => 6,
             ApiKey::InitProducerId => 4,
             ApiKey::FindCoordinator => 3,
             ApiKey::DescribeGroups => 5,
@@ -78,11 +90,15 @@ impl Connection {
         write_body: impl FnOnce(&mut Vec<u8>) -> Result<()>,
     ) -> Result<Bytes> {
         self.correlation = self.correlation.wrapping_add(1);
-        let header = RequestHeader::default()
+        let mut header = RequestHeader::default()
             .with_request_api_key(R::KEY)
             .with_request_api_version(version)
             .with_correlation_id(self.correlation)
             .with_client_id(Some(StrBytes::from_static_str(self.client_id)));
+        if let Some(seen) = self.catalog_version {
+            let field = seen.map(|it| Bytes::copy_from_slice(&it.to_be_bytes()));
+            header.unknown_tagged_fields.insert(CATALOG_VERSION_TAG, field.unwrap_or_default());
+        }
         self.out.clear();
         put_frame(&mut self.out, |out| {
             header.encode(out, R::header_version(version))?;
@@ -94,6 +110,10 @@ impl Connection {
         let mut frame = self.receive().await?;
         let header = ResponseHeader::decode(&mut frame, R::Response::header_version(version))?;
         ensure!(header.correlation_id == self.correlation, "a response came out of turn");
+        if let Some(seen) = &mut self.catalog_version {
+            let field = header.unknown_tagged_fields.get(&CATALOG_VERSION_TAG);
+            *seen = field.and_then(|it| it[..].try_into().ok()).map(u64::from_be_bytes);
+        }
         Ok(frame)
     }
 

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::{
-    ConsumerGroupDescribeRequest, DeleteGroupsRequest, DescribeGroupsRequest,
-    FindCoordinatorRequest, GroupId, ListGroupsRequest,
+    ApiVersionsRequest, ConsumerGroupDescribeRequest, DeleteGroupsRequest, DeleteGroupsResponse,
+    DescribeGroupsRequest, FindCoordinatorRequest, GroupId, ListGroupsRequest,
 };
+use kafka_protocol::protocol::Request;
 use serde::Serialize;
 
 use crate::primitives::{Encoding, Input};
@@ -75,16 +76,36 @@ impl Client {
 
     pub async fn delete_group(&self, name: &str) -> Result<()> {
         let request = DeleteGroupsRequest::default().with_groups_names(vec![group_id(name)]);
-        self.persist(async |is_retry| {
-            let mut results = self.call(&self.coordinator(name).await?, &request).await?.results;
-            match check(results.pop().unwrap_or_default().error_code) {
-                Err(refusal) if is_retry && refusal.code == ResponseError::GroupIdNotFound => {
-                    Ok(())
-                }
-                outcome => Ok(outcome?),
+        let codes = |it: DeleteGroupsResponse| it.results.iter().map(|it| it.error_code).collect();
+        self.delete_once(name, &request, codes, async || Ok(self.group(name).await?.is_none()))
+            .await
+    }
+
+    /// Sends a deletion to the group's coordinator, and again only if that surely did nothing.
+    /// Groups have no version, so a second deletion would take whatever was committed in between.
+    pub(crate) async fn delete_once<R: Request>(
+        &self,
+        group: &str,
+        request: &R,
+        codes: impl Fn(R::Response) -> Vec<i16>,
+        is_done: impl AsyncFnOnce() -> Result<bool>,
+    ) -> Result<()> {
+        let is_answered = self.persist(async |_| {
+            let coordinator = self.coordinator(group).await?;
+            // This fails, or else the broker has just answered on the connection.
+            self.call(&coordinator, &ApiVersionsRequest::default()).await?;
+            let Ok(codes) = self.call(&coordinator, request).await.map(&codes) else {
+                return Ok(false);
+            };
+            if codes.contains(&ResponseError::RequestTimedOut.code()) {
+                return Ok(false);
             }
-        })
-        .await
+            codes.into_iter().try_for_each(check)?;
+            Ok(true)
+        });
+        let advice = "the answer was lost, and the outcome is unknown; see `weir group describe`";
+        ensure!(is_answered.await? || is_done().await?, advice);
+        Ok(())
     }
 
     pub(crate) async fn coordinator(&self, group: &str) -> Result<Address> {

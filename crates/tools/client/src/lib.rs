@@ -6,13 +6,14 @@
 //! | subject | modules |
 //! |---|---|
 //! | reaching one broker | `address`, `dialer`, `tls`, `login`, `connection` |
-//! | finding the right broker, and trying again | `client`, `metadata`, `partition`, `refusal` |
+//! | finding the right broker, and trying again | `client`, `changes`, `metadata`, `partition`, `refusal` |
 //! | what an operator asks of a [`Client`] | `topics`, `offsets`, `groups`, `commits`, `users`, `acls` |
 //! | records | `producer`, `consumer`, `record` |
 //! | the bytes | [`primitives`], [`compression`] |
 
 mod acls;
 mod address;
+mod changes;
 mod client;
 mod commits;
 pub mod compression;

@@ -7,6 +7,7 @@ use kafka_protocol::ResponseError;
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::{BrokerId, MetadataRequest};
 use serde::Serialize;
+use uuid::Uuid;
 
 use crate::partition::topic_name;
 use crate::refusal::{Final, check};
@@ -14,6 +15,8 @@ use crate::{Address, Client, Partition};
 
 pub struct Topic {
     pub name: String,
+    /// Tells it from another of its name.
+    pub(crate) id: Uuid,
     pub partitions: BTreeMap<Partition, Placement>,
 }
 
@@ -34,6 +37,14 @@ impl Client {
 
     pub async fn topic(&self, name: &str) -> Result<Topic> {
         self.one_topic(name, false).await
+    }
+
+    /// Fails if the topic has been deleted, even if another has its name.
+    pub async fn check_is_same(&self, Topic { name, id, .. }: &Topic) -> Result<()> {
+        if self.topic(name).await?.id != *id {
+            bail!(Final(format!("{name} has been deleted and created again; nothing was changed")));
+        }
+        Ok(())
     }
 
     /// Has the topic created, if the cluster does that on first use.
@@ -105,7 +116,7 @@ impl Client {
                 let (replicas, in_sync) = (numbers(it.replica_nodes), numbers(it.isr_nodes));
                 partitions.insert(partition, Placement { leader, replicas, in_sync });
             }
-            topics.push(Topic { name, partitions });
+            topics.push(Topic { name, id: topic.topic_id, partitions });
         }
         Ok(topics)
     }

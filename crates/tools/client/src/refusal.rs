@@ -44,6 +44,7 @@ fn advice(code: Code) -> &'static str {
         Code::NonEmptyGroup | Code::UnknownMemberId | Code::GroupSubscribedToTopic => {
             "the group has members; stop them first"
         }
+        Code::InvalidUpdateVersion => "it has changed meanwhile; look, and ask again",
         Code::PolicyViolation => "a committed offset never moves backward",
         Code::OffsetOutOfRange => "the partition has no such offset; see `weir topic describe`",
         Code::MessageTooLarge => "a record is larger than the topic's max.message.bytes",

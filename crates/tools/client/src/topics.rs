@@ -1,6 +1,8 @@
 //! Creating, changing and deleting topics.
 
-use anyhow::Result;
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail};
 use futures::future::try_join_all;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::create_partitions_request::CreatePartitionsTopic;
@@ -8,6 +10,7 @@ use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableT
 use kafka_protocol::messages::delete_records_request::{
     DeleteRecordsPartition, DeleteRecordsTopic,
 };
+use kafka_protocol::messages::delete_topics_request::DeleteTopicState;
 use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::incremental_alter_configs_request::{
     AlterConfigsResource, AlterableConfig,
@@ -21,7 +24,7 @@ use serde::Serialize;
 use crate::client::WORK_WITHIN_MS;
 use crate::partition::{by_topic, topic_name};
 use crate::refusal::{check, check_explained};
-use crate::{Client, Offsets};
+use crate::{Client, Offsets, Topic};
 
 /// Kafka's numbers for a kind of resource, a setting's source, and two changes to a setting.
 const TOPIC: i8 = 2;
@@ -55,32 +58,46 @@ impl Client {
         let request =
             CreateTopicsRequest::default().with_topics(vec![topic]).with_timeout_ms(WORK_WITHIN_MS);
         // Asked first, so that a retry can tell its own topic from one that was there before.
-        let existed = self.topics().await?.iter().any(|topic| topic.name == name);
-        self.persist(async |is_retry| {
+        let exists = async || Ok(self.topics().await?.iter().any(|topic| topic.name == name));
+        let existed = exists().await?;
+        let mut is_new = true;
+        let attempt = async |is_retry| {
             for it in self.call_any(&request).await?.topics {
                 if it.error_code == ResponseError::TopicAlreadyExists.code() {
-                    return Ok(is_retry && !existed);
-                }
-                check_explained(it.error_code, &it.error_message)?;
-            }
-            Ok(true)
-        })
-        .await
-    }
-
-    pub async fn delete_topic(&self, name: &str) -> Result<()> {
-        let request = DeleteTopicsRequest::default()
-            .with_topic_names(vec![topic_name(name)])
-            .with_timeout_ms(WORK_WITHIN_MS);
-        self.persist(async |_| {
-            for it in self.call_any(&request).await?.responses {
-                if it.error_code != ResponseError::UnknownTopicOrPartition.code() {
+                    is_new = is_retry && !existed;
+                } else {
                     check_explained(it.error_code, &it.error_message)?;
                 }
             }
             Ok(())
-        })
-        .await
+        };
+        self.change(attempt, exists).await?;
+        Ok(is_new)
+    }
+
+    /// Never takes a later topic of the same name.
+    pub async fn delete_topic(&self, topic: &Topic) -> Result<()> {
+        let by_id = DeleteTopicState::default().with_name(None).with_topic_id(topic.id);
+        let request =
+            DeleteTopicsRequest::default().with_topics(vec![by_id]).with_timeout_ms(WORK_WITHIN_MS);
+        let attempt = async |is_retry: bool| {
+            for it in self.call_any(&request).await?.responses {
+                match check_explained(it.error_code, &it.error_message) {
+                    Err(refusal) if refusal.code != ResponseError::UnknownTopicId => bail!(refusal),
+                    Err(_) if !is_retry => self.check_is_gone(topic).await?,
+                    _ => {}
+                }
+            }
+            Ok(())
+        };
+        let is_gone = async || Ok(self.topics().await?.iter().all(|it| it.id != topic.id));
+        self.change(attempt, is_gone).await
+    }
+
+    /// Somebody else has deleted it. That is as good, unless they have created it again.
+    async fn check_is_gone(&self, topic: &Topic) -> Result<()> {
+        let is_named = self.topics().await?.iter().any(|it| it.name == topic.name);
+        if is_named { self.check_is_same(topic).await } else { Ok(()) }
     }
 
     pub async fn grow_topic(&self, name: &str, partitions: i32) -> Result<()> {
@@ -91,15 +108,15 @@ impl Client {
         let request = CreatePartitionsRequest::default()
             .with_topics(vec![topic])
             .with_timeout_ms(WORK_WITHIN_MS);
-        self.persist(async |_| {
+        let attempt = async |_| {
             if self.topic(name).await?.partitions.len() != partitions as usize {
                 for it in self.call_any(&request).await?.results {
                     check_explained(it.error_code, &it.error_message)?;
                 }
             }
             Ok(())
-        })
-        .await
+        };
+        self.change(attempt, async || Ok(false)).await
     }
 
     pub async fn settings(&self, topic: &str) -> Result<Vec<Setting>> {
@@ -127,7 +144,8 @@ impl Client {
         topic: &str,
         changes: impl Iterator<Item = (String, Option<String>)>,
     ) -> Result<()> {
-        let changes = changes.map(|(name, value)| {
+        let wanted = Vec::from_iter(changes);
+        let changes = wanted.iter().cloned().map(|(name, value)| {
             AlterableConfig::default()
                 .with_name(name.into())
                 .with_config_operation(if value.is_some() { SET } else { DELETE })
@@ -138,11 +156,16 @@ impl Client {
             .with_resource_name(topic.to_owned().into())
             .with_configs(changes.collect());
         let request = IncrementalAlterConfigsRequest::default().with_resources(vec![resource]);
-        self.persist(async |_| {
+        let attempt = async |_| {
             let result = self.call_any(&request).await?.responses.pop().unwrap_or_default();
             Ok(check_explained(result.error_code, &result.error_message)?)
-        })
-        .await
+        };
+        let is_done = async || {
+            let given = self.settings(topic).await?.into_iter().filter(|it| !it.is_default);
+            let given = BTreeMap::from_iter(given.map(|it| (it.name, it.value)));
+            Ok(wanted.iter().all(|(name, value)| given.get(name) == value.as_ref()))
+        };
+        self.change(attempt, is_done).await
     }
 
     /// Deletes each partition's records before its offset.
@@ -161,8 +184,9 @@ impl Client {
             let mut results = topics.iter().flat_map(|topic| &topic.partitions);
             anyhow::Ok(results.try_for_each(|result| check(result.error_code))?)
         };
-        let ask_all =
-            async |_| try_join_all(self.by_leader(starts.iter()).await?.into_iter().map(ask)).await;
-        self.persist(ask_all).await.map(drop)
+        let ask_all = async |_| {
+            try_join_all(self.by_leader(starts.iter()).await?.into_iter().map(ask)).await.map(drop)
+        };
+        self.change(ask_all, async || Ok(false)).await
     }
 }

@@ -58,7 +58,8 @@ impl Client {
                 .with_salt(salt.into())
         });
         let request = AlterUserScramCredentialsRequest::default();
-        self.alter_user(request.with_upsertions(credentials.into())).await
+        // Nothing shows whose password a user has.
+        self.alter_user(request.with_upsertions(credentials.into()), async || Ok(false)).await
     }
 
     pub async fn delete_user(&self, user: &User) -> Result<()> {
@@ -68,11 +69,16 @@ impl Client {
             ScramCredentialDeletion::default().with_name(name).with_mechanism(number)
         });
         let request = AlterUserScramCredentialsRequest::default();
-        self.alter_user(request.with_deletions(deletions.collect())).await
+        let is_gone = async || Ok(self.users(Some(&user.name)).await?.is_empty());
+        self.alter_user(request.with_deletions(deletions.collect()), is_gone).await
     }
 
-    async fn alter_user(&self, request: AlterUserScramCredentialsRequest) -> Result<()> {
-        self.persist(async |is_retry| {
+    async fn alter_user(
+        &self,
+        request: AlterUserScramCredentialsRequest,
+        is_done: impl AsyncFnOnce() -> Result<bool>,
+    ) -> Result<()> {
+        let attempt = async |is_retry| {
             let result = self.call_any(&request).await?.results.pop().unwrap_or_default();
             match check_explained(result.error_code, &result.error_message) {
                 Err(refusal) if is_retry && refusal.code == ResponseError::ResourceNotFound => {
@@ -80,8 +86,8 @@ impl Client {
                 }
                 outcome => Ok(outcome?),
             }
-        })
-        .await
+        };
+        self.change(attempt, is_done).await
     }
 
     async fn require_logins(&self) -> Result<()> {

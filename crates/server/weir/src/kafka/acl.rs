@@ -82,7 +82,7 @@ struct Parts {
 
 pub async fn run(Args { command, json, client }: Args) -> Result<()> {
     let client = client.connect().await?;
-    let matching = async |name: Option<String>, parts: Parts| {
+    let matching = async |name: &Option<String>, parts: &Parts| {
         let mut acls = client.acls(name.as_deref().map(bare)).await?;
         acls.retain(|acl| parts.matches(acl));
         anyhow::Ok(acls)
@@ -91,26 +91,37 @@ pub async fn run(Args { command, json, client }: Args) -> Result<()> {
         Command::Create { name, parts } => {
             let acls = parts.acls_of(bare(&name));
             ensure!(!acls.is_empty(), "give --operation, and --topic, --group or --cluster");
-            for acl in &acls {
-                client.create_acl(acl).await?;
-            }
+            let create = async || {
+                for acl in &acls {
+                    client.create_acl(acl).await?;
+                }
+                Ok(())
+            };
+            client.decide(create).await?;
             print(&acls, json)?;
             eprintln!("Created {}.", counted(acls.len(), "ACL"));
         }
         Command::List { name, parts } => {
-            let acls = matching(name, parts).await?;
+            let acls = matching(&name, &parts).await?;
             print(&acls, json)?;
             note_if_none(&acls, "such ACLs");
         }
         Command::Delete { name, parts, confirmation } => {
-            let acls = matching(name, parts).await?;
-            ensure!(!acls.is_empty(), "there is no such ACL; see `weir acl list`");
-            print(&acls, json)?;
-            confirmation.ask("Delete these?")?;
-            for acl in &acls {
-                client.delete_acl(acl).await?;
-            }
+            let delete = async || {
+                let acls = matching(&name, &parts).await?;
+                ensure!(!acls.is_empty(), "there is no such ACL; see `weir acl list`");
+                print(&acls, json)?;
+                confirmation.ask("Delete these?")?;
+                for acl in &acls {
+                    client.delete_acl(acl).await?;
+                }
+                Ok(acls)
+            };
+            let acls = client.decide(delete).await?;
             eprintln!("Deleted {}.", counted(acls.len(), "ACL"));
+            // The broker may have been behind when it listed them. It is not, now that it has answered.
+            let left = matching(&name, &parts).await?;
+            ensure!(left.is_empty(), "{} more had been created; ask again", left.len());
         }
     }
     Ok(())

@@ -89,9 +89,10 @@ pub async fn run(Args { command, json, client }: Args) -> Result<()> {
             report(json, "Group", &name, "deleted")
         }
         Command::Delete { name, topic: Some(topic), confirmation } => {
-            let partitions = client.topic(&topic).await?.select(&[])?;
+            let found = client.topic(&topic).await?;
             confirmation.ask(&format!("Delete the offsets of {name} in {topic}?"))?;
-            client.delete_commits(&name, &partitions).await?;
+            client.check_is_same(&found).await?;
+            client.delete_commits(&name, &found.select(&[])?).await?;
             report(json, "Group", &name, &format!("cleared of its offsets in {topic}"))
         }
     }
@@ -170,6 +171,7 @@ async fn describe(client: &Client, name: &str, json: bool) -> Result<()> {
 
 async fn advance(client: &Client, args: Advance, json: bool) -> Result<()> {
     let Advance { name, to, topic, partition, dry_run, confirmation } = args;
+    let topics = client.topics().await?;
     let before = client.committed(&name).await?;
     let partitions = match topic {
         Some(topic) => client.topic(&topic).await?.select(&partition)?,
@@ -189,6 +191,10 @@ async fn advance(client: &Client, args: Advance, json: bool) -> Result<()> {
     if !dry_run && !after.is_empty() {
         let count = counted(after.len(), "partition");
         confirmation.ask(&format!("Advance {name} in {count}? It cannot be moved back."))?;
+        // Offsets of a topic that has been replaced meanwhile would skip the new one's records.
+        for topic in topics.iter().filter(|topic| after.keys().any(|it| it.topic == topic.name)) {
+            client.check_is_same(topic).await?;
+        }
         client.commit(&name, &after).await?;
     }
     if json {

@@ -9,6 +9,7 @@ pub mod produce;
 pub mod topic;
 pub mod user;
 
+use std::cell::Cell;
 use std::io::{IsTerminal, stdin};
 
 use anstream::{eprint, eprintln, println};
@@ -44,11 +45,15 @@ struct Confirmation {
     /// Do not ask first. Nothing is asked unless the input is a terminal
     #[arg(long, short)]
     yes: bool,
+    #[arg(skip)]
+    was_asked: Cell<bool>,
 }
 
 impl Confirmation {
     fn ask(&self, question: &str) -> Result<()> {
         if !self.yes && stdin().is_terminal() {
+            let advice = "it changed while you were asked; nothing was changed, so ask again";
+            ensure!(!self.was_asked.replace(true), advice);
             eprint!("{question} [y/N] ");
             let answer = stdin().lines().next().transpose()?.unwrap_or_default();
             ensure!(["y", "yes"].contains(&&*answer.trim().to_lowercase()), "nothing was changed");

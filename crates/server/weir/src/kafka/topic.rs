@@ -80,7 +80,7 @@ enum Command {
     },
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[group(required = true)]
 struct Changes {
     /// How many it should have in all. Keys then go to other partitions than before
@@ -102,32 +102,49 @@ pub async fn run(Args { command, json, client }: Args) -> Result<()> {
             return describe(&client, &name, all_settings, json).await;
         }
         Command::Create { name, partitions, set, if_not_exists } => {
-            let is_new = client.create_topic(&name, partitions, &set).await?;
+            let is_new =
+                client.decide(async || client.create_topic(&name, partitions, &set).await).await?;
             ensure!(is_new || if_not_exists, "{name} exists; change it with `weir topic alter`");
             (name, if is_new { "created" } else { "left as it was" })
         }
         Command::Alter { name, changes } => {
-            alter(&client, &name, changes).await.map(|()| (name, "altered"))?
+            client.decide(async || alter(&client, &name, changes.clone()).await).await?;
+            (name, "altered")
         }
         Command::Trim { name, before, partition, confirmation } => {
-            let partitions = client.topic(&name).await?.select(&partition)?;
-            let starts = client.offsets_within_ends(&partitions, before).await?;
-            let old = client.offsets(&partitions, Position::Start).await?;
-            let gone: i64 =
-                starts.values().zip(old.values()).map(|(new, old)| 0.max(new - old)).sum();
-            confirmation
-                .ask(&format!("Delete the oldest {} of {name}?", counted(gone, "offset")))?;
-            client.delete_records(&starts).await?;
+            client
+                .decide(async || trim(&client, &name, &partition, before, &confirmation).await)
+                .await?;
             (name, "trimmed")
         }
         Command::Delete { name, confirmation } => {
-            client.topic(&name).await?;
-            confirmation.ask(&format!("Delete {name} and all its records?"))?;
-            client.delete_topic(&name).await?;
+            let delete = async || {
+                let topic = client.topic(&name).await?;
+                confirmation.ask(&format!("Delete {name} and all its records?"))?;
+                client.delete_topic(&topic).await
+            };
+            client.decide(delete).await?;
             (name, "deleted")
         }
     };
     super::report(json, "Topic", &name, done)
+}
+
+async fn trim(
+    client: &Client,
+    name: &str,
+    partitions: &[i32],
+    before: Position,
+    confirmation: &Confirmation,
+) -> Result<()> {
+    let topic = client.topic(name).await?;
+    let partitions = topic.select(partitions)?;
+    let starts = client.offsets_within_ends(&partitions, before).await?;
+    let old = client.offsets(&partitions, Position::Start).await?;
+    let gone: i64 = starts.values().zip(old.values()).map(|(new, old)| 0.max(new - old)).sum();
+    confirmation.ask(&format!("Delete the oldest {} of {name}?", counted(gone, "offset")))?;
+    client.check_is_same(&topic).await?;
+    client.delete_records(&starts).await
 }
 
 async fn alter(client: &Client, name: &str, changes: Changes) -> Result<()> {

@@ -43,16 +43,28 @@ pub async fn run(Args { command, json, client }: Args) -> Result<()> {
         let user = client.users(Some(name)).await?.pop();
         user.with_context(|| format!("there is no user {name}; see `weir user list`"))
     };
+    // It is asked for only once, however often the command begins anew.
+    let mut password = None;
+    let mut set_password = async |name: &str| {
+        let given = password.take().map_or_else(new_password, Ok)?;
+        client.set_password(name, password.insert(given)).await
+    };
     match command {
         Command::Create { name } => {
-            let is_new = client.users(Some(&name)).await?.is_empty();
-            ensure!(is_new, "{name} exists; change it with `weir user set-password`");
-            client.set_password(&name, &new_password()?).await?;
+            let create = async || {
+                let is_new = client.users(Some(&name)).await?.is_empty();
+                ensure!(is_new, "{name} exists; change it with `weir user set-password`");
+                set_password(&name).await
+            };
+            client.decide(create).await?;
             report(json, "User", &name, "created")
         }
         Command::SetPassword { name } => {
-            existing(&name).await?;
-            client.set_password(&name, &new_password()?).await?;
+            let replace = async || {
+                existing(&name).await?;
+                set_password(&name).await
+            };
+            client.decide(replace).await?;
             report(json, "User", &name, "given a new password")
         }
         Command::List if json => print_json(&client.users(None).await?),
@@ -64,8 +76,11 @@ pub async fn run(Args { command, json, client }: Args) -> Result<()> {
             Ok(())
         }
         Command::Delete { name } => {
-            let (user, acls) = (existing(&name).await?, client.acls(Some(&name)).await?);
-            client.delete_user(&user).await?;
+            let delete = async || {
+                let (user, acls) = (existing(&name).await?, client.acls(Some(&name)).await?);
+                client.delete_user(&user).await.map(|()| acls)
+            };
+            let acls = client.decide(delete).await?;
             if !acls.is_empty() {
                 let left = counted(acls.len(), "ACL");
                 eprintln!(

@@ -1,0 +1,13 @@
+# A late change that undid a later one
+
+**How it showed.** A link held a command while its client succeeded at another broker, and then undid the change. When the link let go, an old retention deleted records, a deleted user logged in, or a broker that was to stay was drained.
+
+**Cause.** Commands carried no condition. The late one belongs to another request than the one that was answered, so no memory of ids can know that it is spent.
+
+**Fix.** A command carries the version that its broker had when the request came, and the catalog rejects it if its subject has changed since ([the rules](../ARCHITECTURE.md#a-change-that-comes-late)). One that finds things already so counts as a change.
+One short list of recent changes serves every kind of subject, deleted ones too. Adding ACLs conflicts only with removing them, so the items of one request do not reject each other.
+Before cluster version 4 the leader drops a forwarded command that a conflicting one has overtaken, and a broker refuses a change that it did not begin promptly. Neither needs a new format.
+
+**Test.** `tests/cluster_faults/test_late_changes.py`, and `crates/core/catalog/tests/catalog/late_commands.rs`.
+
+**Cost.** A new command and up to 50 KB more in the catalog, from cluster version 4 on. A change that changes nothing is now archived too. A request that has waited over a second gets 41 if its subject changed meanwhile.
