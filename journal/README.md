@@ -149,6 +149,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A group that was deleted twice](a-group-deleted-twice.md).
 - [A change that was refused for its own success](a-change-refused-for-its-own-success.md).
 - [APPENDs to a setting that were lost](appends-to-a-setting-that-were-lost.md).
+- [A broker that was cut off from its peers kept its clients](clients-of-a-broker-that-is-cut-off.md).
 
 ## Old words for Raft and the disk
 

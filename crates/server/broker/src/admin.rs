@@ -101,6 +101,9 @@ async fn ready(State(node): State<NodeHandle>, RawQuery(query): RawQuery) -> Ans
         Some(own) if own.troubles.iter().any(|trouble| trouble.starts_with(RELOCKING)) => {
             "passwords still need the old secret".into()
         }
+        Some(_) if view.is_cut_off(node.me) && view.logs.values().all(|it| it.leader.is_none()) => {
+            "it is cut off from the other brokers, or they are down".into()
+        }
         Some(_) if view.doubts_its_bucket(node.me) => "its bucket may not be the cluster's".into(),
         Some(own) if !own.catching_up.is_empty() => {
             let logs: Vec<_> = own.catching_up.iter().map(LogId::to_string).collect();

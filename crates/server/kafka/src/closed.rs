@@ -23,6 +23,8 @@ pub enum Closed {
     UnacknowledgedProduceFailed,
     #[error("a group's coordinator has moved, and closing makes its member ask the new one")]
     CoordinatorMoved,
+    #[error("this broker is cut off from its peers, and closing makes the client ask another")]
+    CutOff,
     #[error("the client neither finished its request nor read its responses, and memory ran short")]
     Stalled,
     #[error("the client sent {api:?} without having logged in; give it a user and SASL")]
@@ -81,9 +83,10 @@ impl Closed {
             Self::Stalled => "stalled",
             Self::Evicted => "evicted",
             Self::UserDeleted => "user_deleted",
-            Self::UnacknowledgedProduceFailed | Self::CoordinatorMoved | Self::Superseded => {
-                "sent_elsewhere"
-            }
+            Self::UnacknowledgedProduceFailed
+            | Self::CoordinatorMoved
+            | Self::CutOff
+            | Self::Superseded => "sent_elsewhere",
         }
     }
 }

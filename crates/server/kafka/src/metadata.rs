@@ -195,8 +195,7 @@ impl Answer<'_> {
         // The librdkafka that needs lingering speaks v12. KafkaJS, at v6, is stalled by it.
         let lingers = |id| *version >= 12 && view.lingering.contains(&id);
         // Clients forget whoever is not listed, and would then have only this broker to ask.
-        let is_cut_off = view.brokers.len() * 2 <= view.catalog.brokers().len()
-            && view.brokers.get(&me).is_some_and(|me| !me.reaches_catalog);
+        let is_cut_off = view.is_cut_off(me);
         let is_listed = |id| id == me || view.is_up(id) || lingers(id) || is_cut_off;
         let listed = Vec::from_iter(listener.endpoints(view).filter(|it| is_listed(it.id)));
         writer.count(listed.len());

@@ -210,6 +210,13 @@ impl View {
         self.own.lacks_catalog
     }
 
+    /// It hears neither a majority of the brokers nor the catalog's leader. It cannot tell whether the
+    /// others are down, or carry on without it.
+    pub fn is_cut_off(&self, me: BrokerId) -> bool {
+        self.brokers.len() * 2 <= self.catalog.brokers().len()
+            && self.brokers.get(&me).is_some_and(|me| !me.reaches_catalog)
+    }
+
     /// Whether this broker should run maintenance (I13).
     pub fn runs_maintenance(&self, me: BrokerId) -> bool {
         let is_confirmed = |own: &BrokerReport| own.bucket.standing == BucketStanding::Confirmed;

@@ -31,6 +31,7 @@ use crate::call::{Call, Client};
 use crate::dispatch::Running;
 use crate::frame::Frame;
 use crate::produce::{Checking, Producing};
+use crate::quirks::stranded::Stranded;
 use crate::routing::route;
 use crate::{Backend, Closed, Received, Wire};
 use admission::AdmissionPermit;
@@ -78,6 +79,7 @@ struct Connection<'a, B: Backend, S> {
     belongs_here: &'a dyn Fn(Role) -> bool,
     /// Its next request is for another thread, and waits until those before it are answered.
     is_to_move: bool,
+    stranded: Stranded,
     /// Requests are timed by this, which spares them a look at the clock.
     turn_began: Instant,
     last_read_at: Instant,
@@ -119,6 +121,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             role,
             belongs_here,
             is_to_move: false,
+            stranded: Stranded::default(),
             turn_began: Instant::now(),
             last_read_at: Instant::now(),
             unread_since: None,
@@ -150,7 +153,11 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             }
             busy |= self.permit.poll(cx, self.queued_bytes);
             busy |= self.response_queue.send(cx, Pin::new(&mut self.stream))?;
-            if self.is_to_move && self.in_flight() == 0 && self.response_queue.is_flushed() {
+            let is_all_answered = self.in_flight() == 0 && self.response_queue.is_flushed();
+            if is_all_answered && self.stranded.is_to_close() {
+                return Poll::Ready(Err(Closed::CutOff));
+            }
+            if is_all_answered && self.is_to_move {
                 return Poll::Ready(Ok(Pause::IsToMove));
             }
             match self.receive(cx)? {
@@ -265,6 +272,10 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             }
             let api = if let Queued::Other(api, _) = request { *api } else { Api::Produce };
             self.wire.meters.tally().answered(api, self.turn_began - *read_at);
+            if matches!(api, Api::Metadata | Api::FindCoordinator) {
+                let is_cut_off = self.wire.backend.view().is_cut_off(self.wire.config.me);
+                self.stranded.was_told_who_leads(is_cut_off);
+            }
             self.queued_bytes -= *bytes;
             self.queue.pop_front();
             self.share.client_moved();
@@ -312,6 +323,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
     fn has_room(&self) -> bool {
         self.in_flight() < self.wire.config.connection_bytes
             && self.queued_others < MOST_OTHERS_QUEUED
+            && !self.stranded.is_to_close()
     }
 
     fn in_flight(&self) -> usize {

@@ -5,7 +5,9 @@
 //! | `gaps` | librdkafka | write duplicates, if a batch behind a refused one were called out of order |
 //! | `hang_ups` | librdkafka | leave partitions unread, if told that its coordinator has moved |
 //! | `kafkajs` | KafkaJS | skip records after it seeks back |
+//! | `stranded` | librdkafka, Java | ask a broker that is cut off who leads, and never another |
 
 pub mod gaps;
 pub mod hang_ups;
 pub mod kafkajs;
+pub mod stranded;

@@ -16,4 +16,5 @@ mod offsets;
 mod produce;
 mod racks;
 mod security;
+mod stranded;
 mod versions;

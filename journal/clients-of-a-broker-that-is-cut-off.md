@@ -1,0 +1,15 @@
+# A broker that was cut off from its peers kept its clients
+
+**How it showed.** A partition's leader was cut off from the other two brokers, while clients still reached all three. Another broker led at once.
+But 30 of 30 running librdkafka producers wrote nothing in 75 s, most consumers read nothing, and `/readyz` said ok.
+
+**Cause.** The broker answered every Metadata with "no leader", and listed the other brokers so that clients might ask them. But a client asks the broker
+that it is connected to, and dials no other while that one answers.
+
+**Fix.** A broker that hears neither a majority nor the catalog's leader closes a connection that has asked it for Metadata or a coordinator for 2 s
+(`kafka/quirks/stranded.rs`). It first answers every request that it has begun, so no batch is left in doubt. A tool that asks once, and then sends its request, is not disturbed.
+Resetting all connections once would have missed those that came later, or came back. If it knows no leader at all, it also fails `/readyz`.
+
+**Cost.** The broker cannot tell being cut off from the others being down. So when most brokers are down, the clients of the rest reconnect every few seconds.
+
+**Tests.** `tests/cluster_faults/test_cut_off_broker.py`, and `crates/server/kafka/tests/protocol/stranded.rs`.
