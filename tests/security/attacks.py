@@ -1,4 +1,4 @@
-"""What a stranger, or a user who has two topics and some groups, can try on a broker.
+"""What a stranger, or a user who has three topics and some groups, can try on a broker.
 
 Each attack is `attack(target, stop)`. It runs until the event `stop` is set, and returns how many
 answers it got. tests/group_attacks.py has those on groups.
@@ -19,8 +19,10 @@ from concurrent.futures import ThreadPoolExecutor
 import zstandard
 
 import group_attacks
+import raw_groups
 import raw_kafka as kafka
 from cluster import wait_until
+from kits.hostile_user import fetch_frame
 from raw_kafka import string
 from secured import connect
 
@@ -30,16 +32,20 @@ WIDE = 2000
 
 
 class Target:
-    """The broker that leads a one-shard cluster, and a user who may use two topics there."""
+    """The broker that leads a one-shard cluster, and a user who may use three topics there."""
 
     def __init__(self, cluster):
         self.cluster, self.topic, self.wide_topic = cluster, cluster.create_topic(), cluster.create_topic(WIDE)
-        operations, topics = ["WRITE", "READ", "ALTER_CONFIGS"], [self.topic, self.wide_topic]
+        self.long_topic = cluster.create_topic(1)
+        operations, topics = ["WRITE", "READ", "ALTER_CONFIGS"], [self.topic, self.wide_topic, self.long_topic]
         grants = [(operation, "TOPIC", topic) for operation in operations for topic in topics]
         self.login = cluster.add_user(*grants, ("READ", "GROUP", "*"))
         self.broker = cluster.leader()
         request = kafka.produce_frame(self.topic, 0, bomb())
         wait_until(lambda: kafka.produce_error(self.topic, self.ask(request)) == 0, "a bomb to be taken")
+        request = kafka.produce_frame(self.long_topic, 0, kafka.batch(kafka.record(os.urandom(100_000))))
+        for _ in range(100):
+            wait_until(lambda: kafka.produce_error(self.long_topic, self.ask(request)) == 0, "records to fetch")
 
     def connect(self):
         return self.cluster.logged_in(self.broker.kafka, self.login)
@@ -154,6 +160,38 @@ def tagged_fields(target, stop):
     return repeat(target.connect, stop, kafka.frame(kafka.PRODUCE, 9, b"\x80\x80\x80\2" + bytes(8 << 20)))
 
 
+def sit(connect, stop, requests, connections):
+    """Sends them on so many connections and reads nothing, and then again on new ones."""
+    sent = 0
+    while not stop.is_set():
+        with contextlib.ExitStack() as stack:
+            for _ in itertools.takewhile(lambda _: not stop.is_set(), range(connections)):
+                with contextlib.suppress(OSError):
+                    link = stack.enter_context(connect())
+                    link.settimeout(5)
+                    link.sendall(requests)
+                    sent += 1
+            stop.wait(8)
+    return sent
+
+
+def padded_waits(target, stop):
+    """Fetches of nothing, which wait in turn and hold the long one behind them."""
+    requests = fetch_frame([], max_wait_ms=30_000) * 15 + fetch_frame([], max_wait_ms=30_000, padding=4_000_000)
+    return sit(target.connect_as_producer, stop, requests, 4)
+
+
+def unread_fetches(target, stop):
+    """Each asks for more than there is, and so begins to wait while there is room for it."""
+    return sit(target.connect, stop, fetch_frame([target.long_topic], max_wait_ms=4000, min_bytes=100 << 20), 25)
+
+
+def empty_keys(target, stop):
+    """Each byte asks for a coordinator."""
+    keys = raw_groups.compact(b"\1" * 65_000, 65_000)
+    return repeat(target.connect, stop, kafka.frame(raw_groups.FIND_COORDINATOR, 4, b"\0\0" + keys + b"\0"))
+
+
 def pipelined_versions(target, stop):
     """Needs no login."""
     requests, answers = kafka.frame(API_VERSIONS, 0, b"") * 500, 0
@@ -201,7 +239,7 @@ def unread_pages(target, stop):
     return answers
 
 
-# Each with the number of connections on which it is made.
+# Each with the number of times that it is made at once.
 ATTACKS = {
     bombs: 8,
     empty_blocks: 2,
@@ -217,6 +255,8 @@ ATTACKS = {
     peer_handshakes: 2,
     unread_pages: 1,
 }
+# These take so many connections that only their user's share of the threads' budgets bounds them.
+HOARDING = {padded_waits: 4, unread_fetches: 4, empty_keys: 64}
 
 
 def on_a_group(attack):

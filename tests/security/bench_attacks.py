@@ -13,7 +13,7 @@ import statistics
 import tempfile
 from pathlib import Path
 
-from attacks import ATTACKS, Target, attacking
+from attacks import ATTACKS, HOARDING, Target, attacking
 from secured import Secured, weir
 
 
@@ -43,9 +43,10 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=15)
-    parser.add_argument("--only", action="append", choices=[attack.__name__ for attack in ATTACKS])
+    parser.add_argument("--only", action="append", choices=[attack.__name__ for attack in ATTACKS | HOARDING])
     options = parser.parse_args()
-    chosen = {it: count for it, count in ATTACKS.items() if not options.only or it.__name__ in options.only}
+    every = (ATTACKS | HOARDING if options.only else ATTACKS).items()
+    chosen = {it: count for it, count in every if not options.only or it.__name__ in options.only}
     rounds = [[measure(attacks, options.seconds) for attacks in ({}, chosen)] for _ in range(options.rounds)]
     alone, attacked = map(statistics.median, zip(*rounds))
     print(f"median ack p99: {alone:.1f} ms alone, {attacked:.1f} ms attacked: {attacked / alone:.1f} times")

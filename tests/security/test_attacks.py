@@ -14,7 +14,7 @@ import pytest
 
 import attacks
 import raw_kafka as kafka
-from attacks import ATTACKS, Target, attacking
+from attacks import ATTACKS, HOARDING, Target, attacking
 from cluster import wait_until
 from secured import Secured, connect
 
@@ -25,6 +25,8 @@ MB = 1 << 20
 # for its batch and for a search in the bucket, 64 of unread answers and 64 of the admin port's. The rest
 # is for one decoded request, its unsealed records and its groups.
 MOST_GROWTH_MB = 640
+# With many more it also reaches the budget of a producers' thread, and that of a consumers'.
+BUDGETS_MB = 2 * 256
 COSTLY = ["bombs", "empty_blocks", "searches_by_time", "repeated_partitions", "long_metadata"]
 COSTLY += ["long_descriptions", "long_commands", "pipelined_versions", "peer_handshakes"]
 
@@ -106,7 +108,8 @@ def test_a_produce_with_endless_lists_or_names_is_refused_unread(target):
     assert target.ask(tagged(b"\x80\x80\x40" + bytes(2 << 20))) is None
 
 
-def test_a_neighbour_who_tries_everything_at_once_deposes_nobody_and_takes_bounded_memory(tmp_path):
+@pytest.mark.parametrize("more", [{}, HOARDING], ids=["few_connections", "many_connections"])
+def test_a_neighbour_who_tries_everything_at_once_deposes_nobody_and_takes_bounded_memory(tmp_path, more):
     def terms():
         return [[log["term"] for log in [it["catalog"], *it["shards"]]] for it in cluster.statuses()]
 
@@ -115,7 +118,7 @@ def test_a_neighbour_who_tries_everything_at_once_deposes_nobody_and_takes_bound
         van = cluster.add_user(("WRITE", "TOPIC", ours))
         cluster.wait_in_sync()
         terms_before, memory_before = terms(), [broker.peak_memory() for broker in cluster.brokers]
-        with attacking(target, ATTACKS) as answers:
+        with attacking(target, ATTACKS | more) as answers:
             ends = time.monotonic() + 20
             with cluster.logged_in(target.broker.kafka, van) as link, link.makefile("rb") as stream:
                 for offset in itertools.takewhile(lambda _: time.monotonic() < ends, itertools.count()):
@@ -126,8 +129,9 @@ def test_a_neighbour_who_tries_everything_at_once_deposes_nobody_and_takes_bound
         growth = [(it.peak_memory() - before) // MB for it, before in zip(cluster.brokers, memory_before)]
         print(f"{offset} acknowledged; grew by {growth} MB; {answers}")
         assert terms() == terms_before
-        assert max(growth) < MOST_GROWTH_MB
+        assert max(growth) < MOST_GROWTH_MB + (BUDGETS_MB if more else 0)
         assert all(answers[name] for name in ["bombs", "searches_by_time", "pipelined_versions", "unread_pages"])
+        assert all(answers[attack.__name__] for attack in more)
 
 
 def is_served(link):

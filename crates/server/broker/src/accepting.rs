@@ -36,6 +36,8 @@ const MOST_UNAUTHENTICATED: usize = 4096;
 /// honest logins would put each other out. If it were slower, silent sockets would keep them waiting.
 const GRACE_PER_SLOT: Duration = Duration::from_millis(1);
 const LEAST_GRACE: Duration = Duration::from_millis(100);
+/// A user that has deleted itself hears so, and a burst of changes costs one look at the connections.
+const LAST_ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// In seconds.
 const ALARM_LASTS: u32 = 10;
 
@@ -88,6 +90,7 @@ impl Acceptor {
         let acceptor = Arc::new(self);
         tokio::spawn(acceptor.clone().watch_evictions());
         tokio::spawn(acceptor.clone().hang_up_when_told());
+        tokio::spawn(acceptor.clone().hang_up_on_deleted_users());
         try_join_all(ports.into_iter().map(|port| acceptor.clone().accept_on(port))).await.map(drop)
     }
 
@@ -110,14 +113,13 @@ impl Acceptor {
                 continue;
             }
             let id = ConnectionId(self.accepted.fetch_add(1, Relaxed));
-            let mut slot = self.unauthenticated.take(id, from.ip().to_string()).await;
+            let mut slot = self.unauthenticated.take(id, from.ip().to_string(), None).await;
             let (acceptor, listener, tls) = (self.clone(), listener.clone(), tls.clone());
             let counted = self.counts.accepted();
             tokio::spawn(async move {
                 match slot.during(acceptor.log_in(stream, id, from, listener, tls)).await {
-                    Some(Ok(arrival)) => acceptor.admit(arrival, id, from, counted).await,
-                    Some(Err(why)) => report(from, counted, why),
-                    None => report(from, counted, Closed::Evicted),
+                    Ok(arrival) => acceptor.admit(arrival, id, from, counted).await,
+                    Err(why) => report(from, counted, why),
                 }
             });
         }
@@ -161,7 +163,7 @@ impl Acceptor {
         from: SocketAddr,
         counted: Counted,
     ) {
-        let slot = self.clients.take(id, arrival.user()).await;
+        let slot = self.clients.take(id, arrival.user(), arrival.identity()).await;
         arrival.stream.tcp().last_heard = Some(slot.last_heard.clone());
         arrival.stream.tcp().must_reset = Some(slot.must_reset.clone());
         self.threads.deal(LoggedIn { arrival, from, slot, counted: counted.logged_in() }).await;
@@ -174,6 +176,20 @@ impl Acceptor {
             self.node.wait_for(|view| view.health.hang_ups > done).await;
             tracing::info!("resets its clients' connections: it limps, and others have taken over");
             self.clients.hang_up();
+        }
+    }
+
+    /// Their next requests would end them, but those may never come, and they hold memory meanwhile.
+    async fn hang_up_on_deleted_users(self: Arc<Self>) {
+        let mut seen = self.node.view().catalog.access().version();
+        loop {
+            let earlier = self.node.wait_for(|view| view.catalog.access().version() != seen).await;
+            seen = earlier.catalog.access().version();
+            sleep(LAST_ANSWER_WITHIN).await;
+            // The earlier view alone does not know the users who are newer.
+            let views = [earlier, self.node.view()];
+            self.clients
+                .close_those_of(|it| views.iter().all(|view| !it.exists(view.catalog.access())));
         }
     }
 

@@ -157,7 +157,7 @@ impl Here {
             role == self.role && self.in_use().thread_for(id) == self.number
         };
         let served = slot.during(Box::pin(arrival.serve(wire, &belongs_here))).await;
-        match served.unwrap_or(Err(Closed::Evicted)) {
+        match served {
             Ok(Some(arrival)) => self.dealer.deal(LoggedIn { arrival, from, slot, counted }).await,
             Ok(None) => {}
             Err(why) => report(from, counted, why),

@@ -14,7 +14,8 @@ use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{Instant, timeout};
-use weir_kafka::ConnectionId;
+use weir_access::Principal;
+use weir_kafka::{Closed, ConnectionId};
 
 pub(crate) struct ConnectionSlots {
     pub limit: usize,
@@ -40,8 +41,9 @@ struct User;
 struct Occupant {
     user: Weak<User>,
     last_heard: LastHeard,
-    /// Dropping this ends the connection.
-    stay: oneshot::Sender<()>,
+    identity: Option<Principal>,
+    /// Dropping this ends the connection, and so does sending another reason than eviction.
+    stay: oneshot::Sender<Closed>,
     must_reset: Arc<AtomicBool>,
 }
 
@@ -50,7 +52,7 @@ pub(crate) struct ConnectionSlot {
     pub last_heard: LastHeard,
     /// The socket is to be reset when it is dropped, not closed behind what it has yet to send.
     pub must_reset: Arc<AtomicBool>,
-    evicted: oneshot::Receiver<()>,
+    evicted: oneshot::Receiver<Closed>,
     _user: Arc<User>,
     _permit: OwnedSemaphorePermit,
 }
@@ -69,7 +71,12 @@ impl ConnectionSlots {
         self.evictions.load(Relaxed)
     }
 
-    pub async fn take(&self, id: ConnectionId, user: String) -> ConnectionSlot {
+    pub async fn take(
+        &self,
+        id: ConnectionId,
+        user: String,
+        identity: Option<Principal>,
+    ) -> ConnectionSlot {
         let permit = self.permit().await;
         let ((stay, evicted), last_heard) = (oneshot::channel(), LastHeard::default());
         last_heard.is_now();
@@ -88,6 +95,7 @@ impl ConnectionSlots {
         let must_reset = Arc::<AtomicBool>::default();
         let occupant = Occupant {
             user: known.clone(),
+            identity,
             last_heard: last_heard.clone(),
             stay,
             must_reset: must_reset.clone(),
@@ -101,6 +109,14 @@ impl ConnectionSlots {
         let mut occupants = self.occupants.lock().expect("nothing panics while it is locked");
         for occupant in std::mem::take(&mut occupants.by_idleness).into_values() {
             occupant.must_reset.store(true, Relaxed);
+        }
+    }
+
+    pub fn close_those_of(&self, is_deleted: impl Fn(&Principal) -> bool) {
+        let mut occupants = self.occupants.lock().expect("nothing panics while it is locked");
+        let must_go = |_: &_, it: &mut Occupant| it.identity.as_ref().is_some_and(&is_deleted);
+        for (_, occupant) in occupants.by_idleness.extract_if(.., must_go) {
+            let _ = occupant.stay.send(Closed::UserDeleted);
         }
     }
 
@@ -153,12 +169,15 @@ impl ConnectionSlots {
 }
 
 impl ConnectionSlot {
-    /// `None` if the slot is given to another first. The connection must then be closed.
-    pub async fn during<T>(&mut self, work: impl Future<Output = T>) -> Option<T> {
+    /// Fails if the slot is taken away first. The connection must then be closed.
+    pub async fn during<T>(
+        &mut self,
+        work: impl Future<Output = Result<T, Closed>>,
+    ) -> Result<T, Closed> {
         tokio::select! {
             biased;
-            _ = &mut self.evicted => None,
-            outcome = work => Some(outcome),
+            why = &mut self.evicted => Err(why.unwrap_or(Closed::Evicted)),
+            outcome = work => outcome,
         }
     }
 }
@@ -191,16 +210,16 @@ mod tests {
         let slots = ConnectionSlots::new(3, Duration::ZERO);
         let mut connections = Vec::new();
         for id in 0..3 {
-            let mut slot = slots.take(ConnectionId(id), id.to_string()).await;
+            let mut slot = slots.take(ConnectionId(id), id.to_string(), None).await;
             let last_heard = slot.last_heard.clone();
             connections.push((
                 last_heard,
-                tokio::spawn(async move { slot.during(pending::<()>()).await }),
+                tokio::spawn(async move { slot.during(pending::<Result<(), _>>()).await }),
             ));
         }
         sleep(Duration::from_millis(2)).await;
         connections[0].0.is_now();
-        let _newcomer = slots.take(ConnectionId(3), "new".into()).await;
+        let _newcomer = slots.take(ConnectionId(3), "new".into(), None).await;
         let has_ended = connections.iter().map(|(_, task)| task.is_finished());
         assert!(has_ended.eq([false, true, false]));
     }
@@ -209,7 +228,7 @@ mod tests {
     async fn connections_that_come_and_go_leave_nothing_behind() {
         let slots = ConnectionSlots::new(1000, Duration::ZERO);
         for id in 0..10_000 {
-            slots.take(ConnectionId(id), id.to_string()).await;
+            slots.take(ConnectionId(id), id.to_string(), None).await;
         }
         let Occupants { by_idleness, users, .. } = &*slots.occupants.lock().unwrap();
         assert!(by_idleness.len() < 10 && users.len() < 10 && slots.evictions() == 0);

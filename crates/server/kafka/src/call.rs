@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use kafka_protocol::protocol::{Decodable, Encodable, StrBytes};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Outcome, Rejection};
@@ -13,7 +14,7 @@ use weir_group::{GroupReply, GroupRequest};
 use weir_node::{Fetch, Fetched, Found, Lookup, Refusal, Reply, Request, View};
 use weir_types::{CatalogVersion, PartitionId, ProducerId, ShardId};
 
-use crate::budget::Headroom;
+use crate::budget::{ALLOWANCE, Account};
 use crate::codes::{self, Code};
 use crate::fetcher::{Redirects, Session};
 use crate::frame::Frame;
@@ -24,6 +25,10 @@ use crate::received::Received;
 use crate::response::Response;
 use crate::unsent::Unsent;
 use crate::{Backend, Closed, ConnectionId, Listener, Wire};
+
+/// What one field of a request, or one partition of a fetch, may take until it is answered. A field
+/// can be a single byte, and call for a struct in the request and another in the response.
+pub const ITEM_BYTES: usize = 256;
 
 /// What is known of the other end of a connection, for as long as it lasts.
 pub struct Client {
@@ -47,8 +52,6 @@ pub struct Client {
     pub progress: Cell<Received>,
     /// What other threads know of it. This goes with each request that is forwarded, and comes back.
     pub elsewhere: Cell<Option<Box<Client>>>,
-    /// Set in that copy.
-    pub forwarded_from: Option<Headroom>,
 }
 
 impl Client {
@@ -67,7 +70,6 @@ impl Client {
             paced_until: Cell::new(None),
             progress: Cell::default(),
             elsewhere: Cell::new(None),
-            forwarded_from: None,
         }
     }
 
@@ -108,10 +110,17 @@ impl<B> Wire<B> {
 pub struct Call<'a, B> {
     pub wire: &'a Wire<B>,
     pub client: &'a Client,
+    /// With the budget of the thread that will send the response.
+    pub account: Account,
     pub frame: Frame,
+    decoded: Cell<Option<OwnedSemaphorePermit>>,
 }
 
-impl<B: Backend> Call<'_, B> {
+impl<'a, B: Backend> Call<'a, B> {
+    pub fn new(wire: &'a Wire<B>, client: &'a Client, account: Account, frame: Frame) -> Self {
+        Self { wire, client, account, frame, decoded: Cell::new(None) }
+    }
+
     pub fn version(&self) -> i16 {
         self.frame.version
     }
@@ -144,7 +153,31 @@ impl<B: Backend> Call<'_, B> {
             .any(|&on| self.can(Operation::Create, on))
     }
 
-    pub fn decode<T: Decodable>(&self) -> Result<T, Closed> {
+    /// Charges its user for the request and its answer. Only decoding shows what those take, so a
+    /// request that has to wait for room is dropped meanwhile, and decoded again.
+    pub async fn decode<T: Decodable>(&self) -> Result<T, Closed> {
+        let (request, fields) = self.frame.decode_and_count()?;
+        // Its strings and blobs are copies.
+        let (structs, copies) = (fields * ITEM_BYTES, self.frame.bytes.len());
+        if structs.max(copies) <= ALLOWANCE {
+            return Ok(request);
+        }
+        let mut charged = Box::pin(async {
+            // Joins wait for each other, so those with much metadata must not need a turn.
+            if structs > ALLOWANCE {
+                // Each kind by itself, or commits would wait for searches by time.
+                let line = format!("{:?} {}", self.frame.api, self.client.user());
+                let turns = self.wire.config.fairness.decoded.turns(&line, structs).await;
+                self.decoded.set(Some(turns));
+            }
+            self.account.room().await;
+            self.account.charge(structs + copies);
+        });
+        if futures::poll!(&mut charged).is_ready() {
+            return Ok(request);
+        }
+        drop(request);
+        charged.await;
         self.frame.decode()
     }
 
@@ -159,11 +192,6 @@ impl<B: Backend> Call<'_, B> {
     /// Whether an answer about groups may grow by so much.
     pub fn has_room_for(&self, more: usize) -> bool {
         self.client.unsent.try_grow(more, &self.wire.config.fairness, || self.client.user())
-    }
-
-    /// The memory of the thread that will send the response.
-    pub fn room(&self) -> &Headroom {
-        self.client.forwarded_from.as_ref().unwrap_or(self.wire.budget.room())
     }
 
     pub async fn ask_fetch(&self, fetch: Fetch) -> Vec<Result<Fetched, Refusal>> {

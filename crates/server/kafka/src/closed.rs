@@ -25,7 +25,9 @@ pub enum Closed {
     CoordinatorMoved,
     #[error("this broker is cut off from its peers, and closing makes the client ask another")]
     CutOff,
-    #[error("the client neither finished its request nor read its responses, and memory ran short")]
+    #[error(
+        "the client sat on memory, with requests or unread responses, and its user had no more"
+    )]
     Stalled,
     #[error("the client sent {api:?} without having logged in; give it a user and SASL")]
     NotLoggedIn { api: ApiKey },

@@ -14,6 +14,7 @@ use uuid::Uuid;
 
 /// Enough to name every partition of a very large cluster at once.
 pub const MAX_ELEMENTS: usize = 1 << 16;
+const MAX_FIELDS: usize = 8 * MAX_ELEMENTS;
 
 /// A little more than any topic can have.
 pub const LONGEST_TOPIC_NAME: usize = 255;
@@ -215,8 +216,11 @@ pub fn put_size(response: &mut [u8], size: usize) {
     response[..4].copy_from_slice(&(size as u32 - 4).to_be_bytes());
 }
 
-pub fn decode<T: Decodable>(body: Bytes, version: i16) -> Result<T, Malformed> {
-    T::decode(&mut Guarded { body, fields: 8 * MAX_ELEMENTS }, version).map_err(|_| Malformed)
+/// Also says how many fields it had.
+pub fn decode<T: Decodable>(body: Bytes, version: i16) -> Result<(T, usize), Malformed> {
+    let mut guarded = Guarded { body, fields: MAX_FIELDS };
+    let request = T::decode(&mut guarded, version).map_err(|_| Malformed)?;
+    Ok((request, MAX_FIELDS - guarded.fields))
 }
 
 /// The library allocates a struct for each element that a count claims, as long as `remaining`

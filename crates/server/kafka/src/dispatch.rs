@@ -81,5 +81,6 @@ fn run<'a, B: Backend, Asked: Decodable, Answered: Encodable>(
     call: &'a Call<'a, B>,
     answer: impl AsyncFnOnce(&'a Call<'a, B>, Asked) -> Answered + 'a,
 ) -> Running<'a> {
-    async move { call.encode(&answer(call, call.decode()?).await, call.version()) }.boxed_local()
+    async move { call.encode(&answer(call, call.decode().await?).await, call.version()) }
+        .boxed_local()
 }

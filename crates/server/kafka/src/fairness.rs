@@ -30,6 +30,8 @@ pub struct Fairness {
     /// At the thread for admin requests.
     pub(crate) answering: PerUser<1>,
     pub(crate) large_requests: PerUser<1>,
+    /// Of one kind of request. So one user's long lists take little of any thread's budget.
+    pub(crate) decoded: PerUser<{ 32 << 20 }>,
     pub(crate) unsent_bytes: PerUser<{ 64 << 20 }>,
     /// On their way to the catalog. Every broker's node applies them, between produces.
     pub(crate) commands: PerUser<32>,
@@ -53,6 +55,7 @@ impl Fairness {
             cold_searches: PerUser::default(),
             answering: PerUser::default(),
             large_requests: PerUser::default(),
+            decoded: PerUser::default(),
             unsent_bytes: PerUser::default(),
             commands: PerUser::default(),
             commit_bytes: PerUser::default(),

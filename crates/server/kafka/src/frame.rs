@@ -72,6 +72,11 @@ impl Frame {
     }
 
     pub fn decode<T: Decodable>(&self) -> Result<T, Closed> {
+        self.decode_and_count().map(|(request, _)| request)
+    }
+
+    /// With the number of its fields.
+    pub fn decode_and_count<T: Decodable>(&self) -> Result<(T, usize), Closed> {
         codec::decode(self.bytes.slice(self.body..), self.version).map_err(|_| self.malformed())
     }
 

@@ -92,7 +92,7 @@ pub struct WireConfig {
     pub connection_bytes: usize,
     /// The same for all of a thread's connections together, beyond a small allowance for each.
     pub thread_bytes: usize,
-    /// While the thread is out of memory, a client that sits on some for this long is cut off.
+    /// While a user has used up its share of that, a client of its that sits on some for this long is cut off.
     pub patience: Duration,
     /// The most records in one response to a fetch, whatever the client allows.
     pub fetch_bytes: usize,

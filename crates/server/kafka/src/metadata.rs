@@ -39,7 +39,7 @@ const FEW_TOPICS: usize = 16;
 const FEW_PARTITIONS: usize = 1024;
 
 pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
-    let request: MetadataRequest = call.decode()?;
+    let request: MetadataRequest = call.decode().await?;
     let may_create = request.allow_auto_topic_creation && call.wire.config.auto_create_topics;
     let on_cluster =
         authorized(call, request.include_cluster_authorized_operations, Resource::Cluster);
@@ -113,7 +113,7 @@ fn topics_asked(request: MetadataRequest, version: i16) -> Option<Vec<MetadataRe
 
 /// Whether the answer costs no more than a few produces.
 pub fn is_small<B: Backend>(call: &Call<B>) -> bool {
-    let asked = call.decode().ok().and_then(|request| topics_asked(request, call.version()));
+    let asked = call.frame.decode().ok().and_then(|request| topics_asked(request, call.version()));
     let view = call.view();
     let partitions = |asked| find(&view, asked).map_or(1, |topic| topic.shards.len());
     asked.as_ref().is_some_and(|asked| {

@@ -40,6 +40,10 @@ impl Pass {
         &self.identity.user
     }
 
+    pub fn identity(&self) -> &Principal {
+        &self.identity
+    }
+
     pub fn is_anonymous(&self) -> bool {
         self.identity.is_anonymous()
     }

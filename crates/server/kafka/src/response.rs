@@ -7,6 +7,10 @@ use crate::codec::put_size;
 /// A whole frame, in pieces so that records need not be copied.
 pub type Response = Vec<Bytes>;
 
+pub fn size(response: &Response) -> usize {
+    response.iter().map(Bytes::len).sum()
+}
+
 /// `held` is dropped with the response's last piece.
 pub fn hold_until_sent(response: &mut Response, held: impl Send + 'static) {
     struct LastPiece<T>(Bytes, T);

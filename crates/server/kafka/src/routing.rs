@@ -14,16 +14,16 @@ use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::api::Api;
+use crate::budget::Account;
 use crate::call::{Call, Client};
 use crate::dispatch::{Running, start};
 use crate::frame::Frame;
-use crate::response::{Response, hold_until_sent};
+use crate::response::{Response, hold_until_sent, size};
 use crate::{Backend, Closed, Wire, metadata};
 
 const LARGEST_TRIVIAL: usize = 1 << 10;
@@ -34,7 +34,7 @@ const TRIVIAL_BURST: u32 = 100;
 /// Decoded, a request can take a hundred times its frame, and keep that while the catalog is slow.
 const LARGE_REQUEST: usize = 16 << 10;
 const LARGE_RESPONSE: usize = 64 << 10;
-/// After this an unread response is left to its thread's budget, which cuts off those who do not read.
+/// After this an unread response is left to its thread's budget, if its user has room there.
 const UNSENT_COUNTS_FOR: Duration = Duration::from_secs(1);
 
 /// Where one thread forwards requests to. Without a route it answers them itself.
@@ -49,6 +49,7 @@ pub struct Routes {
 /// A request of another thread's connection.
 pub struct Forwarded {
     frame: Frame,
+    account: Account,
     client: Box<Client>,
     reply: oneshot::Sender<(Box<Client>, Result<Response, Closed>)>,
 }
@@ -106,16 +107,16 @@ async fn pace<B: Backend>(call: &Call<'_, B>) {
 }
 
 async fn forward<B: Backend>(
-    Call { wire, client, frame }: Call<'_, B>,
+    Call { client, account, frame, .. }: Call<'_, B>,
     route: &mpsc::UnboundedSender<Forwarded>,
 ) -> Result<Response, Closed> {
     let copy = client.elsewhere.take().unwrap_or_else(|| {
-        let forwarded_from = Some(wire.budget.room().for_another_thread());
         let fresh = Client::new(client.connection, client.peer, client.listener.clone());
-        Box::new(Client { pass: client.pass.clone(), forwarded_from, ..fresh })
+        Box::new(Client { pass: client.pass.clone(), ..fresh })
     });
     let (reply, answered) = oneshot::channel();
-    let _ = route.send(Forwarded { frame, client: copy, reply });
+    let _ =
+        route.send(Forwarded { frame, account: account.for_another_thread(), client: copy, reply });
     let (copy, response) = answered.await.expect("threads end only with the process");
     client.elsewhere.set(Some(copy));
     response
@@ -124,12 +125,13 @@ async fn forward<B: Backend>(
 impl Forwarded {
     /// Gives up if the connection ends.
     pub async fn answer<B: Backend>(self, wire: Rc<Wire<B>>) {
-        let Self { frame, client, mut reply } = self;
+        let Self { frame, account, client, mut reply } = self;
         let response = {
-            let call = Call { wire: &wire, client: &client, frame };
+            let call = Call::new(&wire, &client, account, frame);
             let answering = async {
                 if call.frame.api.is_a_consumers() {
-                    start(&call).await
+                    // Many more may be built before its connection's thread has seen this one.
+                    start(&call).await.inspect(|response| call.account.charge(size(response)))
                 } else {
                     in_turn(&call).await
                 }
@@ -164,13 +166,15 @@ async fn in_turn<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
         }
     };
     // Thirty bytes can ask for megabytes. The user's next request waits until these have room.
-    let size = response.iter().map(Bytes::len).sum();
+    let size = size(&response);
+    call.account.charge(size);
     if size > LARGE_RESPONSE {
         let room = fairness.unsent_bytes.turns(&user, size).await;
-        let (on_drop, sent) = oneshot::channel::<()>();
+        let account = call.account.clone();
+        let (on_drop, mut sent) = oneshot::channel::<()>();
         hold_until_sent(&mut response, on_drop);
         spawn_local(async move {
-            let _ = timeout(UNSENT_COUNTS_FOR, sent).await;
+            while timeout(UNSENT_COUNTS_FOR, &mut sent).await.is_err() && !account.has_room() {}
             drop(room);
         });
     }

@@ -10,6 +10,7 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 
 use tokio::io::{AsyncRead, AsyncWrite};
+use weir_access::Principal;
 
 use super::Connection;
 use super::inbox::Inbox;
@@ -96,6 +97,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Arrival<S> {
 
     pub fn user(&self) -> String {
         self.client.user()
+    }
+
+    /// `None` where nobody logs in.
+    pub fn identity(&self) -> Option<Principal> {
+        self.client.pass.as_ref().map(|pass| pass.identity().clone())
     }
 
     /// One that has yet to show it counts as a producer.

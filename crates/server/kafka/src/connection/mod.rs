@@ -26,7 +26,7 @@ pub use arrival::{Arrival, Role};
 pub use inbox::ReadBuffer;
 
 use crate::api::Api;
-use crate::budget::Share;
+use crate::budget::{ALLOWANCE, Share};
 use crate::call::{Call, Client};
 use crate::dispatch::Running;
 use crate::frame::Frame;
@@ -62,7 +62,7 @@ struct Connection<'a, B: Backend, S> {
     wire: &'a Wire<B>,
     client: &'a Client,
     stream: S,
-    share: Share<'a>,
+    share: Share,
     inbox: Inbox,
     /// A produce that takes more than one turn to validate, or waits for admission. Nothing
     /// overtakes it.
@@ -105,11 +105,12 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         role: Option<Role>,
         belongs_here: &'a dyn Fn(Role) -> bool,
     ) -> Self {
+        let account = wire.budget.account(&client.user(), client.connection);
         Self {
             wire,
             client,
             stream,
-            share: wire.budget.share(client.connection, wire.config.patience),
+            share: Share::new(account, wire.config.patience),
             inbox,
             checking: None,
             permit: wire.config.admission.permit(client.connection),
@@ -175,11 +176,13 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         }
         let in_flight = self.in_flight();
         self.share.hold(self.inbox.bytes(), in_flight);
-        // A request that is full of bombs holds its memory for minutes, and that is its client's doing.
-        let waits_for_client = !self.response_queue.is_empty()
+        // A request that is full of bombs holds its memory for minutes, and so can fetches and joins
+        // that wait. That is their client's doing. Only a produce at the node is sure to end soon.
+        let is_sitting = !self.response_queue.is_empty()
+            || matches!(self.queue.front(), Some((Queued::Other(..), ..)))
             || (self.inbox.is_partial() && in_flight == 0)
             || self.checking.as_ref().is_some_and(|checking| checking.waits());
-        self.share.poll_patience(cx, waits_for_client).map(|()| Err(Closed::Stalled))
+        self.share.poll_patience(cx, is_sitting).map(|()| Err(Closed::Stalled))
     }
 
     /// Moves whole requests from the inbox to the queue. True if it did any work.
@@ -201,7 +204,8 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 break;
             }
             let Some(frame) = self.inbox.next()? else { break };
-            self.share.client_moved();
+            self.share.frame_is_whole();
+            self.note_progress();
             self.admit(frame, turn_is_over)?;
             busy = true;
         }
@@ -223,7 +227,8 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             self.queued_others += 1;
             self.has_new_change |= api.changes_something();
             frame.received = self.unread_since.unwrap_or_else(|| self.wire.backend.received());
-            let running = route(Call { wire: self.wire, client: self.client, frame });
+            let running =
+                route(Call::new(self.wire, self.client, self.share.account.clone(), frame));
             self.enqueue(Queued::Other(api, running), bytes);
         }
         Ok(())
@@ -254,7 +259,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         turn_is_over: &impl Fn() -> bool,
     ) -> Result<bool, Closed> {
         let mut busy = false;
-        while self.response_queue.bytes() < UNSENT_LIMIT
+        while self.may_build_a_response()
             && let Some((request, bytes, read_at)) = self.queue.front_mut()
         {
             let answered = match request {
@@ -278,13 +283,29 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             }
             self.queued_bytes -= *bytes;
             self.queue.pop_front();
-            self.share.client_moved();
+            if api != Api::Produce {
+                self.share.hold(self.inbox.bytes(), self.in_flight());
+                self.share.end_work();
+            }
+            self.note_progress();
             busy = true;
         }
         if self.queue.is_empty() {
             self.queue.shrink_to(8);
         }
         Ok(busy)
+    }
+
+    fn may_build_a_response(&self) -> bool {
+        let unsent = self.response_queue.bytes();
+        unsent < ALLOWANCE || (unsent < UNSENT_LIMIT && self.share.account.has_room())
+    }
+
+    /// Short waits in a row hold what is queued behind them as long as one long wait does.
+    fn note_progress(&mut self) {
+        if self.queued_others == 0 {
+            self.share.client_moved();
+        }
     }
 
     /// Reads once, if there is room for more. Zero means that the client has hung up.
@@ -304,7 +325,8 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         if self.checking.is_some() || !self.has_room() || self.inbox.has_frame()? {
             return Ok(None);
         }
-        let Poll::Ready(mut limit) = self.share.poll_room(cx) else { return Ok(None) };
+        let room = self.share.poll_room(cx, self.inbox.missing());
+        let Poll::Ready(mut limit) = room else { return Ok(None) };
         if !self.is_producing && self.inbox.api() != Some(Api::Produce) {
             limit = limit.min(self.inbox.missing().max(READ_AHEAD_OF_OTHERS));
         }

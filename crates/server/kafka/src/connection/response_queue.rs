@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 use tokio::io::AsyncWrite;
 use tokio::time::{Sleep, sleep};
 
-use crate::response::Response;
+use crate::response::{Response, size};
 
 /// The most memory that an idle connection keeps for its next response.
 const KEPT_BYTES: usize = 1 << 10;
@@ -67,7 +67,7 @@ impl ResponseQueue {
     /// Only a response with records `borrows` memory.
     pub fn push(&mut self, response: Response, borrows: bool) {
         self.close_open();
-        self.piece_bytes += response.iter().map(Bytes::len).sum::<usize>();
+        self.piece_bytes += size(&response);
         self.pieces.extend(response.into_iter().filter(|piece| !piece.is_empty()));
         if borrows && let Loan::None = self.loan {
             self.loan = Loan::Fresh;

@@ -10,7 +10,7 @@ use weir_types::{Limit, PartitionId};
 
 use super::{Limits, Part, Served, racks, record_bytes, take_warm, warm};
 use crate::Backend;
-use crate::budget::Headroom;
+use crate::budget::Account;
 use crate::call::Call;
 use crate::codes::Code;
 
@@ -22,7 +22,7 @@ type ColdRead = Result<Vec<Bytes>, Option<Code>>;
 pub(super) async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], limits: Limits) {
     let taken = record_bytes(parts);
     let first_served = parts.iter().position(|part| !part.records().is_empty());
-    let (max_bytes, room) = (limits.max_bytes, call.room());
+    let (max_bytes, room) = (limits.max_bytes, &call.account);
     let mut portions = Portions { max_bytes, taken, first_served, room };
     let mut reads = Vec::new();
     for (place, part) in parts.iter_mut().enumerate().filter(|(_, part)| part.is_cold()) {
@@ -94,7 +94,7 @@ struct Portions<'a> {
     /// The place of the first part that has records.
     first_served: Option<usize>,
     /// Asked again each time: hundreds of readers may have begun to wait while it was still empty.
-    room: &'a Headroom,
+    room: &'a Account,
 }
 
 impl Portions<'_> {

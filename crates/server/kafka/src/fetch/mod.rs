@@ -5,6 +5,7 @@
 //! client like no news, so that it asks again at the same offset. A follower sends it to the leader.
 
 mod cold;
+mod memory;
 mod min_bytes;
 mod racks;
 mod response;
@@ -22,7 +23,7 @@ pub use racks::{BytesByRack, ReaderRack};
 
 use crate::call::Call;
 use crate::codes::{self, Code};
-use crate::fetcher::{FetchRequest, Part, Served, TopicKey, Wanted};
+use crate::fetcher::{Part, Served, TopicKey, Wanted};
 use crate::names::{locate_at, unless_in_doubt};
 use crate::response::Response;
 use crate::{Backend, Closed};
@@ -31,11 +32,11 @@ use crate::{Backend, Closed};
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
 
 pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
-    let mut request = FetchRequest::decode(&call.frame).map_err(|_| call.malformed())?;
+    let mut request = memory::decode(call).await?;
     let max_wait = if request.only_ends_a_session() { Duration::ZERO } else { request.max_wait };
     let began = Instant::now();
     let deadline = began + max_wait.min(LONGEST_WAIT);
-    let room = call.room().for_response();
+    let room = call.account.for_response();
     let max_bytes = request.max_bytes.min(call.wire.config.fetch_bytes).min(room);
     let (me, rack) = (call.wire.config.me, request.rack.take());
     let reader_rack = ReaderRack::of(&call.view(), me, rack.as_deref());
@@ -58,6 +59,9 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     }
     if rack.is_some() && parts.iter().any(|part| part.outcome.is_err()) {
         Box::pin(racks::send_back(call, &mut parts, deadline)).await;
+    }
+    if memory::keep_within_the_room(call, &mut parts) == memory::Kept::Nothing {
+        Box::pin(sleep_until(deadline.min(Instant::now() + memory::ASK_AGAIN_AFTER))).await;
     }
     parts.iter_mut().for_each(Part::lead_out_of_a_hole);
     call.wire.config.bytes_by_rack.add(reader_rack, record_bytes(&parts));

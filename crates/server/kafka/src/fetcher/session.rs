@@ -95,6 +95,10 @@ impl Session {
         self.id
     }
 
+    pub fn partitions(&self) -> usize {
+        self.followed.len()
+    }
+
     /// `None` if the session would no longer fit.
     fn updated(mut self, request: &FetchRequest) -> Option<Self> {
         self.next_epoch = following(self.next_epoch);

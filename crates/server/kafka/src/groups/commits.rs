@@ -38,7 +38,7 @@ pub async fn commit<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> 
     // Before it is decoded, when it takes ten times as much memory.
     let (turns, user) = (&call.wire.config.fairness.commit_bytes, call.client.user());
     let _turn = turns.turns(&user, call.frame.bytes.len()).await;
-    call.encode(&commit_each(call, call.decode()?).await, call.version())
+    call.encode(&commit_each(call, call.decode().await?).await, call.version())
 }
 
 async fn commit_each<B: Backend>(

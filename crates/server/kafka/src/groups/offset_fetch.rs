@@ -28,7 +28,7 @@ use crate::{Backend, Closed};
 type Asked = Option<Vec<(TopicName, Vec<i32>)>>;
 
 pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
-    let request: OffsetFetchRequest = call.decode()?;
+    let request: OffsetFetchRequest = call.decode().await?;
     // Before v8 a request names one group, and its code is that of the whole response.
     let only_group = request.group_id.clone();
     let response = fetch_groups(call, request).await;

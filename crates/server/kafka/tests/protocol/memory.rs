@@ -4,10 +4,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kafka_protocol::messages::{FetchResponse, ProduceResponse};
+use kafka_protocol::messages::{FetchRequest, FetchResponse, ProduceResponse};
 use tokio::io::AsyncWriteExt;
-use tokio::time::{sleep, timeout};
-use weir_kafka::{Closed, Wire, WireConfig};
+use tokio::time::{Instant, sleep, timeout};
+use weir_kafka::{Closed, Listener, Wire, WireConfig};
 use weir_node::Reply;
 use weir_types::{BatchBuilder, Compression, Timestamp};
 
@@ -143,4 +143,69 @@ async fn a_byte_that_keeps_a_large_read_alive_counts_as_all_of_it() {
     }
     sleep(Duration::from_secs(4)).await;
     assert!(clients.iter().any(|client| client.server.is_finished()));
+}
+
+fn from(address: u8, wire: &Rc<Wire<Fake>>) -> Client {
+    let peer = ([10, 0, 0, address], 5000).into();
+    Client::served_by(|stream, id, _| {
+        wire.clone().serve_alone(stream, id, peer, Listener::default())
+    })
+}
+
+/// Waits for 2 s, and is as long as `padding` makes it.
+fn fetch_of_nothing(padding: usize) -> FetchRequest {
+    let request = FetchRequest::default().with_max_wait_ms(2000).with_min_bytes(1);
+    request.with_unknown_tagged_field(99, vec![0; padding].into())
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn short_waits_in_a_row_hold_up_no_other_user_and_their_own_not_for_long() {
+    for (address, most_delay) in [(2, Duration::from_millis(100)), (1, Duration::from_secs(7))] {
+        let fake = Fake::new();
+        let (wire, mut thieves) = (tight(&fake), Vec::new());
+        let mut requests = frame(&fetch_of_nothing(0), 12, 0).repeat(15);
+        requests.extend(frame(&fetch_of_nothing(100_000), 12, 0));
+        let overdraft = [frame(&fetch_of_nothing(20_000), 12, 0), requests.clone()].concat();
+        for requests in [&requests; 14].into_iter().chain([&overdraft]) {
+            let mut thief = from(1, &wire);
+            let _ = timeout(Duration::from_millis(5), thief.stream.write_all(requests)).await;
+            thieves.push(thief);
+        }
+        let began = Instant::now();
+        // As stock clients do, it comes back if it is cut off.
+        while fake.batches_taken.get() == 0 {
+            let mut hub = from(address, &wire);
+            hub.send(&produce(&[("scans", 0, batch(50_000))]), 9).await;
+            let _ = hub.read_frame().await;
+        }
+        assert!(began.elapsed() < most_delay, "{:?}", began.elapsed());
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn fetches_that_began_while_there_was_room_are_answered_within_what_is_left() {
+    let fake = Fake::by_hand();
+    let wire =
+        Wire::new(fake.clone(), WireConfig { thread_bytes: 16 * MIB, ..WireConfig::default() });
+    let mut readers: Vec<_> = (0..200).map(|_| Client::on(&wire)).collect();
+    for reader in &mut readers {
+        reader.send(&fetch(&[(0, 60)]), 12).await;
+    }
+    for _ in &readers {
+        fake.answer(Reply::Fetched(vec![tail(&vec![batch(200_000); 5])])).await;
+    }
+    sleep(Duration::from_millis(500)).await;
+    let mut bytes = 0;
+    for reader in &mut readers {
+        bytes += reader.read_frame().await.unwrap().len();
+    }
+    // The pipes hold 64 KiB each, and the allowances 16.
+    assert!((8 * MIB..24 * MIB).contains(&bytes), "{bytes}");
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn wide_fetches_that_together_exceed_the_share_are_all_answered() {
+    let fake = Fake::new();
+    let (wire, wide) = (tight(&fake), fetch(&Vec::from_iter((0..2000).map(|index| (index, 60)))));
+    join_all((0..50).map(async |_| Client::on(&wire).call(&wide, 12).await)).await;
 }
