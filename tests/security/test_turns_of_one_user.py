@@ -1,6 +1,6 @@
 """Costly requests about groups wait "in rotation by owner", so one user's flood gets one turn in each round.
 
-A request that names a group which does not exist has no owner, and gets a line of its own.
+A request that names a group which does not exist has no owner, and must not get a line of its own.
 """
 
 import multiprocessing
@@ -37,11 +37,6 @@ def flood(cluster, login, groups, has_begun):
             key.fileobj.sendall(key.data[0])
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=AssertionError,
-    reason="each group that does not exist gets a turn of its own, which a fast machine may outrun",
-)
 @pytest.mark.parametrize("names", [CONNECTIONS])
 def test_one_users_flood_of_leaves_lets_another_users_group_form(tmp_path, names):
     with Secured(tmp_path, brokers=1, shards=1, **SETTINGS) as cluster:

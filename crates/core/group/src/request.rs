@@ -129,12 +129,12 @@ impl GroupRequest {
         }
     }
 
-    /// Who would own the group, if this request began it.
-    pub(crate) fn user(&self) -> &str {
+    /// Who would own the group, if this request can begin one.
+    pub(crate) fn founder(&self) -> Option<&str> {
         match self {
-            Self::Join(Join { user, .. }) | Self::Commit(Commit { user, .. }) => user,
-            Self::ConsumerHeartbeat(heartbeat) => &heartbeat.user,
-            _ => "",
+            Self::Join(Join { user, .. }) | Self::Commit(Commit { user, .. }) => Some(user),
+            Self::ConsumerHeartbeat(heartbeat) => Some(&heartbeat.user),
+            _ => None,
         }
     }
 

@@ -22,7 +22,7 @@ use crate::expiry::Expiry;
 use crate::live::{LiveGroup, LiveGroups};
 use crate::outbox::{Awaited, Outbox};
 use crate::queue::Queue;
-use crate::rotation::line_of;
+use crate::rotation::{ABOUT_NO_GROUP, line_of};
 use crate::{
     ChangeId, ExpiryRules, GroupChange, GroupEffect, GroupOutcome, GroupRefusal, GroupReply,
     GroupRequest, Groups, KnownTopics, Targets, inspection, limits,
@@ -87,9 +87,11 @@ impl Coordinator {
         } else if self.size(groups, &request).is_none() || self.queue.is_open(now) {
             self.serve(now, groups, topics, ticket, request);
         } else {
-            let name = request.group().unwrap_or_default();
-            let owner = self.owner(groups, name).unwrap_or(request.user());
-            let line = line_of(owner, name).to_owned();
+            let line = request.group().map_or("", |name| {
+                let owner = self.owner(groups, name).or(request.founder());
+                owner.map_or(ABOUT_NO_GROUP, |owner| line_of(owner, name))
+            });
+            let line = line.to_owned();
             if !self.queue.push(&line, ticket, request) {
                 self.outbox.refuse(ticket, GroupRefusal::Unavailable);
             }

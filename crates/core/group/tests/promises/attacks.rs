@@ -126,3 +126,15 @@ fn a_groups_members_have_only_so_many_protocols_together() {
     (0..limits::PROTOCOLS_IN_A_GROUP / limits::PROTOCOLS).for_each(|_| _ = stage.send(join()));
     assert_eq!(stage.ask_in_turn(join()), refused(Full));
 }
+
+#[test]
+fn requests_about_groups_that_do_not_exist_get_one_turn_between_them() {
+    let mut stage = Stage::new();
+    let flood = Vec::from_iter((0..20).map(|number| {
+        let members = vec![Leaver::default(); limits::MEMBERS];
+        stage.send(GroupRequest::Leave(Leave { group: format!("own-{number}"), members }))
+    }));
+    let join = Join { user: "billing".into(), member_id_required: true, ..newcomer() };
+    stage.ask_in_turn(GroupRequest::Join(join));
+    assert!(flood.iter().filter(|ticket| stage.replies.contains_key(ticket)).count() < 10);
+}
