@@ -153,6 +153,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A user with no ACL stopped other users' producers](waiting-fetches-that-held-the-budget.md).
 - [One user's memory grew with its connections, without bound](memory-that-was-not-charged.md).
 - [One user took nearly every turn of a shard's group queue](turns-for-groups-that-do-not-exist.md).
+- [One connection stopped every read of history on a broker](sipping-at-sealed-partitions.md).
 
 ## Old words for Raft and the disk
 

@@ -3,8 +3,6 @@
 import threading
 import time
 
-import pytest
-
 from cluster import SMALL_LOG
 from kits import record_requests as wire
 
@@ -13,7 +11,6 @@ PARTITIONS = 560
 WATCHED_FOR = 40
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="nothing takes back one reader's claims on memory, if it asks again in time")
 def test_one_slow_reader_does_not_keep_all_of_cold_memory(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=SMALL_LOG | {"seal.interval": "1s"})
     address = cluster.brokers[0].kafka

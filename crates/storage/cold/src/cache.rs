@@ -29,6 +29,10 @@ pub(crate) struct Cache {
     clock: u64,
     /// The weight of all other blocks.
     pinned: u64,
+    /// How often it has aged.
+    seconds: u64,
+    /// Something could not be reserved since this was last reset.
+    pub has_run_short: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -46,6 +50,8 @@ struct Block {
     extents: Vec<Extent>,
     /// One for each extent, once the GET is over.
     outcomes: Vec<Outcome>,
+    /// By the cache's `seconds`.
+    arrived_at: u64,
     watchers: Vec<Arc<Notify>>,
     /// Claims, and one for the GET while it lasts.
     holds: usize,
@@ -78,6 +84,8 @@ impl Cache {
             idle: Eviction::new(),
             clock: 0,
             pinned: 0,
+            seconds: 0,
+            has_run_short: false,
         }
     }
 
@@ -101,13 +109,17 @@ impl Cache {
             if let Some(reservation) = self.budget.reserve(bytes) {
                 return Some(reservation);
             }
-            let id = self.idle.evict()?;
+            let Some(id) = self.idle.evict() else {
+                self.has_run_short = true;
+                return None;
+            };
             self.remove(id);
         }
     }
 
     /// Call it every second.
     pub fn age(&mut self) {
+        self.seconds += 1;
         for id in self.idle.age() {
             self.remove(id);
         }
@@ -136,7 +148,7 @@ impl Cache {
                 self.places.remove(extent);
             }
         }
-        block.outcomes = outcomes;
+        (block.outcomes, block.arrived_at) = (outcomes, self.seconds);
         for watcher in std::mem::take(&mut block.watchers) {
             watcher.notify_waiters();
         }
@@ -165,6 +177,11 @@ impl Cache {
     /// `None` while it is on its way.
     pub fn get(&self, claim: &Claim) -> Option<&Outcome> {
         self.blocks.get(&claim.block)?.outcomes.get(claim.position)
+    }
+
+    /// Of an extent that has arrived.
+    pub fn seconds_here(&self, claim: &Claim) -> u64 {
+        self.seconds - self.blocks[&claim.block].arrived_at
     }
 
     pub fn unclaim(&mut self, claim: Claim) {

@@ -24,6 +24,8 @@ pub(crate) const USUAL_PLAN: usize = 16;
 pub(crate) const LONGEST_PLAN: usize = 256;
 /// The memory that a cursor takes besides its plan.
 const CURSOR_OVERHEAD: usize = 512;
+/// When memory is short, a consumer that takes longer than this may have to download it again.
+const SECONDS_FOR_AN_EXTENT: u64 = 5;
 
 pub(crate) struct Cursor {
     /// It moves by whole extents.
@@ -175,6 +177,13 @@ impl Cursor {
     /// Whether what it was asked for is on its way, or has arrived since.
     pub fn has_answer_coming(&self) -> bool {
         self.is_awaited && !self.claims.is_empty()
+    }
+
+    /// It has served a part of an extent that has been here for long. That goes by the extent, since
+    /// a client can have new cursors and connections for nothing.
+    pub fn lingers(&self, cache: &Cache) -> bool {
+        self.position.is_some()
+            && self.claims.front().is_some_and(|it| cache.seconds_here(it) > SECONDS_FOR_AN_EXTENT)
     }
 
     /// Closing it would waste no download.

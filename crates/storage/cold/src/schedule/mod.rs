@@ -5,7 +5,8 @@
 //! a line of their own (`searching`).
 //!
 //! Invariant: memory comes back without anyone needing more of it. A claim ends when its bytes are
-//! served, or when its consumer has been away for too long. So there is no deadlock.
+//! served, or when its consumer has been away for too long. So there is no deadlock. And nobody keeps
+//! memory that another needs by taking a little of an extent again and again.
 
 mod granting;
 mod planning;
@@ -63,13 +64,15 @@ impl Schedule {
         }
     }
 
-    /// Closes the cursors whose consumers have gone. Returns how many are left.
+    /// Closes the cursors whose consumers have gone, and those that linger while others lack memory.
+    /// Returns how many are left.
     pub fn close_abandoned(&mut self, now: Instant) -> usize {
         let (mut abandoned, mut left) = (Vec::new(), 0);
+        let is_short = std::mem::take(&mut self.cache.has_run_short);
         for (&id, consumer) in &self.consumers {
             for (&key, cursor) in consumer.cursors() {
                 let away = now - cursor.last_asked;
-                if away >= ABANDONED {
+                if away >= ABANDONED || (is_short && cursor.lingers(&self.cache)) {
                     abandoned.push((id, key));
                     continue;
                 }

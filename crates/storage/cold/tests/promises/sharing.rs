@@ -178,3 +178,21 @@ async fn dropping_the_reader_stops_its_work() {
     sleep(Duration::from_secs(5)).await;
     assert_eq!(bucket.counts().gets, 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn readers_that_sip_at_their_extents_for_ever_do_not_keep_another_out() {
+    let stage = Stage::new(1, &topics(2, 100, 50_000), memory(2 * MIB)).await;
+    let sip = async |index: u32| loop {
+        let read = stage.read(index.into(), partition(0, index), 0, 1);
+        drop(timeout(Duration::from_millis(500), read).await);
+        sleep(Duration::from_millis(500)).await;
+    };
+    let another = async {
+        sleep(Duration::from_secs(3)).await;
+        timeout(Duration::from_secs(30), stage.read(1000, partition(1, 50), 0, MIB)).await
+    };
+    tokio::select! {
+        _ = join_all((0..100).map(sip)) => unreachable!(),
+        read = another => assert!(read.is_ok_and(|batches| batches.is_ok())),
+    }
+}
