@@ -141,6 +141,9 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 
 One entry for each: how it showed, what caused it, how it was fixed, and which test shows it.
 
+- [Old disks gave out sealed offsets again](old-disks-and-the-archive.md).
+- [An old disk from a time with one voter led alone](a-sole-voters-old-disk.md).
+- [A cluster that began small never got three replicas](growing-to-three-replicas.md).
 - [A pause in the tests that returned too early](a-pause-that-returned-too-early.md).
 - [A change that was made twice](a-change-made-twice.md).
 - [A deletion that took the next topic of its name](a-deletion-that-took-the-next-topic.md).

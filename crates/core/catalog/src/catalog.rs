@@ -68,6 +68,7 @@ pub struct Founding {
     pub brokers: u16,
     /// More may be added.
     pub shards: u16,
+    /// The fewest that a shard should have. See [`Catalog::replicas_wanted`].
     pub replicas: u8,
     /// The cluster version that it began with.
     pub version: ClusterVersion,

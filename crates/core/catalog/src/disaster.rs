@@ -91,14 +91,9 @@ impl Catalog {
         let candidates = self.candidates(among)?;
         let others = self.shards.iter().filter(|(other, _)| **other != shard);
         let held = others.flat_map(|(_, info)| info.replicas.iter().copied());
-        let replicas = placement::place(
-            &candidates,
-            held,
-            0..1,
-            self.founding.replicas.into(),
-            self.cluster_version,
-        )
-        .concat();
+        let replicas =
+            placement::place(&candidates, held, 0..1, self.first_replicas(), self.cluster_version)
+                .concat();
 
         let is_arriving = |&id: &PartitionId| {
             self.shard_of(id) == Some(shard) && self.unarchived_hand_over(id).is_some()

@@ -71,6 +71,7 @@ pub use settings::{
     BadSetting, REPLICATION_FACTOR, Setting, SettingKind, TimestampType, TopicSettings,
     items as list_items,
 };
+pub use shard_commands::REPLICAS;
 pub use shards::{Seed, ShardInfo};
 pub use topics::Topic;
 pub use unarchived::{TopicOutline, UnarchivedTopics};

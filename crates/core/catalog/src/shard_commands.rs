@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use weir_index::ObjectKey;
-use weir_types::{BrokerId, CatalogVersion, Incarnation, ShardId};
+use weir_types::{BrokerId, CatalogVersion, ClusterVersion, Incarnation, ShardId};
 
 use crate::backlog::Reveals;
 use crate::command::Accepted;
@@ -13,10 +13,27 @@ use crate::shards::Progress;
 use crate::{Catalog, Outcome, Rejection, placement};
 use crate::{Seed, ShardInfo};
 
+/// Of each shard, given as many brokers.
+pub const REPLICAS: usize = 3;
+
 impl Catalog {
+    /// How many replicas each shard should have by now, however small the cluster began.
+    pub fn replicas_wanted(&self) -> usize {
+        let staying = self.brokers.keys().filter(|&&it| !self.is_draining(it)).count();
+        staying.min(REPLICAS).max(self.founding.replicas.into())
+    }
+
+    /// The most that a new log begins with. The planner adds any that it then lacks.
+    pub(crate) fn first_replicas(&self) -> usize {
+        match self.cluster_version >= ClusterVersion::FOURTH {
+            true => REPLICAS,
+            false => self.founding.replicas.into(),
+        }
+    }
+
     /// Places every shard of a cluster that has just been founded or restored.
     pub(crate) fn place_first_shards(&mut self) {
-        let (shards, replicas) = (self.progress.len(), self.founding.replicas.into());
+        let (shards, replicas) = (self.progress.len(), self.first_replicas());
         let placed = placement::place(&self.brokers, [], 0..shards, replicas, self.cluster_version);
         for (id, replicas) in (0..=u16::MAX).zip(placed) {
             self.start_incarnation(ShardId(id), replicas);
@@ -38,7 +55,7 @@ impl Catalog {
             return Err(Rejection::TooManyShards);
         }
         let held = self.shards.values().flat_map(|info| info.replicas.iter().copied());
-        let (added, replicas) = (first..total.into(), self.founding.replicas.into());
+        let (added, replicas) = (first..total.into(), self.first_replicas());
         let placed = placement::place(&candidates, held, added, replicas, self.cluster_version);
 
         // Like a revived shard, a new one is not seeded before the archive knows of it.

@@ -86,8 +86,8 @@ impl View {
             Some(_) => !missing.is_empty(),
             None => !bring_back.is_empty() && !self.is_being_seeded(log),
         };
-        // The catalog's only voter cannot tell whether its disk is from before others were added.
-        let is_alone = log == LogId::Catalog && voters.len() == 1 && !unproven.is_empty();
+        // A sole voter cannot tell whether its disk is from before others were added.
+        let is_alone = voters.len() == 1 && !unproven.is_empty();
         if is_lost || (waits && !has_majority) {
             Some(Advice { log, bring_back, last_resort: Remedy::Revive { from } })
         } else if waits && current.len() <= voters.len() / 2 {

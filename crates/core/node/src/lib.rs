@@ -27,6 +27,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod advice;
+mod archive_witness;
 mod bucket_check;
 mod catalog_copy;
 mod clean_stop;

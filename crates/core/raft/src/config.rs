@@ -83,6 +83,8 @@ pub(crate) struct NodeOrders {
     pub wanted: Membership,
     pub contacts: BTreeSet<BrokerId>,
     pub expected_peers: usize,
+    /// Somebody may yet tell a sole voter that its disk is an old copy.
+    pub doubts_being_alone: bool,
     /// Until then the node may yet claim the proof of a clean stop.
     pub claim_due: Moment,
     pub configured_quotas: BTreeMap<BrokerId, u64>,

@@ -109,7 +109,7 @@ impl Acceptor {
                 sleep(descriptors::ACCEPT_AGAIN_AFTER).await;
                 continue;
             };
-            if self.node.views.borrow().superseded {
+            if !self.node.views.borrow().caught_up {
                 continue;
             }
             let id = ConnectionId(self.accepted.fetch_add(1, Relaxed));

@@ -12,14 +12,12 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use weir_archive::{bare_claim, check_unused, claim_unused};
 use weir_bucket::S3Bucket;
-use weir_catalog::{ArchiveError, Catalog, Founding};
+use weir_catalog::{ArchiveError, Catalog, Founding, REPLICAS};
 use weir_log::Recovered;
 use weir_types::{BootId, BrokerId, ClusterId, LogId};
 use weir_wal::{FileDisk, Log, LogConfig};
 
 use crate::{Settings, still_running};
-
-const REPLICAS: u16 = 3;
 
 pub enum Founded {
     Now(Box<Catalog>),
@@ -46,7 +44,8 @@ pub async fn found(settings: &Settings, brokers: u16, shards: u16) -> Result<Fou
     let founded = match check_unused(&bucket).await {
         Ok(()) => {
             let log = open_empty_log(settings)?;
-            let (replicas, version) = (REPLICAS.min(brokers) as u8, settings.newest_version());
+            let (replicas, version) =
+                (REPLICAS.min(brokers.into()) as u8, settings.newest_version());
             let catalog = Catalog::found(Founding { cluster, brokers, shards, replicas, version });
             FoundingNote::Claiming(cluster).write(settings)?;
             claim_unused(&bucket, &catalog).await?;

@@ -41,8 +41,8 @@ pub enum Closed {
     Evicted,
     #[error("the client's user has been deleted")]
     UserDeleted,
-    #[error("another disk or process has taken this broker's place")]
-    Superseded,
+    #[error("this broker is behind the cluster, or no longer one of its brokers")]
+    Behind,
     #[error("the response to {api:?} could not be encoded, which is a bug in Weir: {reason}")]
     Unencodable { api: ApiKey, reason: String },
 }
@@ -88,7 +88,7 @@ impl Closed {
             Self::UnacknowledgedProduceFailed
             | Self::CoordinatorMoved
             | Self::CutOff
-            | Self::Superseded => "sent_elsewhere",
+            | Self::Behind => "sent_elsewhere",
         }
     }
 }

@@ -18,10 +18,6 @@ use crate::{Backend, Closed, fetch, metadata, offsets, producer_id, security, un
 pub type Running<'a> = LocalBoxFuture<'a, Result<Response, Closed>>;
 
 pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
-    // A client that is hung up on asks another broker, where it would believe an old answer (P9).
-    if call.view().superseded {
-        return async { Err(Closed::Superseded) }.boxed_local();
-    }
     match call.frame.api {
         api if api.has_old_format(call.version()) => {
             async { unsupported::old_format(&call.frame) }.boxed_local()

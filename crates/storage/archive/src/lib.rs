@@ -26,7 +26,7 @@ mod verify;
 
 pub use heartbeat::{BucketHeartbeat, LATELY};
 pub use maintenance::{LocalBroker, MaintenanceConfig, maintain};
-pub use ownership::check_holds_archive;
+pub use ownership::{check_holds_archive, newest_segment_beyond};
 pub use restore::{
     archived_catalog, bare_claim, check_not_lately_running, check_not_running, check_unused,
     claim_unused, rehearse_restore, restore,

@@ -5,7 +5,7 @@
 //! segment looks like the original, and only the other brokers can tell the two apart.
 
 use weir_bucket::Bucket;
-use weir_catalog::{ArchiveError, Catalog};
+use weir_catalog::{ArchiveError, ArchiveSegment, Catalog};
 
 use crate::store::Archive;
 
@@ -32,4 +32,20 @@ pub async fn check_holds_archive(
         }
         _ => Ok(()),
     }
+}
+
+/// The archive's newest segment, if `catalog` does not know it to be archived. Another cluster's or
+/// generation's says nothing about this one's disks.
+pub async fn newest_segment_beyond(
+    bucket: &dyn Bucket,
+    catalog: &Catalog,
+) -> Result<Option<ArchiveSegment>, ArchiveError> {
+    let archive = Archive(bucket);
+    let Some(number) = archive.segments(catalog.archive_end().next_segment).await?.pop() else {
+        return Ok(None);
+    };
+    let newest = archive.existing_segment(number).await?;
+    let is_ours =
+        (newest.founding.cluster, newest.generation) == (catalog.cluster(), catalog.generation());
+    Ok(is_ours.then_some(newest))
 }

@@ -124,6 +124,10 @@ impl AdmittedJob {
             BucketJob::Check(job) => {
                 Done(LogId::Catalog, Finished::Checked(bucket_check::run(job, bucket, wall).await))
             }
+            BucketJob::ReadArchiveEnd(catalog) => {
+                let newest = weir_archive::newest_segment_beyond(bucket, &catalog).await;
+                Done(LogId::Catalog, Finished::ArchiveEnd(newest.map(|it| it.map(Box::new))))
+            }
             BucketJob::ClaimCleanStop { proofs, stop, boot_id } => {
                 let claimed = claim_proof(bucket, &proofs, stop, boot_id).await;
                 Done(LogId::Catalog, Finished::CleanStopClaimed(claimed))

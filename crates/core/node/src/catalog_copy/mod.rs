@@ -23,6 +23,7 @@ use weir_types::{
 use self::contact::Contact;
 use self::decoding::{Decoding, Ready};
 use self::proposals::{Proposals, Taken};
+use crate::archive_witness::ArchiveWitness;
 use crate::interface::job::BlockingJob;
 use crate::interface::message::Body;
 use crate::interface::message::Forwarded;
@@ -58,6 +59,7 @@ pub(crate) struct CatalogCopy {
     pub leading: Option<Term>,
     pub has_news: bool,
     pub contact: Contact,
+    pub witness: ArchiveWitness,
     me: BrokerId,
     /// The newest cluster version whose commands this build applies as every other does.
     knows: ClusterVersion,
@@ -102,7 +104,9 @@ impl CatalogCopy {
             replicas: 0,
             version: ClusterVersion::NONE,
         };
+        replica.doubt_being_alone(true);
         Self {
+            witness: ArchiveWitness::new(!replica.is_mute()),
             replica,
             incarnation,
             catalog: Arc::new(Catalog::found(unknown)),
@@ -151,7 +155,8 @@ impl CatalogCopy {
         }
         settled.extend(self.proposals.expire(now).map(|(purpose, why)| (purpose, Err(why))));
 
-        let leading = self.replica.leading().filter(|&term| term == self.applied.term);
+        self.witness.compare(&self.catalog);
+        let leading = self.elected_in().filter(|_| !self.witness.objects());
         if leading != self.leading {
             self.leading = leading;
             self.taken = Taken::default();
@@ -165,6 +170,23 @@ impl CatalogCopy {
             });
         }
         settled
+    }
+
+    fn elected_in(&self) -> Option<Term> {
+        self.replica.leading().filter(|&term| term == self.applied.term)
+    }
+
+    /// The archive has gone on without its log, and nothing that the log holds will change that.
+    pub fn is_old_copy(&self) -> bool {
+        if self.elected_in().is_some() {
+            return self.witness.objects();
+        }
+        let is_alone = || self.replica.remains().voters.into_iter().eq([self.me]);
+        let unapplied = |last: Position| last.index.0.saturating_sub(self.applied.index.0);
+        let is_out_of_reach = |last| self.witness.objects_beyond(&self.catalog, unapplied(last));
+        self.witness.objects()
+            && is_alone()
+            && self.replica.remains().last.is_some_and(is_out_of_reach)
     }
 
     /// A leader takes no command once the smallest voter is full, so it must not wait for more.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_catalog::{ArchiveError, Catalog};
+use weir_catalog::{ArchiveError, ArchiveSegment, Catalog};
 use weir_group::{AssignmentJob, ChangeId, GroupChange, Targets};
 use weir_index::{BucketError, FinishedRun, ObjectRef, Pace, ReadFailure, Seal, Upload};
 use weir_log::{CleanStop, Entry, ReadError, Scrubbed};
@@ -112,6 +112,8 @@ pub enum BucketJob {
         by: BootId,
     },
     Check(CheckJob),
+    /// The archive's newest segment, unless this catalog knows it to be archived.
+    ReadArchiveEnd(Arc<Catalog>),
     ClaimCleanStop {
         proofs: Proofs,
         stop: CleanStop,
@@ -148,6 +150,7 @@ pub enum Finished {
     CheckpointDownloaded(Source, Result<Bytes, ReadFailure>),
     SeedDownloaded(Result<Bytes, ReadFailure>),
     Checked(Checked),
+    ArchiveEnd(Result<Option<Box<ArchiveSegment>>, ArchiveError>),
     /// Of use only to that owner, which may have ended meanwhile.
     ForTail(TailOwner, ForTail),
     ForRevival(ForRevival),

@@ -22,9 +22,9 @@ use crate::{BucketReport, BucketStanding, Health, Traffic};
 #[derive(Clone)]
 pub struct View {
     pub catalog: Arc<Catalog>,
-    /// Until this is true the catalog may be empty or ancient, and no client may be answered (P9).
+    /// While this is false the catalog may be empty or ancient, and no client may be answered (P9).
     pub caught_up: bool,
-    /// Another disk or process has this broker's id, so even open connections get no answers (P9).
+    /// Another disk or process has this broker's id.
     pub superseded: bool,
     /// The cluster is at this version, which this build does not know. The process must end.
     pub too_old_for: Option<ClusterVersion>,

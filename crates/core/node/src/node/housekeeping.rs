@@ -22,6 +22,7 @@ impl Node {
         self.housekeeping_at = next_housekeeping(now);
         self.peer_table.lose_the_silent(now);
         self.copy.contact.observe(now, self.copy.catalog.version(), &self.peer_table);
+        self.hear_witnesses(now);
         self.claim_clean_stop(now);
         self.register(now);
         self.repeat_lost_upgrade(now);
@@ -101,7 +102,7 @@ impl Node {
         let is_new = self.copy.incarnation() == Incarnation(0);
         let awaited = wanted.voters.iter().filter(|it| is_new || self.peer_table.is_ready(**it));
         self.is_catalog_replicated = self.copy.replica.membership().voters.len() >= awaited.count();
-        if !wanted.voters.is_empty() {
+        if !wanted.voters.is_empty() && !self.copy.is_old_copy() {
             self.copy.replica.set_wanted(wanted);
         }
         self.count_shares();

@@ -1,12 +1,18 @@
 //! Whether this disk and this process still speak for their broker (I12), where that concerns the
 //! whole node. Each replica guards its own votes.
 
+use std::time::Duration;
+
 use weir_index::BucketError;
 use weir_log::CleanStop;
-use weir_types::Moment;
+use weir_types::{LogId, Moment};
 
 use super::Node;
+use crate::archive_witness::ArchiveWitness;
 use crate::{Proofs, ShardEvent};
+
+/// Brokers that joined after a disk was copied are unknown to it. They dial it well within this.
+const LISTENS_FOR_STRANGERS: Duration = Duration::from_secs(2);
 
 impl Node {
     /// If any replica was superseded then so was the whole disk, with its copy of the catalog (P9).
@@ -15,6 +21,22 @@ impl Node {
         self.copy.replica.catch_up_again();
         self.copy.has_news = true;
         self.announce_at = now;
+    }
+
+    /// Asks the archive, and keeps a sole voter of the catalog mute while anybody may yet tell it better.
+    pub(super) fn hear_witnesses(&mut self, now: Moment) {
+        self.copy.witness.poll(now, &self.copy.catalog, &mut self.out);
+        let doubts = now - self.started_at < LISTENS_FOR_STRANGERS
+            || self.copy.witness.is_awaited(now)
+            || self.copy.is_old_copy();
+        self.copy.replica.doubt_being_alone(doubts);
+    }
+
+    /// A leader that serves clients has had its own wait for the bucket.
+    pub(super) fn awaits_the_archive(&self, now: Moment) -> bool {
+        let leader = self.peer_table.leader(LogId::Catalog);
+        let is_led = leader.is_some_and(|it| self.peer_table.is_ready(it.broker));
+        self.copy.witness.objects() || (self.copy.witness.is_awaited(now) && !is_led)
     }
 
     /// Also once every replica has rejoined: a log with one voter has no peer to shut a copy out.
@@ -37,6 +59,9 @@ impl Node {
         let stop = claim.stop;
         match claimed {
             Ok(true) => {
+                if self.copy.replica.awaits_claim_of(stop) {
+                    self.copy.witness = ArchiveWitness::new(true);
+                }
                 self.copy.replica.claimed(stop);
                 self.tell_shards(|| ShardEvent::Claimed(stop));
             }

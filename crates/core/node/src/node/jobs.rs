@@ -16,6 +16,10 @@ impl Node {
             Finished::Checked(checked) => {
                 self.bucket_check.finished(now, checked, &self.copy.catalog, &self.peer_table);
             }
+            Finished::ArchiveEnd(newest) => {
+                self.copy.witness.heard(now, newest);
+                self.copy.has_news = true;
+            }
             Finished::Entries(id, entries) => self.copy.replica.read_done(now, id, entries),
             Finished::Scrubbed(step) => {
                 self.scrubber.finished(now, log, &step, &mut self.out);

@@ -66,6 +66,7 @@ pub struct Node {
     stopping: Stopping,
     /// The catalog has the voters that it should have.
     is_catalog_replicated: bool,
+    started_at: Moment,
     claim_expected_until: Moment,
     next_leadership_transfer: Moment,
     housekeeping_at: Moment,
@@ -105,6 +106,7 @@ impl Node {
             too_old_for: None,
             stopping: Stopping::No,
             is_catalog_replicated: false,
+            started_at: now,
             claim_expected_until: now,
             next_leadership_transfer: now,
             housekeeping_at: now,
@@ -293,6 +295,7 @@ impl Node {
         if !self.caught_up
             && is_placed
             && self.copy.caught_up()
+            && !self.awaits_the_archive(now)
             && (self.copy.replica.has_met_a_voter()
                 || self.shard_replicas().any(|it| it.has_met_a_voter))
         {
@@ -321,7 +324,7 @@ impl Node {
     }
 
     fn serves_clients(&self) -> bool {
-        self.caught_up && !self.duplicate && !self.is_retired()
+        self.caught_up && !self.copy.witness.objects() && !self.duplicate && !self.is_retired()
     }
 
     /// A retired broker no longer follows the catalog, and may never get the entry that says so.

@@ -93,7 +93,8 @@ impl Node {
     }
 
     fn holdings(&self) -> BTreeMap<LogId, Holding> {
-        let catalog = Holding { remains: self.copy.replica.remains(), unsealed_bytes: 0 };
+        let mut catalog = Holding { remains: self.copy.replica.remains(), unsealed_bytes: 0 };
+        catalog.remains.is_beyond_repair |= self.copy.is_old_copy();
         let shards = self.shard_replicas().map(|it| (it.log, it.holding.clone()));
         shards.chain([(LogId::Catalog, catalog)]).collect()
     }
@@ -111,7 +112,13 @@ impl Node {
 
     fn troubles(&self) -> Vec<String> {
         let mut troubles = Vec::from_iter(self.identity_troubles());
-        if let Some(trouble) = self.copy.replica.trouble() {
+        if self.copy.is_old_copy() {
+            troubles.push(
+                "catalog: the archive has gone on without it, so its voters' disks are old copies; \
+                 put the newer ones back, or start the brokers that have them, or else revive it"
+                    .into(),
+            );
+        } else if let Some(trouble) = self.copy.replica.trouble() {
             troubles.push(format!("catalog: {trouble}"));
         }
         troubles.extend(self.bucket_check.trouble());

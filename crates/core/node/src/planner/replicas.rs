@@ -50,7 +50,7 @@ impl PlannedLog<'_> {
 impl<'a> Layout<'a> {
     pub fn of(view: &'a View, health: &'a BrokerStates) -> Self {
         let catalog = &view.catalog;
-        let replicas = catalog.founding().replicas.into();
+        let replicas = catalog.replicas_wanted();
         let shards = catalog.shards().iter().map(|(&id, info)| {
             (LogId::Shard(id, info.incarnation), info.replicas.clone(), replicas)
         });

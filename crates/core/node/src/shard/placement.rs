@@ -145,6 +145,7 @@ impl Placement {
             raft.set_contacts(turn.catalog.brokers().keys().copied().collect());
             raft.set_configured_quotas(quotas::for_shard_by_broker(turn.catalog));
             raft.set_wanted(Membership { voters, ..Membership::default() });
+            raft.doubt_being_alone(false);
             raft.set_stood_in_for(stood_in_for(turn, info));
         }
     }
@@ -178,6 +179,8 @@ impl Placement {
         let Quota { configured, memory, .. } = turn.grant.quota;
         let mut raft = raft(ReplicaConfig { memory, ..turn.config.replica(boot_id, configured) });
         raft.limit_room(turn.grant.room(turn.out.appended_bytes));
+        // Until a current catalog has said who else should have the log.
+        raft.doubt_being_alone(true);
         self.has_started_a_replica = true;
         self.replica.insert(ShardReplica::new(self.id, incarnation, raft))
     }

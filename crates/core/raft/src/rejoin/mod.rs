@@ -137,6 +137,7 @@ impl Rejoin {
         peers.extend(raft.orders.contacts.iter().chain(&self.overheard));
         if raft.store().voters().len() == 1 {
             peers.extend(&raft.store().membership().learners);
+            peers.extend(&raft.orders.wanted.voters);
         }
         peers.remove(&raft.config.me);
         peers
@@ -212,7 +213,10 @@ impl Rejoin {
     }
 
     fn lacks_peers(&self, raft: &RaftCore) -> bool {
-        self.responses.answers() <= raft.orders.expected_peers
+        // The log may have grown to the wanted voters since this disk was copied.
+        raft.orders.doubts_being_alone
+            || self.responses.answers() <= raft.orders.expected_peers
+            || raft.orders.wanted.voters.iter().any(|&it| !self.responses.has_answered(it))
     }
 
     fn silent_peers(&self, raft: &RaftCore) -> impl Iterator<Item = BrokerId> {

@@ -165,6 +165,12 @@ impl Replica {
         self.is_stirred = true;
     }
 
+    /// While this is set, a disk without a proof is not believed that this replica is the only voter.
+    pub fn doubt_being_alone(&mut self, doubts: bool) {
+        self.is_stirred |= doubts != self.raft.orders.doubts_being_alone;
+        self.raft.orders.doubts_being_alone = doubts;
+    }
+
     /// It takes hold at once, whatever the log holds.
     pub fn set_quota(&mut self, quota: Quota) {
         self.raft.set_quota(quota);

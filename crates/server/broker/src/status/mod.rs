@@ -163,7 +163,9 @@ impl Status {
     pub fn is_whole(&self) -> bool {
         let mut logs = self.shards.iter().map(|shard| &shard.log).chain([&self.catalog]);
         self.caught_up
-            && logs.all(|log| log.leader.is_some() && log.in_sync.len() >= log.replicas.len())
+            && logs.all(|log| {
+                log.leader.is_some() && log.replicas.iter().all(|it| log.in_sync.contains(it))
+            })
     }
 
     /// Those that are not any one broker's to report.
@@ -200,6 +202,18 @@ impl Status {
         for shard in self.shards.iter().filter(|shard| shard.log.leader.is_none()) {
             troubles
                 .push(format!("shard {} has no leader, so its partitions are refused", shard.id));
+        }
+        let wanted = view.catalog.replicas_wanted();
+        for shard in &self.shards {
+            let log = LogId::Shard(shard.id, shard.incarnation);
+            let at_leader = shard.log.leader.and_then(|leader| view.holding(leader, log));
+            if let Some(has) = at_leader.map(|it| it.remains.voters.len()).filter(|&it| it < wanted)
+            {
+                troubles.push(format!(
+                    "shard {} has {has} of its {wanted} replicas, so one lost disk can cost it records",
+                    shard.id
+                ));
+            }
         }
         troubles
     }

@@ -85,7 +85,7 @@ fn describe_one<B: Backend>(
             of_broker(
                 "default.replication.factor",
                 SettingKind::Int,
-                view.catalog.founding().replicas,
+                view.catalog.replicas_wanted(),
             ),
             of_broker("num.partitions", SettingKind::Int, config.default_partitions),
         ]),

@@ -111,7 +111,7 @@ fn judge<B: Backend>(call: &Call<B>, topic: &CreatableTopic) -> Result<NewTopic,
         count => count.try_into().unwrap_or(0),
     };
     let catalog = call.view().catalog.clone();
-    let kept = i16::from(catalog.founding().replicas);
+    let kept = catalog.replicas_wanted() as i16;
     if asked != -1 && !(1..=kept).contains(&asked) {
         let message =
             format!("every topic of this cluster has {kept} replicas; ask for that, or -1");
@@ -126,8 +126,9 @@ fn judge<B: Backend>(call: &Call<B>, topic: &CreatableTopic) -> Result<NewTopic,
         settings.push((config.name.to_string(), value_of(&config.name, &config.value)?));
     }
     // A lower factor costs no copy. But it must read back, or Terraform recreates the topic.
-    let is_lower =
-        (1..kept).contains(&asked) && catalog.cluster_version() >= ClusterVersion::SECOND;
+    // So must that of a small cluster, once the cluster has grown.
+    let is_lower = (1..weir_catalog::REPLICAS as i16).contains(&asked)
+        && catalog.cluster_version() >= ClusterVersion::SECOND;
     settings.extend(is_lower.then(|| (REPLICATION_FACTOR.to_owned(), asked.to_string())));
     let given = settings.iter().map(|(name, value)| (&**name, &**value));
     let parsed = TopicSettings::parse(given, ClusterVersion::NEWEST);

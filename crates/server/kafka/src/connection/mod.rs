@@ -214,8 +214,13 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
 
     /// Every request passes here, in order and before it has had any effect.
     fn admit(&mut self, mut frame: Frame, turn_is_over: &impl Fn() -> bool) -> Result<(), Closed> {
+        let view = self.wire.backend.view();
+        // A client that is hung up on asks another broker, where it would believe an old answer (P9).
+        if !view.caught_up {
+            return Err(Closed::Behind);
+        }
         if let Some(pass) = &self.client.pass {
-            pass.check_user(&self.wire.backend.view().catalog)?;
+            pass.check_user(&view.catalog)?;
         }
         self.last_read_at = self.turn_began;
         self.is_producing = frame.api == Api::Produce && Api::Produce.serves(frame.version);

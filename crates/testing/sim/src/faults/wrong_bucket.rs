@@ -36,6 +36,10 @@ impl Strike<'_> {
         use Mistake::{AnotherClusters, Copy, Empty, RestoredCopy, Unreachable};
 
         let Self { world, cluster, machine, lasts } = self;
+        // Only other brokers can tell a fresh copy from the bucket.
+        if world.plan.founded_with.is_some() && !cluster.is_whole() {
+            return;
+        }
         let mistake =
             world.dice.pick(&[Empty, AnotherClusters, Copy, Copy, RestoredCopy, Unreachable]);
         let (world, calms) = (world.clone(), world.calms());

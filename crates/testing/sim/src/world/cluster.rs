@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use weir_catalog::Catalog;
 use weir_node::{LogReport, View, first_changes};
@@ -29,7 +30,8 @@ impl Cluster {
     /// Writes the catalog to one empty machine, starts them all, and sends the clients there.
     pub fn begin(world: &Rc<World>, catalog: &Catalog) {
         let founders = catalog.founding().brokers;
-        let ids = (1..=founders + world.plan.latecomers).map(BrokerId);
+        let grows_to = if founders < 3 { world.plan.brokers } else { founders };
+        let ids = (1..=grows_to + world.plan.latecomers).map(BrokerId);
         let machines = ids.map(|id| Machine::new(world, id)).collect();
         let cluster = Rc::new(Self { machines, ..Self::default() });
         let first = world.dice.pick(&cluster.machines[..founders.into()]);
@@ -37,7 +39,9 @@ impl Cluster {
         log.write(&first_changes(first.id, catalog)).expect("a sound disk takes a write");
         for machine in &cluster.machines {
             let most = if machine.id.0 > founders { 8000 } else { 200 };
-            machine.start_after(world, &cluster, world.dice.millis_of_any_scale(most));
+            let least = if machine.id.0 > founders && founders < 3 { 3000 } else { 0 };
+            let wait = Duration::from_millis(least) + world.dice.millis_of_any_scale(most);
+            machine.start_after(world, &cluster, wait);
         }
         world.clusters.borrow_mut().push(cluster);
     }
@@ -96,6 +100,7 @@ impl Cluster {
         self.duplicate.borrow().is_none()
             && self.machines.iter().all(is_well)
             && self.has_what_it_wants(&catalog)
+            && (catalog.founding().brokers >= 3 || has_three_of_each_log(&catalog))
     }
 
     pub fn has_what_it_wants(&self, catalog: &Catalog) -> bool {
@@ -129,6 +134,10 @@ impl Cluster {
         let _ = write!(text, "\n{:?}", self.catalog().map(|catalog| catalog.shards().clone()));
         text
     }
+}
+
+fn has_three_of_each_log(catalog: &Catalog) -> bool {
+    catalog.voters().len() >= 3 && catalog.shards().values().all(|info| info.replicas.len() >= 3)
 }
 
 /// A trouble with the bucket says nothing about the broker's replicas.

@@ -1,0 +1,101 @@
+//! The archive as a witness against old disks.
+//!
+//! Voters that all went back in time agree with each other, and a sole voter has nobody to ask. But
+//! whatever is archived was once committed. So a broker that starts without a proof of its disk reads
+//! the archive's newest segment, once.
+//!
+//! Invariant (P9): from when the bucket has answered, such a broker serves no client and leads no
+//! catalog until its copy has that segment. It waits only so long for the answer (I3).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_catalog::{ArchiveError, ArchiveSegment, Body, Catalog};
+use weir_types::{ClusterId, Moment};
+
+use crate::interface::job::BucketJob;
+use crate::output::Output;
+
+const WAITS_FOR_THE_BUCKET: Duration = Duration::from_secs(5);
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+
+pub(crate) enum ArchiveWitness {
+    Unheard {
+        ask_at: Moment,
+        /// `None` until it has first been asked.
+        awaited_until: Option<Moment>,
+    },
+    /// The archive ends with this segment, which the catalog's copy lacks.
+    Objects(Box<ArchiveSegment>),
+    Satisfied,
+}
+
+impl ArchiveWitness {
+    pub fn new(has_proof: bool) -> Self {
+        match has_proof {
+            true => Self::Satisfied,
+            false => Self::Unheard { ask_at: Moment::START, awaited_until: None },
+        }
+    }
+
+    pub fn poll(&mut self, now: Moment, catalog: &Arc<Catalog>, out: &mut Output) {
+        // A broker with an empty disk does not know yet whose archive to look for.
+        if let Self::Unheard { ask_at, awaited_until } = self
+            && now >= *ask_at
+            && catalog.cluster() != ClusterId(0)
+        {
+            *ask_at = Moment::NEVER;
+            awaited_until.get_or_insert(now + WAITS_FOR_THE_BUCKET);
+            out.transfer(BucketJob::ReadArchiveEnd(catalog.clone()));
+        }
+    }
+
+    pub fn heard(
+        &mut self,
+        now: Moment,
+        newest: Result<Option<Box<ArchiveSegment>>, ArchiveError>,
+    ) {
+        let Self::Unheard { ask_at, awaited_until } = self else { return };
+        match newest {
+            Ok(newest) => *self = newest.map_or(Self::Satisfied, Self::Objects),
+            Err(ArchiveError::Bucket(error)) if !error.is_transient() => {
+                (*ask_at, *awaited_until) = (now + WAITS_FOR_THE_BUCKET, Some(now));
+            }
+            Err(_) => *ask_at = now + RETRY_AFTER,
+        }
+    }
+
+    /// Call whenever the catalog or the witness may have changed.
+    pub fn compare(&mut self, catalog: &Catalog) {
+        if matches!(self, Self::Objects(newest) if has(catalog, newest)) {
+            *self = Self::Satisfied;
+        }
+    }
+
+    pub fn is_awaited(&self, now: Moment) -> bool {
+        matches!(self, Self::Unheard { awaited_until, .. } if awaited_until.is_none_or(|it| now < it))
+    }
+
+    pub fn objects(&self) -> bool {
+        matches!(self, Self::Objects(_))
+    }
+
+    /// Whether it would still object after so many more entries. Each archives one segment at most.
+    pub fn objects_beyond(&self, catalog: &Catalog, entries: u64) -> bool {
+        let reach = catalog.archive_end().next_segment.0 + entries;
+        matches!(self, Self::Objects(newest) if newest.number.0 > reach)
+    }
+}
+
+/// A segment is written before the catalog commits that it is archived. And the claim of a revival
+/// that takes nothing from this catalog is no sign of an old disk.
+fn has(catalog: &Catalog, segment: &ArchiveSegment) -> bool {
+    let next = catalog.archive_end().next_segment;
+    match segment.body {
+        _ if segment.number < next => true,
+        Body::Revival { .. } | Body::Claim { .. } => segment.after <= catalog.version(),
+        Body::Founding | Body::Commands(_) => {
+            segment.number == next && catalog.would_write(segment)
+        }
+    }
+}

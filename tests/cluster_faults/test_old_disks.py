@@ -1,0 +1,150 @@
+"""No old disk leads while its peers or the bucket could tell it better (P1, P3, P9)."""
+
+import signal
+
+import pytest
+
+from cluster import wait_until
+from kits.old_disks import LOGS_ALONE, QUICK_SEALS, first_acknowledgement, forget_if_ended, holds_within
+from kits.old_disks import image_of, join, kill_at_once, put_back, reboot, status_of, troubles_of
+from survivors import follow_the_advice
+from traffic import Topic
+
+
+def is_whole(broker):
+    status = status_of(broker)
+    logs = [status["catalog"], *status["shards"]] if status and status["caught_up"] else []
+    return logs and all(len(log["in_sync"]) == 3 for log in logs)
+
+
+@pytest.mark.parametrize("bucket", ["up", "down"])
+def test_a_disk_from_when_it_was_the_only_replica_leads_no_second_log(start_cluster, tmp_path, bucket):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
+    topic = Topic(cluster, partitions=1)
+    *others, old = cluster.brokers
+    for broker in others:
+        broker.kill()
+        broker.wipe()
+    follow_the_advice(old)
+    topic.write(100)
+    # It is the only disk that is left, so the operator takes a snapshot of it.
+    snapshot = image_of(old, tmp_path / "snapshot")
+    cluster.bucket.set_faults(down=bucket == "down")
+    for broker in others:
+        broker.restart()
+    wait_until(lambda: all(map(is_whole, cluster.brokers)), "every log to have three voters again")
+    # Life goes on, with a few elections.
+    for _ in range(3):
+        topic.write(300)
+        leader = cluster.leader()
+        leader.kill()
+        topic.write(1)
+        leader.restart()
+        wait_until(lambda: all(map(is_whole, cluster.brokers)), "the cluster to be whole")
+
+    old.kill()
+    put_back(old, snapshot)
+    reboot(cluster, old)
+    old.restart()
+    caught_up = holds_within(10, lambda: is_whole(old))
+
+    highest = max(topic.acknowledged[0])
+    offset = first_acknowledgement([old, *others], topic.name, 0, b"another record", seconds=20)
+    ended = [broker.id for broker in cluster.brokers if not broker.running()]
+    forget_if_ended(*cluster.brokers)
+    assert not ended, f"broker {ended} has ended"
+    assert offset is not None, f"the shard takes no record: {troubles_of(others[0])}"
+    assert offset > highest, f"it gave out the offsets of {highest - offset + 1} acknowledged records again"
+    assert caught_up, f"the old disk does not catch up: {troubles_of(old)}"
+
+
+def assert_reuses_no_offset(brokers, topic, seconds):
+    sealed_end = max(topic.acknowledged[0]) + 1
+    offset = first_acknowledgement(brokers, topic.name, 0, b"another record", seconds)
+    forget_if_ended(*brokers)
+    assert offset is None or offset >= sealed_end, (
+        f"a new record was acknowledged at offset {offset}, and the bucket holds other records "
+        f"up to {sealed_end}; the status says: {troubles_of(brokers[0]) or 'nothing'}"
+    )
+
+
+@pytest.mark.parametrize("brokers", [1, 3])
+def test_a_cluster_that_is_put_back_to_a_backup_reuses_no_sealed_offset(start_cluster, tmp_path, brokers):
+    cluster = start_cluster(brokers=brokers, shards=1, settings=QUICK_SEALS)
+    topic = Topic(cluster, partitions=1)
+    topic.write(100)
+    cluster.wait_sealed()
+    images = [image_of(it, tmp_path / f"image-{it.id}") for it in cluster.brokers]
+    topic.write(900)
+    cluster.wait_sealed()
+
+    kill_at_once(*cluster.brokers)
+    reboot(cluster, *cluster.brokers)
+    for broker, image in zip(cluster.brokers, images):
+        put_back(broker, image)
+        broker.restart()
+    # It has had all the time that it needs to look at the bucket.
+    holds_within(10, lambda: "old cop" in troubles_of(cluster.brokers[0]))
+    assert_reuses_no_offset(cluster.brokers, topic, seconds=10)
+
+
+def test_a_single_broker_whose_proof_is_spent_reuses_no_sealed_offset(start_cluster, tmp_path):
+    cluster = start_cluster(brokers=1, shards=1, settings=QUICK_SEALS)
+    (broker,), topic = cluster.brokers, Topic(cluster, partitions=1)
+    topic.write(100)
+    broker.kill(signal.SIGTERM)
+    image = image_of(broker, tmp_path / "image")
+    broker.restart()
+    topic.write(900)
+    cluster.wait_sealed()
+
+    broker.kill(signal.SIGTERM)
+    reboot(cluster, broker)
+    put_back(broker, image)
+    broker.restart()
+    holds_within(10, lambda: "old cop" in troubles_of(broker))
+    assert_reuses_no_offset([broker], topic, seconds=10)
+
+
+@pytest.mark.parametrize("others_are", ["down", "up"])
+def test_the_first_broker_of_a_grown_cluster_does_not_lead_alone_on_an_old_disk(
+    start_cluster, tmp_path, others_are
+):
+    cluster = start_cluster(brokers=1, shards=1, settings=QUICK_SEALS)
+    (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
+    topic.write(100)
+    cluster.wait_sealed()
+    image = image_of(first, tmp_path / "image")
+    others = [join(cluster), join(cluster)]
+    cluster.wait_for_all(lambda it: len(it["catalog"]["in_sync"]) == 3, "the catalog to grow")
+    topic.write(900)
+    cluster.wait_sealed()
+
+    # One disk of three comes back old.
+    kill_at_once(first, *(others if others_are == "down" else []))
+    reboot(cluster, first)
+    put_back(first, image)
+    first.restart()
+    holds_within(10, lambda: "old cop" in troubles_of(first))
+    assert_reuses_no_offset([first], topic, seconds=10)
+
+
+@pytest.mark.parametrize("brokers", [1, 3])
+def test_the_advice_brings_a_cluster_back_from_old_disks_with_all_that_was_sealed(start_cluster, tmp_path, brokers):
+    cluster = start_cluster(brokers=brokers, shards=1, settings=QUICK_SEALS)
+    topic = Topic(cluster, partitions=1)
+    topic.write(100)
+    images = [image_of(it, tmp_path / f"image-{it.id}") for it in cluster.brokers]
+    topic.write(900)
+    cluster.wait_sealed()
+
+    kill_at_once(*cluster.brokers)
+    reboot(cluster, *cluster.brokers)
+    for broker, image in zip(cluster.brokers, images):
+        put_back(broker, image)
+        broker.restart()
+    first = cluster.brokers[0]
+    wait_until(lambda: "old cop" in troubles_of(first), "the status to say that the disks are old")
+    follow_the_advice(first)
+    assert sum(map(len, topic.read().values())) >= topic.count()
+    assert first_acknowledgement(cluster.brokers, topic.name, 0, b"another record", 30) >= topic.count()
