@@ -104,7 +104,9 @@ async fn a_log_is_not_dropped_on_the_word_of_the_catalog_or_of_a_brokers_heartbe
         broker: OTHER,
         info: BrokerInfo { knows: ClusterVersion::NEWEST, ..BrokerInfo::default() },
     };
-    for command in [register, Command::Place { shard: SHARD, replicas: vec![OTHER] }] {
+    // Unless it drains, the planner gives this broker its replica back.
+    let place = Command::Place { shard: SHARD, replicas: vec![OTHER] };
+    for command in [register, Command::Drain(ME), place] {
         let reply = broker.ask(Request::Catalog(command)).await;
         assert!(matches!(reply, Reply::Catalog(Ok(Ok(_)))), "{reply:?}");
     }
