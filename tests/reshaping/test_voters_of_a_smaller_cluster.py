@@ -36,9 +36,32 @@ def test_a_cluster_that_has_shrunk_still_survives_the_loss_of_a_zone(start_clust
 
 @pytest.mark.xfail(
     strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="the drain never ends"),
+    raises=pytest.RaisesExc(AssertionError, match="the drains never end"),
     reason="a draining voter waits for a spare that there is not",
 )
+def test_the_dead_brokers_of_a_lost_zone_can_be_drained(start_cluster):
+    """operations.md: "To remove one for good, even a dead one, drain it"."""
+    cluster = start_cluster("--racks=3", brokers=7, settings=SMALL | {"repair.after": "3s"})
+    operate(cluster.brokers[1], "status", "--wait")
+    zone = [it["id"] for it in cluster.status()["brokers"] if it["rack"] == "rack-0"]
+    assert zone == [0, 3, 6]
+    for dead in zone:
+        cluster.brokers[dead].kill()
+
+    def shards_are_rebuilt(status):
+        return status["catalog"]["leader"] is not None and all(
+            set(shard["in_sync"]) == set(shard["replicas"]) == set(shard["members"])
+            for shard in status["shards"]
+        )
+
+    cluster.wait_for_all(shards_are_rebuilt, "every shard to have three live replicas again")
+    for dead in zone:
+        assert "Accepted" in operate(cluster.brokers[1], "drain", f"--broker={dead}", "--no-wait")
+
+    is_done = comes_true(lambda: len(cluster.status()["brokers"]) == 4, 60)
+    assert is_done, "the drains never end:\n" + operate(cluster.brokers[1], "status")
+
+
 def test_the_only_broker_can_be_replaced_by_adding_one_and_draining_the_old(start_cluster):
     """A drain that is accepted comes to an end."""
     cluster = start_cluster(brokers=1, settings=SMALL)
