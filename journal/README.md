@@ -157,6 +157,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [One user's memory grew with its connections, without bound](memory-that-was-not-charged.md).
 - [One user took nearly every turn of a shard's group queue](turns-for-groups-that-do-not-exist.md).
 - [One connection stopped every read of history on a broker](sipping-at-sealed-partitions.md).
+- [One wrong clock deleted all history](one-wrong-clock.md).
 
 ## Old words for Raft and the disk
 

@@ -17,6 +17,7 @@
 //! | `catalog_copy` | this broker's copy of the catalog, and what it asks of it |
 //! | `peer_table` | who is up, and who leads |
 //! | `health` | who limps, and who is fit to lead |
+//! | `clocks` | the time of day, by every broker's clock |
 //! | `quotas` | the replicas' shares of the disk |
 //! | `planner` | where the catalog's leader wants everything to be |
 //! | `advice` | what to do about a log that has lost its majority |
@@ -31,6 +32,7 @@ mod archive_witness;
 mod bucket_check;
 mod catalog_copy;
 mod clean_stop;
+mod clocks;
 mod format;
 mod health;
 mod interface;
@@ -49,6 +51,7 @@ mod shard;
 pub use advice::{Advice, Remedy};
 pub use catalog_copy::first_changes;
 pub use interface::bucket_check::{BucketReport, BucketStanding};
+pub use interface::cluster_time::ClusterTime;
 pub use interface::config::{NodeConfig, PlanRules};
 pub use interface::event::Event;
 pub use interface::health::Health;

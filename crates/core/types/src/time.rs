@@ -49,6 +49,14 @@ impl Timestamp {
     pub(crate) const UNSET: Self = Self(-1);
 }
 
+impl Add<Duration> for Timestamp {
+    type Output = Self;
+
+    fn add(self, wait: Duration) -> Self {
+        Self(self.0.saturating_add(i64::try_from(wait.as_millis()).unwrap_or(i64::MAX)))
+    }
+}
+
 impl Sub<Duration> for Timestamp {
     type Output = Self;
 

@@ -58,7 +58,12 @@ impl<E: Send + 'static> Driver<E> {
         let (clock, mut inputs) = (self.outlets.node.clock, Vec::new());
         loop {
             self.inbox.take(&mut inputs);
+            let address = self.machine.address();
+            let wall = (address == Address::Node).then(clock::wall);
             let now = clock.now();
+            if let Some(wall) = wall {
+                self.machine.set_wall(now, wall);
+            }
             if self.views.has_changed().unwrap_or(false) {
                 self.machine.see(self.views.borrow_and_update().clone());
             }
@@ -75,7 +80,6 @@ impl<E: Send + 'static> Driver<E> {
                     Input::Halt => return self.halt().await,
                 }
             }
-            let address = self.machine.address();
             self.outlets.carry_out(address, self.machine.poll(now), &self.log);
             samplers.into_iter().for_each(|it| drop(it.send(self.machine.sample())));
 

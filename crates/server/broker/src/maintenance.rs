@@ -12,7 +12,6 @@ use weir_catalog::{Catalog, Command, Outcome, Rejection};
 use weir_node::{Event, Reply, Request, View};
 use weir_types::{CatalogVersion, Timestamp};
 
-use crate::clock;
 use crate::node_handle::NodeHandle;
 
 pub(crate) async fn run(
@@ -66,8 +65,8 @@ impl LocalBroker for ThisBroker {
         inflating.spawn_blocking(|| front.open()).await.expect("no batch makes a decoder panic")
     }
 
-    fn wall(&self) -> Timestamp {
-        clock::wall()
+    fn wall(&self) -> Option<Timestamp> {
+        self.node.view().time.for_expiry()
     }
 
     fn alarm(&self, task: &'static str, trouble: Option<String>) {

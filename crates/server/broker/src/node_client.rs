@@ -128,7 +128,7 @@ impl Backend for NodeClient {
     }
 
     fn wall(&self) -> Timestamp {
-        clock::wall()
+        self.view().time.for_records(self.shared.node.clock.now(), clock::wall())
     }
 
     fn received(&self) -> Received {

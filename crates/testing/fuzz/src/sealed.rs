@@ -156,8 +156,8 @@ impl LocalBroker for FakeBroker {
         Some(catalog.apply(command))
     }
 
-    fn wall(&self) -> Timestamp {
-        Timestamp(30)
+    fn wall(&self) -> Option<Timestamp> {
+        Some(Timestamp(30))
     }
 
     fn alarm(&self, _: &'static str, _: Option<String>) {}

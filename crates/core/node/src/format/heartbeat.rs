@@ -15,7 +15,7 @@ use crate::BucketReport;
 use crate::Traffic;
 use crate::interface::bucket_check::Marker;
 use crate::interface::bucket_check::Question;
-use crate::interface::message::BrokerHeartbeat;
+use crate::interface::message::{BrokerHeartbeat, ClockReading};
 use crate::{BrokerReport, BucketStanding, Holding, LogReport};
 
 format_as_enum!(BucketStanding, proto::BucketStanding, [Checking, Unconfirmed, Confirmed, Wrong]);
@@ -24,7 +24,7 @@ impl Format for BrokerHeartbeat {
     type Proto = proto::BrokerHeartbeat;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { broker, incarnation, leading, awaited } = self;
+        let Self { broker, incarnation, leading, awaited, clock } = self;
         let leading = leading.iter().map(|(log, report)| proto::LedLog {
             log: Some(log.to_proto()),
             report: Some(report.to_proto()),
@@ -38,6 +38,7 @@ impl Format for BrokerHeartbeat {
             catalog_incarnation: incarnation.to_proto(),
             leading: leading.collect(),
             awaited: awaited.collect(),
+            clock: clock.to_proto(),
         }
     }
 
@@ -47,7 +48,21 @@ impl Format for BrokerHeartbeat {
             incarnation: live(proto.catalog_incarnation)?,
             leading: each(proto.leading, |it| Ok((required(it.log)?, required(it.report)?)))?,
             awaited: each(proto.awaited, |it| Ok((required(it.log)?, live(it.broker)?)))?,
+            clock: live(proto.clock)?,
         })
+    }
+}
+
+impl Format for ClockReading {
+    type Proto = proto::ClockReading;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { wall, without_jump } = self;
+        proto::ClockReading { time_ms: wall.to_proto(), without_jump_ms: without_jump.to_proto() }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self { wall: live(proto.time_ms)?, without_jump: live(proto.without_jump_ms)? })
     }
 }
 

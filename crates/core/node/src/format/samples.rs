@@ -17,6 +17,7 @@ use crate::interface::bucket_check::Marker;
 use crate::interface::bucket_check::Question;
 use crate::interface::message::Body;
 use crate::interface::message::BrokerHeartbeat;
+use crate::interface::message::ClockReading;
 use crate::interface::message::EndsRequest;
 use crate::interface::message::EndsResponse;
 use crate::interface::message::Forwarded;
@@ -79,7 +80,9 @@ fn heartbeat(standing: BucketStanding) -> BrokerHeartbeat {
         }),
     };
     let (leading, awaited) = ([(LOG, report)].into(), vec![(LOG, BrokerId(2))]);
-    BrokerHeartbeat { broker, incarnation: Incarnation(1), leading, awaited }
+    let (wall, without_jump) = (Timestamp(1_800_000_009_000), Timestamp(1_800_000_000_000));
+    let clock = Some(ClockReading { wall, without_jump });
+    BrokerHeartbeat { broker, incarnation: Incarnation(1), leading, awaited, clock }
 }
 
 /// The first thing that a replica with no log says.

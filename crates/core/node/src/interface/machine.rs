@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_types::{BrokerId, LogId, Moment, Offset, PartitionId, ShardId};
+use weir_types::{BrokerId, LogId, Moment, Offset, PartitionId, ShardId, Timestamp};
 
 use crate::interface::message::Body;
 use crate::{Done, Event, FlushId, Outbox, PeerMessage, Sample, ShardEvent, View};
@@ -27,6 +27,9 @@ pub trait Machine {
 
     /// The node has published this view since the last turn. It comes before the turn's events.
     fn see(&mut self, view: Arc<View>);
+
+    /// The node is told the time of day before each turn's events. It was read just before `now`.
+    fn set_wall(&mut self, _now: Moment, _wall: Timestamp) {}
 
     /// Takes note of an event. Most of the work waits for `poll`, where many events share it.
     fn handle(&mut self, now: Moment, event: Self::Event);

@@ -10,7 +10,7 @@ use weir_health::{Probe, ProbeAnswer, ProbeSize};
 use weir_raft::{Lane, Message};
 use weir_types::{
     BootId, BrokerId, ClusterVersion, Incarnation, LogId, LogIndex, Offset, PartitionId, ShardId,
-    Term,
+    Term, Timestamp,
 };
 
 use crate::{BrokerReport, LogReport};
@@ -59,6 +59,15 @@ pub(crate) struct BrokerHeartbeat {
     pub leading: BTreeMap<LogId, LogReport>,
     /// The voters that its mute replicas have yet to hear from.
     pub awaited: Vec<(LogId, BrokerId)>,
+    pub clock: Option<ClockReading>,
+}
+
+/// A broker's time of day.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ClockReading {
+    pub wall: Timestamp,
+    /// What its clock would show, but for a jump that it still doubts.
+    pub without_jump: Timestamp,
 }
 
 /// Asks a shard's leader where these partitions start and end.

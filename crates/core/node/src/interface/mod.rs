@@ -9,6 +9,7 @@
 //! | parts of those | `shard_status`, `health`, `traffic`, `bucket_check`, `proofs` |
 
 pub(crate) mod bucket_check;
+pub(crate) mod cluster_time;
 pub(crate) mod config;
 pub(crate) mod event;
 pub(crate) mod health;

@@ -17,7 +17,7 @@ use weir_types::{
 };
 
 use crate::interface::traffic::Strain;
-use crate::{BucketReport, BucketStanding, Health, Traffic};
+use crate::{BucketReport, BucketStanding, ClusterTime, Health, Traffic};
 
 #[derive(Clone)]
 pub struct View {
@@ -40,6 +40,7 @@ pub struct View {
     /// trying it would cost a client a timeout.
     pub lingering: BTreeSet<BrokerId>,
     pub health: Health,
+    pub time: ClusterTime,
     pub own: OwnState,
 }
 

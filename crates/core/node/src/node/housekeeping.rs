@@ -21,6 +21,7 @@ impl Node {
     pub(super) fn housekeeping(&mut self, now: Moment) {
         self.housekeeping_at = next_housekeeping(now);
         self.peer_table.lose_the_silent(now);
+        self.clocks.compare(now, |broker| self.peer_table.brokers.contains_key(&broker));
         self.copy.contact.observe(now, self.copy.catalog.version(), &self.peer_table);
         self.hear_witnesses(now);
         self.claim_clean_stop(now);

@@ -14,12 +14,15 @@ use std::sync::Arc;
 
 use weir_catalog::{Command, Outcome};
 use weir_log::Recovered;
-use weir_types::{BrokerId, ClusterVersion, Incarnation, LogId, Moment, ShardId, Term, Ticket};
+use weir_types::{
+    BrokerId, ClusterVersion, Incarnation, LogId, Moment, ShardId, Term, Ticket, Timestamp,
+};
 
 use crate::bucket_check::BucketCheck;
 use crate::catalog_copy::producer_ids::ProducerIds;
 use crate::catalog_copy::revival::CatalogRevival;
 use crate::catalog_copy::{CatalogCopy, Settled};
+use crate::clocks::Clocks;
 use crate::health::HealthMonitor;
 use crate::interface::message::Body;
 use crate::interface::shard_event::Purpose;
@@ -45,6 +48,7 @@ pub struct Node {
     quotas: Quotas,
     peer_table: PeerTable,
     health: HealthMonitor,
+    clocks: Clocks,
     bucket_check: BucketCheck,
     producer_ids: ProducerIds,
     planner: Planner,
@@ -90,6 +94,7 @@ impl Node {
             quotas: Quotas::new(config.log_capacity, config.memory),
             peer_table: PeerTable::default(),
             health: HealthMonitor::new(now, &config),
+            clocks: Clocks::default(),
             bucket_check: BucketCheck::new(config.me, config.boot_id),
             scrubber: Scrubber::new(now, config.scrub_rate),
             producer_ids: ProducerIds::default(),
@@ -134,6 +139,10 @@ impl Machine for Node {
     }
 
     fn see(&mut self, _its_own: Arc<View>) {}
+
+    fn set_wall(&mut self, now: Moment, wall: Timestamp) {
+        self.clocks.read(now, wall, self.bucket_check.report(now).is_in_reach);
+    }
 
     fn handle(&mut self, now: Moment, event: Event) {
         if self.too_old_for.is_some() {
@@ -265,6 +274,7 @@ impl Node {
             Body::Heartbeat(heartbeat) => {
                 self.follow_catalog(now, heartbeat.incarnation);
                 let lacked_topics = self.lacks_our_topics(from);
+                self.clocks.hear(now, from, heartbeat.clock);
                 self.peer_table.hear(now, from, heartbeat);
                 self.peer_table.has_news |= lacked_topics && !self.lacks_our_topics(from);
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use weir_types::{BrokerId, LogId, Moment};
+use weir_types::{BrokerId, ClusterVersion, LogId, Moment};
 
 use super::Node;
 use crate::interface::message::Body;
@@ -50,8 +50,13 @@ impl Node {
             brokers: self.peer_table.brokers.clone(),
             lingering: self.peer_table.lingering.clone(),
             health: self.peer_table.health.clone(),
+            time: self.clocks.agreed(self.can_compare_clocks()),
             own: self.own_state.clone(),
         }
+    }
+
+    fn can_compare_clocks(&self) -> bool {
+        self.out.version >= ClusterVersion::FOURTH && self.copy.catalog.brokers().len() > 1
     }
 
     fn announce(&mut self, now: Moment) {
@@ -63,7 +68,7 @@ impl Node {
                 catalog_version: self.copy.catalog.version(),
                 reaches_catalog: self.copy.contact.is_good(now),
                 bucket: self.bucket_check.report(now),
-                troubles: self.troubles(),
+                troubles: self.troubles(now),
                 holdings: self.holdings(),
                 reviving: self.revivals(),
                 suspects: self.health.detector.suspects(),
@@ -71,6 +76,7 @@ impl Node {
             incarnation: self.copy.incarnation(),
             leading: self.reports(now),
             awaited: self.awaited(),
+            clock: self.clocks.own().filter(|_| self.out.version >= ClusterVersion::FOURTH),
         };
         for &peer in &self.peers {
             self.out.send(peer, Body::Heartbeat(heartbeat.clone()));
@@ -110,7 +116,7 @@ impl Node {
         replicas.flat_map(|it| it.awaited.iter().map(|&broker| (it.log, broker))).collect()
     }
 
-    fn troubles(&self) -> Vec<String> {
+    fn troubles(&self, now: Moment) -> Vec<String> {
         let mut troubles = Vec::from_iter(self.identity_troubles());
         if self.copy.is_old_copy() {
             troubles.push(
@@ -123,6 +129,7 @@ impl Node {
         }
         troubles.extend(self.bucket_check.trouble());
         troubles.extend(self.shards.values().flat_map(|status| status.troubles.clone()));
+        troubles.extend(self.clocks.trouble(now));
         troubles.extend(self.quotas.trouble());
         troubles.extend(self.alarms.iter().map(|(source, trouble)| format!("{source}: {trouble}")));
         troubles

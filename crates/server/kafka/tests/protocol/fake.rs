@@ -87,6 +87,7 @@ impl Fake {
         let fake = Self(Rc::new(State {
             view: RefCell::new(Arc::new(View {
                 health: Default::default(),
+                time: Default::default(),
                 catalog: Arc::new(catalog),
                 caught_up: true,
                 superseded: false,

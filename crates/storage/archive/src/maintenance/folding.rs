@@ -13,8 +13,9 @@ use super::{Maintenance, Trouble};
 
 pub(super) async fn run(maintenance: &Maintenance<'_>) {
     // The clock is mixed in so that even a seed that is used twice names different objects.
-    let attempts =
-        StdRng::seed_from_u64(maintenance.config.seed ^ maintenance.broker.wall().0 as u64);
+    let attempts = StdRng::seed_from_u64(
+        maintenance.config.seed ^ maintenance.broker.wall().unwrap_or_default().0 as u64,
+    );
     let mut folder = Folder { maintenance, attempts, was_refused: false };
     loop {
         let result = folder.fold_all().await;

@@ -24,7 +24,8 @@ pub trait LocalBroker: Send + Sync {
         front.open()
     }
 
-    fn wall(&self) -> Timestamp;
+    /// A time of day that most brokers' clocks have reached. `None` while too few are heard.
+    fn wall(&self) -> Option<Timestamp>;
 
     /// Raises the task's alarm, or with `None` clears it.
     fn alarm(&self, task: &'static str, trouble: Option<String>);

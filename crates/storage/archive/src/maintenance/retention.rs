@@ -84,7 +84,7 @@ impl Trimmer<'_> {
     /// Retention removes only from the front, so it cannot pass a record from the future. That also
     /// keeps the records of every partition that shares an object with those behind it.
     fn held_up(&self, catalog: &Catalog) -> Option<String> {
-        let wall = self.maintenance.broker.wall();
+        let wall = self.maintenance.broker.wall()?;
         let mut held_up = self.looks.iter().filter_map(|(partition, look)| {
             let time = look.retention.age.and(look.front.oldest)?;
             let topic = &catalog.topic_by_id(partition.topic)?.name;
@@ -113,7 +113,8 @@ impl Trimmer<'_> {
 
     /// The first step: moves starts past whole extents, by the index alone.
     async fn look_at_what_is_due(&mut self, catalog: &Catalog) -> Result<(), ReadFailure> {
-        let (index, wall) = (&Uncached(self.maintenance.bucket), self.maintenance.broker.wall());
+        let index = &Uncached(self.maintenance.bucket);
+        let Some(wall) = self.maintenance.broker.wall() else { return Ok(()) };
         let look = |Due { partition, retention, start, sealed_end }| async move {
             let keep = Keep { since: retention.age.map(|age| wall - age), bytes: retention.bytes };
             let front = find_front(catalog.history(), index, partition, start, keep).await?;

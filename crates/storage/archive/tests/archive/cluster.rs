@@ -162,7 +162,7 @@ impl Cluster {
 
     /// Uploads the shard's next range: a run for each of its partitions, made now.
     pub async fn upload(&self, shard: ShardId) -> Seal {
-        let (catalog, time) = (self.now(), self.wall() - self.records_are_late_by);
+        let (catalog, time) = (self.now(), self.wall().unwrap() - self.records_are_late_by);
         let assignment = catalog.assignment(shard);
         let mut runs = Vec::new();
         for partition in &assignment.partitions {
@@ -242,8 +242,8 @@ impl LocalBroker for Cluster {
         result.filter(|_| luck >= self.doubt && self.stale_view.is_none())
     }
 
-    fn wall(&self) -> Timestamp {
-        Timestamp(1_800_000_000_000 + self.began.elapsed().as_millis() as i64)
+    fn wall(&self) -> Option<Timestamp> {
+        Some(Timestamp(1_800_000_000_000 + self.began.elapsed().as_millis() as i64))
     }
 
     fn alarm(&self, task: &'static str, trouble: Option<String>) {

@@ -178,7 +178,7 @@ async fn a_sample_reads_its_share_and_other_seeds_read_other_objects() {
 async fn a_topic_or_a_span_of_time_is_checked_alone() {
     let (cluster, _) = sealed(20).await;
     let _maintenance = cluster.maintenance();
-    let (old, since) = (cluster.keys(".data"), Some(cluster.wall()));
+    let (old, since) = (cluster.keys(".data"), Some(cluster.wall().unwrap()));
     cluster.topic("labels", 1, &[("retention.ms", "-1")]);
     cluster.seal(SHARD, 10).await;
     settle().await;
@@ -199,7 +199,7 @@ async fn a_topic_or_a_span_of_time_is_checked_alone() {
 #[tokio::test(start_paused = true)]
 async fn records_that_came_late_are_checked_with_the_time_that_they_bear() {
     let (mut cluster, _) = sealed(0).await;
-    let (_maintenance, until) = (cluster.maintenance(), Some(cluster.wall() - HOUR));
+    let (_maintenance, until) = (cluster.maintenance(), Some(cluster.wall().unwrap() - HOUR));
     cluster.seal(SHARD, 1).await;
     cluster.records_are_late_by = 2 * HOUR;
     cluster.seal(SHARD, 8).await;

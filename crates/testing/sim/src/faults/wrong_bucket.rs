@@ -116,8 +116,8 @@ impl LocalBroker for OtherCluster {
         pending().await
     }
 
-    fn wall(&self) -> Timestamp {
-        Timestamp(0)
+    fn wall(&self) -> Option<Timestamp> {
+        Some(Timestamp(0))
     }
 
     fn alarm(&self, _: &'static str, _: Option<String>) {}

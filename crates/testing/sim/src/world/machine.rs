@@ -4,7 +4,6 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::AtomicI64;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -37,7 +36,7 @@ pub struct Machine {
     pub is_losing_power: Cell<bool>,
     /// Or has yet to have any. Only such a log may fail for want of space.
     pub has_lost_files: Cell<bool>,
-    pub wall_skew_ms: Arc<AtomicI64>,
+    pub wall_skew_ms: Cell<i64>,
     /// What its settings lead to, if that is not the cluster's bucket.
     pub wrong_bucket: RefCell<Option<Arc<WatchedBucket>>>,
     pub inbound: RefCell<Inbound>,
@@ -59,7 +58,7 @@ impl Machine {
             followers_reads_hang: Cell::new(false),
             limping: Cell::default(),
             is_losing_power: Cell::new(false),
-            wall_skew_ms: Arc::default(),
+            wall_skew_ms: Cell::default(),
             wrong_bucket: RefCell::default(),
             inbound: RefCell::default(),
             process: RefCell::default(),

@@ -2,19 +2,17 @@
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
-use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use tokio::time::Instant;
 use weir_archive::{LocalBroker, MaintenanceConfig, maintain};
 use weir_catalog::{Catalog, Command, Outcome, Rejection};
 use weir_node::{Event, Reply, Request, View};
 use weir_types::{CatalogVersion, Timestamp};
 
 use super::node_client::NodeClient;
-use super::{Machine, World, wall};
+use super::{Machine, World};
 
 pub async fn run(world: Rc<World>, machine: Rc<Machine>, node_client: Arc<NodeClient>) {
     let leads = |view: &View| view.runs_maintenance(machine.id);
@@ -29,12 +27,8 @@ pub async fn run(world: Rc<World>, machine: Rc<Machine>, node_client: Arc<NodeCl
             seed: world.dice.number(),
             ..MaintenanceConfig::default()
         };
-        let broker = Arc::new(ThisBroker {
-            node_client: node_client.clone(),
-            began: world.began,
-            wall_skew_ms: machine.wall_skew_ms.clone(),
-            raised: Mutex::default(),
-        });
+        let broker =
+            Arc::new(ThisBroker { node_client: node_client.clone(), raised: Mutex::default() });
         tokio::select! {
             biased;
             () = node_client.wait_for(|view| !leads(view)) => {}
@@ -48,8 +42,6 @@ pub async fn run(world: Rc<World>, machine: Rc<Machine>, node_client: Arc<NodeCl
 
 struct ThisBroker {
     node_client: Arc<NodeClient>,
-    began: Instant,
-    wall_skew_ms: Arc<AtomicI64>,
     raised: Mutex<BTreeSet<&'static str>>,
 }
 
@@ -70,8 +62,8 @@ impl LocalBroker for ThisBroker {
         }
     }
 
-    fn wall(&self) -> Timestamp {
-        Timestamp(wall(self.began).0 + self.wall_skew_ms.load(Ordering::Relaxed))
+    fn wall(&self) -> Option<Timestamp> {
+        self.node_client.view().time.for_expiry()
     }
 
     fn alarm(&self, task: &'static str, trouble: Option<String>) {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use weir_node::{Address, AnyMachine, Event, Node, Outbox, ShardEvent, View};
-use weir_types::{Moment, ShardId};
+use weir_types::{Moment, ShardId, Timestamp};
 
 use super::World;
 use super::node_client::NodeClient;
@@ -43,6 +43,7 @@ impl Turns {
     pub fn next(
         &mut self,
         now: Moment,
+        wall: Timestamp,
         client: &NodeClient,
         world: &World,
     ) -> Option<(Address, Outbox)> {
@@ -59,6 +60,7 @@ impl Turns {
         let mut outbox = match address {
             Address::Node => {
                 let events = || client.with_mailboxes(|mail| std::mem::take(&mut mail.node));
+                self.node.machine.set_wall(now, wall);
                 self.node.turn(now, events, || client.view(), hold_up)
             }
             Address::Shard(id) => {

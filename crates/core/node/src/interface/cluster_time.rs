@@ -1,0 +1,26 @@
+//! The time of day, as the brokers' clocks have it together.
+
+use weir_types::{Moment, Timestamp};
+
+/// Where clocks differ, records are dated by the later time and expire by the earlier one. So a
+/// wrong clock can only keep a record for longer.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ClusterTime {
+    /// A time that most clocks have reached.
+    pub(crate) reached: Option<Timestamp>,
+    /// What the middle clock showed, and when. Of two middle clocks it is the later.
+    pub(crate) median: Option<(Moment, Timestamp)>,
+}
+
+impl ClusterTime {
+    /// The time by which retention measures age. `None` while too few clocks are heard.
+    pub fn for_expiry(self) -> Option<Timestamp> {
+        self.reached
+    }
+
+    /// The time to give a record, where this broker's own clock shows `wall`.
+    pub fn for_records(self, now: Moment, wall: Timestamp) -> Timestamp {
+        // The monotonic clock carries the median on, since the wall clock may have jumped since.
+        self.median.map_or(wall, |(at, median)| wall.max(median + (now - at)))
+    }
+}
