@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import time
 
 from confluent_kafka import TopicPartition
 
@@ -21,8 +22,8 @@ def wait_for_groups(broker, names):
     wait_until(lambda: groups.names(broker.kafka) == names, f"just {names} to be left", 60)
 
 
-def test_a_group_goes_when_it_has_neither_members_nor_an_offset_to_resume_from(start_cluster):
-    cluster = start_cluster(brokers=1, settings=QUICK)
+def test_a_group_goes_when_it_has_neither_members_nor_offsets(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=QUICK)
     (broker,), topic = cluster.brokers, Topic(cluster, partitions=2)
     topic.write(20)
     with kafka.connect(broker.kafka) as link:
@@ -38,10 +39,16 @@ def test_a_group_goes_when_it_has_neither_members_nor_an_offset_to_resume_from(s
     admin = topic.admin()
     for deleted in admin.delete_records([TopicPartition(topic.name, 0, 5)]).values():
         deleted.result()
-    wait_for_groups(broker, {"half", "level"})
-    wait_until(lambda: groups.committed(broker.kafka, "half", topic.name, 0) == -1, "it to go")
-    assert groups.committed(broker.kafka, "half", topic.name, 1) == 4
-    assert groups.committed(broker.kafka, "level", topic.name, 0) == 5
+    time.sleep(2)  # Several passes over the groups.
+    offsets = {("overtaken", 0): 4, ("half", 0): 4, ("half", 1): 4, ("level", 0): 5}
+    for (group, partition), offset in offsets.items():
+        assert groups.committed(broker.kafka, group, topic.name, partition) == offset
+    (shard,) = cluster.status()["shards"]
+    assert 0 < shard["group_bytes"] < shard["group_bytes_limit"]
+
+    admin.delete_topics([topic.name])[topic.name].result()
+    wait_for_groups(broker, set())
+    cluster.wait_for_all(lambda status: status["shards"][0]["group_bytes"] == 0, "the room to be free")
 
 
 def test_an_operator_may_have_idle_groups_expire_and_they_stay_gone(start_cluster):

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use weir_group::*;
-use weir_types::{Offset, PartitionId};
+use weir_types::PartitionId;
 
 use crate::stage::*;
 
@@ -30,31 +30,22 @@ fn a_group_with_neither_members_nor_offsets_goes() {
 }
 
 #[test]
-fn by_default_an_offset_is_dropped_only_below_the_start_and_only_from_an_idle_group() {
+fn by_default_an_idle_group_keeps_its_offsets_for_good() {
     let mut stage = Stage::new();
     let [a] = stage.settle([newcomer()]);
     stage.ask(commit(Some(&a), &[(SCANS, 6), (ROUTES, 7)]));
-    stage.topics.starts = [(SCANS, Offset(7)), (ROUTES, Offset(7))].into();
-    keep_beating(&mut stage, &a, 1);
     stage.ask(leave(&a));
-    for _ in 0..12 {
-        stage.wait(MINUTE / 12);
-        stage.ask(commit(None, &[(ROUTES, 7)]));
-    }
-    assert_eq!(stage.committed(SCANS), Some(6));
-
     stage.wait(DAY);
-    assert_eq!((stage.committed(SCANS), stage.committed(ROUTES)), (None, Some(7)));
-    stage.topics.starts.insert(ROUTES, Offset(8));
-    stage.wait(MINUTE);
-    assert_eq!(stage.groups.count(), 0);
+    stage.fail_over();
+    stage.wait(DAY);
+    assert_eq!((stage.committed(SCANS), stage.committed(ROUTES)), (Some(6), Some(7)));
 }
 
 #[test]
 fn a_commit_that_is_in_the_log_before_an_expiry_is_kept() {
-    let mut stage = Stage::new();
+    let mut stage = Stage::with(ExpiryRules { retention: Some(MINUTE), ..ExpiryRules::default() });
     stage.ask(commit(None, &[(SCANS, 6)]));
-    stage.topics.starts.insert(SCANS, Offset(7));
+    stage.wait(MINUTE + MINUTE / 8 + Duration::from_secs(1));
     stage.is_slow = true;
     stage.send(commit(None, &[(SCANS, 8)]));
     stage.wait(MINUTE);

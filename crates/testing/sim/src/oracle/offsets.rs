@@ -3,8 +3,8 @@
 //! A disaster takes it back to the last seal, and no further. No reply says that a commit is sealed,
 //! but it must be once a record is that came after it in the same shard's log.
 //!
-//! An offset may expire once its group has gone without a commit for long enough. The oracle then
-//! stops holding the cluster to it.
+//! An offset may expire once its group has gone without a commit for `groups.retention`. The oracle
+//! then stops holding the cluster to it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,8 +30,6 @@ pub struct Offsets {
     pub expired: u64,
     groups: BTreeMap<String, Group>,
     awaiting_seal: Vec<(Stay, Offset, String, Floors)>,
-    /// The highest that any broker's catalog has had.
-    starts: BTreeMap<PartitionId, Offset>,
     last_serial: Serial,
     clock_jumped_at: Option<Instant>,
 }
@@ -45,8 +43,7 @@ struct Group {
     partitions: BTreeMap<PartitionId, Committed>,
     /// When the latest commit was sent that it is known to have taken.
     used_at: Option<Instant>,
-    /// When it was last found to have gone unused for an expiry's interval, and for its retention.
-    idle_at: Option<Instant>,
+    /// When it was last found to have gone unused for its retention.
     past_retention_at: Option<Instant>,
     /// The last on its route that any catalog has given it.
     shard: Option<ShardId>,
@@ -82,7 +79,7 @@ impl Offsets {
 
     pub fn acknowledged(&mut self, group: &str, id: PartitionId, offset: Offset, sent: Instant) {
         self.excuse_what_may_have_expired(group);
-        if self.may_have_expired_unanswered(group, id, offset, sent) {
+        if self.may_have_expired_unanswered(group, sent) {
             return;
         }
         let committed = self.of(group, id);
@@ -138,10 +135,6 @@ impl Offsets {
             let group = self.groups.entry(name.into()).or_default();
             group.shard = group.shard.max(catalog.shard_of_group(name));
         }
-        for id in catalog.topics().flat_map(|topic| topic.partitions()) {
-            let start = self.starts.entry(id).or_default();
-            *start = catalog.start(id).unwrap_or_default().max(*start);
-        }
     }
 
     /// The group had `floors` before a partition of its own shard was seen to end at `end`.
@@ -175,25 +168,16 @@ impl Offsets {
     }
 
     /// A coordinator that was paused answers a commit long after it has taken effect.
-    fn may_have_expired_unanswered(
-        &self,
-        group: &str,
-        id: PartitionId,
-        offset: Offset,
-        sent: Instant,
-    ) -> bool {
+    fn may_have_expired_unanswered(&self, group: &str, sent: Instant) -> bool {
         let Some(group) = self.groups.get(group) else { return false };
         let has_outlived = |time, at: Option<Instant>| {
             at.is_some_and(|at| at.saturating_duration_since(sent).mul_f64(FASTEST_CLOCK) >= time)
         };
-        let is_below_start = self.starts.get(&id).is_some_and(|&start| offset < start);
-        (is_below_start && has_outlived(self.expiry.interval, group.idle_at))
-            || self.expiry.retention.is_some_and(|it| has_outlived(it, group.past_retention_at))
+        self.expiry.retention.is_some_and(|it| has_outlived(it, group.past_retention_at))
     }
 
     fn excuse_what_may_have_expired(&mut self, group: &str) {
-        let Some(Group { partitions, used_at, idle_at, past_retention_at, .. }) =
-            self.groups.get_mut(group)
+        let Some(Group { partitions, used_at, past_retention_at, .. }) = self.groups.get_mut(group)
         else {
             return;
         };
@@ -201,17 +185,13 @@ impl Offsets {
             let used_at = used_at.filter(|&at| Some(at) > self.clock_jumped_at);
             used_at.is_none_or(|at| at.elapsed().mul_f64(FASTEST_CLOCK) >= time)
         };
-        let is_past_retention = self.expiry.retention.is_some_and(has_been_idle);
-        let is_idle = has_been_idle(self.expiry.interval);
-        *idle_at = is_idle.then(Instant::now).or(*idle_at);
-        *past_retention_at = is_past_retention.then(Instant::now).or(*past_retention_at);
-        for (id, committed) in partitions.iter_mut() {
-            let start = self.starts.get(id).filter(|_| is_idle);
-            let is_below_start = committed.floor.zip(start).is_some_and(|(it, start)| it < *start);
-            if is_past_retention || is_below_start {
-                (committed.floor, committed.sealed) = (None, None);
-                committed.excused_at = Some(Instant::now());
-            }
+        if !self.expiry.retention.is_some_and(has_been_idle) {
+            return;
+        }
+        *past_retention_at = Some(Instant::now());
+        for committed in partitions.values_mut() {
+            (committed.floor, committed.sealed) = (None, None);
+            committed.excused_at = Some(Instant::now());
         }
     }
 
