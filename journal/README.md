@@ -158,6 +158,8 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [One user took nearly every turn of a shard's group queue](turns-for-groups-that-do-not-exist.md).
 - [One connection stopped every read of history on a broker](sipping-at-sealed-partitions.md).
 - [One wrong clock deleted all history](one-wrong-clock.md).
+- [An idle group's offset was dropped below the start](an-offset-below-the-start.md).
+- [A caught-up group lost its offset after a disaster](an-offset-before-a-hole.md).
 
 ## Old words for Raft and the disk
 

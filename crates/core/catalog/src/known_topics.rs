@@ -1,7 +1,7 @@
 //! What a group's coordinator may ask of the catalog.
 
 use weir_group::KnownTopics;
-use weir_types::{CatalogVersion, Offset, PartitionId, TopicId};
+use weir_types::{CatalogVersion, TopicId};
 
 use crate::Catalog;
 
@@ -25,9 +25,5 @@ impl KnownTopics for Catalog {
 
     fn next_id(&self) -> TopicId {
         self.next_topic_id()
-    }
-
-    fn start(&self, partition: PartitionId) -> Option<Offset> {
-        Catalog::start(self, partition)
     }
 }

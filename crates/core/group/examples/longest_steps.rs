@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use weir_group::*;
 use weir_types::format::{decode, encode};
-use weir_types::{CatalogVersion, Moment, Offset, PartitionId, Term, Ticket, TopicId};
+use weir_types::{CatalogVersion, Moment, PartitionId, Term, Ticket, TopicId};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -300,9 +300,5 @@ impl KnownTopics for Topics {
 
     fn next_id(&self) -> TopicId {
         TopicId(self.count)
-    }
-
-    fn start(&self, _: PartitionId) -> Option<Offset> {
-        Some(Offset(0))
     }
 }

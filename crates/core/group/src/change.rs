@@ -33,6 +33,7 @@ pub enum GroupChange {
         partitions: Vec<PartitionId>,
     },
     /// Drops these offsets, or without a list all, unless the group has been used after `as_of`.
+    /// Only earlier builds propose a list.
     Expire {
         group: String,
         as_of: ChangeCount,

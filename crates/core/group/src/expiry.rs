@@ -1,6 +1,9 @@
-//! Finds the offsets of idle groups and of deleted topics that may be dropped, a few at a time.
+//! Finds the groups that are past `groups.retention`, and deleted topics' offsets, a few at a time.
 //!
 //! A group is idle if it has no members, and nobody has committed to it since the pass before.
+//!
+//! An offset below its partition's start stays. Clients resume from it at the start, or past a hole,
+//! where without it they would begin at the end.
 //!
 //! Invariant (I1, P7): this only proposes. The entry names what goes, and does nothing if the group
 //! was used between the look and the entry.
@@ -113,9 +116,13 @@ impl Expiry {
                 group.last_change <= self.idle_as_of && group.member_count() == 0 && !is_live(name);
             if is_idle && self.rules.is_past_retention(groups, group) {
                 offsets += group.offsets.len();
-                expire(name, group, None, out);
+                let (group, as_of) = (name.to_owned(), group.last_change);
+                out.propose(
+                    GroupChange::Expire { group, as_of, partitions: None },
+                    Awaited::Nobody,
+                );
             } else if is_idle || groups.keeps_deleted_topics {
-                match self.look_at(name, group, is_idle, from, topics, out) {
+                match self.look_at(name, group, from, topics, out) {
                     (_, Some(next)) => return self.pause(now, name, next),
                     (looked_at, None) => offsets += looked_at,
                 }
@@ -149,24 +156,17 @@ impl Expiry {
         &self,
         name: &str,
         group: &Group,
-        is_idle: bool,
         from: PartitionId,
         topics: &dyn KnownTopics,
         out: &mut Outbox,
     ) -> (usize, Option<PartitionId>) {
         let (mut offsets, mut looked_at) = (group.offsets.range(from..), 0);
-        let (mut deleted, mut below_start) = (Vec::new(), Vec::new());
-        for (&partition, committed) in offsets.by_ref().take(OFFSETS_IN_A_STEP) {
+        let mut deleted = Vec::new();
+        for (&partition, _) in offsets.by_ref().take(OFFSETS_IN_A_STEP) {
             looked_at += 1;
             if topics.is_deleted(partition.topic) {
                 deleted.push(partition);
-            } else if is_idle && topics.start(partition).is_some_and(|it| committed.offset < it) {
-                // A consumer could not resume from it. With it or without, it starts over.
-                below_start.push(partition);
             }
-        }
-        if !below_start.is_empty() {
-            expire(name, group, Some(below_start), out);
         }
         if !deleted.is_empty() {
             let change = GroupChange::DeleteOffsets { group: name.to_owned(), partitions: deleted };
@@ -174,9 +174,4 @@ impl Expiry {
         }
         (looked_at, offsets.next().map(|(next, _)| *next))
     }
-}
-
-fn expire(name: &str, group: &Group, partitions: Option<Vec<PartitionId>>, out: &mut Outbox) {
-    let (group, as_of) = (name.to_owned(), group.last_change);
-    out.propose(GroupChange::Expire { group, as_of, partitions }, Awaited::Nobody);
 }

@@ -6,7 +6,7 @@
 //! Invariant: a member has no position that it reached in an earlier topic of the same name as one
 //! that is within its fence.
 
-use weir_types::{CatalogVersion, Offset, PartitionId, TopicId};
+use weir_types::{CatalogVersion, TopicId};
 
 use crate::subscription;
 
@@ -25,9 +25,6 @@ pub trait KnownTopics {
 
     /// No topic has had this id, or a higher one.
     fn next_id(&self) -> TopicId;
-
-    /// The partition's log start. It never falls.
-    fn start(&self, partition: PartitionId) -> Option<Offset>;
 }
 
 /// The first topic that did not yet exist when a member was given its partitions.

@@ -119,6 +119,21 @@ fn print_logs(status: &Status) {
         let stored = format!("{}, {}", percent(shard.log_ratio), percent(shard.bucket_ratio));
         row(&shard.id.to_string(), &shard.log, &stored, &unsealed);
     }
+    print_group_room(status);
+}
+
+/// Offsets stay until they are deleted, so abandoned groups add up.
+fn print_group_room(status: &Status) {
+    let rooms =
+        status.shards.iter().filter_map(|it| Some((it.id, it.group_bytes?, it.group_bytes_limit?)));
+    let fullest = rooms.max_by_key(|&(_, bytes, limit)| (bytes * 1000 / limit.max(1), bytes));
+    if let Some((shard, bytes @ 1.., limit)) = fullest {
+        let [bytes, limit] = [bytes, limit].map(|it| ByteSize(it).display().si());
+        println!(
+            "
+Groups and their offsets take {bytes} of {limit} on shard {shard}, the fullest."
+        );
+    }
 }
 
 fn print_troubles(status: &Status) {

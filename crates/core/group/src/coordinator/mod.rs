@@ -171,6 +171,11 @@ impl Coordinator {
         out.append(&mut self.outbox.effects);
     }
 
+    /// What the shard's groups may weigh together.
+    pub fn stored_bytes_limit(&self) -> usize {
+        self.outbox.limit
+    }
+
     /// Says so if some user's groups are near a limit.
     pub fn trouble(&self, groups: &Groups) -> Option<String> {
         let stored = groups.fullest_owner(self.outbox.limit).map(|fullest| {

@@ -23,7 +23,6 @@ pub struct Created {
     /// With their numbers of partitions, which is 0 once they are deleted.
     topics: Vec<(&'static str, u32)>,
     version: CatalogVersion,
-    pub starts: BTreeMap<PartitionId, Offset>,
 }
 
 impl Created {
@@ -61,10 +60,6 @@ impl KnownTopics for Created {
 
     fn next_id(&self) -> TopicId {
         TopicId(self.topics.len() as u32)
-    }
-
-    fn start(&self, partition: PartitionId) -> Option<Offset> {
-        self.starts.get(&partition).copied()
     }
 }
 

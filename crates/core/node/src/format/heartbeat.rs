@@ -16,7 +16,7 @@ use crate::Traffic;
 use crate::interface::bucket_check::Marker;
 use crate::interface::bucket_check::Question;
 use crate::interface::message::{BrokerHeartbeat, ClockReading};
-use crate::{BrokerReport, BucketStanding, Holding, LogReport};
+use crate::{BrokerReport, BucketStanding, GroupRoom, Holding, LogReport};
 
 format_as_enum!(BucketStanding, proto::BucketStanding, [Checking, Unconfirmed, Confirmed, Wrong]);
 
@@ -81,6 +81,7 @@ impl Format for LogReport {
             unsealed_ms,
             fullness,
             traffic,
+            groups,
         } = self;
         proto::LogReport {
             leader: leader.to_proto(),
@@ -93,6 +94,7 @@ impl Format for LogReport {
             unsealed_ms: *unsealed_ms,
             fullness: *fullness,
             traffic: traffic.to_proto(),
+            groups: groups.map(|it| proto::GroupRoom { bytes: it.bytes, limit: it.limit }),
         }
     }
 
@@ -108,6 +110,7 @@ impl Format for LogReport {
             unsealed_ms: proto.unsealed_ms,
             fullness: proto.fullness,
             traffic: live(proto.traffic)?,
+            groups: proto.groups.map(|it| GroupRoom { bytes: it.bytes, limit: it.limit }),
         })
     }
 }

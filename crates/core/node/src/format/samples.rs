@@ -72,6 +72,7 @@ fn heartbeat(standing: BucketStanding) -> BrokerHeartbeat {
         unsealed_bytes: 5000,
         unsealed_ms: 1200,
         fullness: 0.25,
+        groups: Some(crate::GroupRoom { bytes: 700, limit: 1 << 20 }),
         traffic: Some(Traffic {
             rate: 9000,
             log_rate: 2500,

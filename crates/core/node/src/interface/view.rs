@@ -103,6 +103,15 @@ pub struct LogReport {
     pub fullness: f32,
     /// `None` for the catalog, and until a new leader has measured it.
     pub traffic: Option<Traffic>,
+    /// `None` for the catalog, and before cluster version 4.
+    pub groups: Option<GroupRoom>,
+}
+
+/// What a shard's groups and their offsets take of its checkpoint, and the most that they may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GroupRoom {
+    pub bytes: u64,
+    pub limit: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -91,6 +91,9 @@ impl Node {
     fn reports(&self, now: Moment) -> BTreeMap<LogId, LogReport> {
         let shards = self.shard_replicas().filter_map(|it| Some((it.log, it.report.clone()?)));
         let mut reports = BTreeMap::from_iter(shards);
+        if self.out.version < ClusterVersion::FOURTH {
+            reports.values_mut().for_each(|report| report.groups = None);
+        }
         if let Some(term) = self.copy.leading {
             let report = LogReport::of(now, self.config.me, term, &self.copy.replica);
             reports.insert(LogId::Catalog, report);

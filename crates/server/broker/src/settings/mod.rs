@@ -150,8 +150,8 @@ pub struct Topics {
 #[serde(default, deny_unknown_fields)]
 pub struct Groups {
     /// Delete a consumer group that has had no members and no commit for this long. Its consumers
-    /// then start where `auto.offset.reset` says, which can skip records. Unless it is set, an idle
-    /// group loses only the offsets that lie below their partitions' starts.
+    /// then start where `auto.offset.reset` says, which can skip records. Unless it is set, an
+    /// offset stays until it, its group or its topic is deleted.
     #[serde(with = "humantime_serde")]
     pub retention: Option<Duration>,
     /// A consumer with `group.protocol=consumer` that is silent for this long loses its partitions.

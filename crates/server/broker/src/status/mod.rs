@@ -75,6 +75,9 @@ pub struct ShardStatus {
     pub unsealed_bytes: u64,
     /// The age of the oldest unsealed record.
     pub unsealed_ms: u64,
+    /// What its groups and their offsets take, and the most that they may. Since cluster version 4.
+    pub group_bytes: Option<u64>,
+    pub group_bytes_limit: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -109,6 +112,8 @@ impl Status {
                 bucket_ratio: catalog.history().stored_ratio(id),
                 unsealed_bytes: report.unsealed_bytes,
                 unsealed_ms: report.unsealed_ms,
+                group_bytes: report.groups.map(|room| room.bytes),
+                group_bytes_limit: report.groups.map(|room| room.limit),
                 log: LogStatus::of(view, LogId::Shard(id, info.incarnation), info.replicas.clone()),
             }
         });

@@ -15,7 +15,7 @@ use crate::interface::job::{BlockingJob, ForGroups};
 use crate::interface::shard_event::Purpose;
 use crate::output::Output;
 use crate::shard::turn::Turn;
-use crate::{Refusal, Reply};
+use crate::{GroupRoom, Refusal, Reply};
 
 const KEEP_HOUSE_EVERY: Duration = Duration::from_millis(100);
 
@@ -174,6 +174,11 @@ impl Coordination {
         } else {
             Moment::START
         }
+    }
+
+    pub fn room(&self, shard: &Shard) -> GroupRoom {
+        let limit = self.coordinator.stored_bytes_limit() as u64;
+        GroupRoom { bytes: shard.groups().weight() as u64, limit }
     }
 
     pub fn trouble(&self, shard: &Shard) -> Option<String> {

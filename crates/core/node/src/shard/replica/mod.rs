@@ -206,6 +206,7 @@ impl ShardReplica {
             adopted: self.shard.adopted(),
             unsealed_bytes: self.unsealed_bytes(),
             unsealed_ms: leader.unsealed_for(now).as_millis() as u64,
+            groups: Some(leader.coordination.room(&self.shard)),
             traffic: leader.gauge.traffic.clone(),
             ..LogReport::of(now, config.me, leader.term, &self.raft)
         })
