@@ -160,6 +160,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [One wrong clock deleted all history](one-wrong-clock.md).
 - [An idle group's offset was dropped below the start](an-offset-below-the-start.md).
 - [A caught-up group lost its offset after a disaster](an-offset-before-a-hole.md).
+- [Commands ignored a time's zone](a-time-zone-that-was-ignored.md).
 
 ## Old words for Raft and the disk
 

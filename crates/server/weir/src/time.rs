@@ -2,6 +2,7 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use chrono::DateTime;
 use weir_types::Timestamp;
 
 /// The end of the year 9999.
@@ -11,13 +12,15 @@ pub fn now() -> Timestamp {
     of(SystemTime::now())
 }
 
-/// A day or a time in UTC, or how long ago.
+/// A day, a time, or how long ago. A time that names no zone is in UTC.
 pub fn parse(text: &str) -> Result<Timestamp, String> {
     let ago = humantime::parse_duration(text).ok().and_then(|it| SystemTime::now().checked_sub(it));
-    let in_utc = |text: &str| humantime::parse_rfc3339_weak(text).ok();
-    let time = ago.or_else(|| in_utc(text)).or_else(|| in_utc(&format!("{text}T00:00:00")));
-    time.map(of)
-        .ok_or("write a time as 2027-01-31, as 2027-01-31T08:00:00Z, or as 2h ago: 2h".into())
+    // Not humantime's parser, which passes over a zone that follows a fraction of a second.
+    let completed = |with| DateTime::parse_from_rfc3339(&format!("{text}{with}")).ok();
+    let time = ["", "Z", "T00:00:00Z"].into_iter().find_map(completed);
+    // To Kafka, a time just before 1970 means a partition's end.
+    let time = ago.map(of).or(time.map(|it| Timestamp(it.timestamp_millis().max(0))));
+    time.ok_or("write a time as 2027-01-31, as 2027-01-31T08:00:00Z, or as 2h ago: 2h".into())
 }
 
 pub fn in_utc(time: Timestamp) -> String {
@@ -27,4 +30,28 @@ pub fn in_utc(time: Timestamp) -> String {
 
 fn of(time: SystemTime) -> Timestamp {
     Timestamp(time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as i64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_is_read_in_its_zone_or_refused() {
+        for text in [
+            "2027-01-31",
+            "2027-01-31T00:00:00",
+            "2027-01-31 00:00:00",
+            "2027-01-31T00:00:00.000Z",
+            "2027-01-31T02:00:00+02:00",
+            "2027-01-31T05:30:00.000+05:30",
+            "2027-01-30T16:00:00.000000-08:00",
+        ] {
+            assert_eq!(parse(text).map(in_utc).unwrap(), "2027-01-31T00:00:00.000Z", "{text}");
+        }
+        for zone in ["+0200", "+02", " CET", "+02:00[Europe/Athens]", "Z+02:00"] {
+            assert!(parse(&format!("2027-01-31T02:00:00.000{zone}")).is_err(), "{zone}");
+        }
+        assert_eq!(parse("1969-12-31T23:59:59.999Z"), Ok(Timestamp(0)));
+    }
 }
