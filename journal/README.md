@@ -161,6 +161,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [An idle group's offset was dropped below the start](an-offset-below-the-start.md).
 - [A caught-up group lost its offset after a disaster](an-offset-before-a-hole.md).
 - [Commands ignored a time's zone](a-time-zone-that-was-ignored.md).
+- [A leader that woke applied a retention that had been lengthened](a-retention-that-was-lengthened.md).
 
 ## Old words for Raft and the disk
 

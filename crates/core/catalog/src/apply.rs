@@ -69,6 +69,7 @@ impl Catalog {
                 self.alter_topic(&name, &changes, replace, validate_only)
             }
             Command::RaiseStart(starts) => self.raise_starts(starts, version),
+            Command::Expire(starts) => self.expire(starts, version),
             Command::ReserveProducerIds => Ok(self.reserve_producer_ids()),
             Command::Seal(seal) => self.record_seal(seal),
             Command::Resume => Ok(self.resume(version)),

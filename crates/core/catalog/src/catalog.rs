@@ -24,7 +24,7 @@ use crate::recent_changes::RecentChanges;
 use crate::shards::Progress;
 use crate::topics::Topics;
 use crate::unarchived::Revival;
-use crate::{ArchiveSegmentNumber, BrokerInfo, Move, ShardInfo, Topic};
+use crate::{ArchiveSegmentNumber, BrokerInfo, Move, Retention, ShardInfo, Topic};
 
 #[derive(Clone, Debug)]
 pub struct Catalog {
@@ -185,6 +185,12 @@ impl Catalog {
     /// Only topics of one class share an object.
     pub fn retention_class(&self, topic: TopicId) -> u64 {
         self.topics.get(topic).map_or(0, |topic| topic.settings.retention_class())
+    }
+
+    /// `None` if the topic is gone.
+    pub fn retention(&self, partition: PartitionId) -> Option<Retention> {
+        let settings = &self.topics.get(partition.topic)?.settings;
+        Some(Retention { age: settings.retention, bytes: settings.retention_bytes })
     }
 
     /// The log start.

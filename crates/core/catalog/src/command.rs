@@ -11,7 +11,7 @@ use weir_types::{
 };
 
 use crate::backlog::{Reveals, Urgency};
-use crate::{ArchiveSegmentNumber, BrokerInfo, HandOver, MoveId, TopicOutline};
+use crate::{ArchiveSegmentNumber, BrokerInfo, HandOver, MoveId, Retention, TopicOutline};
 
 /// The archive keeps these for good, so what one does may change only with the cluster version.
 #[derive(Clone, Debug)]
@@ -59,6 +59,9 @@ pub enum Command {
     /// A start that is already higher stays, and a partition that is gone is passed over. The
     /// proposer checks that no start is beyond its partition's end.
     RaiseStart(Vec<(PartitionId, Offset)>),
+    /// From maintenance: like `RaiseStart`, but it passes over a partition whose retention is no
+    /// longer the one that its start was worked out by. Since cluster version 4.
+    Expire(Vec<(PartitionId, Offset, Retention)>),
     /// Gives a broker a block of ids to hand out.
     ReserveProducerIds,
     /// Records an uploaded range, if it starts where its shard's history ends.

@@ -45,6 +45,7 @@ mod placement;
 mod recent_changes;
 mod rejection;
 mod requested;
+mod retention;
 mod revival;
 mod segment_number;
 mod settings;
@@ -66,6 +67,7 @@ pub use limits::MAX_MOVES;
 pub use moves::{EpochShift, HandOver, Move, MoveId, PlacementEpoch};
 pub use recent_changes::Subject;
 pub use rejection::Rejection;
+pub use retention::Retention;
 pub use segment_number::ArchiveSegmentNumber;
 pub use settings::{
     BadSetting, REPLICATION_FACTOR, Setting, SettingKind, TimestampType, TopicSettings,

@@ -6,7 +6,7 @@ use weir_types::{CatalogVersion, Offset, PartitionId, TopicId, UNSEALED_OFFSET_L
 
 use crate::backlog::Reveals;
 use crate::command::Accepted;
-use crate::{Catalog, Outcome, Rejection, TopicSettings};
+use crate::{Catalog, Outcome, Rejection, Retention, TopicSettings};
 
 impl Catalog {
     pub(crate) fn create_topic(
@@ -85,6 +85,15 @@ impl Catalog {
             topic.settings = settings;
         }
         Ok(Accepted::DONE)
+    }
+
+    pub(crate) fn expire(
+        &mut self,
+        mut starts: Vec<(PartitionId, Offset, Retention)>,
+        version: CatalogVersion,
+    ) -> Result<Accepted, Rejection> {
+        starts.retain(|&(partition, _, assumed)| self.retention(partition) == Some(assumed));
+        self.raise_starts(starts.into_iter().map(|(id, start, _)| (id, start)).collect(), version)
     }
 
     pub(crate) fn raise_starts(

@@ -1,15 +1,18 @@
 //! The commands, which the catalog's log holds for a while and the archive for good.
 
+use std::time::Duration;
+
 use weir_index::{pack_partitions, unpack_partitions};
 use weir_proto::catalog as proto;
 use weir_proto::catalog::command::delete_topic::Topic;
 use weir_proto::catalog::command::*;
+use weir_types::PartitionId;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
 
 use super::assignment::{pack_unarchived_topic, unpack_unarchived_topic};
 use super::{require, rows};
-use crate::{Command, FinalSeals, HandOver};
+use crate::{Command, FinalSeals, HandOver, Retention};
 
 impl Format for Command {
     type Proto = proto::Command;
@@ -26,6 +29,15 @@ impl Format for Command {
             Self::RaiseStart(starts) => Kind::RaiseStart(RaiseStart {
                 partitions: Some(pack_partitions(starts.iter().map(|&(partition, _)| partition))),
                 log_start_offset: starts.iter().map(|(_, start)| start.to_proto()).collect(),
+            }),
+            Self::Expire(starts) => Kind::Expire(Expire {
+                starts: Vec::from_iter(starts.iter().map(|(id, start, retention)| ExpiredStart {
+                    topic: id.topic.to_proto(),
+                    partition: id.index,
+                    log_start_offset: start.to_proto(),
+                    retention_ms: retention.age.map(|age| age.as_millis() as u64),
+                    retention_bytes: retention.bytes,
+                })),
             }),
             Self::ReserveProducerIds => Kind::ReserveProducerIds(ReserveProducerIds {}),
             Self::SearchedForOrphans { position } => {
@@ -146,6 +158,18 @@ impl Format for Command {
             Kind::RaiseStart(it) => {
                 let partitions = unpack_partitions(it.partitions)?;
                 Self::RaiseStart(rows(partitions, live(it.log_start_offset)?)?)
+            }
+            Kind::Expire(it) => {
+                let starts = it.starts.into_iter().map(|it| {
+                    let age = it.retention_ms.map(Duration::from_millis);
+                    let id = PartitionId::new(live(it.topic)?, it.partition);
+                    Ok((
+                        id,
+                        live(it.log_start_offset)?,
+                        Retention { age, bytes: it.retention_bytes },
+                    ))
+                });
+                Self::Expire(starts.collect::<Decoded<_>>()?)
             }
             Kind::ReserveProducerIds(ReserveProducerIds {}) => Self::ReserveProducerIds,
             Kind::SearchedForOrphans(it) => Self::SearchedForOrphans { position: it.last_key },

@@ -184,6 +184,8 @@ fn commands() -> Vec<(&'static str, Command)> {
     use Command::*;
     let (shard, broker, incarnation, partition) = (SHARD, BROKER, INCARNATION, PARTITION);
     let (name, among, through) = (|| "scans".to_owned(), || brokers([0, 2]), CatalogVersion(55));
+    let retention =
+        crate::Retention { age: Some(std::time::Duration::from_secs(9)), bytes: Some(7) };
     let setting = || ("retention.ms".to_owned(), "-1".to_owned());
     let changes = vec![(setting().0, Some(String::new())), ("retention.bytes".into(), None)];
     let root_name = tier::RootName { range: Some(RANGE.to_proto()), level: 1, attempt: 77 };
@@ -202,6 +204,7 @@ fn commands() -> Vec<(&'static str, Command)> {
         ("swept", Swept(live(swept).unwrap())),
         ("archived", Archived { segment: ArchiveSegmentNumber(12), through }),
         ("raise-start", RaiseStart(vec![(partition, Offset(95)), (other, Offset(5))])),
+        ("expire", Expire(vec![(partition, Offset(95), retention)])),
         ("reserve-producer-ids", ReserveProducerIds),
         ("searched-for-orphans", SearchedForOrphans { position: Some("objects/7/".into()) }),
         (

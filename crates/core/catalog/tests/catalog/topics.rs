@@ -100,6 +100,26 @@ fn a_log_start_never_falls_and_changes_only_its_own_shards_assignment() {
 }
 
 #[test]
+fn nothing_expires_by_a_retention_that_has_since_changed() {
+    for (name, value) in
+        [("retention.ms", "-1"), ("retention.bytes", "-1"), ("cleanup.policy", "compact")]
+    {
+        let mut catalog = placed(3, 1, 2);
+        for topic in ["scans", "routes"] {
+            let brief = [("retention.ms", "1000"), ("retention.bytes", "1000")];
+            catalog.apply(create(topic, 1, &brief)).unwrap();
+        }
+        let partitions = [0, 1].map(|topic| PartitionId::new(TopicId(topic), 0));
+        let late = partitions.map(|id| (id, Offset(70), catalog.retention(id).unwrap()));
+        let changes = vec![(name.into(), Some(value.into()))];
+        let (name, replace, validate_only) = ("scans".into(), false, false);
+        catalog.apply(Command::AlterTopic { name, changes, replace, validate_only }).unwrap();
+        catalog.apply(Command::Expire(late.into())).unwrap();
+        assert_eq!(partitions.map(|id| catalog.start(id).unwrap()), [Offset(0), Offset(70)]);
+    }
+}
+
+#[test]
 fn a_setting_that_weir_would_not_honour_is_refused_by_name() {
     for (name, value) in [
         ("cleanup.policy", "squash"),

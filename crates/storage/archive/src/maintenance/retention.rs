@@ -10,9 +10,9 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use tokio::time::Instant;
 use weir_bucket::{Front, Keep, Uncached, find_front};
-use weir_catalog::{Catalog, Command};
+use weir_catalog::{Catalog, Command, Retention};
 use weir_index::ReadFailure;
-use weir_types::{Offset, PartitionId, Timestamp};
+use weir_types::{ClusterVersion, Offset, PartitionId, Timestamp};
 
 use super::{Maintenance, Trouble};
 
@@ -44,12 +44,6 @@ struct Trimmer<'a> {
     last_read: Option<PartitionId>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-struct Retention {
-    age: Option<Duration>,
-    bytes: Option<u64>,
-}
-
 /// A partition that is to be looked at.
 struct Due {
     partition: PartitionId,
@@ -72,7 +66,7 @@ impl Trimmer<'_> {
         // The starts differ after DeleteRecords, or if the command to raise one was lost.
         self.looks.retain(|&partition, look| {
             catalog.start(partition) == Some(look.front.start)
-                && Retention::of(&catalog, partition) == Some(look.retention)
+                && catalog.retention(partition) == Some(look.retention)
         });
         let looked = self.look_at_what_is_due(&catalog).await;
         let read = self.read_some_extents().await;
@@ -137,7 +131,7 @@ impl Trimmer<'_> {
     fn due(&self, catalog: &Catalog, wall: Timestamp) -> Vec<Due> {
         let mut due = Vec::new();
         for partition in catalog.topics().flat_map(|topic| topic.partitions()) {
-            let Some(retention) = Retention::of(catalog, partition) else { continue };
+            let Some(retention) = catalog.retention(partition) else { continue };
             let Some(start) = catalog.start(partition) else { continue };
             let sealed_end = catalog.history().sealed_end(partition);
             let may_move = match self.looks.get(&partition) {
@@ -200,25 +194,34 @@ impl Trimmer<'_> {
             while starts.len() < STARTS_PER_COMMAND
                 && let Some((&partition, look)) = looks.next()
             {
-                if Retention::of(&catalog, partition) == Some(look.retention)
+                if catalog.retention(partition) == Some(look.retention)
                     && catalog.start(partition) < Some(look.front.start)
                 {
-                    starts.push((partition, look.front.start));
+                    starts.push((partition, look.front.start, look.retention));
                 }
             }
             if starts.is_empty() {
                 return;
             }
-            self.maintenance.broker.propose(Command::RaiseStart(starts)).await;
+            if catalog.cluster_version() >= ClusterVersion::FOURTH {
+                self.maintenance.broker.propose(Command::Expire(starts)).await;
+            } else {
+                self.raise_if_still_due(starts).await;
+            }
         }
     }
-}
 
-impl Retention {
-    /// `None` if the topic is gone.
-    fn of(catalog: &Catalog, partition: PartitionId) -> Option<Self> {
-        let settings = &catalog.topic_by_id(partition.topic)?.settings;
-        Some(Self { age: settings.retention, bytes: settings.retention_bytes })
+    /// An older catalog checks no retention, and this broker's copy may be stale. Once a command
+    /// that changes nothing is answered, the copy has every setting that was made before the looks.
+    async fn raise_if_still_due(&self, mut starts: Vec<(PartitionId, Offset, Retention)>) {
+        let broker = self.maintenance.broker;
+        if broker.propose(Command::RaiseStart(Vec::new())).await.is_none() {
+            return;
+        }
+        let catalog = broker.catalog();
+        starts.retain(|&(partition, _, assumed)| catalog.retention(partition) == Some(assumed));
+        let starts = starts.into_iter().map(|(partition, start, _)| (partition, start));
+        broker.propose(Command::RaiseStart(starts.collect())).await;
     }
 }
 
