@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use weir_types::{ClusterVersion, Offset, PartitionId, ShardId, TopicId};
+use weir_types::{ClusterVersion, KeyedMap, Offset, PartitionId, ShardId, TopicId};
 
 use crate::limits::{MAX_NAME_LENGTH, MAX_PARTITIONS, MAX_PARTITIONS_PER_TOPIC, MAX_TOPICS};
 use crate::numbering::Numbering;
@@ -39,7 +39,7 @@ impl Topic {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Topics {
     by_id: FxHashMap<TopicId, Arc<Topic>>,
-    by_name: Arc<FxHashMap<Arc<str>, TopicId>>,
+    by_name: Arc<KeyedMap<Arc<str>, TopicId>>,
     /// Sorted.
     ids: Vec<TopicId>,
     partitions_on: BTreeMap<ShardId, u32>,

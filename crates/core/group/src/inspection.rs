@@ -1,10 +1,9 @@
 //! Answers that change nothing: offsets, descriptions, and what members subscribe to.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use bytes::Bytes;
-use rustc_hash::{FxHashMap, FxHashSet};
 use weir_types::{PartitionId, TopicId};
 
 use crate::classic::ClassicGroup;
@@ -109,8 +108,8 @@ pub(crate) fn subscribed(
     live: Option<&LiveGroup>,
     asked: &[(String, PartitionId)],
 ) -> Result<BTreeSet<TopicId>, GroupRefusal> {
-    let mut unread = FxHashMap::from_iter(asked.iter().map(|(it, id)| (it.as_bytes(), id.topic)));
-    let mut unmatched = FxHashSet::from_iter(unread.values().copied());
+    let mut unread = BTreeMap::from_iter(asked.iter().map(|(it, id)| (it.as_bytes(), id.topic)));
+    let mut unmatched = BTreeSet::from_iter(unread.values().copied());
     let mut topics = BTreeSet::new();
     match live {
         None => {}

@@ -5,9 +5,9 @@
 //!
 //! Invariant (I2): no batch is proposed that came just behind such a refusal, and continues from it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use weir_types::{Batch, Moment, PartitionId, ProducerId, Sequence};
 
 use crate::ledger::precedes;
@@ -19,7 +19,7 @@ const MOST: usize = 1 << 17;
 
 #[derive(Default)]
 pub(crate) struct Refused {
-    lowest: FxHashMap<(PartitionId, ProducerId), (Sequence, Moment)>,
+    lowest: BTreeMap<(PartitionId, ProducerId), (Sequence, Moment)>,
     last_at: Moment,
 }
 
@@ -59,6 +59,6 @@ impl Refused {
     }
 
     pub fn clear(&mut self) {
-        self.lowest = FxHashMap::default();
+        self.lowest = BTreeMap::default();
     }
 }

@@ -8,10 +8,10 @@
 //! Invariant: nothing is fetched or kept for a waiter that has gone.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Bound::{Excluded, Unbounded};
 
-use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::oneshot::{self, Receiver, Sender};
 use weir_index::{Extent, ObjectKey};
 
@@ -24,7 +24,8 @@ impl UserId {
     pub(crate) const CURSORS: Self = Self(u64::MAX);
 
     pub fn of(name: &str) -> Self {
-        Self(FxBuildHasher.hash_one(name))
+        // The quicker hash can be run backward, to find a name that shares another user's turns.
+        Self(BuildHasherDefault::<DefaultHasher>::default().hash_one(name))
     }
 }
 

@@ -3,12 +3,11 @@
 
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
 use weir_proto::shard as proto;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live};
 use weir_types::varint::{put, put_signed, take, take_signed};
-use weir_types::{Offset, ProducerId};
+use weir_types::{KeyedMap, Offset, ProducerId};
 
 use super::require;
 use crate::ledger::producers::earlier::{EarlierLeaders, ProducerChange};
@@ -152,7 +151,7 @@ fn unpack_table<T: Row>(table: Option<proto::Table>) -> Decoded<Table<T>> {
     let (count, mut bytes) = (row_count as usize, &rows[..]);
     // A false count must not make us ask for more memory than the rows could fill.
     require(count <= bytes.len() / LEAST_ROW_BYTES)?;
-    let mut table = FxHashMap::with_capacity_and_hasher(count, Default::default());
+    let mut table = KeyedMap::with_capacity(count);
     let (mut id, mut before) = (0u64, Before::default());
     for _ in 0..count {
         id = take(&mut bytes).and_then(|step| id.checked_add(step)).ok_or(Malformed)?;

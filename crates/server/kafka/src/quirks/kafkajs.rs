@@ -7,9 +7,9 @@
 //! its consumer. Other clients keep their own position, and may ask what they like.
 
 use std::cell::RefCell;
+use std::collections::HashSet;
 use std::hash::BuildHasher;
 
-use rustc_hash::{FxBuildHasher, FxHashSet};
 use weir_group::{Reset, limits};
 use weir_types::PartitionId;
 
@@ -25,11 +25,12 @@ pub fn reset(offset: i64) -> Reset {
 /// The partitions, each with a hash of its group, in which the last commit on this connection went
 /// backward.
 #[derive(Default)]
-pub struct Rewinds(RefCell<FxHashSet<(u64, PartitionId)>>);
+pub struct Rewinds(RefCell<HashSet<(u64, PartitionId)>>);
 
 impl Rewinds {
     pub fn note(&self, group: &str, partition: PartitionId, is_backward: bool) {
-        let (mut rewinds, key) = (self.0.borrow_mut(), (FxBuildHasher.hash_one(group), partition));
+        let mut rewinds = self.0.borrow_mut();
+        let key = (rewinds.hasher().hash_one(group), partition);
         if !is_backward {
             rewinds.remove(&key);
             return;
@@ -47,7 +48,8 @@ impl Rewinds {
     }
 
     pub fn include(&self, group: &str, mut partitions: impl Iterator<Item = PartitionId>) -> bool {
-        let (rewinds, group) = (self.0.borrow(), FxBuildHasher.hash_one(group));
+        let rewinds = self.0.borrow();
+        let group = rewinds.hasher().hash_one(group);
         !rewinds.is_empty() && partitions.any(|it| rewinds.contains(&(group, it)))
     }
 }

@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
-use weir_types::{Offset, ProducerId, Sequence};
+use weir_types::{KeyedMap, Offset, ProducerId, Sequence};
 
 use super::Uptime;
 
@@ -11,7 +10,7 @@ use super::Uptime;
 pub(crate) const REMEMBERED: usize = 5;
 
 /// Shared with a checkpoint until that is encoded. A write before then copies the table.
-pub(crate) type Table<T> = Arc<FxHashMap<ProducerId, T>>;
+pub(crate) type Table<T> = Arc<KeyedMap<ProducerId, T>>;
 
 /// Orders a partition's rows by their last use, the same way on every replica.
 pub(super) type Age = (Offset, ProducerId);
