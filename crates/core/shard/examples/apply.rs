@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use weir_catalog::{PartitionAssignment, ShardAssignment};
 use weir_log::{Entry, EntryKind};
-use weir_shard::{AppendOutcome, ProposalQueue, Shard, ShardCommand};
+use weir_shard::{AppendOutcome, EntryFormat, ProposalQueue, Shard, ShardCommand};
 use weir_types::*;
 
 const PARTITIONS: u32 = 1300;
@@ -78,7 +78,7 @@ fn round(producers: u32, first: i32) -> Vec<Bytes> {
         queue.push(Moment::START, to, batch, ()).expect("the proposal queue has room");
     }
     std::iter::from_fn(|| {
-        Some(queue.pack(Moment::START, 0.0, 1 << 30, false, |_| Some(1 << 30))?.data)
+        Some(queue.pack(Moment::START, 0.0, 1 << 30, EntryFormat::PLAIN, |_| Some(1 << 30))?.data)
     })
     .collect()
 }

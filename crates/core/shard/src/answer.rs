@@ -28,6 +28,9 @@ pub struct Appended {
     pub base: Offset,
     /// The partition's first offset.
     pub start: Offset,
+    /// For a duplicate in a topic that goes by the broker's clock: by how many milliseconds the
+    /// stored copy's time lies before this attempt's.
+    pub earlier_by: i32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -67,7 +70,8 @@ pub enum Refusal {
     /// It skips ahead and the leader has changed, so the batch before it may have gone to the
     /// old one. If nothing fills the gap, its third attempt is `OutOfOrder`.
     Overtaking,
-    /// The batch starts before the producer's next, but is not one that the shard remembers.
+    /// The batch starts before the producer's next, but is not one that the shard remembers, or has
+    /// other records than that one.
     StaleSequence,
     /// The batch is not the first of its producer, which is new here or has been forgotten. It is
     /// taken if it is sent again with none before it.

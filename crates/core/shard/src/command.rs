@@ -11,7 +11,7 @@ use weir_types::format::Undecodable;
 use weir_types::{PartitionId, format};
 
 use crate::Rows;
-use crate::packing::{BATCHES, Body, COMPRESSED_BATCHES};
+use crate::packing::{BATCHES, Body, COMPRESSED_FINGERPRINTED};
 
 /// The other tags are `packing`'s.
 const COMMAND: u8 = 1;
@@ -49,7 +49,7 @@ pub(crate) enum Decoded<'a> {
 pub(crate) fn decode(data: &[u8]) -> Result<Decoded<'_>, Undecodable> {
     match data.split_first() {
         None => Ok(Decoded::NewLeader),
-        Some((&tag @ (BATCHES | COMPRESSED_BATCHES), body)) => {
+        Some((&tag @ BATCHES..=COMPRESSED_FINGERPRINTED, body)) => {
             Body::parse(tag, body).map(Decoded::Batches)
         }
         Some((&COMMAND, body)) => format::decode(body).map(Decoded::Command),

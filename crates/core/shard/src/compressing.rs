@@ -9,7 +9,9 @@
 
 use weir_types::{codec, varint};
 
-use crate::packing::{BATCHES, Body, COMPRESSED_BATCHES, MOST_RATIO, Stored};
+use crate::packing::{
+    BATCHES, Body, COMPRESSED_BATCHES, COMPRESSED_FINGERPRINTED, MOST_RATIO, Stored,
+};
 
 /// A smaller entry takes one block of the disk and one packet anyway.
 const SMALLEST: usize = 1 << 10;
@@ -27,7 +29,7 @@ pub(crate) struct Compressor {
 impl Compressor {
     /// `plain` is an entry that a `Packer` made. `None` if it is to go to the log as it is.
     pub fn compress(&mut self, plain: &[u8]) -> Option<Vec<u8>> {
-        let body = Body::parse(BATCHES, &plain[1..]).map(|body| body.records);
+        let body = Body::parse(plain[0], &plain[1..]).map(|body| body.records);
         let Ok(Stored::Plain(records)) = body else { unreachable!("it was just packed") };
         if records.len() < SMALLEST {
             return None;
@@ -46,7 +48,7 @@ impl Compressor {
         let table = &plain[1 + records.len()..];
         let room = compressed.len().max(records.len().div_ceil(MOST_RATIO));
         let mut entry = Vec::with_capacity(1 + 2 * varint::LONGEST + room + table.len());
-        entry.push(COMPRESSED_BATCHES);
+        entry.push(if plain[0] == BATCHES { COMPRESSED_BATCHES } else { COMPRESSED_FINGERPRINTED });
         varint::put(&mut entry, records.len() as u64);
         varint::put(&mut entry, compressed.len() as u64);
         entry.extend_from_slice(&compressed);
@@ -94,7 +96,7 @@ mod tests {
 
             let (mut rows, mut records) = (body.rows(), EntryRecords::in_data(&entry).unwrap());
             for batch in &sent {
-                assert_eq!(records.next(&rows.next().unwrap().1), batch.strip());
+                assert_eq!(records.next(&rows.next().unwrap().header), batch.strip());
             }
             assert!(rows.is_done());
         }
@@ -111,8 +113,8 @@ mod tests {
             let entry = weir_log::Entry { position, kind, data: data.into() };
             let mut rows = Body::parse(entry.data[0], &entry.data[1..]).unwrap().rows();
             let mut records = crate::LazyRecords::new(&entry, None);
-            (0..4).for_each(|_| records.skip(&rows.next().unwrap().1));
-            assert_eq!(records.next(&rows.next().unwrap().1), fifth);
+            (0..4).for_each(|_| records.skip(&rows.next().unwrap().header));
+            assert_eq!(records.next(&rows.next().unwrap().header), fifth);
         }
     }
 

@@ -39,7 +39,7 @@ pub use command::ShardCommand;
 pub use ledger::eviction::Rows;
 pub use ledger::outgoing_moves::{MoveStage, OutgoingMoves};
 pub use packing::{EntryRecords, LazyRecords};
-pub use proposal_queue::{Packed, ProposalQueue};
+pub use proposal_queue::{EntryFormat, Packed, ProposalQueue};
 pub use room::Room;
 pub use salvage::{Certainty, RangeEnd, Salvage, Salvaged};
 pub use sealer::{SealRules, SealStep, Sealer};

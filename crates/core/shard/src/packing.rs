@@ -3,17 +3,29 @@
 //!
 //! A follower needs only the rows to keep its ledger. They lie together and are never compressed, so
 //! it neither inflates the records nor brings them into its processor's cache.
+//!
+//! Since cluster version 4, the table begins with a byte of flags, and the row of an idempotent batch
+//! ends with its fingerprint.
+
+use std::num::NonZeroU32;
 
 use bytes::Bytes;
 use weir_log::{Entry, EntryKind};
 use weir_types::format::Decoded;
 use weir_types::format::Undecodable::Malformed;
-use weir_types::{Batch, Header, PartitionId, Stripped, Timestamp, TopicId, codec, varint};
+use weir_types::{
+    Batch, Fingerprint, Header, PartitionId, Stripped, Timestamp, TopicId, codec, varint,
+};
 
 /// Tag 0 held batches with whole headers, before any release.
 pub(crate) const BATCHES: u8 = 2;
 /// Since cluster version 2.
 pub(crate) const COMPRESSED_BATCHES: u8 = 3;
+/// Since cluster version 4.
+pub(crate) const FINGERPRINTED: u8 = 4;
+pub(crate) const COMPRESSED_FINGERPRINTED: u8 = 5;
+/// A flag: the leader has forgotten some batches that it refused.
+const FORGOT_REFUSALS: u8 = 1;
 /// Records that shrink further are padded. Without that, a topic of zeros could leave thousands of
 /// ranges in one log, each with a checkpoint in every replica's memory.
 pub(crate) const MOST_RATIO: usize = 16;
@@ -33,12 +45,23 @@ impl Packer {
         Self { entry, table: Vec::with_capacity(batch_bytes / 8), last_time: Timestamp(0) }
     }
 
+    /// For cluster version 4 and later.
+    pub fn with_fingerprints(batch_bytes: usize, forgot_refusals: bool) -> Self {
+        let mut packer = Self::new(batch_bytes);
+        packer.entry[0] = FINGERPRINTED;
+        packer.table.push(if forgot_refusals { FORGOT_REFUSALS } else { 0 });
+        packer
+    }
+
     #[inline]
     pub fn push(&mut self, partition: PartitionId, batch: &Batch) {
         let Stripped { header, records } = batch.strip();
         varint::put(&mut self.table, partition.topic.0.into());
         varint::put(&mut self.table, partition.index.into());
         header.encode(self.last_time, &mut self.table);
+        if let Some(fingerprint) = batch.fingerprint().filter(|_| self.entry[0] == FINGERPRINTED) {
+            self.table.extend_from_slice(&fingerprint.0.get().to_le_bytes());
+        }
         self.last_time = header.max_timestamp;
         self.entry.extend_from_slice(records);
     }
@@ -53,7 +76,9 @@ impl Packer {
 /// An entry of batches, taken apart but not yet read.
 pub(crate) struct Body<'a> {
     pub records: Stored<'a>,
-    table: &'a [u8],
+    /// `None` before cluster version 4.
+    flags: Option<u8>,
+    rows: &'a [u8],
 }
 
 pub(crate) enum Stored<'a> {
@@ -68,19 +93,35 @@ impl<'a> Body<'a> {
         let table_at = rest.len().checked_sub(u32::from_le_bytes(*table_bytes) as usize);
         let (records, table) = rest.split_at(table_at.ok_or(Malformed)?);
         let records = match tag {
-            BATCHES => Stored::Plain(records),
+            BATCHES | FINGERPRINTED => Stored::Plain(records),
             _ => Stored::Compressed(Compressed::parse(records)?),
         };
-        Ok(Self { records, table })
+        match (tag, table) {
+            (BATCHES | COMPRESSED_BATCHES, rows) => Ok(Self { records, flags: None, rows }),
+            (_, [flags @ (0 | FORGOT_REFUSALS), rows @ ..]) => {
+                Ok(Self { records, flags: Some(*flags), rows })
+            }
+            _ => Err(Malformed),
+        }
+    }
+
+    pub fn forgot_refusals(&self) -> bool {
+        self.flags == Some(FORGOT_REFUSALS)
     }
 
     /// The size of the entry before it was compressed.
     pub fn plain_size(&self) -> usize {
-        1 + self.records_bytes() + self.table.len() + TABLE_SIZE_BYTES
+        let table_bytes = usize::from(self.flags.is_some()) + self.rows.len();
+        1 + self.records_bytes() + table_bytes + TABLE_SIZE_BYTES
     }
 
     pub fn rows(&self) -> RowReader<'a> {
-        RowReader { table: self.table, records_left: self.records_bytes(), last_time: Timestamp(0) }
+        RowReader {
+            table: self.rows,
+            has_fingerprints: self.flags.is_some(),
+            records_left: self.records_bytes(),
+            last_time: Timestamp(0),
+        }
     }
 
     fn records_bytes(&self) -> usize {
@@ -91,9 +132,18 @@ impl<'a> Body<'a> {
     }
 }
 
+/// What an entry's table says of one batch.
+pub(crate) struct Row {
+    pub partition: PartitionId,
+    pub header: Header,
+    /// `None` unless it is idempotent, and its entry is of cluster version 4 or later.
+    pub fingerprint: Option<Fingerprint>,
+}
+
 /// Reads the rows of an entry's table, in order.
 pub(crate) struct RowReader<'a> {
     table: &'a [u8],
+    has_fingerprints: bool,
     records_left: usize,
     last_time: Timestamp,
 }
@@ -105,14 +155,19 @@ impl RowReader<'_> {
 
     /// `None` if there is no next row, or it is malformed.
     #[inline]
-    pub fn next(&mut self) -> Option<(PartitionId, Header)> {
+    pub fn next(&mut self) -> Option<Row> {
         let mut number = || u32::try_from(varint::take(&mut self.table)?).ok();
         let topic = TopicId(number()?);
         let partition = PartitionId::new(topic, number()?);
         let header = Header::decode(self.last_time, &mut self.table)?;
         self.last_time = header.max_timestamp;
         self.records_left = self.records_left.checked_sub(header.records_bytes as usize)?;
-        Some((partition, header))
+        let mut fingerprint = None;
+        if self.has_fingerprints && header.sequence().is_some() {
+            let bytes = self.table.split_off(..size_of::<u32>())?.try_into().ok()?;
+            fingerprint = Some(Fingerprint(NonZeroU32::new(u32::from_le_bytes(bytes))?));
+        }
+        Some(Row { partition, header, fingerprint })
     }
 }
 
@@ -206,7 +261,7 @@ impl<'a> Compressed<'a> {
 /// `None` for an entry of any other kind, which is passed over unread.
 pub(crate) fn batches_in(data: &[u8]) -> Decoded<Option<Body<'_>>> {
     match data.split_first() {
-        Some((&tag @ (BATCHES | COMPRESSED_BATCHES), body)) => Body::parse(tag, body).map(Some),
+        Some((&tag @ BATCHES..=COMPRESSED_FINGERPRINTED, body)) => Body::parse(tag, body).map(Some),
         _ => Ok(None),
     }
 }

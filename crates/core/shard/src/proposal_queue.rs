@@ -56,6 +56,18 @@ impl<T> Waiting<T> {
     }
 }
 
+/// What an entry may have, which depends on the cluster version.
+#[derive(Clone, Copy, Debug)]
+pub struct EntryFormat {
+    pub may_compress: bool,
+    pub has_fingerprints: bool,
+}
+
+impl EntryFormat {
+    /// The newest, uncompressed.
+    pub const PLAIN: Self = Self { may_compress: false, has_fingerprints: true };
+}
+
 /// One entry, and who asked for each of its batches.
 pub struct Packed<T> {
     pub data: Bytes,
@@ -116,7 +128,7 @@ impl<T> ProposalQueue<T> {
         now: Moment,
         fullness: f64,
         quota: u64,
-        may_compress: bool,
+        format: EntryFormat,
         disk_room: impl FnOnce(u64) -> Option<u64>,
     ) -> Option<Packed<T>> {
         let room = Room::Records.left(fullness) * quota as f64;
@@ -130,13 +142,18 @@ impl<T> ProposalQueue<T> {
         let strains_since = since.max(*self.has_room_since.insert(had_room_since.unwrap_or(now)));
         let most =
             ENTRY_BYTES.min((room * SHARE_OF_ROOM).min(fits as f64) as usize).max(first_size);
-        let mut packer = Packer::new(most.min(self.bytes));
+        self.refused.expire(now);
+        let mut packer = if format.has_fingerprints {
+            Packer::with_fingerprints(most.min(self.bytes), self.refused.has_forgotten)
+        } else {
+            Packer::new(most.min(self.bytes))
+        };
         let mut slots = Vec::with_capacity(self.queue.len().min(most / first_size));
         let (mut size, mut behind_refusals) = (0, Vec::new());
         while let Some(next) = self.queue.pop_front_if(|next| size + next.size() <= most) {
             size += next.size();
             self.queue.get(PREFETCH_AHEAD).inspect(|later| prefetch(later.batch.bytes()));
-            if self.refused.holds_back(next.since, next.partition, &next.batch) {
+            if self.refused.holds_back(next.partition, &next.batch) {
                 behind_refusals.push(next.slot);
             } else {
                 packer.push(next.partition, &next.batch);
@@ -144,10 +161,11 @@ impl<T> ProposalQueue<T> {
             }
         }
         self.bytes -= size;
+        self.refused.has_forgotten &= slots.is_empty();
         let plain = Bytes::from(packer.finish());
         let records = EntryRecords::in_data(&plain).expect("it was just packed");
         let plain_bytes = plain.len() as u64;
-        let compressed = may_compress.then(|| self.compressor.compress(&plain)).flatten();
+        let compressed = format.may_compress.then(|| self.compressor.compress(&plain)).flatten();
         let data = compressed.map_or(plain, Bytes::from);
         if fullness > Room::SLOW_FROM {
             self.slowed_until = now + SLOW_OVER.mul_f64(footprint(data.len()) as f64 / room);
@@ -186,7 +204,7 @@ impl<T> ProposalQueue<T> {
 
     /// This broker has begun to lead. What it refused before may since have gone to another leader.
     pub fn forget_refusals(&mut self) {
-        self.refused.clear();
+        self.refused.forget();
     }
 }
 
@@ -208,7 +226,9 @@ mod tests {
             queue.push(now, PartitionId::default(), batch.clone(), ()).unwrap();
             queue.expire(now, Duration::from_millis(100)).for_each(drop);
             while let Some(entry) =
-                queue.pack(now, used as f64 / QUOTA as f64, QUOTA, false, |_| Some(QUOTA))
+                queue.pack(now, used as f64 / QUOTA as f64, QUOTA, EntryFormat::PLAIN, |_| {
+                    Some(QUOTA)
+                })
             {
                 used += footprint(entry.data.len());
                 last_second += if ms >= 59_000 { entry.data.len() as u64 } else { 0 };
@@ -219,7 +239,7 @@ mod tests {
     }
 
     #[test]
-    fn a_batch_is_not_proposed_just_behind_one_of_its_producers_that_was_refused() {
+    fn a_batch_is_not_proposed_behind_one_of_its_producers_that_was_refused() {
         let at = |seconds| Moment::START + Duration::from_secs(seconds);
         let push = |queue: &mut ProposalQueue<_>, seconds, id, first| {
             let sequence = Sequence { producer: ProducerId(id), epoch: 0, first };
@@ -231,13 +251,29 @@ mod tests {
             push(&mut queue, seconds, id, first);
         }
         assert!(queue.expire(at(3), Duration::from_secs(3)).eq([(7, 0), (8, 0)]));
-        // One producer goes back to its refused batch, and the other gives its own up.
-        for (seconds, id, first) in [(4, 7, 0), (4, 7, 1), (9, 8, 1)] {
+        // One producer goes back to its refused batch. The other, on a slow link, has given its own up.
+        for (seconds, id, first) in [(4, 7, 0), (4, 7, 1), (9, 8, 1), (9, 8, 1), (9, 8, 1)] {
             push(&mut queue, seconds, id, first);
         }
-        let packed = queue.pack(at(9), 0.0, QUOTA, false, |_| Some(QUOTA)).unwrap();
-        assert_eq!(packed.behind_refusals, [(7, 1), (7, 2)]);
+        let packed = queue.pack(at(9), 0.0, QUOTA, EntryFormat::PLAIN, |_| Some(QUOTA)).unwrap();
+        assert_eq!(packed.behind_refusals, [(7, 1), (7, 2), (8, 1), (8, 1)]);
         assert_eq!(packed.slots, [(9, 1), (7, 0), (7, 1), (8, 1)]);
+    }
+
+    #[test]
+    fn the_next_entry_says_that_refusals_were_forgotten() {
+        let sequence = Sequence { producer: ProducerId(7), epoch: 0, first: 0 };
+        let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(0), b"").build();
+        let (mut queue, much_later) =
+            (ProposalQueue::default(), Moment::START + Duration::from_secs(3600));
+        queue.push(Moment::START, PartitionId::default(), batch.clone(), ()).unwrap();
+        queue.expire(Moment::START, Duration::ZERO).for_each(drop);
+        let says_so = [(); 2].map(|()| {
+            queue.push(much_later, PartitionId::default(), batch.clone(), ()).unwrap();
+            let packed = queue.pack(much_later, 0.0, QUOTA, EntryFormat::PLAIN, |_| Some(QUOTA));
+            crate::packing::batches_in(&packed.unwrap().data).unwrap().unwrap().forgot_refusals()
+        });
+        assert_eq!(says_so, [true, false]);
     }
 
     /// A broker that takes itself for overloaded suspects nobody of limping, and sheds its load.
@@ -248,7 +284,8 @@ mod tests {
         let mut queue = ProposalQueue::default();
         (0..3).for_each(|_| queue.push(at(1), PartitionId::default(), batch.clone(), ()).unwrap());
         let mut pack = |seconds, fullness| {
-            let packed = queue.pack(at(seconds), fullness, QUOTA, false, |_| Some(QUOTA));
+            let packed =
+                queue.pack(at(seconds), fullness, QUOTA, EntryFormat::PLAIN, |_| Some(QUOTA));
             packed.map(|it| it.strains_since)
         };
         assert_eq!(pack(2, 0.0), Some(at(1)));

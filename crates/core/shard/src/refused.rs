@@ -1,64 +1,130 @@
-//! The idempotent batches that a leader has lately refused without proposing them.
+//! The idempotent batches that a leader has refused without proposing them.
 //!
 //! The ledger lets a producer that it does not know begin at the lowest batch that it keeps seeing.
 //! A batch that is refused for want of room is never seen there, though the one behind it may be.
+//! Were that one stored, librdkafka would report the refused one as delivered too.
 //!
-//! Invariant (I2): no batch is proposed that came just behind such a refusal, and continues from it.
+//! Invariant (I2): no batch is proposed that continues from such a refusal, until its producer has
+//! shown that it gave the refused one up. Time shows nothing, however long: a link may be slower still.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_types::{Batch, Moment, PartitionId, ProducerId, Sequence};
+use weir_types::{Batch, Moment, PartitionId, Pipelining, ProducerId, Sequence};
 
 use crate::ledger::precedes;
 
-/// What arrives later was not pipelined behind the refused batch, whose producer may have given it up.
-const PIPELINED_WITHIN: Duration = Duration::from_secs(5);
+/// A producer has given a batch up once it has gone back so often, and not as far as that one. Once
+/// would not do: a connection that it has abandoned may still deliver a copy of a later batch.
+const RETURNS: u8 = 2;
 /// Beyond this they are all forgotten.
 const MOST: usize = 1 << 17;
+/// And so long after the last refusal, or every batch would pay a look-up for those that never return.
+const KEPT_FOR: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub(crate) struct Refused {
-    lowest: BTreeMap<(PartitionId, ProducerId), (Sequence, Moment)>,
+    lowest: BTreeMap<(PartitionId, ProducerId), Lowest>,
     last_at: Moment,
+    /// The ledger must hear of this before it judges another batch, and count all attempts afresh.
+    pub has_forgotten: bool,
+}
+
+/// A producer's lowest refused batch, and what it has sent since that was last refused.
+struct Lowest {
+    epoch: i16,
+    first: i32,
+    /// The sequence number of its latest batch.
+    latest: i32,
+    /// How often it has gone back.
+    returns: u8,
 }
 
 impl Refused {
     pub fn add(&mut self, now: Moment, to: PartitionId, batch: &Batch) {
-        let Some(sequence) = batch.view().sequence() else { return };
+        let can_be_overtaken = |it: &Sequence| it.producer.pipelining() == Pipelining::Several;
+        let Some(sequence) = batch.view().sequence().filter(can_be_overtaken) else { return };
+        self.expire(now);
         if self.lowest.len() >= MOST {
-            self.clear();
+            self.forget();
         }
-        if !self.holds_back(now, to, batch) {
-            self.lowest.insert((to, sequence.producer), (sequence, now));
-            self.last_at = now;
+        self.last_at = now;
+        if !self.follows(to, sequence) {
+            let Sequence { producer, epoch, first } = sequence;
+            self.lowest.insert((to, producer), Lowest { epoch, first, latest: first, returns: 0 });
         }
     }
 
-    /// Whether a batch that came at `since` must be refused too. Any other takes the refused one's place.
+    /// Whether a batch must be refused too. Any other takes the refused one's place.
     #[inline]
-    pub fn holds_back(&mut self, since: Moment, to: PartitionId, batch: &Batch) -> bool {
-        !self.lowest.is_empty()
-            && batch.view().sequence().is_some_and(|it| self.follows(since, to, it))
+    pub fn holds_back(&mut self, to: PartitionId, batch: &Batch) -> bool {
+        !self.lowest.is_empty() && batch.view().sequence().is_some_and(|it| self.follows(to, it))
     }
 
-    #[cold]
-    fn follows(&mut self, since: Moment, to: PartitionId, batch: Sequence) -> bool {
-        if since - self.last_at >= PIPELINED_WITHIN {
-            self.clear();
-        }
+    fn follows(&mut self, to: PartitionId, batch: Sequence) -> bool {
         let key = (to, batch.producer);
-        let Some(&(refused, at)) = self.lowest.get(&key) else { return false };
+        let Some(refused) = self.lowest.get_mut(&key) else { return false };
+        refused.returns += u8::from(!precedes(refused.latest, batch.first));
+        refused.latest = batch.first;
         let follows = refused.epoch == batch.epoch
             && precedes(refused.first, batch.first)
-            && since - at < PIPELINED_WITHIN;
+            && refused.returns < RETURNS;
         if !follows {
             self.lowest.remove(&key);
         }
         follows
     }
 
-    pub fn clear(&mut self) {
-        self.lowest = BTreeMap::default();
+    pub fn expire(&mut self, now: Moment) {
+        if !self.lowest.is_empty() && now - self.last_at >= KEPT_FOR {
+            self.forget();
+        }
+    }
+
+    pub fn forget(&mut self) {
+        self.has_forgotten |= !self.lowest.is_empty();
+        self.lowest.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_types::{BatchBuilder, Timestamp};
+
+    use super::*;
+
+    const SCANS: PartitionId = PartitionId { topic: weir_types::TopicId(0), index: 0 };
+
+    fn batch(id: u64, epoch: i16, first: i32) -> Batch {
+        let sequence = Sequence { producer: ProducerId(id), epoch, first };
+        BatchBuilder::default().sequence(sequence).record(Timestamp(0), b"").build()
+    }
+
+    #[test]
+    fn later_batches_are_held_back_for_as_long_as_the_refused_one_keeps_coming() {
+        let mut refused = Refused::default();
+        for round in 0..10 {
+            refused.add(Moment::START + Duration::from_secs(100 * round), SCANS, &batch(7, 0, 0));
+            // The second is from a connection that was abandoned.
+            for first in [1, 2, 1, 2] {
+                assert!(refused.holds_back(SCANS, &batch(7, 0, first)));
+            }
+        }
+        assert!(!refused.holds_back(SCANS, &batch(7, 0, 1)), "it has given the first up");
+        assert!(!refused.has_forgotten);
+    }
+
+    #[test]
+    fn a_new_epoch_is_not_held_back() {
+        let mut refused = Refused::default();
+        refused.add(Moment::START, SCANS, &batch(7, 0, 0));
+        assert!(!refused.holds_back(SCANS, &batch(7, 1, 1)));
+    }
+
+    #[test]
+    fn a_full_table_is_never_emptied_in_silence() {
+        let mut refused = Refused::default();
+        (0..=MOST as u64).for_each(|id| refused.add(Moment::START, SCANS, &batch(id, 0, 0)));
+        assert!(refused.has_forgotten && refused.lowest.len() == 1);
     }
 }

@@ -142,6 +142,7 @@ impl Shard {
             Decoded::Batches(body) => {
                 self.open.saved += body.plain_size().saturating_sub(entry.data.len()) as u64;
                 self.entry_bytes += footprint(entry.data.len());
+                self.ledger.forget_attempts_if(body.forgot_refusals());
                 self.append_all(body.rows(), &mut judged)?;
                 Applied::Nothing
             }
@@ -189,13 +190,13 @@ impl Shard {
                 batches.push(rows.next().ok_or(Undecodable::Malformed)?);
             }
             self.ledger.warm_up(&batches);
-            for (partition, batch) in &batches {
-                let outcome = self.ledger.append(*partition, batch);
+            for row in &batches {
+                let outcome = self.ledger.append(row.partition, &row.header, row.fingerprint);
                 if let AppendOutcome::Appended(..) = outcome {
-                    self.open.record_bytes += batch.size() as u64;
+                    self.open.record_bytes += row.header.size() as u64;
                     self.open.dirty = true;
                 }
-                judged(*partition, batch, outcome);
+                judged(row.partition, &row.header, outcome);
             }
             batches.clear();
         }

@@ -3,7 +3,10 @@
 //! A batch is kept as its producer sent it. Only its base offset and leader epoch are stamped,
 //! and the batch's own checksum covers neither.
 
+use std::num::NonZeroU32;
+
 use bytes::Bytes;
+use twox_hash::XxHash32;
 
 use crate::{LeaderEpoch, Offset, ProducerId, Timestamp, crc32c};
 
@@ -38,7 +41,7 @@ pub(crate) mod attribute {
 
 /// A batch that has passed [`Batch::validate`], so that every consumer can read it.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Batch(pub(crate) Bytes);
+pub struct Batch(pub(crate) Bytes, pub(crate) Option<Fingerprint>);
 
 impl Batch {
     pub fn view(&self) -> BatchView<'_> {
@@ -47,6 +50,41 @@ impl Batch {
 
     pub fn bytes(&self) -> &Bytes {
         &self.0
+    }
+
+    /// `None` unless the producer is idempotent.
+    pub fn fingerprint(&self) -> Option<Fingerprint> {
+        self.1
+    }
+
+    /// The batch as it is judged and stored when this user sends it. A producer id that is another's
+    /// is replaced, so that nobody can take up the sequence numbers of somebody else's producer.
+    #[must_use]
+    #[inline]
+    pub fn in_name_of(self, user: &str) -> Self {
+        let Some(Sequence { producer, .. }) = self.view().sequence() else { return self };
+        let own = producer.in_name_of(user);
+        if own == producer {
+            return self;
+        }
+        let mut bytes = self.0.to_vec();
+        put(&mut bytes, at::PRODUCER_ID, own.0.to_be_bytes());
+        renew_checksum(&mut bytes);
+        Self(bytes.into(), self.1)
+    }
+}
+
+/// A hash of a batch's records, which tells a retry from other records under the same sequence.
+///
+/// The batch's own checksum would not do. It covers the header's timestamps, which KafkaJS and the
+/// broker write anew for each attempt, and compressed bytes, which may differ when they are made again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fingerprint(pub NonZeroU32);
+
+impl Fingerprint {
+    pub fn of(inflated_records: &[u8]) -> Self {
+        // Not a CRC, which is the same for all values of one length that end in their own.
+        Self(NonZeroU32::new(XxHash32::oneshot(0, inflated_records)).unwrap_or(NonZeroU32::MIN))
     }
 }
 

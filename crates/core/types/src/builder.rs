@@ -2,7 +2,7 @@
 
 use crate::batch::{at, put, put_framing, renew_checksum};
 use crate::varint::put_signed;
-use crate::{Batch, Compression, Sequence, Timestamp};
+use crate::{Batch, Compression, Fingerprint, Sequence, Timestamp};
 
 #[derive(Clone, Debug, Default)]
 pub struct BatchBuilder {
@@ -60,6 +60,6 @@ impl BatchBuilder {
         put(&mut batch, at::BASE_SEQUENCE, first.to_be_bytes());
         put(&mut batch, at::RECORD_COUNT, count.to_be_bytes());
         renew_checksum(&mut batch);
-        Batch(batch.into())
+        Batch(batch.into(), self.sequence.map(|_| Fingerprint::of(&self.records)))
     }
 }

@@ -66,7 +66,7 @@ number! {
     TopicId(u32)
 }
 number! {
-    /// An idempotent producer. Later producers have higher ids.
+    /// An idempotent producer. `producer_id.rs` says what its bits hold.
     ProducerId(u64)
 }
 number! {

@@ -1,5 +1,6 @@
 //! The records inside a batch. Weir opens a batch only to validate it and to search it by time.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use crate::batch::{at, attribute};
@@ -12,7 +13,7 @@ pub struct RecordTime {
     pub timestamp: Timestamp,
 }
 
-impl BatchView<'_> {
+impl<'a> BatchView<'a> {
     /// The first record at or after offset `from` whose timestamp is at least `time`.
     pub fn find_time(self, from: Offset, time: Timestamp) -> Option<RecordTime> {
         if self.max_timestamp() < time || self.end_offset() <= from {
@@ -46,11 +47,12 @@ impl BatchView<'_> {
 
     /// Shows `visit` each record's offset delta, its written timestamp and whether it has a key.
     /// Fails unless the batch holds exactly the well-formed, densely numbered records that its header counts.
+    /// Returns the records, inflated.
     pub(crate) fn walk(
         self,
         effort: Effort,
         mut visit: impl FnMut(u32, Timestamp, bool),
-    ) -> Result<(), BadBatch> {
+    ) -> Result<Cow<'a, [u8]>, BadBatch> {
         let codec = usize::from(self.attributes() & attribute::COMPRESSION);
         let compression = Compression::ALL.get(codec).ok_or(BadBatch::UnknownCompression)?;
         let records = compression.inflate(&self.bytes()[at::RECORDS..], effort)?;
@@ -61,7 +63,7 @@ impl BatchView<'_> {
             let (time_delta, has_key) = fields.record(delta).ok_or(BadBatch::LiesAboutRecords)?;
             visit(delta, Timestamp(base_time.wrapping_add(time_delta)), has_key);
         }
-        if fields.0.is_empty() { Ok(()) } else { Err(BadBatch::LiesAboutRecords) }
+        if fields.0.is_empty() { Ok(records) } else { Err(BadBatch::LiesAboutRecords) }
     }
 }
 

@@ -7,7 +7,7 @@
 
 use bytes::BytesMut;
 
-use crate::batch::{at, put, put_framing};
+use crate::batch::{at, attribute, put, put_framing};
 use crate::varint::{self, put_signed, take_signed};
 use crate::{Batch, BatchView, LeaderEpoch, Offset, ProducerId, Sequence, Timestamp, stamp};
 
@@ -77,6 +77,12 @@ impl Header {
     pub fn sequence(&self) -> Option<Sequence> {
         let producer = ProducerId(self.producer.try_into().ok()?);
         Some(Sequence { producer, epoch: self.producer_epoch, first: self.base_sequence })
+    }
+
+    /// The time that the broker gave it, if its topic goes by the broker's clock.
+    #[inline]
+    pub fn append_time(&self) -> Option<Timestamp> {
+        (self.attributes & attribute::LOG_APPEND_TIME != 0).then_some(self.max_timestamp)
     }
 
     /// The header as Kafka has it, stamped with the batch's place in a partition.

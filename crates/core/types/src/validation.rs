@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::batch::{FORMAT_V2, at, attribute, put, renew_checksum};
-use crate::{BadBatch, Batch, BatchView, Effort, Timestamp};
+use crate::{BadBatch, Batch, BatchView, Effort, Fingerprint, Timestamp};
 
 /// What a topic asks of its batches.
 #[derive(Clone, Copy, Debug)]
@@ -76,11 +76,12 @@ impl Batch {
 
         let (mut oldest, mut newest) = (wall, Timestamp::MIN);
         let mut lacks_a_key = false;
-        batch.walk(effort, |_, timestamp, has_key| {
+        let records = batch.walk(effort, |_, timestamp, has_key| {
             lacks_a_key |= !has_key;
             newest = newest.max(timestamp);
             oldest = if timestamp == Timestamp::UNSET { oldest } else { oldest.min(timestamp) };
         })?;
+        let fingerprint = batch.sequence().map(|_| Fingerprint::of(&records));
         if rules.needs_keys && lacks_a_key {
             return Err(BadBatch::NoKey);
         }
@@ -94,7 +95,7 @@ impl Batch {
         let time_type = if rules.append_time { attribute::LOG_APPEND_TIME } else { 0 };
         let attributes = (batch.attributes() & !attribute::LOG_APPEND_TIME) | time_type;
         if attributes == batch.attributes() && max_timestamp == batch.max_timestamp() {
-            return Ok(Self(bytes));
+            return Ok(Self(bytes, fingerprint));
         }
         // Some clients leave the header's highest timestamp unset. Like Kafka we correct it, because
         // retention and searches by time look no deeper.
@@ -102,7 +103,7 @@ impl Batch {
         put(&mut corrected, at::ATTRIBUTES, attributes.to_be_bytes());
         put(&mut corrected, at::MAX_TIMESTAMP, max_timestamp.0.to_be_bytes());
         renew_checksum(&mut corrected);
-        Ok(Self(corrected.into()))
+        Ok(Self(corrected.into(), fingerprint))
     }
 }
 

@@ -6,12 +6,18 @@ use crate::Closed;
 use crate::api::Api;
 use crate::codes::Code;
 use crate::frame::Frame;
+use crate::quirks::pipelining::Software;
 use crate::response::Response;
 
-pub fn api_versions(frame: &Frame, is_secured: bool) -> Result<Response, Closed> {
+/// Notes in `software` what the client calls itself.
+pub fn api_versions(
+    frame: &Frame,
+    is_secured: bool,
+    software: &mut Software,
+) -> Result<Response, Closed> {
     let advertised = Api::advertise(is_secured);
     if Api::ApiVersions.serves(frame.version) {
-        frame.decode::<ApiVersionsRequest>()?;
+        *software = Software::of(frame.version, &frame.decode::<ApiVersionsRequest>()?);
         return frame.encode_response(&advertised, frame.version);
     }
     // Newer clients open with a version that we lack, and count on this answer to step down.

@@ -21,6 +21,7 @@ use crate::frame::Frame;
 use crate::names::NamedTopic;
 use crate::pass::Pass;
 use crate::quirks::kafkajs::Rewinds;
+use crate::quirks::pipelining::Software;
 use crate::received::Received;
 use crate::response::Response;
 use crate::unsent::Unsent;
@@ -43,6 +44,8 @@ pub struct Client {
     /// A member has been given its partitions on this connection.
     pub is_assigned: Cell<bool>,
     pub rewinds: Rewinds,
+    /// What it has called itself in ApiVersions.
+    pub software: Cell<Software>,
     pub unsent: Unsent,
     /// `None` where nobody logs in.
     pub pass: Option<Box<Pass>>,
@@ -65,6 +68,7 @@ impl Client {
             redirects: RefCell::default(),
             is_assigned: Cell::new(false),
             rewinds: Rewinds::default(),
+            software: Cell::default(),
             unsent: Unsent::default(),
             pass: None,
             paced_until: Cell::new(None),
@@ -76,6 +80,11 @@ impl Client {
     /// The user who has logged in. Empty where nobody does.
     pub fn login(&self) -> &str {
         self.pass.as_ref().map_or("", |pass| pass.user())
+    }
+
+    /// The user whose producer ids it may use. `None` in a cluster that has no users.
+    pub fn owner(&self) -> Option<&str> {
+        self.pass.as_ref().map(|pass| pass.user())
     }
 
     /// Whose turn its slow work takes. Where nobody logs in, an address stands for a user.

@@ -26,7 +26,11 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         Api::Fetch => fetch::fetch(call).boxed_local(),
         Api::Metadata => metadata::metadata(call).boxed_local(),
         Api::ApiVersions => {
-            async { api_versions(&call.frame, call.wire.config.security.is_some()) }.boxed_local()
+            let (is_secured, mut software) =
+                (call.wire.config.security.is_some(), call.client.software.get());
+            let response = api_versions(&call.frame, is_secured, &mut software);
+            call.client.software.set(software);
+            async { response }.boxed_local()
         }
         Api::InitProducerId => run(call, producer_id::init),
         Api::ListOffsets => run(call, offsets::list),

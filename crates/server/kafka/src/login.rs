@@ -24,6 +24,7 @@ use crate::call::text;
 use crate::codes::Code;
 use crate::frame::Frame;
 use crate::pass::Pass;
+use crate::quirks::pipelining::Software;
 use crate::response::{Response, finish};
 use crate::{Arrival, Closed, ConnectionId, Listener};
 
@@ -56,27 +57,36 @@ pub async fn log_in<S: AsyncRead + AsyncWrite + Unpin>(
     peer: SocketAddr,
     listener: Listener,
 ) -> Result<Arrival<S>, Closed> {
+    let mut software = Software::default();
     let identity = match security {
         None => None,
         Some(security) if !listener.has_logins => {
             Some(security.gate.anonymous(view().catalog.access()))
         }
         Some(security) => {
-            let (stream, has_tls) = (&mut stream, listener.has_tls);
-            let mut login =
-                Login { view, security, stream, has_tls, is_bare: false, unanswered: None };
+            let (stream, software, has_tls) = (&mut stream, &mut software, listener.has_tls);
+            let mut login = Login {
+                view,
+                security,
+                stream,
+                software,
+                has_tls,
+                is_bare: false,
+                unanswered: None,
+            };
             let identity = timeout(Security::DEADLINE, login.run()).await;
             Some(identity.map_err(|_| Closed::LoginFailed("it took too long"))??)
         }
     };
     let pass = identity.map(|identity| Box::new(Pass::new(identity, peer.ip())));
-    Ok(Arrival::new(stream, connection, peer, listener, pass))
+    Ok(Arrival::new(stream, connection, peer, listener, pass, software))
 }
 
 struct Login<'a, V, S> {
     view: V,
     security: &'a Security,
     stream: &'a mut S,
+    software: &'a mut Software,
     has_tls: bool,
     /// After SaslHandshake v0, tokens travel with a length and nothing else.
     is_bare: bool,
@@ -108,7 +118,8 @@ impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {
         let mut frame = self.receive_frame().await?;
         for _ in 0..MOST_API_VERSIONS {
             if frame.api == Api::ApiVersions {
-                self.send(api_versions(&frame, true)?).await?;
+                let response = api_versions(&frame, true, self.software)?;
+                self.send(response).await?;
                 frame = self.receive_frame().await?;
             }
         }

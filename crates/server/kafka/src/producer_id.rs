@@ -2,6 +2,7 @@
 
 use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse};
 use weir_access::Resource;
+use weir_types::{ClusterVersion, ProducerId};
 
 use crate::Backend;
 use crate::call::Call;
@@ -11,16 +12,28 @@ pub async fn init<B: Backend>(
     call: &Call<'_, B>,
     request: InitProducerIdRequest,
 ) -> InitProducerIdResponse {
-    let granted = match request.transactional_id {
+    let granted = match &request.transactional_id {
         Some(id) if !id.is_empty() => Err(codes::NO_TRANSACTIONS),
         _ if !writes_somewhere(call) => Err(call.wire.deny(Resource::Cluster)),
         _ => call.ask_producer_id().await.map_err(codes::producer_id),
     };
     let response = InitProducerIdResponse::default();
     match granted {
-        Ok(id) => response.with_producer_id((id.0 as i64).into()),
+        Ok(serial) => response.with_producer_id((issue(call, &request, serial).0 as i64).into()),
         Err(code) => response.with_error_code(code.code()).with_producer_epoch(-1),
     }
+}
+
+fn issue<B: Backend>(
+    call: &Call<B>,
+    request: &InitProducerIdRequest,
+    serial: ProducerId,
+) -> ProducerId {
+    if call.view().catalog.cluster_version() < ClusterVersion::FOURTH {
+        return serial;
+    }
+    let pipelining = call.client.software.get().pipelining(call.version(), request);
+    serial.issue(pipelining, call.client.owner())
 }
 
 fn writes_somewhere<B: Backend>(call: &Call<B>) -> bool {

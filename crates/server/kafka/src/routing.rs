@@ -112,7 +112,7 @@ async fn forward<B: Backend>(
 ) -> Result<Response, Closed> {
     let copy = client.elsewhere.take().unwrap_or_else(|| {
         let fresh = Client::new(client.connection, client.peer, client.listener.clone());
-        Box::new(Client { pass: client.pass.clone(), ..fresh })
+        Box::new(Client { pass: client.pass.clone(), software: client.software.clone(), ..fresh })
     });
     let (reply, answered) = oneshot::channel();
     let _ =

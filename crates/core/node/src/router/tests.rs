@@ -98,7 +98,13 @@ fn each_batch_gets_its_own_result_whichever_shard_answers_first() {
     let mut replies = Vec::new();
     for (shard, event) in stage.mail().into_iter().enumerate().rev() {
         let ShardEvent::Produce(Produce { batches, .. }) = event else { panic!() };
-        let at = |place| Ok(Appended { base: Offset(10 * shard as u64 + place), start: Offset(0) });
+        let at = |place| {
+            Ok(Appended {
+                base: Offset(10 * shard as u64 + place),
+                start: Offset(0),
+                earlier_by: 0,
+            })
+        };
         let batches = batches.into_iter().zip(0..).map(|((.., slot), place)| (slot.0, at(place)));
         stage.router.receive(NOW, Answers { batches: batches.collect(), ..Answers::default() });
         for (name, reply) in stage.router.take_replies() {

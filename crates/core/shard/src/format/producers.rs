@@ -1,18 +1,20 @@
 //! The format of a partition's producers. A shard may have half a million, so their rows are packed
 //! by hand. As columns of tagged numbers they took nearly three times as long.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use weir_proto::shard as proto;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live};
 use weir_types::varint::{put, put_signed, take, take_signed};
-use weir_types::{KeyedMap, Offset, ProducerId};
+use weir_types::{Fingerprint, KeyedMap, Offset, ProducerId};
 
 use super::require;
 use crate::ledger::producers::earlier::{EarlierLeaders, ProducerChange};
 use crate::ledger::producers::gaps::{Gap, Gaps};
-use crate::ledger::producers::producer::{Producer, REMEMBERED, Table};
+use crate::ledger::producers::producer::{Content, Producer, REMEMBERED, Table};
 use crate::ledger::producers::{Producers, Uptime};
 
 const LEAST_ROW_BYTES: usize = 7;
@@ -68,11 +70,21 @@ trait Row: Sized {
     fn pack(&self, before: &mut Before, out: &mut Vec<u8>);
 
     fn unpack(before: &mut Before, bytes: &mut &[u8]) -> Option<Self>;
+
+    /// The batches that it remembers. Their fingerprints and times lie in a column beside the rows.
+    fn batches(&self) -> &[Content] {
+        &[]
+    }
+
+    fn batches_mut(&mut self) -> &mut [Content] {
+        &mut []
+    }
 }
 
 impl Row for Producer {
     fn pack(&self, before: &mut Before, out: &mut Vec<u8>) {
-        let &Self { epoch, last_seen, next, ref counts, base, ref steps_back } = self;
+        let &Self { epoch, last_seen, next, ref batches, base, ref steps_back } = self;
+        let counts = batches.map(|it| it.count);
         put_signed(out, epoch.into());
         put(out, next.cast_unsigned().into());
         before.put(last_seen, base, out);
@@ -94,7 +106,17 @@ impl Row for Producer {
         for at in 0..unsigned(bytes).filter(|&earlier| earlier < REMEMBERED)? {
             (counts[at + 1], steps_back[at]) = (record_count(bytes)?, unsigned(bytes)?);
         }
-        Some(Self { epoch, last_seen, next, counts, base, steps_back })
+        let batches = counts.map(|count| Content { count, ..Content::default() });
+        Some(Self { epoch, last_seen, next, batches, base, steps_back })
+    }
+
+    fn batches(&self) -> &[Content] {
+        &self.batches[..self.batches.partition_point(|it| it.count > 0)]
+    }
+
+    fn batches_mut(&mut self) -> &mut [Content] {
+        let used = self.batches().len();
+        &mut self.batches[..used]
     }
 }
 
@@ -134,20 +156,72 @@ impl Before {
     }
 }
 
+/// What a table holds of each batch since cluster version 4.
+#[derive(Default)]
+struct Columns {
+    fingerprints: Vec<u8>,
+    append_times: Vec<u8>,
+    last_time: u32,
+}
+
+impl Columns {
+    fn put(&mut self, batch: &Content) {
+        let fingerprint = batch.fingerprint.map_or(0, |it| it.0.get());
+        self.fingerprints.extend_from_slice(&fingerprint.to_le_bytes());
+        let last_time = std::mem::replace(&mut self.last_time, batch.append_time);
+        let step = batch.append_time.wrapping_sub(last_time).cast_signed();
+        put_signed(&mut self.append_times, step.into());
+    }
+}
+
+/// Reads them. One that was left out is `None`.
+struct ColumnReader<'a> {
+    fingerprints: Option<&'a [u8]>,
+    append_times: Option<&'a [u8]>,
+    last_time: u32,
+}
+
+impl ColumnReader<'_> {
+    fn fill(&mut self, batch: &mut Content) -> Option<()> {
+        if let Some(bytes) = &mut self.fingerprints {
+            let number = u32::from_le_bytes(bytes.split_off(..size_of::<u32>())?.try_into().ok()?);
+            batch.fingerprint = NonZeroU32::new(number).map(Fingerprint);
+        }
+        if let Some(bytes) = &mut self.append_times {
+            self.last_time = self.last_time.wrapping_add_signed(signed(bytes)?);
+            batch.append_time = self.last_time;
+        }
+        Some(())
+    }
+
+    fn is_done(&self) -> bool {
+        [self.fingerprints, self.append_times].into_iter().flatten().all(<[u8]>::is_empty)
+    }
+}
+
 fn pack_table<T: Row>(table: &Table<T>) -> Option<proto::Table> {
     let mut rows = Vec::from_iter(table.iter().map(|(id, row)| (id.0, row)));
     rows.sort_unstable_by_key(|&(id, _)| id);
     let mut out = Vec::with_capacity(rows.len() * USUAL_ROW_BYTES);
     let (mut last_id, mut before) = (0, Before::default());
+    let mut columns = Columns::default();
     for (id, row) in rows {
+        row.batches().iter().for_each(|batch| columns.put(batch));
         put(&mut out, id - std::mem::replace(&mut last_id, id));
         row.pack(&mut before, &mut out);
     }
-    (!table.is_empty()).then(|| proto::Table { row_count: table.len() as u32, rows: out.into() })
+    // Without these two, a table is as it was before cluster version 4.
+    let [fingerprints, append_times] = [columns.fingerprints, columns.append_times]
+        .map(|it| if it.iter().all(|&byte| byte == 0) { Bytes::new() } else { it.into() });
+    let (row_count, rows) = (table.len() as u32, out.into());
+    (row_count > 0).then_some(proto::Table { row_count, rows, fingerprints, append_times })
 }
 
 fn unpack_table<T: Row>(table: Option<proto::Table>) -> Decoded<Table<T>> {
-    let proto::Table { row_count, rows } = table.unwrap_or_default();
+    let proto::Table { row_count, rows, fingerprints, append_times } = table.unwrap_or_default();
+    let [fingerprints, append_times] =
+        [&fingerprints[..], &append_times[..]].map(|it| Some(it).filter(|it| !it.is_empty()));
+    let mut columns = ColumnReader { fingerprints, append_times, last_time: 0 };
     let (count, mut bytes) = (row_count as usize, &rows[..]);
     // A false count must not make us ask for more memory than the rows could fill.
     require(count <= bytes.len() / LEAST_ROW_BYTES)?;
@@ -155,9 +229,11 @@ fn unpack_table<T: Row>(table: Option<proto::Table>) -> Decoded<Table<T>> {
     let (mut id, mut before) = (0u64, Before::default());
     for _ in 0..count {
         id = take(&mut bytes).and_then(|step| id.checked_add(step)).ok_or(Malformed)?;
-        table.insert(ProducerId(id), T::unpack(&mut before, &mut bytes).ok_or(Malformed)?);
+        let mut row = T::unpack(&mut before, &mut bytes).ok_or(Malformed)?;
+        row.batches_mut().iter_mut().try_for_each(|batch| columns.fill(batch)).ok_or(Malformed)?;
+        table.insert(ProducerId(id), row);
     }
-    require(bytes.is_empty() && table.len() == count)?;
+    require(bytes.is_empty() && columns.is_done() && table.len() == count)?;
     Ok(Arc::new(table))
 }
 

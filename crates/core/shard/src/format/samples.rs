@@ -50,7 +50,10 @@ fn adopt(version: u64, sealed: u64, leaving: u32) -> ShardCommand {
 
 /// Each batch is its producer, epoch and base sequence, and its number of records.
 fn batches(index: u32, batches: &[(u64, i16, i32, i64)]) -> Bytes {
-    let mut packer = Packer::new(0);
+    pack(Packer::new(0), index, batches)
+}
+
+fn pack(mut packer: Packer, index: u32, batches: &[(u64, i16, i32, i64)]) -> Bytes {
     for &(producer, epoch, first, records) in batches {
         let sequence = Sequence { producer: ProducerId(producer), epoch, first };
         let add = |batch: BatchBuilder, at| batch.record(Timestamp(5000 + at), b"scan");
@@ -158,6 +161,25 @@ fn entries_and_checkpoints_are_read_as_they_were_written() {
 }
 
 #[test]
+fn entries_and_checkpoints_with_fingerprints_are_read_as_they_were_written() {
+    let mut shard = shard();
+    let sent = [(9, 3, 1, 2), (30, 0, 0, 1), (20, 2, 7, 1)];
+    let entry = pack(Packer::with_fingerprints(0, true), 0, &sent);
+    for stored in check_sample_bytes("shard/fingerprinted-batches", &entry) {
+        assert_eq!(apply(&mut empty_shard(), 1, stored.into()).len(), 3);
+    }
+    let outcomes = apply(&mut shard, 15, entry);
+    let unknown = AppendOutcome::Refused(crate::Refusal::UnknownProducer);
+    assert_eq!(outcomes[2], unknown);
+    let again = apply(&mut shard, 16, pack(Packer::with_fingerprints(0, true), 0, &sent));
+    assert_eq!(again[2], unknown, "its attempts were forgotten");
+    apply(&mut shard, 17, cut(2000).encode());
+    let (_, producers) = shard.to_hand_over(partition(0)).unwrap();
+    let producers = format::decode::<Producers>(&producers).unwrap();
+    check_sample("shard/fingerprinted-producers", &producers);
+}
+
+#[test]
 fn a_replica_that_starts_from_each_checkpoint_judges_every_batch_as_one_that_never_did() {
     let mut dice = StdRng::seed_from_u64(1);
     let (mut steady, mut restarting, mut next) = (empty_shard(), empty_shard(), [0; 12]);
@@ -173,7 +195,11 @@ fn a_replica_that_starts_from_each_checkpoint_judges_every_batch_as_one_that_nev
                     + [0, 0, 0, 0, -1, -4, -7, 1].choose(&mut dice).unwrap())
                 .max(0);
                 next[producer] += i32::from(first == next[producer]);
-                batches(0, &[((producer as u64) << 30, 0, first * 2, 2)])
+                let packer = match dice.random_range(0..20) {
+                    0..5 => Packer::new(0),
+                    flags => Packer::with_fingerprints(0, flags == 5),
+                };
+                pack(packer, 0, &[((producer as u64) << 58, 0, first * 2, 2)])
             }
         };
         assert_eq!(apply(&mut steady, index, entry.clone()), apply(&mut restarting, index, entry));
@@ -191,7 +217,11 @@ fn a_checkpoint_that_breaks_an_invariant_is_refused() {
         ledger.partitions[0].producers.as_mut().unwrap().known.as_mut().unwrap()
     }
     fn rows(rows: &[[u8; 7]]) -> proto::Table {
-        proto::Table { row_count: rows.len() as u32, rows: rows.concat().into() }
+        proto::Table {
+            row_count: rows.len() as u32,
+            rows: rows.concat().into(),
+            ..Default::default()
+        }
     }
     let flaws: [fn(&mut proto::Ledger); 9] = [
         |it| *it = proto::Ledger::default(),

@@ -17,14 +17,17 @@ use rustc_hash::FxHashMap;
 use weir_catalog::{PlacementEpoch, ShardAssignment, UnarchivedTopics};
 use weir_group::Groups;
 use weir_types::{
-    CatalogVersion, Header, LogIndex, Offset, PartitionId, TopicId, UNSEALED_OFFSET_LIMIT, format,
+    CatalogVersion, Fingerprint, Header, LogIndex, Offset, PartitionId, TopicId,
+    UNSEALED_OFFSET_LIMIT, format,
 };
 
 use self::allowance::Allowance;
 use self::eviction::Rows;
 use self::partition::{Partition, Span};
 pub(crate) use self::producers::precedes;
+use self::producers::producer::Content;
 use self::producers::{SequenceCheck, Uptime};
+use crate::packing::Row;
 use crate::{AppendOutcome, Appended, Bounds, OutgoingMoves, Refusal};
 
 /// A range counts for no more uptime than this, so that no one pause makes a shard forget.
@@ -68,13 +71,13 @@ impl Ledger {
     ///
     /// One append waits for memory four times in a row. In these short loops nothing depends on the
     /// step before, so the processor waits for many batches at once.
-    pub fn warm_up(&self, batches: &[(PartitionId, Header)]) {
+    pub fn warm_up(&self, batches: &[Row]) {
         let mut partitions = [None; LOOKED_UP_TOGETHER];
-        for (partition, (id, _)) in partitions.iter_mut().zip(batches) {
-            *partition = self.partitions.get(id);
+        for (partition, row) in partitions.iter_mut().zip(batches) {
+            *partition = self.partitions.get(&row.partition);
         }
-        for (partition, (_, batch)) in partitions.iter().zip(batches) {
-            if let (Some(partition), Some(sequence)) = (partition, batch.sequence()) {
+        for (partition, row) in partitions.iter().zip(batches) {
+            if let (Some(partition), Some(sequence)) = (partition, row.header.sequence()) {
                 std::hint::black_box((partition.open.end, partition.bytes_taken));
                 partition.producers.warm_up(sequence.producer);
             }
@@ -82,7 +85,12 @@ impl Ledger {
     }
 
     #[inline]
-    pub fn append(&mut self, id: PartitionId, batch: &Header) -> AppendOutcome {
+    pub fn append(
+        &mut self,
+        id: PartitionId,
+        batch: &Header,
+        fingerprint: Option<Fingerprint>,
+    ) -> AppendOutcome {
         let Some(partition) = self.partitions.get_mut(&id) else {
             // If its topic is alive, it has moved away or is about to arrive.
             let is_alive = self.topics.binary_search(&id.topic).is_ok();
@@ -106,10 +114,11 @@ impl Ledger {
             return AppendOutcome::Refused(refusal);
         }
         if let Some(sequence) = batch.sequence() {
-            match partition.producers.admit(sequence, count, base, self.uptime, rows) {
+            let content = Content::new(count, fingerprint, batch.append_time());
+            match partition.producers.admit(sequence, content, base, self.uptime, rows) {
                 SequenceCheck::New => {}
-                SequenceCheck::Duplicate(base) => {
-                    return AppendOutcome::Duplicate(Appended { base, start });
+                SequenceCheck::Duplicate(base, earlier_by) => {
+                    return AppendOutcome::Duplicate(Appended { base, start, earlier_by });
                 }
                 SequenceCheck::Refused(refusal) => return AppendOutcome::Refused(refusal),
             }
@@ -118,7 +127,8 @@ impl Ledger {
         partition.open.newest = partition.open.newest.max(batch.max_timestamp);
         self.allowance.take(count);
         partition.bytes_taken += batch.size() as u64;
-        AppendOutcome::Appended(Appended { base, start }, partition.placement_epoch.shift)
+        let appended = Appended { base, start, earlier_by: 0 };
+        AppendOutcome::Appended(appended, partition.placement_epoch.shift)
     }
 
     pub fn leader_changed(&mut self) {
@@ -126,6 +136,15 @@ impl Ledger {
             partition.producers.leader_changed(partition.open.end);
         }
         self.count_producers();
+    }
+
+    /// If the leader has lost track of batches that it refused, any may lie before one that seemed
+    /// to be its producer's oldest.
+    pub fn forget_attempts_if(&mut self, leader_forgot_refusals: bool) {
+        if leader_forgot_refusals {
+            self.partitions.values_mut().for_each(|partition| partition.producers.gaps.clear());
+            self.count_producers();
+        }
     }
 
     pub fn bytes_taken(&self) -> impl Iterator<Item = (PartitionId, u64)> {

@@ -50,7 +50,10 @@ fn read_back(ledger: &Ledger) -> Ledger {
 fn takes(ledger: &mut Ledger, producer: u64, first: i32) -> bool {
     let sequence = Sequence { producer: ProducerId(producer), epoch: 0, first };
     let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build();
-    matches!(ledger.append(SCANS, &batch.strip().header), AppendOutcome::Appended(..))
+    matches!(
+        ledger.append(SCANS, &batch.strip().header, batch.fingerprint()),
+        AppendOutcome::Appended(..)
+    )
 }
 
 #[test]
@@ -97,7 +100,7 @@ fn a_disaster_forgets_the_producers_of_a_partition_that_no_checkpoint_knew_of() 
     let sequence = Sequence { producer: ProducerId(7), epoch: 0, first: 5 };
     let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build();
     let forgotten = AppendOutcome::Refused(Refusal::UnknownProducer);
-    assert_eq!(ledger.append(id, &batch.strip().header), forgotten);
+    assert_eq!(ledger.append(id, &batch.strip().header, batch.fingerprint()), forgotten);
     assert_eq!(ledger.bounds(id), Some(Bounds { start, end: floor }));
 }
 
@@ -111,7 +114,7 @@ fn fractions_of_a_second_add_up_to_uptime() {
 fn duplicate_of(ledger: &mut Ledger, first: i32) -> Option<Offset> {
     let sequence = Sequence { producer: ProducerId(7), epoch: 0, first };
     let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build();
-    match ledger.append(SCANS, &batch.strip().header) {
+    match ledger.append(SCANS, &batch.strip().header, batch.fingerprint()) {
         AppendOutcome::Duplicate(at) => Some(at.base),
         _ => None,
     }

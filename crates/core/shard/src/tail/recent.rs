@@ -16,6 +16,7 @@ use weir_types::{Offset, PartitionId};
 
 use super::RANGES_IN_A_BUDGET;
 use crate::command::{self, Decoded};
+use crate::packing::Row;
 use crate::packing::{LazyRecords, batches_in};
 use crate::{AppendOutcome, Contents};
 
@@ -67,7 +68,7 @@ impl RecentEntries {
             };
             let (mut rows, mut records) = (body.rows(), LazyRecords::new(entry, None));
             for &outcome in outcomes {
-                let (partition, header) = rows.next().ok_or(Undecodable::Malformed)?;
+                let Row { partition, header, .. } = rows.next().ok_or(Undecodable::Malformed)?;
                 let from = only.as_ref().map_or(Some(&Offset(0)), |only| only.get(&partition));
                 if let (AppendOutcome::Appended(appended, _), Some(&from)) = (outcome, from)
                     && from < appended.base + header.record_count.into()

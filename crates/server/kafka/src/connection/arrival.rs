@@ -17,6 +17,7 @@ use super::inbox::Inbox;
 use crate::api::Api;
 use crate::call::Client;
 use crate::pass::Pass;
+use crate::quirks::pipelining::Software;
 use crate::{Backend, Closed, ConnectionId, Listener, Wire};
 
 /// Nothing of it is in flight. Its next request may be in `inbox`.
@@ -86,8 +87,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Arrival<S> {
         peer: SocketAddr,
         listener: Listener,
         pass: Option<Box<Pass>>,
+        software: Software,
     ) -> Self {
-        let client = Box::new(Client { pass, ..Client::new(connection, peer, listener) });
+        let software = software.into();
+        let client = Box::new(Client { pass, software, ..Client::new(connection, peer, listener) });
         Self { stream, client, inbox: Inbox::default(), role: None }
     }
 

@@ -15,6 +15,7 @@ use futures::future::LocalBoxFuture;
 use weir_types::{BadBatch, Batch, BatchRules, Effort, Timestamp};
 
 use crate::Fairness;
+use crate::call::Client;
 
 /// A little more than stock clients put in one batch by default.
 const LARGEST_HERE: usize = 5 << 18;
@@ -47,14 +48,24 @@ pub fn validate_here(
     }
 }
 
+/// Where nobody logs in, any producer id is taken as it comes.
+#[inline]
+pub fn in_name_of(owner: Option<&str>, batch: Batch) -> Batch {
+    match owner {
+        Some(owner) => batch.in_name_of(owner),
+        None => batch,
+    }
+}
+
 #[cold]
 pub fn validate_elsewhere(
     fairness: Arc<Fairness>,
-    user: String,
+    client: &Client,
     bytes: Bytes,
     rules: BatchRules,
     wall: Timestamp,
 ) -> Validating {
-    let validate = move || Batch::validate(bytes, rules, wall);
+    let (user, owner) = (client.user(), client.owner().map(String::from));
+    let validate = move || Ok(in_name_of(owner.as_deref(), Batch::validate(bytes, rules, wall)?));
     async move { fairness.inflate(&user, validate).await }.boxed_local()
 }

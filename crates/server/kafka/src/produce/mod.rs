@@ -22,7 +22,7 @@ use weir_catalog::TimestampType;
 use weir_node::{Reply, Request, View};
 use weir_types::{BadBatch, Batch, BatchView, PartitionId, Timestamp, TopicId};
 
-use self::inflating::{Validating, validate_elsewhere, validate_here};
+use self::inflating::{Validating, in_name_of, validate_elsewhere, validate_here};
 use crate::call::{Client, mismatched};
 use crate::codec::Malformed;
 use crate::codes::Unfit;
@@ -181,10 +181,13 @@ impl Checking {
         let wall = *wall.get_or_insert_with(|| wire.backend.wall());
         let bytes = || frame.bytes.slice(part.batch.clone());
         match validate_here(bytes(), rules, wall) {
-            Some(batch) => self.valid.push((partition, batch.map_err(Unfit::Batch)?)),
+            Some(batch) => {
+                let batch = in_name_of(client.owner(), batch.map_err(Unfit::Batch)?);
+                self.valid.push((partition, batch));
+            }
             None => {
                 let fairness = wire.config.fairness.clone();
-                let validity = validate_elsewhere(fairness, client.user(), bytes(), rules, wall);
+                let validity = validate_elsewhere(fairness, client, bytes(), rules, wall);
                 self.elsewhere = Some((partition, validity));
             }
         }

@@ -119,9 +119,11 @@ impl Produce {
             Err(unfit) => return Outcome::unfit(unfit),
         };
         match results.next().expect("one result for each batch") {
-            Ok(Appended { base, start }) => {
+            Ok(Appended { base, start, earlier_by }) => {
                 let append_time = match timestamp_type {
-                    TimestampType::LogAppendTime => self.wall,
+                    TimestampType::LogAppendTime => {
+                        self.wall.map(|it| Timestamp(it.0 - i64::from(earlier_by)))
+                    }
                     TimestampType::CreateTime => None,
                 };
                 Outcome { base: Some(base), start: Some(start), append_time, ..Outcome::default() }

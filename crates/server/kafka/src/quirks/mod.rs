@@ -6,8 +6,10 @@
 //! | `hang_ups` | librdkafka | leave partitions unread, if told that its coordinator has moved |
 //! | `kafkajs` | KafkaJS | skip records after it seeks back |
 //! | `stranded` | librdkafka, Java | ask a broker that is cut off who leads, and never another |
+//! | `pipelining` | sarama, KafkaJS | fail sends or write duplicates, if refused by a partition that does not know it |
 
 pub mod gaps;
 pub mod hang_ups;
 pub mod kafkajs;
+pub mod pipelining;
 pub mod stranded;

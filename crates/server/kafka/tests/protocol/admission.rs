@@ -43,7 +43,12 @@ fn at_node(fake: &Fake) -> Vec<u32> {
 }
 
 async fn acknowledge_one(fake: &Fake) {
-    fake.answer(Reply::Produced(vec![Ok(Appended { base: Offset(0), start: Offset(0) })])).await;
+    fake.answer(Reply::Produced(vec![Ok(Appended {
+        base: Offset(0),
+        start: Offset(0),
+        earlier_by: 0,
+    })]))
+    .await;
     settle().await;
 }
 

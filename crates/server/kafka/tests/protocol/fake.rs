@@ -163,7 +163,9 @@ impl Fake {
         match request {
             Request::Produce(batches) => {
                 let taken = self.batches_taken.replace(self.batches_taken.get() + batches.len());
-                let appended = |base| Ok(Appended { base: Offset(base as u64), start: Offset(0) });
+                let appended = |base| {
+                    Ok(Appended { base: Offset(base as u64), start: Offset(0), earlier_by: 0 })
+                };
                 Reply::Produced((taken..taken + batches.len()).map(appended).collect())
             }
             Request::Fetch(fetch) => {

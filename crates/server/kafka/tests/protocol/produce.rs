@@ -15,7 +15,7 @@ pub fn partitions(response: &ProduceResponse) -> Vec<&PartitionProduceResponse> 
 }
 
 pub fn appended(base: u64) -> Result<Appended, Refusal> {
-    Ok(Appended { base: Offset(base), start: Offset(3) })
+    Ok(Appended { base: Offset(base), start: Offset(3), earlier_by: 0 })
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]

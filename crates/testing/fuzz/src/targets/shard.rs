@@ -7,7 +7,7 @@ use weir_group::{
     Committed, ConsumerHeartbeat, Coordinator, GroupChange, GroupEffect, GroupRequest, Groups,
 };
 use weir_log::{Entry, EntryKind};
-use weir_shard::{ProposalQueue, Shard, ShardCommand};
+use weir_shard::{EntryFormat, ProposalQueue, Shard, ShardCommand};
 use weir_types::*;
 
 use crate::Target;
@@ -31,7 +31,8 @@ pub fn start(_: u64) -> Box<dyn Target> {
                 queue.push(now, PartitionId::default(), batch(Compression::None, first), ());
             queued.expect("the queue is empty");
         }
-        let packed = queue.pack(now, 0.0, 1 << 30, true, |_| Some(1 << 30));
+        let format = EntryFormat { may_compress: true, ..EntryFormat::PLAIN };
+        let packed = queue.pack(now, 0.0, 1 << 30, format, |_| Some(1 << 30));
         packed.expect("an empty log has room").data.to_vec()
     };
     let committed = Committed { offset: Offset(1), leader_epoch: Some(1), metadata: "m".into() };

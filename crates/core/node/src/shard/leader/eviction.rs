@@ -9,8 +9,8 @@ use weir_shard::{Shard, ShardCommand};
 use crate::NodeConfig;
 
 const LEAST_PRODUCERS: u64 = 10_000;
-/// A checkpoint takes 10 to 40 bytes for each, and twice that just after a change of leader. The log
-/// has room for a 24th of the quota.
+/// A checkpoint takes 15 to 65 bytes for each, and twice that just after a change of leader. That
+/// is a 16th of the quota at worst.
 const QUOTA_PER_PRODUCER: u64 = 2048;
 
 #[derive(Default)]

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use weir_shard::Packed;
+use weir_shard::{EntryFormat, Packed};
 use weir_types::{Batch, ClusterVersion, Moment, PartitionId};
 
 use super::ShardReplica;
@@ -57,9 +57,13 @@ impl ShardReplica {
                 continue;
             }
             let disk_room = |at_least| self.raft.room_to_propose(at_least);
-            let compress = turn.config.compresses_log && turn.out.version >= ClusterVersion::SECOND;
+            let format = EntryFormat {
+                may_compress: turn.config.compresses_log
+                    && turn.out.version >= ClusterVersion::SECOND,
+                has_fingerprints: turn.out.version >= ClusterVersion::FOURTH,
+            };
             let Some(packed) =
-                self.proposal_queue.pack(turn.now, fullness, quota, compress, disk_room)
+                self.proposal_queue.pack(turn.now, fullness, quota, format, disk_room)
             else {
                 break;
             };

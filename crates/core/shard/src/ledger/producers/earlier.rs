@@ -11,7 +11,7 @@ use std::sync::Arc;
 use weir_types::{Offset, ProducerId, Sequence, UNSEALED_OFFSET_LIMIT};
 
 use super::Uptime;
-use super::producer::{Producer, Table, newest_to_evict, retain};
+use super::producer::{Content, Producer, Table, newest_to_evict, retain};
 
 /// Every duplicate is looked for under each of them.
 const MOST_LEADERS: usize = 32;
@@ -31,11 +31,11 @@ pub(crate) struct ProducerChange {
 }
 
 impl ProducerChange {
-    fn find(&self, batch: Sequence, count: u32) -> Option<Offset> {
-        let base = self.before.get(&batch.producer)?.find(batch, count)?;
+    fn find(&self, batch: Sequence, content: Content) -> Option<(Offset, i32)> {
+        let (base, earlier_by) = self.before.get(&batch.producer)?.find(batch, content)?;
         let moved =
             |base: Offset, &from| if base >= from { base + UNSEALED_OFFSET_LIMIT } else { base };
-        Some(self.moved_from.iter().fold(base, moved))
+        Some((self.moved_from.iter().fold(base, moved), earlier_by))
     }
 }
 
@@ -60,8 +60,8 @@ impl EarlierLeaders {
         }
     }
 
-    pub fn find(&self, batch: Sequence, count: u32) -> Option<Offset> {
-        self.0.iter().find_map(|change| change.find(batch, count))
+    pub fn find(&self, batch: Sequence, content: Content) -> Option<(Offset, i32)> {
+        self.0.iter().find_map(|change| change.find(batch, content))
     }
 
     pub fn records_moved(&mut self, from: Offset) {

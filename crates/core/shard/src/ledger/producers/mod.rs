@@ -1,8 +1,9 @@
 //! What a partition remembers of its idempotent producers, to tell a retry from a new batch.
 //!
-//! Invariant (I2): a batch is a duplicate only if it exactly matches one of the last five that its
-//! producer wrote under some leader. It is new only if it continues the producer's last one, or has
-//! sequence 0, or is the lowest that a producer which is not known keeps sending.
+//! Invariant (I2): a batch is a duplicate only if it has the sequence and the records of one of the
+//! last five that its producer wrote under some leader. It is new only if it continues the producer's
+//! last one, or has sequence 0, or can have overtaken none: because it is the lowest that a producer
+//! which is not known keeps sending, or because its producer sends one at a time.
 //!
 //! | module | holds |
 //! |---|---|
@@ -18,12 +19,12 @@ mod tests;
 
 use std::sync::Arc;
 
-use weir_types::{Offset, ProducerId, Sequence};
+use weir_types::{Offset, Pipelining, ProducerId, Sequence};
 
 use self::earlier::EarlierLeaders;
 use self::gaps::Gaps;
 pub(crate) use self::producer::precedes;
-use self::producer::{Producer, Table, newest_to_evict, retain};
+use self::producer::{Content, Producer, Table, newest_to_evict, retain};
 use super::LONGEST_AGE;
 use super::eviction::Rows;
 use crate::Refusal;
@@ -69,18 +70,19 @@ pub(crate) struct Producers {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum SequenceCheck {
     New,
-    Duplicate(Offset),
+    /// With the milliseconds by which the broker dated the first copy earlier.
+    Duplicate(Offset, i32),
     Refused(Refusal),
 }
 
 impl Producers {
-    /// Judges a batch of `count` records and, if it is new, remembers that it went to `base`.
+    /// Judges a batch and, if it is new, remembers that it went to `base`.
     /// `rows` counts the rows of all the shard's partitions.
     #[inline]
     pub fn admit(
         &mut self,
         batch: Sequence,
-        count: u32,
+        content: Content,
         base: Offset,
         now: Uptime,
         rows: &mut Rows,
@@ -89,11 +91,11 @@ impl Producers {
             && (producer.epoch, producer.next) == (batch.epoch, batch.first)
             && Some(producer.base) >= self.leader_began
         {
-            producer.remember(count, base, now);
+            producer.remember(content, base, now);
             return SequenceCheck::New;
         }
         *rows -= self.rows();
-        let check = self.admit_rarer(batch, count, base, now);
+        let check = self.admit_rarer(batch, content, base, now);
         *rows += self.rows();
         check
     }
@@ -102,7 +104,7 @@ impl Producers {
     fn admit_rarer(
         &mut self,
         batch: Sequence,
-        count: u32,
+        content: Content,
         base: Offset,
         now: Uptime,
     ) -> SequenceCheck {
@@ -112,16 +114,20 @@ impl Producers {
         {
             self.earlier.keep(id, producer, now);
             self.gaps.remove(id);
-            producer.remember(count, base, now);
+            producer.remember(content, base, now);
             return SequenceCheck::New;
         }
         let known = self.known.get(&id);
-        let first_copy = known.and_then(|producer| producer.find(batch, count));
-        if let Some(first_copy) = first_copy.or_else(|| self.earlier.find(batch, count)) {
-            return SequenceCheck::Duplicate(first_copy);
+        let first_copy = known.and_then(|producer| producer.find(batch, content));
+        if let Some((base, earlier_by)) = first_copy.or_else(|| self.earlier.find(batch, content)) {
+            return SequenceCheck::Duplicate(base, earlier_by);
         }
+        // Before cluster version 4 an id said nothing of its producer, and a batch had no fingerprint.
+        let pipelining = content.fingerprint.map_or(Pipelining::Several, |_| id.pipelining());
         let refusal = match known {
             Some(producer) if producer.epoch > batch.epoch => Some(Refusal::StaleProducerEpoch),
+            // It has no other way to send these records, and would be refused for good.
+            _ if pipelining == Pipelining::ReusesSequences => None,
             Some(producer) if producer.epoch == batch.epoch => {
                 let is_stale = precedes(batch.first, producer.next);
                 Some(if is_stale {
@@ -132,13 +138,14 @@ impl Producers {
             }
             _ if batch.first == 0 => None,
             Some(_) => Some(self.name_gap(batch, base, now)),
+            None if pipelining == Pipelining::OneAtATime => None,
             None => (!self.is_oldest(batch, base, now)).then_some(Refusal::UnknownProducer),
         };
         if let Some(refusal) = refusal {
             return SequenceCheck::Refused(refusal);
         }
         self.gaps.remove(id);
-        Arc::make_mut(&mut self.known).insert(id, Producer::new(batch, count, base, now));
+        Arc::make_mut(&mut self.known).insert(id, Producer::new(batch, content, base, now));
         SequenceCheck::New
     }
 

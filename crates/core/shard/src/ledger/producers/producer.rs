@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use weir_types::{KeyedMap, Offset, ProducerId, Sequence};
+use weir_types::{Fingerprint, KeyedMap, Offset, ProducerId, Sequence, Timestamp};
 
 use super::Uptime;
 
@@ -34,15 +34,44 @@ pub(super) fn retain<T: Clone>(table: &mut Table<T>, keeps: impl Fn(ProducerId, 
     }
 }
 
-/// With its id it takes 64 bytes, for there may be half a million.
+/// What is remembered of a batch, besides its place.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Content {
+    /// How many records it has.
+    pub count: u32,
+    /// `None` before cluster version 4. Any records are then taken for the same.
+    pub fingerprint: Option<Fingerprint>,
+    /// The low bits of the time that the broker gave it, in milliseconds. Zero if it gave none, and
+    /// before cluster version 4.
+    pub append_time: u32,
+}
+
+impl Content {
+    #[inline]
+    pub fn new(count: u32, fingerprint: Option<Fingerprint>, time: Option<Timestamp>) -> Self {
+        Self { count, fingerprint, append_time: fingerprint.and(time).map_or(0, |it| it.0 as u32) }
+    }
+
+    fn is_same_as(self, other: Self) -> bool {
+        let fingerprints = self.fingerprint.zip(other.fingerprint);
+        self.count == other.count && fingerprints.is_none_or(|(one, other)| one == other)
+    }
+
+    fn millis_before(self, retry: Self) -> i32 {
+        let are_dated = self.append_time != 0 && retry.append_time != 0;
+        if are_dated { retry.append_time.wrapping_sub(self.append_time).cast_signed() } else { 0 }
+    }
+}
+
+/// With its id it takes 104 bytes, and there may be half a million.
 #[derive(Clone, Debug)]
 pub(crate) struct Producer {
     pub epoch: i16,
     pub last_seen: Uptime,
     /// The sequence number at which its next batch must begin.
     pub next: i32,
-    /// How many records each of its last batches had, newest first. Unused places have zero.
-    pub counts: [u32; REMEMBERED],
+    /// Its last batches, newest first. Unused places have no records.
+    pub batches: [Content; REMEMBERED],
     /// Where the newest went.
     pub base: Offset,
     /// How far each of the others lies before the one after it.
@@ -52,43 +81,46 @@ pub(crate) struct Producer {
 #[derive(Clone, Copy, Debug)]
 struct Written {
     first: i32,
-    count: u32,
+    content: Content,
     base: Offset,
 }
 
 impl Producer {
-    pub fn new(batch: Sequence, count: u32, base: Offset, now: Uptime) -> Self {
-        let (counts, steps_back) = Default::default();
+    pub fn new(batch: Sequence, content: Content, base: Offset, now: Uptime) -> Self {
+        let (batches, steps_back) = Default::default();
         let mut producer = Self {
             epoch: batch.epoch,
             last_seen: now,
             next: batch.first,
-            counts,
+            batches,
             base,
             steps_back,
         };
-        producer.remember(count, base, now);
+        producer.remember(content, base, now);
         producer
     }
 
     /// Its next batch went to `base`.
     #[inline]
-    pub fn remember(&mut self, count: u32, base: Offset, now: Uptime) {
-        let [a, b, c, d, _] = self.counts;
+    pub fn remember(&mut self, content: Content, base: Offset, now: Uptime) {
+        let [a, b, c, d, _] = self.batches;
+        let none = Content::default();
         let [p, q, r, _] = self.steps_back;
-        (self.counts, self.steps_back) = match u32::try_from(base.0.wrapping_sub(self.base.0)) {
-            Ok(step) => ([count, a, b, c, d], [step, p, q, r]),
+        (self.batches, self.steps_back) = match u32::try_from(base.0.wrapping_sub(self.base.0)) {
+            Ok(step) => ([content, a, b, c, d], [step, p, q, r]),
             // Four billion records have come since the earlier ones. No retry is that late.
-            Err(_) => ([count, 0, 0, 0, 0], [0; REMEMBERED - 1]),
+            Err(_) => ([content, none, none, none, none], [0; REMEMBERED - 1]),
         };
-        self.next = wrapped(self.next.wrapping_add_unsigned(count));
+        self.next = wrapped(self.next.wrapping_add_unsigned(content.count));
         (self.base, self.last_seen) = (base, now);
     }
 
-    /// Where this very batch went, if it is one of the last five.
-    pub fn find(&self, batch: Sequence, count: u32) -> Option<Offset> {
-        let is_same = |it: &Written| (it.first, it.count) == (batch.first, count);
-        self.recent().find(is_same).filter(|_| self.epoch == batch.epoch).map(|it| it.base)
+    /// Where this very batch went, if it is one of the last five, and how many milliseconds earlier
+    /// the broker dated it then.
+    pub fn find(&self, batch: Sequence, content: Content) -> Option<(Offset, i32)> {
+        let is_same = |it: &Written| it.first == batch.first && it.content.is_same_as(content);
+        let copy = self.recent().find(is_same).filter(|_| self.epoch == batch.epoch)?;
+        Some((copy.base, copy.content.millis_before(content)))
     }
 
     /// Where the oldest of its last five batches went, if it has written so many.
@@ -100,11 +132,11 @@ impl Producer {
     fn recent(&self) -> impl Iterator<Item = Written> {
         let (mut first, mut base) = (self.next, self.base);
         let steps = [0].into_iter().chain(self.steps_back);
-        let used = self.counts.into_iter().take_while(|&count| count > 0);
-        used.zip(steps).map(move |(count, step)| {
-            first = wrapped(first.wrapping_sub_unsigned(count));
+        let used = self.batches.into_iter().take_while(|content| content.count > 0);
+        used.zip(steps).map(move |(content, step)| {
+            first = wrapped(first.wrapping_sub_unsigned(content.count));
             base = Offset(base.0.saturating_sub(step.into()));
-            Written { first, count, base }
+            Written { first, content, base }
         })
     }
 }

@@ -1,12 +1,19 @@
 mod attempts;
+mod contents;
 
-use super::SequenceCheck::{Duplicate, New, Refused};
+use weir_types::Fingerprint;
+
+use super::SequenceCheck::{New, Refused};
 use super::*;
 
 const UNKNOWN: SequenceCheck = Refused(Refusal::UnknownProducer);
 const OVERTAKING: SequenceCheck = Refused(Refusal::Overtaking);
 const OUT_OF_ORDER: SequenceCheck = Refused(Refusal::OutOfOrder);
 const STALE: SequenceCheck = Refused(Refusal::StaleSequence);
+
+fn duplicate(base: Offset) -> SequenceCheck {
+    SequenceCheck::Duplicate(base, 0)
+}
 
 /// A partition, and the producer that is writing to it.
 #[derive(Default)]
@@ -20,11 +27,15 @@ struct Partition {
 
 impl Partition {
     fn send(&mut self, first: i32, count: u32) -> SequenceCheck {
+        self.offer(first, Content::new(count, Some(Fingerprint::of(b"")), None))
+    }
+
+    fn offer(&mut self, first: i32, content: Content) -> SequenceCheck {
         let batch = Sequence { producer: ProducerId(self.id), epoch: self.epoch, first };
         let mut rows = self.producers.rows();
-        let check = self.producers.admit(batch, count, self.end, self.now, &mut rows);
+        let check = self.producers.admit(batch, content, self.end, self.now, &mut rows);
         assert_eq!(rows, self.producers.rows());
-        self.end = self.end + if check == New { count.into() } else { 0 };
+        self.end = self.end + if check == New { content.count.into() } else { 0 };
         check
     }
 
@@ -54,7 +65,7 @@ fn under_one_leader_only_an_exact_repeat_of_the_last_five_batches_is_a_duplicate
     for batch in 0..6 {
         assert_eq!(partition.send(batch * 2, 2), New);
     }
-    assert_eq!(partition.send(2, 2), Duplicate(Offset(2)));
+    assert_eq!(partition.send(2, 2), duplicate(Offset(2)));
     assert_eq!(partition.send(0, 2), STALE);
     assert_eq!(partition.send(10, 1), STALE);
     assert_eq!(partition.send(13, 1), OUT_OF_ORDER);
@@ -75,7 +86,7 @@ fn sequence_numbers_wrap() {
     let mut partition = Partition::default();
     assert_eq!(partition.send(0, i32::MAX as u32), New);
     assert_eq!(partition.send(i32::MAX, 3), New);
-    assert_eq!(partition.send(i32::MAX, 3), Duplicate(Offset(i32::MAX as u64)));
+    assert_eq!(partition.send(i32::MAX, 3), duplicate(Offset(i32::MAX as u64)));
     assert_eq!(partition.send(2, 1), New);
 }
 
@@ -89,12 +100,12 @@ fn each_of_the_last_five_is_answered_with_its_own_offset_however_far_apart_they_
     };
     assert_eq!(batches.map(&mut send), [New; 5]);
     let again = batches.map(|(first, count, _)| send((first, count, 1 << 40)));
-    assert_eq!(again, batches.map(|(_, _, base)| Duplicate(Offset(base))));
+    assert_eq!(again, batches.map(|(_, _, base)| duplicate(Offset(base))));
 
     // Too far to remember. The one before is then refused, and never given a wrong offset.
     assert_eq!(send((707, 1, 1 << 40)), New);
     assert_eq!(send((706, 1, 1 << 41)), STALE);
-    assert_eq!(size_of::<(ProducerId, Producer)>(), 64);
+    assert_eq!(size_of::<(ProducerId, Producer)>(), 104);
 }
 
 #[test]
@@ -107,7 +118,7 @@ fn the_last_five_under_each_of_several_leaders_are_duplicates_for_ten_minutes() 
     }
     partition.wait(RETRIES_LAST);
     for first in 0..40 {
-        let expected = if first % 10 < 5 { STALE } else { Duplicate(Offset(first as u64)) };
+        let expected = if first % 10 < 5 { STALE } else { duplicate(Offset(first as u64)) };
         assert_eq!(partition.send(first, 1), expected, "batch {first}");
     }
     assert_eq!(partition.send(9, 2), STALE, "another batch with the same sequence number");
@@ -177,7 +188,7 @@ fn after_a_disaster_a_sealed_batch_is_still_a_duplicate_and_a_later_one_goes_on(
     partition.write(0..1);
     partition.end = Offset(1 << 32);
     partition.producers.records_lost(partition.end);
-    assert_eq!(partition.hears([0, 5, 5, 5]), [Duplicate(Offset(0)), UNKNOWN, UNKNOWN, New]);
+    assert_eq!(partition.hears([0, 5, 5, 5]), [duplicate(Offset(0)), UNKNOWN, UNKNOWN, New]);
 }
 
 #[test]
@@ -187,7 +198,7 @@ fn a_batch_that_a_revival_saved_beyond_the_hole_is_a_duplicate_there() {
     partition.end = partition.end + (1 << 32);
     partition.producers.records_moved(Offset(1), partition.end);
     partition.change_leader();
-    let first_copies = [0, (1 << 32) + 1, (1 << 32) + 2].map(|at| Duplicate(Offset(at)));
+    let first_copies = [0, (1 << 32) + 1, (1 << 32) + 2].map(|at| duplicate(Offset(at)));
     assert_eq!(partition.hears([0, 1, 2]), first_copies);
 }
 
@@ -209,7 +220,7 @@ fn eviction_takes_the_rows_that_were_used_longest_ago_and_bounds_each_kind_apart
         partition.send(first, 1)
     };
     assert_eq!([1, 2, 3, 4].map(|id| hears(id, 6)), [UNKNOWN, New, New, UNKNOWN]);
-    assert_eq!([2, 3, 4].map(|id| hears(id, 0)), [1, 2, 3].map(|at| Duplicate(Offset(at))));
+    assert_eq!([2, 3, 4].map(|id| hears(id, 0)), [1, 2, 3].map(|at| duplicate(Offset(at))));
 }
 
 /// Evicting the least recent would drop each one's first attempt just before its second.

@@ -1,0 +1,68 @@
+//! What a batch's records and its producer's id change about its fate.
+
+use weir_types::Timestamp;
+
+use super::*;
+
+impl Partition {
+    fn of(pipelining: Pipelining) -> Self {
+        Self { id: ProducerId(7).issue(pipelining, None).0, ..Self::default() }
+    }
+
+    fn says(&mut self, first: i32, word: &str) -> SequenceCheck {
+        self.offer(first, Content::new(1, Some(Fingerprint::of(word.as_bytes())), None))
+    }
+
+    fn says_as_before_version_4(&mut self, first: i32) -> SequenceCheck {
+        self.offer(first, Content::new(1, None, None))
+    }
+}
+
+#[test]
+fn other_records_under_the_same_sequence_are_no_duplicate_under_any_leader() {
+    for pipelining in [Pipelining::Several, Pipelining::OneAtATime] {
+        let mut partition = Partition::of(pipelining);
+        assert_eq!([partition.says(0, "a"), partition.says(0, "b")], [New, STALE]);
+        partition.change_leader();
+        partition.write(1..7);
+        assert_eq!([partition.says(0, "a"), partition.says(0, "b")], [duplicate(Offset(0)), STALE]);
+    }
+}
+
+#[test]
+fn a_producer_that_reuses_sequences_has_its_other_records_stored() {
+    let mut partition = Partition::of(Pipelining::ReusesSequences);
+    assert_eq!([partition.says(5, "a"), partition.says(5, "a")], [New, duplicate(Offset(0))]);
+    assert_eq!([partition.says(5, "b"), partition.says(5, "b")], [New, duplicate(Offset(1))]);
+    assert_eq!([partition.says(6, "c"), partition.says(9, "d"), partition.says(2, "e")], [New; 3]);
+}
+
+#[test]
+fn an_unknown_producer_that_sends_one_batch_at_a_time_is_taken_at_once() {
+    let mut partition = Partition::of(Pipelining::OneAtATime);
+    partition.write(0..1);
+    partition.end = Offset(1 << 32);
+    partition.producers.records_lost(partition.end);
+    assert_eq!(partition.hears([0, 5, 6]), [duplicate(Offset(0)), New, New]);
+}
+
+#[test]
+fn before_version_4_neither_ids_nor_records_count() {
+    for pipelining in [Pipelining::OneAtATime, Pipelining::ReusesSequences] {
+        let mut partition = Partition::of(pipelining);
+        let heard = [5, 5, 4].map(|first| partition.says_as_before_version_4(first));
+        assert_eq!(heard, [UNKNOWN, New, STALE]);
+        assert_eq!(partition.says(5, "a"), duplicate(Offset(0)), "a retry across the upgrade");
+    }
+}
+
+#[test]
+fn a_duplicate_is_told_how_much_earlier_its_first_copy_was_dated() {
+    let at = |time| Content::new(1, Some(Fingerprint::of(b"a")), Some(Timestamp(time)));
+    let (mut partition, wraps) = (Partition::default(), 400 << 32);
+    assert_eq!(partition.offer(0, at(wraps - 100)), New);
+    partition.producers =
+        weir_types::format::decode(&weir_types::format::encode(&partition.producers)).unwrap();
+    assert_eq!(partition.offer(0, at(wraps + 400)), SequenceCheck::Duplicate(Offset(0), 500));
+    assert_eq!(partition.offer(0, at(wraps - 130)), SequenceCheck::Duplicate(Offset(0), -30));
+}

@@ -1,0 +1,69 @@
+//! Which producers are known to send one batch at a time to a partition.
+//!
+//! A partition that does not know a producer refuses its batch at first, in case that has overtaken
+//! another. These two never overtake, and cannot afford the refusal:
+//!
+//! - sarama makes four attempts, and one dead connection can take two.
+//! - KafkaJS takes back the sequence numbers of a whole request if any partition of it is refused,
+//!   and sends even what was stored again, perhaps to another partition.
+//!
+//! Invariant: librdkafka is never taken for either. It reports a batch that was overtaken as delivered.
+
+use kafka_protocol::messages::{ApiVersionsRequest, InitProducerIdRequest};
+use weir_types::Pipelining;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Software {
+    /// It has sent no ApiVersions, or only in the version that is KafkaJS's last.
+    #[default]
+    Unnamed,
+    Sarama,
+    Other,
+}
+
+impl Software {
+    pub fn of(version: i16, request: &ApiVersionsRequest) -> Self {
+        match (version, request.client_software_name.as_str()) {
+            (2, _) => Self::Unnamed,
+            (_, "sarama") => Self::Sarama,
+            _ => Self::Other,
+        }
+    }
+
+    pub fn pipelining(self, version: i16, request: &InitProducerIdRequest) -> Pipelining {
+        // KafkaJS stops at version 1, and gives a transaction's timeout though it has no transaction.
+        // Old releases of others stop there too, but give none: Java the largest number, librdkafka
+        // -1, and the Go clients 0.
+        let is_kafkajs = version == 1 && (1..i32::MAX).contains(&request.transaction_timeout_ms);
+        match self {
+            Self::Sarama => Pipelining::OneAtATime,
+            Self::Unnamed if is_kafkajs => Pipelining::ReusesSequences,
+            Self::Unnamed | Self::Other => Pipelining::Several,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_sarama_and_kafkajs_are_taken_to_send_one_batch_at_a_time() {
+        let judge = |greeting, name: &'static str, version, timeout| {
+            let named = ApiVersionsRequest::default().with_client_software_name(name.into());
+            let request = InitProducerIdRequest::default().with_transaction_timeout_ms(timeout);
+            Software::of(greeting, &named).pipelining(version, &request)
+        };
+        assert_eq!(judge(3, "sarama", 4, 0), Pipelining::OneAtATime);
+        assert_eq!(judge(2, "", 1, 60_000), Pipelining::ReusesSequences);
+        let others = [
+            judge(3, "librdkafka", 4, -1),
+            judge(0, "", 1, -1),
+            judge(0, "", 1, 60_000),
+            judge(2, "", 1, i32::MAX),
+            judge(2, "", 1, 0),
+            judge(3, "kgo", 4, 0),
+        ];
+        assert_eq!(others, [Pipelining::Several; 6]);
+    }
+}
