@@ -125,6 +125,22 @@ fn evicted_producers_go_on_in_order_through_changes_of_leader_and_a_restore() {
 }
 
 #[test]
+fn no_batch_on_a_slow_uplink_overtakes_one_that_a_filling_log_refused() {
+    let acts = [Recover, Act::LoseTheBucket, wait(100_000)];
+    let plan = |seed| Plan {
+        brokers: 3,
+        shards: 1,
+        largest_record: 20,
+        log_capacity: 4 << 20,
+        disk_percent: 200,
+        client_rest_ms: 400,
+        slow_producers: 16,
+        ..story(seed, &acts)
+    };
+    assert!(tell(TELLINGS, plan).refused_as_full > 0);
+}
+
+#[test]
 fn a_log_that_fills_while_the_bucket_is_down_survives_new_leaders_and_then_drains() {
     let acts = [
         Recover,

@@ -10,6 +10,7 @@ pub mod member;
 pub mod operator;
 pub mod producer;
 mod stock_producer;
+mod uplink;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use tokio::time::timeout;
 use weir_catalog::Catalog;
 use weir_types::{PartitionId, ShardId};
 
+use self::stock_producer::Link;
 use crate::plan::WITH_MEMBERS;
 use crate::world::{Cluster, Process, World};
 
@@ -32,14 +34,17 @@ pub fn start(world: &Rc<World>) -> Vec<JoinHandle<()>> {
     spawn_local(consumer::search(world.clone()));
     for _ in 0..world.dice.within(1..=2) {
         spawn_local(producer::idempotent(world.clone()));
-        spawn_local(stock_producer::run(world.clone()));
+        spawn_local(stock_producer::run(world.clone(), Link::Quick));
         spawn_local(consumer::run(world.clone()));
     }
     if world.plan.reads_from_followers {
         spawn_local(consumer::run_at_any_replica(world.clone()));
     }
+    for _ in 0..world.plan.slow_producers {
+        spawn_local(stock_producer::run(world.clone(), Link::Slow));
+    }
     for _ in 0..world.plan.more_stock_producers {
-        spawn_local(stock_producer::run(world.clone()));
+        spawn_local(stock_producer::run(world.clone(), Link::Quick));
     }
     let member = |_| spawn_local(member::run(world.clone(), world.dice.pick(&WITH_MEMBERS)));
     let outsider = spawn_local(member::run_outsider(world.clone()));

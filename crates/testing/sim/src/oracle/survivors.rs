@@ -2,7 +2,7 @@
 
 use weir_types::{Offset, PartitionId, Stripped};
 
-use super::records::BatchId;
+use super::BatchId;
 
 /// A batch in a survivor's log.
 pub struct Held {
