@@ -26,7 +26,7 @@ class Client:
     command: list
     # Of: admin, cooperative, static, timestamps (it takes them from its caller),
     # patience (on default settings it retries for as long as a leader change may take),
-    # idempotence (its program turns that on if asked),
+    # idempotence (its program turns that on if asked), lasting_producer (one producer sends all its lines),
     # replay (a member of a group can seek), racks (its program takes one), and
     # recreated_topics (it goes on in a topic that has taken the name of the one that it was using).
     lacks: str = ""
@@ -49,7 +49,7 @@ JAVA = ["sh", "-c", f'exec java {SMALL_JVM} -cp "$1:$("$0" classpath)" JavaClien
 CLIENTS = [
     JAVA_CLIENT := Client("java", [*JAVA, ROOT / "scripts/kafka", BUILT], idempotent=True),
     LIBRDKAFKA := Client("confluent-kafka", python("with_confluent_kafka.py")),
-    Client("kcat", python("with_kcat.py"), lacks="admin timestamps replay idempotence racks"),
+    Client("kcat", python("with_kcat.py"), lacks="admin timestamps replay lasting_producer racks"),
     Client("kafka-python", python("with_kafka_python.py"), lacks="racks", idempotent=True),
     Client("aiokafka", python("with_aiokafka.py"), lacks="cooperative racks"),
     Client("franz-go", go("franz-go"), lacks="recreated_topics", idempotent=True),
@@ -58,7 +58,7 @@ CLIENTS = [
     KAFKAJS := Client(
         "kafkajs",
         ["node", PROGRAMS / "node/with_kafkajs.js"],
-        lacks="cooperative static patience idempotence racks",
+        lacks="cooperative static patience racks",
         codecs=("gzip",),
     ),
 ]

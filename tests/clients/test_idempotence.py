@@ -1,6 +1,7 @@
 """An idempotent producer carries on, with each record stored once and in order, whatever befalls it."""
 
 import contextlib
+import itertools
 import re
 import signal
 import struct
@@ -22,6 +23,7 @@ pytestmark = pytest.mark.weir_only
 # So small a log remembers only 10,000 pairs of producer and partition.
 SMALLEST_LOG = {"log.capacity": "24MiB", "seal.interval": "1s"}
 FLOOD = 12_000
+UNKNOWN_PRODUCER = 20
 
 
 class JavaBehindProxies:
@@ -139,6 +141,20 @@ def flood(broker, name, ids):
         )
 
 
+def evict_everybody(cluster, topic, ids):
+    """Floods the topic, until the first of the flood are themselves forgotten. Older producers go before those."""
+    flood(cluster.leader(), topic.name, ids)
+    for id in ids[:PARTITIONS]:
+        # A known producer's gap is out of order. Each batch is a later one, so that none is ever taken.
+        sequences = itertools.count(5)
+
+        def is_forgotten():
+            batch = raw_kafka.batch(raw_kafka.record(b"a gap"), sequence=(id, 0, next(sequences)))
+            return raw_kafka.produce(cluster.leader(), topic.name, id % PARTITIONS, batch) == UNKNOWN_PRODUCER
+
+        wait_until(is_forgotten, "an eviction")
+
+
 def send_rounds(topic, producer):
     for _ in range(3):
         assert not topic.send(producer, topic.new_records(40)), producer.events("failed")[0]
@@ -152,14 +168,14 @@ def check_acknowledged(topic, client):
     assert order == sorted(order), f"{client.name}'s records were stored out of order"
 
 
-@each_client(able_to="idempotence")
+@each_client(able_to="idempotence lasting_producer")
 @pytest.mark.parametrize("leader", ["stays", "changes"])
 def test_a_producer_carries_on_after_it_was_evicted(start_cluster, client, leader):
     cluster = start_cluster(shards=1, settings=SMALLEST_LOG)
     with Topic(cluster.bootstrap).create() as topic:
         producer = topic.start(client, "produce", idempotent=True)
         send_rounds(topic, producer)
-        flood(cluster.leader(), topic.name, range(10**9, 10**9 + FLOOD))
+        evict_everybody(cluster, topic, range(10**9, 10**9 + FLOOD))
         flooded = ends(cluster, topic)
         if leader == "changes":
             old = cluster.leader()
@@ -170,10 +186,9 @@ def test_a_producer_carries_on_after_it_was_evicted(start_cluster, client, leade
 
         check_acknowledged(topic, client)
         assert ends(cluster, topic) - flooded == len(topic.given) // 2, "some were stored twice"
-        assert unknown_producers(cluster), "it was never evicted"
 
 
-@each_client(able_to="idempotence")
+@each_client(able_to="idempotence lasting_producer")
 def test_an_evicted_producer_carries_on_with_many_batches_in_flight(start_cluster, client):
     settings = {"log.capacity": "256MiB", "tuning.max_producers": 200}
     cluster = start_cluster(brokers=1, shards=1, settings=settings)
@@ -181,12 +196,11 @@ def test_an_evicted_producer_carries_on_with_many_batches_in_flight(start_cluste
         producer = topic.start(client, "produce", idempotent=True)
         for round in range(1, 6):
             assert not topic.send(producer, topic.new_records(2000)), producer.events("failed")[0]
-            flood(cluster.leader(), topic.name, range(round * 10**9, round * 10**9 + 400))
+            evict_everybody(cluster, topic, range(round * 10**9, round * 10**9 + 400))
         producer.finish()
 
         check_acknowledged(topic, client)
         assert ends(cluster, topic) == len(topic.given) + 5 * 400, "some were stored twice"
-        assert unknown_producers(cluster) >= 4, "it was not evicted each time"
 
 
 def unknown_producers(cluster):
@@ -214,7 +228,7 @@ def test_invented_producers_in_one_topic_evict_none_of_anothers(start_cluster):
         assert ends(cluster, topic) == 1, "the retry was stored again"
 
 
-@each_client(able_to="idempotence recreated_topics")
+@each_client(able_to="idempotence lasting_producer recreated_topics")
 def test_a_producer_carries_on_in_a_topic_that_is_created_again(absent_topic, client):
     topic = absent_topic.create()
     producer = topic.start(client, "produce", idempotent=True)
@@ -228,7 +242,7 @@ def test_a_producer_carries_on_in_a_topic_that_is_created_again(absent_topic, cl
     topic.check_stored(client)
 
 
-@each_client(able_to="idempotence")
+@each_client(able_to="idempotence lasting_producer")
 def test_a_producer_carries_on_after_a_restore(start_cluster, client):
     cluster = start_cluster(settings={"log.capacity": "256MiB", "seal.interval": "1s"})
     with Topic(cluster.bootstrap).create() as topic:
