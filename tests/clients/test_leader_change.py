@@ -10,7 +10,7 @@ from confluent_kafka import Consumer, ConsumerGroupTopicPartitions
 
 from cluster import SMALL_LOG, http, wait_until, weir
 from observer import Observer
-from stock import LIBRDKAFKA, each_client
+from stock import CLIENTS, LIBRDKAFKA, each_client
 from topic import Topic, records_of, wait_to_read
 
 pytestmark = pytest.mark.weir_only
@@ -41,6 +41,37 @@ def test_a_client_survives_the_death_of_each_broker(start_cluster, client):
             wait_for_a_commit_at_the_last_coordinator(cluster, topic)
 
     carry_on_through(ordeal, start_cluster(settings=SMALL_LOG), client)
+
+
+IDEMPOTENT_IF_ASKED = [client for client in CLIENTS if client.has("idempotence") and not client.idempotent]
+
+
+@pytest.mark.parametrize("client", IDEMPOTENT_IF_ASKED, ids=lambda client: client.name)
+def test_a_producer_that_was_told_to_be_idempotent_survives_the_death_of_each_broker(start_cluster, client):
+    cluster = start_cluster(settings=SMALL_LOG)
+    with Topic(cluster.bootstrap).create() as topic, ThreadPoolExecutor() as threads:
+        producer, stop = topic.start(client, "produce", idempotent=True), threading.Event()
+        sending = threads.submit(keep_sending, topic, client, producer, stop)
+
+        def wait_for_progress():
+            wanted = len(topic.given) + 60
+            wait_until(lambda: sending.done() or len(topic.acks) >= wanted, "acknowledgements")
+            assert not sending.done(), sending.result()
+
+        try:
+            wait_for_progress()
+            for broker in cluster.brokers:
+                broker.kill()
+                wait_for_progress()
+                broker.restart()
+                cluster.wait_in_sync()
+        finally:
+            stop.set()
+        if unsent := sending.result():
+            assert not topic.send(producer, unsent)
+        producer.finish()
+        # One without patience gives up on records that may be stored, and its caller sends them again.
+        topic.check_stored(client, repeats_allowed=not client.has("patience"))
 
 
 def wait_for_a_commit_at_the_last_coordinator(cluster, topic):

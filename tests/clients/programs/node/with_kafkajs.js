@@ -128,7 +128,7 @@ const modes = {
     using(kafka.admin(), (admin) =>
       admin.alterPartitionReassignments({ topics: [{ topic, partitionAssignment: [{ partition: 0, replicas: [0, 1, 2] }] }] }),
     ),
-  produce: () => using(kafka.producer({ createPartitioner }), produce),
+  produce: () => using(kafka.producer({ createPartitioner, idempotent: Boolean(job.idempotent) }), produce),
   consume: () => using(consumer(), read),
   replay: () => using(consumer(), replay),
   retry: () => using(consumer(), retry),

@@ -22,6 +22,7 @@ def produce():
         records = json.loads(line)
         flags = ["-P", "-t", job.topic, "-z", job.codec or "none", "-K", "\t"]
         flags += ["-H", f"origin={records[0]['header']}"]
+        flags += ["-X", "enable.idempotence=true"] if job.idempotent else []
         lines = "".join(f"{record['key']}\t{record['value']}\n" for record in records)
         subprocess.run(KCAT + flags, input=lines.encode(), check=True)
         for record in records:
