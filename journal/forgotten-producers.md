@@ -85,3 +85,4 @@ So it stays, and [P3](../docs/promises.md#p3-offsets-are-dense-increasing-and-ne
 - sarama retries three times. An evicted one that also has to find a new leader uses all three. **That is a defect after a restore,** where a dead connection takes
   one attempt and the new leader wants three: `test_a_producer_carries_on_after_a_restore` failed 3 times in 150, with error 20. We have not seen what takes the extra attempt.
   Two attempts should be enough there, since no earlier leader is left to answer. But every replica applies that rule, so the change has to be in the log, behind a cluster version.
+  [It has since been fixed](saramas-four-attempts.md), in another way.

@@ -10,7 +10,6 @@ from kits import record_requests as wire
 
 
 @pytest.mark.weir_only
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="ms late"), reason="the answer has the retry's time")
 def test_a_duplicate_is_acknowledged_with_the_time_of_its_record(start_cluster):
     bootstrap = start_cluster(brokers=1, settings=SMALL_LOG).bootstrap
     topic = f"scans-{uuid.uuid4().hex[:8]}"
