@@ -160,7 +160,14 @@ async fn each_request_takes_the_acls_that_it_takes_in_kafka() {
         let answer = async |user, acls: &[(Permission, (ResourceKind, Operation))]| {
             let fake = Fake::new();
             acls.iter().for_each(|&(permission, what)| add(&fake, permission, what));
-            response(&mut logged_in(&fake, user).await, &frame).await
+            let mut answer = response(&mut logged_in(&fake, user).await, &frame).await.to_vec();
+            if api == ApiKey::InitProducerId {
+                // The last 22 bits of an id are a hash of its user. The epoch and no tags follow.
+                let at = answer.len() - 6;
+                answer[at] &= 0xc0;
+                answer[at + 1..at + 3].fill(0);
+            }
+            answer
         };
         let served = answer("boss", &[]).await;
         let enough: Vec<_> = needs(api).into_iter().map(|need| (Permission::Allow, need)).collect();
