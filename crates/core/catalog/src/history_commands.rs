@@ -7,13 +7,22 @@
 use std::sync::Arc;
 
 use weir_index::{Fold, Seal, Swept};
-use weir_types::Generation;
+use weir_types::{Generation, format};
 
 use crate::backlog::Reveals;
 use crate::command::Accepted;
-use crate::{Catalog, Outcome, Rejection};
+use crate::{Catalog, Command, Outcome, Rejection};
 
 impl Catalog {
+    /// Those that are recorded, and wait for the archive.
+    pub fn unarchived_seals(&self) -> impl Iterator<Item = Seal> {
+        let seals = self.backlog.entries().filter(|(_, it)| matches!(it, Reveals::Sealed(..)));
+        seals.filter_map(|(applied, _)| match format::decode(&applied.command) {
+            Ok(Command::Seal(seal)) => Some(seal),
+            _ => None,
+        })
+    }
+
     /// The shard hears of it, and drops the range, only once this is archived.
     pub(crate) fn record_seal(&mut self, seal: Seal) -> Result<Accepted, Rejection> {
         let (shard, to, cut_at) = (seal.range.shard, seal.range.to, seal.cut_at);

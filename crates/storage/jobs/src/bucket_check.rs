@@ -1,6 +1,7 @@
 //! Makes the requests by which a broker learns whether its bucket is the cluster's (I13), and those
 //! that show `weir restore` that it is running.
 
+use tokio::time::timeout;
 use weir_archive::{BucketHeartbeat, RollCall, check_holds_archive};
 use weir_bucket::{Bucket, retry};
 use weir_catalog::{ArchiveError, Catalog};
@@ -19,9 +20,17 @@ pub(crate) async fn run(job: CheckJob, bucket: &dyn Bucket, wall: Timestamp) -> 
             let _ = delete_earlier_markers(bucket, marker).await;
             Checked::MarkersDeleted
         }
-        CheckJob::AnswerRollCall { cluster, generation, me } => {
-            let roll_call = RollCall(cluster, generation);
-            Checked::RollCall { is_in_reach: roll_call.answer(bucket, me).await.is_ok() }
+        CheckJob::AnswerRollCall { cluster, generation, me, marker, within } => {
+            let read = RollCall(cluster, generation).answer(bucket, me);
+            let write = async {
+                match marker {
+                    Some(marker) => write_marker(bucket, marker).await,
+                    None => Ok(()),
+                }
+            };
+            let both = timeout(within, async { tokio::try_join!(biased; read, write).map(drop) });
+            let late = |_| Err(BucketError::Unavailable("no answer in time".into()));
+            Checked::RollCall(both.await.unwrap_or_else(late))
         }
         CheckJob::Heartbeat { cluster, generation, me, may_delete } => {
             let heartbeat = BucketHeartbeat { cluster, generation, broker: me, at: wall };

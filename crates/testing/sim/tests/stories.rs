@@ -192,6 +192,24 @@ fn a_majority_does_all_the_work_while_one_broker_stays_ill() {
 }
 
 #[test]
+fn sealing_goes_on_while_one_running_broker_has_lost_the_bucket() {
+    tell(6, |seed| Plan {
+        brokers: 3,
+        shards: 3,
+        ..story(seed, &[Act::Endure(Illness::NoBucket)])
+    });
+}
+
+#[test]
+fn no_lead_moves_when_the_bucket_is_down_for_all() {
+    tell(4, |seed| {
+        let acts = [Act::KeepLeadersThroughAnOutage { one_had_lost_it: seed % 2 == 1 }];
+        let plan = Plan { client_rest_ms: 400, ..story(seed, &acts) };
+        Plan { brokers: 3, shards: 3, planner: <_>::default(), disk_percent: 200, ..plan }
+    });
+}
+
+#[test]
 fn every_log_is_whole_again_after_a_stutter_and_a_reboot_of_every_broker() {
     let acts = [Act::Endure(Illness::Stuttering), Act::RebootInTurn, wait(3000), Recover];
     tell(2, |seed| Plan { brokers: 9, shards: 9, partitions: 9, ..story(seed, &acts) });

@@ -47,6 +47,14 @@ impl Answering {
         }
     }
 
+    /// `None` until the bucket has said.
+    pub fn found(&self, question: Question) -> Option<bool> {
+        match self.0.get(&question.marker.broker)? {
+            &(asked, Look::Found(found)) if asked == question => Some(found),
+            _ => None,
+        }
+    }
+
     pub fn answers(&self) -> Vec<(Question, bool)> {
         let answer = |&(question, look): &(Question, Look)| match look {
             Look::Found(found) => Some((question, found)),

@@ -2,14 +2,18 @@
 //!
 //! A process looks for the end of the catalog's archive in its bucket, writes a marker there, and
 //! asks the others whether they find that in theirs. Any broker that is confirmed can settle that.
-//! If none answers, as after a power cut, a majority of the catalog's voters does. Settings last as long
-//! as the process, so this is done once, and costs a seal nothing.
+//! If none answers, as after a power cut, a majority of the catalog's voters does. That majority may
+//! have overruled a confirmed broker that could not answer. So each broker also looks for the marker of
+//! every other that is confirmed, and begins again if one is missing. None of this costs a seal anything.
 //!
-//! Invariant (I13): a broker uploads, offers a seal or runs maintenance only while it is confirmed.
+//! Invariant (I13): a broker uploads, offers a seal or runs maintenance only while it is confirmed,
+//! and has found those markers.
 //! Nothing else waits for that, so brokers start and acknowledge while the bucket is down (I3).
 
 mod answering;
+mod comparing;
 mod signs_of_life;
+mod standing_aside;
 #[cfg(test)]
 mod tests;
 
@@ -22,8 +26,7 @@ use weir_types::{BootId, BrokerId, ClusterId, Incarnation, LogId, Moment};
 
 use self::answering::Answering;
 use self::signs_of_life::SignsOfLife;
-use crate::BucketReport;
-use crate::BucketStanding;
+use self::standing_aside::StandingAside;
 use crate::interface::bucket_check::CheckJob;
 use crate::interface::bucket_check::Checked;
 use crate::interface::bucket_check::Marker;
@@ -31,6 +34,7 @@ use crate::interface::bucket_check::Question;
 use crate::interface::job::BucketJob;
 use crate::output::Output;
 use crate::peer_table::PeerTable;
+use crate::{BrokerReport, BucketReport, BucketStanding};
 
 /// No shard is handed back to a broker for this long, unless it is confirmed sooner.
 const FIRST_CHECK_TAKES: Duration = Duration::from_secs(2);
@@ -43,6 +47,7 @@ const ANSWERS_TAKE: Duration = Duration::from_secs(5);
 
 pub(crate) struct BucketCheck {
     me: BrokerId,
+    /// Names its marker.
     boot_id: BootId,
     report: BucketReport,
     trouble: Option<String>,
@@ -58,6 +63,7 @@ pub(crate) struct BucketCheck {
     settings: Settings,
     answering: Answering,
     signs_of_life: SignsOfLife,
+    pub aside: StandingAside,
     /// The report has changed, and should be announced at once.
     pub has_news: bool,
 }
@@ -98,6 +104,7 @@ impl BucketCheck {
             settings: Settings::Untried,
             answering: Answering::default(),
             signs_of_life: SignsOfLife::default(),
+            aside: StandingAside::default(),
             has_news: false,
         }
     }
@@ -138,9 +145,17 @@ impl BucketCheck {
             || (!self.is(BucketStanding::Wrong) && self.report.question.is_some_and(is_found))
     }
 
-    pub fn report(&self, now: Moment) -> BucketReport {
-        let is_in_reach = self.signs_of_life.is_in_reach(now) && !self.is(BucketStanding::Wrong);
-        BucketReport { is_in_reach, answers: self.answering.answers(), ..self.report.clone() }
+    pub fn is_in_reach(&self, now: Moment) -> bool {
+        self.signs_of_life.is_in_reach(now) && !self.is(BucketStanding::Wrong)
+    }
+
+    pub fn report(&self, now: Moment, peer_table: &PeerTable) -> BucketReport {
+        let is_in_reach = self.is_in_reach(now);
+        let mut answers = self.answering.answers();
+        answers.retain(|(question, _)| {
+            peer_table.bucket_standing(question.marker.broker) != BucketStanding::Confirmed
+        });
+        BucketReport { is_in_reach, answers, ..self.report.clone() }
     }
 
     pub fn trouble(&self) -> Option<String> {
@@ -175,6 +190,7 @@ impl BucketCheck {
         if self.is(BucketStanding::Checking) && now - began >= FIRST_CHECK_TAKES {
             self.report.standing = BucketStanding::Unconfirmed;
         }
+        self.compare_with_the_others(now, peer_table);
         let mut start = |job| out.transfer(BucketJob::Check(job));
         let marker = self.marker(catalog);
         match (&self.stage, self.verdict(now, catalog, peer_table)) {
@@ -187,7 +203,6 @@ impl BucketCheck {
             (Stage::Asking { .. }, Some(true)) => {
                 self.stand(BucketStanding::Confirmed, None);
                 self.settings = Settings::Right;
-                self.report.question = None;
                 self.stage = Stage::Resting { until: now + RECHECK_EVERY };
                 if catalog.is_writable() {
                     start(CheckJob::DeleteEarlierMarkers(marker));
@@ -216,9 +231,13 @@ impl BucketCheck {
             peer_table.brokers.iter().filter(|&(&id, _)| id != self.me && self.has_archive);
         let questions = others.filter_map(|(_, report)| report.bucket.question);
         self.answering.poll(now, questions, |question| start(CheckJob::Peer(question)));
-        self.signs_of_life.answer_roll_call(now, catalog, self.me, &mut start);
+        // A GET does not show that a broker could seal. So while anything is amiss, all try a PUT too.
+        let is_amiss = |it: &BrokerReport| !it.bucket.is_in_reach || !it.troubles.is_empty();
+        let tries = self.is(BucketStanding::Confirmed) && peer_table.brokers.values().any(is_amiss);
+        let to_write = tries.then_some(marker);
+        self.signs_of_life.answer_roll_call(now, catalog, self.me, to_write, &mut start);
         if self.has_archive && !self.is(BucketStanding::Wrong) {
-            let may_delete = self.is(BucketStanding::Confirmed);
+            let may_delete = self.may_write(peer_table);
             self.signs_of_life.heartbeat(now, catalog, self.me, may_delete, start);
         }
     }
@@ -239,7 +258,7 @@ impl BucketCheck {
                 self.has_news = true;
             }
             Checked::MarkersDeleted => {}
-            Checked::RollCall { is_in_reach } => self.signs_of_life.answered(now, is_in_reach),
+            Checked::RollCall(outcome) => self.signs_of_life.answered(now, outcome),
             Checked::Heartbeat { is_written } => self.signs_of_life.wrote(now, is_written),
         }
     }

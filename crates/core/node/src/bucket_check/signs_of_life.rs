@@ -1,16 +1,23 @@
 //! What a broker does so that `weir restore` does not end its cluster by mistake: it answers a roll
-//! call, and leaves heartbeats in the bucket.
+//! call, and leaves heartbeats in the bucket. Its looks for that call also show whether the bucket is in reach.
 
 use std::time::Duration;
 
 use weir_catalog::{ANSWER_ROLL_CALL_EVERY, Catalog, HEARTBEAT_EVERY};
+use weir_index::BucketError;
 use weir_types::{BrokerId, Moment};
 
 use super::RETRY_AFTER;
-use crate::interface::bucket_check::CheckJob;
+use super::standing_aside::ALONE_FOR;
+use crate::interface::bucket_check::{CheckJob, Marker};
 
 /// Less than a roll call lasts, so a broker that was cut off all through one says so at its end.
 const IN_REACH_FOR: Duration = Duration::from_secs(10);
+/// A look is given up after this, so that a request that hangs does not hide the end of an outage.
+const LOOK_TAKES: Duration = Duration::from_secs(10);
+const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+const _: () = assert!(IN_REACH_FOR.as_secs() < ALONE_FOR.as_secs());
+const _: () = assert!(LOOK_TAKES.as_secs() + LOOK_AGAIN_AFTER.as_secs() < ALONE_FOR.as_secs());
 
 /// A job that is under way is due `NEVER`.
 #[derive(Default)]
@@ -18,6 +25,8 @@ pub(super) struct SignsOfLife {
     answer_at: Moment,
     heartbeat_at: Moment,
     in_reach_until: Moment,
+    /// Why the last look failed.
+    pub failure: Option<BucketError>,
 }
 
 impl SignsOfLife {
@@ -26,23 +35,27 @@ impl SignsOfLife {
         now < self.in_reach_until
     }
 
+    /// With a `marker`, the look succeeds only if that can be written too.
     pub fn answer_roll_call(
         &mut self,
         now: Moment,
         catalog: &Catalog,
         me: BrokerId,
+        marker: Option<Marker>,
         start: impl FnOnce(CheckJob),
     ) {
         if now >= self.answer_at {
             self.answer_at = Moment::NEVER;
             let (cluster, generation) = (catalog.cluster(), catalog.generation());
-            start(CheckJob::AnswerRollCall { cluster, generation, me });
+            start(CheckJob::AnswerRollCall { cluster, generation, me, marker, within: LOOK_TAKES });
         }
     }
 
-    pub fn answered(&mut self, now: Moment, is_in_reach: bool) {
-        self.answer_at = now + ANSWER_ROLL_CALL_EVERY;
-        if is_in_reach {
+    pub fn answered(&mut self, now: Moment, outcome: Result<(), BucketError>) {
+        self.failure = outcome.err();
+        self.answer_at = now + LOOK_AGAIN_AFTER;
+        if self.failure.is_none() {
+            self.answer_at = now + ANSWER_ROLL_CALL_EVERY;
             self.in_reach_until = now + IN_REACH_FOR;
         }
     }

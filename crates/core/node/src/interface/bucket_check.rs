@@ -1,8 +1,10 @@
 //! What the check of a broker's bucket asks of the bucket and of other brokers, and what comes of it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use weir_catalog::{ArchiveError, Catalog};
+use weir_index::BucketError;
 use weir_types::{BootId, BrokerId, ClusterId, Generation};
 
 pub enum CheckJob {
@@ -15,6 +17,9 @@ pub enum CheckJob {
         cluster: ClusterId,
         generation: Generation,
         me: BrokerId,
+        /// To be written again, which shows that the bucket takes this broker's PUTs.
+        marker: Option<Marker>,
+        within: Duration,
     },
     Heartbeat {
         cluster: ClusterId,
@@ -29,9 +34,7 @@ pub enum Checked {
     /// `None` if the bucket gave no answer.
     Peer(Question, Option<bool>),
     MarkersDeleted,
-    RollCall {
-        is_in_reach: bool,
-    },
+    RollCall(Result<(), BucketError>),
     Heartbeat {
         is_written: bool,
     },
@@ -39,7 +42,7 @@ pub enum Checked {
 
 /// The small object by which one process shows the others which bucket it writes to.
 ///
-/// Its key is new with each process, so no copy of a bucket has it unless that process put it there.
+/// Its key is new with each process, and whenever that has lost its confirmation, so no copy of a bucket has it unless that process put it there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Marker {
     pub cluster: ClusterId,
@@ -65,6 +68,7 @@ pub struct BucketReport {
     pub standing: BucketStanding,
     /// It would have heard a roll call.
     pub is_in_reach: bool,
+    /// It stands once the broker is confirmed, for the processes that start later.
     pub(crate) question: Option<Question>,
     /// Whether this broker found each marker that is asked about.
     pub(crate) answers: Vec<(Question, bool)>,

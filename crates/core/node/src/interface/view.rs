@@ -58,8 +58,10 @@ pub struct OwnState {
     pub(crate) is_duplicate: bool,
     /// Only then may it upload (I13).
     pub(crate) is_bucket_confirmed: bool,
-    /// Its bucket is wrong, and some other broker's is not.
+    /// Its bucket is wrong or long out of reach, and some other broker's is not.
     pub(crate) alone_has_wrong_bucket: bool,
+    /// It has not had the bucket since it started, and some other broker has it.
+    pub(crate) has_yet_to_reach_bucket: bool,
     /// It was started with a bucket that is not the cluster's.
     pub(crate) has_mistaken_bucket: bool,
     pub(crate) lacks_catalog: bool,
@@ -212,6 +214,7 @@ impl View {
     pub fn doubts_its_bucket(&self, me: BrokerId) -> bool {
         self.bucket_standing(me) == BucketStanding::Checking
             || self.own.alone_has_wrong_bucket
+            || self.own.has_yet_to_reach_bucket
             || self.own.has_mistaken_bucket
     }
 
@@ -229,8 +232,7 @@ impl View {
 
     /// Whether this broker should run maintenance (I13).
     pub fn runs_maintenance(&self, me: BrokerId) -> bool {
-        let is_confirmed = |own: &BrokerReport| own.bucket.standing == BucketStanding::Confirmed;
-        self.catalog_leader() == Some(me) && self.brokers.get(&me).is_some_and(is_confirmed)
+        self.catalog_leader() == Some(me) && self.own.is_bucket_confirmed
     }
 
     pub fn shard(&self, shard: ShardId) -> Option<&LogReport> {

@@ -141,7 +141,7 @@ impl Machine for Node {
     fn see(&mut self, _its_own: Arc<View>) {}
 
     fn set_wall(&mut self, now: Moment, wall: Timestamp) {
-        self.clocks.read(now, wall, self.bucket_check.report(now).is_in_reach);
+        self.clocks.read(now, wall, self.bucket_check.is_in_reach(now));
     }
 
     fn handle(&mut self, now: Moment, event: Event) {

@@ -67,7 +67,7 @@ impl Node {
                 catching_up: self.catching_up(now),
                 catalog_version: self.copy.catalog.version(),
                 reaches_catalog: self.copy.contact.is_good(now),
-                bucket: self.bucket_check.report(now),
+                bucket: self.bucket_check.report(now, &self.peer_table),
                 troubles: self.troubles(now),
                 holdings: self.holdings(),
                 reviving: self.revivals(),
@@ -130,7 +130,8 @@ impl Node {
         } else if let Some(trouble) = self.copy.replica.trouble() {
             troubles.push(format!("catalog: {trouble}"));
         }
-        troubles.extend(self.bucket_check.trouble());
+        let bucket = &self.bucket_check;
+        troubles.extend(bucket.trouble().or_else(|| bucket.trouble_with_reach()));
         troubles.extend(self.shards.values().flat_map(|status| status.troubles.clone()));
         troubles.extend(self.clocks.trouble(now));
         troubles.extend(self.quotas.trouble());

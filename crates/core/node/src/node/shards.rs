@@ -119,9 +119,11 @@ impl Node {
             may_claim_seeds: self.is_catalog_replicated,
             stopping: self.stopping,
             is_duplicate: self.duplicate,
-            is_bucket_confirmed: self.bucket_check.is(BucketStanding::Confirmed),
-            alone_has_wrong_bucket: self.bucket_check.is(BucketStanding::Wrong)
-                && reports().any(|it| it.bucket.standing != BucketStanding::Wrong),
+            is_bucket_confirmed: self.bucket_check.may_write(&self.peer_table),
+            alone_has_wrong_bucket: self.bucket_check.aside.is_aside()
+                || (self.bucket_check.is(BucketStanding::Wrong)
+                    && reports().any(|it| it.bucket.standing != BucketStanding::Wrong)),
+            has_yet_to_reach_bucket: self.bucket_check.has_yet_to_reach_it(),
             has_mistaken_bucket: self.bucket_check.is_mistaken(),
             lacks_catalog: !self.copy.contact.is_good(now),
             alone_lacks_catalog: self.copy.contact.is_lost(now)

@@ -3,11 +3,14 @@
 //! No timer is involved: a command is archived as soon as the PUT before it has ended, together
 //! with whatever else arrived meanwhile. An idle cluster writes no segment.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use tokio::time::sleep;
-use weir_bucket::probe;
+use weir_bucket::{probe, retry};
 use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Catalog, Command};
+use weir_index::BucketError;
 
 use super::Maintenance;
 use crate::store::Archive;
@@ -18,6 +21,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 const PROPOSE_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// A restore that has given notice loses at most this many more segments to a busy leader.
 const SEGMENTS_PER_LOOK_FOR_NOTICE: u64 = 16;
+const LOOKS_AT_ONCE: usize = 16;
 
 /// Returns once the bucket is known to be this catalog's, and to honour create-only PUTs. Without
 /// those, two leaders could both believe that they had filled a segment.
@@ -57,6 +61,7 @@ pub(super) async fn keep_first_segment(maintenance: &Maintenance<'_>) {
 pub(super) async fn run(maintenance: &Maintenance<'_>) {
     // Whether this leader's last write went in at the very end of the archive.
     let mut at_head = false;
+    let mut inherited = unarchived_objects(&maintenance.broker.catalog());
     loop {
         let catalog = maintenance.broker.catalog();
         let Some(segment) = catalog.segment_to_write() else {
@@ -64,7 +69,16 @@ pub(super) async fn run(maintenance: &Maintenance<'_>) {
             maintenance.broker.changed(catalog.version()).await;
             continue;
         };
-        match write(maintenance, &catalog, segment, at_head).await {
+        if !inherited.is_empty() {
+            // What has been archived meanwhile may have been deleted since.
+            let unarchived = unarchived_objects(&catalog);
+            inherited.retain(|key| unarchived.contains(key));
+        }
+        let archive = async {
+            look_for_inherited(maintenance, segment.number, &mut inherited).await?;
+            write(maintenance, &catalog, segment, at_head).await
+        };
+        match archive.await {
             Ok(archived) => {
                 at_head = true;
                 maintenance.broker.alarm(TASK, None);
@@ -77,6 +91,40 @@ pub(super) async fn run(maintenance: &Maintenance<'_>) {
                 maintenance.rest(TASK, Err(error.into()), RETRY_AFTER).await;
             }
         }
+    }
+}
+
+fn unarchived_objects(catalog: &Catalog) -> BTreeSet<String> {
+    let seals = catalog.unarchived_seals();
+    let objects = seals.flat_map(|seal| [seal.objects(), &[seal.checkpoint]].concat());
+    objects.map(|object| object.key.to_string()).collect()
+}
+
+/// Seals that were recorded before this maintenance began may have gone to another bucket, of which
+/// this one is a copy. Archiving them would drop their records from every log. Keys are struck off as
+/// they are found.
+async fn look_for_inherited(
+    maintenance: &Maintenance<'_>,
+    next: ArchiveSegmentNumber,
+    keys: &mut BTreeSet<String>,
+) -> Result<(), ArchiveError> {
+    let (bucket, archive) = (maintenance.bucket, maintenance.archive());
+    let look = |key: String| async move {
+        let error = retry(|| bucket.get(&key, Some(0..1))).await.err();
+        error.map(|error| (key, error))
+    };
+    let looks = stream::iter(std::mem::take(keys)).map(look).buffered(LOOKS_AT_ONCE);
+    let failed = Vec::from_iter(looks.collect::<Vec<_>>().await.into_iter().flatten());
+    keys.extend(failed.iter().map(|(key, _)| key.clone()));
+    match failed.into_iter().next() {
+        None => Ok(()),
+        // To read a segment that another leader wrote seals nothing new.
+        Some(_) if archive.segment(next).await?.is_some() => Ok(()),
+        Some((key, BucketError::NotFound)) => {
+            archive.check_never_pruned(next).await?;
+            Err(ArchiveError::Missing { key })
+        }
+        Some((_, error)) => Err(error.into()),
     }
 }
 

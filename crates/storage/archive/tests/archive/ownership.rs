@@ -254,3 +254,26 @@ async fn the_search_for_orphans_is_quick_and_goes_on_where_the_last_leader_left_
     assert!(per_second > 4100, "{per_second} a second, under {leaders} leaders");
     assert_eq!((cluster.keys("-s1-").len() as u64, cluster.keys("/c2-").len()), (OBJECTS, 1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_seal_is_not_archived_in_a_copy_of_the_bucket_that_lacks_its_objects() {
+    let cluster = Cluster::found(1);
+    let maintenance = cluster.maintenance();
+    cluster.topic("scans", 1, &[]);
+    settle().await;
+    drop(maintenance);
+
+    let seal = cluster.upload(SHARD).await;
+    let key = seal.objects()[0].key.to_string();
+    let object = cluster.bucket.peek(&key);
+    cluster.bucket.replace(&key, None);
+    cluster.apply(Command::Seal(seal)).unwrap();
+    let _maintenance = cluster.maintenance();
+    settle().await;
+    assert_eq!(cluster.now().unarchived_seals().count(), 1);
+    assert!(cluster.trouble("archive").contains(&key));
+
+    cluster.bucket.replace(&key, object);
+    settle().await;
+    assert_eq!(cluster.now().unarchived_seals().count(), 0);
+}

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -13,6 +13,7 @@ use weir_types::{BootId, BrokerId, ClusterVersion, LogId};
 use weir_wal::{DiskImage, Log, LogConfig, LogError, MemoryDisk};
 
 use super::network::Inbound;
+use super::way_to_the_bucket::{Obstacle, WayToTheBucket};
 use super::{Cluster, Limping, Process, WatchedBucket, World};
 
 const RESTART_AFTER_AN_ERROR_MS: u64 = 1000;
@@ -39,6 +40,7 @@ pub struct Machine {
     pub wall_skew_ms: Cell<i64>,
     /// What its settings lead to, if that is not the cluster's bucket.
     pub wrong_bucket: RefCell<Option<Arc<WatchedBucket>>>,
+    pub obstacle_to_the_bucket: Arc<Mutex<Option<Obstacle>>>,
     pub inbound: RefCell<Inbound>,
     process: RefCell<Option<Rc<Process>>>,
 }
@@ -60,6 +62,7 @@ impl Machine {
             is_losing_power: Cell::new(false),
             wall_skew_ms: Cell::default(),
             wrong_bucket: RefCell::default(),
+            obstacle_to_the_bucket: Arc::default(),
             inbound: RefCell::default(),
             process: RefCell::default(),
         })
@@ -70,8 +73,9 @@ impl Machine {
     }
 
     /// For the process that runs, which is ended whenever this changes.
-    pub fn bucket(&self, world: &World) -> Arc<WatchedBucket> {
-        self.wrong_bucket.borrow().as_ref().unwrap_or(&world.bucket).clone()
+    pub fn bucket(&self, world: &World) -> Arc<WayToTheBucket> {
+        let bucket = self.wrong_bucket.borrow().as_ref().unwrap_or(&world.bucket).clone();
+        Arc::new(WayToTheBucket { bucket, obstacle: self.obstacle_to_the_bucket.clone() })
     }
 
     pub fn open_log(&self, world: &World) -> Result<Opened, LogError> {

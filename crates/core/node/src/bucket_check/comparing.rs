@@ -1,0 +1,58 @@
+//! A broker's standing is not settled for good: it goes on comparing its bucket with the others'.
+
+use weir_types::{BootId, Moment};
+
+use super::{BucketCheck, RETRY_WRONG_AFTER, Stage};
+use crate::BucketStanding;
+use crate::peer_table::PeerTable;
+
+impl BucketCheck {
+    /// Whether it may upload, offer a seal or run maintenance (I13).
+    pub fn may_write(&self, peer_table: &PeerTable) -> bool {
+        self.is(BucketStanding::Confirmed)
+            && self.markers_of_the_confirmed(peer_table).all(|found| found == Some(true))
+    }
+
+    /// Whether each is in this broker's bucket. An older build withdraws its question, and is left out.
+    fn markers_of_the_confirmed(&self, peers: &PeerTable) -> impl Iterator<Item = Option<bool>> {
+        let others = peers.brokers.iter().filter(|&(&id, _)| id != self.me);
+        let confirmed = others.filter(|(_, it)| it.bucket.standing == BucketStanding::Confirmed);
+        confirmed.filter_map(|(_, it)| Some(self.answering.found(it.bucket.question?)))
+    }
+
+    /// It has not had the bucket since it started, and others have.
+    pub fn has_yet_to_reach_it(&self) -> bool {
+        self.is(BucketStanding::Unconfirmed) && self.aside.is_alone()
+    }
+
+    /// For a broker that has no other [`Self::trouble`].
+    pub fn trouble_with_reach(&self) -> Option<String> {
+        let effect = match self.aside.is_aside() {
+            true => ", and leads nothing that another can",
+            false => self.has_yet_to_reach_it().then_some("")?,
+        };
+        let why = self.signs_of_life.failure.as_ref().map(|error| format!(": {error}"));
+        let why = why.unwrap_or_else(|| "; check its endpoint and the network".into());
+        Some(format!(
+            "bucket: this broker cannot seal{effect}: others reached it when this one did not{why}"
+        ))
+    }
+
+    pub(super) fn compare_with_the_others(&mut self, now: Moment, peer_table: &PeerTable) {
+        let in_reach =
+            peer_table.brokers.iter().filter(|&(&id, it)| id != self.me && it.bucket.is_in_reach);
+        self.aside.observe(now, self.signs_of_life.is_in_reach(now), in_reach.map(|(&id, _)| id));
+
+        if self.is(BucketStanding::Confirmed)
+            && matches!(self.stage, Stage::Resting { .. })
+            && self.markers_of_the_confirmed(peer_table).any(|found| found == Some(false))
+        {
+            let why = "it does not find what another broker writes, so they have different buckets";
+            self.stand(BucketStanding::Unconfirmed, Some(why.into()));
+            // The other's bucket may be a copy that has the old marker.
+            self.boot_id = BootId(self.boot_id.0.wrapping_add(1));
+            (self.report.question, self.answering) = Default::default();
+            self.stage = Stage::Resting { until: now + RETRY_WRONG_AFTER };
+        }
+    }
+}
