@@ -168,6 +168,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Another user's batch under a producer's id](borrowed-producer-ids.md).
 - [Producer ids that were chosen to collide](colliding-producer-ids.md).
 - [A duplicate was acknowledged with the retry's time](the-time-of-a-duplicate.md).
+- [Memory grew with the log in an outage of the bucket](checkpoints-behind-a-backlog.md).
 - [One broker lost its way to the bucket, and stopped every producer](one-broker-loses-the-bucket.md).
 - [Two buckets were confirmed at once](two-confirmed-buckets.md).
 - [A rolling restart went past brokers that could not reach the bucket](a-rolling-restart-past-a-lost-bucket.md).

@@ -20,3 +20,8 @@ impl ShardMemory {
         Memory { entries: entries / replicas, applied: (self.0 - entries) / replicas }
     }
 }
+
+/// The most of a replica's share that the checkpoints of its unsealed ranges may take from its tail.
+pub(crate) fn for_checkpoints(share: Memory) -> u64 {
+    share.applied / 8
+}

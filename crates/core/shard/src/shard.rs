@@ -18,6 +18,7 @@ use weir_types::{
 };
 
 use crate::command::{self, Decoded};
+use crate::kept_checkpoints::KeptCheckpoints;
 use crate::ledger::partition::Span;
 use crate::ledger::{LOOKED_UP_TOGETHER, Ledger};
 use crate::packing::{EntryRecords, RowReader};
@@ -28,6 +29,7 @@ pub struct Shard {
     /// Oldest first.
     unsealed: VecDeque<Range>,
     open: OpenRange,
+    pub checkpoints: KeptCheckpoints,
     /// The room that entries of batches have taken in the log. It only rises, from no particular start.
     entry_bytes: u64,
 }
@@ -37,10 +39,6 @@ pub struct Shard {
 pub struct Range {
     pub from: LogIndex,
     pub to: Position,
-    /// The checkpoint at `from`, from which the range's offsets can be worked out again.
-    pub before: Option<Bytes>,
-    /// The checkpoint at `to`. Either is `None` until it has been encoded.
-    pub after: Option<Bytes>,
     pub record_bytes: u64,
     /// How long it took to fill. Only the sealer's own cuts say.
     pub age: Option<Duration>,
@@ -53,7 +51,6 @@ const MOST_TERMS_AND_MEMBERSHIPS: u32 = 32;
 
 struct OpenRange {
     from: LogIndex,
-    before: Option<Bytes>,
     record_bytes: u64,
     footprint: u64,
     /// The part of that which its latest assignment takes.
@@ -67,10 +64,9 @@ struct OpenRange {
 }
 
 impl OpenRange {
-    fn after(from: LogIndex, before: Option<Bytes>) -> Self {
+    fn after(from: LogIndex) -> Self {
         Self {
             from,
-            before,
             record_bytes: 0,
             footprint: 0,
             last_assignment: 0,
@@ -113,8 +109,9 @@ impl Shard {
 
     pub fn restore(at: LogIndex, checkpoint: Bytes) -> Result<Self, Undecodable> {
         let ledger = format::decode(&checkpoint)?;
-        let open = OpenRange::after(at, Some(checkpoint));
-        Ok(Self { ledger, unsealed: VecDeque::new(), open, entry_bytes: 0 })
+        let open = OpenRange::after(at);
+        let checkpoints = KeptCheckpoints::starting_with(at, checkpoint);
+        Ok(Self { ledger, unsealed: VecDeque::new(), open, checkpoints, entry_bytes: 0 })
     }
 
     /// Applies the next committed entry, and shows `judged` each of its batches in order.
@@ -221,10 +218,10 @@ impl Shard {
 
     fn cut(&mut self, to: Position, age: Duration) -> Applied {
         let spans = self.ledger.cut(to.index, age);
-        let OpenRange { from, before, record_bytes, .. } =
-            std::mem::replace(&mut self.open, OpenRange::after(to.index, None));
+        let OpenRange { from, record_bytes, .. } =
+            std::mem::replace(&mut self.open, OpenRange::after(to.index));
         let age = Some(age).filter(|age| !age.is_zero());
-        self.unsealed.push_back(Range { from, to, before, after: None, record_bytes, age, spans });
+        self.unsealed.push_back(Range { from, to, record_bytes, age, spans });
         Applied::Cut(to.index)
     }
 
@@ -244,24 +241,11 @@ impl Shard {
         LedgerCopy(Box::new(self.ledger.clone()))
     }
 
-    /// The checkpoint with which an unsealed range begins, or the open one, once it is encoded.
-    pub(crate) fn checkpoint_at(&self, from: LogIndex) -> Option<Bytes> {
-        let closed = self.unsealed.iter().map(|range| (range.from, &range.before));
-        closed.chain([(self.open.from, &self.open.before)]).find(|it| it.0 == from)?.1.clone()
-    }
-
     /// The ledger at a committed entry is the same whenever it was copied (I1), so this may come at
     /// any time, and in any order.
     pub fn checkpoint_encoded(&mut self, cut: LogIndex, state: &Bytes) {
-        for range in &mut self.unsealed {
-            if range.from == cut {
-                range.before = Some(state.clone());
-            } else if range.to.index == cut {
-                range.after = Some(state.clone());
-            }
-        }
-        if self.open.from == cut {
-            self.open.before = Some(state.clone());
+        if cut <= self.open.from {
+            self.checkpoints.insert(cut, state.clone());
         }
     }
 
@@ -370,11 +354,6 @@ impl Shard {
     /// What its footprint would be more, if nothing were compressed.
     pub(crate) fn open_saving(&self) -> u64 {
         self.open.saved
-    }
-
-    /// The size of the checkpoint at the last cut, once that has been encoded.
-    pub(crate) fn checkpoint_bytes(&self) -> u64 {
-        self.open.before.as_ref().map_or(0, |state| state.len() as u64)
     }
 
     pub(crate) fn is_dirty(&self) -> bool {

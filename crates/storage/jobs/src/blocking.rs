@@ -33,6 +33,10 @@ pub fn run_blocking(job: BlockingJob, reader: &LogReader) -> Done {
         BlockingJob::EncodeCheckpoint { log, at, ledger } => {
             Done(log, Finished::CheckpointEncoded(at, ledger.encode()))
         }
+        BlockingJob::RebuildCheckpoint { log, at, rebuild } => {
+            let state = rebuild.run(|from| Ok(reader.read(log, from, at.index, READ_BACK_STEP)?));
+            Done(log, Finished::CheckpointRebuilt(at, state))
+        }
         BlockingJob::DecodeCatalog { at, state } => {
             let catalog = Catalog::decode(&state)
                 .unwrap_or_else(|error| panic!("the catalog's checkpoint is {error}"));

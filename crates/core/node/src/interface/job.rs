@@ -13,7 +13,9 @@ use weir_group::{AssignmentJob, ChangeId, GroupChange, Targets};
 use weir_index::{BucketError, FinishedRun, ObjectRef, Pace, ReadFailure, Seal, Upload};
 use weir_log::{CleanStop, Entry, ReadError, Scrubbed};
 use weir_raft::ReadId;
-use weir_shard::{Contents, LedgerCopy, ReadBack, Salvage, Salvaged, Slab, SlabOrder};
+use weir_shard::{
+    CheckpointRebuild, Contents, LedgerCopy, ReadBack, Salvage, Salvaged, Slab, SlabOrder,
+};
 use weir_types::format::Undecodable;
 use weir_types::{BootId, BrokerId, ClusterVersion, LogId, LogIndex, Position, ShardId, Term};
 
@@ -58,6 +60,11 @@ pub enum BlockingJob {
         log: LogId,
         at: Position,
         ledger: LedgerCopy,
+    },
+    RebuildCheckpoint {
+        log: LogId,
+        at: Position,
+        rebuild: CheckpointRebuild,
     },
     EncodeCatalog {
         at: Position,
@@ -140,6 +147,7 @@ impl BucketJob {
 pub enum Finished {
     Entries(ReadId, Result<Vec<Entry>, ReadError>),
     CheckpointEncoded(Position, Bytes),
+    CheckpointRebuilt(Position, Result<Bytes, ReadBackError>),
     CatalogEncoded(Position, Bytes),
     CatalogDecoded(Position, Box<Catalog>),
     /// For the shard's leader of this term.

@@ -178,6 +178,9 @@ impl ShardMachine {
             (Finished::CheckpointEncoded(at, state), Some(replica)) => {
                 replica.checkpoint_encoded(at, state);
             }
+            (Finished::CheckpointRebuilt(at, state), Some(replica)) => {
+                replica.checkpoint_rebuilt(now, at, state);
+            }
             (Finished::ForTail(owner, finished), Some(replica)) => {
                 replica.finished(now, owner, finished);
             }

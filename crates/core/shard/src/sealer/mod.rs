@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_index::{FinishedRun, Pace, Seal};
-use weir_types::{LogIndex, Moment, TopicId};
+use weir_types::{LogIndex, Moment, Position, TopicId};
 
 use crate::{Range, Shard, ShardCommand, Tail};
 
@@ -95,6 +95,8 @@ pub struct Sealer {
     /// Producers are not being held back for want of room.
     pub has_time: bool,
     pub keeps_log_short: bool,
+    /// The cut whose checkpoint the next upload waits for.
+    pub awaited_checkpoint: Option<Position>,
 }
 
 /// Of the newest range's upload, if it is the only one. The next cut hurries it.
@@ -108,6 +110,7 @@ enum Pacing {
 
 struct Uploading {
     runs: Vec<FinishedRun>,
+    checkpoint: Bytes,
     bytes: u64,
     /// `NEVER` unless the last attempt has failed.
     retry_at: Moment,
@@ -149,6 +152,7 @@ impl Sealer {
             must_hurry: false,
             has_time: false,
             keeps_log_short: false,
+            awaited_checkpoint: None,
         }
     }
 
@@ -183,7 +187,7 @@ impl Sealer {
     /// The least that a range holds in a log that is kept short. Each brings a checkpoint, which goes
     /// to the bucket, to every disk and to the laggard, so it must be well worth one.
     pub fn short_range(&self, shard: &Shard) -> u64 {
-        (self.rules.size / SHORT_RANGES).max(4 * shard.checkpoint_bytes())
+        (self.rules.size / SHORT_RANGES).max(4 * shard.checkpoints.newest_bytes())
     }
 
     /// Makes the next cut due at once.
@@ -228,7 +232,7 @@ impl Sealer {
     }
 
     /// The next thing to do for the ranges beyond `recorded`. Call until it gives `None`.
-    /// A range whose checkpoint is still being encoded holds up those after it.
+    /// A range whose checkpoint is not at hand holds up those after it.
     pub fn poll<'a>(
         &mut self,
         now: Moment,
@@ -237,6 +241,7 @@ impl Sealer {
         recorded: LogIndex,
         retention_class: impl Fn(TopicId) -> u64,
     ) -> Option<SealStep<'a>> {
+        self.awaited_checkpoint = None;
         if std::mem::take(&mut self.must_hurry) {
             return Some(SealStep::Hurry(Duration::ZERO));
         }
@@ -263,12 +268,17 @@ impl Sealer {
         let to = failed.map(|(&to, _)| to).or_else(|| self.next_to_begin(tail, next?))?;
 
         let range = shard.range(to).expect("what is not recorded is not sealed");
-        let checkpoint = range.after.clone()?;
+        let earlier = self.uploading.get(&to).map(|upload| upload.checkpoint.clone());
+        let Some(checkpoint) = earlier.or_else(|| shard.checkpoints.get(to)) else {
+            self.awaited_checkpoint = Some(range.to);
+            return None;
+        };
         let upload = self.uploading.entry(to).or_insert_with(|| {
             let contents = tail.contents_to_upload(to);
             contents.assert_is(range);
             Uploading {
                 runs: contents.runs(retention_class),
+                checkpoint: checkpoint.clone(),
                 bytes: contents.memory(),
                 retry_at: now,
             }

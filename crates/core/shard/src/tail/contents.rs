@@ -1,5 +1,6 @@
 //! The records of one range, in memory and by partition.
 
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use weir_index::FinishedRun;
 use weir_types::{Offset, PartitionId, Stripped, Term, TopicId};
@@ -15,6 +16,8 @@ pub struct Contents {
     /// What the runs have been given for those.
     memory: u64,
     pub(crate) stock: Stock,
+    /// Of a range that was read back, if its shard had not kept that. It is taken out on arrival.
+    pub checkpoint: Option<Bytes>,
 }
 
 impl Contents {

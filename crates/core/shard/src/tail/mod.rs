@@ -299,7 +299,7 @@ impl Tail {
         let size = |to| shard.range(to).map_or(0, |range| range.record_bytes);
         let to = wanted
             .take_turn(|to| closed.shrink_to(now, room.saturating_sub(size(to)), Need::Reader))?;
-        let read_back = ReadBack::of(shard.range(to)?, &self.alive)?;
+        let read_back = ReadBack::of(shard, shard.range(to)?, &self.alive)?;
         self.reserved = size(to);
         Some(read_back)
     }

@@ -1,7 +1,7 @@
 //! Recovers the records of a range that is not in memory, by applying its entries a second time.
 //!
 //! The log holds batches without offsets, duplicates and refused ones among them. Because the
-//! ledger is a pure function of the log (I1), starting from the checkpoint before the range gives
+//! ledger is a pure function of the log (I1), starting from any checkpoint before the range gives
 //! exactly the records that were served the first time.
 
 use std::sync::{Arc, Weak};
@@ -25,9 +25,9 @@ pub struct ReadBack {
 enum Source {
     /// With `only`, it is a follower's, and may end before its range does.
     Log {
-        from: LogIndex,
-        before: Bytes,
+        start: Start,
         only: Option<FxHashSet<PartitionId>>,
+        gives_checkpoint: bool,
     },
     Recent(RecentEntries, Option<FxHashMap<PartitionId, Offset>>),
 }
@@ -36,22 +36,23 @@ impl ReadBack {
     /// The `to` of one that reads no log. No range ends there.
     pub(super) const RECENT: LogIndex = LogIndex(0);
 
-    /// It is wanted for as long as `tail` lives. `None` until the checkpoint before the range has been
+    /// It is wanted for as long as `tail` lives. `None` while the checkpoint before the range is being
     /// encoded.
-    pub(super) fn of(range: &Range, tail: &Arc<()>) -> Option<Self> {
-        let source = Source::Log { from: range.from, before: range.before.clone()?, only: None };
+    pub(super) fn of(shard: &Shard, range: &Range, tail: &Arc<()>) -> Option<Self> {
+        let gives_checkpoint = shard.checkpoints.lacks(range.to.index);
+        let source =
+            Source::Log { start: Start::of(shard, range.from)?, only: None, gives_checkpoint };
         Some(Self { to: range.to.index, source, tail: Arc::downgrade(tail) })
     }
 
     /// Some partitions' records, from the start of a range through the entry at `to`.
     pub(super) fn of_some(
-        from: LogIndex,
-        before: Bytes,
+        start: Start,
         to: LogIndex,
         only: FxHashSet<PartitionId>,
         tail: &Arc<()>,
     ) -> Self {
-        let source = Source::Log { from, before, only: Some(only) };
+        let source = Source::Log { start, only: Some(only), gives_checkpoint: false };
         Self { to, source, tail: Arc::downgrade(tail) }
     }
 
@@ -74,15 +75,16 @@ impl ReadBack {
         self,
         mut read: impl FnMut(LogIndex) -> Result<Vec<Entry>, E>,
     ) -> Result<Option<Contents>, E> {
-        let (from, before, only) = match self.source {
-            Source::Log { from, before, only } => (from, before, only),
+        let (start, only, gives_checkpoint) = match self.source {
+            Source::Log { start, only, gives_checkpoint } => (start, only, gives_checkpoint),
             Source::Recent(recent, only) => return Ok(Some(recent.into_contents(only)?)),
         };
-        let mut shard = Shard::restore(from, before)?;
+        let mut done = start.cut;
+        let is_wanted = || self.tail.strong_count() > 0;
+        let Some(mut shard) = start.reach(&mut read, is_wanted)? else { return Ok(None) };
         let mut contents = Contents::default();
-        let mut done = from;
         while done < self.to {
-            if self.tail.strong_count() == 0 {
+            if !is_wanted() {
                 return Ok(None);
             }
             for entry in read(done.next())? {
@@ -98,6 +100,63 @@ impl ReadBack {
         }
         let ends_right = only.is_some() || shard.last_cut() == self.to;
         assert!(ends_right, "a range ends in its cut, as it did the first time");
-        Ok(Some(contents.finish()))
+        let mut contents = contents.finish();
+        contents.checkpoint = gives_checkpoint.then(|| shard.copy_ledger().encode());
+        Ok(Some(contents))
+    }
+}
+
+/// A cut, and the nearest checkpoint at or before it.
+#[derive(Debug)]
+pub(super) struct Start {
+    cut: LogIndex,
+    from: LogIndex,
+    state: Bytes,
+}
+
+impl Start {
+    pub fn of(shard: &Shard, cut: LogIndex) -> Option<Self> {
+        let (from, state) = shard.checkpoints.start_for(cut)?;
+        Some(Self { cut, from, state })
+    }
+
+    /// The shard as it was at the cut. `None` if that is no longer wanted.
+    fn reach<E: From<Undecodable>>(
+        self,
+        mut read: impl FnMut(LogIndex) -> Result<Vec<Entry>, E>,
+        is_wanted: impl Fn() -> bool,
+    ) -> Result<Option<Shard>, E> {
+        let (mut shard, mut done) = (Shard::restore(self.from, self.state)?, self.from);
+        while done < self.cut {
+            if !is_wanted() {
+                return Ok(None);
+            }
+            for entry in read(done.next())?.iter().filter(|it| it.position.index <= self.cut) {
+                assert_eq!(entry.position.index, done.next(), "the log is read without gaps");
+                shard.follow(entry, |_, _, _| {})?;
+                done = entry.position.index;
+            }
+        }
+        assert_eq!(shard.last_cut(), self.cut, "a cut is where it was the first time");
+        Ok(Some(shard))
+    }
+}
+
+/// Works out a checkpoint that was not kept, from an earlier one and the log.
+#[derive(Debug)]
+pub struct CheckpointRebuild(Start);
+
+impl CheckpointRebuild {
+    /// `None` if the checkpoint is at hand, on its way, or beyond reach.
+    pub fn of(shard: &Shard, cut: LogIndex) -> Option<Self> {
+        shard.checkpoints.lacks(cut).then(|| Start::of(shard, cut))?.map(Self)
+    }
+
+    /// `read` gives one or more entries of the log, from an index on.
+    pub fn run<E: From<Undecodable>>(
+        self,
+        read: impl FnMut(LogIndex) -> Result<Vec<Entry>, E>,
+    ) -> Result<Bytes, E> {
+        Ok(self.0.reach(read, || true)?.expect("it is wanted").copy_ledger().encode())
     }
 }

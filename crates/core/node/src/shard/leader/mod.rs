@@ -26,7 +26,7 @@ use std::time::Duration;
 use weir_group::GroupRequest;
 use weir_raft::Replica;
 use weir_shard::{Applied, Room, Shard, Tail};
-use weir_types::{Incarnation, LogId, Moment, ShardId, Term, Ticket};
+use weir_types::{Incarnation, LogId, Moment, Position, ShardId, Term, Ticket};
 
 use self::assignment_proposer::AssignmentProposer;
 use self::coordination::Coordination;
@@ -41,7 +41,7 @@ use crate::interface::message::Body;
 use crate::shard::reads::query::{ReplicaTail, Source};
 use crate::shard::reads::{Reads, WORK_IN_A_TURN};
 use crate::shard::turn::Turn;
-use crate::{Refusal, Reply};
+use crate::{Refusal, Reply, memory};
 
 pub(crate) struct ShardLeader {
     pub term: Term,
@@ -132,7 +132,8 @@ impl ShardLeader {
     }
 
     pub fn poll(&mut self, turn: &mut Turn, shard: &Shard, replica: &mut Replica) {
-        self.tail.budget = replica.memory().applied;
+        let checkpoints = shard.checkpoints.memory().min(memory::for_checkpoints(replica.memory()));
+        self.tail.budget = replica.memory().applied - checkpoints;
         self.admit_confirmed_readers(turn, shard, replica);
         self.mover.poll(turn, shard, replica, &mut self.reads);
         self.gauge.poll(turn.now, shard);
@@ -182,6 +183,11 @@ impl ShardLeader {
             return Moment::START;
         }
         self.read_index.ask_at().min(self.coordination.next_wake()).min(self.reads.next_wake())
+    }
+
+    /// The cut whose checkpoint the next upload waits for.
+    pub fn awaited_checkpoint(&self) -> Option<Position> {
+        self.sealing.sealer.awaited_checkpoint
     }
 
     /// The age of the oldest unsealed record.

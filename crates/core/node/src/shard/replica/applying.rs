@@ -3,14 +3,12 @@
 //! Invariant (P1, P5): a batch is acknowledged, and becomes visible, in the one step that applies
 //! its committed entry.
 
-use bytes::Bytes;
 use weir_log::{Entry, EntryKind};
-use weir_shard::{AppendOutcome, Applied, LazyRecords, Shard, Tail};
-use weir_types::{PartitionId, Position, Term};
+use weir_shard::{AppendOutcome, LazyRecords, Shard, Tail};
+use weir_types::{PartitionId, Term};
 
 use super::ShardReplica;
 use crate::Refusal;
-use crate::interface::job::BlockingJob;
 use crate::interface::outbox::ReplySlot;
 use crate::output::Committed;
 use crate::shard::leader::ShardLeader;
@@ -26,6 +24,7 @@ impl ShardReplica {
                     self.step_down(turn);
                     self.stop_following(turn);
                     self.in_flight.lose_track(turn);
+                    self.truncate_at = checkpoint.position;
                     self.shard = Shard::restore(checkpoint.position.index, checkpoint.state)
                         .unwrap_or_else(|error| panic!("the checkpoint of {log} is {error}"));
                 }
@@ -35,7 +34,7 @@ impl ShardReplica {
         // yet.
         if let Some(range) = self.raft.take_checkpoint_wanted().and_then(|to| self.shard.range(to))
         {
-            self.truncate(range.to, range.after.clone());
+            self.truncate(range.to);
         }
         if self.leader.as_ref().is_some_and(|leader| self.raft.leading() != Some(leader.term)) {
             self.step_down(turn);
@@ -95,40 +94,6 @@ impl ShardReplica {
             leader.applied(turn.now, &self.shard, applied);
         } else if opens_a_term && self.raft.leading() == Some(position.term) {
             self.begin_leading(turn, position.term);
-        }
-    }
-
-    /// On every replica, a cut's checkpoint is encoded, and replaces its range once that is sealed.
-    pub(super) fn keep_checkpoints(&mut self, turn: &mut Turn, applied: &Applied) {
-        let log = self.log();
-        match applied {
-            Applied::Cut(to) => {
-                let at = self.shard.range(*to).expect("it was just cut").to;
-                let ledger = self.shard.copy_ledger();
-                turn.out.start(BlockingJob::EncodeCheckpoint { log, at, ledger });
-            }
-            Applied::Sealed(range) => {
-                self.truncate(range.to, range.after.clone());
-                self.has_news |= self.leader.is_some() && self.unsealed_bytes() == 0;
-            }
-            Applied::Group(_) | Applied::Evicted | Applied::Nothing => {}
-        }
-    }
-
-    pub fn checkpoint_encoded(&mut self, at: Position, state: Bytes) {
-        self.shard.checkpoint_encoded(at.index, &state);
-        self.raft.expect_checkpoint(state.len());
-        // Not at an earlier cut, which would displace a later truncation that waits for room.
-        if at.index == self.truncate_at {
-            self.raft.truncate(at, state);
-        }
-    }
-
-    /// A replica that is catching up may learn that a range is sealed before it has the checkpoint.
-    fn truncate(&mut self, at: Position, checkpoint: Option<Bytes>) {
-        self.truncate_at = self.truncate_at.max(at.index);
-        if let Some(state) = checkpoint {
-            self.raft.truncate(at, state);
         }
     }
 

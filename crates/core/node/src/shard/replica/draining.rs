@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use weir_shard::{Applied, RecentEntries, Shard, Tail};
-use weir_types::{Moment, Term};
+use weir_types::{Moment, Position, Term};
 
 use super::ShardReplica;
 use crate::interface::job::{BlockingJob, ForTail, TailOwner};
@@ -102,6 +102,11 @@ impl Drain {
 }
 
 impl Draining {
+    pub fn awaited_checkpoint(&self) -> Option<Position> {
+        let Self::UnderWay(drain) = self else { return None };
+        drain.sealing.sealer.awaited_checkpoint
+    }
+
     pub fn finished(&mut self, now: Moment, term: Term, finished: ForTail) {
         match (self, finished) {
             (Self::UnderWay(drain), _) if drain.term != term => {}

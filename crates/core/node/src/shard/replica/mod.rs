@@ -5,6 +5,7 @@
 //! [`ShardFollower`], which `following` begins and ends.
 
 mod applying;
+mod checkpoints;
 mod draining;
 mod following;
 mod in_flight;
@@ -17,7 +18,7 @@ use weir_group::GroupRequest;
 use weir_log::{Damage, ReadError};
 use weir_raft::{DamagedPart, Replica, Trouble};
 use weir_shard::{ProposalQueue, RecentEntries, Shard};
-use weir_types::{BrokerId, Incarnation, LogId, LogIndex, Moment, ShardId, Term, Ticket};
+use weir_types::{BrokerId, Incarnation, LogId, LogIndex, Moment, Position, ShardId, Term, Ticket};
 
 use self::draining::Draining;
 use self::in_flight::InFlight;
@@ -53,8 +54,10 @@ pub(crate) struct ShardReplica {
     /// A term that it won with a log that ends before the shard's recorded history.
     outdated_in: Option<Term>,
     download: CheckpointDownload,
-    /// The last cut that is sealed. The log is truncated there once its checkpoint is encoded.
-    truncate_at: LogIndex,
+    /// The last cut that is sealed. The log is truncated there once its checkpoint is at hand.
+    truncate_at: Position,
+    /// `NEVER` while a checkpoint is being rebuilt.
+    rebuild_at: Moment,
     has_put_off_reads: bool,
 }
 
@@ -77,7 +80,8 @@ impl ShardReplica {
             stepped_down_at: Moment::START,
             outdated_in: None,
             download: CheckpointDownload::default(),
-            truncate_at: LogIndex(0),
+            truncate_at: Position::default(),
+            rebuild_at: Moment::START,
             has_put_off_reads: false,
         }
     }
@@ -143,7 +147,13 @@ impl ShardReplica {
         Some(format!("on shard {}, {trouble}", self.id))
     }
 
-    pub fn finished(&mut self, now: Moment, owner: TailOwner, finished: ForTail) {
+    pub fn finished(&mut self, now: Moment, owner: TailOwner, mut finished: ForTail) {
+        if let ForTail::ReadBack { to, contents: Ok(Some(contents)) } = &mut finished
+            && let Some(state) = contents.checkpoint.take()
+            && let Some(range) = self.shard.range(*to)
+        {
+            self.checkpoint_encoded(range.to, state);
+        }
         if let ForTail::ReadBack { contents: Err(ReadBackError::Log(error)), .. } = finished
             && let ReadError::Damaged { first, last } = error
         {
@@ -175,6 +185,7 @@ impl ShardReplica {
             self.propose_batches(turn);
             self.apply_committed(turn);
         }
+        self.rebuild_a_checkpoint_if_needed(turn);
         self.refuse_the_overdue(turn);
         self.in_flight.waits_since().inspect(|&since| turn.out.activity.waited(turn.now - since));
     }

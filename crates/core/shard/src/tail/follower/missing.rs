@@ -13,6 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use weir_types::{LogIndex, Moment, Offset, PartitionId};
 
 use crate::tail::READ_BACK_AGAIN_AFTER;
+use crate::tail::read_back::Start;
 use crate::{ReadBack, RecentEntries, Shard};
 
 /// What is to be unpacked from the recent entries.
@@ -109,10 +110,10 @@ impl FromLog {
         // The newest first, since readers at the tail are in the greatest hurry.
         let next = self.wanted.last_entry().filter(|it| it.get().through <= persisted)?;
         let from = *next.key();
-        let before = shard.checkpoint_at(from)?;
+        let start = Start::of(shard, from)?;
         let UnderWay { wanted, .. } =
             self.under_way.insert(UnderWay { began: now, from, wanted: next.remove() });
-        Some(ReadBack::of_some(from, before, wanted.through, wanted.partitions.clone(), tail))
+        Some(ReadBack::of_some(start, wanted.through, wanted.partitions.clone(), tail))
     }
 
     pub fn finished(&mut self, now: Moment, has_failed: bool) {

@@ -1,0 +1,95 @@
+//! Sees that a replica has the checkpoints that an upload or a truncation needs, within its memory.
+//!
+//! Each cut's is encoded by a job. One that was not kept is rebuilt from the log when it is needed, one
+//! at a time.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_log::{Damage, ReadError};
+use weir_shard::{Applied, CheckpointRebuild};
+use weir_types::{Moment, Position};
+
+use super::ShardReplica;
+use crate::interface::job::{BlockingJob, ReadBackError};
+use crate::memory;
+use crate::shard::turn::Turn;
+
+const REBUILD_AGAIN_AFTER: Duration = Duration::from_millis(250);
+
+impl ShardReplica {
+    /// On every replica, a cut's checkpoint is encoded, and replaces its range once that is sealed.
+    pub(super) fn keep_checkpoints(&mut self, turn: &mut Turn, applied: &Applied) {
+        match applied {
+            Applied::Cut(to) => {
+                self.shard.checkpoints.budget = memory::for_checkpoints(self.raft.memory());
+                if self.shard.checkpoints.begin_encoding(*to) {
+                    let (log, at) =
+                        (self.log(), self.shard.range(*to).expect("it was just cut").to);
+                    let ledger = self.shard.copy_ledger();
+                    turn.out.start(BlockingJob::EncodeCheckpoint { log, at, ledger });
+                }
+            }
+            Applied::Sealed(range) => {
+                self.truncate(range.to);
+                self.has_news |= self.leader.is_some() && self.unsealed_bytes() == 0;
+            }
+            Applied::Group(_) | Applied::Evicted | Applied::Nothing => {}
+        }
+    }
+
+    pub fn checkpoint_encoded(&mut self, at: Position, state: Bytes) {
+        self.shard.checkpoint_encoded(at.index, &state);
+        self.raft.expect_checkpoint(state.len());
+        if at.index <= self.truncate_at.index {
+            self.truncate(at);
+        }
+    }
+
+    /// Drops the log through a cut that is sealed, as soon as its checkpoint is at hand. Those before it
+    /// are forgotten, so no earlier cut can displace a truncation that waits for room.
+    pub(super) fn truncate(&mut self, at: Position) {
+        if at.index > self.truncate_at.index {
+            self.truncate_at = at;
+        }
+        if let Some(state) = self.shard.checkpoints.get(at.index) {
+            self.shard.checkpoints.forget_before(at.index);
+            self.raft.truncate(at, state);
+        }
+    }
+
+    pub(super) fn rebuild_a_checkpoint_if_needed(&mut self, turn: &mut Turn) {
+        if turn.now < self.rebuild_at {
+            return;
+        }
+        let for_upload = match &self.leader {
+            Some(leader) => leader.awaited_checkpoint(),
+            None => self.draining.awaited_checkpoint(),
+        };
+        // Beyond what is persisted, the disk may still have entries that were replaced.
+        let needed = [self.truncate_at].into_iter().chain(for_upload);
+        let next = needed
+            .filter(|at| at.index <= self.raft.persisted())
+            .find_map(|at| Some((at, CheckpointRebuild::of(&self.shard, at.index)?)));
+        if let Some((at, rebuild)) = next {
+            self.rebuild_at = Moment::NEVER;
+            turn.out.start(BlockingJob::RebuildCheckpoint { log: self.log(), at, rebuild });
+        }
+    }
+
+    pub fn checkpoint_rebuilt(
+        &mut self,
+        now: Moment,
+        at: Position,
+        state: Result<Bytes, ReadBackError>,
+    ) {
+        self.rebuild_at = if state.is_ok() { now } else { now + REBUILD_AGAIN_AFTER };
+        match state {
+            Ok(state) => self.checkpoint_encoded(at, state),
+            Err(ReadBackError::Log(ReadError::Damaged { first, last })) => {
+                self.raft.report_damage(now, Damage::of_entries(first, last));
+            }
+            Err(_) => {}
+        }
+    }
+}
