@@ -114,8 +114,9 @@ impl Run<'_> {
                 permit = self.window.enter(self.rank) => permit,
                 refusal = self.refused_past(deadline) => return Err(refusal),
             };
+            let began = Instant::now();
             let outcome = self.landings.store(bucket, &closed).await;
-            permit.report(&outcome);
+            permit.report(&outcome, began.elapsed());
             match outcome {
                 Ok(()) => {}
                 // It keeps its permit meanwhile. A bucket that refuses at once would otherwise be

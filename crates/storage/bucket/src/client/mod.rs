@@ -5,6 +5,7 @@ mod memory;
 mod pace;
 mod paced_http;
 mod s3;
+mod silence;
 mod window;
 
 use std::ops::Range;

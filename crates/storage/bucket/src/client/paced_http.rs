@@ -2,6 +2,7 @@
 //!
 //! The S3 library signs a request and hands it over with its whole body, and its own HTTP client
 //! takes no other kind. So a request that carries a [`PacedBody`] is sent by a client of ours.
+//! That also shows whether the body is getting on, so it has no limit on the whole request.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -14,11 +15,9 @@ use object_store::client::{
     ReqwestConnector,
 };
 use object_store::{ClientConfigKey, ClientOptions};
-use tokio::sync::watch;
-use tokio::time::Instant;
 
 use super::Pacer;
-use super::s3::PUT_TIMEOUT;
+use super::silence::SentAt;
 
 /// The same as the library's. Left to itself the system waits up to a minute between tries to
 /// connect, and would be that late to notice that a bucket is back.
@@ -29,8 +28,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 pub(super) struct PacedBody {
     pub pace: Pacer,
     pub parts: Vec<Bytes>,
-    /// When its latest piece left.
-    pub sent_at: watch::Sender<Instant>,
+    pub sent_at: SentAt,
 }
 
 #[derive(Debug)]
@@ -44,7 +42,7 @@ impl HttpConnector for PacingConnector {
         let is_special = option(ClientConfigKey::ProxyUrl).is_some()
             || option(ClientConfigKey::AllowInvalidCertificates).is_some_and(|is| is != "false");
         let ours = reqwest::Client::builder().http1_only();
-        let ours = ours.connect_timeout(CONNECT_TIMEOUT).timeout(PUT_TIMEOUT);
+        let ours = ours.connect_timeout(CONNECT_TIMEOUT);
         Ok(match ours.build() {
             Ok(ours) if !is_special => HttpClient::new(Pacing { usual, ours }),
             _ => usual,
@@ -66,7 +64,7 @@ impl HttpService for Pacing {
         };
         let failed = |error| HttpError::new(HttpErrorKind::Request, error);
         let (head, _) = request.into_parts();
-        let pieces = pace.dole_out(parts).inspect(move |_| _ = sent_at.send(Instant::now()));
+        let pieces = pace.dole_out(parts).inspect(move |_| sent_at.renew());
         let body = reqwest::Body::wrap_stream(pieces.map(Ok::<_, Infallible>));
         let request = self.ours.request(head.method, head.uri.to_string()).headers(head.headers);
         let answer = request.body(body).send().await.map_err(failed)?;

@@ -17,18 +17,16 @@ use object_store::{
     ClientConfigKey, GetOptions, ObjectStore, PutMode, PutOptions, PutPayload, RetryConfig,
 };
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
 use tokio::time::Instant;
+use weir_index::Pace;
 use weir_types::Histogram;
 
 use super::paced_http::{PacedBody, PacingConnector};
+use super::silence::{LONGEST_SILENCE, SHORTEST_SILENCE, SentAt, unless_silent};
 use super::{Bucket, BucketCounts, BucketError, KEYS_PER_DELETE, LISTING_PAGE, Listed, Pacer};
 
-/// Long enough for a full object at a quarter of a megabyte a second: a throttled bucket must
-/// still make progress.
-pub(super) const PUT_TIMEOUT: Duration = Duration::from_secs(150);
-/// A connection that has gone silent should not hold a small request for as long as a large PUT.
-const SMALL_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// A smaller body fits in the sockets' buffers at once, so there is no progress to see.
+const WATCHED_FROM_BYTES: u64 = 1 << 20;
 
 /// What is left out is taken from the `AWS_*` variables and the machine's own credentials.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize, DocumentedFields)]
@@ -128,15 +126,24 @@ impl S3Bucket {
         Path::parse(format!("{}{key}", self.prefix)).map_err(misconfigured)
     }
 
-    async fn put(&self, key: &str, parts: Vec<Bytes>, how: PutOptions) -> Result<(), BucketError> {
+    async fn put(
+        &self,
+        key: &str,
+        parts: Vec<Bytes>,
+        pace: Option<Pacer>,
+    ) -> Result<(), BucketError> {
         self.count().puts += 1;
-        let payload = PutPayload::from_iter(parts);
-        let size = payload.content_length() as u64;
-        let sent_at = how.extensions.get::<PacedBody>().map(|it| it.sent_at.subscribe());
-        let began = Instant::now();
-        let outcome = self.store.put_opts(&self.path(key)?, payload, how).await;
-        self.time(|it| &mut it.put, sent_at.map_or(began, |at| *at.borrow()));
-        outcome.map_err(|error| self.failure(&error))?;
+        let (path, payload) = (self.path(key)?, PutPayload::from_iter(parts.clone()));
+        let (size, began, is_paced) =
+            (payload.content_length() as u64, Instant::now(), pace.is_some());
+        let (mut how, sent_at) = (PutOptions::from(PutMode::Create), SentAt::now());
+        let at_once = || Pacer::new(Pace { bytes: size, over: Duration::ZERO });
+        if let Some(pace) = pace.or_else(|| (size >= WATCHED_FROM_BYTES).then(at_once)) {
+            how.extensions.insert(PacedBody { pace, parts, sent_at: sent_at.clone() });
+        }
+        let outcome = unless_silent(size, &sent_at, self.store.put_opts(&path, payload, how)).await;
+        self.time(|it| &mut it.put, if is_paced { sent_at.get() } else { began });
+        outcome.ok_or_else(|| self.no_answer())?.map_err(|error| self.failure(&error))?;
         self.count().put_bytes += size;
         Ok(())
     }
@@ -147,15 +154,14 @@ impl S3Bucket {
         request: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T, BucketError> {
         let began = Instant::now();
-        let outcome = tokio::time::timeout(SMALL_REQUEST_TIMEOUT, request).await;
+        let outcome = tokio::time::timeout(SHORTEST_SILENCE, request).await;
         self.time(operation, began);
-        match outcome {
-            Ok(outcome) => outcome.map_err(|error| self.failure(&error)),
-            Err(_) => {
-                self.count().errors += 1;
-                Err(BucketError::Unavailable("no answer in time".into()))
-            }
-        }
+        outcome.map_err(|_| self.no_answer())?.map_err(|error| self.failure(&error))
+    }
+
+    fn no_answer(&self) -> BucketError {
+        self.count().errors += 1;
+        BucketError::Unavailable("no answer in time".into())
     }
 
     fn failure(&self, error: &object_store::Error) -> BucketError {
@@ -184,7 +190,7 @@ fn builder(config: &BucketConfig) -> Result<AmazonS3Builder, BucketError> {
     if !config.region.is_empty() {
         builder = builder.with_region(&config.region);
     }
-    let timeout = format!("{}s", PUT_TIMEOUT.as_secs());
+    let timeout = format!("{}s", LONGEST_SILENCE.as_secs());
     Ok(builder
         .with_bucket_name(&config.name)
         // The library's own retries would hide throttling for minutes.
@@ -257,7 +263,7 @@ fn for_operator(text: &str) -> String {
 #[async_trait]
 impl Bucket for S3Bucket {
     async fn create(&self, key: &str, parts: Vec<Bytes>) -> Result<(), BucketError> {
-        self.put(key, parts, PutMode::Create.into()).await
+        self.put(key, parts, None).await
     }
 
     async fn create_at(
@@ -266,13 +272,7 @@ impl Bucket for S3Bucket {
         key: &str,
         parts: Vec<Bytes>,
     ) -> Result<(), BucketError> {
-        let mut options = PutOptions::from(PutMode::Create);
-        options.extensions.insert(PacedBody {
-            pace,
-            parts: parts.clone(),
-            sent_at: watch::Sender::new(Instant::now()),
-        });
-        self.put(key, parts, options).await
+        self.put(key, parts, Some(pace)).await
     }
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {

@@ -1,5 +1,6 @@
 //! Limits how many objects a broker uploads at once, as TCP's congestion window limits packets:
-//! each SlowDown narrows the window, and each object that lands widens it. While the bucket is down
+//! each SlowDown narrows the window, and each object that lands widens it. A PUT that times out halves
+//! it, since too many may be sharing a narrow link. While the bucket is down
 //! only a few objects try it, and the first to land lets all the others go.
 //!
 //! Invariant: the oldest upload goes first, and the window never closes. So under any throttle
@@ -14,12 +15,17 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 use weir_index::{BucketError, Upload};
 
+use super::silence::SHORTEST_SILENCE;
+
 /// Each PUT takes a descriptor, and every shard that has a backlog would start a thousand.
 const WIDEST: f64 = 512.0;
 /// The two balance when one PUT in five is refused. Halving, as TCP does, would leave a quarter of
 /// the bucket's allowance unused, and a backlog drains only by what the load leaves of that.
 const NARROWS_BY: f64 = 0.5;
 const WIDENS_BY: f64 = 0.125;
+/// After timeouts, for each PUT that is quick. They may have been an outage, and no narrow link.
+const RECOVERS_BY: f64 = 0.5;
+const QUICK: Duration = Duration::from_secs(5);
 /// How long after a SlowDown the bucket is said to be throttling.
 const THROTTLED_FOR: Duration = Duration::from_secs(10);
 /// So many failures in a row are an outage, and no longer bad luck.
@@ -33,7 +39,10 @@ pub struct UploadWindow(Arc<Mutex<State>>);
 
 #[derive(Debug)]
 struct State {
+    /// As many as the bucket takes requests for.
     width: f64,
+    /// As many as the link carries without their timing out.
+    link_width: f64,
     in_flight: usize,
     /// By rank, and then in the order of arrival.
     waiting: BTreeMap<(Rank, u64), oneshot::Sender<Permit>>,
@@ -55,7 +64,15 @@ pub(crate) struct Permit(UploadWindow);
 impl Default for State {
     fn default() -> Self {
         let (waiting, throttled_at, failures) = Default::default();
-        Self { width: WIDEST, in_flight: 0, waiting, count: 0, throttled_at, failures }
+        Self {
+            width: WIDEST,
+            link_width: WIDEST,
+            in_flight: 0,
+            waiting,
+            count: 0,
+            throttled_at,
+            failures,
+        }
     }
 }
 
@@ -65,7 +82,7 @@ impl State {
     }
 
     fn width(&self) -> usize {
-        let width = self.width as usize;
+        let width = self.width.min(self.link_width) as usize;
         if self.outage().is_some() { width.min(WIDTH_WHILE_DOWN) } else { width }
     }
 }
@@ -127,9 +144,17 @@ impl UploadWindow {
 }
 
 impl Permit {
-    /// Only a SlowDown says how many requests the bucket takes, so an outage leaves the width as it was.
-    pub fn report(&self, outcome: &Result<(), BucketError>) {
+    /// Only a SlowDown says how many requests the bucket takes, so an outage leaves that width as it was.
+    pub fn report(&self, outcome: &Result<(), BucketError>, took: Duration) {
         let mut state = self.0.state();
+        state.link_width = match outcome {
+            Ok(()) => state.link_width + if took < QUICK { RECOVERS_BY } else { WIDENS_BY },
+            Err(_) if took >= SHORTEST_SILENCE => {
+                state.link_width.min(state.in_flight as f64) / 2.0
+            }
+            Err(_) => state.link_width,
+        }
+        .clamp(1.0, WIDEST);
         let failures = state.failures.take().map_or(0, |(count, _)| count);
         match outcome {
             Ok(()) => state.width = (state.width + WIDENS_BY).min(WIDEST),

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use weir_bucket::*;
 use weir_index::*;
 use weir_types::*;
@@ -191,4 +191,43 @@ async fn only_so_many_objects_go_up_at_once_and_the_archive_does_not_wait_for_th
     };
     futures::join!(join_all((0..20).map(|number| seal(&bucket, &window, 0, number))), look);
     assert_eq!(bucket.keys().len(), 20 * 41);
+}
+
+/// Each object takes 10 s of a link that they all share, and is given up after 30 s.
+struct Narrow(MemoryBucket, tokio::sync::Mutex<()>);
+
+#[async_trait]
+impl Bucket for Narrow {
+    async fn create(&self, key: &str, parts: Vec<Bytes>) -> Result<(), BucketError> {
+        let send = async {
+            for _ in 0..100 {
+                let _link = self.1.lock().await;
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        let sent = timeout(Duration::from_secs(30), send).await;
+        sent.map_err(|_| BucketError::Unavailable("no answer in time".into()))?;
+        self.0.create(key, parts).await
+    }
+
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        self.0.get(key, range).await
+    }
+
+    async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>, BucketError> {
+        self.0.list(prefix, after).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), BucketError> {
+        self.0.delete(keys).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_is_sealed_though_its_objects_together_take_longer_than_one_put_may() {
+    let (bucket, window) = (Narrow(MemoryBucket::new(1), <_>::default()), UploadWindow::default());
+    let (needs, began) = (Duration::from_secs(10) * (TOPICS + 1), Instant::now());
+    let sealed = timeout(needs * 3 / 2, seal(&bucket, &window, 0, 0)).await;
+    println!("{:?} for {needs:?}", began.elapsed());
+    assert!(sealed.is_ok(), "{:?}", bucket.0.counts());
 }

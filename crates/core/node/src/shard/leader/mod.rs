@@ -43,6 +43,9 @@ use crate::shard::reads::{Reads, WORK_IN_A_TURN};
 use crate::shard::turn::Turn;
 use crate::{Refusal, Reply, memory};
 
+/// Beyond twice `seal.interval`. A request that hangs brings no error to tell of.
+const SEAL_IS_OVERDUE_AFTER: Duration = Duration::from_secs(60);
+
 pub(crate) struct ShardLeader {
     pub term: Term,
     pub since: Moment,
@@ -58,6 +61,7 @@ pub(crate) struct ShardLeader {
     incarnation: Incarnation,
     assignment_proposer: AssignmentProposer,
     sealing: Sealing,
+    is_seal_overdue: bool,
     eviction: Eviction,
 }
 
@@ -84,6 +88,7 @@ impl ShardLeader {
             incarnation,
             assignment_proposer: AssignmentProposer::new(shard),
             sealing: Sealing::new(turn, term, shard),
+            is_seal_overdue: false,
             eviction: Eviction::default(),
             coordination: Coordination::new(turn, LogId::Shard(id, incarnation), term, shard),
         }
@@ -137,6 +142,8 @@ impl ShardLeader {
         self.admit_confirmed_readers(turn, shard, replica);
         self.mover.poll(turn, shard, replica, &mut self.reads);
         self.gauge.poll(turn.now, shard);
+        let late_by = self.unsealed_for(turn.now).saturating_sub(SEAL_IS_OVERDUE_AFTER);
+        self.is_seal_overdue = late_by / 2 > turn.config.seal.interval;
 
         // The catalog's copy here may be too old to know this incarnation, and then has no say.
         let (id, incarnation) = (self.id, self.incarnation);
@@ -203,6 +210,9 @@ impl ShardLeader {
             (Some(error), Some(effect)) => Some(format!("cannot seal, and {effect}: {error}")),
             (Some(error), None) => Some(format!("cannot seal: {error}")),
             (None, Some(effect)) => Some(format!("sealing is behind, and {effect}")),
+            (None, None) if self.is_seal_overdue => Some(
+                "sealing is behind; check the bucket, and that the catalog has a leader".into(),
+            ),
             (None, None) => self.assignment_proposer.withheld_bytes().map(|bytes| {
                 format!("its log has no room for a brief of {bytes} bytes; raise log.capacity")
             }),
