@@ -121,6 +121,13 @@ impl Consumer {
         Arc::strong_count(&self.presence) > 1
     }
 
+    /// A fetch that also has a busy partition never waits, and must still get its turn. So one that
+    /// holds nothing and keeps asking counts as waiting, which takes no more memory than if it did.
+    pub fn may_be_put_back(&self) -> bool {
+        let first = self.queue.first().map(|first| &self.cursors[&first.key]);
+        self.claimed_bytes > 0 || !first.is_some_and(Cursor::is_asked_in_vain)
+    }
+
     pub fn weight(&self) -> u64 {
         self.weight
     }
@@ -128,7 +135,7 @@ impl Consumer {
     /// `None` if no cursor wants anything.
     pub fn rank(&self) -> Option<Rank> {
         let first = self.queue.first()?;
-        let is_held_up = self.answers_coming == 0 && !self.is_away;
+        let is_held_up = self.answers_coming == 0 && !(self.is_away && self.may_be_put_back());
         let need = if is_held_up { first.need } else { first.need.max(Need::Soon) };
         Some(Rank { need, claimed_bytes: self.claimed_bytes, turn: first.turn })
     }

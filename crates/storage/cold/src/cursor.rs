@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::Notify;
@@ -26,6 +27,7 @@ pub(crate) const LONGEST_PLAN: usize = 256;
 const CURSOR_OVERHEAD: usize = 512;
 /// When memory is short, a consumer that takes longer than this may have to download it again.
 const SECONDS_FOR_AN_EXTENT: u64 = 5;
+const IN_VAIN_AFTER: Duration = Duration::from_millis(250);
 
 pub(crate) struct Cursor {
     /// It moves by whole extents.
@@ -39,6 +41,8 @@ pub(crate) struct Cursor {
     pub lookup: LookupState,
     /// Whether a read has asked for the cursor's offset and has not had it.
     pub is_awaited: bool,
+    /// When it first asked, if so.
+    pub awaited_since: Instant,
     /// Wakes the reads that wait on this cursor, so that they ask again.
     pub news: Arc<Notify>,
     pub last_asked: Instant,
@@ -83,6 +87,7 @@ impl Cursor {
             planned_end: offset,
             lookup: LookupState::Idle,
             is_awaited: false,
+            awaited_since: now,
             news: Arc::default(),
             last_asked: now,
             turn,
@@ -184,6 +189,11 @@ impl Cursor {
     pub fn lingers(&self, cache: &Cache) -> bool {
         self.position.is_some()
             && self.claims.front().is_some_and(|it| cache.seconds_here(it) > SECONDS_FOR_AN_EXTENT)
+    }
+
+    /// It was asked for the same again, a while after the first time.
+    pub fn is_asked_in_vain(&self) -> bool {
+        self.is_awaited && self.last_asked - self.awaited_since >= IN_VAIN_AFTER
     }
 
     /// Closing it would waste no download.

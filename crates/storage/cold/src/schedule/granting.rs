@@ -69,7 +69,7 @@ impl Schedule {
     fn grant_to_a_consumer(&mut self, may_read_ahead: bool) -> Result<Option<Grant>, NoMemory> {
         while let Some(&(Rank { need, .. }, id)) = self.line.first() {
             let consumer = &self.consumers[&id];
-            if need == Need::Now && !consumer.has_a_read_waiting() {
+            if need == Need::Now && !consumer.has_a_read_waiting() && consumer.may_be_put_back() {
                 self.with_consumer(id, |_, consumer| consumer.is_away = true);
                 continue;
             }

@@ -46,6 +46,9 @@ impl Schedule {
                 None => this.open(now, read, consumer)?,
             };
             cursor.last_asked = now;
+            if !cursor.is_awaited {
+                cursor.awaited_since = now;
+            }
             consumer.is_away = false;
             let mut offset = read.offset;
             let served = this.serve(now, read, &mut cursor, &mut offset, pages);
