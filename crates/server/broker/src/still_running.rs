@@ -38,9 +38,17 @@ pub(crate) async fn check_none_is(settings: &Settings, bucket: &dyn Bucket) -> R
     }
 }
 
-/// What the archived cluster says that it has not sealed, if any of its brokers answers. Only reads.
-pub async fn unsealed_bytes(settings: &Settings, bucket: &dyn Bucket) -> Result<Option<u64>> {
-    let unsealed = |status: &Status| status.shards.iter().map(|shard| shard.unsealed_bytes).sum();
+/// What the archived cluster says that it has not sealed, if any of its brokers answers. That is
+/// `Some(None)` if none of those knows it of every shard. Only reads.
+pub async fn unsealed_bytes(
+    settings: &Settings,
+    bucket: &dyn Bucket,
+) -> Result<Option<Option<u64>>> {
+    let unsealed = |status: &Status| {
+        let shards = status.shards.iter().map(|shard| shard.unsealed_bytes);
+        // A broker that has yet to get the catalog knows of no shard.
+        shards.sum::<Option<u64>>().filter(|_| !status.shards.is_empty())
+    };
     let catalog = archived_catalog(bucket).await?;
     Ok(statuses(settings, &catalog).await?.iter().map(unsealed).max())
 }

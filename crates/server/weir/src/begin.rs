@@ -100,9 +100,14 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     let verb = if dry_run { "Would restore" } else { "Restored" };
     println!("{verb} cluster {cluster} as generation {generation}, with {topics} topics.");
     print_shards(&catalog);
-    if let Some(bytes) = old.unsealed_bytes {
-        let size = ByteSize(bytes).display().si();
-        println!("The old cluster still answers, and says that it has {size} which is not sealed.");
+    match old.unsealed_bytes.map(|bytes| bytes.map(|it| ByteSize(it).display().si())) {
+        Some(Some(size)) => println!(
+            "The old cluster still answers, and says that it has {size} which is not sealed."
+        ),
+        Some(None) => {
+            println!("The old cluster still answers, but cannot say how much is not sealed.")
+        }
+        None => {}
     }
     if dry_run {
         if old.ran_lately {
@@ -120,8 +125,8 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
 #[derive(Default)]
 struct OldCluster {
     ran_lately: bool,
-    /// If any of its brokers answers.
-    unsealed_bytes: Option<u64>,
+    /// If any of its brokers answers, and then if it knows.
+    unsealed_bytes: Option<Option<u64>>,
 }
 
 impl OldCluster {

@@ -137,10 +137,8 @@ fn describe(status: &Status, target: Target, from: BrokerId) -> Result<()> {
         }
         (Some(shard), None) => {
             println!("  keeps     all that is sealed; broker {from} has no copy of the rest");
-            match survivors.last_reported {
-                Some(_) => {
-                    println!("  gives up  {} of records or more", size(shard.unsealed_bytes))
-                }
+            match survivors.last_reported.and(shard.unsealed_bytes) {
+                Some(bytes) => println!("  gives up  {} of records or more", size(bytes)),
                 None => println!("  gives up  every record that was not sealed"),
             }
         }

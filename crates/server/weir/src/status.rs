@@ -98,7 +98,8 @@ fn print_logs(status: &Status) {
     let row = |name: &str, log: &LogStatus, stored: &str, unsealed: &str| {
         let leader = log.leader.map_or("none".into(), |leader| leader.to_string());
         let (replicas, in_sync) = (list(&log.replicas), list(&log.in_sync));
-        let used = format!("{:.0}%", log.fullness * 100.0);
+        let is_known = log.leader.is_some() || log.fullness > 0.0;
+        let used = if is_known { format!("{:.0}%", log.fullness * 100.0) } else { "-".into() };
         println!(
             "{name:<9}{leader:<8}{:<10}{replicas:<11}{in_sync:<11}{used:<10}{stored:<21}{unsealed}",
             log.term
@@ -109,10 +110,12 @@ fn print_logs(status: &Status) {
     );
     row("catalog", &status.catalog, "", "");
     for shard in &status.shards {
-        let age = humantime::format_duration(Duration::from_secs(shard.unsealed_ms / 1000));
+        let age =
+            humantime::format_duration(Duration::from_secs(shard.unsealed_ms.unwrap_or(0) / 1000));
         let unsealed = match shard.unsealed_bytes {
-            0 => "nothing".into(),
-            bytes => format!("{}, the oldest for {age}", ByteSize(bytes).display().si()),
+            None => "unknown".into(),
+            Some(0) => "nothing".into(),
+            Some(bytes) => format!("{}, the oldest for {age}", ByteSize(bytes).display().si()),
         };
         let percent =
             |ratio: Option<f64>| ratio.map_or("-".into(), |it| format!("{:.0}%", it * 100.0));

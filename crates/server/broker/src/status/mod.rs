@@ -72,9 +72,11 @@ pub struct ShardStatus {
     pub log_ratio: Option<f64>,
     /// Likewise in the bucket, for the last range that was sealed.
     pub bucket_ratio: Option<f64>,
-    pub unsealed_bytes: u64,
-    /// The age of the oldest unsealed record.
-    pub unsealed_ms: u64,
+    /// Without a leader it is what the last one said, unless that was nothing: records may have come
+    /// since. Then it is unknown.
+    pub unsealed_bytes: Option<u64>,
+    /// The age of the oldest unsealed record, likewise.
+    pub unsealed_ms: Option<u64>,
     /// What its groups and their offsets take, and the most that they may. Since cluster version 4.
     pub group_bytes: Option<u64>,
     pub group_bytes_limit: Option<u64>,
@@ -103,6 +105,7 @@ impl Status {
         let catalog = &view.catalog;
         let shards = catalog.shards().iter().map(|(&id, info)| {
             let report = view.shard(id).cloned().unwrap_or_default();
+            let is_known = report.leader.is_some() || report.unsealed_bytes > 0;
             ShardStatus {
                 id,
                 incarnation: info.incarnation,
@@ -110,8 +113,8 @@ impl Status {
                 bytes_per_s: report.traffic.as_ref().map_or(0, |traffic| traffic.rate),
                 log_ratio: report.traffic.as_ref().and_then(Traffic::log_ratio),
                 bucket_ratio: catalog.history().stored_ratio(id),
-                unsealed_bytes: report.unsealed_bytes,
-                unsealed_ms: report.unsealed_ms,
+                unsealed_bytes: is_known.then_some(report.unsealed_bytes),
+                unsealed_ms: is_known.then_some(report.unsealed_ms),
                 group_bytes: report.groups.map(|room| room.bytes),
                 group_bytes_limit: report.groups.map(|room| room.limit),
                 log: LogStatus::of(view, LogId::Shard(id, info.incarnation), info.replicas.clone()),

@@ -112,9 +112,11 @@ fn logs(out: &mut Exposition, parts: &Parts, status: &Status, own: &Reading) {
     )
     .by("shard", own.full_in.iter().map(|(shard, seconds)| (shard, seconds.round())));
     out.family("weir_shard_unsealed_bytes", "Acknowledged, and not yet safe in the bucket.")
-        .by("shard", led_shards().map(|shard| (shard.id, shard.unsealed_bytes)));
-    out.family("weir_shard_unsealed_age_seconds", "The age of the oldest unsealed byte.")
-        .by("shard", led_shards().map(|shard| (shard.id, shard.unsealed_ms as f64 / 1e3)));
+        .by("shard", led_shards().filter_map(|shard| Some((shard.id, shard.unsealed_bytes?))));
+    out.family("weir_shard_unsealed_age_seconds", "The age of the oldest unsealed byte.").by(
+        "shard",
+        led_shards().filter_map(|shard| Some((shard.id, shard.unsealed_ms? as f64 / 1e3))),
+    );
     out.family("weir_shard_log_bytes_ratio", "Written to one log, for each byte of batches.")
         .by("shard", led_shards().filter_map(|shard| Some((shard.id, shard.log_ratio?))));
     out.family("weir_shard_bucket_bytes_ratio", "Likewise to the bucket, in the last range.")

@@ -62,7 +62,7 @@ function brokerCard(overview, it) {
 }
 
 function shardTable({ full_in }, logs) {
-  const ifUnsealed = (cell) => (log) => (log.unsealed_bytes ? cell(log) : "–");
+  const ifUnsealed = (cell) => (log) => (log.unsealed_bytes === null ? "unknown" : log.unsealed_bytes ? cell(log) : "–");
   return table([
     text("Shard", (log) => (log.id == null ? "catalog" : shardLink(log.id))),
     text("Leader", (log) => brokerLink(log.leader)),
@@ -79,12 +79,13 @@ function shardTable({ full_in }, logs) {
 
 function bucketFigures({ bucket, status }) {
   const { counts, latencies } = rates({ span: MINUTE })?.bucket ?? {};
+  const unsealed = status.shards.map((shard) => shard.unsealed_bytes);
   const failing = counts && counts.errors / (requestsOf(counts) || 1);
   return figures([
     ["holds about", bytes(bucket.stored_bytes)],
     ["before compression", bytes(bucket.sealed_bytes)],
     ["compressed to", percent(bucket.stored_ratio)],
-    ["waiting to be sealed", bytes(sum(status.shards.map((shard) => shard.unsealed_bytes)))],
+    ["waiting to be sealed", unsealed.includes(null) ? "unknown" : bytes(sum(unsealed))],
     ["requests", perSecond(requestsOf(counts))],
     ["PUT p99", latency(quantile(latencies?.put, 0.99))],
     ["GET p99", latency(quantile(latencies?.get, 0.99))],
