@@ -76,6 +76,8 @@ pub enum Purpose {
     Revival(LogId),
     /// The planner makes no new plan while a step of the last may still take effect.
     Plan,
+    /// It is withdrawn if the broker may no longer write to its bucket (I13). Otherwise it is unwatched.
+    Seal,
     /// The proposer watches the catalog, and proposes again if it must.
     Unwatched,
 }

@@ -229,6 +229,10 @@ impl Machine for Node {
             self.housekeeping(now);
         }
         self.watch_health(now);
+        // The heartbeat that names a new leader may also be the first to tell of another bucket.
+        if !self.bucket_check.may_write(&self.peer_table) {
+            self.copy.proposals.withdraw(now, Purpose::Seal);
+        }
         if let Some(report) = self.peer_table.logs.get(&LogId::Catalog)
             && self.copy.forward(now, report, &mut self.out)
         {
@@ -329,7 +333,7 @@ impl Node {
                 let LogId::Shard(id, _) = log else { unreachable!("a shard proposed it") };
                 self.out.tell_shard(id, ShardEvent::Settled(purpose, Box::new(outcome)));
             }
-            Purpose::Plan | Purpose::Unwatched => {}
+            Purpose::Plan | Purpose::Seal | Purpose::Unwatched => {}
         }
     }
 

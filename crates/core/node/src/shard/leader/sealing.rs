@@ -88,7 +88,7 @@ impl Sealing {
                 }
                 SealStep::Hurry(within) => turn.out.transfer(BucketJob::HurryUploads(id, within)),
                 SealStep::Record(seal) => {
-                    turn.out.propose(CatalogCommand::Seal(seal), Purpose::Unwatched);
+                    turn.out.propose(CatalogCommand::Seal(seal), Purpose::Seal);
                 }
             }
         }
