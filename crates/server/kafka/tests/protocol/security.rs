@@ -162,8 +162,10 @@ async fn each_request_takes_the_acls_that_it_takes_in_kafka() {
             acls.iter().for_each(|&(permission, what)| add(&fake, permission, what));
             let mut answer = response(&mut logged_in(&fake, user).await, &frame).await.to_vec();
             if api == ApiKey::InitProducerId {
-                // The last 22 bits of an id are a hash of its user. The epoch and no tags follow.
-                let at = answer.len() - 6;
+                // The last 22 bits of an id are a hash of its user. The epoch follows, and from
+                // version 2 on, the header and the body each end in a count of tags.
+                let is_flexible = answer.len() > 20;
+                let at = answer.len() - 5 - usize::from(is_flexible);
                 answer[at] &= 0xc0;
                 answer[at + 1..at + 3].fill(0);
             }
