@@ -36,7 +36,7 @@ def found_twice(site, first, second):
 
 @pytest.mark.xfail(
     strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="old copies"),
+    raises=pytest.RaisesExc(AssertionError, match="a whole cluster"),
     reason="a founding takes an earlier one's claim for its own",
 )
 @pytest.mark.parametrize("shards", [3])
