@@ -5,6 +5,6 @@ it had paused still stored the broker's proof, 2 ms later, so the broker rightly
 
 **Cause.** `Process.pause` returned once SIGSTOP was sent. One thread takes that signal and then stops the others, so they run until it has had a turn.
 
-**Fix.** It waits until every thread is stopped. The broker did not change, nor did any test's limits.
+**Fix.** It waits until every thread is stopped. A first try asked `ps`, and so spread out by 150 ms the pauses that tests make "at once": `pause_all` signals all, and then waits. The broker did not change, nor did any test's limits.
 
 **Test.** The one above, in `tests/cluster_faults/test_rebooting.py`.

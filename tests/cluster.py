@@ -82,13 +82,20 @@ class Process:
         self.paused = False
         self.child = None
 
-    def thread_states(self):
-        ps = subprocess.run(["ps", "-L", "-o", "stat=", "-p", str(self.pid)], capture_output=True, text=True)
-        return {state[0] for state in ps.stdout.split()}
-
     def running(self):
+        if self.pid is None:
+            return False
         # A dead process whose parent has not yet collected it still takes signals.
-        return self.pid is not None and bool(self.thread_states() - {"Z"})
+        ps = subprocess.run(["ps", "-L", "-o", "stat=", "-p", str(self.pid)], capture_output=True)
+        return any(not state.startswith(b"Z") for state in ps.stdout.split())
+
+    def has_stopped(self):
+        # Not by `ps`, which on a busy machine takes a good part of an election's timeout.
+        states = set()
+        for thread in Path(f"/proc/{self.pid}/task").iterdir():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                states.add((thread / "stat").read_text().rpartition(")")[2].split()[0])
+        return states <= set("TtZX")
 
     def kill(self, how=signal.SIGKILL):
         os.kill(self.pid, how)
@@ -98,10 +105,7 @@ class Process:
         self.pid, self.child, self.paused = None, None, False
 
     def pause(self):
-        os.kill(self.pid, signal.SIGSTOP)
-        self.paused = True
-        # One thread takes the signal and then stops the others, which on busy cores go on answering meanwhile.
-        wait_until(lambda: self.thread_states() <= set("TtZX"), f"process {self.pid} to stop", every=0.001)
+        pause_all([self])
 
     def resume(self):
         os.kill(self.pid, signal.SIGCONT)
@@ -112,6 +116,17 @@ class Process:
         with open(self.log, "ab") as log:
             self.child = subprocess.Popen(self.command, stdout=log, stderr=log)
         self.pid = self.child.pid
+
+
+def pause_all(processes):
+    """Pauses them at the same moment, and returns once each has stopped."""
+    processes = list(processes)
+    for process in processes:
+        os.kill(process.pid, signal.SIGSTOP)
+        process.paused = True
+    # One thread takes the signal and then stops the others, which on busy cores go on answering meanwhile.
+    for process in processes:
+        wait_until(process.has_stopped, f"process {process.pid} to stop", every=0.001)
 
 
 class Broker(Process):

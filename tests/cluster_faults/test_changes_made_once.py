@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from cluster import SMALL_LOG, wait_until
+from cluster import SMALL_LOG, pause_all, wait_until
 from kits import any_request as wire
 from kits.late_commands import PATIENCE, QUICK, Operator, finish, head_and_bystander, log_in, relays_between, secured, sleep_until
 from kits.undone_changes import CHANGES
@@ -70,8 +70,7 @@ def test_a_change_that_took_effect_is_not_refused_for_good(start_cluster, change
     others = [broker for broker in cluster.brokers if broker is not leader]
     with wire.Link(leader.kafka) as link:
         # The catalog has no majority for five seconds, from the moment of the one and only request.
-        for broker in others:
-            broker.pause()
+        pause_all(others)
         field = change(link)
         time.sleep(5)
         for broker in others:

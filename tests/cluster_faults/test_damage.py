@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import WEIR, http, wait_until, weir
+from cluster import WEIR, http, pause_all, wait_until, weir
 from survivors import assert_keeps, follow_the_advice, replace_disks
 from traffic import Topic, value_of
 
@@ -77,8 +77,7 @@ def has(broker, topic, serial):
 
 def kill_all(cluster, rebooted=False):
     # Or the last two would elect a leader, which would seal what the test is about to damage.
-    for broker in up(cluster):
-        broker.pause()
+    pause_all(up(cluster))
     for broker in up(cluster):
         broker.kill()
     if rebooted:
@@ -115,8 +114,7 @@ def test_a_survivor_that_is_damaged_in_a_sealed_range_keeps_what_came_after(star
     cluster.bucket.set_faults()
     wait_until(lambda: cluster.bucket.files("archive/slots/*"), "the archive to begin")
     assert wait_until(lambda: cluster.verify()["records"], "a seal") < topic.sent
-    for broker in lost:
-        broker.pause()
+    pause_all(lost)
     spoil(survivor, record(topic, 10))
     replace_disks(*lost)
     survivor.restart()
@@ -311,8 +309,7 @@ def test_a_running_leader_seals_an_entry_that_no_disk_can_give_back(start_cluste
     topic = written(cluster)
     topic.write(3000)
     cluster.wait_in_sync()
-    for broker in cluster.brokers:
-        broker.pause()
+    pause_all(cluster.brokers)
     for broker in cluster.brokers:
         spoil(broker, record(topic, 150))
     for broker in cluster.brokers:

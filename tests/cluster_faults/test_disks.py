@@ -7,7 +7,7 @@ import time
 import pytest
 
 import raw_kafka
-from cluster import wait_until, weir
+from cluster import pause_all, wait_until, weir
 from traffic import Topic, value_of
 
 # Nothing is sealed, so that the bucket cannot make up for what the logs lose.
@@ -140,8 +140,7 @@ def test_a_cluster_that_lost_power_starts_by_itself(start_cluster):
     topic = Topic(cluster, partitions=12)
     with topic.writing():
         for _ in range(3):
-            for broker in cluster.brokers:
-                broker.pause()
+            pause_all(cluster.brokers)
             for broker in cluster.brokers:
                 broker.kill()
             cluster.lose_marks(*cluster.brokers)

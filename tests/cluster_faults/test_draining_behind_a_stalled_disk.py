@@ -7,7 +7,7 @@ import time
 import pytest
 
 import raw_kafka
-from cluster import wait_until
+from cluster import pause_all, wait_until
 from kits.file_systems import FaultyDisks, acknowledged_at, forget_if_ended, holds_within, said_by
 from traffic import Topic
 
@@ -35,8 +35,7 @@ def test_a_follower_that_drains_behind_a_stalled_disk_stays_up(start_cluster, tm
 
     # The old leader alone writes an entry, which the next leader's first will replace.
     with raw_kafka.connect(old.kafka) as connection:
-        for broker in others:
-            broker.pause()
+        pause_all(others)
         time.sleep(0.05)
         if tail == "is replaced":
             lost = raw_kafka.batch(raw_kafka.record(b"never committed"))

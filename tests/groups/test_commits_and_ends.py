@@ -7,7 +7,7 @@ from confluent_kafka import TopicPartition
 
 import raw_groups as groups
 import raw_kafka as kafka
-from cluster import wait_until
+from cluster import pause_all, wait_until
 from traffic import Topic
 
 
@@ -60,8 +60,7 @@ def test_a_partition_that_cannot_be_asked_refuses_only_new_offsets_and_only_for_
     topic.write(10)
 
     away = [cluster.brokers[each] for each in far["replicas"]]
-    for broker in away:
-        broker.pause()
+    pause_all(away)
     assert commit_for_good(cluster, group, topic, {partition: 5}) == [0]
     for offset in [20, 21]:
         offsets = {partition: offset, 1 - partition: 0}

@@ -21,7 +21,7 @@ from pathlib import Path
 import pytest
 
 import raw_kafka
-from cluster import Cluster, wait_until
+from cluster import Cluster, pause_all, wait_until
 
 # Nothing is sealed, so that the bucket cannot make up for what the logs lose.
 LOGS_ALONE = {"log.capacity": "64MiB", "seal.interval": "1h"}
@@ -236,8 +236,7 @@ def reboot(cluster, *brokers):
 
 
 def kill_at_once(*brokers):
-    for broker in brokers:
-        broker.pause()
+    pause_all(brokers)
     for broker in brokers:
         broker.kill()
 

@@ -5,7 +5,7 @@ import re
 import signal
 import time
 
-from cluster import wait_until, weir
+from cluster import pause_all, wait_until, weir
 from traffic import Topic
 
 
@@ -72,8 +72,7 @@ def test_an_election_can_be_explained_from_the_logs(start_cluster):
 
     old = cluster.leader()
     others = [broker for broker in cluster.brokers if broker is not old]
-    for broker in others:
-        broker.pause()
+    pause_all(others)
     expect([old], f"steps down: it has lost its quorum, as broker {others[0].id}, {others[1].id}")
     old.kill()
     old.wipe()
