@@ -23,10 +23,13 @@ pub(crate) struct PeerTable {
     pub brokers: BTreeMap<BrokerId, BrokerReport>,
     /// See [`View::lingering`](crate::View::lingering).
     pub lingering: BTreeSet<BrokerId>,
+    /// See [`View::hearsay`](crate::View::hearsay).
+    pub hearsay: BTreeMap<LogId, Leader>,
     pub health: Health,
     /// Something changed, so a new view should be published at once.
     pub has_news: bool,
     last_heard: BTreeMap<BrokerId, Moment>,
+    heard_by: BTreeMap<BrokerId, BTreeMap<LogId, Leader>>,
     awaited_by: BTreeMap<BrokerId, Vec<(LogId, BrokerId)>>,
 }
 
@@ -34,6 +37,7 @@ impl PeerTable {
     pub fn hear(&mut self, now: Moment, from: BrokerId, heartbeat: BrokerHeartbeat) {
         self.last_heard.insert(from, now);
         self.awaited_by.insert(from, heartbeat.awaited);
+        self.heard_by.insert(from, heartbeat.heard_leaders);
         self.lingering.remove(&from);
         let known = self.brokers.get(&from);
         self.has_news |= known.is_none_or(|known| {
@@ -62,6 +66,7 @@ impl PeerTable {
     fn lose(&mut self, broker: BrokerId) {
         self.has_news |= self.brokers.remove(&broker).is_some();
         self.awaited_by.remove(&broker);
+        self.heard_by.remove(&broker);
         self.forget_leader(broker, |_| true);
         for report in self.logs.values_mut() {
             report.in_sync.retain(|&voter| voter != broker);
@@ -78,6 +83,29 @@ impl PeerTable {
         let before = self.lingering.len();
         self.lingering.retain(|broker| now - self.last_heard[broker] < LINGERS_FOR);
         self.has_news |= self.lingering.len() != before;
+    }
+
+    /// Works out which leaders only its peers hear.
+    pub fn gather_hearsay(&mut self, now: Moment, me: BrokerId) {
+        // Its peers may take a little longer than this broker to miss one that has died.
+        let is_unheard = |it| self.last_heard.get(&it).is_none_or(|&at| now - at >= 2 * DOWN_AFTER);
+        let mut hearsay = BTreeMap::<_, Leader>::new();
+        for (&log, &leader) in self.heard_by.values().flatten() {
+            let is_news = |it: &LogReport| it.leader.is_none() && it.term <= leader.term;
+            if leader.broker != me
+                && is_unheard(leader.broker)
+                && self.logs.get(&log).is_none_or(is_news)
+                && hearsay.get(&log).is_none_or(|other| other.term < leader.term)
+            {
+                hearsay.insert(log, leader);
+            }
+        }
+        self.hearsay = hearsay;
+    }
+
+    pub fn leaders_other_than(&self, me: BrokerId) -> BTreeMap<LogId, Leader> {
+        let leaders = self.logs.keys().filter_map(|&log| Some((log, self.leader(log)?)));
+        leaders.filter(|(_, leader)| leader.broker != me).collect()
     }
 
     pub fn leader(&self, log: LogId) -> Option<Leader> {

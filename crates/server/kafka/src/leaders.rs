@@ -20,9 +20,14 @@ pub fn leader(view: &View, shard: ShardId) -> Option<BrokerId> {
     view.leader(shard).map(|leader| leader.broker).filter(|&leader| view.is_up(leader))
 }
 
+/// For a client that has asked who leads. One cut link between brokers must not hide a leader from it.
+pub fn leader_to_name(view: &View, shard: ShardId) -> Option<BrokerId> {
+    leader(view, shard).or_else(|| Some(view.leader_by_hearsay(shard)?.broker))
+}
+
 /// The replicas that clients are told of: the leader, and no more in all than the topic asked for.
 pub fn listed_replicas(view: &View, shard: ShardId, at_most: Option<u8>) -> Vec<BrokerId> {
-    let leader = leader(view, shard);
+    let leader = leader_to_name(view, shard);
     // While a shard moves, those who hold it may not yet be those who should.
     let all = view.replicas(shard).iter().chain(view.in_sync(shard)).chain(&leader);
     let mut replicas = distinct(all.copied().collect(), |&id| id);

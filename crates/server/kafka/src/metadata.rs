@@ -196,7 +196,9 @@ impl Answer<'_> {
         let lingers = |id| *version >= 12 && view.lingering.contains(&id);
         // Clients forget whoever is not listed, and would then have only this broker to ask.
         let is_cut_off = view.is_cut_off(me);
-        let is_listed = |id| id == me || view.is_up(id) || lingers(id) || is_cut_off;
+        let is_heard_of = |id| view.hearsay.values().any(|leader| leader.broker == id);
+        let is_listed =
+            |id| id == me || view.is_up(id) || is_heard_of(id) || lingers(id) || is_cut_off;
         let listed = Vec::from_iter(listener.endpoints(view).filter(|it| is_listed(it.id)));
         writer.count(listed.len());
         listed.iter().for_each(|broker| leaders::write_broker(writer, broker, *version >= 1));
@@ -275,14 +277,18 @@ fn encode_shard(
     replicas: Option<u8>,
     version: i16,
 ) -> EncodedShard {
-    let (code, leader) = match leaders::leader(view, shard) {
+    let (code, leader) = match leaders::leader_to_name(view, shard) {
         Some(leader) if listener.reaches(view, leader) => (0, leader.0.into()),
         Some(_) if version >= 6 => (Code::ListenerNotFound.code(), -1),
         _ => (Code::LeaderNotAvailable.code(), -1),
     };
     let replicas = leaders::listed_replicas(view, shard, replicas);
-    let in_sync = replicas.iter().filter(|id| view.is_up(**id) && view.in_sync(shard).contains(id));
-    let offline = replicas.iter().filter(|id| !view.is_up(**id));
+    let hearsay = view.leader_by_hearsay(shard);
+    let is_heard_of = |id: &BrokerId| hearsay.is_some_and(|leader| leader.broker == *id);
+    let is_in_sync = |id: &BrokerId| view.is_up(*id) && view.in_sync(shard).contains(id);
+    let in_sync = replicas.iter().filter(|id| is_in_sync(id) || is_heard_of(id));
+    let offline = replicas.iter().filter(|id| !view.is_up(**id) && !is_heard_of(id));
+    let term = view.term(shard).max(hearsay.map(|leader| leader.term).unwrap_or_default());
 
     let mut rest = Vec::new();
     let mut writer = Writer::new(&mut rest, version >= 9);
@@ -292,7 +298,7 @@ fn encode_shard(
         write_brokers(&mut writer, offline);
     }
     writer.end_struct();
-    EncodedShard { code, leader, term: view.term(shard), rest }
+    EncodedShard { code, leader, term, rest }
 }
 
 fn write_brokers<'a>(writer: &mut Writer, ids: impl Iterator<Item = &'a BrokerId> + Clone) {

@@ -16,7 +16,7 @@ use crate::Traffic;
 use crate::interface::bucket_check::Marker;
 use crate::interface::bucket_check::Question;
 use crate::interface::message::{BrokerHeartbeat, ClockReading};
-use crate::{BrokerReport, BucketStanding, GroupRoom, Holding, LogReport};
+use crate::{BrokerReport, BucketStanding, GroupRoom, Holding, Leader, LogReport};
 
 format_as_enum!(BucketStanding, proto::BucketStanding, [Checking, Unconfirmed, Confirmed, Wrong]);
 
@@ -24,7 +24,7 @@ impl Format for BrokerHeartbeat {
     type Proto = proto::BrokerHeartbeat;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { broker, incarnation, leading, awaited, clock } = self;
+        let Self { broker, incarnation, leading, awaited, clock, heard_leaders } = self;
         let leading = leading.iter().map(|(log, report)| proto::LedLog {
             log: Some(log.to_proto()),
             report: Some(report.to_proto()),
@@ -33,12 +33,18 @@ impl Format for BrokerHeartbeat {
             log: Some(log.to_proto()),
             broker: broker.to_proto(),
         });
+        let heard_leaders = heard_leaders.iter().map(|(log, leader)| proto::HeardLeader {
+            log: Some(log.to_proto()),
+            broker: leader.broker.to_proto(),
+            term: leader.term.to_proto(),
+        });
         proto::BrokerHeartbeat {
             broker: Some(broker.to_proto()),
             catalog_incarnation: incarnation.to_proto(),
             leading: leading.collect(),
             awaited: awaited.collect(),
             clock: clock.to_proto(),
+            heard_leaders: heard_leaders.collect(),
         }
     }
 
@@ -49,6 +55,9 @@ impl Format for BrokerHeartbeat {
             leading: each(proto.leading, |it| Ok((required(it.log)?, required(it.report)?)))?,
             awaited: each(proto.awaited, |it| Ok((required(it.log)?, live(it.broker)?)))?,
             clock: live(proto.clock)?,
+            heard_leaders: each(proto.heard_leaders, |it| {
+                Ok((required(it.log)?, Leader { broker: live(it.broker)?, term: live(it.term)? }))
+            })?,
         })
     }
 }

@@ -24,7 +24,7 @@ use crate::interface::message::Forwarded;
 use crate::interface::message::Proposal;
 use crate::interface::message::ProposalId;
 use crate::interface::message::RequestId;
-use crate::{BrokerReport, BucketStanding, Holding, LogReport, PeerMessage};
+use crate::{BrokerReport, BucketStanding, Holding, Leader, LogReport, PeerMessage};
 
 const LOG: LogId = LogId::Shard(ShardId(3), Incarnation(2));
 const PARTITION: PartitionId = PartitionId::new(TopicId(7), 300);
@@ -81,9 +81,10 @@ fn heartbeat(standing: BucketStanding) -> BrokerHeartbeat {
         }),
     };
     let (leading, awaited) = ([(LOG, report)].into(), vec![(LOG, BrokerId(2))]);
+    let heard_leaders = [(LogId::Catalog, Leader { broker: BrokerId(2), term: Term(6) })].into();
     let (wall, without_jump) = (Timestamp(1_800_000_009_000), Timestamp(1_800_000_000_000));
     let clock = Some(ClockReading { wall, without_jump });
-    BrokerHeartbeat { broker, incarnation: Incarnation(1), leading, awaited, clock }
+    BrokerHeartbeat { broker, incarnation: Incarnation(1), leading, awaited, clock, heard_leaders }
 }
 
 /// The first thing that a replica with no log says.

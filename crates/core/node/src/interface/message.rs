@@ -13,7 +13,7 @@ use weir_types::{
     Term, Timestamp,
 };
 
-use crate::{BrokerReport, LogReport};
+use crate::{BrokerReport, Leader, LogReport};
 
 #[derive(Clone, Debug)]
 pub struct PeerMessage {
@@ -59,6 +59,8 @@ pub(crate) struct BrokerHeartbeat {
     pub leading: BTreeMap<LogId, LogReport>,
     /// The voters that its mute replicas have yet to hear from.
     pub awaited: Vec<(LogId, BrokerId)>,
+    /// The other brokers that it hears leading a log. Never hearsay, which could go round for ever.
+    pub heard_leaders: BTreeMap<LogId, Leader>,
     pub clock: Option<ClockReading>,
 }
 

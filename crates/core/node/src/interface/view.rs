@@ -39,6 +39,9 @@ pub struct View {
     /// before they have connected to another broker. A silent broker does not linger, because
     /// trying it would cost a client a timeout.
     pub lingering: BTreeSet<BrokerId>,
+    /// The leaders that a peer hears, and this broker has not heard for seconds. They are only for
+    /// directing clients, who may well reach them.
+    pub hearsay: BTreeMap<LogId, Leader>,
     pub health: Health,
     pub time: ClusterTime,
     pub own: OwnState,
@@ -153,6 +156,11 @@ impl View {
     pub fn leader(&self, shard: ShardId) -> Option<Leader> {
         let report = self.shard(shard)?;
         Some(Leader { broker: report.leader?, term: report.term })
+    }
+
+    pub fn leader_by_hearsay(&self, shard: ShardId) -> Option<Leader> {
+        let log = LogId::Shard(shard, self.catalog.shards().get(&shard)?.incarnation);
+        self.hearsay.get(&log).copied().filter(|_| self.leader(shard).is_none())
     }
 
     pub(crate) fn leader_of(&self, log: LogId) -> Option<Leader> {

@@ -49,6 +49,7 @@ impl Node {
             logs: self.peer_table.logs.clone(),
             brokers: self.peer_table.brokers.clone(),
             lingering: self.peer_table.lingering.clone(),
+            hearsay: self.peer_table.hearsay.clone(),
             health: self.peer_table.health.clone(),
             time: self.clocks.agreed(self.can_compare_clocks()),
             own: self.own_state.clone(),
@@ -77,11 +78,16 @@ impl Node {
             leading: self.reports(now),
             awaited: self.awaited(),
             clock: self.clocks.own().filter(|_| self.out.version >= ClusterVersion::FOURTH),
+            heard_leaders: match self.out.version >= ClusterVersion::FOURTH {
+                true => self.peer_table.leaders_other_than(self.config.me),
+                false => BTreeMap::new(),
+            },
         };
         for &peer in &self.peers {
             self.out.send(peer, Body::Heartbeat(heartbeat.clone()));
         }
         self.peer_table.hear(now, self.config.me, heartbeat);
+        self.peer_table.gather_hearsay(now, self.config.me);
         self.peer_table.has_news = true;
         self.announced_leading = self.copy.leading;
         self.announce_at = now + BROKER_HEARTBEAT_EVERY;

@@ -42,7 +42,7 @@ fn coordinator<B: Backend>(call: &Call<B>, view: &View, kind: i8, key: StrBytes)
         }
         GROUP => {
             let shard = view.catalog.shard_of_group(&key);
-            let leader = shard.and_then(|shard| leaders::leader(view, shard));
+            let leader = shard.and_then(|shard| leaders::leader_to_name(view, shard));
             let leader = leader.and_then(|leader| call.client.listener.endpoint(view, leader));
             leader.ok_or((Code::CoordinatorNotAvailable, "the group's shard has no leader yet"))
         }

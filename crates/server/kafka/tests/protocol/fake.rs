@@ -96,6 +96,7 @@ impl Fake {
                 logs,
                 brokers,
                 lingering: Default::default(),
+                hearsay: Default::default(),
                 own: Default::default(),
             })),
             by_hand: Cell::new(false),
