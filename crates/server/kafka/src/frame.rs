@@ -24,6 +24,8 @@ pub struct Frame {
     pub bytes: Bytes,
     /// The connection fills this in.
     pub received: Received,
+    /// And this: its client has been asking a broker that is cut off who leads.
+    pub has_asked_in_vain: bool,
     /// The version of the catalog that the client had looked at, if it says.
     pub decided_on: Option<CatalogVersion>,
     asks_for_version: bool,
@@ -49,6 +51,7 @@ impl Frame {
             version,
             bytes,
             received,
+            has_asked_in_vain: false,
             decided_on,
             asks_for_version,
             correlation,

@@ -22,6 +22,7 @@ use crate::call::{Call, distinct};
 use crate::codec::{LONGEST_TOPIC_NAME, Writer};
 use crate::codes::{self, Code};
 use crate::names::{self, topic_by_uuid, topic_uuid};
+use crate::quirks::stranded::another_to_try;
 use crate::response::{Response, finish};
 use crate::{Backend, Closed, Listener, leaders};
 
@@ -71,6 +72,7 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
         version: call.version(),
         view: &view,
         listener: &call.client.listener,
+        another_to_try: &|shard| another_to_try(&call.frame, &view, me, shard),
         shards: BTreeMap::new(),
     };
     answer.cluster(me);
@@ -173,6 +175,7 @@ struct Answer<'a> {
     version: i16,
     view: &'a View,
     listener: &'a Listener,
+    another_to_try: &'a dyn Fn(ShardId) -> Option<BrokerId>,
     /// By shard and replication factor.
     shards: BTreeMap<(ShardId, Option<u8>), EncodedShard>,
 }
@@ -217,7 +220,10 @@ impl Answer<'_> {
         for (index, (&id, placement_epoch)) in
             topic.shards.iter().zip(&topic.placement_epochs).enumerate()
         {
-            let encode = || encode_shard(self.view, self.listener, id, replicas, self.version);
+            let leader =
+                || leaders::leader_to_name(self.view, id).or_else(|| (self.another_to_try)(id));
+            let encode =
+                || encode_shard(self.view, self.listener, id, leader(), replicas, self.version);
             let shard = self.shards.entry((id, replicas)).or_insert_with(encode);
             self.writer.i16(shard.code);
             self.writer.i32(index as i32);
@@ -274,10 +280,11 @@ fn encode_shard(
     view: &View,
     listener: &Listener,
     shard: ShardId,
+    leader: Option<BrokerId>,
     replicas: Option<u8>,
     version: i16,
 ) -> EncodedShard {
-    let (code, leader) = match leaders::leader_to_name(view, shard) {
+    let (code, leader) = match leader {
         Some(leader) if listener.reaches(view, leader) => (0, leader.0.into()),
         Some(_) if version >= 6 => (Code::ListenerNotFound.code(), -1),
         _ => (Code::LeaderNotAvailable.code(), -1),

@@ -231,6 +231,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             let (api, bytes) = (frame.api, frame.bytes.len());
             self.queued_others += 1;
             self.has_new_change |= api.changes_something();
+            frame.has_asked_in_vain = self.stranded.has_asked_in_vain();
             frame.received = self.unread_since.unwrap_or_else(|| self.wire.backend.received());
             let running =
                 route(Call::new(self.wire, self.client, self.share.account.clone(), frame));
