@@ -8,7 +8,6 @@ from kits.operating import comes_true, operate
 from traffic import Topic
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a repair takes room that voters need, which usually costs a leader")
 @pytest.mark.parametrize("repair_after", ["3s"])
 def test_a_repair_costs_no_shard_its_leader_while_the_logs_are_full(start_cluster, repair_after):
     settings = {"log.capacity": "128MiB", "repair.after": repair_after}
@@ -33,3 +32,5 @@ def test_a_repair_costs_no_shard_its_leader_while_the_logs_are_full(start_cluste
     cluster.bucket.restart()
     topic.settle(producer)
     topic.check()
+    is_repaired = lambda: all(3 not in shard["members"] for shard in first.status()["shards"])
+    assert comes_true(is_repaired, 60), operate(first, "status")

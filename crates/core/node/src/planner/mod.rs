@@ -28,6 +28,8 @@ const PLAN_EVERY: Duration = Duration::from_millis(250);
 const LISTEN_FIRST: Duration = Duration::from_secs(2);
 /// A broker is given its share only once it has been ready for this long.
 const STEADY_AFTER: Duration = Duration::from_secs(3);
+/// Logs are taken to be draining for this long after a seal.
+const SEALING_FOR: Duration = Duration::from_secs(1);
 /// In hundredths of the mean load. Skewed traffic alone makes about 135.
 const FAR_MORE: u64 = 150;
 
@@ -58,6 +60,8 @@ pub(crate) struct Planner {
     /// catalog's leader does not start the wait for a repair again.
     readiness: BTreeMap<BrokerId, (bool, Moment)>,
     balancer: Balancer,
+    /// The sum of how far the shards are sealed, and until when its last rise counts.
+    sealed: Option<(u64, Moment)>,
 }
 
 /// The registered brokers, by what they are good for.
@@ -80,6 +84,7 @@ impl Planner {
             leading_since: None,
             readiness: BTreeMap::new(),
             balancer: Balancer::default(),
+            sealed: None,
         }
     }
 
@@ -91,6 +96,7 @@ impl Planner {
     pub fn plan(&mut self, now: Moment, view: &View) -> Vec<Command> {
         self.plan_at = now + PLAN_EVERY;
         let health = self.health(now, view);
+        let is_sealing = self.is_sealing(now, view);
         let leads = view.caught_up && view.catalog_leader() == Some(self.me);
         self.leading_since = leads.then(|| self.leading_since.unwrap_or(now));
         if self.leading_since.is_none_or(|since| now - since < LISTEN_FIRST) || is_cut_off(view) {
@@ -99,7 +105,7 @@ impl Planner {
         }
 
         let mut layout = Layout::of(view, &health);
-        layout.repair();
+        layout.repair(is_sealing);
         if !health.is_unsteady {
             layout.spread();
         }
@@ -117,6 +123,17 @@ impl Planner {
         }
         // Also while a broker is away, since that is when its survivors need it.
         self.balancer.plan(now, view, &health.fit, &self.rules)
+    }
+
+    fn is_sealing(&mut self, now: Moment, view: &View) -> bool {
+        let shards = view.catalog.shards().iter();
+        let ends = shards.filter_map(|(&id, it)| view.catalog.sealed_through(id, it.incarnation));
+        let sum = ends.map(|end| end.0).sum();
+        let (before, until) = self.sealed.get_or_insert((sum, now));
+        if std::mem::replace(before, sum) < sum {
+            *until = now + SEALING_FOR;
+        }
+        now < *until
     }
 
     fn health(&mut self, now: Moment, view: &View) -> BrokerStates {

@@ -11,7 +11,7 @@ use weir_catalog::Command;
 use weir_types::{BrokerId, LogId};
 
 use super::BrokerStates;
-use crate::{LogReport, View};
+use crate::{LogReport, View, quotas};
 
 /// Each copies the unsealed tail of a shard, beside the live traffic.
 const REPAIRS_AT_ONCE: usize = 4;
@@ -19,6 +19,8 @@ const SPREADS_AT_ONCE: usize = 2;
 /// One more replica shrinks the quotas of a broker's others. That is not worth it for neatness
 /// while any log is fuller than this.
 const SPREAD_BELOW_FULLNESS: f32 = 0.5;
+/// A log that refuses batches is a little below this. The rest is for elections and groups.
+const MOST_FULLNESS_AFTER_REPAIR: f64 = 0.9;
 
 pub(super) struct Layout<'a> {
     pub steps: Vec<Command>,
@@ -66,7 +68,9 @@ impl<'a> Layout<'a> {
         Self { steps: Vec::new(), view, health, logs: logs.collect(), held }
     }
 
-    pub fn repair(&mut self) {
+    /// While nothing is sealed, a broker that has taken on too much stays so. Its voters could then store
+    /// no entry, and a shard that had a majority would lose its leader.
+    pub fn repair(&mut self, is_sealing: bool) {
         for at in 0..self.logs.len() {
             let log = &self.logs[at];
             if self.copies_under_way() >= REPAIRS_AT_ONCE && !self.is_copying(log) {
@@ -77,6 +81,7 @@ impl<'a> Layout<'a> {
                 self.replace(at, out, None);
             } else if (out.is_some() || log.wanted.len() < log.size)
                 && let Some(spare) = self.best_spare(log, out)
+                && (is_sealing || self.has_room(spare, log))
             {
                 self.replace(at, out, Some(spare));
             }
@@ -134,6 +139,21 @@ impl<'a> Layout<'a> {
             let has_the_log = log.report.in_sync.contains(&spare);
             (self.rack_mates(log, out, spare), Reverse(has_the_log), self.held(spare))
         })
+    }
+
+    /// Whether that log and those that the broker has would each fit in a share, with one more to share.
+    fn has_room(&self, broker: BrokerId, log: &PlannedLog) -> bool {
+        let catalog = &self.view.catalog;
+        let capacity = catalog.brokers().get(&broker).map_or(0, |info| info.log_capacity);
+        let share = quotas::for_shard(capacity, self.held(broker) + 1) as f64;
+        let by_broker = quotas::for_shard_by_broker(catalog);
+        let fits = |it: &PlannedLog| {
+            let quota = it.report.members.iter().filter_map(|member| by_broker.get(member)).min();
+            let used = f64::from(it.report.fullness) * quota.map_or(0.0, |&it| it as f64);
+            it.id == LogId::Catalog || used <= share * MOST_FULLNESS_AFTER_REPAIR
+        };
+        let its_own = self.logs.iter().filter(|it| it.wanted.contains(&broker));
+        log.id == LogId::Catalog || capacity == 0 || its_own.chain([log]).all(fits)
     }
 
     /// How many of the log's brokers, `out` aside, are in the same rack as `broker`.
