@@ -13,8 +13,8 @@ use weir_group::Split;
 use weir_index::History;
 use weir_types::format::{self, Decoded};
 use weir_types::{
-    BrokerId, CatalogVersion, ClusterId, ClusterVersion, Generation, Incarnation, LogIndex, Offset,
-    PartitionId, ProducerId, ShardId, Timestamp, TopicId,
+    BootId, BrokerId, CatalogVersion, ClusterId, ClusterVersion, Generation, Incarnation, LogIndex,
+    Offset, PartitionId, ProducerId, ShardId, Timestamp, TopicId,
 };
 
 use crate::backlog::Backlog;
@@ -33,6 +33,7 @@ pub struct Catalog {
     pub(crate) first_founding: Founding,
     pub(crate) cluster_version: ClusterVersion,
     pub(crate) generation: Generation,
+    pub(crate) restored_by: Option<BootId>,
     pub(crate) incarnation: Incarnation,
     /// A later incarnation has claimed the archive, so whatever this one did would be lost.
     pub(crate) is_superseded: bool,
@@ -103,6 +104,7 @@ impl Catalog {
             first_founding: founding,
             cluster_version: founding.version,
             generation: Generation(0),
+            restored_by: None,
             incarnation: Incarnation(0),
             is_superseded: false,
             revival: None,
@@ -146,6 +148,12 @@ impl Catalog {
 
     pub fn generation(&self) -> Generation {
         self.generation
+    }
+
+    /// The claim that began this generation, since cluster version 4. Two restores of one archive,
+    /// one of them from a copy of the bucket, differ in nothing else.
+    pub fn restored_by(&self) -> Option<BootId> {
+        self.restored_by
     }
 
     pub fn founding(&self) -> Founding {

@@ -17,8 +17,8 @@ use std::time::Duration;
 
 use weir_index::{HistoryRejection, Seal};
 use weir_types::{
-    BrokerId, CatalogVersion, Incarnation, Offset, PartitionId, ShardId, TopicId,
-    UNSEALED_OFFSET_LIMIT,
+    BootId, BrokerId, CatalogVersion, ClusterVersion, Incarnation, Offset, PartitionId, ShardId,
+    TopicId, UNSEALED_OFFSET_LIMIT,
 };
 
 use crate::FinalSeals;
@@ -36,12 +36,13 @@ pub const HEARTBEAT_EVERY: Duration = Duration::from_secs(60);
 
 impl Catalog {
     /// Turns a wholly archived catalog into the next generation's, whose claim has the next segment.
-    pub fn begin_generation(&mut self, brokers: u16) {
+    pub fn begin_generation(&mut self, brokers: u16, by: BootId) {
         let (claim, version) = (self.archive.next_segment, self.archive.through.next());
         self.archive = ArchiveEnd { next_segment: claim.next(), through: version, claim };
         (self.version, self.assignments_version) = (version, version);
         self.forget_changes(version);
         self.generation = self.generation.next();
+        self.restored_by = (self.cluster_version >= ClusterVersion::FOURTH).then_some(by);
         self.founding.brokers = brokers;
         (self.brokers, self.roles, self.shards, self.moves) = Default::default();
         // No log of this generation will ever take records for a topic that is deleted by now.

@@ -72,7 +72,7 @@ pub async fn archived_catalog(bucket: &dyn Bucket) -> Result<Catalog, ArchiveErr
 /// The catalog that [`restore`] would build now. It only reads, so no broker may be given it.
 pub async fn rehearse_restore(bucket: &dyn Bucket, brokers: u16) -> Result<Catalog, ArchiveError> {
     let mut catalog = archived_catalog(bucket).await?;
-    catalog.begin_generation(brokers);
+    catalog.begin_generation(brokers, BootId(0));
     Ok(catalog)
 }
 

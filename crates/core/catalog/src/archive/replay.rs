@@ -24,8 +24,8 @@ impl Catalog {
                     check_is_known(self.cluster_version)?;
                 }
             }
-            Body::Claim { brokers, .. } => {
-                self.begin_generation(brokers);
+            Body::Claim { brokers, by } => {
+                self.begin_generation(brokers, by);
                 return Ok(());
             }
             Body::Revival { up, .. } => {

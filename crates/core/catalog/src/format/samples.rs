@@ -147,6 +147,7 @@ fn catalog() -> Catalog {
         first_founding: FOUNDING,
         cluster_version: ClusterVersion::FIRST,
         generation: RANGE.generation,
+        restored_by: Some(BootId(1 << 59)),
         incarnation: Incarnation(6),
         is_superseded: true,
         revival: Some(Arc::new(Revival {

@@ -51,12 +51,20 @@ impl Format for Lineage {
     type Proto = proto::Lineage;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { cluster, generation } = self;
-        proto::Lineage { cluster: cluster.to_proto(), generation: generation.to_proto() }
+        let Self { cluster, generation, restored_by } = self;
+        proto::Lineage {
+            cluster: cluster.to_proto(),
+            generation: generation.to_proto(),
+            restored_by: restored_by.to_proto(),
+        }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
-        Ok(Self { cluster: live(proto.cluster)?, generation: live(proto.generation)? })
+        Ok(Self {
+            cluster: live(proto.cluster)?,
+            generation: live(proto.generation)?,
+            restored_by: live(proto.restored_by)?,
+        })
     }
 }
 
@@ -90,7 +98,11 @@ mod tests {
             is_ready: true,
         };
         let greeting = Greeting {
-            lineage: Some(Lineage { cluster: ClusterId(1 << 60), generation: Generation(2) }),
+            lineage: Some(Lineage {
+                cluster: ClusterId(1 << 60),
+                generation: Generation(2),
+                restored_by: Some(BootId(1 << 59)),
+            }),
             broker: BrokerId(3),
             process: process(4),
             others: [(BrokerId(0), "a:9093".into()), (BrokerId(5), "c:9093".into())].into(),

@@ -5,19 +5,24 @@
 //! let in it would replace the restored catalog with its own.
 
 use weir_catalog::Catalog;
-use weir_types::{ClusterId, Generation};
+use weir_types::{BootId, ClusterId, Generation};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Lineage {
     pub cluster: ClusterId,
     pub generation: Generation,
+    pub restored_by: Option<BootId>,
 }
 
 impl Lineage {
     /// `None` for the catalog of a broker with an empty disk.
     pub fn of(catalog: &Catalog) -> Option<Self> {
         let (cluster, generation) = (catalog.cluster(), catalog.generation());
-        (cluster != ClusterId(0)).then_some(Self { cluster, generation })
+        (cluster != ClusterId(0)).then_some(Self {
+            cluster,
+            generation,
+            restored_by: catalog.restored_by(),
+        })
     }
 
     /// Why a broker of this lineage will not talk to one of `theirs`.
@@ -31,6 +36,10 @@ impl Lineage {
         } else if self.generation > theirs.generation {
             Some(
                 "is from before this cluster was restored; stop it, and move its data_dir away, but keep that: it has what was never sealed",
+            )
+        } else if self.restored_by != theirs.restored_by {
+            Some(
+                "is of another restore of this cluster, such as one from a copy of the bucket; stop whichever is not wanted, and move its data_dir away",
             )
         } else {
             None
