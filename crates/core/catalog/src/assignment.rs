@@ -70,6 +70,11 @@ impl Catalog {
         (progress.incarnation == incarnation).then_some(progress.sealed)
     }
 
+    /// Until then a revival of the shard can be lost with the catalog.
+    pub fn is_incarnation_archived(&self, shard: ShardId) -> bool {
+        self.progress(shard).began <= self.archive.through
+    }
+
     /// When that shard's assignment last changed, without building it.
     pub fn assignment_version(&self, shard: ShardId) -> CatalogVersion {
         self.progress(shard).assignment_version.max(self.assignments_version)

@@ -127,6 +127,10 @@ impl Placement {
 
     /// Call only with a catalog that has caught up.
     fn reconcile(&mut self, turn: &mut Turn, info: &ShardInfo) {
+        // A revival that is lost with the catalog is done again, from the old log and to another seed.
+        if info.incarnation > Incarnation(0) && !turn.catalog.is_incarnation_archived(self.id) {
+            return;
+        }
         self.seeds.drop_replaced(turn.catalog, turn.out);
         self.tombstones.drop_replaced(turn.catalog, turn.out);
         if let Some(replica) = self.replica.take_if(|replica| is_dismissed(turn, replica, info)) {

@@ -129,7 +129,7 @@ impl Maintenance<'_> {
     /// The catalog as it is now, returned once all of it is in the archive. Whatever it proves, a
     /// restored cluster would prove too (I8).
     async fn archived_catalog(&self) -> Arc<Catalog> {
-        let wanted = self.broker.catalog();
+        let mut wanted = self.broker.catalog();
         let mut current = wanted.clone();
         while wanted
             .newest_unarchived()
@@ -137,6 +137,10 @@ impl Maintenance<'_> {
         {
             self.broker.changed(current.version()).await;
             current = self.broker.catalog();
+            // A revival raises `through` without archiving what the old log alone had.
+            if current.incarnation() != wanted.incarnation() {
+                wanted = current.clone();
+            }
         }
         wanted
     }
