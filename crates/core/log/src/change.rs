@@ -47,7 +47,8 @@ pub enum Change {
     KeepRoom(u64),
     /// Later changes to any replica may be of this cluster version. No older build opens the disk.
     Upgrade(ClusterVersion),
-    /// This broker no longer holds the replica.
+    /// This broker no longer holds the replica. If a `Reset` of the same log comes right after it, no
+    /// crash leaves the disk with neither log.
     Remove,
 }
 

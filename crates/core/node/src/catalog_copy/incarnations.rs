@@ -2,7 +2,8 @@
 //!
 //! Invariant: replicas of two incarnations never hear each other. The old voters may come back with
 //! their disks, or never have stopped, and to Raft they would be members with a log as good as any.
-//! Whoever learns of a later incarnation drops its own log, and copies the new one.
+//! Whoever learns of a later incarnation drops its own log, and copies the new one. So nobody
+//! is told of one before its first voter has it on disk.
 
 use weir_catalog::Catalog;
 use weir_log::{Checkpoint, Membership, Recovered};
@@ -27,6 +28,15 @@ impl CatalogCopy {
         self.incarnation
     }
 
+    /// The one that peers may hear of.
+    pub fn durable_incarnation(&self) -> Incarnation {
+        self.replaces.unwrap_or(self.incarnation)
+    }
+
+    pub fn is_beginning(&self) -> bool {
+        self.replaces.is_some()
+    }
+
     /// A message of an earlier incarnation is dropped.
     pub fn receive(&mut self, now: Moment, from: BrokerId, of: Incarnation, message: Message) {
         if of == self.incarnation {
@@ -43,14 +53,17 @@ impl CatalogCopy {
         out: &mut Output,
     ) {
         tracing::warn!(incarnation = %later, "the catalog has been revived; copying it afresh");
+        self.replaces = None;
         self.replica = Replica::open(self.drop_log(config, later, out), None, now);
         self.replica.expect_peers(usize::MAX);
     }
 
     /// This broker has claimed the archive for `revived`. It is the only voter until it adds others.
+    /// Poll at once, so that the new log follows the removal of the old one in the same write.
     pub fn begin(&mut self, now: Moment, config: &NodeConfig, revived: &Catalog, out: &mut Output) {
         let incarnation = revived.incarnation();
         tracing::warn!(%incarnation, "the catalog goes on from this broker's copy");
+        self.replaces = Some(self.durable_incarnation());
         let index = LogIndex(u64::from(incarnation.0) << INDEX_BITS);
         let checkpoint = Checkpoint {
             position: Position { term: incarnation.first_term(), index },

@@ -52,6 +52,8 @@ pub(crate) struct CatalogCopy {
     pub replica: Replica,
     /// Of the replica's log. While that is empty, `catalog` may be of an earlier one.
     incarnation: Incarnation,
+    /// The one that the disk still holds, while this broker writes the log that it has revived.
+    replaces: Option<Incarnation>,
     /// Empty, and of cluster 0, until a checkpoint has been read or received.
     pub catalog: Arc<Catalog>,
     pub proposals: Proposals,
@@ -109,6 +111,7 @@ impl CatalogCopy {
             witness: ArchiveWitness::new(!replica.is_mute()),
             replica,
             incarnation,
+            replaces: None,
             catalog: Arc::new(Catalog::found(unknown)),
             proposals: Proposals::new(config.boot_id),
             leading: None,
@@ -134,6 +137,9 @@ impl CatalogCopy {
         };
         let mut committed =
             out.poll_replica(now, LogId::Catalog, self.incarnation, &mut self.replica).into_iter();
+        if self.is_beginning() {
+            out.outbox.messages.retain(|(_, it)| !matches!(it.body, Body::Replica(..)));
+        }
         loop {
             if self.catalog.cluster_version() > self.knows {
                 return settled;
@@ -159,6 +165,8 @@ impl CatalogCopy {
         let leading = self.elected_in().filter(|_| !self.witness.objects());
         if leading != self.leading {
             self.leading = leading;
+            // Its first entry is committed, so all before it is durable.
+            self.replaces.take_if(|_| leading.is_some());
             self.taken = Taken::default();
             self.has_news = true;
         }

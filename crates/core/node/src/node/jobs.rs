@@ -39,6 +39,7 @@ impl Node {
                 {
                     self.copy.begin(now, &self.config, &revived, &mut self.out);
                     self.copy.replica.set_contacts(self.peers.clone());
+                    self.poll_catalog(now);
                 }
             }
             _ => unreachable!("that job is a shard's"),

@@ -74,7 +74,7 @@ impl Node {
                 reviving: self.revivals(),
                 suspects: self.health.detector.suspects(),
             },
-            incarnation: self.copy.incarnation(),
+            incarnation: self.copy.durable_incarnation(),
             leading: self.reports(now),
             awaited: self.awaited(),
             clock: self.clocks.own().filter(|_| self.out.version >= ClusterVersion::FOURTH),

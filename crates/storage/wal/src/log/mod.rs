@@ -91,8 +91,18 @@ impl Log {
     /// On return the changes are durable and the mark has advanced. An error must end the process.
     pub fn write(&mut self, changes: &[(LogId, Change)]) -> Result<(), LogError> {
         self.unless_failed(|log| {
-            for (id, change) in changes {
-                log.apply(*id, change)?;
+            let mut rest = changes.iter().peekable();
+            while let Some((id, change)) = rest.next() {
+                match (change, rest.peek()) {
+                    // A large checkpoint takes several writes, and the old log must outlast them.
+                    (Change::Remove, Some((same, Change::Reset(checkpoint)))) if same == id => {
+                        log.relocation.make_room(&mut log.writer)?;
+                        log.writer.prepare()?;
+                        log.reset(*id, checkpoint, true)?;
+                        rest.next();
+                    }
+                    _ => log.apply(*id, change)?,
+                }
             }
             // A hint is not worth a write of its own. It goes with the next.
             if changes.iter().all(|(_, change)| change.is_hint()) {
@@ -177,7 +187,7 @@ impl Log {
             Change::CheckpointPart { position, offset, bytes } => {
                 self.put_part(log, *position, *offset, bytes)?;
             }
-            Change::Reset(checkpoint) => self.reset(log, checkpoint)?,
+            Change::Reset(checkpoint) => self.reset(log, checkpoint, false)?,
             Change::Prove => {
                 // The replica may count as complete only because of the checkpoint that it copied.
                 self.finish_checkpoint(log)?;

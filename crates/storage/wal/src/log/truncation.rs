@@ -32,13 +32,23 @@ impl Log {
         self.checkpoints.push(next);
     }
 
-    pub(super) fn reset(&mut self, log: LogId, checkpoint: &Checkpoint) -> Result<(), LogError> {
+    /// With `is_new_replica`, the vote and all else that was kept of the old one go in the same step.
+    pub(super) fn reset(
+        &mut self,
+        log: LogId,
+        checkpoint: &Checkpoint,
+        is_new_replica: bool,
+    ) -> Result<(), LogError> {
         self.abandon_checkpoint(log);
         let mut unwritten = self.begin_checkpoint(log, checkpoint);
         self.leave_room_for_checkpoints(unwritten.bytes_left())?;
         self.put_checkpoint(&mut unwritten, usize::MAX)?;
         self.writer.prepare_for(unwritten.membership.len())?;
         self.growing.remove(&log);
+        if is_new_replica {
+            self.drop_parts(log);
+            self.writer.remove_metadata(log);
+        }
         let metadata = self.writer.metadata(log);
         let old = metadata.clone();
         *metadata = ReplicaMetadata {
