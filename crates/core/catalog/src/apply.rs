@@ -76,7 +76,9 @@ impl Catalog {
             Command::Revive { shard, incarnation, among, salvage } => {
                 self.revive(shard, incarnation, &among, salvage, version)
             }
-            Command::RecoverTopic { id, outline } => self.recover_topic(id, outline, version),
+            Command::RecoverTopic { id, outline, as_of } => {
+                self.recover_topic(id, outline, as_of, version)
+            }
             Command::Supersede { incarnation } if incarnation != self.incarnation => {
                 Ok(Accepted::Unchanged)
             }

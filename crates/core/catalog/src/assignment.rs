@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use weir_types::{CatalogVersion, Incarnation, LogIndex, Offset, PartitionId, ShardId, TopicId};
+use weir_types::{
+    CatalogVersion, ClusterVersion, Incarnation, LogIndex, Offset, PartitionId, ShardId, TopicId,
+};
 
 use crate::{Catalog, Move, MoveId, PlacementEpoch, UnarchivedTopics};
 
@@ -29,6 +31,9 @@ pub struct ShardAssignment {
     pub move_roles: BTreeMap<PartitionId, MoveRole>,
     /// What the shard would have to give back if the catalog were lost now. Nearly always empty.
     pub unarchived: UnarchivedTopics,
+    /// The catalog has been revived. A partition that was given back after an upgrade may have higher
+    /// leader epochs than before, and is the same partition for all that.
+    pub may_shift_epochs: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -61,6 +66,8 @@ impl Catalog {
             partitions: self.partition_assignments(shard),
             move_roles: self.move_roles(shard),
             unarchived: self.unarchived_topics(),
+            may_shift_epochs: self.revival.is_some()
+                && self.cluster_version >= ClusterVersion::FOURTH,
         }
     }
 

@@ -137,6 +137,8 @@ pub enum Command {
     RecoverTopic {
         id: TopicId,
         outline: Option<TopicOutline>,
+        /// The version of the assignment that had it. Since cluster version 4.
+        as_of: Option<CatalogVersion>,
     },
     /// From maintenance: this incarnation of the catalog has lost the archive to a later one.
     Supersede {

@@ -46,9 +46,11 @@ impl Catalog {
 
     /// The next command that gives back a change which a shard has logged, and this catalog lost.
     /// They come in order of id, so a name is freed before its next topic takes it.
-    pub fn lost_change(&self, logged: &UnarchivedTopics) -> Option<Command> {
+    /// `as_of` is the version of the assignment that had them.
+    pub fn lost_change(&self, logged: &UnarchivedTopics, as_of: CatalogVersion) -> Option<Command> {
         let (&id, outline) = logged.iter().find(|&(&id, outline)| self.lacks(id, outline))?;
-        Some(Command::RecoverTopic { id, outline: outline.clone() })
+        let as_of = Some(as_of).filter(|_| self.cluster_version >= ClusterVersion::FOURTH);
+        Some(Command::RecoverTopic { id, outline: outline.clone(), as_of })
     }
 
     /// Turns a wholly archived catalog into the next incarnation's, whose claim has the next segment.
@@ -114,13 +116,14 @@ impl Catalog {
         &mut self,
         id: TopicId,
         outline: Option<TopicOutline>,
+        as_of: Option<CatalogVersion>,
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         if !self.lacks(id, &outline) {
             return Ok(Accepted::Unchanged);
         }
         match outline {
-            Some(outline) => self.recover_partitions(id, outline)?,
+            Some(outline) => self.recover_partitions(id, outline, as_of)?,
             None => {
                 self.note_deletion(id);
                 self.delete_topic(id, version);
@@ -136,14 +139,22 @@ impl Catalog {
         }
     }
 
-    fn recover_partitions(&mut self, id: TopicId, outline: TopicOutline) -> Result<(), Rejection> {
+    fn recover_partitions(
+        &mut self,
+        id: TopicId,
+        outline: TopicOutline,
+        as_of: Option<CatalogVersion>,
+    ) -> Result<(), Rejection> {
         let TopicOutline { name, settings, mut partitions } = outline;
-        let revived_at = self.revival.as_ref().map_or(self.version, |revival| revival.earliest);
+        // Earlier versions guessed, and took a shard that was revived before a second revival of
+        // the catalog for one that had lost the partition.
+        let guess = || self.revival.as_ref().map_or(self.version, |revival| revival.earliest);
+        let as_of = as_of.unwrap_or_else(guess);
         let mut fresh_start = Offset(0);
         for (shard, first) in &mut partitions {
             self.shards.get(shard).ok_or(Rejection::UnknownShard(*shard))?;
             // A shard that has been revived meanwhile got no hole for this partition.
-            if self.progress(*shard).began > revived_at {
+            if self.progress(*shard).began > as_of {
                 *first = *first + UNSEALED_OFFSET_LIMIT;
             }
             fresh_start = fresh_start.max(*first + self.skip_for_added_partitions());

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use weir_catalog::UnarchivedTopics;
 use weir_log::Entry;
 use weir_types::format::Undecodable;
-use weir_types::{LogIndex, Position, Term, UNSEALED_OFFSET_LIMIT};
+use weir_types::{CatalogVersion, LogIndex, Position, Term, UNSEALED_OFFSET_LIMIT};
 
 use crate::{AppendOutcome, Appended, Applied, Contents, Shard};
 
@@ -41,6 +41,8 @@ pub struct Salvaged {
     pub after: Bytes,
     /// As of the last assignment up to there.
     pub unarchived: UnarchivedTopics,
+    /// The version of the assignment that had those.
+    pub adopted: CatalogVersion,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,7 +93,8 @@ impl Salvage {
             shard.skip_a_hole(firsts.into_iter());
         }
         let (after, unarchived) = (shard.copy_ledger().encode(), shard.unarchived_topics().clone());
-        Ok(Salvaged { to: last, end, contents: contents.finish(), after, unarchived })
+        let adopted = shard.adopted();
+        Ok(Salvaged { to: last, end, contents: contents.finish(), after, unarchived, adopted })
     }
 }
 

@@ -25,6 +25,7 @@ impl Format for ShardAssignment {
             partitions,
             move_roles,
             unarchived,
+            may_shift_epochs,
         } = self;
         let (log_start_offset, floor_offset) = (partitions.iter())
             .map(|PartitionAssignment { id: _, start, floor, placement_epoch: _ }| {
@@ -45,6 +46,7 @@ impl Format for ShardAssignment {
             ),
             moves: move_roles.iter().map(pack_move_role).collect(),
             unarchived_topics: pack_unarchived_topics(unarchived),
+            may_shift_epochs: *may_shift_epochs,
         }
     }
 
@@ -71,6 +73,7 @@ impl Format for ShardAssignment {
             partitions: partitions.collect::<Decoded<_>>()?,
             move_roles: proto.moves.into_iter().map(unpack_move_role).collect::<Decoded<_>>()?,
             unarchived: unpack_unarchived_topics(proto.unarchived_topics)?,
+            may_shift_epochs: proto.may_shift_epochs,
         })
     }
 }
@@ -102,7 +105,7 @@ pub fn unpack_unarchived_topics(proto: Vec<proto::UnarchivedTopic>) -> Decoded<U
 pub(super) fn pack_unarchived_topic(
     (id, outline): (&TopicId, &Option<TopicOutline>),
 ) -> proto::UnarchivedTopic {
-    proto::UnarchivedTopic { id: id.to_proto(), outline: outline.to_proto() }
+    proto::UnarchivedTopic { id: id.to_proto(), outline: outline.to_proto(), as_of_version: None }
 }
 
 pub(super) fn unpack_unarchived_topic(

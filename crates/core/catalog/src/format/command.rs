@@ -131,8 +131,12 @@ impl Format for Command {
                     uncertain: uncertain.to_proto(),
                 })
             }
-            Self::RecoverTopic { id, outline } => {
-                Kind::RecoverTopic(pack_unarchived_topic((id, outline)))
+            Self::RecoverTopic { id, outline, as_of } => {
+                let topic = pack_unarchived_topic((id, outline));
+                Kind::RecoverTopic(proto::UnarchivedTopic {
+                    as_of_version: as_of.to_proto(),
+                    ..topic
+                })
             }
             Self::Fence { by } => Kind::Fence(Fence { by_generation: by.to_proto() }),
             Self::Supersede { incarnation } => {
@@ -241,8 +245,9 @@ impl Format for Command {
                 }),
             },
             Kind::RecoverTopic(it) => {
+                let as_of = live(it.as_of_version)?;
                 let (id, outline) = unpack_unarchived_topic(it)?;
-                Self::RecoverTopic { id, outline }
+                Self::RecoverTopic { id, outline, as_of }
             }
             Kind::Fence(it) => Self::Fence { by: live(it.by_generation)? },
             Kind::Supersede(it) => Self::Supersede { incarnation: live(it.incarnation)? },

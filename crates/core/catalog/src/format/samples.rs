@@ -234,7 +234,10 @@ fn commands() -> Vec<(&'static str, Command)> {
         ("arrived", Arrived { partition, id: MOVE }),
         ("resume", Resume),
         ("revive", Revive { shard, incarnation, among: among(), salvage }),
-        ("recover-topic", RecoverTopic { id: TOPIC, outline: Some(outline()) }),
+        (
+            "recover-topic",
+            RecoverTopic { id: TOPIC, outline: Some(outline()), as_of: Some(through) },
+        ),
         ("fence", Fence { by: Generation(2) }),
         ("supersede", Supersede { incarnation }),
         ("requested", Requested { seen: through, command: Box::new(Drain(broker)) }),
@@ -288,6 +291,7 @@ fn an_assignment_keeps_its_encoding() {
         ],
         move_roles: [(id, MoveRole::Leaving(MOVE)), (PARTITION, arriving)].into(),
         unarchived: [(TopicId(2), None), (TOPIC, Some(outline()))].into(),
+        may_shift_epochs: true,
     };
     check_sample("catalog/shard-assignment", &assignment);
 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use weir_catalog::{Command, FinalSeals, Outcome, Rejection, UnarchivedTopics};
 use weir_index::{Attempt, BucketError, FinishedRun, HistoryRejection, Seal, Upload};
 use weir_shard::{Certainty, RangeEnd, Salvage, Salvaged};
-use weir_types::{Incarnation, LogId, LogIndex, Moment, ShardId};
+use weir_types::{CatalogVersion, Incarnation, LogId, LogIndex, Moment, ShardId};
 
 use super::placement::is_replaced;
 use crate::Refusal;
@@ -48,6 +48,7 @@ struct ShardRevival {
     seals: FinalSeals,
     /// As of the last assignment that has been read.
     unarchived: UnarchivedTopics,
+    adopted: CatalogVersion,
     /// An upload that failed goes on with the objects that have not landed.
     unfinished: Option<(Upload, Vec<FinishedRun>)>,
     try_at: Moment,
@@ -149,8 +150,11 @@ impl ShardRevival {
             return;
         }
         self.recorded = recorded;
-        if let Some(lost) = turn.catalog.lost_change(&self.unarchived) {
-            return self.propose(turn, log, lost);
+        if let Some(lost) = turn.catalog.lost_change(&self.unarchived, self.adopted) {
+            if !turn.awaits_lost_upgrade() {
+                self.propose(turn, log, lost);
+            }
+            return;
         }
         self.step = match std::mem::take(&mut self.step) {
             // The entries after the damage can be kept, once that has been downloaded.
@@ -213,7 +217,7 @@ impl ShardRevival {
         };
         match range {
             Ok(range) => {
-                self.unarchived = range.unarchived.clone();
+                (self.unarchived, self.adopted) = (range.unarchived.clone(), range.adopted);
                 self.step = Step::Upload(rest, range);
             }
             // The log has changed under the salvage, which begins again.

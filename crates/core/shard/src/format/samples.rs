@@ -45,6 +45,7 @@ fn adopt(version: u64, sealed: u64, leaving: u32) -> ShardCommand {
         partitions: (0..4).map(told).collect(),
         move_roles: (1..=leaving).map(leaves).collect(),
         unarchived: [(TopicId(5), None)].into(),
+        may_shift_epochs: false,
     })
 }
 

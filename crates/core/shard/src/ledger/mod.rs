@@ -250,6 +250,13 @@ impl Ledger {
     fn adopt_partitions(&mut self, assignment: &ShardAssignment) {
         let mut rows_changed = false;
         for told in &assignment.partitions {
+            if assignment.may_shift_epochs
+                && let Some(Partition { placement_epoch: own, .. }) =
+                    self.partitions.get_mut(&told.id)
+                && (own.moves, own.from) == (told.placement_epoch.moves, told.placement_epoch.from)
+            {
+                *own = told.placement_epoch;
+            }
             // One with another placement epoch has left and come back, between two assignments or two
             // checkpoints.
             let partition = match self.partitions.entry(told.id) {

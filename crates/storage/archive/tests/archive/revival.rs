@@ -28,7 +28,7 @@ async fn revived(old: &Cluster, survivor: &Catalog) -> Cluster {
 
 /// As a shard's leader does, whose log ends with this assignment.
 fn give_back(cluster: &Cluster, logged: &ShardAssignment) {
-    while let Some(lost) = cluster.now().lost_change(&logged.unarchived) {
+    while let Some(lost) = cluster.now().lost_change(&logged.unarchived, logged.version) {
         cluster.apply(lost).unwrap();
     }
 }

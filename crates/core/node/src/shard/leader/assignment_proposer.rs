@@ -47,7 +47,10 @@ impl AssignmentProposer {
         if shard.adopted() < self.proposed {
             return false;
         }
-        let lost_topic = turn.catalog.lost_change(shard.unarchived_topics());
+        let lost_topic = turn.catalog.lost_change(shard.unarchived_topics(), shard.adopted());
+        if lost_topic.is_some() && turn.awaits_lost_upgrade() {
+            return false;
+        }
         let Some(lost) = lost_topic.or_else(|| lost_starts(turn.catalog, shard)) else {
             self.giving_back = None;
             return true;
