@@ -76,6 +76,10 @@ impl Catalog {
             Command::Revive { shard, incarnation, among, salvage } => {
                 self.revive(shard, incarnation, &among, salvage, version)
             }
+            Command::CloseShard { shard, incarnation, by } => {
+                self.close_shard(shard, incarnation, by, version)
+            }
+            Command::ReopenShard { shard, closed_at } => self.reopen_shard(shard, closed_at),
             Command::RecoverTopic { id, outline, as_of } => {
                 self.recover_topic(id, outline, as_of, version)
             }

@@ -78,6 +78,17 @@ pub enum Command {
         among: BTreeSet<BrokerId>,
         salvage: Box<FinalSeals>,
     },
+    /// A survivor's, before its `Revive`. Since cluster version 4.
+    CloseShard {
+        shard: ShardId,
+        incarnation: Incarnation,
+        by: BrokerId,
+    },
+    /// The leader's: the revival that closed the shard is called off, and its `Revive` is void.
+    ReopenShard {
+        shard: ShardId,
+        closed_at: CatalogVersion,
+    },
     /// From maintenance: this segment holds the commands up to `through`.
     Archived {
         segment: ArchiveSegmentNumber,
@@ -162,6 +173,19 @@ pub enum Command {
 }
 
 impl Command {
+    /// Whether the shards and the archive can do without it for a while, as they can without any
+    /// client's change.
+    pub fn can_wait(&self) -> bool {
+        let is_upkeep = matches!(
+            self,
+            Self::Archived { .. }
+                | Self::Fence { .. }
+                | Self::Supersede { .. }
+                | Self::FreeNames { .. }
+        );
+        matches!(self.urgency(), Urgency::Ordinary) && !is_upkeep
+    }
+
     pub(crate) fn urgency(&self) -> Urgency {
         match self.bare() {
             Self::ReserveProducerIds => Urgency::StartsProducers,
@@ -171,6 +195,8 @@ impl Command {
             | Self::Seal(_)
             | Self::Resume
             | Self::Revive { .. }
+            | Self::CloseShard { .. }
+            | Self::ReopenShard { .. }
             | Self::RecoverTopic { .. }
             | Self::ChooseVoters(_)
             | Self::SplitGroups { .. }
@@ -201,6 +227,8 @@ pub struct FinalSeals {
     /// The rest of its log. A later leader may have given those offsets to other records, so these
     /// go after the hole.
     pub uncertain: Option<Seal>,
+    /// The closure under which the log ends there. Since cluster version 4.
+    pub closed_at: Option<CatalogVersion>,
 }
 
 pub(crate) const PRODUCER_ID_BLOCK: u64 = 4096;

@@ -11,7 +11,7 @@
 //! | incarnation | not at all | no seed is granted before it is archived |
 //! | leader epoch | one move of a partition | no source freezes before its move is archived |
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,13 +21,13 @@ use weir_types::{
     TopicId, UNSEALED_OFFSET_LIMIT,
 };
 
-use crate::FinalSeals;
 use crate::backlog::Reveals;
 use crate::catalog::{ArchiveEnd, Writes};
 use crate::command::Accepted;
 use crate::numbering::Hole;
 use crate::shards::Progress;
-use crate::{Catalog, Outcome, Rejection, placement};
+use crate::{Catalog, Outcome, Rejection, ShardInfo, placement};
+use crate::{Closure, FinalSeals};
 
 /// How often a broker looks for the question by which a restore asks who is still running.
 pub const ANSWER_ROLL_CALL_EVERY: Duration = Duration::from_secs(4);
@@ -80,6 +80,42 @@ impl Catalog {
         Accepted::Changed(Outcome::Done, Reveals::Writable)
     }
 
+    /// For each shard that has given a log up, or is about to: the first incarnation that may still
+    /// take entries.
+    pub fn open_incarnations(&self) -> BTreeMap<ShardId, Incarnation> {
+        let first = |info: &ShardInfo| match info.closed {
+            Some(_) => info.incarnation.next(),
+            None => info.incarnation,
+        };
+        let all = self.shards.iter().map(|(&id, info)| (id, first(info)));
+        all.filter(|&(_, first)| first > Incarnation(0)).collect()
+    }
+
+    /// Another broker's closure gives way, which voids that broker's `Revive`.
+    pub(crate) fn close_shard(
+        &mut self,
+        shard: ShardId,
+        incarnation: Incarnation,
+        by: BrokerId,
+        at: CatalogVersion,
+    ) -> Result<Accepted, Rejection> {
+        self.check_incarnation(shard, incarnation)?;
+        if self.shards[&shard].closed.is_some_and(|closure| closure.by == by) {
+            return Ok(Accepted::Unchanged);
+        }
+        self.shard_mut(shard)?.closed = Some(Closure { by, at });
+        Ok(Accepted::DONE)
+    }
+
+    pub(crate) fn reopen_shard(
+        &mut self,
+        shard: ShardId,
+        closed_at: CatalogVersion,
+    ) -> Result<Accepted, Rejection> {
+        let closure = self.shard_mut(shard)?.closed.take_if(|closure| closure.at == closed_at);
+        Ok(closure.map_or(Accepted::Unchanged, |_| Accepted::DONE))
+    }
+
     pub(crate) fn revive(
         &mut self,
         shard: ShardId,
@@ -89,6 +125,11 @@ impl Catalog {
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         self.check_incarnation(shard, incarnation)?;
+        if salvage.closed_at.is_some()
+            && salvage.closed_at != self.shards[&shard].closed.map(|closure| closure.at)
+        {
+            return Err(Rejection::RevivalCalledOff);
+        }
         let candidates = self.candidates(among)?;
         let others = self.shards.iter().filter(|(other, _)| **other != shard);
         let held = others.flat_map(|(_, info)| info.replicas.iter().copied());

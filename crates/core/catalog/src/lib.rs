@@ -56,7 +56,7 @@ mod topics;
 mod unarchived;
 mod upgrade;
 
-pub use archive::{ArchiveError, ArchiveSegment, Body, check_is_known};
+pub use archive::{ArchiveError, ArchiveSegment, Body, Claim, check_is_known};
 pub use assignment::{MoveRole, PartitionAssignment, ShardAssignment};
 pub use broker::{Address, BrokerInfo};
 pub use catalog::{ArchiveEnd, Catalog, Founding};
@@ -74,6 +74,6 @@ pub use settings::{
     items as list_items,
 };
 pub use shard_commands::REPLICAS;
-pub use shards::{Seed, ShardInfo};
+pub use shards::{Closure, Seed, ShardInfo};
 pub use topics::Topic;
 pub use unarchived::{TopicOutline, UnarchivedTopics};

@@ -102,6 +102,8 @@ pub enum Rejection {
 
     #[error("the catalog was revived on other brokers; connect these to them, and they follow it")]
     Superseded,
+    #[error("the shard was reopened meanwhile, so this revival of it is void")]
+    RevivalCalledOff,
     #[error(
         "a shard has yet to tell the revived catalog of its newest partitions; see in `weir status` \
          that every shard has a leader that hears the catalog's"
@@ -120,6 +122,7 @@ impl Rejection {
                 | Self::NameHeldBack(_)
                 | Self::TooManyNamesHeldBack
                 | Self::Superseded
+                | Self::RevivalCalledOff
                 | Self::AwaitsShards
         )
     }

@@ -12,6 +12,7 @@
 //! | handed a partition over | No shard is told of that before it is archived. |
 //! | cancelled a move | Every move that is not handed over is cancelled. |
 //! | granted a seed | No seed that was outstanding is granted. |
+//! | closed or reopened a shard | Every shard is reopened, which voids any `Revive` on its way. |
 //! | recorded a seal | No shard has dropped that range, so it is recorded again. |
 
 use std::collections::BTreeSet;
@@ -19,7 +20,7 @@ use std::sync::Arc;
 
 use weir_types::{
     BrokerId, CatalogVersion, ClusterVersion, Incarnation, Offset, PartitionId, TopicId,
-    UNSEALED_OFFSET_LIMIT,
+    UNSEALED_OFFSET_LIMIT, format,
 };
 
 use crate::backlog::{MAX_UNARCHIVED_COMMANDS, Reveals};
@@ -37,6 +38,56 @@ impl Catalog {
     /// How many times the catalog's log has been started anew from a survivor.
     pub fn incarnation(&self) -> Incarnation {
         self.incarnation
+    }
+
+    /// A later incarnation has claimed the archive, so this one takes no command.
+    pub fn is_superseded(&self) -> bool {
+        self.is_superseded
+    }
+
+    /// Whether a catalog of that version is of a later incarnation.
+    pub fn is_revived_by(&self, version: CatalogVersion) -> bool {
+        version >= self.archive.through + VERSIONS_SKIPPED
+    }
+
+    /// Makes the changes again that clients and operators made to `old` after `archived`. This catalog
+    /// must be what claims alone have made of the archive since then, so that it has no later ones.
+    /// The shards give back or repeat the rest.
+    pub fn carry_over(&mut self, old: &Self, archived: CatalogVersion) {
+        if old.version <= archived {
+            return;
+        }
+        for applied in old.backlog.iter().filter(|applied| applied.version > archived) {
+            if let Ok(
+                command @ (Command::Access(_)
+                | Command::Register { .. }
+                | Command::Drain(_)
+                | Command::Undrain(_)
+                | Command::Upgrade { .. }
+                | Command::Resume
+                | Command::AddShards { .. }),
+            ) = format::decode(&applied.command).map(|it: Command| it.bare().clone())
+            {
+                let _ = self.apply(command);
+            }
+        }
+        // Topics go by what they are now, since a command may name one that has been replaced.
+        let topics = old.unarchived_topics();
+        while self.lost_change(&topics, old.version).is_some_and(|lost| self.apply(lost).is_ok()) {}
+        for topic in old.topics() {
+            if let Some(own) = self.topics.get(topic.id).filter(|it| it.settings != topic.settings)
+            {
+                let (name, changes) = (own.name.clone(), topic.settings.as_changes());
+                let _ = self.apply(Command::AlterTopic {
+                    name,
+                    changes,
+                    replace: true,
+                    validate_only: false,
+                });
+            }
+            let starts = topic.partitions().filter_map(|id| Some((id, old.start(id)?)));
+            let _ = self.apply(Command::RaiseStart(starts.collect()));
+        }
     }
 
     /// The version of the last revival, while some shard may still have a topic to give back.
@@ -64,7 +115,10 @@ impl Catalog {
         let mut candidates = (*self.brokers).clone();
         candidates.retain(|&broker, _| up.contains(&broker));
         Arc::make_mut(&mut self.roles).voters = placement::voters(&candidates);
-        Arc::make_mut(&mut self.shards).values_mut().for_each(|info| info.unseeded.clear());
+        Arc::make_mut(&mut self.shards).values_mut().for_each(|info| {
+            info.unseeded.clear();
+            info.closed = None;
+        });
         Arc::make_mut(&mut self.moves).retain(|_, moving| moving.producers.is_some());
 
         let first_lost = self.topics.next_id;

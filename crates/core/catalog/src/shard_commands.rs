@@ -104,7 +104,7 @@ impl Catalog {
             voters: voters.clone(),
         };
         let incarnation = self.progress(shard).incarnation;
-        let info = ShardInfo { incarnation, replicas, unseeded: voters, seed };
+        let info = ShardInfo { incarnation, replicas, unseeded: voters, seed, closed: None };
         Arc::make_mut(&mut self.shards).insert(shard, info);
     }
 
@@ -172,7 +172,7 @@ impl Catalog {
         Ok(())
     }
 
-    fn shard_mut(&mut self, shard: ShardId) -> Result<&mut ShardInfo, Rejection> {
+    pub(crate) fn shard_mut(&mut self, shard: ShardId) -> Result<&mut ShardInfo, Rejection> {
         Arc::make_mut(&mut self.shards).get_mut(&shard).ok_or(Rejection::UnknownShard(shard))
     }
 }

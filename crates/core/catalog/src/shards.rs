@@ -13,6 +13,15 @@ pub struct ShardInfo {
     /// The first voters that have yet to claim their seed.
     pub unseeded: BTreeSet<BrokerId>,
     pub seed: Seed,
+    pub closed: Option<Closure>,
+}
+
+/// A broker is about to revive the shard, so its replicas must acknowledge nothing more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Closure {
+    pub by: BrokerId,
+    /// The command that closed it. A `Revive` holds for this closure alone.
+    pub at: CatalogVersion,
 }
 
 /// What this incarnation's log starts from.

@@ -80,6 +80,7 @@ impl View {
         let has_majority = current.len() + unproven.len() > voters.len() / 2;
 
         let is_lost = copies.values().any(|it| it.is_beyond_repair)
+            || (log == LogId::Catalog && self.own.given_up.catalog && self.catalog.is_superseded())
             || (newest.is_none() && self.has_been_seeded(log, &copies));
         let bring_back = self.missing_holders(log, &voters);
         let waits = match newest {

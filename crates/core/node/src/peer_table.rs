@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use weir_types::{BrokerId, LogId, Moment};
+use weir_types::{BrokerId, CatalogVersion, Incarnation, LogId, Moment, ShardId};
 
 use crate::interface::message::BrokerHeartbeat;
 use crate::{BrokerReport, BucketStanding, Health, Leader, LogReport};
@@ -28,6 +28,8 @@ pub(crate) struct PeerTable {
     pub health: Health,
     /// Something changed, so a new view should be published at once.
     pub has_news: bool,
+    /// What the latest catalog that any broker has spoken of says of the shards' incarnations.
+    pub open_incarnations: (CatalogVersion, BTreeMap<ShardId, Incarnation>),
     last_heard: BTreeMap<BrokerId, Moment>,
     heard_by: BTreeMap<BrokerId, BTreeMap<LogId, Leader>>,
     awaited_by: BTreeMap<BrokerId, Vec<(LogId, BrokerId)>>,
@@ -43,6 +45,12 @@ impl PeerTable {
         self.has_news |= known.is_none_or(|known| {
             (known.ready, &known.suspects) != (heartbeat.broker.ready, &heartbeat.broker.suspects)
         });
+        self.has_news |=
+            known.is_some_and(|it| !it.reviving.keys().eq(heartbeat.broker.reviving.keys()));
+        if heartbeat.broker.catalog_version > self.open_incarnations.0 {
+            self.open_incarnations =
+                (heartbeat.broker.catalog_version, heartbeat.open_incarnations);
+        }
         self.brokers.insert(from, heartbeat.broker);
         self.forget_leader(from, |log| !heartbeat.leading.contains_key(&log));
         for (log, report) in heartbeat.leading {
@@ -111,6 +119,14 @@ impl PeerTable {
     pub fn leader(&self, log: LogId) -> Option<Leader> {
         let report = self.logs.get(&log)?;
         Some(Leader { broker: report.leader?, term: report.term })
+    }
+
+    pub fn is_reviving(&self, broker: BrokerId, log: LogId) -> bool {
+        self.brokers.get(&broker).is_some_and(|report| report.reviving.contains_key(&log))
+    }
+
+    pub fn is_anybody_reviving(&self, log: LogId) -> bool {
+        self.brokers.keys().any(|&broker| self.is_reviving(broker, log))
     }
 
     pub fn is_ready(&self, broker: BrokerId) -> bool {

@@ -92,6 +92,8 @@ pub(crate) struct NodeOrders {
     pub is_leaving: bool,
     /// Any other voter should lead in its place.
     pub avoids_leading: bool,
+    /// Its log has been given up, or is about to be.
+    pub is_silenced: bool,
     pub stood_in_for: BTreeSet<BrokerId>,
     pub limping: BTreeSet<BrokerId>,
     pub quarantined: BTreeSet<BrokerId>,

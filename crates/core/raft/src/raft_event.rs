@@ -59,6 +59,7 @@ pub enum StepDownReason {
     CommitStalled,
     Superseded,
     Damage,
+    Silenced,
 }
 
 /// Why a leader transfers its leadership.
@@ -190,6 +191,7 @@ impl Display for StepDownReason {
             Self::CommitStalled => f.write_str("a majority answers, but stores no more entries"),
             Self::Superseded => f.write_str("its disk has been superseded"),
             Self::Damage => f.write_str("its log is damaged"),
+            Self::Silenced => f.write_str("a revival has closed its log"),
         }
     }
 }

@@ -144,6 +144,9 @@ async fn revive(State(node): State<NodeHandle>, Json(revive): Json<Revive>) -> A
         return (StatusCode::CONFLICT, advice);
     }
     node.tell(Event::Revive(log));
+    // Or the next status could show a leader and no revival, which would mean that it was called off.
+    let shows = node.wait_for(|view| view.is_being_revived(log));
+    let _ = timeout(LEADERLESS_BEFORE_A_REVIVAL, shows).await;
     (StatusCode::OK, String::new())
 }
 

@@ -243,6 +243,7 @@ pub fn catalog(rejection: &Rejection) -> Code {
         | Rejection::BacklogFull
         | Rejection::NotArchivedYet
         | Rejection::Superseded
+        | Rejection::RevivalCalledOff
         | Rejection::AwaitsShards
         | Rejection::Outdated
         | Rejection::NameHeldBack(_)

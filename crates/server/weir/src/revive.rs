@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use weir_broker::{CopyStatus, LogStatus, Revive, Status, Survivors};
 use weir_node::{Advice, Remedy};
-use weir_types::{BrokerId, Incarnation, LogId, ShardId};
+use weir_types::{BrokerId, ClusterVersion, Incarnation, LogId, ShardId};
 
 use crate::admin_client::{Admin, AdminArgs};
 use crate::progress::Progress;
@@ -196,17 +196,22 @@ async fn revive(admin: &Admin, status: &Status, target: Target, from: BrokerId) 
         // The broker that was asked first must have heard too, since the next target starts there.
         let status = admin.status().await?;
         let (log, now_in) = target.of(&status)?;
-        if log.leader.is_some() {
+        let is_revived = now_in > incarnation;
+        if log.leader.is_some()
+            && (is_revived || is_called_off(&survivor, target, incarnation).await)
+        {
             progress.clear();
-            match (now_in > incarnation, target.0) {
+            match (is_revived, target.0) {
                 (true, Some(id)) => {
                     println!("Shard {id} serves again, past a hole in each partition.")
                 }
                 (true, None) => println!(
                     "The catalog has a leader again. `weir status` names any shard that has none."
                 ),
-                // Its own copy of the revived catalog is on its way.
-                (false, None) if log.term >= incarnation.next().first_term() => continue,
+                // Before version 4 nothing voids a shard's revival that is on its way to the catalog.
+                (false, Some(id)) if status.cluster_version < ClusterVersion::FOURTH => println!(
+                    "Shard {id} has found a leader by itself. `weir status` shows if it is revived all the same."
+                ),
                 (false, _) => {
                     println!("Nothing was given up: {target} has found a leader by itself.")
                 }
@@ -219,17 +224,30 @@ async fn revive(admin: &Admin, status: &Status, target: Target, from: BrokerId) 
                 None
             }
             Some((_, failure)) => failure,
+            None if log.is_being_revived => {
+                Some("it has a leader again, but a step of the revival is still on its way".into())
+            }
             None => None,
         };
         let why = failure.unwrap_or("`weir status` says why".into());
         ensure!(
             moved_at.elapsed() < PATIENCE,
             "{target} is not revived after a minute: {why}. Broker {from} goes on trying; to call \
-             that off, restart it"
+             that off, restart it. What it has sent may still take effect, as `weir status` will show"
         );
         progress.say(format!("reviving {target}"));
         tokio::time::sleep(LOOK_EVERY).await;
     }
+}
+
+/// Only the survivor can say that nothing of its revival is still on its way.
+async fn is_called_off(survivor: &Admin, target: Target, incarnation: Incarnation) -> bool {
+    let Ok(status) = survivor.status().await else { return false };
+    target.of(&status).is_ok_and(|(log, now_in)| {
+        // A broker may hear the revived catalog's leader before it has a copy of that.
+        let is_old_log = now_in == incarnation && log.term < incarnation.next().first_term();
+        is_old_log && log.leader.is_some() && !log.is_being_revived
+    })
 }
 
 impl Target {

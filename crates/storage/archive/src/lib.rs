@@ -12,6 +12,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod claims;
 mod heartbeat;
 mod maintenance;
 mod ownership;
@@ -24,6 +25,7 @@ mod store;
 mod survivor;
 mod verify;
 
+pub use claims::look_for_a_claim;
 pub use heartbeat::{BucketHeartbeat, LATELY};
 pub use maintenance::{LocalBroker, MaintenanceConfig, maintain};
 pub use ownership::{check_holds_archive, newest_segment_beyond};

@@ -37,9 +37,12 @@ pub async fn revive(
     let (first_tried, claim) =
         (catalog.archive_end().next_segment, Body::Revival { up, by: boot_id });
     let mut races_lost = 0;
+    let mut carried = None;
     loop {
         check_descent(survivor, &catalog)?;
-        let own = survivor.unarchived_beyond(catalog.archive_end());
+        // The race that was lost may have been to an earlier try's claim.
+        carried = carried_over(archive, survivor, &catalog).await?.or(carried);
+        let own = carried.as_ref().unwrap_or(survivor).unarchived_beyond(catalog.archive_end());
         let body = own.filter(|own| follows_on(&catalog, own)).unwrap_or_else(|| claim.clone());
         let held = archive.fill(catalog.next_segment(body.clone())).await?;
         let is_won = held.body == body;
@@ -50,6 +53,7 @@ pub async fn revive(
             return Ok(catalog);
         }
         if !is_won {
+            carried = None;
             races_lost += 1;
             if races_lost == MOST_RACES_LOST {
                 return Err(ArchiveError::CatalogIsAlive);
@@ -57,6 +61,35 @@ pub async fn revive(
             catch_up(archive, &mut catalog).await?;
         }
     }
+}
+
+/// A revival that was interrupted or called off leaves a claim, and the old log may have gone on
+/// unawares. If no catalog has gone on from that claim, this returns `archived` with those changes.
+async fn carried_over(
+    archive: Archive<'_>,
+    survivor: &Catalog,
+    archived: &Catalog,
+) -> Result<Option<Catalog>, ArchiveError> {
+    if archived.incarnation() <= survivor.incarnation() || survivor.is_archived() {
+        return Ok(None);
+    }
+    let mut cut_off_at = None;
+    for number in survivor.archive_end().next_segment.0..archived.archive_end().next_segment.0 {
+        let Some(segment) = archive.segment(ArchiveSegmentNumber(number)).await? else {
+            return Ok(None);
+        };
+        match segment.body {
+            Body::Revival { .. } => cut_off_at = cut_off_at.or(Some(segment.after)),
+            // Its changes are later than the survivor's, and must not be undone.
+            _ if cut_off_at.is_some() => return Ok(None),
+            Body::Founding | Body::Commands(_) | Body::Claim { .. } => {}
+        }
+    }
+    Ok(cut_off_at.map(|version| {
+        let mut carried = archived.clone();
+        carried.carry_over(survivor, version);
+        carried
+    }))
 }
 
 /// If every voter's disk was rolled back, they may have gone another way than the archive. One

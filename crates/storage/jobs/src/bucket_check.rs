@@ -2,7 +2,7 @@
 //! that show `weir restore` that it is running.
 
 use tokio::time::timeout;
-use weir_archive::{BucketHeartbeat, RollCall, check_holds_archive};
+use weir_archive::{BucketHeartbeat, RollCall, check_holds_archive, look_for_a_claim};
 use weir_bucket::{Bucket, retry};
 use weir_catalog::{ArchiveError, Catalog};
 use weir_index::BucketError;
@@ -19,6 +19,9 @@ pub(crate) async fn run(job: CheckJob, bucket: &dyn Bucket, wall: Timestamp) -> 
             // The next process tries again.
             let _ = delete_earlier_markers(bucket, marker).await;
             Checked::MarkersDeleted
+        }
+        CheckJob::LookForAClaim(catalog) => {
+            Checked::Claim(catalog.archive_end().claim, look_for_a_claim(bucket, &catalog).await)
         }
         CheckJob::AnswerRollCall { cluster, generation, me, marker, within } => {
             let read = RollCall(cluster, generation).answer(bucket, me);

@@ -23,4 +23,4 @@ mod replay;
 mod segment;
 
 pub use error::{ArchiveError, check_is_known};
-pub use segment::{ArchiveSegment, Body};
+pub use segment::{ArchiveSegment, Body, Claim};

@@ -40,6 +40,18 @@ pub enum Body {
     },
 }
 
+/// What somebody else has made of the archive, where a catalog would have gone on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Claim {
+    Restored(Generation),
+    /// A later incarnation of the catalog has archived commands.
+    Revived,
+    /// Revivals have claimed it, and nothing has followed. Their survivors are among `up`.
+    Unused {
+        up: BTreeSet<BrokerId>,
+    },
+}
+
 impl ArchiveSegment {
     /// The version up to which this segment makes the catalog archived.
     pub fn through(&self) -> CatalogVersion {

@@ -16,7 +16,7 @@ use crate::catalog::Writes;
 use crate::recent_changes::RecentChanges;
 use crate::shards::Progress;
 use crate::unarchived::Revival;
-use crate::{Address, BrokerInfo, Catalog, Founding, Seed, ShardInfo, Subject};
+use crate::{Address, BrokerInfo, Catalog, Closure, Founding, Seed, ShardInfo, Subject};
 
 impl Format for Catalog {
     type Proto = proto::Catalog;
@@ -126,11 +126,12 @@ fn pack_shard(
     split: Option<&Split>,
 ) -> proto::Shard {
     let Progress { incarnation, began, sealed, recorded_until, assignment_version } = progress;
-    let placement = info.map(|ShardInfo { incarnation: placed, replicas, unseeded, seed }| {
-        assert_eq!(placed, incarnation, "each incarnation is placed as it begins");
-        let (replicas, unseeded) = (replicas.to_proto(), unseeded.to_proto());
-        Placement { replicas, seed: Some(seed.to_proto()), unseeded }
-    });
+    let placement =
+        info.map(|ShardInfo { incarnation: placed, replicas, unseeded, seed, closed }| {
+            assert_eq!(placed, incarnation, "each incarnation is placed as it begins");
+            let (replicas, unseeded) = (replicas.to_proto(), unseeded.to_proto());
+            Placement { replicas, seed: Some(seed.to_proto()), unseeded, closed: closed.to_proto() }
+        });
     proto::Shard {
         incarnation: incarnation.to_proto(),
         began_version: began.to_proto(),
@@ -160,9 +161,12 @@ fn unpack_shards(stored: Vec<proto::Shard>) -> Decoded<Shards> {
             recorded_until: live(shard.recorded_until)?,
             assignment_version: live(shard.assignment_version)?,
         });
-        if let Some(Placement { replicas, seed, unseeded }) = shard.placement {
+        if let Some(Placement { replicas, seed, unseeded, closed }) = shard.placement {
             let (replicas, unseeded, seed) = (live(replicas)?, live(unseeded)?, required(seed)?);
-            shards.placed.insert(id, ShardInfo { incarnation, replicas, unseeded, seed });
+            shards.placed.insert(
+                id,
+                ShardInfo { incarnation, replicas, unseeded, seed, closed: live(closed)? },
+            );
         }
         if let Some(split) = live::<Option<Split>>(shard.group_split)? {
             require(split.shard == id)?;
@@ -171,6 +175,19 @@ fn unpack_shards(stored: Vec<proto::Shard>) -> Decoded<Shards> {
     }
     require(shards.placed.is_empty() || shards.placed.len() == shards.progress.len())?;
     Ok(shards)
+}
+
+impl Format for Closure {
+    type Proto = proto::shard::Closure;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { by, at } = self;
+        proto::shard::Closure { broker: by.to_proto(), version: at.to_proto() }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self { by: live(proto.broker)?, at: live(proto.version)? })
+    }
 }
 
 impl Format for Seed {

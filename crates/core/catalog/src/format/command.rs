@@ -122,15 +122,25 @@ impl Format for Command {
 
             Self::Resume => Kind::Resume(Resume {}),
             Self::Revive { shard, incarnation, among, salvage } => {
-                let FinalSeals { committed, uncertain } = &**salvage;
+                let FinalSeals { committed, uncertain, closed_at } = &**salvage;
                 Kind::ReviveShard(ReviveShard {
                     shard: shard.to_proto(),
                     incarnation: incarnation.to_proto(),
                     among_brokers: among.to_proto(),
                     committed: committed.to_proto(),
                     uncertain: uncertain.to_proto(),
+                    closed_version: closed_at.to_proto(),
                 })
             }
+            Self::CloseShard { shard, incarnation, by } => Kind::CloseShard(CloseShard {
+                shard: shard.to_proto(),
+                incarnation: incarnation.to_proto(),
+                broker: by.to_proto(),
+            }),
+            Self::ReopenShard { shard, closed_at } => Kind::ReopenShard(ReopenShard {
+                shard: shard.to_proto(),
+                closed_version: closed_at.to_proto(),
+            }),
             Self::RecoverTopic { id, outline, as_of } => {
                 let topic = pack_unarchived_topic((id, outline));
                 Kind::RecoverTopic(proto::UnarchivedTopic {
@@ -242,8 +252,17 @@ impl Format for Command {
                 salvage: Box::new(FinalSeals {
                     committed: live(it.committed)?,
                     uncertain: live(it.uncertain)?,
+                    closed_at: live(it.closed_version)?,
                 }),
             },
+            Kind::CloseShard(it) => Self::CloseShard {
+                shard: live(it.shard)?,
+                incarnation: live(it.incarnation)?,
+                by: live(it.broker)?,
+            },
+            Kind::ReopenShard(it) => {
+                Self::ReopenShard { shard: live(it.shard)?, closed_at: live(it.closed_version)? }
+            }
             Kind::RecoverTopic(it) => {
                 let as_of = live(it.as_of_version)?;
                 let (id, outline) = unpack_unarchived_topic(it)?;

@@ -128,6 +128,7 @@ fn catalog() -> Catalog {
         incarnation: INCARNATION,
         replicas: vec![BROKER, BrokerId(0), BrokerId(1)],
         unseeded: brokers([1]),
+        closed: Some(Closure { by: BROKER, at: CatalogVersion(52) }),
         seed: Seed {
             index: RANGE.to,
             checkpoint: Some(live(object(RANGE, Kind::Checkpoint)).unwrap()),
@@ -197,7 +198,11 @@ fn commands() -> Vec<(&'static str, Command)> {
     let passwords = access::change::Passwords { user: "van".into(), set: vec![], remove: vec![1] };
     let change = access::Change { kind: Some(access::change::Kind::Passwords(passwords)) };
     let (end, term, producers) = (Offset(600), Term(11), Bytes::from("producers"));
-    let salvage = Box::new(FinalSeals { committed: Some(seal(1)), uncertain: Some(seal(2)) });
+    let salvage = Box::new(FinalSeals {
+        committed: Some(seal(1)),
+        uncertain: Some(seal(2)),
+        closed_at: Some(through),
+    });
     let (validate_only, other) = (true, PartitionId::new(TopicId(1), 7));
     vec![
         ("seal", Seal(seal(1))),
@@ -238,6 +243,8 @@ fn commands() -> Vec<(&'static str, Command)> {
             "recover-topic",
             RecoverTopic { id: TOPIC, outline: Some(outline()), as_of: Some(through) },
         ),
+        ("close-shard", CloseShard { shard, incarnation, by: broker }),
+        ("reopen-shard", ReopenShard { shard, closed_at: through }),
         ("fence", Fence { by: Generation(2) }),
         ("supersede", Supersede { incarnation }),
         ("requested", Requested { seen: through, command: Box::new(Drain(broker)) }),

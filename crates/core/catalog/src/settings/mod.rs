@@ -195,6 +195,12 @@ impl TopicSettings {
         })
     }
 
+    /// The changes that turn the defaults into these.
+    pub(crate) fn as_changes(&self) -> Vec<(String, Option<String>)> {
+        let given = self.given.iter().filter(|(name, _)| *name != REPLICATION_FACTOR);
+        given.map(|(name, value)| (name.clone(), Some(value.clone()))).collect()
+    }
+
     pub fn batch_rules(&self) -> BatchRules {
         BatchRules {
             max_bytes: self.max_message_bytes,

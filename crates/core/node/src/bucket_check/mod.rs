@@ -11,6 +11,7 @@
 //! Nothing else waits for that, so brokers start and acknowledge while the bucket is down (I3).
 
 mod answering;
+mod claims;
 mod comparing;
 mod signs_of_life;
 mod standing_aside;
@@ -25,6 +26,7 @@ use weir_index::BucketError;
 use weir_types::{BootId, BrokerId, ClusterId, Incarnation, LogId, Moment};
 
 use self::answering::Answering;
+use self::claims::Claims;
 use self::signs_of_life::SignsOfLife;
 use self::standing_aside::StandingAside;
 use crate::interface::bucket_check::CheckJob;
@@ -62,6 +64,7 @@ pub(crate) struct BucketCheck {
     has_looked_for_all: bool,
     settings: Settings,
     answering: Answering,
+    claims: Claims,
     signs_of_life: SignsOfLife,
     pub aside: StandingAside,
     /// The report has changed, and should be announced at once.
@@ -103,6 +106,7 @@ impl BucketCheck {
             has_looked_for_all: false,
             settings: Settings::Untried,
             answering: Answering::default(),
+            claims: Claims::default(),
             signs_of_life: SignsOfLife::default(),
             aside: StandingAside::default(),
             has_news: false,
@@ -231,6 +235,7 @@ impl BucketCheck {
             peer_table.brokers.iter().filter(|&(&id, _)| id != self.me && self.has_archive);
         let questions = others.filter_map(|(_, report)| report.bucket.question);
         self.answering.poll(now, questions, |question| start(CheckJob::Peer(question)));
+        self.claims.poll(now, catalog, &mut start);
         // A GET does not show that a broker could seal. So while anything is amiss, all try a PUT too.
         let is_amiss = |it: &BrokerReport| !it.bucket.is_in_reach || !it.troubles.is_empty();
         let tries = self.is(BucketStanding::Confirmed) && peer_table.brokers.values().any(is_amiss);
@@ -258,6 +263,7 @@ impl BucketCheck {
                 self.has_news = true;
             }
             Checked::MarkersDeleted => {}
+            Checked::Claim(of, found) => self.claims.looked(now, of, found),
             Checked::RollCall(outcome) => self.signs_of_life.answered(now, outcome),
             Checked::Heartbeat { is_written } => self.signs_of_life.wrote(now, is_written),
         }

@@ -60,6 +60,8 @@ pub(crate) struct CatalogCopy {
     /// The term that this broker leads, once it has applied all earlier ones.
     pub leading: Option<Term>,
     pub has_news: bool,
+    /// Some broker is reviving the catalog, and would not have a change that was made now.
+    pub holds_changes: bool,
     pub contact: Contact,
     pub witness: ArchiveWitness,
     me: BrokerId,
@@ -116,6 +118,7 @@ impl CatalogCopy {
             proposals: Proposals::new(config.boot_id),
             leading: None,
             has_news: true,
+            holds_changes: false,
             contact: Contact::default(),
             me: config.me,
             knows: config.info.knows,
@@ -240,6 +243,7 @@ impl CatalogCopy {
         let Ok(Proposal { command, .. }) = format::decode(&entry) else { return };
         let is_welcome = match &command {
             Command::Seal(_) => self.has_room_for_a_seal(),
+            any if self.holds_changes && any.can_wait() => false,
             Command::Requested { .. } => true,
             // Before cluster version 4, only this stands between a late command and the catalog.
             bare => !self.taken.has_overtaken(absent_through, &self.catalog.assumes(bare)),
@@ -251,6 +255,10 @@ impl CatalogCopy {
 
     fn has_room_for_a_seal(&self) -> bool {
         self.catalog.unarchived_bytes() <= self.replica.quota_for_ranges() / UNARCHIVED_PARTS
+    }
+
+    pub fn applied(&self) -> LogIndex {
+        self.applied.index
     }
 
     pub fn encoded(&mut self, at: Position, state: Bytes, out: &mut Output) {

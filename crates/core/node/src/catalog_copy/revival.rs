@@ -1,13 +1,16 @@
 //! Revives the catalog, when the operator has asked that of this broker as its best survivor.
 //!
-//! Invariant: a revival keeps nothing that matters. If the process ends halfway, the log is as it
-//! was, and the operator asks again. If the log finds a leader meanwhile, its revival is called off.
+//! Invariant: the new log begins only from a copy that has all that the old one is known to have
+//! committed. If the old log finds a leader before the archive is claimed, the revival is called off.
+//! A claim cannot be taken back, so after one the old log is ended first, and the archive is claimed
+//! again with what that had gained. If the process ends halfway, the log is as it was.
 
 use std::time::Duration;
 
 use weir_catalog::{ArchiveError, Catalog};
-use weir_types::{BootId, LogId, Moment};
+use weir_types::{BootId, CatalogVersion, Incarnation, LogId, Moment};
 
+use super::CatalogCopy;
 use crate::bucket_check::BucketCheck;
 use crate::interface::job::BucketJob;
 use crate::output::Output;
@@ -28,6 +31,10 @@ struct Attempt {
     /// `NEVER` while it is under way.
     try_at: Moment,
     failure: Option<String>,
+    /// Of the copy that the job was given.
+    from: CatalogVersion,
+    /// The incarnation of a claim that it has won, and could not use.
+    claimed: Option<Incarnation>,
 }
 
 impl CatalogRevival {
@@ -42,19 +49,25 @@ impl CatalogRevival {
     pub fn poll(
         &mut self,
         now: Moment,
-        catalog: &Catalog,
+        copy: &CatalogCopy,
         bucket_check: &BucketCheck,
         peer_table: &PeerTable,
         out: &mut Output,
     ) {
         let is_led = peer_table.leader(LogId::Catalog).is_some();
-        self.attempt.take_if(|it| it.try_at != Moment::NEVER && is_led);
+        let is_over = |it: &Attempt| it.claimed.map_or(is_led, |own| copy.incarnation() >= own);
+        self.attempt.take_if(|it| it.try_at != Moment::NEVER && is_over(it));
         let Some(attempt) = self.attempt.as_mut().filter(|it| now >= it.try_at) else { return };
+        if is_led {
+            attempt.try_at = now + TRY_AGAIN_AFTER;
+            return;
+        }
         if !bucket_check.is_right_by_those_left(now, peer_table) {
             attempt.failure = Some(UNSURE_OF_THE_BUCKET.into());
             return;
         }
-        attempt.try_at = Moment::NEVER;
+        let catalog = &*copy.catalog;
+        (attempt.try_at, attempt.from) = (Moment::NEVER, catalog.version());
         self.last_name.0 = self.last_name.0.wrapping_add(1);
         let (survivor, up) =
             (Box::new(catalog.clone()), peer_table.brokers.keys().copied().collect());
@@ -66,11 +79,24 @@ impl CatalogRevival {
         &mut self,
         now: Moment,
         revived: Result<Box<Catalog>, ArchiveError>,
+        copy: &CatalogCopy,
+        peer_table: &PeerTable,
     ) -> Option<Box<Catalog>> {
-        let failure = revived.as_ref().err().map(ArchiveError::to_string);
-        self.attempt =
-            failure.is_some().then(|| Attempt { try_at: now + TRY_AGAIN_AFTER, failure });
-        revived.ok()
+        let attempt = self.attempt.as_mut().expect("a revival outlives its job");
+        attempt.try_at = now + TRY_AGAIN_AFTER;
+        attempt.failure = revived.as_ref().err().map(ArchiveError::to_string);
+        let revived = revived.ok()?;
+        if peer_table.leader(LogId::Catalog).is_some() || copy.catalog.version() != attempt.from {
+            attempt.claimed = Some(revived.incarnation());
+            return None;
+        }
+        self.attempt = None;
+        Some(revived)
+    }
+
+    /// Earlier incarnations can archive nothing more, though they may not know that.
+    pub fn claimed(&self) -> Option<Incarnation> {
+        self.attempt.as_ref()?.claimed
     }
 
     /// With what holds it up, if anything does.

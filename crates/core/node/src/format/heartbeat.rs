@@ -24,7 +24,8 @@ impl Format for BrokerHeartbeat {
     type Proto = proto::BrokerHeartbeat;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { broker, incarnation, leading, awaited, clock, heard_leaders } = self;
+        let Self { broker, incarnation, leading, awaited, clock, heard_leaders, open_incarnations } =
+            self;
         let leading = leading.iter().map(|(log, report)| proto::LedLog {
             log: Some(log.to_proto()),
             report: Some(report.to_proto()),
@@ -44,6 +45,7 @@ impl Format for BrokerHeartbeat {
             leading: leading.collect(),
             awaited: awaited.collect(),
             clock: clock.to_proto(),
+            open_incarnations: open_incarnations.to_proto(),
             heard_leaders: heard_leaders.collect(),
         }
     }
@@ -55,6 +57,7 @@ impl Format for BrokerHeartbeat {
             leading: each(proto.leading, |it| Ok((required(it.log)?, required(it.report)?)))?,
             awaited: each(proto.awaited, |it| Ok((required(it.log)?, live(it.broker)?)))?,
             clock: live(proto.clock)?,
+            open_incarnations: live(proto.open_incarnations)?,
             heard_leaders: each(proto.heard_leaders, |it| {
                 Ok((required(it.log)?, Leader { broker: live(it.broker)?, term: live(it.term)? }))
             })?,

@@ -84,7 +84,16 @@ fn heartbeat(standing: BucketStanding) -> BrokerHeartbeat {
     let heard_leaders = [(LogId::Catalog, Leader { broker: BrokerId(2), term: Term(6) })].into();
     let (wall, without_jump) = (Timestamp(1_800_000_009_000), Timestamp(1_800_000_000_000));
     let clock = Some(ClockReading { wall, without_jump });
-    BrokerHeartbeat { broker, incarnation: Incarnation(1), leading, awaited, clock, heard_leaders }
+    let open_incarnations = [(ShardId(1), Incarnation(4))].into();
+    BrokerHeartbeat {
+        broker,
+        incarnation: Incarnation(1),
+        leading,
+        awaited,
+        clock,
+        heard_leaders,
+        open_incarnations,
+    }
 }
 
 /// The first thing that a replica with no log says.

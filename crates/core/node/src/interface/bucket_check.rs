@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_catalog::{ArchiveError, Catalog};
+use weir_catalog::{ArchiveError, ArchiveSegmentNumber, Catalog, Claim};
 use weir_index::BucketError;
 use weir_types::{BootId, BrokerId, ClusterId, Generation};
 
@@ -13,6 +13,7 @@ pub enum CheckJob {
     /// Looks for another broker's marker.
     Peer(Question),
     DeleteEarlierMarkers(Marker),
+    LookForAClaim(Arc<Catalog>),
     AnswerRollCall {
         cluster: ClusterId,
         generation: Generation,
@@ -34,6 +35,8 @@ pub enum Checked {
     /// `None` if the bucket gave no answer.
     Peer(Question, Option<bool>),
     MarkersDeleted,
+    /// With the claim that began the catalog for which it looked.
+    Claim(ArchiveSegmentNumber, Result<Option<Claim>, ArchiveError>),
     RollCall(Result<(), BucketError>),
     Heartbeat {
         is_written: bool,

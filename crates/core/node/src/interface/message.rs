@@ -62,6 +62,8 @@ pub(crate) struct BrokerHeartbeat {
     /// The other brokers that it hears leading a log. Never hearsay, which could go round for ever.
     pub heard_leaders: BTreeMap<LogId, Leader>,
     pub clock: Option<ClockReading>,
+    /// By its copy of the catalog, for those whose copies are behind.
+    pub open_incarnations: BTreeMap<ShardId, Incarnation>,
 }
 
 /// A broker's time of day.

@@ -12,8 +12,8 @@ use weir_log::Membership;
 use weir_raft::Remains;
 use weir_raft::Replica;
 use weir_types::{
-    BrokerId, CatalogVersion, ClusterVersion, LeaderEpoch, LogId, LogIndex, Moment, PartitionId,
-    ShardId, Term,
+    BrokerId, CatalogVersion, ClusterVersion, Incarnation, LeaderEpoch, LogId, LogIndex, Moment,
+    PartitionId, ShardId, Term,
 };
 
 use crate::interface::traffic::Strain;
@@ -72,6 +72,31 @@ pub struct OwnState {
     pub(crate) alone_lacks_catalog: bool,
     /// The logs in which another broker's replica waits for this one's answer or vote.
     pub(crate) awaited_in: BTreeSet<LogId>,
+    pub(crate) given_up: GivenUp,
+}
+
+/// What this broker knows to have been given up, by a revival or a restore.
+#[derive(Clone, Default, PartialEq)]
+pub(crate) struct GivenUp {
+    /// By shard, the incarnations below this one.
+    pub below: BTreeMap<ShardId, Incarnation>,
+    /// The catalog was revived out of this broker's sight, and so may any shard have been.
+    pub catalog: bool,
+    /// The cluster has been restored elsewhere.
+    pub cluster: bool,
+    /// The disk would show after a crash that this broker has closed the shards that it has.
+    pub are_closures_durable: bool,
+}
+
+impl GivenUp {
+    pub fn includes(&self, log: LogId) -> bool {
+        let LogId::Shard(id, incarnation) = log else { return false };
+        self.below.get(&id).is_some_and(|&first| incarnation < first)
+    }
+
+    pub fn stops_records(&self) -> bool {
+        self.catalog || self.cluster
+    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -206,6 +231,12 @@ impl View {
 
     pub(crate) fn bucket_standing(&self, broker: BrokerId) -> BucketStanding {
         self.brokers.get(&broker).map(|report| report.bucket.standing).unwrap_or_default()
+    }
+
+    /// Whether a revival of the log may yet take effect, though it may have a leader.
+    pub fn is_being_revived(&self, log: LogId) -> bool {
+        self.own.given_up.includes(log)
+            || self.brokers.values().any(|it| it.reviving.contains_key(&log))
     }
 
     pub fn catalog_leader(&self) -> Option<BrokerId> {

@@ -30,13 +30,7 @@ impl Node {
         self.reserve_producer_ids(now);
         self.free_names(now);
         self.follow_placement();
-        self.revival.poll(
-            now,
-            &self.copy.catalog,
-            &self.bucket_check,
-            &self.peer_table,
-            &mut self.out,
-        );
+        self.mind_revivals(now);
         self.ask_for_room();
         self.plan(now);
         self.bucket_check.poll(now, &self.copy.catalog, &self.peer_table, &mut self.out);

@@ -33,7 +33,8 @@ impl Node {
             }
             Finished::ForRevival(ForRevival::Catalog(revived)) => {
                 self.housekeeping_at = now;
-                if let Some(revived) = self.revival.finished(now, revived)
+                if let Some(revived) =
+                    self.revival.finished(now, revived, &self.copy, &self.peer_table)
                     && revived.incarnation() > self.copy.incarnation()
                     && self.hear_of_version(revived.cluster_version())
                 {

@@ -6,6 +6,7 @@ mod identity;
 mod jobs;
 mod news;
 mod readiness;
+mod revivals;
 mod shards;
 mod version;
 
@@ -80,6 +81,7 @@ pub struct Node {
     register_at: Moment,
     upgrade_at: Moment,
     free_names_at: Moment,
+    revivals: revivals::Chores,
 }
 
 impl Node {
@@ -120,6 +122,7 @@ impl Node {
             register_at: now,
             upgrade_at: now,
             free_names_at: now,
+            revivals: revivals::Chores::default(),
             config: Arc::new(config),
         };
         if let Some(stop) = stop {
@@ -280,6 +283,7 @@ impl Node {
                 let lacked_topics = self.lacks_our_topics(from);
                 self.clocks.hear(now, from, heartbeat.clock);
                 self.peer_table.hear(now, from, heartbeat);
+                self.copy.holds_changes = self.peer_table.is_anybody_reviving(LogId::Catalog);
                 self.peer_table.has_news |= lacked_topics && !self.lacks_our_topics(from);
             }
             Body::Propose(forwarded) => self.copy.take(forwarded),

@@ -77,6 +77,10 @@ impl Node {
             incarnation: self.copy.durable_incarnation(),
             leading: self.reports(now),
             awaited: self.awaited(),
+            open_incarnations: match self.out.version >= ClusterVersion::FOURTH {
+                true => self.copy.catalog.open_incarnations(),
+                false => BTreeMap::new(),
+            },
             clock: self.clocks.own().filter(|_| self.out.version >= ClusterVersion::FOURTH),
             heard_leaders: match self.out.version >= ClusterVersion::FOURTH {
                 true => self.peer_table.leaders_other_than(self.config.me),
@@ -100,7 +104,8 @@ impl Node {
         if self.out.version < ClusterVersion::FOURTH {
             reports.values_mut().for_each(|report| report.groups = None);
         }
-        if let Some(term) = self.copy.leading {
+        // A superseded catalog takes no command, so it is treated as one that has no leader.
+        if let Some(term) = self.copy.leading.filter(|_| !self.copy.catalog.is_superseded()) {
             let report = LogReport::of(now, self.config.me, term, &self.copy.replica);
             reports.insert(LogId::Catalog, report);
         }
@@ -116,7 +121,8 @@ impl Node {
 
     fn revivals(&self) -> BTreeMap<LogId, Option<String>> {
         let shards = self.shards.values().flat_map(|status| status.reviving.clone());
-        shards.chain(self.revival.under_way()).collect()
+        let beginning = self.copy.is_beginning().then_some((LogId::Catalog, None));
+        shards.chain(self.revival.under_way()).chain(beginning).collect()
     }
 
     /// The brokers whose answers or votes this one's shards are waiting for.
@@ -139,6 +145,7 @@ impl Node {
         let bucket = &self.bucket_check;
         troubles.extend(bucket.trouble().or_else(|| bucket.trouble_with_reach()));
         troubles.extend(self.shards.values().flat_map(|status| status.troubles.clone()));
+        troubles.extend(self.revival_troubles());
         troubles.extend(self.clocks.trouble(now));
         troubles.extend(self.quotas.trouble());
         troubles.extend(self.alarms.iter().map(|(source, trouble)| format!("{source}: {trouble}")));

@@ -129,6 +129,7 @@ impl Node {
             alone_lacks_catalog: self.copy.contact.is_lost(now)
                 && reports().any(|it| it.reaches_catalog),
             awaited_in: self.peer_table.logs_that_await(self.config.me),
+            given_up: self.given_up(),
         }
     }
 }

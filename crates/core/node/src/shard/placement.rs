@@ -72,6 +72,7 @@ impl Placement {
             self.reconcile(turn, info);
         }
         if let Some(replica) = &mut self.replica {
+            replica.raft.silence(turn.view.own.given_up.includes(replica.log()));
             turn.view.health.inform(replica.log(), &mut replica.raft);
             transfer_leadership_if_unfit(turn, replica);
         }

@@ -3,6 +3,10 @@
 //!
 //! Invariant (P3): a range that every replica would cut alike is recorded as any leader would
 //! record it. What comes after the last such cut is recorded only by the `Revive` itself.
+//!
+//! Invariant (P1): the log gains nothing between its salvage and a `Revive` that takes effect, however
+//! late. The catalog first closes the shard, which silences its replicas, and the `Revive` holds for
+//! that closure alone.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +14,9 @@ use bytes::Bytes;
 use weir_catalog::{Command, FinalSeals, Outcome, Rejection, UnarchivedTopics};
 use weir_index::{Attempt, BucketError, FinishedRun, HistoryRejection, Seal, Upload};
 use weir_shard::{Certainty, RangeEnd, Salvage, Salvaged};
-use weir_types::{CatalogVersion, Incarnation, LogId, LogIndex, Moment, ShardId};
+use weir_types::{
+    CatalogVersion, ClusterVersion, Incarnation, LogId, LogIndex, Moment, Position, ShardId,
+};
 
 use super::placement::is_replaced;
 use crate::Refusal;
@@ -30,7 +36,7 @@ const DOES_NOT_CONTINUE: &str = "its copy does not continue the shard's sealed h
     that has no copy of the shard keeps only what is sealed";
 
 /// Those that the operator has asked for. One keeps nothing that matters: if the process ends halfway,
-/// the log is as it was. If the log finds a leader meanwhile, its revival is called off.
+/// or the log finds a leader meanwhile, it is called off, and the catalog's leader reopens the shard.
 #[derive(Default)]
 pub(super) struct Revivals {
     by_log: BTreeMap<LogId, ShardRevival>,
@@ -41,6 +47,10 @@ pub(super) struct Revivals {
 #[derive(Default)]
 struct ShardRevival {
     step: Step,
+    /// It is kept only until its job has ended.
+    is_called_off: bool,
+    /// Where the log ended when the salvage began.
+    log_end: Option<Position>,
     /// What it set out from: every entry up to here is recorded, or known to be committed.
     known: LogIndex,
     /// Where the recorded history ended at its last proposal.
@@ -77,7 +87,7 @@ struct Rest {
 
 impl Revivals {
     pub fn ask(&mut self, log: LogId) {
-        self.by_log.entry(log).or_default();
+        self.by_log.entry(log).or_default().is_called_off = false;
     }
 
     pub fn is_empty(&self) -> bool {
@@ -86,7 +96,10 @@ impl Revivals {
 
     pub fn poll(&mut self, turn: &mut Turn, replica: Option<&ShardReplica>) {
         let is_over = |log| turn.view.leader_of(log).is_some() || is_replaced(turn.catalog, &log);
-        self.by_log.retain(|&log, revival| revival.is_busy() || !is_over(log));
+        self.by_log.retain(|&log, revival| {
+            revival.is_called_off |= is_over(log);
+            revival.is_busy() || !revival.is_called_off
+        });
         for (&log, revival) in &mut self.by_log {
             self.polls += 1;
             let name = turn.config.boot_id.0.wrapping_add(self.polls);
@@ -120,7 +133,8 @@ impl Revivals {
 
     /// Each, with what holds it up if anything does.
     pub fn under_way(&self) -> BTreeMap<LogId, Option<String>> {
-        self.by_log.iter().map(|(&log, it)| (log, it.failure.clone())).collect()
+        let wanted = self.by_log.iter().filter(|(_, it)| !it.is_called_off);
+        wanted.map(|(&log, it)| (log, it.failure.clone())).collect()
     }
 }
 
@@ -138,11 +152,22 @@ impl ShardRevival {
         // `Revive`, and may prove more of the log to be committed.
         let first = self.seals.committed.as_ref().or(self.seals.uncertain.as_ref());
         let is_outdated = recorded > first.map_or(self.known, |seal| seal.range.from);
-        if is_outdated && !self.is_busy() {
+        // The log itself may have changed too, under a leader that came and went, or by a repair.
+        let log_end = replica.and_then(|replica| replica.raft.remains().last);
+        let has_changed = log_end != self.log_end && !matches!(self.step, Step::Begin);
+        if (is_outdated || has_changed) && !self.is_busy() {
             *self = Self { known: recorded, ..Self::default() };
         }
         if let Step::Record(_, seal) = &self.step
             && recorded >= seal.range.to
+        {
+            self.try_at = turn.now;
+        }
+        let closure = turn.catalog.shards().get(&id).and_then(|info| info.closed);
+        let closed_at = closure
+            .filter(|it| it.by == turn.config.me && turn.view.own.given_up.are_closures_durable)
+            .map(|it| it.at);
+        if std::mem::replace(&mut self.seals.closed_at, closed_at).is_none() && closed_at.is_some()
         {
             self.try_at = turn.now;
         }
@@ -167,6 +192,7 @@ impl ShardRevival {
                 Step::Begin
             }
             Step::Begin => {
+                self.log_end = log_end;
                 let rest = replica.and_then(|replica| rest_of(turn, replica));
                 self.known = rest.as_ref().map_or(recorded, |rest| rest.committed.max(recorded));
                 rest.map_or(Step::Revive, Step::Read)
@@ -222,7 +248,7 @@ impl ShardRevival {
             }
             // The log has changed under the salvage, which begins again.
             Err(error) => {
-                *self = Self::default();
+                *self = Self { is_called_off: self.is_called_off, ..Self::default() };
                 self.fail(now, &error);
             }
         }
@@ -255,10 +281,16 @@ impl ShardRevival {
     }
 
     fn revive(&mut self, turn: &mut Turn, shard: ShardId, incarnation: Incarnation) {
+        let log = LogId::Shard(shard, incarnation);
+        if self.seals.closed_at.is_none()
+            && turn.catalog.cluster_version() >= ClusterVersion::FOURTH
+        {
+            let by = turn.config.me;
+            return self.propose(turn, log, Command::CloseShard { shard, incarnation, by });
+        }
         let brokers = turn.catalog.brokers().keys().copied();
         let is_fit = |&it: &_| turn.view.is_ready(it) && !turn.catalog.is_draining(it);
         let (among, salvage) = (brokers.filter(is_fit).collect(), Box::new(self.seals.clone()));
-        let log = LogId::Shard(shard, incarnation);
         self.propose(turn, log, Command::Revive { shard, incarnation, among, salvage });
     }
 

@@ -12,7 +12,7 @@ use crate::{ReadId, WriteId, following, rejoin};
 impl Replica {
     pub fn receive(&mut self, now: Moment, from: BrokerId, message: Message) {
         self.stir(now);
-        if from == self.raft.config.me {
+        if from == self.raft.config.me || self.raft.orders.is_silenced {
             return;
         }
         let news = self.raft.learn_disks(from, &message);

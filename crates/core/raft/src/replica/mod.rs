@@ -218,7 +218,7 @@ impl Replica {
     }
 
     fn run_election(&mut self) -> Moment {
-        if matches!(self.role, Role::Mute(_) | Role::Leader(_)) {
+        if matches!(self.role, Role::Mute(_) | Role::Leader(_)) || self.raft.orders.is_silenced {
             return Moment::NEVER;
         }
         self.election.greet_voters(&mut self.raft);

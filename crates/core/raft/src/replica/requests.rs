@@ -7,6 +7,7 @@ use weir_log::{Checkpoint, CleanStop, EntryKind, Membership, Standing};
 use weir_types::{BrokerId, Moment, Position};
 
 use super::{Replica, Role};
+use crate::raft_event::StepDownReason;
 use crate::{NotLeader, Quota, RaftEvent, ReadRound, TransferReason};
 
 impl Replica {
@@ -81,6 +82,15 @@ impl Replica {
     /// Its broker is shutting down: it goes on voting, but no longer campaigns.
     pub fn leave(&mut self) {
         self.raft.orders.is_leaving = true;
+    }
+
+    /// While this is set it hears no peer and does not lead, so its log stays as it is.
+    pub fn silence(&mut self, is_silenced: bool) {
+        self.is_stirred |= is_silenced != self.raft.orders.is_silenced;
+        self.raft.orders.is_silenced = is_silenced;
+        if is_silenced && self.as_leader().is_some() {
+            self.step_down(StepDownReason::Silenced);
+        }
     }
 
     /// While this is set it campaigns only once the others have failed to, and is no transferee.

@@ -56,6 +56,9 @@ pub struct LogStatus {
     /// Only while it has no leader.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub survivors: Option<Survivors>,
+    /// A revival of it may yet take effect, even if it has a leader.
+    #[serde(default)]
+    pub is_being_revived: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -250,6 +253,7 @@ impl LogStatus {
         let report = view.logs.get(&log).cloned().unwrap_or_default();
         let LogReport { leader, term, in_sync, fullness, .. } = report;
         let survivors = leader.is_none().then(|| Survivors::of(view, log));
-        Self { leader, term, replicas, in_sync, fullness, survivors }
+        let is_being_revived = view.is_being_revived(log);
+        Self { leader, term, replicas, in_sync, fullness, survivors, is_being_revived }
     }
 }

@@ -211,10 +211,13 @@ async fn a_revival_whose_last_seal_does_not_fit_changes_nothing() {
         cluster.apply(Command::Revive { shard: SHARD, incarnation, among, salvage })
     };
     let before = cluster.now().encode();
-    assert!(revive(FinalSeals { committed: None, uncertain: Some(seal.clone()) }).is_err());
+    assert!(
+        revive(FinalSeals { committed: None, uncertain: Some(seal.clone()), closed_at: None })
+            .is_err()
+    );
     assert_eq!(cluster.now().encode(), before);
 
-    revive(FinalSeals { committed: Some(seal), uncertain: None }).unwrap();
+    revive(FinalSeals { committed: Some(seal), uncertain: None, closed_at: None }).unwrap();
     archive(&cluster).await;
     assert_eq!(cluster.now().past_holes(scans, Offset(1)), Offset(1 + HOLE));
 }

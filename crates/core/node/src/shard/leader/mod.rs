@@ -154,7 +154,8 @@ impl ShardLeader {
         }
         // After the assignment, so that whoever leads next knows every topic that has a commit.
         let is_assigned = self.assignment_proposer.withheld_bytes().is_none()
-            && !self.assignment_proposer.is_giving_back();
+            && !self.assignment_proposer.is_giving_back()
+            && !turn.view.own.given_up.catalog;
         self.coordination.poll(turn, is_assigned, shard, replica);
         self.eviction.poll(turn.config, shard, replica);
         if self.tail.is_open_range_full() {

@@ -41,7 +41,10 @@ impl ShardReplica {
     }
 
     pub(super) fn propose_batches(&mut self, turn: &mut Turn) {
-        while self.may_propose(turn.now) && !turn.view.own.has_mistaken_bucket {
+        while self.may_propose(turn.now)
+            && !turn.view.own.given_up.stops_records()
+            && !turn.view.own.has_mistaken_bucket
+        {
             let Some(leader) = &mut self.leader else { return };
             let (fullness, quota) = (self.raft.fullness(), self.raft.smallest_quota());
             // It would hold up every batch behind it, and its producer would send it for ever.
@@ -138,6 +141,8 @@ impl ShardReplica {
         });
         let (patience, refusal) = match &self.leader {
             Some(_) if turn.view.own.has_mistaken_bucket => (WAIT_FOR_A_LEADER, Refusal::NotLeader),
+            Some(_) if turn.view.own.given_up.cluster => (WAIT_FOR_ROOM, Refusal::ReadOnly),
+            Some(_) if turn.view.own.given_up.catalog => (WAIT_FOR_A_LEADER, Refusal::NoMajority),
             Some(_) if self.shard.is_writable() => (WAIT_FOR_ROOM, Refusal::LogFull),
             Some(_) => (WAIT_FOR_ROOM, Refusal::ReadOnly),
             None if has_successor => (Duration::ZERO, Refusal::NotLeader),

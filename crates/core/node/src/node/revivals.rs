@@ -1,0 +1,149 @@
+//! What a node does about revivals and restores, whoever began them.
+//!
+//! Invariant (P1): once a broker can know that a log has been given up, or is about to be, it
+//! acknowledges nothing there. It learns that from its catalog, from a peer whose catalog is later, or
+//! from a claim in the archive. And whatever stops a log in this way ends by itself if its revival does.
+
+use std::time::Duration;
+
+use weir_catalog::{Claim, Command};
+use weir_log::Change;
+use weir_types::{CatalogVersion, LogId, Moment};
+
+use super::Node;
+use crate::catalog_copy::revival::TRY_AGAIN_AFTER;
+use crate::interface::shard_event::Purpose;
+use crate::interface::view::GivenUp;
+use crate::{BucketStanding, FlushId};
+
+/// Longer than a heartbeat counts for, so that each broker has spoken since.
+const ABANDONED_AFTER: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Chores {
+    propose_at: Moment,
+    /// This broker's latest closure of a shard, and the write after which a restart would apply it.
+    closure: Option<(CatalogVersion, FlushId)>,
+    abandoned_since: Option<Moment>,
+}
+
+impl Node {
+    pub(super) fn mind_revivals(&mut self, now: Moment) {
+        self.copy.holds_changes = self.peer_table.is_anybody_reviving(LogId::Catalog);
+        self.write_down_closures();
+        self.take_up_abandoned_revival(now);
+        self.revival.poll(now, &self.copy, &self.bucket_check, &self.peer_table, &mut self.out);
+        if now >= self.revivals.propose_at {
+            for command in self.reopenings().into_iter().chain(self.answer_to_a_claim()) {
+                self.revivals.propose_at = now + TRY_AGAIN_AFTER;
+                self.copy.proposals.propose(now, command, Purpose::Unwatched);
+            }
+        }
+    }
+
+    pub(super) fn given_up(&self) -> GivenUp {
+        let (catalog, (heard_of, heard)) = (&self.copy.catalog, &self.peer_table.open_incarnations);
+        let mut below = catalog.open_incarnations();
+        for (&shard, &first) in heard.iter().filter(|_| *heard_of > catalog.version()) {
+            below.entry(shard).and_modify(|own| *own = first.max(*own)).or_insert(first);
+        }
+        let claim = self.bucket_check.claim(catalog);
+        let is_succeeded = catalog.is_superseded() || claim == Some(&Claim::Revived);
+        GivenUp {
+            below,
+            catalog: is_succeeded && !catalog.is_revived_by(*heard_of),
+            cluster: matches!(claim, Some(Claim::Restored(_))),
+            are_closures_durable: self
+                .revivals
+                .closure
+                .is_none_or(|(_, it)| self.out.is_flushed(it)),
+        }
+    }
+
+    pub(super) fn revival_troubles(&self) -> Vec<String> {
+        let (given_up, catalog) = (&self.own_state.given_up, &self.copy.catalog);
+        let silent = self.shard_replicas().map(|it| it.log).filter(|&log| given_up.includes(log));
+        let mut troubles = Vec::from_iter(silent.map(|log| {
+            format!(
+                "{log}: a revival has closed it, so this replica waits for word from the catalog"
+            )
+        }));
+        if given_up.catalog {
+            let what = "the catalog was revived without this broker, which takes no records";
+            troubles.push(format!("{what}; start or reconnect the brokers that are missing"));
+        }
+        if let Some(&Claim::Restored(by)) = self.bucket_check.claim(catalog)
+            && catalog.fenced_by().is_none()
+        {
+            troubles.push(weir_catalog::Rejection::Fenced { by }.to_string());
+        }
+        troubles
+    }
+
+    /// A `Revive` that has left outlives this process, so the silence of its replica must too.
+    fn write_down_closures(&mut self) {
+        let closures = self.copy.catalog.shards().values().filter_map(|info| info.closed);
+        let latest = closures.filter(|it| it.by == self.config.me).map(|it| it.at).max();
+        if let Some(at) = latest.filter(|&at| Some(at) > self.revivals.closure.map(|it| it.0))
+            && self.copy.catalog.incarnation() == self.copy.incarnation()
+            && self.copy.replica.remains().last.is_some()
+        {
+            self.out.write(LogId::Catalog, Change::Commit(self.copy.applied()));
+            // That is only a hint, which goes with the next write. This one changes nothing.
+            let flush = self.out.write(LogId::Catalog, Change::Upgrade(self.out.version));
+            self.revivals.closure = Some((at, flush));
+        }
+    }
+
+    /// To reopen a shard is always safe. A broker that is still reviving it closes it again.
+    fn reopenings(&self) -> Vec<Command> {
+        let shards = self.copy.catalog.shards().iter().filter(|_| self.copy.leading.is_some());
+        let reopenings = shards.filter_map(|(&shard, info)| {
+            let (closure, log) = (info.closed?, LogId::Shard(shard, info.incarnation));
+            let reopen = Command::ReopenShard { shard, closed_at: closure.at };
+            (!self.peer_table.is_reviving(closure.by, log)).then_some(reopen)
+        });
+        reopenings.collect()
+    }
+
+    /// Maintenance would find the claim only when it next has something to archive. Both commands
+    /// are for good, so a broker whose bucket may be a copy gives neither.
+    fn answer_to_a_claim(&self) -> Option<Command> {
+        let catalog = &self.copy.catalog;
+        if catalog.is_superseded()
+            || catalog.fenced_by().is_some()
+            || self.peer_table.leader(LogId::Catalog).is_none()
+        {
+            return None;
+        }
+        let supersede = Command::Supersede { incarnation: catalog.incarnation() };
+        if self.revival.claimed().is_some_and(|own| own > self.copy.incarnation()) {
+            return Some(supersede);
+        }
+        match self
+            .bucket_check
+            .claim(catalog)
+            .filter(|_| self.bucket_check.is(BucketStanding::Confirmed))?
+        {
+            &Claim::Restored(by) => Some(Command::Fence { by }),
+            Claim::Revived | Claim::Unused { .. } => Some(supersede),
+        }
+    }
+
+    /// A claim has ended this catalog, and begun no other: nothing has been archived since, and every
+    /// broker that could have begun one still follows this. Short of that, only the operator can say.
+    fn take_up_abandoned_revival(&mut self, now: Moment) {
+        let (catalog, heard) = (&self.copy.catalog, &self.peer_table);
+        let is_abandoned = catalog.is_superseded()
+            && self.copy.replica.leading().is_some()
+            && catalog.incarnation() == self.copy.incarnation()
+            && !heard.is_anybody_reviving(LogId::Catalog)
+            && matches!(self.bucket_check.claim(catalog), Some(Claim::Unused { up }) if up.iter().all(|it| heard.brokers.contains_key(it)));
+        let since = self.revivals.abandoned_since.unwrap_or(now);
+        self.revivals.abandoned_since = is_abandoned.then_some(since);
+        if is_abandoned && now - since >= ABANDONED_AFTER {
+            self.revival.ask();
+            self.announce_at = now;
+        }
+    }
+}
