@@ -17,7 +17,8 @@ use crate::store::Archive;
 const MOST_RACES_LOST: usize = 8;
 
 /// Archives what only `survivor` has, and claims the segment after that, which stops the old voters
-/// from archiving. The new voters are chosen from `up`. `boot_id` must be drawn at random.
+/// from archiving. The new voters are chosen from `up`. `boot_id` must be drawn at random, and
+/// may be given again only until a log has been begun from the result.
 pub async fn revive(
     bucket: &dyn Bucket,
     survivor: &Catalog,
@@ -43,7 +44,13 @@ pub async fn revive(
         // The race that was lost may have been to an earlier try's claim.
         carried = carried_over(archive, survivor, &catalog).await?.or(carried);
         let own = carried.as_ref().unwrap_or(survivor).unarchived_beyond(catalog.archive_end());
-        let body = own.filter(|own| follows_on(&catalog, own)).unwrap_or_else(|| claim.clone());
+        let own = own.filter(|own| follows_on(&catalog, own));
+        // Every claim skips ids and offsets, so a bucket that loses its replies must not get many.
+        if own.is_none() && ends_with_claim_by(archive, &catalog, boot_id).await? {
+            archive.check_never_pruned(first_tried).await?;
+            return Ok(catalog);
+        }
+        let body = own.unwrap_or_else(|| claim.clone());
         let held = archive.fill(catalog.next_segment(body.clone())).await?;
         let is_won = held.body == body;
         catalog.replay(held)?;
@@ -61,6 +68,19 @@ pub async fn revive(
             catch_up(archive, &mut catalog).await?;
         }
     }
+}
+
+async fn ends_with_claim_by(
+    archive: Archive<'_>,
+    catalog: &Catalog,
+    own: BootId,
+) -> Result<bool, ArchiveError> {
+    let end = catalog.archive_end();
+    if end.claim.next() != end.next_segment {
+        return Ok(false);
+    }
+    let last = archive.segment(end.claim).await?;
+    Ok(last.is_some_and(|it| matches!(it.body, Body::Revival { by, .. } if by == own)))
 }
 
 /// A revival that was interrupted or called off leaves a claim, and the old log may have gone on

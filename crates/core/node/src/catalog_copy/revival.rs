@@ -22,7 +22,7 @@ pub(crate) const UNSURE_OF_THE_BUCKET: &str =
 
 pub(crate) struct CatalogRevival {
     attempt: Option<Attempt>,
-    /// Each job has a name of its own.
+    /// Each attempt has a name of its own, by which its jobs know an earlier one's claim.
     last_name: BootId,
 }
 
@@ -43,7 +43,10 @@ impl CatalogRevival {
     }
 
     pub fn ask(&mut self) {
-        self.attempt.get_or_insert_default();
+        if self.attempt.is_none() {
+            self.attempt = Some(Attempt::default());
+            self.last_name.0 = self.last_name.0.wrapping_add(1);
+        }
     }
 
     pub fn poll(
@@ -68,7 +71,6 @@ impl CatalogRevival {
         }
         let catalog = &*copy.catalog;
         (attempt.try_at, attempt.from) = (Moment::NEVER, catalog.version());
-        self.last_name.0 = self.last_name.0.wrapping_add(1);
         let (survivor, up) =
             (Box::new(catalog.clone()), peer_table.brokers.keys().copied().collect());
         out.transfer(BucketJob::ReviveCatalog { survivor, up, by: self.last_name });
