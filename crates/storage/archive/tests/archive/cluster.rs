@@ -122,6 +122,12 @@ impl Cluster {
         RunningMaintenance(tokio::spawn(maintain(bucket, broker, config)))
     }
 
+    /// As a broker does that hears of a revival.
+    pub fn follow(&self, revived: Catalog) {
+        *self.catalog.lock().unwrap() = Arc::new(revived);
+        self.change.notify_waiters();
+    }
+
     pub fn now(&self) -> Arc<Catalog> {
         self.catalog.lock().unwrap().clone()
     }

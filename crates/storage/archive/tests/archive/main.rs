@@ -1,6 +1,7 @@
 //! The promises of the catalog and its archive, shown on a bucket in memory with time paused.
 
 mod archive;
+mod called_off;
 mod cluster;
 mod deletion;
 mod disaster;

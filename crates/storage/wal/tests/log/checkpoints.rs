@@ -89,3 +89,18 @@ fn a_checkpoint_that_still_waits_does_not_outlive_its_log_or_a_later_one() {
         assert_eq!([&found[&A].checkpoint, &found[&B].checkpoint], [&later, &waiting]);
     }
 }
+
+#[test]
+fn a_crash_while_a_log_is_swapped_for_another_leaves_one_of_the_two() {
+    let (old, new) = (checkpoint(0, 10), checkpoint(50, 9_000_000));
+    for changes in 0..40 {
+        let (disk, mut log) = large();
+        disk.crash_after(changes);
+        let is_written = log.write(&[(A, Change::Remove), (A, Change::Reset(new.clone()))]).is_ok();
+        disk.restart();
+        let found = reopen(&disk).1.remove(&A).expect("there is a log");
+        let is_old = found.checkpoint == old && found.last.index == LogIndex(9);
+        let is_new = found.checkpoint == new && found.vote == Default::default();
+        assert!(is_new || (is_old && !is_written), "after {changes} changes");
+    }
+}

@@ -1,0 +1,135 @@
+//! A revival that is interrupted or called off loses nothing, whatever of it arrives late (P1).
+
+use weir_archive::{archived_catalog, look_for_a_claim, revive};
+use weir_catalog::{Catalog, Claim, Command, FinalSeals, Rejection};
+use weir_types::{BootId, BrokerId, Generation, Incarnation, PartitionId};
+
+use crate::cluster::{Cluster, SHARD, settle};
+
+const SURVIVOR: BrokerId = BrokerId(2);
+
+async fn claim(cluster: &Cluster, survivor: &Catalog) -> Catalog {
+    revive(&cluster.bucket, survivor, [SURVIVOR].into(), BootId(cluster.draw())).await.unwrap()
+}
+
+async fn archive(cluster: &Cluster) {
+    let _maintenance = cluster.maintenance();
+    settle().await;
+}
+
+fn keep_for(millis: &str) -> Command {
+    let changes = vec![("retention.ms".into(), Some(millis.into()))];
+    Command::AlterTopic { name: "scans".into(), changes, replace: false, validate_only: false }
+}
+
+fn retention(catalog: &Catalog) -> Option<u128> {
+    catalog.topic("scans").unwrap().settings.retention.map(|it| it.as_millis())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shards_revival_holds_only_for_the_closure_that_it_was_made_under() {
+    let (cluster, shard, incarnation) = (Cluster::found(1), SHARD, Incarnation(0));
+    let close = || {
+        cluster.apply(Command::CloseShard { shard, incarnation, by: SURVIVOR }).unwrap();
+        assert_eq!(cluster.now().open_incarnations(), [(shard, Incarnation(1))].into());
+        cluster.now().shards()[&shard].closed.unwrap().at
+    };
+    let revive = |at| {
+        let salvage = Box::new(FinalSeals { closed_at: Some(at), ..FinalSeals::default() });
+        cluster.apply(Command::Revive { shard, incarnation, among: [].into(), salvage })
+    };
+    let first = close();
+    cluster.apply(Command::ReopenShard { shard, closed_at: first }).unwrap();
+    assert!(cluster.now().open_incarnations().is_empty());
+    assert_eq!(revive(first), Err(Rejection::RevivalCalledOff));
+
+    // Each of the three may come again, however late.
+    let second = close();
+    assert_eq!(revive(first), Err(Rejection::RevivalCalledOff));
+    cluster.apply(Command::ReopenShard { shard, closed_at: first }).unwrap();
+    assert_eq!(close(), second);
+    assert!(claim(&cluster, &cluster.now()).await.open_incarnations().is_empty());
+    revive(second).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_catalog_did_after_a_claim_that_nobody_used_is_carried_over() {
+    let old = Cluster::found(1);
+    old.topic("scans", 1, &[("retention.ms", "1000")]);
+    old.topic("gone", 1, &[]);
+    archive(&old).await;
+    let survivor = old.now();
+    claim(&old, &survivor).await;
+    claim(&old, &survivor).await;
+    old.apply(keep_for("-1")).unwrap();
+    old.apply(Command::DeleteTopic { name: "gone".into() }).unwrap();
+    old.apply(Command::Drain(BrokerId(0))).ok();
+    let newer = old.topic("newer", 2, &[]);
+    archive(&old).await;
+    assert!(old.now().is_superseded());
+
+    let revived = claim(&old, &old.now()).await;
+    for catalog in [archived_catalog(&old.bucket).await.unwrap(), revived] {
+        assert_eq!(retention(&catalog), None);
+        assert_eq!(catalog.topic("newer").unwrap().id, newer);
+        assert!(catalog.topic("gone").is_none());
+        assert_eq!(catalog.is_draining(BrokerId(0)), old.now().is_draining(BrokerId(0)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_carried_over_what_a_revived_catalog_has_done_since() {
+    let old = Cluster::found(1);
+    old.topic("scans", 1, &[]);
+    archive(&old).await;
+    let new = old.succeeded_by(claim(&old, &old.now()).await);
+    old.apply(keep_for("1000")).unwrap();
+    new.apply(keep_for("-1")).unwrap();
+    archive(&new).await;
+    assert_eq!(retention(&claim(&old, &old.now()).await), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_catalog_can_tell_what_has_become_of_a_claim() {
+    let old = Cluster::found(1);
+    let lagging = old.now();
+    archive(&old).await;
+    let look = async |catalog: &Catalog| look_for_a_claim(&old.bucket, catalog).await.unwrap();
+    assert_eq!(look(&lagging).await, None);
+
+    let new = old.succeeded_by(claim(&old, &old.now()).await);
+    assert_eq!(look(&lagging).await, Some(Claim::Unused { up: [SURVIVOR].into() }));
+    new.topic("scans", 1, &[]);
+    archive(&new).await;
+    assert_eq!(look(&old.now()).await, Some(Claim::Revived));
+    assert_eq!(look(&new.now()).await, None);
+    new.restored().await;
+    assert_eq!(look(&new.now()).await, Some(Claim::Restored(Generation(1))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn maintenance_that_sleeps_through_a_revival_deletes_nothing_by_its_old_catalog() {
+    let old = Cluster::found(1);
+    let scans = PartitionId::new(old.topic("scans", 1, &[("retention.ms", "-1")]), 0);
+    let _maintenance = old.maintenance();
+    old.seal(SHARD, 3).await;
+    settle().await;
+    let (survivor, sealed) = (old.now(), old.read(scans).await);
+
+    // Maintenance waits for a deletion to be archived, which it never is.
+    let revived = claim(&old, &survivor).await;
+    old.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+    settle().await;
+    old.follow(revived);
+    settle().await;
+    assert_eq!(old.read(scans).await, sealed);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revival_that_tries_again_uses_the_claim_that_it_has() {
+    let old = Cluster::found(1);
+    for _ in 0..3 {
+        let revived = revive(&old.bucket, &old.now(), [SURVIVOR].into(), BootId(7)).await;
+        assert_eq!(revived.unwrap().incarnation(), Incarnation(1));
+    }
+}
