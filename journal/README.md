@@ -177,6 +177,16 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [One broker lost its way to the bucket, and stopped every producer](one-broker-loses-the-bucket.md).
 - [Two buckets were confirmed at once](two-confirmed-buckets.md).
 - [A rolling restart went past brokers that could not reach the bucket](a-rolling-restart-past-a-lost-bucket.md).
+- [Replicas that were given up, and went on acknowledging](replicas-that-were-given-up.md).
+- [A claim that nobody used, and that ended the catalog](a-claim-that-nobody-used.md).
+- [A shard that was revived after its revival was called off](a-shard-revived-after-all.md).
+- [A catalog that was revived after its revival was called off](a-catalog-revived-after-all.md).
+- [A survivor that crashed in its revival, and dropped the last catalog](a-survivor-that-crashed-in-its-revival.md).
+- [A log that was dropped before its revival was archived](a-log-dropped-before-its-revival-was-archived.md).
+- [Maintenance that slept through a revival](maintenance-that-slept-through-a-revival.md).
+- [A partition that was given back empty](a-partition-that-was-given-back-empty.md).
+- [An old cluster that went on acknowledging after a restore](an-old-cluster-that-went-on.md).
+- [Two restores of one archive](two-restores-of-one-archive.md).
 
 ## Old words for Raft and the disk
 
