@@ -89,7 +89,7 @@ fn a_command_is_rejected_once_what_happened_since_is_forgotten() {
     let mut catalog = scans();
     let late = catalog.requested(retain("1000"), catalog.version());
     let mut restored = catalog.clone();
-    restored.begin_generation(3);
+    restored.begin_generation(3, weir_types::BootId(1));
     assert_eq!(restored.apply(late.clone()), Err(Rejection::Outdated));
 
     ask(&mut catalog, retain("-1")).unwrap();
