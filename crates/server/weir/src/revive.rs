@@ -212,7 +212,11 @@ async fn revive(admin: &Admin, status: &Status, target: Target, from: BrokerId) 
                 (false, Some(id)) if status.cluster_version < ClusterVersion::FOURTH => println!(
                     "Shard {id} has found a leader by itself. `weir status` shows if it is revived all the same."
                 ),
-                (false, _) => {
+                // A PUT that has failed may still be stored.
+                (false, None) => println!(
+                    "The catalog has found a leader by itself. If a claim of this revival has reached the bucket, or does, it revives itself and keeps its changes."
+                ),
+                (false, Some(_)) => {
                     println!("Nothing was given up: {target} has found a leader by itself.")
                 }
             }

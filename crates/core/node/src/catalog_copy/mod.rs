@@ -164,12 +164,14 @@ impl CatalogCopy {
         }
         settled.extend(self.proposals.expire(now).map(|(purpose, why)| (purpose, Err(why))));
 
+        if self.elected_in().is_some() {
+            // Its first entry is committed, so all before it is durable.
+            self.replaces = None;
+        }
         self.witness.compare(&self.catalog);
         let leading = self.elected_in().filter(|_| !self.witness.objects());
         if leading != self.leading {
             self.leading = leading;
-            // Its first entry is committed, so all before it is durable.
-            self.replaces.take_if(|_| leading.is_some());
             self.taken = Taken::default();
             self.has_news = true;
         }

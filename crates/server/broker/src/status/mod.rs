@@ -252,8 +252,10 @@ impl LogStatus {
     fn of(view: &View, log: LogId, replicas: Vec<BrokerId>) -> Self {
         let report = view.logs.get(&log).cloned().unwrap_or_default();
         let LogReport { leader, term, in_sync, fullness, .. } = report;
-        let survivors = leader.is_none().then(|| Survivors::of(view, log));
         let is_being_revived = view.is_being_revived(log);
+        // That takes no change meanwhile, so whoever waits for the cluster must go on waiting.
+        let leader = leader.filter(|_| !(log == LogId::Catalog && is_being_revived));
+        let survivors = leader.is_none().then(|| Survivors::of(view, log));
         Self { leader, term, replicas, in_sync, fullness, survivors, is_being_revived }
     }
 }
