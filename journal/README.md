@@ -145,6 +145,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [An old disk from a time with one voter led alone](a-sole-voters-old-disk.md).
 - [A cluster that began small never got three replicas](growing-to-three-replicas.md).
 - [A pause in the tests that returned too early](a-pause-that-returned-too-early.md).
+- [A cold read of a deleted topic passed over records](a-read-of-a-deleted-topic.md).
 - [A repair took the leaders of shards that had a majority](a-repair-of-full-logs.md).
 - [A change that was made twice](a-change-made-twice.md).
 - [A deletion that took the next topic of its name](a-deletion-that-took-the-next-topic.md).

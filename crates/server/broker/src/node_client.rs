@@ -142,9 +142,9 @@ impl Backend for NodeClient {
         offset: Offset,
         max_bytes: usize,
     ) -> impl Future<Output = Option<Vec<Bytes>>> + 'static {
-        let read =
-            self.cold.read(self.history(), ConsumerId(connection.0), partition, offset, max_bytes);
-        async { read.await.ok() }
+        let (history, consumer) = (self.view().history_of(partition), ConsumerId(connection.0));
+        let read = history.map(|it| self.cold.read(it, consumer, partition, offset, max_bytes));
+        async { read?.await.ok() }
     }
 
     fn find_time_cold(

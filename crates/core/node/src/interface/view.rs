@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use weir_catalog::Catalog;
 use weir_health::Suspects;
+use weir_index::History;
 use weir_log::Membership;
 use weir_raft::Remains;
 use weir_raft::Replica;
@@ -203,6 +204,12 @@ impl View {
     pub fn epoch(&self, partition: PartitionId) -> Option<LeaderEpoch> {
         let term = self.term(self.catalog.shard_of(partition)?);
         Some(self.catalog.placement_epoch(partition)?.shift.epoch(term))
+    }
+
+    /// The index to read the partition by, unless its topic is deleted. That is forgotten one shard at a
+    /// time, so a reader would take the gap before a move for a hole, and pass over it.
+    pub fn history_of(&self, partition: PartitionId) -> Option<Arc<History>> {
+        self.catalog.shard_of(partition).map(|_| self.catalog.history().clone())
     }
 
     pub fn replicas(&self, shard: ShardId) -> &[BrokerId] {

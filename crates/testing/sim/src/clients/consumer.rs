@@ -249,7 +249,7 @@ async fn take(
         }
         Records::AtLeader => return None,
         Records::Cold => {
-            let history = broker.node_client.view().catalog.history().clone();
+            let history = broker.node_client.view().history_of(partition)?;
             let read = broker.cold.read(history, consumer, partition, offset, max_bytes).await;
             world.counts.borrow_mut().cold_reads += u64::from(read.is_ok());
             read.inspect_err(|why| world.note(format_args!("a cold read fails: {why}"))).ok()?
