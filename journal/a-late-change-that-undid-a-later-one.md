@@ -8,6 +8,6 @@
 One short list of recent changes serves every kind of subject, deleted ones too. Adding ACLs conflicts only with removing them, so the items of one request do not reject each other.
 Before cluster version 4 the leader drops a forwarded command that a conflicting one has overtaken, and a broker refuses a change that it did not begin promptly. Neither needs a new format.
 
-**Test.** `tests/cluster_faults/test_late_changes.py`, and `crates/core/catalog/tests/catalog/late_commands.rs`.
+**Test.** `tests/cluster_faults/test_late_changes.py`, and `crates/core/catalog/tests/catalog/late_commands.rs`. The simulator holds commands for minutes in `crates/testing/sim/tests/late_commands.rs`.
 
 **Cost.** A new command and up to 50 KB more in the catalog, from cluster version 4 on. A change that changes nothing is now archived too. A request that has waited over a second gets 41 if its subject changed meanwhile.

@@ -37,6 +37,11 @@ pub(crate) enum Body {
 }
 
 impl PeerMessage {
+    /// It forwards a command to the catalog's leader.
+    pub fn is_proposal(&self) -> bool {
+        matches!(self.body, Body::Propose(_))
+    }
+
     pub fn lane(&self) -> Lane {
         match &self.body {
             Body::Replica(_, _, message) => message.lane(),

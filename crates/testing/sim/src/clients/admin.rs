@@ -11,7 +11,7 @@ use super::consumer::look_up;
 use super::producer::{write_one, write_to_replaced};
 use super::{any_broker, next_turn, patiently, some_partitions};
 use crate::oracle::Era;
-use crate::world::{Cluster, World};
+use crate::world::{Cluster, Process, World};
 
 const FIRST_TOPIC: &str = "kept";
 const MOST_TOPICS: usize = 4;
@@ -88,6 +88,27 @@ pub async fn command(
     }
 }
 
+/// The broker dates it, as the wire would, and tries once more if it turns out to have been behind.
+pub async fn dated_command(
+    world: &Rc<World>,
+    broker: &Process,
+    command: Command,
+) -> Option<Result<Outcome, Rejection>> {
+    world.note(format_args!("{} is asked {command:?}", broker.id));
+    let attempt = async || {
+        let catalog = broker.node_client.view().catalog.clone();
+        let dated = catalog.requested(command.clone(), catalog.version());
+        match patiently(broker.node_client.ask(Request::Catalog(dated))).await? {
+            Reply::Catalog(outcome) => outcome.ok(),
+            other => panic!("a command got {other:?}"),
+        }
+    };
+    match attempt().await? {
+        Err(Rejection::Outdated) => attempt().await,
+        outcome => Some(outcome),
+    }
+}
+
 /// A topic that is deleted and created again under the same name.
 #[derive(Default)]
 struct Passing {
@@ -143,7 +164,7 @@ impl Passing {
     }
 }
 
-async fn create(
+pub async fn create(
     world: &Rc<World>,
     name: String,
     partitions: u32,

@@ -19,6 +19,8 @@ pub struct Network {
     pub weather: Cell<Weather>,
     /// By sender and receiver.
     pub cuts: RefCell<BTreeMap<(BrokerId, BrokerId), Cut>>,
+    /// The proposals that this broker forwards now arrive only then. All else passes.
+    pub held_proposals: Cell<Option<(BrokerId, Instant)>>,
     sent: Cell<u64>,
 }
 
@@ -46,6 +48,7 @@ impl Network {
     pub fn send(&self, world: &World, sender: &Machine, to: &Machine, message: PeerMessage) {
         let (from, lane) = (sender.id, message.lane());
         world.note(format_args!("{from} > {} {message:?}", to.id));
+        let held = self.held_proposals.get().filter(|it| it.0 == from && message.is_proposal());
         let mut parts = Vec::new();
         message.encode(&mut parts);
         let bytes = Bytes::from(parts.concat());
@@ -55,7 +58,7 @@ impl Network {
         let leaves = match self.cuts.borrow().get(&(from, to.id)).filter(|cut| cut.until > now) {
             Some(cut) if cut.holds_messages => cut.until,
             Some(_) => return,
-            None => now,
+            None => held.map_or(now, |(_, until)| until),
         };
         let Some(limp) = sender.delay_to(world, to, lane, bytes.len()) else { return };
         let copies =
