@@ -32,6 +32,12 @@ def hold_the_first_deletions_answer(listener, address, is_held, goes_on):
             threading.Thread(target=serve, args=(listener.accept()[0],), daemon=True).start()
 
 
+def is_listening(address):
+    with contextlib.suppress(OSError), connect(address):
+        return True
+    return False
+
+
 @pytest.mark.parametrize("answer", ["is_lost", "control"])
 def test_weir_group_delete_does_not_delete_twice(start_cluster, ports, answer):
     cluster = start_cluster(brokers=1, shards=1, settings=QUICK)
@@ -43,6 +49,7 @@ def test_weir_group_delete_does_not_delete_twice(start_cluster, ports, answer):
         broker.restart()
         cluster.wait_for_all(lambda it: it["caught_up"] and it["brokers"][0]["kafka"].endswith(str(port)), "the new address")
         cluster.wait_in_sync()
+        wait_until(lambda: is_listening(broker.kafka), "the broker to listen")
         operator = Operator(broker)
         operator.run(f"topic create {TOPIC}")
         operator.write(TOPIC, 100)
