@@ -8,7 +8,7 @@ import pytest
 from cluster import wait_until
 from kits.late_commands import PATIENCE, QUICK, Operator, finish, head_and_bystander, log_in, pause, relays_between, secured, settle, within
 from kits.undone_changes import CHANGES
-from raw_kafka import connect, frame, receive, string
+from raw_kafka import connect, exchange, frame, receive, string
 
 # With "control", the link loses what it held.
 FATES = ["arrives_late"]
@@ -112,3 +112,18 @@ def test_nor_does_a_late_change_undo_one_before_the_upgrade_is_finished(start_cl
                 operator.run(*step)
         time.sleep(4)
         assert change.look(operator) == change.after_later
+
+
+def test_a_client_that_connects_after_a_pause_is_not_taken_for_a_late_one(start_cluster):
+    broker = start_cluster(brokers=1, shards=1, settings=QUICK).brokers[0]
+    operator = Operator(broker)
+    operator.run("topic create scans")
+    pause(broker)
+    time.sleep(1.5)
+    broker.resume()
+    # The first connection may have waited in the kernel's queue. Once that is empty, no other has.
+    operator.run("topic list")
+    for value in "2000000", "3000000":
+        setting = struct.pack(">i", 1) + string("retention.ms") + b"\0" + string(value)
+        answer = exchange(broker.kafka, frame(44, 0, struct.pack(">i", 1) + b"\2" + string("scans") + setting + b"\0"))
+        assert answer[12:14] == b"\0\0", answer

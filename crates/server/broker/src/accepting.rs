@@ -13,9 +13,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::FutureExt;
 use futures::future::try_join_all;
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::time::sleep;
+use tokio::task::coop::{consume_budget, unconstrained};
+use tokio::time::{Instant, sleep};
 use weir_catalog::BrokerInfo;
 use weir_kafka::{Arrival, Closed, ConnectionId, Listener, Security, log_in};
 use weir_node::Event;
@@ -104,8 +106,21 @@ impl Acceptor {
         let advice = || format!("cannot serve Kafka clients; check {section}.listen");
         let socket = socket.listen(BACKLOG).with_context(advice)?;
         tracing::info!(address = %socket.local_addr()?, "serving Kafka clients");
+        let mut was_empty_at = Instant::now();
         loop {
-            let Ok((stream, from)) = socket.accept().await else {
+            // Unconstrained, or the runtime's wish to yield would pass for an empty queue.
+            let (now, waiting) = (Instant::now(), unconstrained(socket.accept()).now_or_never());
+            let accepted = match waiting {
+                Some(accepted) => {
+                    consume_budget().await;
+                    accepted
+                }
+                None => {
+                    was_empty_at = now;
+                    socket.accept().await
+                }
+            };
+            let Ok((stream, from)) = accepted else {
                 sleep(descriptors::ACCEPT_AGAIN_AFTER).await;
                 continue;
             };
@@ -118,7 +133,10 @@ impl Acceptor {
             let counted = self.counts.accepted();
             tokio::spawn(async move {
                 match slot.during(acceptor.log_in(stream, id, from, listener, tls)).await {
-                    Ok(arrival) => acceptor.admit(arrival, id, from, counted).await,
+                    Ok(mut arrival) => {
+                        arrival.note_connected_after(was_empty_at);
+                        acceptor.admit(arrival, id, from, counted).await
+                    }
                     Err(why) => report(from, counted, why),
                 }
             });

@@ -16,6 +16,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot::error::TryRecvError;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::spawn_local;
+use tokio::time::Instant;
 use weir_cold::{ColdReader, ConsumerId, UserId};
 use weir_index::History;
 use weir_kafka::{Backend, ConnectionId, Received};
@@ -131,8 +132,8 @@ impl Backend for NodeClient {
         self.view().time.for_records(self.shared.node.clock.now(), clock::wall())
     }
 
-    fn received(&self) -> Received {
-        self.pauses.received(self.view().catalog.version())
+    fn received(&self, not_before: Option<Instant>) -> Received {
+        self.pauses.received(self.view().catalog.version(), not_before)
     }
 
     fn read_cold(

@@ -57,7 +57,7 @@ impl Orders {
     }
 
     fn received(&self) -> Received {
-        self.pauses.received(self.node.view().catalog.version())
+        self.pauses.received(self.node.view().catalog.version(), None)
     }
 
     async fn ask(&self, command: Command) -> Result<Result<Outcome, Rejection>, Answer> {

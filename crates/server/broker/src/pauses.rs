@@ -1,7 +1,8 @@
 //! Notices that a thread has been stopped, as by a signal or with its virtual machine.
 //!
 //! Invariant: whatever the thread reads just after a pause is taken to have come before it. Those
-//! requests may have lain in their sockets for hours, and their clients have gone elsewhere.
+//! requests may have lain in their sockets for hours, and their clients have gone elsewhere. Only a
+//! connection that is known to be newer than the pause is spared.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -31,15 +32,15 @@ impl PauseWatch {
         runtime.spawn(async move {
             loop {
                 sleep(LOOK_EVERY).await;
-                looker.received(node.view().catalog.version());
+                looker.received(node.view().catalog.version(), None);
             }
         });
         watch
     }
 
     /// For a request that is found now, when the catalog has this version.
-    pub fn received(&self, version: CatalogVersion) -> Received {
-        self.0.lock().expect("a panic ends the process").add(Look::now(version))
+    pub fn received(&self, version: CatalogVersion, not_before: Option<Instant>) -> Received {
+        self.0.lock().expect("a panic ends the process").add(Look::now(version), not_before)
     }
 }
 
@@ -59,20 +60,20 @@ impl Look {
 
 struct Looks {
     last: Look,
-    /// The version before the pause, and until when that stands for the present one.
+    /// The version before the pause, and when the pause was noticed.
     doubt: Option<(CatalogVersion, Instant)>,
 }
 
 impl Looks {
-    fn add(&mut self, now: Look) -> Received {
+    fn add(&mut self, now: Look, not_before: Option<Instant>) -> Received {
         let last = std::mem::replace(&mut self.last, now);
         let by_wall = Duration::from_millis((now.wall.0 - last.wall.0).max(0).cast_unsigned());
         if by_wall.max(now.at - last.at) > SHORTEST_PAUSE {
             let before = self.doubt.map_or(last.version, |(before, _)| before);
-            self.doubt = Some((before, now.at + DOUBT_LASTS));
+            self.doubt = Some((before, now.at));
         }
-        self.doubt.take_if(|&mut (_, until)| now.at >= until);
-        match self.doubt {
+        self.doubt.take_if(|&mut (_, woke)| now.at >= woke + DOUBT_LASTS);
+        match self.doubt.filter(|&(_, woke)| not_before <= Some(woke)) {
             Some((seen, _)) => Received { seen, at: None },
             None => Received { seen: now.version, at: Some(now.at) },
         }
@@ -93,7 +94,7 @@ mod tests {
         };
         let mut looks = Looks { last: look(0, 0, 1), doubt: None };
         let mut add = |millis, wall, version| {
-            let Received { seen, at } = looks.add(look(millis, wall, version));
+            let Received { seen, at } = looks.add(look(millis, wall, version), None);
             (seen.0, at.is_some())
         };
         assert_eq!(add(250, 250, 2), (2, true));
@@ -103,5 +104,10 @@ mod tests {
         assert_eq!(add(9900, 9900, 6), (2, false));
         assert_eq!(add(10_100, 10_100, 7), (7, true));
         assert_eq!(add(10_200, 90_000, 8), (7, false));
+
+        let mut of_one_who_came_after = |millis| {
+            looks.add(look(10_400, 90_200, 9), Some(start + Duration::from_millis(millis))).seen.0
+        };
+        assert_eq!((of_one_who_came_after(10_150), of_one_who_came_after(10_300)), (7, 9));
     }
 }

@@ -29,8 +29,9 @@ pub trait Backend: 'static {
 
     fn wall(&self) -> Timestamp;
 
-    /// For a request that is found now, in a socket that this thread was waiting on.
-    fn received(&self) -> Received {
+    /// For a request that is found now, in a socket that this thread was waiting on. It is known
+    /// not to have come before the given time.
+    fn received(&self, _not_before: Option<Instant>) -> Received {
         Received { seen: self.view().catalog.version(), at: Some(Instant::now()) }
     }
 

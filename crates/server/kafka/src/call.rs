@@ -51,6 +51,8 @@ pub struct Client {
     pub pass: Option<Box<Pass>>,
     /// Until when its trivial requests have used up their share of the thread.
     pub paced_until: Cell<Option<Instant>>,
+    /// It had not connected yet at this time.
+    pub connected_after: Option<Instant>,
     /// When a change of its was last made promptly.
     pub progress: Cell<Received>,
     /// What other threads know of it. This goes with each request that is forwarded, and comes back.
@@ -72,6 +74,7 @@ impl Client {
             unsent: Unsent::default(),
             pass: None,
             paced_until: Cell::new(None),
+            connected_after: None,
             progress: Cell::default(),
             elsewhere: Cell::new(None),
         }
@@ -291,8 +294,9 @@ impl<'a, B: Backend> Call<'a, B> {
     }
 
     fn present(&self) -> Option<Received> {
-        let present = self.wire.backend.received();
-        (present.is_recent() && self.received().is_recent()).then_some(present)
+        let received = self.received();
+        let present = self.wire.backend.received(received.at);
+        (present.is_recent() && received.is_recent()).then_some(present)
     }
 
     fn received(&self) -> Received {

@@ -98,6 +98,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Arrival<S> {
         self.client.connection
     }
 
+    /// So none of its requests has waited through a pause that was over by then.
+    pub fn note_connected_after(&mut self, time: tokio::time::Instant) {
+        self.client.connected_after = Some(time);
+    }
+
     pub fn user(&self) -> String {
         self.client.user()
     }

@@ -232,7 +232,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             self.queued_others += 1;
             self.has_new_change |= api.changes_something();
             frame.has_asked_in_vain = self.stranded.has_asked_in_vain();
-            frame.received = self.unread_since.unwrap_or_else(|| self.wire.backend.received());
+            frame.received = self.unread_since.unwrap_or_else(|| self.received());
             let running =
                 route(Call::new(self.wire, self.client, self.share.account.clone(), frame));
             self.enqueue(Queued::Other(api, running), bytes);
@@ -320,9 +320,13 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         if read == Some(Poll::Pending) && self.inbox.is_empty() {
             self.unread_since = None;
         } else if self.unread_since.is_none() {
-            self.unread_since = Some(self.wire.backend.received());
+            self.unread_since = Some(self.received());
         }
         Ok(read.unwrap_or(Poll::Pending))
+    }
+
+    fn received(&self) -> Received {
+        self.wire.backend.received(self.client.connected_after)
     }
 
     /// `None` if it has no room.
