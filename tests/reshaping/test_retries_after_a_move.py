@@ -7,11 +7,6 @@ from cluster import wait_until, weir
 from traffic import Topic, value_of
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="stored again"),
-    reason="a move drops the producers before their arrival is sealed",
-)
 @pytest.mark.parametrize("partition", ["moved"])
 def test_a_sealed_batch_that_is_retried_after_a_restore_is_stored_once(start_cluster, partition):
     cluster = start_cluster(shards=2, settings={"log.capacity": "256MiB", "seal.interval": "1s"})

@@ -44,7 +44,8 @@ impl Catalog {
         self.generation = self.generation.next();
         self.restored_by = (self.cluster_version >= ClusterVersion::FOURTH).then_some(by);
         self.founding.brokers = brokers;
-        (self.brokers, self.roles, self.shards, self.moves) = Default::default();
+        (self.brokers, self.roles, self.shards) = Default::default();
+        self.forget_lost_moves(|_, _| true);
         // No log of this generation will ever take records for a topic that is deleted by now.
         self.deleted_names = Arc::default();
         // A partition that the archive never heard of may be added again, on any shard.
@@ -157,7 +158,7 @@ impl Catalog {
                 Progress { incarnation, began: version, assignment_version: version, ..*progress };
         }
         self.start_incarnation(shard, replicas);
-        self.forget_moves(|catalog, partition| catalog.shard_of(partition) == Some(shard));
+        self.forget_lost_moves(|catalog, partition| catalog.shard_of(partition) == Some(shard));
         // Like any seal's, this changes the shard's assignment. It then learns that it may take
         // records.
         Ok(Accepted::Changed(Outcome::Done, Reveals::Sealed(shard, self.recorded_end(shard))))

@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | `Move` | the operator or the planner | once it is archived, the source freezes and seals |
 //! | `HandOver` | the source | once it is archived, the target opens at the sealed end, with the source's producers |
-//! | `Arrived` | the target | the catalog forgets those producers |
+//! | `Arrived` | the target, once its arrival is sealed | the catalog forgets those producers |
 //!
 //! Invariant (P3): `HandOver` is the one step at which the partition changes shards, and it is
 //! accepted only at exactly the sealed end. So the two shards never hand out the same offset, and a
@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use weir_types::{CatalogVersion, PartitionId, ShardId};
+use weir_types::{CatalogVersion, ClusterVersion, PartitionId, ShardId};
 
 use crate::backlog::Reveals;
 use crate::command::Accepted;
@@ -123,7 +123,16 @@ impl Catalog {
         Accepted::DONE
     }
 
-    /// For partitions that are deleted, or whose log is lost.
+    /// For partitions whose log is lost. One that was handed over has its producers nowhere else, so
+    /// it arrives again in the log that follows (P3).
+    pub(crate) fn forget_lost_moves(&mut self, is_lost: impl Fn(&Self, PartitionId) -> bool) {
+        self.forget_moves(|catalog, partition| {
+            let arrives_again = catalog.cluster_version >= ClusterVersion::FOURTH
+                && catalog.moves[&partition].producers.is_some();
+            is_lost(catalog, partition) && !arrives_again
+        });
+    }
+
     pub(crate) fn forget_moves(&mut self, gone: impl Fn(&Self, PartitionId) -> bool) {
         let mut moves = (*self.moves).clone();
         moves.retain(|&partition, _| !gone(self, partition));

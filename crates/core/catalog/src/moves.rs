@@ -7,7 +7,7 @@ use weir_types::{
 };
 
 /// The catalog's version when the move began.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct MoveId(pub CatalogVersion);
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -23,7 +23,7 @@ impl Partition {
             Some(MoveRole::Arriving(producers)) => format::decode(producers).ok(),
             Some(MoveRole::Leaving(_)) | None => None,
         };
-        // There are none if the log that it first arrived in was lost.
+        // Before cluster version 4, there are none if the log that it first arrived in was lost.
         let mut producers: Producers = handed_over.unwrap_or_default();
         if told.placement_epoch.moves > 0 {
             producers.arrived(told.placement_epoch.from, now);

@@ -7,10 +7,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_catalog::{Command as CatalogCommand, HandOver, Move};
+use weir_catalog::{Command as CatalogCommand, HandOver, Move, MoveId};
 use weir_raft::Replica;
 use weir_shard::{MoveStage, Room, Shard, ShardCommand};
-use weir_types::{LogIndex, Moment, PartitionId, ShardId, Term};
+use weir_types::{ClusterVersion, LogIndex, Moment, PartitionId, ShardId, Term};
 
 use crate::Refusal;
 use crate::interface::outbox::ReplySlot;
@@ -32,6 +32,8 @@ pub(crate) struct Mover {
     stage: Stage,
     /// When the catalog may be told of each partition again.
     tell_at: BTreeMap<PartitionId, Moment>,
+    /// The partitions that have arrived, each with the index from which any cut's checkpoint has its producers.
+    arrivals: BTreeMap<(PartitionId, MoveId), LogIndex>,
     held: Vec<HeldRefusal>,
 }
 
@@ -60,7 +62,14 @@ impl Mover {
             MoveStage::Open | MoveStage::Final => None,
         });
         let stage = frozen.unwrap_or(Stage::Idle { until: now });
-        Self { here, term, stage, tell_at: BTreeMap::new(), held: Vec::new() }
+        Self {
+            here,
+            term,
+            stage,
+            tell_at: BTreeMap::new(),
+            arrivals: BTreeMap::new(),
+            held: Vec::new(),
+        }
     }
 
     /// The batch was refused because its partition is leaving, or has left.
@@ -86,6 +95,7 @@ impl Mover {
         reads: &mut Reads,
     ) {
         self.advance(turn.now, shard, replica);
+        self.cut_after_arrivals(turn, shard, replica);
         self.tell_the_catalog(turn, shard, reads);
         self.send_held_refusals(turn, shard);
     }
@@ -129,6 +139,43 @@ impl Mover {
         self.stage = next.unwrap_or(self.stage);
     }
 
+    /// The catalog forgets a partition's producers when it hears of the arrival. By then they must be in
+    /// a sealed checkpoint, or a disaster would turn their retries into duplicates (P3).
+    fn cut_after_arrivals(&mut self, turn: &Turn, shard: &Shard, replica: &mut Replica) {
+        let catalog = turn.catalog;
+        self.arrivals.retain(|(partition, id), _| {
+            catalog.moves().get(partition).is_some_and(|it| it.id == *id)
+        });
+        if turn.out.version < ClusterVersion::FOURTH {
+            return;
+        }
+        let arrived = catalog.moves().iter().filter(|&(&partition, it)| {
+            it.to == self.here
+                && it.producers.is_some()
+                && shard.placement_epoch(partition) == catalog.placement_epoch(partition)
+        });
+        let arrived = arrived.map(|(&partition, it)| (partition, it.id));
+        let new = Vec::from_iter(arrived.filter(|it| !self.arrivals.contains_key(it)));
+        if new.is_empty() {
+            return;
+        }
+        // A log that is filling has no room for cuts that it does not need, and will soon make one.
+        let cut = ShardCommand::Cut { age: Duration::ZERO };
+        if replica.fullness() >= Room::SLOW_FROM || replica.propose(cut.encode()).is_ok() {
+            self.arrivals.extend(new.into_iter().map(|it| (it, shard.last_cut().next())));
+        }
+    }
+
+    fn is_arrival_sealed(
+        &self,
+        turn: &Turn,
+        shard: &Shard,
+        arrival: (PartitionId, MoveId),
+    ) -> bool {
+        turn.out.version < ClusterVersion::FOURTH
+            || self.arrivals.get(&arrival).is_some_and(|&cut| cut <= shard.sealed_through())
+    }
+
     fn tell_the_catalog(&mut self, turn: &mut Turn, shard: &Shard, reads: &mut Reads) {
         let (now, catalog, here, term) = (turn.now, turn.catalog, self.here, self.term);
         self.tell_at.retain(|partition, at| now < *at && catalog.moves().contains_key(partition));
@@ -154,7 +201,8 @@ impl Mover {
                     Some(CatalogCommand::CancelMove { partition, id })
                 }
                 None if is_handed_over
-                    && shard.placement_epoch(partition) == catalog.placement_epoch(partition) =>
+                    && shard.placement_epoch(partition) == catalog.placement_epoch(partition)
+                    && self.is_arrival_sealed(turn, shard, (partition, id)) =>
                 {
                     Some(CatalogCommand::Arrived { partition, id })
                 }
