@@ -189,6 +189,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A partition that was given back empty](a-partition-that-was-given-back-empty.md).
 - [An old cluster that went on acknowledging after a restore](an-old-cluster-that-went-on.md).
 - [Two restores of one archive](two-restores-of-one-archive.md).
+- [A broker acknowledged records into deleted files](deleted-log-files.md).
 
 ## Old words for Raft and the disk
 

@@ -33,6 +33,11 @@ pub enum LogError {
          broker again: it will catch up from its peers"
     )]
     SyncFailed { dir: String, source: io::Error },
+    #[error(
+        "the files of the log are no longer in {dir} ({source}); put them back if you can, and \
+         start the broker again"
+    )]
+    Moved { dir: String, source: io::Error },
     #[error("cannot {action} in {dir} ({source}); check the disk, its space and its permissions")]
     Io { action: &'static str, dir: String, source: io::Error },
     #[error("entry {index} does not follow on from the log of {log}; please report this bug")]

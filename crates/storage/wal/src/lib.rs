@@ -33,6 +33,7 @@ mod config;
 mod disk;
 mod error;
 mod format;
+mod identity_files;
 mod log;
 mod mark;
 mod reader;
@@ -44,7 +45,7 @@ mod volume;
 mod writer;
 
 pub use config::{LogConfig, LogMemory};
-pub use disk::{BlockRead, Disk, DiskFile, DiskImage, FileDisk, MemoryDisk};
+pub use disk::{BlockRead, Disk, DiskFile, DiskImage, FileDisk, Inode, MemoryDisk};
 pub use error::LogError;
 pub use log::Log;
 pub use reader::LogReader;

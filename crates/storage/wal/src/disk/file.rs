@@ -15,7 +15,7 @@ use rustix::io::Errno;
 use weir_types::{BrokerId, crc32c};
 
 use super::read_queue::{QueuedFile, ReadQueue};
-use crate::{Disk, DiskFile, LogError};
+use crate::{Disk, DiskFile, Inode, LogError};
 
 /// Many disks that offer 512-byte sectors rewrite 4 KiB to change one, and a power cut could then
 /// take acknowledged neighbours with it.
@@ -198,6 +198,16 @@ impl Disk for FileDisk {
         Ok(self.opened(self.folder.open_file(name, false)?))
     }
 
+    fn inode_of(&self, name: &str) -> io::Result<Option<Inode>> {
+        let DataDir { path, directory } = &self.folder;
+        match fs::metadata(path.join(name)) {
+            Ok(found) => Ok(Some(inode(&found))),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            Err(_) if inode(&fs::metadata(path)?) == directory.inode()? => Ok(None),
+            Err(_) => Err(io::Error::other("another directory has taken its place")),
+        }
+    }
+
     fn allocate(&self, name: &str, size: u64) -> io::Result<Arc<dyn DiskFile>> {
         Ok(self.opened(match self.take_foreseen() {
             Some((foreseen, its_size, file)) if foreseen == name && its_size == size => file,
@@ -251,7 +261,15 @@ impl Disk for FileDisk {
     }
 }
 
+fn inode(metadata: &fs::Metadata) -> Inode {
+    Inode { device: metadata.dev(), number: metadata.ino() }
+}
+
 impl DiskFile for File {
+    fn inode(&self) -> io::Result<Inode> {
+        Ok(inode(&self.metadata()?))
+    }
+
     fn size(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
     }

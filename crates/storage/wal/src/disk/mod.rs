@@ -25,6 +25,8 @@ pub trait Disk: Send + Sync {
     fn block_size(&self) -> usize;
     fn list(&self) -> io::Result<Vec<String>>;
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+    /// The file that the name leads to now. An error if the directory itself is no longer in its place.
+    fn inode_of(&self, name: &str) -> io::Result<Option<Inode>>;
     /// Creates the file or lengthens it, durably, so that no write within `size` lacks space.
     fn allocate(&self, name: &str, size: u64) -> io::Result<Arc<dyn DiskFile>>;
     /// A hint that the next `allocate` will be for this new file, which another thread may begin.
@@ -42,7 +44,16 @@ pub trait Disk: Send + Sync {
     fn store_mark(&self, broker: BrokerId, mark: &[u8]) -> io::Result<()>;
 }
 
+/// Tells an open file from every other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Inode {
+    device: u64,
+    number: u64,
+}
+
+/// It keeps its bytes, and takes writes, even once it has been deleted.
 pub trait DiskFile: Send + Sync {
+    fn inode(&self) -> io::Result<Inode>;
     fn size(&self) -> io::Result<u64>;
     /// Whether the file system says that it has never been written. Some have been wrong.
     fn is_blank(&self) -> bool {

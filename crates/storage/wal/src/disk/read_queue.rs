@@ -125,6 +125,10 @@ impl<F: DiskFile> DiskFile for QueuedFile<F> {
         self.queue.run(reads, |BlockRead { at, buffer }| self.file.read_at(at, buffer))
     }
 
+    fn inode(&self) -> io::Result<super::Inode> {
+        self.file.inode()
+    }
+
     fn size(&self) -> io::Result<u64> {
         self.file.size()
     }

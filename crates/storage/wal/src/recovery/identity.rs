@@ -1,19 +1,15 @@
 //! Finds the disk's identity, or gives it one. Without it no segment can be read, so it is written
 //! in two files, and several times in each.
 
-use bytes::BufMut;
 use memmap2::MmapMut;
+use weir_types::BrokerId;
 use weir_types::format::Undecodable;
-use weir_types::{BrokerId, ClusterVersion};
 
 use crate::format::envelope;
 use crate::format::frame::SegmentId;
 use crate::format::identity::DiskIdentity;
+use crate::identity_files::{FILES, SPACING};
 use crate::{Disk, LogConfig, LogError, disk, mark, space};
-
-const FILES: [&str; 2] = ["identity", "identity-copy"];
-/// It is repeated this far apart.
-const SPACING: usize = 128;
 
 /// What one file holds.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -88,14 +84,5 @@ impl DiskIdentity {
             (1..=space::LARGEST_SEGMENT).contains(&size) && size % block as u64 == 0
         };
         Ok(identity.filter(is_sane).map(|identity| FoundIdentity { identity, is_whole }))
-    }
-
-    fn write(&self, disk: &dyn Disk, name: &str) -> Result<(), LogError> {
-        let failed = |source| LogError::io("write the log's identity", disk.location(), source);
-        let mut block = MmapMut::map_anon(disk.block_size()).map_err(failed)?;
-        let wrapped = envelope::wrap(ClusterVersion::FIRST, self);
-        block.chunks_mut(SPACING).for_each(|mut place| place.put_slice(&wrapped));
-        let file = disk.allocate(name, block.len() as u64).map_err(failed)?;
-        file.write_at(0, &block).map_err(|source| mark::sync_failed(disk, self.broker, source))
     }
 }

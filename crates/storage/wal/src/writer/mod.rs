@@ -4,6 +4,7 @@
 //! The segment map lets go of bytes only when a manifest that does not need them is durable. A
 //! write can end anywhere, so the replicas' metadata must make sense whenever bytes are put.
 
+mod deleted_files;
 mod draft;
 mod segments;
 
@@ -66,6 +67,8 @@ pub struct SegmentWriter {
     pub segments_kept: usize,
     /// It uses several times the segments that it needs, as a few live bytes pin each.
     pub has_spread: bool,
+    /// The place of the last segment that was checked for having been deleted.
+    last_looked_at: usize,
     /// As the file system last said.
     disk_free: u64,
     /// The disk refused the last segment, whatever it says is free. A quota on its user may do that.
@@ -102,6 +105,7 @@ impl SegmentWriter {
             segment_limit,
             segments_kept: usize::MAX,
             has_spread: false,
+            last_looked_at: 0,
             is_disk_full: false,
             waits_for_space: false,
         };
@@ -246,6 +250,7 @@ impl SegmentWriter {
             }
         }
         self.at += blocks.len();
+        self.make_sure_of(active)?;
 
         let name = WriteName { boot_id: self.manifest.boot_id, number: self.number, checksum };
         self.measure(manifest.len());

@@ -45,6 +45,7 @@ impl SegmentWriter {
     }
 
     pub fn look_at_disk(&mut self) -> Result<(), LogError> {
+        self.look_for_deleted_files()?;
         self.disk_free = self.disk.free_bytes();
         // Only a segment that is granted shows that a refusal is over.
         if self.is_disk_full && self.disk_free >= self.volume.segment_size() as u64 {
@@ -123,7 +124,7 @@ impl SegmentWriter {
         Ok(file)
     }
 
-    /// A repair that went into a file which is gone would be lost too, again and again.
+    /// A repair that went into a file which was cut short would be lost too, again and again.
     pub fn mend_active(&self) -> Result<(), LogError> {
         match self.active.map(|active| self.mend(active)) {
             None | Some(Ok(_) | Err(LogError::DiskFull { .. })) => Ok(()),

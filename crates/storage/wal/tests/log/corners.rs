@@ -114,6 +114,9 @@ impl Disk for Patient {
     fn allocate(&self, name: &str, size: u64) -> io::Result<Arc<dyn DiskFile>> {
         self.0.allocate(name, size)
     }
+    fn inode_of(&self, name: &str) -> io::Result<Option<weir_wal::Inode>> {
+        self.0.inode_of(name)
+    }
     fn free_bytes(&self) -> u64 {
         self.0.free_bytes()
     }

@@ -3,6 +3,7 @@
 mod checkpoints;
 mod corners;
 mod damage;
+mod deleted_files;
 mod files;
 mod formats;
 mod model;

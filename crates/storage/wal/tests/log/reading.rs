@@ -62,6 +62,9 @@ impl Disk for HookedDisk {
     fn allocate(&self, name: &str, size: u64) -> io::Result<Arc<dyn DiskFile>> {
         Ok(self.hooked(name, self.disk.allocate(name, size)?))
     }
+    fn inode_of(&self, name: &str) -> io::Result<Option<weir_wal::Inode>> {
+        self.disk.inode_of(name)
+    }
     fn free_bytes(&self) -> u64 {
         self.disk.free_bytes()
     }
@@ -77,6 +80,9 @@ impl Disk for HookedDisk {
 }
 
 impl DiskFile for HookedFile {
+    fn inode(&self) -> io::Result<weir_wal::Inode> {
+        self.0.inode()
+    }
     fn size(&self) -> io::Result<u64> {
         self.0.size()
     }

@@ -1,14 +1,17 @@
 //! A disk in memory that fails on demand, the same way for the same seed.
 
+mod handle;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use weir_types::BrokerId;
 
-use crate::{Disk, DiskFile};
+use self::handle::{Handle, OpenFile};
+use crate::{Disk, DiskFile, Inode};
 
 const SECTOR: usize = 512;
 
@@ -32,11 +35,14 @@ struct FileContents {
 
 struct MemoryDiskState {
     files: BTreeMap<String, FileContents>,
+    open: BTreeMap<String, Weak<OpenFile>>,
+    last_inode: u64,
     marks: BTreeMap<BrokerId, Vec<u8>>,
     rng: StdRng,
     changes_until_crash: Option<u64>,
     crashed: bool,
     fail_next_sync: bool,
+    reads_fail: bool,
     full: bool,
     sees_only_holes: bool,
     size: u64,
@@ -49,11 +55,14 @@ impl MemoryDisk {
     pub fn new(seed: u64) -> Self {
         Self(Arc::new(Mutex::new(MemoryDiskState {
             files: BTreeMap::new(),
+            open: BTreeMap::new(),
+            last_inode: 0,
             marks: BTreeMap::new(),
             rng: StdRng::seed_from_u64(seed),
             changes_until_crash: None,
             crashed: false,
             fail_next_sync: false,
+            reads_fail: false,
             full: false,
             sees_only_holes: false,
             size: u64::MAX,
@@ -113,7 +122,7 @@ impl MemoryDisk {
 
     /// Leaves the mark as it is.
     pub fn wipe(&self) {
-        self.state().files.clear();
+        self.files().iter().for_each(|(name, _)| self.remove_file(name));
     }
 
     /// Each disk goes to the other's machine, and leaves its mark behind.
@@ -161,7 +170,12 @@ impl MemoryDisk {
     }
 
     pub fn remove_file(&self, name: &str) {
-        self.state().files.remove(name);
+        self.state().remove(name);
+    }
+
+    /// Meanwhile every read fails with EIO. Writes go on, and no byte is harmed.
+    pub fn set_reads_fail(&self, fail: bool) {
+        self.state().reads_fail = fail;
     }
 
     /// The next write is torn, and reports that its sync failed.
@@ -225,11 +239,31 @@ impl MemoryDisk {
     }
 
     fn handle(&self, name: &str) -> Arc<dyn DiskFile> {
-        Arc::new(Handle { disk: self.clone(), name: name.to_owned() })
+        let file = self.state().open(name);
+        Arc::new(Handle { disk: self.clone(), name: name.to_owned(), file })
     }
 }
 
 impl MemoryDiskState {
+    fn open(&mut self, name: &str) -> Arc<OpenFile> {
+        self.open.get(name).and_then(Weak::upgrade).unwrap_or_else(|| {
+            self.last_inode += 1;
+            let inode = Inode { device: 0, number: self.last_inode };
+            let file = Arc::new(OpenFile { inode, removed: Mutex::default() });
+            self.open.insert(name.to_owned(), Arc::downgrade(&file));
+            file
+        })
+    }
+
+    /// False if there is no such file.
+    fn remove(&mut self, name: &str) -> bool {
+        let Some(contents) = self.files.remove(name) else { return false };
+        if let Some(file) = self.open.remove(name).and_then(|file| file.upgrade()) {
+            *file.removed.lock().expect("nothing panics under it") = Some(contents);
+        }
+        true
+    }
+
     fn used_bytes(&self) -> u64 {
         self.files.values().map(|file| file.bytes.len() as u64).sum()
     }
@@ -275,6 +309,11 @@ impl Disk for MemoryDisk {
         if exists { Ok(self.handle(name)) } else { Err(io::ErrorKind::NotFound.into()) }
     }
 
+    fn inode_of(&self, name: &str) -> io::Result<Option<Inode>> {
+        let mut state = self.alive()?;
+        Ok(state.files.contains_key(name).then(|| state.open(name).inode))
+    }
+
     fn allocate(&self, name: &str, size: u64) -> io::Result<Arc<dyn DiskFile>> {
         self.change(|state, dies| {
             let free = state.free_bytes();
@@ -295,9 +334,11 @@ impl Disk for MemoryDisk {
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        self.change(|state, _| {
-            state.files.remove(name).map(drop).ok_or_else(|| io::ErrorKind::NotFound.into())
-        })
+        self.change(
+            |state, _| {
+                if state.remove(name) { Ok(()) } else { Err(io::ErrorKind::NotFound.into()) }
+            },
+        )
     }
 
     fn load_mark(&self, broker: BrokerId) -> io::Result<Vec<u8>> {
@@ -311,78 +352,5 @@ impl Disk for MemoryDisk {
             }
             Ok(())
         })
-    }
-}
-
-/// Like a real one, it stays usable when its file is removed, though what it writes is then lost.
-struct Handle {
-    disk: MemoryDisk,
-    name: String,
-}
-
-impl DiskFile for Handle {
-    fn size(&self) -> io::Result<u64> {
-        Ok(self.disk.alive()?.files.get(&self.name).map_or(0, |file| file.bytes.len() as u64))
-    }
-
-    fn is_blank(&self) -> bool {
-        let is_blank =
-            |it: &FileContents| it.unreadable.is_empty() && it.bytes.iter().all(|&b| b == 0);
-        self.disk.alive().is_ok_and(|state| {
-            state.sees_only_holes || state.files.get(&self.name).is_some_and(is_blank)
-        })
-    }
-
-    fn read_at(&self, at: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let mut state = self.disk.alive()?;
-        state.reads += 1;
-        state.bytes_read += buffer.len() as u64;
-        let file = state.files.get(&self.name);
-        let wanted = at as usize..at as usize + buffer.len();
-        if file.is_some_and(|file| file.unreadable.range(wanted).next().is_some()) {
-            return Err(rustix::io::Errno::IO.into());
-        }
-        let rest = file.and_then(|file| file.bytes.get(at as usize..)).unwrap_or_default();
-        let (held, beyond) = buffer.split_at_mut(rest.len().min(buffer.len()));
-        held.copy_from_slice(&rest[..held.len()]);
-        beyond.fill(0);
-        Ok(())
-    }
-
-    fn write_at(&self, at: u64, bytes: &[u8]) -> io::Result<()> {
-        let at = at as usize;
-        assert!(at.is_multiple_of(SECTOR) && bytes.len().is_multiple_of(SECTOR), "unaligned write");
-        self.disk.change(|state, dies| {
-            state.bytes_written += bytes.len() as u64;
-            let fails = !dies && std::mem::take(&mut state.fail_next_sync);
-            let Some(file) = state.files.get_mut(&self.name) else { return Ok(()) };
-            let mut sectors = bytes.len() / SECTOR;
-            if dies && state.rng.random() {
-                sectors = state.rng.random_range(0..=sectors);
-            }
-            for (at, new) in (at..).step_by(SECTOR).zip(bytes.chunks(SECTOR)).take(sectors) {
-                file.bytes.resize(file.bytes.len().max(at + SECTOR), 0);
-                let sector = &mut file.bytes[at..at + SECTOR];
-                if dies || fails {
-                    file.unsynced.entry(at).or_insert_with(|| sector.to_vec());
-                } else {
-                    file.unsynced.remove(&at);
-                }
-                sector.copy_from_slice(new);
-                file.unreadable.remove(&at);
-            }
-            if fails {
-                file.tear(&mut state.rng);
-                return Err(io::Error::other("the sync failed"));
-            }
-            Ok(())
-        })
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        if let Some(file) = self.disk.alive()?.files.get_mut(&self.name) {
-            file.unsynced.clear();
-        }
-        Ok(())
     }
 }
