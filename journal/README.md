@@ -190,6 +190,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [An old cluster that went on acknowledging after a restore](an-old-cluster-that-went-on.md).
 - [Two restores of one archive](two-restores-of-one-archive.md).
 - [A broker acknowledged records into deleted files](deleted-log-files.md).
+- [Reads that failed for a while destroyed records](reads-that-failed-for-a-while.md).
 
 ## Old words for Raft and the disk
 

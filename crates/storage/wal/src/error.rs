@@ -38,6 +38,11 @@ pub enum LogError {
          start the broker again"
     )]
     Moved { dir: String, source: io::Error },
+    #[error(
+        "the log in {dir} has no room, because parts of it cannot be read and so cannot be moved; \
+         mend or replace the disk, or give the log more room, and start the broker again"
+    )]
+    Unreadable { dir: String },
     #[error("cannot {action} in {dir} ({source}); check the disk, its space and its permissions")]
     Io { action: &'static str, dir: String, source: io::Error },
     #[error("entry {index} does not follow on from the log of {log}; please report this bug")]

@@ -30,6 +30,8 @@ pub struct Segments {
     /// What a write takes beside its bytes: the manifest, and the rest of its last block.
     pub write_overhead: u64,
     pub owned: usize,
+    /// Of those: the ones that cannot be emptied, since they cannot be read.
+    pub out_of_use: usize,
     /// By `log.capacity`.
     pub limit: usize,
     pub disk_free: u64,
@@ -45,8 +47,8 @@ impl Segments {
         // With a sixth to spare, a log whose disk is taken has not yet used up the quotas that are left.
         let spare = (live.total() / 6).max(2 * self.size).max(asked);
         let usable = live.total() + live.largest_checkpoint + spare;
-        FEWEST_TO_OWN
-            .max(WORKING_SEGMENTS + (usable + usable / 25).div_ceil(self.usable_of_one()) as usize)
+        let for_bytes = (usable + usable / 25).div_ceil(self.usable_of_one()) as usize;
+        FEWEST_TO_OWN.max(WORKING_SEGMENTS + for_bytes) + self.out_of_use
     }
 
     /// How many it could own. The last sixteenth of the disk, or GiB, is left to others.
@@ -85,7 +87,7 @@ impl Segments {
     }
 
     fn usable(&self, segments: usize) -> u64 {
-        segments.saturating_sub(WORKING_SEGMENTS) as u64 * self.usable_of_one()
+        segments.saturating_sub(WORKING_SEGMENTS + self.out_of_use) as u64 * self.usable_of_one()
     }
 
     /// To empty a segment takes up to three writes, which matters if segments are tiny.

@@ -5,6 +5,7 @@
 //! over during a read, which then starts again.
 
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
@@ -92,6 +93,32 @@ impl Volume {
         }
     }
 
+    /// For the thread that writes: some bytes of a stream that has a fragment at `from`, as the disk
+    /// holds them. `None` if the disk could not read one of them.
+    pub fn read_to_copy(
+        &self,
+        id: StreamId,
+        from: u64,
+        wanted: usize,
+    ) -> io::Result<Option<Bytes>> {
+        let segment_map = self.segment_map();
+        let fragment = segment_map.next_fragments(id, from, wanted)[0];
+        let file = segment_map.segment(fragment.segment).and_then(|segment| segment.file.clone());
+        drop(segment_map);
+        let file = file.expect("a fragment lies in a file");
+        let (read, bad) = disk::read_and_list_bad_blocks(&*file, self.block, fragment.to_read())?;
+        // What lies between its frames is not its own, and may stay unreadable for good.
+        let is_readable = |place: &Range<usize>| {
+            bad.iter().all(|&at| at + self.block <= place.start || at >= place.end)
+        };
+        let is_whole = bad.is_empty()
+            || fragment.several_frames && {
+                let parts = self.parts(id, from, &fragment, &read).map(|(place, _)| place);
+                parts.filter(is_readable).map(|it| it.len()).sum::<usize>() == fragment.len as usize
+            };
+        Ok(is_whole.then(|| self.join(id, from, &[fragment], &[read])))
+    }
+
     /// Like `read`, but for a parser, which can go on past bytes that are missing.
     pub fn read_input(
         &self,
@@ -170,15 +197,26 @@ impl Volume {
         into: &mut [u8],
     ) {
         let base = fragment.at as usize;
-        for frame in self.framing(fragment.segment).frames(span, base) {
+        for (place, to) in self.parts(id, from, fragment, span) {
+            into[to..][..place.len()].copy_from_slice(&span[place.start - base..place.end - base]);
+        }
+    }
+
+    /// For each frame that is found of a fragment: where its bytes lie in the segment, and where they
+    /// begin in the fragment.
+    fn parts(
+        &self,
+        id: StreamId,
+        from: u64,
+        fragment: &Fragment,
+        span: &[u8],
+    ) -> impl Iterator<Item = (Range<usize>, usize)> {
+        let frames = self.framing(fragment.segment).frames(span, fragment.at as usize);
+        frames.filter(move |frame| frame.stream == id).filter_map(move |frame| {
             let start = frame.offset.max(from);
             let end = frame.offsets().end.min(from + u64::from(fragment.len));
-            if frame.stream == id && start < end {
-                let payload = &span[frame.payload().start - base..];
-                let len = (end - start) as usize;
-                let wanted = &payload[(start - frame.offset) as usize..][..len];
-                into[(start - from) as usize..][..len].copy_from_slice(wanted);
-            }
-        }
+            let at = frame.payload().start + (start - frame.offset) as usize;
+            (start < end).then(|| (at..at + (end - start) as usize, (start - from) as usize))
+        })
     }
 }

@@ -113,6 +113,16 @@ pub fn read_behind_writes(
 /// Reads any range of a file, by way of the whole blocks that cover it. A block that the disk
 /// cannot read comes as zeros, so it is damage to just what lies in it.
 pub fn read(file: &dyn DiskFile, block: usize, range: Range<usize>) -> io::Result<Bytes> {
+    Ok(read_and_list_bad_blocks(file, block, range)?.0)
+}
+
+/// Like [`read`], and also says where each block begins that came as zeros.
+pub fn read_and_list_bad_blocks(
+    file: &dyn DiskFile,
+    block: usize,
+    range: Range<usize>,
+) -> io::Result<(Bytes, Vec<usize>)> {
+    let mut bad = Vec::new();
     let start = range.start - range.start % block;
     let len = range.end.next_multiple_of(block) - start;
     let mut memory = vec![0; len + block];
@@ -121,12 +131,14 @@ pub fn read(file: &dyn DiskFile, block: usize, range: Range<usize>) -> io::Resul
     let parts = memory[aligned..aligned + len].chunks_mut(LARGEST_READ);
     for (at, part) in (start..).step_by(LARGEST_READ).zip(parts) {
         match file.read_at(at as u64, part) {
-            Err(error) if is_bad_sector(&error) => read_around_bad_sectors(file, block, at, part)?,
+            Err(error) if is_bad_sector(&error) => {
+                bad.extend(read_around_bad_sectors(file, block, at, part)?)
+            }
             outcome => outcome?,
         }
     }
     let first = aligned + range.start - start;
-    Ok(Bytes::from(memory).slice(first..first + range.len()))
+    Ok((Bytes::from(memory).slice(first..first + range.len()), bad))
 }
 
 fn read_around_bad_sectors(
@@ -134,25 +146,25 @@ fn read_around_bad_sectors(
     block: usize,
     at: usize,
     part: &mut [u8],
-) -> io::Result<()> {
-    let mut unreadable = 0;
+) -> io::Result<Vec<usize>> {
+    let mut bad = Vec::new();
     for (at, one) in (at..).step_by(block).zip(part.chunks_mut(block)) {
         match file.read_at(at as u64, one) {
             // If nothing at all can be read, the disk has gone away, and may yet come back whole.
-            Err(error) if is_bad_sector(&error) && unreadable + block < LARGEST_READ => {
+            Err(error) if is_bad_sector(&error) && (bad.len() + 1) * block < LARGEST_READ => {
                 one.fill(0);
-                unreadable += block;
+                bad.push(at);
             }
             outcome => outcome?,
         }
     }
-    if unreadable > 0 {
+    if !bad.is_empty() {
         tracing::warn!(
-            bytes = unreadable,
+            bytes = bad.len() * block,
             "the disk under the log has sectors that cannot be read"
         );
     }
-    Ok(())
+    Ok(bad)
 }
 
 /// Whether the block at this place is a bad sector.

@@ -310,7 +310,9 @@ impl Log {
 
     fn require_reserve(&mut self) -> Result<(), LogError> {
         while !self.relocation.make_room(&mut self.writer)? {
-            if !self.writer.wait_to_grow()? {
+            // The disk may read again what it could not.
+            self.writer.volume.segment_map().retry_now();
+            if !self.relocation.make_room(&mut self.writer)? && !self.writer.wait_to_grow()? {
                 return Err(self.writer.out_of_space());
             }
         }

@@ -10,7 +10,6 @@ use std::ops::Range;
 use crate::LogError;
 use crate::format::frame::{SegmentId, StreamId};
 use crate::segment_map::Segment;
-use crate::volume::Reader;
 use crate::writer::SegmentWriter;
 
 /// In segments. With less than this free, an append waits while room is made.
@@ -59,7 +58,8 @@ impl Relocation {
             };
             while sparsest.copy_fragment(writer)?.is_some() {}
             writer.flush()?;
-            if writer.free_bytes() <= before {
+            let is_stuck = !writer.volume.segment_map().may_empty(sparsest.segment);
+            if writer.free_bytes() <= before && !is_stuck {
                 return Ok(false);
             }
         }
@@ -76,8 +76,10 @@ impl Relocation {
                     return writer.write_filler(STEP_BYTES.min(size / 4)).map(|()| true);
                 }
                 Some(_) if writer.shrink()? => return Ok(true),
-                Some(excess) => Evacuation::of(writer, excess),
-                None => Evacuation::worthwhile(writer),
+                Some(excess) if writer.volume.segment_map().may_empty(excess) => {
+                    Evacuation::of(writer, excess)
+                }
+                _ => Evacuation::worthwhile(writer),
             };
         }
         let Some(under_way) = &mut self.under_way else {
@@ -110,7 +112,10 @@ impl Evacuation {
     /// is always cleared: that keeps a healthy log small, and a start would have to read all of it.
     fn worthwhile(writer: &SegmentWriter) -> Option<Self> {
         let (size, free) = (writer.volume.segment_size(), writer.free_bytes());
-        if free + writer.unmade_bytes() < SHORT_BELOW * size {
+        let stuck = writer.volume.segment_map().due_for_a_retry();
+        if let Some(stuck) = stuck.filter(|_| free >= RESERVE * size) {
+            Self::of(writer, stuck)
+        } else if free + writer.unmade_bytes() < SHORT_BELOW * size {
             Self::sparsest(writer, size / 4 * 3)
         } else {
             Self::sparsest(writer, if writer.has_spread { size / 8 } else { size / 32 })
@@ -118,10 +123,13 @@ impl Evacuation {
     }
 
     fn sparsest(writer: &SegmentWriter, most_live: usize) -> Option<Self> {
-        let (live, id) = (writer.volume.segment_map().segments())
+        let segment_map = writer.volume.segment_map();
+        let (live, id) = (segment_map.segments())
             .filter(|(id, segment)| segment.live > 0 && Some(*id) != writer.active())
+            .filter(|&(id, _)| segment_map.may_empty(id))
             .map(|(id, segment)| (segment.live, id))
             .min()?;
+        drop(segment_map);
         if live <= most_live as u64 { Self::of(writer, id) } else { None }
     }
 
@@ -144,7 +152,8 @@ impl Evacuation {
         Ok(false)
     }
 
-    /// Copies the next fragment as it is, damage and all. Says how much it read; `None` at the end.
+    /// Copies the next fragment as it is, damage and all. Says how much it read; `None` at the end,
+    /// or at bytes that the disk cannot read, which stay where they are.
     fn copy_fragment(&mut self, writer: &mut SegmentWriter) -> Result<Option<usize>, LogError> {
         while let Some(mut left) = self.left.first_entry() {
             let (stream, segment_map) = (*left.key(), writer.volume.segment_map());
@@ -160,9 +169,12 @@ impl Evacuation {
                 left.remove();
                 continue;
             };
-            let read = writer.volume.read(stream, offset, STEP_BYTES, Reader::Writer);
+            let read = writer.volume.read_to_copy(stream, offset, STEP_BYTES);
             let bytes = read.map_err(|source| writer.io_error("read a segment", source))?;
-            let bytes = bytes.expect("only this thread changes the segment map");
+            let Some(bytes) = bytes else {
+                writer.volume.segment_map().could_not_empty(self.segment);
+                break;
+            };
             left.get_mut().start = offset + bytes.len() as u64;
             writer.put(stream, offset, &bytes)?;
             return Ok(Some(if fragment.several_frames {

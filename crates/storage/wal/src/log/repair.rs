@@ -17,6 +17,7 @@ impl Log {
         // Where an entry belongs has to be read from the disk.
         self.writer.flush()?;
         self.damaged.clear();
+        self.writer.volume.segment_map().retry_now();
         let Some(metadata) = self.started_metadata(log).cloned() else { return Ok(()) };
         while let Some((first, rest)) = entries.split_first() {
             let index = first.position.index;

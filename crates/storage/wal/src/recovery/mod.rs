@@ -49,6 +49,7 @@ pub fn recover(disk: &dyn Disk, config: &LogConfig) -> Result<Recovery, LogError
     let number = WriteNumber { start, count: 0 };
     let mut replicas = BTreeMap::new();
     let Some(mut newest) = newest else {
+        volume.segment_map().note_what_was_not_found(|_| false);
         let manifest = Manifest { boot_id: config.boot_id, ..Manifest::default() };
         return Ok(Recovery { volume, resume: Resume { manifest, number, end: None }, replicas });
     };
@@ -217,6 +218,7 @@ fn survey(
     for (.., segment, frame) in doubtful.iter().rev() {
         volume.segment_map().place_where_missing(*segment, frame);
     }
+    volume.segment_map().note_what_was_not_found(|id| newest.manifest.uses(id));
     surveys.values_mut().try_for_each(|survey| survey.finish(volume))?;
     Ok(surveys)
 }

@@ -55,8 +55,7 @@ impl WrittenSegment {
             // Zeros may be damage, and the file system may be wrong, but hardly both.
             let is_unwritten = || first_block.iter().all(|&byte| byte == 0) && file.is_blank();
             if first.is_none() && !is_unwritten() {
-                let bytes = disk::read(&*file, block, 0..volume.segment_size())?;
-                first = framing.frames(&bytes, 0).next();
+                first = framing.frames(&read_whole(volume, id, &*file)?, 0).next();
             }
             if let Some(first) = first {
                 written.push(Self { id, first_write: first.write, file });
@@ -68,7 +67,7 @@ impl WrittenSegment {
 
     /// The segment's bytes, and the writes among them in order.
     pub fn read(&self, volume: &Volume) -> io::Result<(Bytes, Vec<Write>)> {
-        let bytes = disk::read(&*self.file, volume.block, 0..volume.segment_size())?;
+        let bytes = read_whole(volume, self.id, &*self.file)?;
         let mut writes: Vec<Write> = Vec::new();
         for frame in volume.framing(self.id).frames(&bytes, 0) {
             let mut write = writes.pop_if(|write| write.number == frame.write).unwrap_or(Write {
@@ -89,6 +88,15 @@ impl WrittenSegment {
         }
         Ok((bytes, writes))
     }
+}
+
+fn read_whole(volume: &Volume, id: SegmentId, file: &dyn DiskFile) -> io::Result<Bytes> {
+    let (bytes, bad) =
+        disk::read_and_list_bad_blocks(file, volume.block, 0..volume.segment_size())?;
+    if !bad.is_empty() {
+        volume.segment_map().hold(id);
+    }
+    Ok(bytes)
 }
 
 /// The checksum of the write that this manifest ends, if it holds.

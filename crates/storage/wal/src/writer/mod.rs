@@ -263,6 +263,7 @@ impl SegmentWriter {
         let mut segment_map = self.volume.segment_map();
         self.draft.drain().for_each(|frame| segment_map.place(active, &frame));
         self.trims.drain(..).for_each(|(stream, kept)| segment_map.keep_only(stream, kept));
+        segment_map.release_what_is_made_good();
         segment_map.replicas.clone_from(&self.manifest.replicas);
         Ok(())
     }
@@ -305,6 +306,9 @@ impl SegmentWriter {
 
     pub fn out_of_space(&self) -> LogError {
         let dir = self.disk.location().to_owned();
+        if self.volume.segment_map().out_of_use() > 0 {
+            return LogError::Unreadable { dir };
+        }
         let below_capacity = self.segment_count() < self.segment_limit;
         if below_capacity { LogError::DiskFull { dir } } else { LogError::OverCapacity { dir } }
     }

@@ -29,7 +29,9 @@ impl SegmentWriter {
     }
 
     pub fn segments(&self) -> Segments {
+        let out_of_use = self.volume.segment_map().out_of_use();
         Segments {
+            out_of_use,
             size: self.volume.segment_size() as u64,
             write_overhead: (self.manifest_bytes + self.volume.block / 2) as u64,
             owned: self.segment_count(),
@@ -46,6 +48,7 @@ impl SegmentWriter {
 
     pub fn look_at_disk(&mut self) -> Result<(), LogError> {
         self.look_for_deleted_files()?;
+        self.volume.segment_map().count_a_look();
         self.disk_free = self.disk.free_bytes();
         // Only a segment that is granted shows that a refusal is over.
         if self.is_disk_full && self.disk_free >= self.volume.segment_size() as u64 {
@@ -87,8 +90,9 @@ impl SegmentWriter {
         self.choose_spare();
         let segment_map = self.volume.segment_map();
         let mut in_use = vec![0; segment_map.segment_count().div_ceil(8)];
-        for (id, _) in
-            segment_map.segments().filter(|(id, segment)| segment.live > 0 || *id == active)
+        for (id, _) in segment_map
+            .segments()
+            .filter(|(id, _)| !segment_map.empty().contains(id) || *id == active)
         {
             in_use[id.place() / 8] |= 1 << (id.0 % 8);
         }

@@ -11,6 +11,7 @@ mod reading;
 mod replica;
 mod space;
 mod standing;
+mod unreadable;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;

@@ -168,7 +168,8 @@ impl Machine {
     pub fn fail(self: &Rc<Self>, world: &Rc<World>, cluster: &Rc<Cluster>, error: &LogError) {
         world.note(format_args!("{} fails: {error}", self.id));
         let is_the_disk = self.disk.has_crashed()
-            || matches!(error, LogError::SyncFailed { .. })
+            || matches!(error, LogError::SyncFailed { .. } | LogError::Unreadable { .. })
+            || (matches!(error, LogError::Io { .. }) && self.disk.reads_fail())
             || (matches!(error, LogError::DiskFull { .. }) && self.has_lost_files.get());
         assert!(is_the_disk, "I11: broker {} stops on a sound disk: {error}", self.id);
         self.kill(world, cluster);

@@ -163,6 +163,11 @@ impl MemoryDisk {
         }
     }
 
+    /// The spoiled sectors can be read again, and hold what they did.
+    pub fn mend_sectors(&self) {
+        self.state().files.values_mut().for_each(|file| file.unreadable.clear());
+    }
+
     pub fn truncate_file(&self, name: &str, size: u64) {
         if let Some(file) = self.state().files.get_mut(name) {
             file.bytes.truncate(size as usize);
@@ -176,6 +181,10 @@ impl MemoryDisk {
     /// Meanwhile every read fails with EIO. Writes go on, and no byte is harmed.
     pub fn set_reads_fail(&self, fail: bool) {
         self.state().reads_fail = fail;
+    }
+
+    pub fn reads_fail(&self) -> bool {
+        self.state().reads_fail
     }
 
     /// The next write is torn, and reports that its sync failed.

@@ -3,12 +3,15 @@
 //!
 //! Invariant (I5): there is no row for each entry, nor for each frame once there are many.
 
+mod unreadable;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
 use weir_types::{LogId, LogIndex};
 
+use self::unreadable::Unreadable;
 use crate::DiskFile;
 use crate::disk::{LARGEST_READ, SMALL_READ};
 use crate::format::frame::{Frame, HEADER, SegmentId, StreamId};
@@ -32,6 +35,7 @@ pub struct SegmentMap {
     empty: BTreeSet<SegmentId>,
     streams: BTreeMap<StreamId, Stream>,
     fragment_count: usize,
+    unreadable: Unreadable,
     /// Once the fragments take this much, a stream gets about one for each MiB of the log, and is read
     /// together with all that lies between its frames.
     pub memory: u64,
@@ -231,7 +235,7 @@ impl SegmentMap {
             }
             let segment = &mut self.segments[fragment.segment.place()];
             segment.live -= u64::from(lost.len);
-            if segment.live == 0 {
+            if segment.live == 0 && self.unreadable.lets_go_of(fragment.segment) {
                 self.empty.insert(fragment.segment);
             }
         }

@@ -1,0 +1,74 @@
+//! Bytes that the disk cannot read for now are neither copied nor written over.
+
+use super::*;
+
+/// A's few entries lie in segments that are otherwise B's.
+fn sparse() -> (MemoryDisk, Log) {
+    let (disk, mut log) = seeded();
+    for index in 1..=40 {
+        append(&mut log, A, 1, index..=index, 20);
+        append(&mut log, B, 1, index..=index, 600);
+    }
+    (disk, log)
+}
+
+/// Goes round the segments several times.
+fn churn(log: &mut Log, indexes: RangeInclusive<u64>) {
+    for index in indexes {
+        append(log, B, 1, index..=index, 600);
+        log.write(&[(B, Change::Truncate(checkpoint(index, 10)))]).unwrap();
+        log.look_at_disk().unwrap();
+        tidy(log);
+    }
+}
+
+#[test]
+fn reads_that_fail_for_a_while_destroy_nothing_and_take_no_room_for_good() {
+    let (disk, mut log) = sparse();
+    let pool = log.space().pool;
+    disk.set_reads_fail(true);
+    churn(&mut log, 41..=500);
+    assert!(log.space().pool < pool, "what cannot be emptied does not count as room");
+    disk.set_reads_fail(false);
+    let (restarted, _) = open(&disk.duplicate());
+    assert_eq!(read_all(&restarted, A, 1..=40), entries(A, 1, 1..=40, 20));
+
+    churn(&mut log, 501..=1500);
+    assert_eq!(log.space().pool, pool);
+    assert_eq!(read_all(&log, A, 1..=40), entries(A, 1, 1..=40, 20));
+}
+
+#[test]
+fn what_a_start_could_not_read_is_still_there_for_the_next() {
+    let (disk, _) = sparse();
+    let (file, at) = disk.find(label(A, 1, 20).as_bytes()).unwrap();
+    disk.spoil_sector(&file, at);
+    let (mut log, found) = open(&disk);
+    assert_eq!(found[&A].damage.first_entry(), Some(LogIndex(20)));
+    churn(&mut log, 41..=1000);
+
+    disk.mend_sectors();
+    let (log, _) = open(&disk);
+    assert_eq!(read_all(&log, A, 1..=40), entries(A, 1, 1..=40, 20));
+}
+
+#[test]
+fn a_segment_with_a_bad_sector_is_used_again_once_its_entries_are_repaired() {
+    for restarts in [false, true] {
+        let (disk, mut log) = sparse();
+        let pool = log.space().pool;
+        let (file, at) = disk.find(label(A, 1, 20).as_bytes()).unwrap();
+        disk.spoil_sector(&file, at);
+        if restarts {
+            log = open(&disk).0;
+        }
+        churn(&mut log, 41..=500);
+        assert!(log.space().pool < pool);
+
+        log.write(&[(A, Change::Repair(entries(A, 1, 20..=20, 20)))]).unwrap();
+        tidy(&mut log);
+        assert_eq!(log.space().pool, pool);
+        churn(&mut log, 501..=1000);
+        assert_eq!(read_all(&open(&disk).0, A, 1..=40), entries(A, 1, 1..=40, 20));
+    }
+}
