@@ -157,10 +157,13 @@ fn a_restart_prefers_a_repair_to_the_original_though_the_repairs_manifest_is_los
 fn a_repair_is_not_written_into_a_file_that_is_gone() {
     let (disk, mut log) = seeded();
     append(&mut log, A, 1, 1..=2, 600);
-    disk.remove_file(&disk.find(label(A, 1, 2).as_bytes()).unwrap().0);
+    let file = disk.find(label(A, 1, 2).as_bytes()).unwrap().0;
+    disk.truncate_file(&file, 0);
+    disk.remove_file(&file);
     assert!(log.reader().read(A, LogIndex(2), LogIndex(2), 1 << 20).is_err());
     repair(&mut log, A, 1..=2);
     assert_eq!(read_all(&log, A, 1..=2), entries(A, 1, 1..=2, 600));
+    assert!(disk.find(label(A, 1, 2).as_bytes()).is_some());
 }
 
 #[test]
@@ -256,7 +259,7 @@ fn the_scrubber_keeps_each_step_small_and_passes_over_no_entry() {
 }
 
 #[test]
-fn a_segment_with_an_unreadable_sector_can_still_be_emptied() {
+fn a_segment_with_an_unreadable_sector_does_not_stop_the_log() {
     let (disk, mut log) = filled();
     let (file, at) = disk.find(label(A, 1, 20).as_bytes()).unwrap();
     disk.spoil_sector(&file, at);
