@@ -191,6 +191,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Two restores of one archive](two-restores-of-one-archive.md).
 - [A broker acknowledged records into deleted files](deleted-log-files.md).
 - [Reads that failed for a while destroyed records](reads-that-failed-for-a-while.md).
+- [A start misread a log whose entries a repair had moved](a-repair-that-moved-entries.md).
 
 ## Old words for Raft and the disk
 

@@ -20,6 +20,7 @@ pub struct Survey {
     takes_offers: bool,
     /// The offset of the last entry that went into the sparse index.
     last_indexed: u64,
+    sparse_index: Vec<SparseIndexEntry>,
     pub damage: Damage,
     pub footprints: Vec<(LogIndex, u64)>,
     /// The entries from this offset on are kept.
@@ -41,6 +42,7 @@ impl Survey {
             parser: Parser::new(volume.secret(), live_range, live_range.start(), from),
             takes_offers: true,
             last_indexed: live_range.offsets.start,
+            sparse_index: Vec::new(),
             damage: Damage::default(),
             footprints: Vec::new(),
             keeps_from: live_range.offsets.end.saturating_sub(to_keep),
@@ -54,6 +56,10 @@ impl Survey {
 
     /// Frames mostly come in the order of their stream, and then nothing has to be read twice.
     pub fn offer(&mut self, volume: &Volume, frame: &Frame, payload: &[u8]) {
+        if self.may_have_moved_entries(frame) {
+            let afresh = Self::of_entries(volume, &self.live_range, self.from, 0);
+            *self = Self { takes_offers: false, keeps_from: self.keeps_from, ..afresh };
+        }
         if !self.takes_offers || !frame.offsets().contains(&self.parser.fed()) {
             return;
         }
@@ -72,6 +78,13 @@ impl Survey {
                 }
             }
         }
+    }
+
+    /// A repair can take the place of entries that the checkpoint covers, which moves the rest down.
+    /// What was parsed of the earlier frames then says nothing of where the entries are.
+    fn may_have_moved_entries(&self, frame: &Frame) -> bool {
+        let (start, fed) = (self.live_range.offsets.start, self.parser.fed());
+        self.from > self.live_range.first && frame.offset.max(start) < frame.offsets().end.min(fed)
     }
 
     /// Reads what was not offered. The segment map must be complete.
@@ -100,6 +113,9 @@ impl Survey {
                 }
             }
         }
+        for index_entry in self.sparse_index.drain(..) {
+            volume.segment_map().add_index_entry(self.live_range.stream, index_entry);
+        }
         Ok(())
     }
 
@@ -108,9 +124,7 @@ impl Survey {
         let offset = self.parser.next().offset - (entry::HEADER + entry.data.len()) as u64;
         let is_indexed = offset - self.last_indexed >= volume.index_interval();
         if is_indexed {
-            volume
-                .segment_map()
-                .add_index_entry(self.live_range.stream, SparseIndexEntry { index, offset });
+            self.sparse_index.push(SparseIndexEntry { index, offset });
             self.last_indexed = offset;
         }
         let bytes = entry.footprint();

@@ -72,3 +72,23 @@ fn a_segment_with_a_bad_sector_is_used_again_once_its_entries_are_repaired() {
         assert_eq!(read_all(&open(&disk).0, A, 1..=40), entries(A, 1, 1..=40, 20));
     }
 }
+
+#[test]
+fn a_start_finds_entries_that_a_repair_has_moved_down() {
+    let (disk, mut log) = seeded();
+    (1..=8).for_each(|index| append(&mut log, A, 1, index..=index, 30));
+    log.write(&[(A, Change::Truncate(checkpoint(1, 10))), (A, vote(2))]).unwrap();
+    // So the repair cannot find where entry 2 begins, and takes the place of entry 1.
+    disk.set_reads_fail(true);
+    log.write(&[(A, Change::Repair(entries(A, 1, 2..=8, 30)))]).unwrap();
+    disk.set_reads_fail(false);
+    // The first copy of one, which is no longer needed.
+    let (file, at) = disk.find(label(A, 1, 5).as_bytes()).unwrap();
+    disk.flip_bit(&file, at);
+
+    let (log, found) = open(&disk);
+    assert!(found[&A].damage.is_empty());
+    for index in 2..=8 {
+        assert_eq!(read_all(&log, A, index..=index), entries(A, 1, index..=index, 30));
+    }
+}
