@@ -83,7 +83,7 @@ fn a_start_finds_entries_that_a_repair_has_moved_down() {
     log.write(&[(A, Change::Repair(entries(A, 1, 2..=8, 30)))]).unwrap();
     disk.set_reads_fail(false);
     // The first copy of one, which is no longer needed.
-    let (file, at) = disk.find(label(A, 1, 5).as_bytes()).unwrap();
+    let (file, at) = disk.find(label(A, 1, 3).as_bytes()).unwrap();
     disk.flip_bit(&file, at);
 
     let (log, found) = open(&disk);
