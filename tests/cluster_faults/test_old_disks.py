@@ -148,3 +148,33 @@ def test_the_advice_brings_a_cluster_back_from_old_disks_with_all_that_was_seale
     follow_the_advice(first)
     assert sum(map(len, topic.read().values())) >= topic.count()
     assert first_acknowledgement(cluster.brokers, topic.name, 0, b"another record", 30) >= topic.count()
+
+
+def test_one_disk_that_is_rolled_back_with_its_mark_dir_loses_no_record(start_cluster, tmp_path):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
+    topic, probed = Topic(cluster), Topic(cluster, "probed")
+    witness, old, laggard = cluster.brokers
+    old.kill()
+    (marks := old.data_dir / "marks").mkdir()
+    old.command = [*old.command, f"--set=log.mark_dir={marks}"]
+    old.restart()
+    holds_within(20, lambda: not old.running() or (status_of(old) or {}).get("caught_up"))
+    forget_if_ended(old)
+    if not old.pid:
+        return
+    topic.write(1000)
+    cluster.wait_in_sync()
+    snapshot = image_of(old, tmp_path / "snapshot")
+    laggard.kill()
+    topic.write(1000)
+
+    kill_at_once(witness, old)
+    put_back(old, snapshot)
+    old.restart()
+    laggard.restart()
+    first_acknowledgement([old, laggard], probed.name, 0, b"a probe", seconds=5)
+    witness.restart()
+    wait_until(cluster.statuses, "the brokers to start")
+    cluster.wait_in_sync()
+    found = sum(map(len, topic.read().values()))
+    assert found == topic.count(), f"{found} of {topic.count()} acknowledged records are left"

@@ -68,6 +68,12 @@ impl FileDisk {
             let _ = parent.sync_all();
         }
         let mark_dir = mark_dir.unwrap_or(Path::new("/dev/shm")).to_owned();
+        if mark_dir.canonicalize().is_ok_and(|it| it.starts_with(&path)) {
+            return Err(failed(io::Error::other(
+                "log.mark_dir is inside it, so an old copy of it would pass for current; leave that \
+                 setting out, or name a folder in memory",
+            )));
+        }
         let folder = DataDir { path, directory: directory.into() };
         let (foreseen, cluster, mark, reads) = Default::default();
         Ok(Self { folder, location, foreseen, mark_dir, cluster, mark, reads })
@@ -92,6 +98,7 @@ impl FileDisk {
         let open = || {
             let path = self.mark_path(broker);
             open_own_file(&path)
+                .and_then(|mark| erase_if_of_another_boot(&mark, &path).map(|()| mark))
                 .inspect_err(|error| {
                     let path = path.display();
                     tracing::warn!(%path, %error, "no mark can be kept: each start will rejoin");
@@ -159,6 +166,36 @@ fn open_own_file(path: &Path) -> io::Result<File> {
     // Claims its page now, so that storing a mark cannot fail later for want of one.
     reserve(&file, BLOCK as u64)?;
     Ok(file)
+}
+
+/// A mark that was put on a disk outlives the machine, and may have been rolled back with the log.
+/// So a file beside it names the kernel's boot. That leaves the mark as an older build reads it.
+#[cfg(target_os = "linux")]
+fn erase_if_of_another_boot(mark: &File, path: &Path) -> io::Result<()> {
+    const TMPFS_MAGIC: u32 = 0x0102_1994;
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let note = path.with_file_name(format!("boot-of-{name}"));
+    if rustix::fs::fstatfs(mark)?.f_type as u32 == TMPFS_MAGIC && !note.exists() {
+        return Ok(());
+    }
+    let Ok(boot) = fs::read("/proc/sys/kernel/random/boot_id") else { return Ok(()) };
+    let (note, mut noted) = (open_own_file(&note)?, vec![0; boot.len()]);
+    note.read_exact_at(&mut noted, 0)?;
+    if noted != boot {
+        // An older build keeps no note.
+        if noted.iter().any(|&byte| byte != 0) {
+            mark.write_all_at(&[0; BLOCK], 0)?;
+            mark.sync_data()?;
+        }
+        note.write_all_at(&boot, 0)?;
+        note.sync_data()?;
+    }
+    Ok(())
+}
+
+#[cfg(not(target_os = "linux"))]
+fn erase_if_of_another_boot(_: &File, _: &Path) -> io::Result<()> {
+    Ok(())
 }
 
 #[cfg(target_os = "linux")]

@@ -39,6 +39,22 @@ fn entries_and_the_mark_outlive_the_process() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn a_mark_that_has_outlived_the_machine_proves_nothing() {
+    let root = TempDir::new().unwrap();
+    seed(&mut open(disk(&root).unwrap()).0);
+    let mark = disk(&root).unwrap().mark_path(BrokerId(1));
+    let note = mark.with_file_name(format!("boot-of-{}", mark.file_name().unwrap().display()));
+    std::fs::write(note, "another boot").unwrap();
+
+    let (mut log, found) = open(disk(&root).unwrap());
+    assert_eq!(found[&A].standing, Standing::Unproven);
+    log.write(&[(A, Change::Prove)]).unwrap();
+    drop(log);
+    assert_eq!(open(disk(&root).unwrap()).1[&A].standing, Standing::Current);
+}
+
+#[test]
 fn a_data_dir_that_is_in_use_or_anothers_or_of_another_format_is_refused() {
     let root = TempDir::new().unwrap();
     let (log, _) = open(disk(&root).unwrap());
