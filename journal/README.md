@@ -141,6 +141,12 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 
 One entry for each: how it showed, what caused it, how it was fixed, and which test shows it.
 
+- [A mark on the data disk was rolled back with it](a-mark-on-the-disk.md).
+- [A broker that was out of touch said that a topic did not exist](a-missed-topic-called-unknown.md).
+- [A broker that was behind took a shard while the catalog was down](a-coordinator-behind-the-catalog.md).
+- [A revival took the count of access changes back](access-rules-after-a-revival.md).
+- [A retired or stalled broker served by its old rules for ever](a-retired-broker-that-serves.md).
+- [A restarted broker obeyed users who had been deleted](old-access-rules-at-a-start.md).
 - [Old disks gave out sealed offsets again](old-disks-and-the-archive.md).
 - [An old disk from a time with one voter led alone](a-sole-voters-old-disk.md).
 - [A cluster that began small never got three replicas](growing-to-three-replicas.md).

@@ -72,6 +72,11 @@ impl Access {
         self.version
     }
 
+    /// Passes over the versions that changes which were lost may have had.
+    pub fn skip_versions(&mut self, count: u64) {
+        self.version += count;
+    }
+
     pub fn user(&self, name: &str) -> Option<&User> {
         self.users.get(name)
     }

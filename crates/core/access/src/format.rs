@@ -51,6 +51,26 @@ impl Format for Access {
     }
 }
 
+impl Format for Requester {
+    type Proto = proto::Requester;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { principal: Principal { user, is_super, since }, host } = self;
+        proto::Requester {
+            user: user.clone(),
+            is_super_user: *is_super,
+            created_at_version: *since,
+            host: host_to_proto(Some(*host)),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let proto::Requester { user, is_super_user, created_at_version, host } = proto;
+        let principal = Principal { user, is_super: is_super_user, since: created_at_version };
+        Ok(Self { principal, host: host_from_proto(host)?.ok_or(Malformed)? })
+    }
+}
+
 impl Format for AccessChange {
     type Proto = proto::Change;
 
@@ -307,6 +327,12 @@ mod tests {
         {
             check_sample(&format!("access/remove-acls-{name}"), &AccessChange::RemoveAcls(filter));
         }
+    }
+
+    #[test]
+    fn a_requester_is_read_as_it_was_written() {
+        let principal = Principal { user: "van".into(), is_super: true, since: Some(7) };
+        check_sample("access/requester", &Requester { principal, host: [10, 0, 0, 9].into() });
     }
 
     /// Otherwise a message that had lost its fields would remove every ACL.

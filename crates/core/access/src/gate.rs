@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::net::IpAddr;
 
 use crate::decoy::decoy;
-use crate::{ADMIN, Access, Credential, Mechanism, Purpose, Secret, Verifier};
+use crate::{ADMIN, Access, Credential, Mechanism, Operation, Purpose, Resource, Secret, Verifier};
 
 /// Kafka's name for whoever has not logged in.
 const ANONYMOUS: &str = "ANONYMOUS";
@@ -21,7 +22,14 @@ pub struct Principal {
     pub user: String,
     pub is_super: bool,
     /// `None` for one who is not in the catalog, such as [`ADMIN`].
-    since: Option<u64>,
+    pub(crate) since: Option<u64>,
+}
+
+/// Who asked for a change, so that the catalog can judge it by the rules that hold when it is made.
+#[derive(Clone, Debug)]
+pub struct Requester {
+    pub principal: Principal,
+    pub host: IpAddr,
 }
 
 /// Which of a broker's secrets opened which of a password's locks.
@@ -114,6 +122,15 @@ impl Principal {
     /// False once the user is deleted, even if another is given the name.
     pub fn exists(&self, access: &Access) -> bool {
         access.user(&self.user).map(|user| user.since) == self.since
+    }
+}
+
+impl Requester {
+    pub fn may(&self, access: &Access, operation: Operation, on: Resource) -> bool {
+        let Self { principal, host } = self;
+        principal.exists(access)
+            && (principal.is_super
+                || access.operations(&principal.user, *host, on).contains(operation))
     }
 }
 

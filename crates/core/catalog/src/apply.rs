@@ -119,7 +119,12 @@ impl Catalog {
             Command::CancelMove { partition, id } => self.cancel_move(partition, id, version),
             Command::HandOver(hand_over) => self.hand_over(hand_over, version),
             Command::Arrived { partition, id } => Ok(self.arrived(partition, id)),
-            Command::Requested { seen, command } => self.execute_requested(seen, *command, version),
+            Command::Requested { command, by: Some(by), .. } if !self.allows(&by, &command) => {
+                Err(Rejection::Outdated)
+            }
+            Command::Requested { seen, command, .. } => {
+                self.execute_requested(seen, *command, version)
+            }
         }
     }
 

@@ -169,6 +169,8 @@ pub enum Command {
         /// The version on which it was decided.
         seen: CatalogVersion,
         command: Box<Command>,
+        /// `None` for an operator, and where nobody logs in.
+        by: Option<Box<weir_access::Requester>>,
     },
 }
 

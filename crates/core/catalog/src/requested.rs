@@ -4,11 +4,12 @@
 //! majority. Its client may meanwhile give up, have it done elsewhere, and undo it.
 //!
 //! Invariant: such a command is applied only if nothing that it assumes has changed since that
-//! version. So it never undoes a change that its broker had not seen.
+//! version. So it never undoes a change that its broker had not seen. And it is applied only if the
+//! users and ACLs of that moment allow it.
 
 use std::sync::Arc;
 
-use weir_access::AccessChange;
+use weir_access::{AccessChange, Operation, Requester, Resource};
 use weir_types::{CatalogVersion, ClusterVersion};
 
 use crate::command::Accepted;
@@ -18,9 +19,45 @@ use crate::{Catalog, Command, Rejection, Subject};
 impl Catalog {
     /// What to propose for a client who decided on `command` when the catalog had version `seen`.
     pub fn requested(&self, command: Command, seen: CatalogVersion) -> Command {
+        self.requested_by(None, command, seen)
+    }
+
+    /// Likewise, for one who may have logged in.
+    pub fn requested_by(
+        &self,
+        by: Option<Requester>,
+        command: Command,
+        seen: CatalogVersion,
+    ) -> Command {
         match self.checks_requests() {
-            true => Command::Requested { seen, command: Box::new(command) },
+            true => Command::Requested { seen, command: Box::new(command), by: by.map(Box::new) },
             false => command,
+        }
+    }
+
+    /// Its broker has allowed the command, but perhaps by rules that no longer hold.
+    pub(crate) fn allows(&self, by: &Requester, command: &Command) -> bool {
+        let may = |operation, on| by.may(&self.access, operation, on);
+        let may_delete = |id| {
+            let topic = self.topics.get(id);
+            topic
+                .is_none_or(|it| by.may(&self.access, Operation::Delete, Resource::Topic(&it.name)))
+        };
+        match command {
+            Command::CreateTopic { name, .. } => {
+                may(Operation::Create, Resource::Cluster)
+                    || may(Operation::Create, Resource::Topic(name))
+            }
+            Command::DeleteTopic { name } => may(Operation::Delete, Resource::Topic(name)),
+            Command::DeleteTopicById(id) => may_delete(*id),
+            Command::GrowTopic { name, .. } => may(Operation::Alter, Resource::Topic(name)),
+            Command::AlterTopic { name, .. } => may(Operation::AlterConfigs, Resource::Topic(name)),
+            Command::RaiseStart(starts) => {
+                let mut by_topic = starts.chunk_by(|(a, _), (b, _)| a.topic == b.topic);
+                by_topic.all(|starts| may_delete(starts[0].0.topic))
+            }
+            Command::FreeNames { through: CatalogVersion(0) } => true, // The barrier.
+            _ => may(Operation::Alter, Resource::Cluster),
         }
     }
 

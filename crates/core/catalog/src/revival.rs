@@ -112,6 +112,10 @@ impl Catalog {
         self.forget_changes(version);
         (self.incarnation, self.is_superseded) = (self.incarnation.next(), false);
 
+        if self.cluster_version >= ClusterVersion::FOURTH {
+            Arc::make_mut(&mut self.access).skip_versions(VERSIONS_SKIPPED);
+        }
+
         let mut candidates = (*self.brokers).clone();
         candidates.retain(|&broker, _| up.contains(&broker));
         Arc::make_mut(&mut self.roles).voters = placement::voters(&candidates);

@@ -63,7 +63,9 @@ pub use interface::proofs::{NoProof, Proofs};
 pub use interface::request::{Fetch, FetchPartition, Fetched, Found, Lookup, Reply, Request};
 pub use interface::shard_event::{ShardEvent, ShardNews};
 pub use interface::traffic::Traffic;
-pub use interface::view::{BrokerReport, GroupRoom, Holding, Leader, LogReport, OwnState, View};
+pub use interface::view::{
+    AccessRules, BrokerReport, GroupRoom, Holding, Leader, LogReport, OwnState, View,
+};
 pub use lockstep::{Lockstep, Round};
 pub use memory::ShardMemory;
 pub use metrics::sample::{LedShard, Sample};

@@ -315,8 +315,8 @@ impl Shard {
     }
 
     /// In the whole cluster, as of the last assignment.
-    pub fn topic_count(&self) -> usize {
-        self.ledger.topics.len()
+    pub fn topics(&self) -> &[weir_types::TopicId] {
+        &self.ledger.topics
     }
 
     pub fn is_writable(&self) -> bool {

@@ -17,10 +17,10 @@ use futures::FutureExt;
 use futures::future::try_join_all;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::coop::{consume_budget, unconstrained};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use weir_catalog::BrokerInfo;
 use weir_kafka::{Arrival, Closed, ConnectionId, Listener, Security, log_in};
-use weir_node::Event;
+use weir_node::{AccessRules, Event};
 use weir_types::ClusterVersion;
 
 use crate::client_threads::{Dealer, LoggedIn, report};
@@ -40,6 +40,8 @@ const GRACE_PER_SLOT: Duration = Duration::from_millis(1);
 const LEAST_GRACE: Duration = Duration::from_millis(100);
 /// A user that has deleted itself hears so, and a burst of changes costs one look at the connections.
 const LAST_ANSWER_WITHIN: Duration = Duration::from_secs(1);
+/// Then the client is hung up on, and tries another broker. A refusal would pass for a wrong password.
+const WAITS_FOR_RULES: Duration = Duration::from_secs(2);
 /// In seconds.
 const ALARM_LASTS: u32 = 10;
 
@@ -170,8 +172,24 @@ impl Acceptor {
             Some(tls) => tls.accept(Tcp::new(stream)).await.map_err(Closed::of_tls)?,
             None => Socket::Plain(Tcp::new(stream)),
         };
+        if self.security.is_some() {
+            timeout(WAITS_FOR_RULES, self.wait_for_rules()).await.map_err(|_| Closed::Behind)?;
+        }
         let view = || self.node.view();
         log_in(self.security.as_deref(), view, socket, id, from, listener).await
+    }
+
+    /// Only for those that are known of by now, since the rules may never stop changing.
+    async fn wait_for_rules(&self) {
+        let view = self.node.wait_for(|view| view.access_rules() != AccessRules::Unchecked).await;
+        if let AccessRules::ReplacedBy(version) = view.access_rules() {
+            drop(view);
+            self.node
+                .wait_for(|view| {
+                    view.catalog.version() >= version || view.access_rules() == AccessRules::Current
+                })
+                .await;
+        }
     }
 
     async fn admit(

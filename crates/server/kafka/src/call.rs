@@ -255,7 +255,8 @@ impl<'a, B: Backend> Call<'a, B> {
         deadline: Instant,
     ) -> Result<Result<Outcome, Rejection>, Refusal> {
         let _turn = self.wire.config.fairness.commands.turn(&self.client.user()).await;
-        let command = self.view().catalog.requested(command, seen);
+        let by = self.client.pass.as_ref().map(|pass| pass.requester());
+        let command = self.view().catalog.requested_by(by, command, seen);
         match self.wire.backend.ask(Request::Change(command, deadline - Instant::now())).await {
             Reply::Catalog(reply) => reply.inspect(|outcome| {
                 if outcome

@@ -58,6 +58,7 @@ pub async fn log_in<S: AsyncRead + AsyncWrite + Unpin>(
     listener: Listener,
 ) -> Result<Arrival<S>, Closed> {
     let mut software = Software::default();
+    let incarnation = view().catalog.incarnation();
     let identity = match security {
         None => None,
         Some(security) if !listener.has_logins => {
@@ -78,7 +79,7 @@ pub async fn log_in<S: AsyncRead + AsyncWrite + Unpin>(
             Some(identity.map_err(|_| Closed::LoginFailed("it took too long"))??)
         }
     };
-    let pass = identity.map(|identity| Box::new(Pass::new(identity, peer.ip())));
+    let pass = identity.map(|identity| Box::new(Pass::new(identity, peer.ip(), incarnation)));
     Ok(Arrival::new(stream, connection, peer, listener, pass, software))
 }
 

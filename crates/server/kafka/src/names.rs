@@ -15,8 +15,10 @@ pub struct NamedTopic<'a> {
 }
 
 impl NamedTopic<'_> {
-    pub fn partition(&self, index: i32) -> Result<PartitionId, Code> {
+    /// `in_doubt` is said in place of "unknown" by a broker that may have missed its creation.
+    pub fn partition(&self, index: i32, in_doubt: Code) -> Result<PartitionId, Code> {
         locate_at(self.view, self.topic?, index, -1)
+            .map_err(|unknown| if self.view.may_lack_topics() { in_doubt } else { unknown })
     }
 
     /// For a request to the partition's leader, which says what epoch its client believes in.

@@ -6,9 +6,9 @@ use std::cell::{Cell, RefCell};
 use std::net::IpAddr;
 
 use rustc_hash::FxHashMap;
-use weir_access::{Operation, Operations, Principal, Resource};
+use weir_access::{Operation, Operations, Principal, Requester, Resource};
 use weir_catalog::Catalog;
-use weir_types::TopicId;
+use weir_types::{Incarnation, TopicId};
 
 use crate::Closed;
 
@@ -19,6 +19,8 @@ const TOPICS_REMEMBERED: usize = 1024;
 pub struct Pass {
     identity: Principal,
     host: IpAddr,
+    /// Of the catalog that let it in. A revival can take back users, and the count of changes.
+    incarnation: Incarnation,
     /// The version of the ACLs at which the two fields below hold.
     as_of: Cell<Option<u64>>,
     user_exists: Cell<bool>,
@@ -26,10 +28,11 @@ pub struct Pass {
 }
 
 impl Pass {
-    pub fn new(identity: Principal, host: IpAddr) -> Self {
+    pub fn new(identity: Principal, host: IpAddr, incarnation: Incarnation) -> Self {
         Self {
             identity,
             host,
+            incarnation,
             as_of: Cell::new(None),
             user_exists: Cell::new(false),
             topics: RefCell::default(),
@@ -44,12 +47,19 @@ impl Pass {
         &self.identity
     }
 
+    pub fn requester(&self) -> Requester {
+        Requester { principal: self.identity.clone(), host: self.host }
+    }
+
     pub fn is_anonymous(&self) -> bool {
         self.identity.is_anonymous()
     }
 
     /// Deleting a stolen van's user must stop the connections that it already has.
     pub fn check_user(&self, catalog: &Catalog) -> Result<(), Closed> {
+        if catalog.incarnation() != self.incarnation {
+            return Err(Closed::Behind);
+        }
         let access = catalog.access();
         if self.as_of.replace(Some(access.version())) != Some(access.version()) {
             self.user_exists.set(self.identity.exists(access));

@@ -48,7 +48,11 @@ impl Security {
     ) -> bool {
         let (identity, verifier) = self.gate.claim(catalog.access(), user, &Mechanism::ALL);
         self.check(verifier, password.into()).await.is_ok()
-            && Pass::new(identity, from).allows(catalog, Operation::Describe, Resource::Cluster)
+            && Pass::new(identity, from, catalog.incarnation()).allows(
+                catalog,
+                Operation::Describe,
+                Resource::Cluster,
+            )
     }
 
     pub(crate) async fn check(&self, verifier: Verifier, password: Vec<u8>) -> Result<(), Denied> {

@@ -153,9 +153,10 @@ impl Format for Command {
                 Kind::Supersede(Supersede { incarnation: incarnation.to_proto() })
             }
 
-            Self::Requested { seen, command } => Kind::Requested(Box::new(Requested {
+            Self::Requested { seen, command, by } => Kind::Requested(Box::new(Requested {
                 seen_version: seen.to_proto(),
                 command: Some(Box::new(Self::to_proto(command))),
+                requester: by.as_deref().map(Format::to_proto),
             })),
         };
         proto::Command { kind: Some(kind) }
@@ -274,7 +275,11 @@ impl Format for Command {
             Kind::Requested(it) => {
                 let command: Self = required(it.command.map(|command| *command))?;
                 require(!matches!(command, Self::Requested { .. }))?;
-                Self::Requested { seen: live(it.seen_version)?, command: Box::new(command) }
+                Self::Requested {
+                    seen: live(it.seen_version)?,
+                    command: Box::new(command),
+                    by: it.requester.map(live).transpose()?.map(Box::new),
+                }
             }
         })
     }

@@ -247,7 +247,11 @@ fn commands() -> Vec<(&'static str, Command)> {
         ("reopen-shard", ReopenShard { shard, closed_at: through }),
         ("fence", Fence { by: Generation(2) }),
         ("supersede", Supersede { incarnation }),
-        ("requested", Requested { seen: through, command: Box::new(Drain(broker)) }),
+        ("requested", Requested { seen: through, command: Box::new(Drain(broker)), by: None }),
+        (
+            "requested-by-a-user",
+            Requested { seen: through, command: Box::new(Resume), by: Some(requester()) },
+        ),
     ]
 }
 
@@ -326,4 +330,11 @@ fn a_cluster_version_keeps_its_topic_settings() {
     };
     let stored = check_sample_bytes("catalog/settings", listed(ClusterVersion::NEWEST).as_bytes());
     assert_eq!(stored[0], listed(ClusterVersion::FIRST).as_bytes(), "a rule lacks its version");
+}
+
+fn requester() -> Box<weir_access::Requester> {
+    let (user, host) = ("van".into(), vec![10, 0, 0, 9].into());
+    let (is_super_user, created_at_version) = (true, Some(7));
+    let proto = weir_proto::access::Requester { user, is_super_user, created_at_version, host };
+    Box::new(weir_types::format::live(proto).unwrap())
 }

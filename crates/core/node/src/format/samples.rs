@@ -50,6 +50,7 @@ fn heartbeat(standing: BucketStanding) -> BrokerHeartbeat {
         ready: true,
         catching_up: vec![LogId::Catalog, LOG],
         catalog_version: CatalogVersion(41),
+        access_version: Some(17),
         reaches_catalog: true,
         bucket: BucketReport {
             standing,

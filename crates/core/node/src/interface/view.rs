@@ -69,6 +69,9 @@ pub struct OwnState {
     /// It was started with a bucket that is not the cluster's.
     pub(crate) has_mistaken_bucket: bool,
     pub(crate) lacks_catalog: bool,
+    /// It has been out of touch with the catalog for some seconds, as the others may be too.
+    pub(crate) has_lost_catalog: bool,
+    pub(crate) access_rules: AccessRules,
     /// It is out of touch with the catalog, and some other broker is not.
     pub(crate) alone_lacks_catalog: bool,
     /// The logs in which another broker's replica waits for this one's answer or vote.
@@ -98,6 +101,18 @@ impl GivenUp {
     pub fn stops_records(&self) -> bool {
         self.catalog || self.cluster
     }
+}
+
+/// What a broker knows of the users and ACLs in its copy of the catalog.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum AccessRules {
+    /// It has only just started, and the others have not had the time to tell it.
+    Unchecked,
+    /// Another broker has others, at this later version of the catalog.
+    ReplacedBy(CatalogVersion),
+    /// As far as it can know.
+    #[default]
+    Current,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -152,6 +167,8 @@ pub struct BrokerReport {
     /// The logs that would miss another voter, because this broker's replica has not caught up.
     pub catching_up: Vec<LogId>,
     pub catalog_version: CatalogVersion,
+    /// Of the users and ACLs in that. `None` before cluster version 4.
+    pub access_version: Option<u64>,
     /// Its copy of the catalog keeps up, and its proposals are answered.
     pub reaches_catalog: bool,
     pub bucket: BucketReport,
@@ -236,6 +253,10 @@ impl View {
         self.brokers.get(&broker).is_some_and(|report| report.reaches_catalog)
     }
 
+    pub(crate) fn catalog_version(&self, broker: BrokerId) -> CatalogVersion {
+        self.brokers.get(&broker).map(|report| report.catalog_version).unwrap_or_default()
+    }
+
     pub(crate) fn bucket_standing(&self, broker: BrokerId) -> BucketStanding {
         self.brokers.get(&broker).map(|report| report.bucket.standing).unwrap_or_default()
     }
@@ -274,6 +295,11 @@ impl View {
     pub fn is_cut_off(&self, me: BrokerId) -> bool {
         self.brokers.len() * 2 <= self.catalog.brokers().len()
             && self.brokers.get(&me).is_some_and(|me| !me.reaches_catalog)
+    }
+
+    /// Nobody may log in by rules that are not current.
+    pub fn access_rules(&self) -> AccessRules {
+        self.own.access_rules
     }
 
     /// Whether this broker should run maintenance (I13).

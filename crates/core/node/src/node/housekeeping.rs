@@ -23,6 +23,7 @@ impl Node {
         self.peer_table.lose_the_silent(now);
         self.clocks.compare(now, |broker| self.peer_table.brokers.contains_key(&broker));
         self.copy.contact.observe(now, self.copy.catalog.version(), &self.peer_table);
+        self.notice_being_left_behind(now);
         self.hear_witnesses(now);
         self.claim_clean_stop(now);
         self.register(now);

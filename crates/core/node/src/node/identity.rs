@@ -9,7 +9,7 @@ use weir_types::{LogId, Moment};
 
 use super::Node;
 use crate::archive_witness::ArchiveWitness;
-use crate::{Proofs, ShardEvent};
+use crate::{AccessRules, Proofs, ShardEvent};
 
 /// Brokers that joined after a disk was copied are unknown to it. They dial it well within this.
 const LISTENS_FOR_STRANGERS: Duration = Duration::from_secs(2);
@@ -30,6 +30,20 @@ impl Node {
             || self.copy.witness.is_awaited(now)
             || self.copy.is_old_copy();
         self.copy.replica.doubt_being_alone(doubts);
+    }
+
+    /// A broker that is drained while it is away gets no entry that says so.
+    pub(super) fn notice_being_left_behind(&mut self, now: Moment) {
+        let (me, report) = (self.config.me, self.peer_table.logs.get(&LogId::Catalog));
+        let is_left_out = self.copy.catalog.brokers().contains_key(&me)
+            && report.is_some_and(|it| !it.members.contains(&me));
+        // Not only while it hears the others: it has not caught up when they fall silent.
+        let is_left_behind =
+            is_left_out && (self.is_left_behind || self.copy.contact.has_long_lagged(now));
+        if is_left_behind != std::mem::replace(&mut self.is_left_behind, is_left_behind) {
+            self.copy.has_news = true;
+            self.announce_at = now;
+        }
     }
 
     /// A leader that serves clients has had its own wait for the bucket.
@@ -89,12 +103,21 @@ impl Node {
             || self.shard_replicas().any(|it| it.awaits_clean_stop)
     }
 
-    pub(super) fn identity_troubles(&self) -> impl Iterator<Item = String> {
+    pub(super) fn identity_troubles(&self, now: Moment) -> impl Iterator<Item = String> {
         let superseded = self.superseded.then(|| {
             let what = "another disk or process has rejoined under this broker's id";
             format!("superseded: {what}, so this one serves no client until it has rejoined")
         });
         let claim = self.clean_stop.as_ref().filter(|_| self.awaits_clean_stop());
-        superseded.into_iter().chain(claim.and_then(|claim| claim.trouble()))
+        let lacks_rules = self.copy.contact.has_long_lagged(now)
+            && self.copy.contact.access_rules(&self.copy.catalog) != AccessRules::Current;
+        let behind = match self.is_left_behind {
+            true => Some("behind: the catalog goes on without it, so it serves no client; it was probably retired"),
+            false => lacks_rules.then_some("behind: other brokers have newer users or ACLs, so nobody can log in here until it has them"),
+        };
+        superseded
+            .into_iter()
+            .chain(behind.map(String::from))
+            .chain(claim.and_then(|claim| claim.trouble()))
     }
 }

@@ -62,6 +62,8 @@ pub struct Node {
     caught_up: bool,
     /// Another disk has taken this one's place, and the catalog's copy has not caught up since.
     superseded: bool,
+    /// The catalog goes on without this broker, which was probably retired while it was away.
+    is_left_behind: bool,
     /// See [`Event::Duplicate`].
     duplicate: bool,
     readiness: BTreeMap<LogId, readiness::Seen>,
@@ -107,6 +109,7 @@ impl Node {
             alarms: BTreeMap::new(),
             caught_up: false,
             superseded: false,
+            is_left_behind: false,
             duplicate: false,
             readiness: BTreeMap::new(),
             clean_stop: stop.map(|stop| clean_stop::Claim::new(stop, now)),
@@ -280,6 +283,8 @@ impl Node {
             }
             Body::Heartbeat(heartbeat) => {
                 self.follow_catalog(now, heartbeat.incarnation);
+                let leads = heartbeat.leading.contains_key(&LogId::Catalog);
+                self.copy.contact.hear(now, &heartbeat.broker, leads);
                 let lacked_topics = self.lacks_our_topics(from);
                 self.clocks.hear(now, from, heartbeat.clock);
                 self.peer_table.hear(now, from, heartbeat);
@@ -342,7 +347,11 @@ impl Node {
     }
 
     fn serves_clients(&self) -> bool {
-        self.caught_up && !self.copy.witness.objects() && !self.duplicate && !self.is_retired()
+        self.caught_up
+            && !self.copy.witness.objects()
+            && !self.duplicate
+            && !self.is_retired()
+            && !self.is_left_behind
     }
 
     /// A retired broker no longer follows the catalog, and may never get the entry that says so.

@@ -67,6 +67,8 @@ impl Node {
                 ready,
                 catching_up: self.catching_up(now),
                 catalog_version: self.copy.catalog.version(),
+                access_version: (self.out.version >= ClusterVersion::FOURTH)
+                    .then(|| self.copy.catalog.access().version()),
                 reaches_catalog: self.copy.contact.is_good(now),
                 bucket: self.bucket_check.report(now, &self.peer_table),
                 troubles: self.troubles(now),
@@ -132,7 +134,7 @@ impl Node {
     }
 
     fn troubles(&self, now: Moment) -> Vec<String> {
-        let mut troubles = Vec::from_iter(self.identity_troubles());
+        let mut troubles = Vec::from_iter(self.identity_troubles(now));
         if self.copy.is_old_copy() {
             troubles.push(
                 "catalog: the archive has gone on without it, so its voters' disks are old copies; \

@@ -126,6 +126,8 @@ impl Node {
             has_yet_to_reach_bucket: self.bucket_check.has_yet_to_reach_it(),
             has_mistaken_bucket: self.bucket_check.is_mistaken(),
             lacks_catalog: !self.copy.contact.is_good(now),
+            has_lost_catalog: self.copy.contact.is_lost(now),
+            access_rules: self.copy.contact.access_rules(&self.copy.catalog),
             alone_lacks_catalog: self.copy.contact.is_lost(now)
                 && reports().any(|it| it.reaches_catalog),
             awaited_in: self.peer_table.logs_that_await(self.config.me),

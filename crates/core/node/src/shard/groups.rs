@@ -1,6 +1,8 @@
 //! A group's request on its way to its coordinator. A commit first learns where its partitions end.
 
+use weir_catalog::Catalog;
 use weir_group::{GroupRefusal, GroupReply, GroupRequest};
+use weir_shard::Shard;
 use weir_types::{ClusterVersion, LogId, Moment, Ticket};
 
 use super::ShardMachine;
@@ -62,8 +64,24 @@ impl ShardMachine {
     fn coordinate(&mut self, now: Moment, ticket: Ticket, request: GroupRequest) {
         let turn = &mut self.around.turn(now);
         match &mut self.placement.replica {
+            Some(replica)
+                if replica.leading_since().is_some()
+                    && commits_to_a_deleted_topic(&request, turn.catalog, replica.shard()) =>
+            {
+                turn.out.reply(ticket, Reply::Group(Err(Refusal::CatchingUp)));
+            }
             Some(replica) => replica.group(turn, ticket, request),
             None => turn.out.reply(ticket, Reply::Group(Err(Refusal::NotLeader))),
         }
     }
+}
+
+/// The log knows of a deletion that this copy of the catalog lacks. The client may mean a later topic
+/// of that name, and its commit would be lost.
+fn commits_to_a_deleted_topic(request: &GroupRequest, catalog: &Catalog, shard: &Shard) -> bool {
+    let GroupRequest::Commit(commit) = request else { return false };
+    let offsets = commit.offsets.iter().map(|(partition, _)| partition);
+    let mut partitions = offsets.chain(commit.resets.iter().map(|(partition, _)| partition));
+    catalog.version() < shard.adopted()
+        && partitions.any(|it| shard.topics().binary_search(&it.topic).is_err())
 }

@@ -19,7 +19,7 @@ use super::tombstones::Tombstones;
 use super::turn::Turn;
 use crate::interface::traffic::Strain;
 use crate::interface::view::Stopping;
-use crate::{BucketStanding, Refusal, quotas};
+use crate::{AccessRules, BucketStanding, Refusal, quotas};
 
 /// A stand-in leads for this long before it hands back, so that a sick broker cannot cause a flap.
 const LEAD_AT_LEAST: Duration = Duration::from_secs(3);
@@ -233,6 +233,23 @@ fn transfer_leadership_if_unfit(turn: &Turn, replica: &mut ShardReplica) {
         if replica.leading_since().is_none_or(|since| turn.now - since >= LEAD_AT_LEAST) {
             transfer_to_better_connected(turn, &mut replica.raft);
         }
+    } else if own.has_lost_catalog {
+        transfer_to_better_informed(turn, replica);
+    }
+}
+
+/// While the catalog is down for all. A leader whose copy is older than its own log could serve no
+/// group, and one that lacks some users or ACLs lets nobody log in.
+fn transfer_to_better_informed(turn: &Turn, replica: &mut ShardReplica) {
+    let (own, view) = (turn.catalog.version(), turn.view);
+    let lacks_rules = matches!(view.access_rules(), AccessRules::ReplacedBy(_));
+    if own < replica.shard().adopted() || lacks_rules {
+        let is_better =
+            |&voter: &BrokerId| view.is_ready(voter) && view.catalog_version(voter) > own;
+        let better = replica.raft.in_sync(turn.now).into_iter().filter(is_better);
+        if let Some(voter) = better.max_by_key(|&it| view.catalog_version(it)) {
+            replica.raft.transfer_leadership(Some(voter), TransferReason::Unfit);
+        }
     }
 }
 
@@ -256,10 +273,11 @@ fn transfer_to_better_connected(turn: &Turn, raft: &mut Replica) {
 fn ready_preferred_leader(turn: &Turn, replica: &ShardReplica) -> Option<BrokerId> {
     let (me, view) = (turn.config.me, turn.view);
     let preferred = *view.replicas(replica.id).first()?;
+    let is_as_informed = view.catalog_version(preferred) >= turn.catalog.version();
     let is_ready = preferred != me
         && view.is_ready(preferred)
         && view.health.is_fit_to_lead(preferred)
-        && (view.reaches_catalog(preferred) || !view.reaches_catalog(me))
+        && (view.reaches_catalog(preferred) || (!view.reaches_catalog(me) && is_as_informed))
         && view.bucket_standing(preferred) != BucketStanding::Checking
         && replica.raft.is_fit_to_lead(preferred, turn.now)
         && !replica.raft.has_a_shorter_disk(preferred);

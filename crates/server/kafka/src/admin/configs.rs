@@ -198,7 +198,7 @@ fn changed_list(list: &str, given: &str, is_added: bool) -> String {
 fn existing<'v>(view: &'v View, name: &str) -> Result<&'v Topic, Failure> {
     view.catalog.topic(name).ok_or_else(|| {
         let rejection = Rejection::UnknownTopic(name.to_owned());
-        Failure::new(codes::catalog(&rejection), rejection)
+        Failure::new(codes::catalog(&rejection), rejection).unless_in_doubt(view)
     })
 }
 

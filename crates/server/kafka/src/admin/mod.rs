@@ -49,6 +49,12 @@ impl Failure {
         message.truncate(message.floor_char_boundary(MESSAGE_BYTES));
         Self { code, message }
     }
+
+    /// For "no such topic", which an admin client's caller takes for final.
+    fn unless_in_doubt(self, view: &weir_node::View) -> Self {
+        let why = "this broker is out of touch with the catalog, and may have missed that topic";
+        if view.may_lack_topics() { Self::new(crate::codes::CATALOG_DOWN, why) } else { self }
+    }
 }
 
 fn authorize<B: Backend>(

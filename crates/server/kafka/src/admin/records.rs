@@ -39,7 +39,7 @@ pub async fn delete<B: Backend>(
     for topic in &request.topics {
         let named = call.topic(&view, Operation::Delete, &topic.name);
         for asked in &topic.partitions {
-            let partition = named.partition(asked.partition_index);
+            let partition = named.partition(asked.partition_index, Code::NotLeaderOrFollower);
             questions.push(partition.map(|partition| (partition, Lookup::Bounds)));
             offsets.push(asked.offset);
         }

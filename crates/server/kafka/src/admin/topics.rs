@@ -214,7 +214,7 @@ fn deletion<B: Backend>(
         None => {
             let view = call.view();
             let unknown = || Failure::new(Code::UnknownTopicId, "no topic has this id");
-            let topic = topic_by_uuid(&view, id).ok_or_else(unknown)?;
+            let topic = topic_by_uuid(&view, id).ok_or_else(|| unknown().unless_in_doubt(&view))?;
             // By name, a broker that has missed the topic's deletion finds that out.
             let command = match view.catalog.checks_requests() {
                 true => Command::DeleteTopic { name: topic.name.clone() },

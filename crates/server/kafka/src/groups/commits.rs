@@ -108,10 +108,12 @@ fn split<B: Backend>(
                 parts.push(std::mem::take(&mut part));
             }
             let place = codes.len();
-            codes.push(match named.partition(asked.partition_index) {
-                Err(code) => code.code(),
-                Ok(partition) => part.add(place, partition, asked, is_kafkajs),
-            });
+            codes.push(
+                match named.partition(asked.partition_index, Code::CoordinatorLoadInProgress) {
+                    Err(code) => code.code(),
+                    Ok(partition) => part.add(place, partition, asked, is_kafkajs),
+                },
+            );
         }
     }
     parts.push(part);
@@ -184,7 +186,7 @@ async fn delete_each<B: Backend>(
     for topic in &request.topics {
         let named = call.topic(&view, Operation::Read, &topic.name);
         for asked in &topic.partitions {
-            let partition = named.partition(asked.partition_index);
+            let partition = named.partition(asked.partition_index, Code::CoordinatorLoadInProgress);
             known.extend(partition.map(|partition| (codes.len(), &topic.name, partition)));
             codes.push(codes::of(partition));
         }

@@ -56,7 +56,7 @@ impl ShardReplica {
         let mut records = LazyRecords::new(entry, records);
         let is_own = slots.len() > 0;
 
-        let topics = self.shard.topic_count();
+        let topics = self.shard.topics().len();
         let applied = self.shard.follow(entry, |partition, header, outcome| {
             if let Some(leader) = &mut self.leader {
                 let batch = records.next(header).unwrap_or_else(|e| unreadable(e));
@@ -82,7 +82,7 @@ impl ShardReplica {
         let applied = applied.unwrap_or_else(|e| unreadable(e));
         assert_eq!(slots.len(), 0, "an entry has one batch for each reply slot");
         // A deleted topic's name is held back until the catalog's leader hears of this.
-        self.has_news |= self.leader.is_some() && self.shard.topic_count() < topics;
+        self.has_news |= self.leader.is_some() && self.shard.topics().len() < topics;
 
         self.recent.push(entry, turn.config.seal.size, self.raft.memory().applied);
         if let Some(follower) = &mut self.follower {
