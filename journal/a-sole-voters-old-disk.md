@@ -11,7 +11,10 @@
 | a shard | a catalog that has caught up, and an answer from every broker that this wants there |
 | the catalog | 2 s in which brokers that it has never heard of can dial it, an answer from every voter that it wants, and [the archive](old-disks-and-the-archive.md) |
 
-**Tests.** `test_a_disk_from_when_it_was_the_only_replica_leads_no_second_log`, `test_the_first_broker_of_a_grown_cluster_does_not_lead_alone_on_an_old_disk`,
+If nobody could tell it, it goes on alone, since a single broker must start without the bucket. It then keeps brokers that it does not know away from its logs, and stops once one of them
+names voters that it has never heard of.
+
+**Tests.** `test_an_old_disk_that_has_run_alone_stops_and_harms_nobody_once_it_hears_the_others`, `test_a_disk_from_when_it_was_the_only_replica_leads_no_second_log`, `test_the_first_broker_of_a_grown_cluster_does_not_lead_alone_on_an_old_disk`,
 and `weir-sim run --growing`, which puts a founder's first disk back.
 
 **Cost.** A single broker that was stopped or rebooted starts 2 s later. One that crashed does not.

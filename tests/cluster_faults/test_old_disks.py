@@ -178,3 +178,37 @@ def test_one_disk_that_is_rolled_back_with_its_mark_dir_loses_no_record(start_cl
     cluster.wait_in_sync()
     found = sum(map(len, topic.read().values()))
     assert found == topic.count(), f"{found} of {topic.count()} acknowledged records are left"
+
+
+def test_an_old_disk_that_has_run_alone_stops_and_harms_nobody_once_it_hears_the_others(start_cluster, tmp_path):
+    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
+    (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
+    probed = Topic(cluster, "probed", partitions=1)
+    topic.write(100)
+    image = image_of(first, tmp_path / "image")
+    others = [join(cluster), join(cluster)]
+    wait_until(lambda: all(map(is_whole, cluster.brokers)), "every log to have three voters")
+    topic.write(900)
+    probed.write(50)
+
+    # Neither the others nor the bucket can tell it better. Each start takes it to a higher term.
+    cluster.bucket.set_faults(down=True)
+    kill_at_once(first, *others)
+    reboot(cluster, first)
+    put_back(first, image)
+    for start in range(4):
+        if start:
+            first.kill()
+        first.restart()
+        assert first_acknowledgement([first], probed.name, 0, b"on a fork", seconds=60) is not None
+
+    for broker in others:
+        broker.restart()
+    wait_until(lambda: "old disk" in troubles_of(first), "it to say that its disk is old")
+    assert first_acknowledgement([first, *others], probed.name, 0, b"another record", seconds=60) >= 50
+
+    first.kill()
+    first.wipe()
+    first.restart()
+    wait_until(lambda: all(map(is_whole, cluster.brokers)), "it to rejoin")
+    assert sum(map(len, topic.read().values())) == topic.count()

@@ -32,6 +32,10 @@ impl Catalog {
         self.roles.retired.contains_key(&broker)
     }
 
+    pub fn has_heard_of(&self, broker: BrokerId) -> bool {
+        self.brokers.contains_key(&broker) || self.is_retired(broker)
+    }
+
     pub fn retired(&self) -> &BTreeMap<BrokerId, BrokerInfo> {
         &self.roles.retired
     }

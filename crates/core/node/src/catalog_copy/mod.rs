@@ -185,7 +185,7 @@ impl CatalogCopy {
         settled
     }
 
-    fn elected_in(&self) -> Option<Term> {
+    pub fn elected_in(&self) -> Option<Term> {
         self.replica.leading().filter(|&term| term == self.applied.term)
     }
 

@@ -71,6 +71,8 @@ pub struct OwnState {
     pub(crate) lacks_catalog: bool,
     /// It has been out of touch with the catalog for some seconds, as the others may be too.
     pub(crate) has_lost_catalog: bool,
+    /// Its logs have gone another way than the cluster's, and must hear nobody.
+    pub(crate) is_forked: bool,
     pub(crate) access_rules: AccessRules,
     /// It is out of touch with the catalog, and some other broker is not.
     pub(crate) alone_lacks_catalog: bool,

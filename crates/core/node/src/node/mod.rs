@@ -8,6 +8,7 @@ mod news;
 mod readiness;
 mod revivals;
 mod shards;
+mod strangers;
 mod version;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -64,6 +65,8 @@ pub struct Node {
     superseded: bool,
     /// The catalog goes on without this broker, which was probably retired while it was away.
     is_left_behind: bool,
+    /// Its logs have gone another way than the cluster's. See [`strangers`].
+    is_forked: bool,
     /// See [`Event::Duplicate`].
     duplicate: bool,
     readiness: BTreeMap<LogId, readiness::Seen>,
@@ -110,6 +113,7 @@ impl Node {
             caught_up: false,
             superseded: false,
             is_left_behind: false,
+            is_forked: false,
             duplicate: false,
             readiness: BTreeMap::new(),
             clean_stop: stop.map(|stop| clean_stop::Claim::new(stop, now)),
@@ -277,12 +281,15 @@ impl Node {
 
     fn receive(&mut self, now: Moment, from: BrokerId, body: Body) {
         match body {
+            Body::Replica(..) | Body::Propose(_)
+                if self.is_forked || self.is_unheard_stranger(from) => {}
             Body::Replica(LogId::Catalog, incarnation, message) => {
                 self.follow_catalog(now, incarnation);
                 self.copy.receive(now, from, incarnation, message);
             }
             Body::Heartbeat(heartbeat) => {
                 self.follow_catalog(now, heartbeat.incarnation);
+                self.look_for_a_fork(now, &heartbeat);
                 let leads = heartbeat.leading.contains_key(&LogId::Catalog);
                 self.copy.contact.hear(now, &heartbeat.broker, leads);
                 let lacked_topics = self.lacks_our_topics(from);
@@ -352,6 +359,7 @@ impl Node {
             && !self.duplicate
             && !self.is_retired()
             && !self.is_left_behind
+            && !self.is_forked
     }
 
     /// A retired broker no longer follows the catalog, and may never get the entry that says so.

@@ -62,7 +62,7 @@ impl Node {
 
     fn announce(&mut self, now: Moment) {
         let ready = self.serves_clients() && self.stopping != Stopping::Now;
-        let heartbeat = BrokerHeartbeat {
+        let mut heartbeat = BrokerHeartbeat {
             broker: BrokerReport {
                 ready,
                 catching_up: self.catching_up(now),
@@ -89,8 +89,16 @@ impl Node {
                 false => BTreeMap::new(),
             },
         };
+        if self.is_forked {
+            // Nobody is to follow it, or to revive anything from it.
+            (heartbeat.leading, heartbeat.awaited) = Default::default();
+            let troubles = vec![super::strangers::FORKED.into()];
+            heartbeat.broker = BrokerReport { troubles, ..BrokerReport::default() };
+        }
         for &peer in &self.peers {
-            self.out.send(peer, Body::Heartbeat(heartbeat.clone()));
+            if !self.is_unheard_stranger(peer) {
+                self.out.send(peer, Body::Heartbeat(heartbeat.clone()));
+            }
         }
         self.peer_table.hear(now, self.config.me, heartbeat);
         self.peer_table.gather_hearsay(now, self.config.me);

@@ -39,6 +39,7 @@ use weir_types::{BrokerId, LogId, Moment, Offset, PartitionId, ShardId};
 use self::commits::Commits;
 use self::credit::Credit;
 use self::placement::Placement;
+use self::replica::ShardReplica;
 use self::revival::Revivals;
 use self::turn::Turn;
 use crate::LedShard;
@@ -142,7 +143,7 @@ impl ShardMachine {
     }
 
     fn receive(&mut self, now: Moment, from: BrokerId, PeerMessage { version, body }: PeerMessage) {
-        let Surroundings { config, out, .. } = &mut self.around;
+        let Surroundings { config, view, out, .. } = &mut self.around;
         if version > out.version {
             // Only the node can tell whether a version that is too new should stop the broker.
             out.tell_node(ShardNews::Version(from, version));
@@ -151,7 +152,15 @@ impl ShardMachine {
             }
             out.raise_version(version);
         }
+        // A sole voter's disk may be from before the sender joined (`node/strangers.rs`).
+        let is_stranger = |replica: &ShardReplica| {
+            replica.raft.membership().voters.len() == 1
+                && !replica.raft.is_mute()
+                && !view.catalog.has_heard_of(from)
+        };
         match body {
+            _ if view.own.is_forked || self.placement.replica.as_ref().is_some_and(is_stranger) => {
+            }
             Body::Replica(log, _, message) => {
                 if let Some(replica) = self.placement.replica_of(log) {
                     replica.raft.receive(now, from, message);
