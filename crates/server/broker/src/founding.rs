@@ -146,6 +146,13 @@ pub(crate) fn open_log(
 ) -> Result<(Log, BTreeMap<LogId, Recovered>)> {
     settings.check()?;
     let disk = FileDisk::open(&settings.data_dir, settings.log.mark_dir.as_deref())?;
+    if let Some(Ok(mark_dir)) = settings.log.mark_dir.as_ref().map(|it| it.canonicalize()) {
+        ensure!(
+            !mark_dir.starts_with(settings.data_dir.canonicalize()?),
+            "log.mark_dir is inside data_dir, so an old copy of that would pass for current; leave \
+             the setting out, or name a folder in memory"
+        );
+    }
     // The cluster's id is not known before the log is read.
     let disk = disk.of_cluster(settings.bucket.place());
     let config = LogConfig {

@@ -68,12 +68,6 @@ impl FileDisk {
             let _ = parent.sync_all();
         }
         let mark_dir = mark_dir.unwrap_or(Path::new("/dev/shm")).to_owned();
-        if mark_dir.canonicalize().is_ok_and(|it| it.starts_with(&path)) {
-            return Err(failed(io::Error::other(
-                "log.mark_dir is inside it, so an old copy of it would pass for current; leave that \
-                 setting out, or name a folder in memory",
-            )));
-        }
         let folder = DataDir { path, directory: directory.into() };
         let (foreseen, cluster, mark, reads) = Default::default();
         Ok(Self { folder, location, foreseen, mark_dir, cluster, mark, reads })
