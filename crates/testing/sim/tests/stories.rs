@@ -126,7 +126,7 @@ fn evicted_producers_go_on_in_order_through_changes_of_leader_and_a_restore() {
 
 #[test]
 fn no_batch_on_a_slow_uplink_overtakes_one_that_a_filling_log_refused() {
-    let acts = [Recover, Act::LoseTheBucket, wait(100_000)];
+    let acts = [Recover, Act::LoseTheBucket, wait(250_000)];
     let plan = |seed| Plan {
         brokers: 3,
         shards: 1,
