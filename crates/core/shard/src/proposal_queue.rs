@@ -153,7 +153,7 @@ impl<T> ProposalQueue<T> {
         while let Some(next) = self.queue.pop_front_if(|next| size + next.size() <= most) {
             size += next.size();
             self.queue.get(PREFETCH_AHEAD).inspect(|later| prefetch(later.batch.bytes()));
-            if self.refused.holds_back(next.partition, &next.batch) {
+            if self.refused.holds_back(now, next.partition, &next.batch) {
                 behind_refusals.push(next.slot);
             } else {
                 packer.push(next.partition, &next.batch);
@@ -252,10 +252,10 @@ mod tests {
         }
         assert!(queue.expire(at(3), Duration::from_secs(3)).eq([(7, 0), (8, 0)]));
         // One producer goes back to its refused batch. The other, on a slow link, has given its own up.
-        for (seconds, id, first) in [(4, 7, 0), (4, 7, 1), (9, 8, 1), (9, 8, 1), (9, 8, 1)] {
+        for (seconds, id, first) in [(4, 7, 0), (4, 7, 1), (130, 8, 1), (130, 8, 1), (130, 8, 1)] {
             push(&mut queue, seconds, id, first);
         }
-        let packed = queue.pack(at(9), 0.0, QUOTA, EntryFormat::PLAIN, |_| Some(QUOTA)).unwrap();
+        let packed = queue.pack(at(130), 0.0, QUOTA, EntryFormat::PLAIN, |_| Some(QUOTA)).unwrap();
         assert_eq!(packed.behind_refusals, [(7, 1), (7, 2), (8, 1), (8, 1)]);
         assert_eq!(packed.slots, [(9, 1), (7, 0), (7, 1), (8, 1)]);
     }

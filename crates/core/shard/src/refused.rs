@@ -5,7 +5,7 @@
 //! Were that one stored, librdkafka would report the refused one as delivered too.
 //!
 //! Invariant (I2): no batch is proposed that continues from such a refusal, until its producer has
-//! shown that it gave the refused one up. Time shows nothing, however long: a link may be slower still.
+//! shown that it gave the refused one up. Time alone does not show that: a link may be slower still.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,6 +17,9 @@ use crate::ledger::precedes;
 /// A producer has given a batch up once it has gone back so often, and not as far as that one. Once
 /// would not do: a connection that it has abandoned may still deliver a copy of a later batch.
 const RETURNS: u8 = 2;
+/// Nor would any count alone, since it may have abandoned many. So the refused batch must also have
+/// stayed away for twice as long as librdkafka waits for an answer before it sends a batch again.
+const ABSENCE: Duration = Duration::from_secs(120);
 /// Beyond this they are all forgotten.
 const MOST: usize = 1 << 17;
 /// And so long after the last refusal, or every batch would pay a look-up for those that never return.
@@ -38,6 +41,7 @@ struct Lowest {
     latest: i32,
     /// How often it has gone back.
     returns: u8,
+    at: Moment,
 }
 
 impl Refused {
@@ -49,26 +53,31 @@ impl Refused {
             self.forget();
         }
         self.last_at = now;
-        if !self.follows(to, sequence) {
+        if !self.follows(now, to, sequence) {
             let Sequence { producer, epoch, first } = sequence;
-            self.lowest.insert((to, producer), Lowest { epoch, first, latest: first, returns: 0 });
+            self.lowest.insert(
+                (to, producer),
+                Lowest { epoch, first, latest: first, returns: 0, at: now },
+            );
         }
     }
 
     /// Whether a batch must be refused too. Any other takes the refused one's place.
     #[inline]
-    pub fn holds_back(&mut self, to: PartitionId, batch: &Batch) -> bool {
-        !self.lowest.is_empty() && batch.view().sequence().is_some_and(|it| self.follows(to, it))
+    pub fn holds_back(&mut self, now: Moment, to: PartitionId, batch: &Batch) -> bool {
+        !self.lowest.is_empty()
+            && batch.view().sequence().is_some_and(|it| self.follows(now, to, it))
     }
 
-    fn follows(&mut self, to: PartitionId, batch: Sequence) -> bool {
+    fn follows(&mut self, now: Moment, to: PartitionId, batch: Sequence) -> bool {
         let key = (to, batch.producer);
         let Some(refused) = self.lowest.get_mut(&key) else { return false };
-        refused.returns += u8::from(!precedes(refused.latest, batch.first));
+        let has_returned = !precedes(refused.latest, batch.first);
+        refused.returns = refused.returns.saturating_add(has_returned.into());
         refused.latest = batch.first;
         let follows = refused.epoch == batch.epoch
             && precedes(refused.first, batch.first)
-            && refused.returns < RETURNS;
+            && (refused.returns < RETURNS || now - refused.at < ABSENCE);
         if !follows {
             self.lowest.remove(&key);
         }
@@ -104,13 +113,21 @@ mod tests {
     fn later_batches_are_held_back_for_as_long_as_the_refused_one_keeps_coming() {
         let mut refused = Refused::default();
         for round in 0..10 {
-            refused.add(Moment::START + Duration::from_secs(100 * round), SCANS, &batch(7, 0, 0));
+            let now = Moment::START + Duration::from_secs(300 * round);
+            refused.add(now, SCANS, &batch(7, 0, 0));
             // The second is from a connection that was abandoned.
             for first in [1, 2, 1, 2] {
-                assert!(refused.holds_back(SCANS, &batch(7, 0, first)));
+                assert!(refused.holds_back(now + ABSENCE, SCANS, &batch(7, 0, first)));
             }
         }
-        assert!(!refused.holds_back(SCANS, &batch(7, 0, 1)), "it has given the first up");
+        let last = Moment::START + Duration::from_secs(2700);
+        for _ in 0..300 {
+            assert!(refused.holds_back(last, SCANS, &batch(7, 0, 1)), "however many copies come");
+        }
+        assert!(
+            !refused.holds_back(last + ABSENCE, SCANS, &batch(7, 0, 1)),
+            "it has given the first up"
+        );
         assert!(!refused.has_forgotten);
     }
 
@@ -118,7 +135,7 @@ mod tests {
     fn a_new_epoch_is_not_held_back() {
         let mut refused = Refused::default();
         refused.add(Moment::START, SCANS, &batch(7, 0, 0));
-        assert!(!refused.holds_back(SCANS, &batch(7, 1, 1)));
+        assert!(!refused.holds_back(Moment::START, SCANS, &batch(7, 1, 1)));
     }
 
     #[test]
