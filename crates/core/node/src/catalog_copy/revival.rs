@@ -57,6 +57,10 @@ impl CatalogRevival {
         peer_table: &PeerTable,
         out: &mut Output,
     ) {
+        // After a pause it has heard nobody lately, not even itself, and would choose no voters.
+        if !peer_table.brokers.contains_key(&copy.me) {
+            return;
+        }
         let is_led = peer_table.leader(LogId::Catalog).is_some();
         let is_over = |it: &Attempt| it.claimed.map_or(is_led, |own| copy.incarnation() >= own);
         self.attempt.take_if(|it| it.try_at != Moment::NEVER && is_over(it));

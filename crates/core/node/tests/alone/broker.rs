@@ -207,6 +207,10 @@ impl Broker {
         self.run().await;
     }
 
+    pub fn pause_for(&mut self, time: Duration) {
+        self.now = self.now + time;
+    }
+
     pub async fn revive(&mut self, log: LogId) {
         self.node.post(self.now, Event::Revive(log));
         self.run().await;

@@ -102,3 +102,14 @@ async fn a_log_that_begins_beyond_the_recorded_history_says_what_to_do() {
     }
     assert_eq!(revive_from(broker, Vec::new()).await, Offset(0));
 }
+
+/// For a moment it has heard nobody lately, not even itself, and would choose no voters.
+#[tokio::test(start_paused = true)]
+async fn a_broker_that_wakes_from_a_pause_claims_no_archive_before_it_has_looked_around() {
+    let mut broker = Broker::found().await;
+    let bucket = std::sync::Arc::new(weir_bucket::MemoryBucket::new(1));
+    broker.bucket = Some(bucket.clone());
+    broker.pause_for(std::time::Duration::from_secs(2));
+    broker.revive(LogId::Catalog).await;
+    assert!(!bucket.keys().iter().any(|key| key.starts_with("archive/")));
+}
