@@ -247,7 +247,8 @@ impl Quotas {
 
     /// The room to ask of the log, so that each replica's share of it would cover what it has lacked.
     pub fn take_room_to_ask(&mut self, catalog_lacks: u64) -> Option<u64> {
-        let lacked = (std::mem::take(&mut self.lacked) * self.shares).max(catalog_lacks);
+        // At least twice, since a quiet shard is granted no more than three quarters of the room.
+        let lacked = (std::mem::take(&mut self.lacked) * self.shares.max(2)).max(catalog_lacks);
         (lacked > 0).then(|| lacked + self.space.usable / 8)
     }
 
