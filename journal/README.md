@@ -158,6 +158,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A deletion that took the next topic of its name](a-deletion-that-took-the-next-topic.md).
 - [A late change that undid a later one](a-late-change-that-undid-a-later-one.md).
 - [Commands of `weir` that acted on an old view](commands-that-acted-on-an-old-view.md).
+- [Room that added shards took from groups](room-that-added-shards-took.md).
 - [A group that was deleted twice](a-group-deleted-twice.md).
 - [A change that was refused for its own success](a-change-refused-for-its-own-success.md).
 - [APPENDs to a setting that were lost](appends-to-a-setting-that-were-lost.md).

@@ -3,8 +3,6 @@
 import subprocess
 import time
 
-import pytest
-
 from cluster import WEIR, wait_until
 from kits import any_request as wire
 
@@ -26,11 +24,6 @@ def start_a_consumer(address, group):
     return wait_until(attempt, "a member to be answered")[0]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="cannot start again"),
-    reason="the room for groups shrinks with each replica's share of the log",
-)
 def test_added_shards_take_no_room_from_the_groups_that_are_there(start_cluster):
     cluster = start_cluster(brokers=3, shards=1, settings={"log.capacity": "256MiB"})
     address = cluster.leader().kafka

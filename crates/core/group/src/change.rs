@@ -51,6 +51,8 @@ pub enum GroupChange {
     /// The groups have grown too large to lose a deleted topic's offsets in one step. From here on
     /// the leader proposes that, a few at a time.
     KeepDeletedTopics,
+    /// The groups that exist may grow to this weight from now on, even if their limit falls.
+    KeepRoom(usize),
     /// Replaces those that the group had.
     Absences {
         group: String,

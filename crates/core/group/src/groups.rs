@@ -19,6 +19,8 @@ use crate::{
 
 /// Groups that weigh more than this do not lose a deleted topic's offsets in one step.
 const WEIGHT_IN_ONE_STEP: usize = 256 << 10;
+/// Groups that weigh less than this fit under any limit, and are not worth an entry.
+const WEIGHT_THAT_KEEPS_ROOM: usize = 4 << 10;
 
 /// A clone shares every group with the original until one of them changes it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -33,6 +35,9 @@ pub struct Groups {
     pub(crate) split: Split,
     pub(crate) backward_commits: u64,
     pub(crate) keeps_deleted_topics: bool,
+    /// The most room that they have had. Their limit falls when a broker takes on more replicas,
+    /// and a member that is refused for that ends with a fatal error.
+    pub(crate) kept_room: usize,
 }
 
 impl Groups {
@@ -69,6 +74,10 @@ impl Groups {
                 self.keeps_deleted_topics = true;
                 Ok(GroupOutcome::Done)
             }
+            GroupChange::KeepRoom(bytes) => {
+                self.kept_room = self.kept_room.max(*bytes);
+                Ok(GroupOutcome::Done)
+            }
             GroupChange::Absences { group, absences } => self.edit(group, |group| {
                 group.set_absences(absences);
                 GroupOutcome::Done
@@ -80,6 +89,13 @@ impl Groups {
     /// Whether it is time for [`GroupChange::KeepDeletedTopics`].
     pub fn should_keep_deleted_topics(&self) -> bool {
         !self.keeps_deleted_topics && self.weight() > WEIGHT_IN_ONE_STEP
+    }
+
+    /// The change that keeps the room which `limit` gives them, unless they have that already.
+    pub fn room_to_keep(&self, limit: usize) -> Option<GroupChange> {
+        let room = self.left_by_split(limit);
+        let is_due = room > self.kept_room && self.weight() >= WEIGHT_THAT_KEEPS_ROOM;
+        is_due.then_some(GroupChange::KeepRoom(room))
     }
 
     /// Forgets the offsets of deleted topics, unless that is left to the leader.
@@ -290,7 +306,7 @@ impl Groups {
             self.insert(name, Group { owner: user.as_str().into(), ..Group::default() });
         }
         let group = self.get(name).expect("it is there by now");
-        let room = self.weights.room(&group.owner, self.left_by_split(*limit));
+        let room = self.weights.room(&group.owner, self.left_by_split(*limit).max(self.kept_room));
         let most = limits::GROUP_BYTES.min(group.weight + room);
         self.changes.0 = self.changes.0.saturating_add(1);
         let now = (self.changes, self.clock);

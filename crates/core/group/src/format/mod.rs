@@ -36,6 +36,7 @@ impl Format for Groups {
             split,
             backward_commits,
             keeps_deleted_topics,
+            kept_room,
         } = self;
         let groups = groups.into_iter().map(|(name, group)| {
             let Group {
@@ -68,6 +69,7 @@ impl Format for Groups {
             split: Some(split.to_proto()),
             backward_commits: *backward_commits,
             keeps_deleted_topics: *keeps_deleted_topics,
+            kept_room_bytes: kept_room.to_proto(),
         }
     }
 
@@ -78,6 +80,7 @@ impl Format for Groups {
             split: required(proto.split)?,
             backward_commits: proto.backward_commits,
             keeps_deleted_topics: proto.keeps_deleted_topics,
+            kept_room: live(proto.kept_room_bytes)?,
             ..Self::default()
         };
         require(proto.groups.is_sorted_by(|a, b| a.id < b.id))?;
@@ -156,6 +159,7 @@ impl Format for GroupChange {
             }),
             Self::AdoptSplit(split) => Kind::AdoptSplit(split.to_proto()),
             Self::KeepDeletedTopics => Kind::KeepDeletedTopics(KeepDeletedTopics {}),
+            Self::KeepRoom(bytes) => Kind::KeepRoomBytes(bytes.to_proto()),
             Self::Absences { group, absences } => {
                 let left = absences.into_iter().map(|(id, left)| (id.to_string(), left.to_proto()));
                 Kind::SetAbsences(SetAbsences { group: group.clone(), left_micros: left.collect() })
@@ -198,6 +202,7 @@ impl Format for GroupChange {
             }
             Kind::AdoptSplit(split) => Self::AdoptSplit(live(split)?),
             Kind::KeepDeletedTopics(_) => Self::KeepDeletedTopics,
+            Kind::KeepRoomBytes(bytes) => Self::KeepRoom(live(bytes)?),
             Kind::SetAbsences(it) => {
                 let absence = |(id, left): (String, _)| (id.into(), Duration::from_micros(left));
                 let absences = it.left_micros.into_iter().map(absence).collect();

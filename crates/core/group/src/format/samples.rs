@@ -123,6 +123,16 @@ fn absences_are_read_as_they_were_written_and_only_those_of_members_are_kept() {
 }
 
 #[test]
+fn kept_room_is_read_as_it_was_written() {
+    let (mut groups, change) = (groups(), GroupChange::KeepRoom(8 << 20));
+    check_sample("group/keep-room", &change);
+    groups.apply(&change);
+    assert_eq!(decode(&encode(&change)), Ok(change));
+    check_sample("group/groups-with-kept-room", &groups);
+    assert_eq!(decode(&encode(&groups)), Ok(groups));
+}
+
+#[test]
 fn changes_and_checkpoints_are_read_as_they_were_written() {
     for (name, change) in changes() {
         check_sample(&format!("group/{name}"), &change);

@@ -115,3 +115,25 @@ fn the_names_that_a_split_keeps_take_room_even_when_their_groups_have_gone() {
     }
     assert!(encode(&stage.groups).len() <= stage.groups.weight());
 }
+
+#[test]
+fn when_the_quota_falls_the_groups_that_exist_keep_their_room_and_get_no_more() {
+    const QUOTA: u64 = 24 << 20;
+    let mut stage = Stage::new();
+    stage.coordinator.set_quota(QUOTA);
+    assert!(commits(&mut stage, "", GROUP, 2500, 100));
+    let keep = |stage: &Stage| stage.groups.room_to_keep(stage.coordinator.stored_bytes_limit());
+    let change = keep(&stage).unwrap();
+    stage.groups.apply(&change);
+    assert_eq!(keep(&stage), None);
+
+    stage.coordinator.set_quota(QUOTA / 8);
+    assert_eq!(keep(&stage), None);
+    stage.settle([newcomer()]);
+    assert_eq!(stage.groups.count(), 1);
+    assert!(!commits(&mut stage, "", "new", 1, 0));
+    stage.wait(SESSION * 2);
+    assert!(commits(&mut stage, "", GROUP, 4000, 100));
+    assert!(!commits(&mut stage, "", GROUP, 4000, 300));
+    assert!(stage.groups.weight() as u64 <= QUOTA / 24);
+}

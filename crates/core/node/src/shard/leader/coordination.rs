@@ -101,6 +101,11 @@ impl Coordination {
         {
             self.coordinator.propose(GroupChange::KeepDeletedTopics, &mut self.effects);
         }
+        if turn.out.version >= ClusterVersion::FOURTH
+            && let Some(change) = shard.groups().room_to_keep(self.coordinator.stored_bytes_limit())
+        {
+            self.coordinator.propose(change, &mut self.effects);
+        }
         self.split(turn, id, incarnation, shard);
     }
 
