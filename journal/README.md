@@ -159,6 +159,9 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A late change that undid a later one](a-late-change-that-undid-a-later-one.md).
 - [Commands of `weir` that acted on an old view](commands-that-acted-on-an-old-view.md).
 - [Room that added shards took from groups](room-that-added-shards-took.md).
+- [Batches that stopped consumers](batches-that-stopped-consumers.md).
+- [Bad records that were not named](bad-records-that-were-not-named.md).
+- [The epoch of an offset that was found](the-epoch-of-a-found-offset.md).
 - [A group that was deleted twice](a-group-deleted-twice.md).
 - [A change that was refused for its own success](a-change-refused-for-its-own-success.md).
 - [APPENDs to a setting that were lost](appends-to-a-setting-that-were-lost.md).

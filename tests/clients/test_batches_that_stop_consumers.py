@@ -29,11 +29,6 @@ while time.monotonic() < ends:
 
 
 @pytest.mark.weir_only
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="one batch stopped a consumer"),
-    reason="a gzip stream of two members is accepted",
-)
 @pytest.mark.parametrize("cut", [len(RECORDS) - 3])
 def test_no_accepted_batch_stops_librdkafka(start_cluster, cut):
     cluster = start_cluster(brokers=1, shards=1, settings=SMALL_LOG)

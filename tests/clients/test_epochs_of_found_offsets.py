@@ -35,7 +35,6 @@ def history_under_an_earlier_leader(start_cluster):
 
 
 @pytest.mark.weir_only
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match=r"assert \(10, "), reason="ListOffsets gives the leader's epoch")
 def test_a_search_by_time_gives_the_epoch_of_the_record_that_it_finds(start_cluster):
     address, topic, began = history_under_an_earlier_leader(start_cluster)
     connection = wire.Connection(address)

@@ -37,7 +37,6 @@ def refusal(address, topic, keys):
 
 
 @pytest.mark.weir_only
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match=r"\(87, \[\]\)"), reason="the answer names no record")
 def test_a_refusal_names_the_records_that_lack_a_key(start_cluster):
     bootstrap = start_cluster(settings=SMALL_LOG).bootstrap
     topic, admin = f"parcels-{uuid.uuid4().hex[:8]}", AdminClient({"bootstrap.servers": bootstrap})

@@ -16,7 +16,9 @@ pub enum BadBatch {
     WrongChecksum,
     #[error("the batch names an unknown compression codec")]
     UnknownCompression,
-    #[error("the batch cannot be decompressed")]
+    #[error(
+        "the batch cannot be decompressed, or is compressed in a way that some consumers cannot read"
+    )]
     Unreadable,
     #[error("the batch does not hold the records that its header describes")]
     LiesAboutRecords,

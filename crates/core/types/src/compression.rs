@@ -6,8 +6,10 @@ use std::borrow::Cow;
 use std::cell::Cell;
 use std::io::{self, BufRead, Read, Write};
 
+use flate2::bufread::{GzDecoder, MultiGzDecoder};
 use zstd::zstd_safe::{DCtx, ResetDirective};
 
+use crate::reading::Reading;
 use crate::{BadBatch, lz4};
 
 /// Consumers must inflate whatever is accepted, so this protects them as well as the broker.
@@ -19,7 +21,8 @@ const LARGEST_SPARE_CONTEXT: usize = 16 << 20;
 
 /// The Java client wraps snappy blocks in a frame of its own: this, then two version numbers.
 const JAVA_SNAPPY_MAGIC: &[u8] = b"\x82SNAPPY\0";
-const JAVA_SNAPPY_HEADER: usize = JAVA_SNAPPY_MAGIC.len() + 8;
+/// With any others, aiokafka takes the frame for a block.
+const JAVA_SNAPPY_VERSIONS: [u8; 8] = [0, 0, 0, 1, 0, 0, 0, 1];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Compression {
@@ -50,17 +53,25 @@ impl Compression {
         self,
         packed: &'a [u8],
         effort: Effort,
+        reading: Reading,
     ) -> Result<Cow<'a, [u8]>, BadBatch> {
         let limit = effort.inflated_bytes.min(INFLATED_LIMIT);
-        let timed = Timed { rest: packed, until_look: BYTES_BETWEEN_LOOKS, effort };
+        let mut timed = Timed { rest: packed, until_look: BYTES_BETWEEN_LOOKS, effort };
         let inflated = match self {
             Self::None => return Ok(Cow::Borrowed(packed)),
-            Self::Gzip => read_capped(flate2::bufread::MultiGzDecoder::new(timed), limit),
-            Self::Snappy => inflate_snappy(packed, limit),
-            Self::Lz4 => lz4::inflate(packed, limit),
-            Self::Zstd => inflate_zstd(timed, limit),
+            Self::Gzip if reading == Reading::Strict => {
+                read_capped(GzDecoder::new(&mut timed), limit)?
+            }
+            Self::Gzip => read_capped(MultiGzDecoder::new(&mut timed), limit)?,
+            Self::Snappy => return inflate_snappy(packed, limit, reading).map(Cow::Owned),
+            Self::Lz4 => return lz4::inflate(packed, limit, reading).map(Cow::Owned),
+            Self::Zstd => inflate_zstd(&mut timed, limit)?,
         };
-        inflated.map(Cow::Owned)
+        // librdkafka reads only gzip's first member, and passes over the rest in silence.
+        if reading == Reading::Strict && !timed.rest.is_empty() {
+            return Err(BadBatch::Unreadable);
+        }
+        Ok(Cow::Owned(inflated))
     }
 
     pub(crate) fn deflate(self, plain: &[u8]) -> io::Result<Vec<u8>> {
@@ -124,7 +135,7 @@ fn read_capped(decoder: impl Read, limit: usize) -> Result<Vec<u8>, BadBatch> {
 }
 
 /// Making a context costs ten times as much as inflating a small batch, so each thread keeps one.
-fn inflate_zstd(packed: Timed, limit: usize) -> Result<Vec<u8>, BadBatch> {
+fn inflate_zstd(packed: &mut Timed, limit: usize) -> Result<Vec<u8>, BadBatch> {
     thread_local!(static SPARE: Cell<Option<DCtx<'static>>> = const { Cell::new(None) });
     let mut context = SPARE.take().unwrap_or_default();
     context.reset(ResetDirective::SessionOnly).map_err(unreadable)?;
@@ -133,13 +144,16 @@ fn inflate_zstd(packed: Timed, limit: usize) -> Result<Vec<u8>, BadBatch> {
     inflated
 }
 
-fn inflate_snappy(packed: &[u8], limit: usize) -> Result<Vec<u8>, BadBatch> {
+fn inflate_snappy(packed: &[u8], limit: usize, reading: Reading) -> Result<Vec<u8>, BadBatch> {
     let mut inflated = Vec::new();
-    if !packed.starts_with(JAVA_SNAPPY_MAGIC) {
+    let Some(frame) = packed.strip_prefix(JAVA_SNAPPY_MAGIC) else {
         append_snappy_block(packed, &mut inflated, limit)?;
         return Ok(inflated);
+    };
+    let (versions, mut rest) = frame.split_first_chunk().ok_or(BadBatch::Unreadable)?;
+    if reading == Reading::Strict && *versions != JAVA_SNAPPY_VERSIONS {
+        return Err(BadBatch::Unreadable);
     }
-    let mut rest = packed.get(JAVA_SNAPPY_HEADER..).ok_or(BadBatch::Unreadable)?;
     while !rest.is_empty() {
         let (size, after) = rest.split_first_chunk().ok_or(BadBatch::Unreadable)?;
         let size = u32::from_be_bytes(*size) as usize;

@@ -16,6 +16,7 @@ mod keyed_map;
 mod limit;
 mod lz4;
 mod producer_id;
+mod reading;
 mod record;
 pub mod sample;
 mod stripped;

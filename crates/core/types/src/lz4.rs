@@ -12,6 +12,7 @@ use lz4_flex::block::{DecompressError, decompress_into};
 use twox_hash::XxHash32;
 
 use crate::BadBatch::{self, InflatesTooFar, Unreadable};
+use crate::reading::Reading;
 
 const MAGIC: &[u8] = b"\x04\x22\x4d\x18";
 /// Version 1, with independent blocks and no dictionary.
@@ -23,6 +24,11 @@ const CONTENT_CHECKSUM: u8 = 1 << 2;
 const IS_PLAIN: u32 = 1 << 31;
 /// One more byte makes a match this much longer.
 const HIGHEST_RATIO: usize = 255;
+/// A block that has a match ends with at least so many literals.
+const LAST_LITERALS: usize = 5;
+/// No match begins nearer than this to the end of a decoder's room.
+const LAST_MATCH_MARGIN: usize = 12;
+const SHORTEST_MATCH: usize = 4;
 
 struct Header {
     flags: u8,
@@ -30,7 +36,7 @@ struct Header {
     content_size: Option<u64>,
 }
 
-pub(crate) fn inflate(frame: &[u8], limit: usize) -> Result<Vec<u8>, BadBatch> {
+pub(crate) fn inflate(frame: &[u8], limit: usize, reading: Reading) -> Result<Vec<u8>, BadBatch> {
     let rest = &mut frame.strip_prefix(MAGIC).ok_or(Unreadable)?;
     let Header { flags, largest_block, content_size } = Header::read(rest).ok_or(Unreadable)?;
     // The buffer never shrinks between blocks, or each would have it cleared again.
@@ -58,12 +64,44 @@ pub(crate) fn inflate(frame: &[u8], limit: usize) -> Result<Vec<u8>, BadBatch> {
         };
         // Some consumers take an empty block for the end.
         require(size > 0)?;
+        let is_unchecked = is_plain || reading == Reading::Lenient;
+        require(is_unchecked || ends_by_the_rules(block, largest_block) == Some(true))?;
         filled += size;
     }
     buffer.truncate(filled);
     require(content_size.is_none_or(|size| size == filled as u64))?;
     require(flags & CONTENT_CHECKSUM == 0 || has_checksum(rest, &buffer))?;
     require(rest.is_empty()).map(|()| buffer)
+}
+
+/// LZ4's own decoder, which most clients use, refuses a block that ends otherwise. Ours does not.
+///
+/// The format counts the margin from the block's end, but decoders count it from the end of their
+/// room, and so some encoders get away with less.
+fn ends_by_the_rules(mut block: &[u8], largest_block: usize) -> Option<bool> {
+    let (mut size, mut last_match) = (0, None);
+    loop {
+        let token = *block.split_off_first()?;
+        let literals = take_length(token >> 4, &mut block)?;
+        block.split_off(..literals)?;
+        size += literals;
+        if block.is_empty() {
+            let fits = |at| literals >= LAST_LITERALS && at + LAST_MATCH_MARGIN <= largest_block;
+            return Some(last_match.is_none_or(fits));
+        }
+        let _distance = block.try_get_u16_le().ok().filter(|&it| it > 0)?;
+        last_match = Some(size);
+        size += SHORTEST_MATCH + take_length(token & 0xf, &mut block)?;
+    }
+}
+
+fn take_length(in_token: u8, rest: &mut &[u8]) -> Option<usize> {
+    let (mut length, mut goes_on) = (usize::from(in_token), in_token == 0xf);
+    while goes_on {
+        let byte = *rest.split_off_first()?;
+        (length, goes_on) = (length + usize::from(byte), byte == u8::MAX);
+    }
+    Some(length)
 }
 
 impl Header {
@@ -102,6 +140,10 @@ mod tests {
     use lz4_flex::frame::{BlockSize, FrameDecoder, FrameEncoder, FrameInfo};
 
     use super::*;
+
+    fn inflate(frame: &[u8], limit: usize) -> Result<Vec<u8>, BadBatch> {
+        super::inflate(frame, limit, Reading::Strict)
+    }
 
     fn frame(plain: &[u8], block_size: BlockSize, options: u8) -> Vec<u8> {
         let info = FrameInfo::new()
@@ -151,5 +193,15 @@ mod tests {
     fn a_small_frame_takes_little_memory_whatever_its_header_allows() {
         let frame = frame(&[7; 100], BlockSize::Max4MB, 0);
         assert!(inflate(&frame, 64 << 20).unwrap().capacity() < 16 << 10);
+    }
+
+    #[test]
+    fn a_block_ends_with_five_literals_and_has_no_match_near_the_end_of_its_room() {
+        // Three literals, a match of four, and then so many literals.
+        let block = |last: u8| [b"\x30abc\x01\0", &[last << 4][..], &vec![7; last.into()]].concat();
+        assert_eq!(ends_by_the_rules(&block(5), 15), Some(true));
+        assert_eq!(ends_by_the_rules(&block(5), 14), Some(false));
+        assert_eq!(ends_by_the_rules(&block(4), 64 << 10), Some(false));
+        assert_eq!(ends_by_the_rules(b"\x10a", 64 << 10), Some(true));
     }
 }

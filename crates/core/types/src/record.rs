@@ -4,13 +4,16 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use crate::batch::{at, attribute};
-use crate::{BadBatch, BatchView, Compression, Effort, Offset, Timestamp, varint};
+use crate::reading::Reading;
+use crate::{BadBatch, BatchView, Compression, Effort, LeaderEpoch, Offset, Timestamp, varint};
 
 /// The answer to a search by time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RecordTime {
     pub offset: Offset,
     pub timestamp: Timestamp,
+    /// That of its batch.
+    pub epoch: LeaderEpoch,
 }
 
 impl<'a> BatchView<'a> {
@@ -20,11 +23,11 @@ impl<'a> BatchView<'a> {
             return None;
         }
         let mut found = None;
-        self.walk(Effort::FULL, |delta, written, _| {
+        self.walk(Effort::FULL, Reading::Lenient, |delta, written, _| {
             let offset = self.base_offset() + delta.into();
             let timestamp = self.time_of_record(written);
             if found.is_none() && offset >= from && timestamp >= time {
-                found = Some(RecordTime { offset, timestamp });
+                found = Some(RecordTime { offset, timestamp, epoch: self.leader_epoch() });
             }
         })
         .ok()?;
@@ -34,11 +37,11 @@ impl<'a> BatchView<'a> {
     /// The first record among `offsets` that has their highest timestamp.
     pub fn newest_among(self, offsets: Range<Offset>) -> Option<RecordTime> {
         let mut newest: Option<RecordTime> = None;
-        self.walk(Effort::FULL, |delta, written, _| {
+        self.walk(Effort::FULL, Reading::Lenient, |delta, written, _| {
             let offset = self.base_offset() + delta.into();
             let timestamp = self.time_of_record(written);
             if offsets.contains(&offset) && newest.is_none_or(|it| timestamp > it.timestamp) {
-                newest = Some(RecordTime { offset, timestamp });
+                newest = Some(RecordTime { offset, timestamp, epoch: self.leader_epoch() });
             }
         })
         .ok()?;
@@ -51,16 +54,18 @@ impl<'a> BatchView<'a> {
     pub(crate) fn walk(
         self,
         effort: Effort,
+        reading: Reading,
         mut visit: impl FnMut(u32, Timestamp, bool),
     ) -> Result<Cow<'a, [u8]>, BadBatch> {
         let codec = usize::from(self.attributes() & attribute::COMPRESSION);
         let compression = Compression::ALL.get(codec).ok_or(BadBatch::UnknownCompression)?;
-        let records = compression.inflate(&self.bytes()[at::RECORDS..], effort)?;
+        let records = compression.inflate(&self.bytes()[at::RECORDS..], effort, reading)?;
         let base_time = i64::from_be_bytes(self.field(at::BASE_TIMESTAMP));
 
         let mut fields = Fields(&records);
         for delta in 0..self.record_count() {
-            let (time_delta, has_key) = fields.record(delta).ok_or(BadBatch::LiesAboutRecords)?;
+            let (time_delta, has_key) =
+                fields.record(delta, reading).ok_or(BadBatch::LiesAboutRecords)?;
             visit(delta, Timestamp(base_time.wrapping_add(time_delta)), has_key);
         }
         if fields.0.is_empty() { Ok(records) } else { Err(BadBatch::LiesAboutRecords) }
@@ -72,11 +77,18 @@ struct Fields<'a>(&'a [u8]);
 
 impl<'a> Fields<'a> {
     /// Reads a whole record, and returns its timestamp delta and whether it has a key.
-    fn record(&mut self, offset_delta: u32) -> Option<(i64, bool)> {
+    fn record(&mut self, offset_delta: u32, reading: Reading) -> Option<(i64, bool)> {
         let size = self.int()?;
         let mut record = Fields(self.take(size)?);
-        let _attributes = record.take(1)?;
+        let attributes = record.take(1)?[0];
+        let before = record.0;
         let time_delta = varint::take_signed(&mut record.0)?;
+        // Go's clients fail on bits beyond the 64th, and kafka-python reads the attributes as a varint.
+        let overflows =
+            before.len() - record.0.len() == varint::LONGEST && before[varint::LONGEST - 1] > 1;
+        if reading == Reading::Strict && (overflows || attributes >= 0x80) {
+            return None;
+        }
         if i64::from(record.int()?) != i64::from(offset_delta) {
             return None;
         }

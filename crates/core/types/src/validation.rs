@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::batch::{FORMAT_V2, at, attribute, put, renew_checksum};
+use crate::reading::Reading;
 use crate::{BadBatch, Batch, BatchView, Effort, Fingerprint, Timestamp};
 
 /// What a topic asks of its batches.
@@ -32,22 +33,40 @@ impl BatchRules {
         most_after: Duration::MAX,
     };
 
-    fn check_times(
-        self,
-        oldest: Timestamp,
-        newest: Timestamp,
-        wall: Timestamp,
-    ) -> Result<(), BadBatch> {
+    /// In Kafka's order: a record without a key is not asked for its time.
+    #[inline]
+    fn check(self, time: Timestamp, has_key: bool, wall: Timestamp) -> Result<(), BadBatch> {
         let exceeds = |from: Timestamp, to: Timestamp, most: Duration| {
-            to > from && Duration::from_millis(to.0.abs_diff(from.0)) > most
+            to > from && u128::from(to.0.abs_diff(from.0)) > most.as_millis()
         };
-        if exceeds(wall, newest, self.most_after) {
-            Err(BadBatch::TooNew(newest))
-        } else if exceeds(oldest, wall, self.most_before) {
-            Err(BadBatch::TooOld(oldest))
+        if self.needs_keys && !has_key {
+            Err(BadBatch::NoKey)
+        } else if self.append_time || time == Timestamp::UNSET {
+            Ok(())
+        } else if exceeds(wall, time, self.most_after) {
+            Err(BadBatch::TooNew(time))
+        } else if exceeds(time, wall, self.most_before) {
+            Err(BadBatch::TooOld(time))
         } else {
             Ok(())
         }
+    }
+
+    /// The places of the records for which a batch was refused, if that was for `why`.
+    ///
+    /// Inflates it again. No more are named than it has bytes, since the answer must stay small.
+    pub fn bad_records(self, batch: &[u8], why: BadBatch, wall: Timestamp) -> Vec<u32> {
+        let mut places = Vec::new();
+        if matches!(why, BadBatch::NoKey | BadBatch::TooNew(_) | BadBatch::TooOld(_)) {
+            let view = BatchView::first_of(batch).expect("it was read before");
+            let walked = view.walk(Effort::FULL, Reading::Strict, |place, time, has_key| {
+                if places.len() < batch.len() && self.check(time, has_key, wall).is_err() {
+                    places.push(place);
+                }
+            });
+            walked.expect("it was read before");
+        }
+        places
     }
 }
 
@@ -74,20 +93,16 @@ impl Batch {
         let batch = BatchView::first_of(&bytes).filter(whole).ok_or(BadBatch::NotOneBatch)?;
         check_header(batch)?;
 
-        let (mut oldest, mut newest) = (wall, Timestamp::MIN);
-        let mut lacks_a_key = false;
-        let records = batch.walk(effort, |_, timestamp, has_key| {
-            lacks_a_key |= !has_key;
+        let (mut newest, mut fault) = (Timestamp::MIN, None);
+        let records = batch.walk(effort, Reading::Strict, |_, timestamp, has_key| {
             newest = newest.max(timestamp);
-            oldest = if timestamp == Timestamp::UNSET { oldest } else { oldest.min(timestamp) };
+            // As in Kafka, a bad time outranks another record's missing key.
+            if matches!(fault, None | Some(BadBatch::NoKey)) {
+                fault = rules.check(timestamp, has_key, wall).err().or(fault);
+            }
         })?;
+        fault.map_or(Ok(()), Err)?;
         let fingerprint = batch.sequence().map(|_| Fingerprint::of(&records));
-        if rules.needs_keys && lacks_a_key {
-            return Err(BadBatch::NoKey);
-        }
-        if !rules.append_time {
-            rules.check_times(oldest, newest, wall)?;
-        }
 
         // Records with no timestamp would otherwise be as old as 1970, and expire once sealed.
         let is_undated = newest == Timestamp::UNSET;
@@ -282,5 +297,59 @@ mod tests {
             assert_eq!(judge(1011, rules), Some(BadBatch::TooNew(Timestamp(1011))));
             assert_eq!(judge(5000, BatchRules { append_time: true, ..rules }), None);
         }
+    }
+
+    #[test]
+    fn what_some_consumer_could_not_read_is_refused_but_still_searched_where_it_is_stored() {
+        use Compression::{Gzip, Lz4, Snappy, Zstd};
+        let plain = scans(Compression::None);
+        let records = &plain[at::RECORDS..];
+        let in_two = |codec: Compression| {
+            [&records[..9], &records[9..]].map(|it| codec.deflate(it).unwrap()).concat()
+        };
+        let sized = |block: &[u8], size: [u8; 4]| [&size, block].concat();
+        let block = Snappy.deflate(records).unwrap();
+        let block = sized(&block, (block.len() as u32).to_be_bytes());
+        let java_snappy =
+            |version| [b"\x82SNAPPY\0\0\0\0", &[version, 0, 0, 0, 1][..], &block].concat();
+        // The first record takes eight bytes, and the others follow.
+        let with_first =
+            |fields: &[u8]| [&[2 * fields.len() as u8], fields, &records[8..]].concat();
+        let with_time =
+            |last| with_first(&[&[0][..], &[0x80; 9], &[last], &records[3..8]].concat());
+        // The last record's value is `c` six times, of which the last four are a match.
+        let start = [&records[..16], &[24], &records[17..21], b"\x0ccc"].concat();
+        let block = [&[0xf0, start.len() as u8 - 15], &start[..], b"\x01\0\x10\0"].concat();
+        let block = sized(&block, (block.len() as u32).to_le_bytes());
+        let short_lz4 = [&b"\x04\x22\x4d\x18\x60\x40\x82"[..], &block, &[0; 4]].concat();
+
+        for (codec, packed, is_sound) in [
+            (Gzip, in_two(Gzip), false),
+            (Zstd, in_two(Zstd), true),
+            (Lz4, short_lz4, false),
+            (Snappy, java_snappy(1), true),
+            (Snappy, java_snappy(2), false),
+            (Compression::None, with_time(0), true),
+            (Compression::None, with_time(2), false),
+            (Compression::None, with_first(&[&[0x80], &records[2..8]].concat()), false),
+        ] {
+            let mut batch = [&scans(codec)[..at::RECORDS], &packed].concat();
+            assert_eq!(validate_forged(batch.clone()).is_ok(), is_sound, "{codec:?} {packed:?}");
+            let length = (batch.len() - at::LEADER_EPOCH) as u32;
+            put(&mut batch, at::LENGTH, length.to_be_bytes());
+            let found = BatchView::first_of(&batch).unwrap().find_time(Offset(0), Timestamp(25));
+            assert_eq!(found.map(|it| it.offset), Some(Offset(1)), "{codec:?} {packed:?}");
+        }
+    }
+
+    #[test]
+    fn a_refusal_names_every_record_whose_time_is_out_of_bounds() {
+        let most = Duration::from_millis(10);
+        let (rules, wall) =
+            (BatchRules { most_before: most, most_after: most, ..RULES }, Timestamp(50));
+        let times = [50, 61, 60, 39, -1].map(Timestamp).into_iter();
+        let batch = times.fold(BatchBuilder::default(), |b, t| b.record(t, b"")).build();
+        let why = Batch::validate(batch.bytes().clone(), rules, wall).unwrap_err();
+        assert_eq!(rules.bad_records(batch.bytes(), why, wall), [1, 3]);
     }
 }

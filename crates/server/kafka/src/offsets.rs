@@ -232,13 +232,14 @@ fn listed(time: i64, answer: Result<Answer, Code>, version: i16) -> ListOffsetsP
         Ok(found) => found,
         Err(code) => return nothing.with_error_code(code.code()),
     };
-    let (offset, timestamp) = match (time, found.record) {
-        (LATEST, _) => (found.end, -1),
-        (EARLIEST, _) => (found.start, -1),
-        (_, Some(record)) => (record.offset, record.timestamp.0),
+    // Clients order positions by epoch first, so it must be the record's own, or else unknown.
+    let (offset, timestamp, appended_in) = match (time, found.record) {
+        (LATEST, _) => (found.end, -1, Some(found.epoch)),
+        (EARLIEST, _) => (found.start, -1, (found.start == found.end).then_some(found.epoch)),
+        (_, Some(record)) => (record.offset, record.timestamp.0, Some(record.epoch)),
         (_, None) => return nothing,
     };
-    let epoch = if version >= 4 { epoch(found.epoch) } else { -1 };
+    let epoch = appended_in.filter(|_| version >= 4).map_or(-1, epoch);
     nothing.with_offset(offset.0 as i64).with_timestamp(timestamp).with_leader_epoch(epoch)
 }
 

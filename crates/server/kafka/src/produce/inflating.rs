@@ -24,7 +24,20 @@ const USUAL_RATIO: usize = 32;
 const ALWAYS_HERE: usize = 16 << 10;
 const LONGEST_HERE: Duration = Duration::from_millis(2);
 
-pub type Validating = LocalBoxFuture<'static, Result<Batch, BadBatch>>;
+pub type Validating = LocalBoxFuture<'static, Result<Batch, Refused>>;
+
+pub struct Refused {
+    pub why: BadBatch,
+    /// The places of the records that are to blame, unless the batch as a whole is.
+    pub records: Vec<u32>,
+}
+
+impl Refused {
+    #[cold]
+    fn new(why: BadBatch, batch: &[u8], rules: BatchRules, wall: Timestamp) -> Self {
+        Self { why, records: rules.bad_records(batch, why, wall) }
+    }
+}
 
 /// `None` if the batch is too much for this thread.
 #[inline]
@@ -32,7 +45,7 @@ pub fn validate_here(
     bytes: Bytes,
     rules: BatchRules,
     wall: Timestamp,
-) -> Option<Result<Batch, BadBatch>> {
+) -> Option<Result<Batch, Refused>> {
     if bytes.len() > LARGEST_HERE && bytes.len() <= rules.max_bytes {
         return None;
     }
@@ -42,9 +55,9 @@ pub fn validate_here(
         inflated_bytes: (ALWAYS_HERE + USUAL_RATIO * bytes.len()).min(LARGEST_HERE),
         is_out_of_time: &|| began.get_or_init(Instant::now).elapsed() > LONGEST_HERE,
     };
-    match Batch::validate_within(effort, bytes, rules, wall) {
+    match Batch::validate_within(effort, bytes.clone(), rules, wall) {
         Err(BadBatch::InflatesTooFar) => None,
-        validity => Some(validity),
+        validity => Some(validity.map_err(|why| Refused::new(why, &bytes, rules, wall))),
     }
 }
 
@@ -66,6 +79,9 @@ pub fn validate_elsewhere(
     wall: Timestamp,
 ) -> Validating {
     let (user, owner) = (client.user(), client.owner().map(String::from));
-    let validate = move || Ok(in_name_of(owner.as_deref(), Batch::validate(bytes, rules, wall)?));
+    let validate = move || match Batch::validate(bytes.clone(), rules, wall) {
+        Ok(batch) => Ok(in_name_of(owner.as_deref(), batch)),
+        Err(why) => Err(Refused::new(why, &bytes, rules, wall)),
+    };
     async move { fairness.inflate(&user, validate).await }.boxed_local()
 }

@@ -22,7 +22,7 @@ use weir_catalog::TimestampType;
 use weir_node::{Reply, Request, View};
 use weir_types::{BadBatch, Batch, BatchView, PartitionId, Timestamp, TopicId};
 
-use self::inflating::{Validating, in_name_of, validate_elsewhere, validate_here};
+use self::inflating::{Refused, Validating, in_name_of, validate_elsewhere, validate_here};
 use crate::call::{Client, mismatched};
 use crate::codec::Malformed;
 use crate::codes::Unfit;
@@ -36,6 +36,9 @@ const PART_OVERHEAD: usize = 192;
 /// A request is decoded, handed to the node and answered in one step each. No stock client fits this
 /// many batches into its default megabyte.
 const MOST_PARTS: usize = 1 << 14;
+
+/// In one response. A stock client's batch has no more than 10,000 records by default.
+const MOST_BAD_RECORDS: usize = 1 << 14;
 
 /// From this version on, a topic goes by its id and not by its name.
 const TOPIC_IDS_FROM: i16 = 13;
@@ -63,6 +66,8 @@ struct Produce {
     parts: SmallVec<[Part; 3]>,
     /// Read once for all its batches.
     wall: Option<Timestamp>,
+    /// The places of a part and of a record for which its batch was refused, in order.
+    bad_records: Vec<(usize, u32)>,
 }
 
 /// One partition of a request. The ranges are of its frame.
@@ -107,7 +112,8 @@ impl Checking {
         }
         body.end_struct()?;
         let valid = Vec::with_capacity(parts.len());
-        let request = Produce { frame, acks, transactional, parts, wall: None };
+        let request =
+            Produce { frame, acks, transactional, parts, wall: None, bad_records: Vec::new() };
         Ok(Self { request, checked: 0, valid, elsewhere: None })
     }
 
@@ -148,7 +154,10 @@ impl Checking {
         if let Some((partition, validating)) = &mut self.elsewhere {
             match ready!(validating.poll_unpin(cx)) {
                 Ok(batch) => self.valid.push((*partition, batch)),
-                Err(bad) => self.request.parts[self.checked - 1].validity = Err(Unfit::Batch(bad)),
+                Err(refused) => {
+                    let place = self.checked - 1;
+                    self.request.parts[place].validity = Err(self.request.blame(place, refused));
+                }
             }
             self.elsewhere = None;
         }
@@ -163,7 +172,7 @@ impl Checking {
         client: &Client,
         view: &View,
     ) -> Result<Valid, Unfit> {
-        let Produce { frame, acks, transactional, parts, wall } = &mut self.request;
+        let Produce { frame, acks, transactional, parts, wall, .. } = &mut self.request;
         if !matches!(acks, -1..=1) {
             return Err(Unfit::BadAcks);
         }
@@ -181,10 +190,8 @@ impl Checking {
         let wall = *wall.get_or_insert_with(|| wire.backend.wall());
         let bytes = || frame.bytes.slice(part.batch.clone());
         match validate_here(bytes(), rules, wall) {
-            Some(batch) => {
-                let batch = in_name_of(client.owner(), batch.map_err(Unfit::Batch)?);
-                self.valid.push((partition, batch));
-            }
+            Some(Ok(batch)) => self.valid.push((partition, in_name_of(client.owner(), batch))),
+            Some(Err(refused)) => return Err(self.request.blame(place, refused)),
             None => {
                 let fairness = wire.config.fairness.clone();
                 let validity = validate_elsewhere(fairness, client, bytes(), rules, wall);
@@ -228,6 +235,14 @@ impl<B: Backend> Producing<B> {
             return Poll::Ready(Err(Closed::UnacknowledgedProduceFailed));
         }
         Poll::Ready(Ok(()))
+    }
+}
+
+impl Produce {
+    fn blame(&mut self, part: usize, Refused { why, records }: Refused) -> Unfit {
+        let room = MOST_BAD_RECORDS - self.bad_records.len();
+        self.bad_records.extend(records.into_iter().take(room).map(|record| (part, record)));
+        Unfit::Batch(why)
     }
 }
 

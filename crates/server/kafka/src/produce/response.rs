@@ -31,6 +31,7 @@ impl Produce {
         let mut results = results.into_iter();
         let mut hints = Hints::new(&client.listener);
         let mut writer = self.frame.begin_response(out);
+        let (mut bad_records, mut place) = (&self.bad_records[..], 0);
         let topics = || self.parts.chunk_by(|a, b| a.topic == b.topic);
         writer.count(topics().count());
         for parts in topics() {
@@ -49,7 +50,11 @@ impl Produce {
                         &mut wire.config.gaps.lock().expect("nothing panics while it is locked");
                     self.account_for_gaps(gaps, client, part, &mut outcome);
                 }
-                outcome.write(&mut writer, part.index, version);
+                let blamed;
+                (blamed, bad_records) =
+                    bad_records.split_at(bad_records.partition_point(|it| it.0 == place));
+                place += 1;
+                outcome.write(&mut writer, part.index, blamed, version);
                 let hint = match outcome.code {
                     Some(code) if version >= 10 => {
                         let view = wire.backend.view();
@@ -161,7 +166,7 @@ impl Outcome {
         }
     }
 
-    fn write(&self, writer: &mut Writer, index: i32, version: i16) {
+    fn write(&self, writer: &mut Writer, index: i32, bad_records: &[(usize, u32)], version: i16) {
         writer.i32(index);
         writer.i16(self.code.map_or(0, |code| code.code()));
         writer.i64(self.base.map_or(-1, |base| base.0 as i64));
@@ -170,7 +175,12 @@ impl Outcome {
             writer.i64(self.start.map_or(-1, |start| start.0 as i64));
         }
         if version >= 8 {
-            writer.count(0); // Errors of single records.
+            writer.count(bad_records.len());
+            for &(_, record) in bad_records {
+                writer.i32(record as i32);
+                writer.nullable_string(None);
+                writer.end_struct();
+            }
             writer.nullable_string(self.message.as_deref());
         }
     }

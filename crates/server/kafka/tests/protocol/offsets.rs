@@ -5,7 +5,8 @@ use weir_catalog::{ArchiveSegmentNumber, Command};
 use weir_kafka::Backend;
 use weir_node::{Found, Lookup, Reply, Request};
 use weir_types::{
-    BatchBuilder, Incarnation, Offset, RecordTime, Timestamp, UNSEALED_OFFSET_LIMIT, stamp,
+    BatchBuilder, Incarnation, LeaderEpoch, Offset, RecordTime, Timestamp, UNSEALED_OFFSET_LIMIT,
+    stamp,
 };
 
 use crate::client::{Client, name};
@@ -17,9 +18,13 @@ pub fn list_offsets(time: i64) -> ListOffsetsRequest {
     ListOffsetsRequest::default().with_topics(vec![topic])
 }
 
+fn record_at(offset: u64, time: i64) -> RecordTime {
+    RecordTime { offset: Offset(offset), timestamp: Timestamp(time), epoch: LeaderEpoch(offset) }
+}
+
 fn batch_of(record: RecordTime) -> Bytes {
     let mut batch = BatchBuilder::default().record(record.timestamp, b"").build().bytes().to_vec();
-    stamp(&mut batch, record.offset, FOUND.epoch);
+    stamp(&mut batch, record.offset, record.epoch);
     batch.into()
 }
 
@@ -41,7 +46,7 @@ async fn play_node(fake: &Fake, found: Found) -> Vec<Lookup> {
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn a_search_by_time_that_ends_in_the_bucket_opens_no_unsealed_range() {
     let fake = Fake::by_hand();
-    fake.cold_search.set(Some(Some(RecordTime { offset: Offset(20), timestamp: Timestamp(9) })));
+    fake.cold_search.set(Some(Some(record_at(20, 9))));
     let mut client = Client::of(&fake);
     client.send(&list_offsets(5), 7).await;
     assert_eq!(play_node(&fake, FOUND).await, [Lookup::Bounds]);
@@ -55,7 +60,7 @@ async fn a_search_by_time_finds_a_record_that_is_sealed_while_it_looks() {
     let mut client = Client::of(&fake);
     client.send(&list_offsets(5), 7).await;
     fake.answer(Reply::Found(vec![Ok(Found { sealed_end: FOUND.start, ..FOUND })])).await;
-    fake.cold_search.set(Some(Some(RecordTime { offset: Offset(20), timestamp: Timestamp(9) })));
+    fake.cold_search.set(Some(Some(record_at(20, 9))));
     play_node(&fake, FOUND).await;
     let response: ListOffsetsResponse = client.receive().await;
     assert_eq!(response.topics[0].partitions[0].offset, 20);
@@ -65,7 +70,7 @@ async fn a_search_by_time_finds_a_record_that_is_sealed_while_it_looks() {
 async fn a_search_by_time_covers_bucket_and_tail_or_gives_no_offset_at_all() {
     let fake = Fake::by_hand();
     let mut client = Client::of(&fake);
-    let at = |offset, time| Some(RecordTime { offset: Offset(offset), timestamp: Timestamp(time) });
+    let at = |offset, time| Some(record_at(offset, time));
     for (time, in_bucket, in_tail, expected) in [
         (-1, None, None, (0, 90, -1)),
         (-2, None, None, (0, 10, -1)),
@@ -120,4 +125,26 @@ async fn one_request_searches_a_partition_only_once() {
     let response = Client::of(&Fake::new()).call(&request, 7).await;
     let codes = response.topics.iter().map(|topic| topic.partitions[0].error_code);
     assert_eq!(codes.collect::<Vec<_>>(), [0, 42, 42, 0]);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn an_offset_comes_with_the_epoch_of_its_record_or_with_none() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    let batches = vec![batch_of(record_at(60, 6))];
+    for (time, in_bucket, start, expected) in [
+        (-1, None, FOUND.start, 99),
+        (-2, None, FOUND.start, -1),
+        (-2, None, FOUND.end, 99),
+        (5, Some(record_at(20, 9)), FOUND.start, 20),
+        (5, None, FOUND.start, 60),
+        (-3, Some(record_at(20, 9)), FOUND.start, 20),
+    ] {
+        fake.cold_search.set(Some(in_bucket));
+        client.send(&list_offsets(time), 7).await;
+        let (epoch, batches) = (LeaderEpoch(99), batches.clone());
+        play_node(&fake, Found { start, epoch, batches, ..FOUND }).await;
+        let response: ListOffsetsResponse = client.receive().await;
+        assert_eq!(response.topics[0].partitions[0].leader_epoch, expected, "{time}");
+    }
 }

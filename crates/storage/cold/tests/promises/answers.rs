@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use weir_bucket::{Faults, MemoryBucket};
 use weir_cold::{ColdConfig, ColdError, UserId};
 use weir_index::ReadFailure;
-use weir_types::{Offset, RecordTime, Timestamp};
+use weir_types::{LeaderEpoch, Offset, RecordTime, Timestamp};
 
 use crate::sealed::{Sealed, partition, time_of};
 use crate::stage::*;
@@ -125,9 +125,11 @@ async fn searches_by_time_agree_with_looking_at_every_record() {
         let (start, longest) = (rng.random_range(0..=end), [3, 30, end][rng.random_range(0..3)]);
         let stop = (start + rng.random_range(0..longest)).min(end);
         let (offsets, time) = (Offset(start)..Offset(stop), Timestamp(rng.random_range(0..1500)));
-        let records = (start..stop)
-            .map(Offset)
-            .map(|offset| RecordTime { offset, timestamp: time_of(offset) });
+        let records = (start..stop).map(Offset).map(|offset| RecordTime {
+            offset,
+            timestamp: time_of(offset),
+            epoch: LeaderEpoch(1),
+        });
         let first = records.clone().find(|record| record.timestamp >= time);
         assert_eq!(
             cold.find_time(history.clone(), user, SCANS, offsets.clone(), time).await,
