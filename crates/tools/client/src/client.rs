@@ -87,9 +87,20 @@ impl Client {
     }
 
     pub(crate) async fn call<R: Request>(&self, to: &Address, request: &R) -> Result<R::Response> {
+        self.call_at(to, request, None).await
+    }
+
+    /// At this version, for a request whose fields suit no other, or else at the usual one.
+    pub(crate) async fn call_at<R: Request>(
+        &self,
+        to: &Address,
+        request: &R,
+        version: Option<i16>,
+    ) -> Result<R::Response> {
         let mut connection = self.connection(to).await?;
+        let version = version.map_or_else(|| connection.version::<R>(), Ok)?;
         connection.catalog_version = self.known.borrow().decision.as_ref().map(|it| it.seen);
-        let response = promptly(to, connection.call(request)).await?;
+        let response = promptly(to, connection.call_at(request, version)).await?;
         let known = &mut *self.known.borrow_mut();
         if let Some(decision) = &mut known.decision {
             decision.seen =

@@ -2,6 +2,8 @@
 //! while there is none.
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
+use kafka_protocol::ResponseError;
 use kafka_protocol::messages::offset_commit_request::{
     OffsetCommitRequestPartition, OffsetCommitRequestTopic,
 };
@@ -15,7 +17,10 @@ use kafka_protocol::messages::{
 use crate::groups::group_id;
 use crate::partition::by_topic;
 use crate::refusal::check;
-use crate::{Client, Offsets, Partition};
+use crate::{Client, Offsets, Partition, Topic};
+
+/// Weir's own field in a commit's topic: the id that it must have.
+const TOPIC_ID_TAG: i32 = 119;
 
 impl Client {
     pub async fn committed(&self, group: &str) -> Result<Offsets> {
@@ -38,22 +43,34 @@ impl Client {
         .await
     }
 
-    pub async fn commit(&self, group: &str, offsets: &Offsets) -> Result<()> {
+    /// Those that are of `topics` do not count for later topics of the same names.
+    pub async fn commit(&self, group: &str, topics: &[Topic], offsets: &Offsets) -> Result<()> {
         let entry = |index, &offset| {
             OffsetCommitRequestPartition::default()
                 .with_partition_index(index)
                 .with_committed_offset(offset)
         };
-        let topics = by_topic(offsets, entry).map(|(name, partitions)| {
-            OffsetCommitRequestTopic::default().with_name(name).with_partitions(partitions)
+        let named = |name: &str| topics.iter().find(|topic| topic.name == name);
+        let entries = by_topic(offsets, entry).map(|(name, partitions)| {
+            let id =
+                named(&name).map(|it| (TOPIC_ID_TAG, Bytes::copy_from_slice(it.id.as_bytes())));
+            OffsetCommitRequestTopic::default()
+                .with_name(name)
+                .with_partitions(partitions)
+                .with_unknown_tagged_fields(id.into_iter().collect())
         });
         let request = OffsetCommitRequest::default()
             .with_group_id(group_id(group))
-            .with_topics(topics.collect());
+            .with_topics(entries.collect());
         self.persist(async |_| {
             for topic in self.call(&self.coordinator(group).await?, &request).await?.topics {
                 for it in topic.partitions {
                     let partition = Partition::new(&topic.name, it.partition_index);
+                    if it.error_code == ResponseError::UnknownTopicId.code()
+                        && let Some(topic) = named(&topic.name)
+                    {
+                        self.check_is_same(topic).await?;
+                    }
                     check(it.error_code).with_context(|| format!("cannot commit {partition}"))?;
                 }
             }

@@ -78,7 +78,11 @@ impl Connection {
         self.call_at(request, self.version::<R>()?).await
     }
 
-    async fn call_at<R: Request>(&mut self, request: &R, version: i16) -> Result<R::Response> {
+    pub(crate) async fn call_at<R: Request>(
+        &mut self,
+        request: &R,
+        version: i16,
+    ) -> Result<R::Response> {
         let mut body = self.exchange::<R>(version, |out| request.encode(out, version)).await?;
         R::Response::decode(&mut body, version)
     }

@@ -1,6 +1,7 @@
 //! Reads partitions from their leaders. It joins no group.
 //!
-//! Invariant: a position moves only past what `poll` has returned, or what holds no record.
+//! Invariant: a position moves only past what `poll` has returned, or what holds no record. It is
+//! never used in another topic of the same name.
 
 use std::collections::BTreeMap;
 
@@ -15,14 +16,16 @@ use tokio::time::Instant;
 use crate::partition::by_topic;
 use crate::record::{Batch, decode};
 use crate::refusal::{Final, check};
-use crate::{Client, Offsets, Partition, Position, Record};
+use crate::{Client, Offsets, Partition, Position, Record, Topic};
 
 const BYTES_OF_A_PARTITION: i32 = 1 << 20;
 const BYTES_OF_A_BROKER: i32 = 8 << 20;
 const WAIT_MS: i32 = 250;
+const FETCH_BY_TOPIC_ID: i16 = 13;
 
 pub struct Consumer<'a> {
     client: &'a Client,
+    topic: &'a Topic,
     positions: Offsets,
     /// Where to stop. A partition that is not here is read for ever.
     ends: Offsets,
@@ -34,8 +37,8 @@ pub struct Consumer<'a> {
 }
 
 impl<'a> Consumer<'a> {
-    pub fn new(client: &'a Client, positions: Offsets, ends: Offsets) -> Self {
-        Self { client, positions, ends, missed: 0, is_caught_up: false, stalled_since: None }
+    pub fn new(client: &'a Client, topic: &'a Topic, positions: Offsets, ends: Offsets) -> Self {
+        Self { client, topic, positions, ends, missed: 0, is_caught_up: false, stalled_since: None }
     }
 
     /// The next records with their offsets, which may be none. `None` once all ends are reached.
@@ -64,8 +67,8 @@ impl<'a> Consumer<'a> {
     }
 
     /// Takes on those of the topic's partitions that it does not read yet, from their starts.
-    pub async fn add_new_partitions(&mut self, topic: &str) -> Result<()> {
-        let mut new = self.client.topic(topic).await?.select(&[])?;
+    pub async fn add_new_partitions(&mut self) -> Result<()> {
+        let mut new = self.client.topic(&self.topic.name).await?.select(&[])?;
         new.retain(|partition| !self.positions.contains_key(partition));
         self.positions.extend(self.client.offsets(&new, Position::Start).await?);
         Ok(())
@@ -101,15 +104,16 @@ impl<'a> Consumer<'a> {
         let ask = async |(leader, mut positions): (_, Vec<_>)| {
             // A response fills from the front, so in one order the last would starve.
             positions.shuffle(&mut rand::rng());
-            let topics = by_topic(positions, entry)
-                .map(|(name, it)| FetchTopic::default().with_topic(name).with_partitions(it));
+            let topics = by_topic(positions, entry).map(|(_, it)| {
+                FetchTopic::default().with_topic_id(self.topic.id).with_partitions(it)
+            });
             let request = FetchRequest::default()
                 // A broker with nothing new must not hold up one that has a backlog.
                 .with_max_wait_ms(if self.is_caught_up { WAIT_MS } else { 0 })
                 .with_min_bytes(1)
                 .with_max_bytes(BYTES_OF_A_BROKER)
                 .with_topics(topics.collect());
-            self.client.call(&leader, &request).await
+            self.client.call_at(&leader, &request, Some(FETCH_BY_TOPIC_ID)).await
         };
         let (asked, mut fetched) =
             (self.client.by_leader(self.unfinished()).await?, BTreeMap::new());
@@ -117,7 +121,10 @@ impl<'a> Consumer<'a> {
             check(response.error_code)?;
             for topic in response.responses {
                 for it in topic.partitions {
-                    let partition = Partition::new(&topic.topic, it.partition_index);
+                    let partition = Partition::new(&self.topic.name, it.partition_index);
+                    if it.error_code == ResponseError::UnknownTopicId.code() {
+                        self.client.check_is_same(self.topic).await?;
+                    }
                     let batches = match check(it.error_code) {
                         Err(refusal) if refusal.code == ResponseError::OffsetOutOfRange => None,
                         outcome => {

@@ -20,9 +20,13 @@ use super::ask_each;
 use super::membership::caller;
 use crate::call::Call;
 use crate::codes::{self, Code};
+use crate::names::topic_uuid;
 use crate::quirks::kafkajs;
 use crate::response::Response;
 use crate::{Backend, Closed};
+
+/// Weir's own field in a commit's topic: its id, so that the offsets count in no later topic of its name.
+const TOPIC_ID_TAG: i32 = 119;
 
 const METADATA_AT_ONCE: usize = 256 << 10;
 
@@ -102,7 +106,13 @@ fn split<B: Backend>(
     let view = call.view();
     let (mut codes, mut parts, mut part) = (Vec::new(), Vec::new(), Part::default());
     for topic in &request.topics {
-        let named = call.topic(&view, Operation::Read, &topic.name);
+        let mut named = call.topic(&view, Operation::Read, &topic.name);
+        if let Some(id) = topic.unknown_tagged_fields.get(&TOPIC_ID_TAG)
+            && let Ok(Some(found)) = named.topic
+            && topic_uuid(&view, found.id).as_bytes() != &id[..]
+        {
+            named.topic = Err(Code::UnknownTopicId);
+        }
         for asked in &topic.partitions {
             if part.is_full() {
                 parts.push(std::mem::take(&mut part));

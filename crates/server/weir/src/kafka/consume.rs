@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anstream::eprintln;
 use anyhow::{Result, ensure};
-use weir_client::{Client, Consumer, Offsets, Partition, Position, Record};
+use weir_client::{Client, Consumer, Offsets, Partition, Position, Record, Topic};
 
 use super::connecting::ClientArgs;
 use super::json_record::JsonRecord;
@@ -49,7 +49,8 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let client = args.client.connect().await?;
-    let mut consumer = args.consumer(&client).await?;
+    let topic = client.topic(&args.topic).await?;
+    let mut consumer = args.consumer(&client, &topic).await?;
     let mut left = args.count.unwrap_or(usize::MAX);
     let (follows_all, mut looked_at) = (args.follow && args.partition.is_empty(), Instant::now());
     while left > 0
@@ -72,10 +73,10 @@ pub async fn run(args: Args) -> Result<()> {
             outcome => outcome?,
         }
         if let Some(group) = args.group.as_ref().filter(|_| !read.is_empty()) {
-            client.commit(group, &read).await?;
+            client.commit(group, std::slice::from_ref(&topic), &read).await?;
         }
         if follows_all && looked_at.elapsed() >= LOOK_FOR_PARTITIONS_EVERY {
-            consumer.add_new_partitions(&args.topic).await?;
+            consumer.add_new_partitions().await?;
             looked_at = Instant::now();
         }
     }
@@ -83,8 +84,8 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 impl Args {
-    async fn consumer<'a>(&self, client: &'a Client) -> Result<Consumer<'a>> {
-        let partitions = client.topic(&self.topic).await?.select(&self.partition)?;
+    async fn consumer<'a>(&self, client: &'a Client, topic: &'a Topic) -> Result<Consumer<'a>> {
+        let partitions = topic.select(&self.partition)?;
         let mut starts = client.offsets(&partitions, self.from).await?;
         if let Some(name) = &self.group {
             let is_idle = client.group(name).await?.is_none_or(|group| group.members.is_empty());
@@ -94,14 +95,14 @@ impl Args {
             starts.extend(committed);
         }
         if self.follow {
-            return Ok(Consumer::new(client, starts, Offsets::new()));
+            return Ok(Consumer::new(client, topic, starts, Offsets::new()));
         }
         let mut ends = client.offsets(&partitions, Position::End).await?;
         if self.until != Position::End {
             let until = client.offsets(&partitions, self.until).await?;
             ends.values_mut().zip(until.values()).for_each(|(end, &until)| *end = until.min(*end));
         }
-        Ok(Consumer::new(client, starts, ends))
+        Ok(Consumer::new(client, topic, starts, ends))
     }
 
     fn format(

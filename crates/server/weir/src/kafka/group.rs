@@ -195,7 +195,7 @@ async fn advance(client: &Client, args: Advance, json: bool) -> Result<()> {
         for topic in topics.iter().filter(|topic| after.keys().any(|it| it.topic == topic.name)) {
             client.check_is_same(topic).await?;
         }
-        client.commit(&name, &after).await?;
+        client.commit(&name, &topics, &after).await?;
     }
     if json {
         let entry = |(it, to): (&Partition, _)| json!({"topic": it.topic, "partition": it.index, "from": before.get(it), "to": to});
