@@ -163,6 +163,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Bad records that were not named](bad-records-that-were-not-named.md).
 - [The epoch of an offset that was found](the-epoch-of-a-found-offset.md).
 - [Consuming a topic that was created again](consuming-a-recreated-topic.md).
+- [A list that lacked a shard's groups](a-list-that-lacked-a-shards-groups.md).
 - [A group that was deleted twice](a-group-deleted-twice.md).
 - [A change that was refused for its own success](a-change-refused-for-its-own-success.md).
 - [APPENDs to a setting that were lost](appends-to-a-setting-that-were-lost.md).

@@ -4,13 +4,10 @@ import json
 import subprocess
 import time
 
-import pytest
-
 from cluster import SMALL_LOG, WEIR
 from kits import any_request as wire
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a list misses a shard whose lead changes meanwhile, which is a race")
 def test_a_list_of_groups_is_whole_though_a_coordinator_changes_meanwhile(start_cluster):
     cluster = start_cluster(settings=SMALL_LOG)
     address = cluster.brokers[0].kafka

@@ -1,13 +1,13 @@
 //! Consumer groups and their members, of the classic protocol and of the newer one (KIP-848).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::{
     ApiVersionsRequest, ConsumerGroupDescribeRequest, DeleteGroupsRequest, DeleteGroupsResponse,
-    DescribeGroupsRequest, FindCoordinatorRequest, GroupId, ListGroupsRequest,
+    DescribeGroupsRequest, FindCoordinatorRequest, GroupId, ListGroupsRequest, ListGroupsResponse,
 };
 use kafka_protocol::protocol::Request;
 use serde::Serialize;
@@ -15,6 +15,9 @@ use serde::Serialize;
 use crate::primitives::{Encoding, Input};
 use crate::refusal::{check, check_explained};
 use crate::{Address, Client, Partition};
+
+/// Weir's own field: how many shards there are, and then which of them a broker has listed.
+const LISTED_SHARDS_TAG: i32 = 119;
 
 #[derive(Serialize)]
 pub struct GroupListing {
@@ -44,13 +47,19 @@ pub struct Member {
 impl Client {
     /// All that this user may see, by name. Each broker lists those that it coordinates.
     pub async fn groups(&self) -> Result<Vec<GroupListing>> {
-        let request = ListGroupsRequest::default();
+        let request = ListGroupsRequest::default()
+            .with_unknown_tagged_field(LISTED_SHARDS_TAG, Default::default());
         self.persist(async |_| {
             self.learn_brokers().await?;
             let (brokers, mut groups) = (self.known.borrow().brokers.clone(), BTreeMap::new());
-            for response in try_join_all(brokers.values().map(|it| self.call(it, &request))).await?
-            {
-                check(response.error_code)?;
+            let responses =
+                try_join_all(brokers.values().map(|it| self.call(it, &request))).await?;
+            responses.iter().try_for_each(|response| check(response.error_code))?;
+            ensure!(
+                is_whole(&responses),
+                "some groups have no coordinator that answers; see `weir status`"
+            );
+            for response in responses {
                 groups.extend(response.groups.into_iter().map(|it| (it.group_id.clone(), it)));
             }
             let listings = groups.into_values().map(|it| GroupListing {
@@ -166,6 +175,20 @@ impl Client {
     }
 }
 
+/// Whether some broker has listed each shard. Kafka and older builds do not say, and are believed.
+fn is_whole(responses: &[ListGroupsResponse]) -> bool {
+    let (mut total, mut listed) = (0, BTreeSet::new());
+    for response in responses {
+        let Some(field) = response.unknown_tagged_fields.get(&LISTED_SHARDS_TAG) else {
+            return true;
+        };
+        let mut numbers = field.as_chunks().0.iter().map(|&it| u16::from_be_bytes(it));
+        total = total.max(numbers.next().unwrap_or(0));
+        listed.extend(numbers);
+    }
+    (0..total).all(|shard| listed.contains(&shard))
+}
+
 fn is_of_another_protocol(code: ResponseError) -> bool {
     matches!(code, ResponseError::GroupIdNotFound | ResponseError::UnsupportedVersion)
 }
@@ -185,4 +208,20 @@ fn assigned(assignment: &[u8]) -> Option<Vec<Partition>> {
 
 pub(crate) fn group_id(name: &str) -> GroupId {
     GroupId(name.to_owned().into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_is_whole_only_if_every_shard_that_any_broker_knows_was_listed() {
+        let says = |numbers: &[u16]| {
+            let field = numbers.iter().flat_map(|it| it.to_be_bytes()).collect();
+            ListGroupsResponse::default().with_unknown_tagged_field(LISTED_SHARDS_TAG, field)
+        };
+        assert!(is_whole(&[says(&[3, 0, 2]), says(&[3, 1]), says(&[3])]));
+        assert!(!is_whole(&[says(&[3, 0, 2]), says(&[3, 2]), says(&[3])]));
+        assert!(!is_whole(&[says(&[2, 0]), says(&[3, 1])]));
+    }
 }

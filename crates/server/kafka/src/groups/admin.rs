@@ -16,6 +16,11 @@ use crate::Backend;
 use crate::call::{Call, distinct, text};
 use crate::codes::{self, Code};
 
+/// Weir's own tagged field. A client that sends it is told how many shards there are, and then
+/// which were listed, in 16 bits each. A lead can pass from a broker that has yet to answer to one
+/// that has answered, and Kafka's protocol has no way to tell.
+const LISTED_SHARDS_TAG: i32 = 119;
+
 /// Lists the groups of the shards that this broker leads. Clients ask every broker, and merge.
 pub async fn list<B: Backend>(
     call: &Call<'_, B>,
@@ -27,8 +32,8 @@ pub async fn list<B: Backend>(
         Some(leader) => leader.broker == me,
         None => view.replicas(shard).contains(&me),
     });
-    let mut listings = Vec::new();
-    for listed in join_all(mine.map(|&shard| list_shard(call, shard))).await {
+    let (mine, mut listings) = (Vec::from_iter(mine.copied()), Vec::new());
+    for listed in join_all(mine.iter().map(|&shard| list_shard(call, shard))).await {
         match listed {
             Ok(listed) => listings.extend(listed),
             Err(code) => return ListGroupsResponse::default().with_error_code(code.code()),
@@ -51,7 +56,14 @@ pub async fn list<B: Backend>(
             .with_group_state(listing.state.name().into())
             .with_group_type(listing.group_type.name().into())
     });
-    ListGroupsResponse::default().with_groups(groups.collect())
+    let mut response = ListGroupsResponse::default().with_groups(groups.collect());
+    if request.unknown_tagged_fields.contains_key(&LISTED_SHARDS_TAG) {
+        let total = view.catalog.shards().len() as u16;
+        let numbers = [total].into_iter().chain(mine.iter().map(|shard| shard.0));
+        let field = numbers.flat_map(u16::to_be_bytes).collect();
+        response.unknown_tagged_fields.insert(LISTED_SHARDS_TAG, field);
+    }
+    response
 }
 
 /// The shard's groups that this client may know of, a page at a time.
