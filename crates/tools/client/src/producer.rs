@@ -1,13 +1,14 @@
 //! An idempotent producer that has one batch under way for each partition.
 //!
 //! Invariant: a batch is encoded once, and a retry sends the same bytes. So no record is stored
-//! twice or out of order, whichever broker fails.
+//! twice or out of order, whichever broker fails. Only one that is refused as too large is made anew.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::future::join_all;
+use kafka_protocol::ResponseError;
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
 use kafka_protocol::messages::{InitProducerIdRequest, ProduceRequest};
 
@@ -16,14 +17,26 @@ use crate::compression::Compression;
 use crate::partition::by_topic;
 use crate::record::{Sequence, encode};
 use crate::refusal::{check, check_explained};
-use crate::{Client, Offsets, Partition, Record};
+use crate::{Client, Partition, Record};
 
 pub struct Producer<'a> {
     client: &'a Client,
     compression: Compression,
     first: Sequence,
     sequences: BTreeMap<Partition, Sequence>,
+    /// Found by trying: a user who may write a topic need not be allowed to read its limit.
+    batch_size: usize,
 }
+
+struct Batch {
+    bytes: Bytes,
+    count: usize,
+    /// The sum of its records' sizes.
+    size: usize,
+}
+
+/// Where each batch was stored. `None` for one that is too large, and can be split.
+type Bases = BTreeMap<Partition, Option<i64>>;
 
 impl<'a> Producer<'a> {
     pub async fn new(client: &'a Client, compression: Compression) -> Result<Self> {
@@ -33,36 +46,74 @@ impl<'a> Producer<'a> {
             check(granted.error_code)?;
             Ok(Sequence { producer: granted.producer_id.0, epoch: granted.producer_epoch, next: 0 })
         });
-        Ok(Self { client, compression, first: first.await?, sequences: BTreeMap::new() })
+        Ok(Self {
+            client,
+            compression,
+            first: first.await?,
+            sequences: BTreeMap::new(),
+            batch_size: usize::MAX,
+        })
     }
 
-    /// Returns each record's offset, once all are acknowledged. Those of a partition must fit in
-    /// one batch. After an error some may be stored, and the producer cannot be used again.
+    /// Returns each record's offset, once all are acknowledged. After an error some may be stored,
+    /// and the producer cannot be used again.
     pub async fn send(&mut self, records: &[(Partition, Record)]) -> Result<Vec<i64>> {
-        let mut sorted = BTreeMap::<_, Vec<_>>::new();
-        records.iter().for_each(|(partition, it)| sorted.entry(partition).or_default().push(it));
-        let mut batches = BTreeMap::new();
-        for (partition, records) in sorted {
-            let sequence = self.sequences.entry(partition.clone()).or_insert(self.first);
-            batches.insert(partition, encode(&records, *sequence, self.compression)?.into());
-            sequence.next = sequence.next.wrapping_add(records.len() as i32) & i32::MAX;
+        let mut unsent = BTreeMap::<_, VecDeque<_>>::new();
+        for (place, (partition, _)) in records.iter().enumerate() {
+            unsent.entry(partition).or_default().push_back(place);
         }
-        let mut offsets = Offsets::new();
-        self.client.persist(async |_| self.send_rest(&batches, &mut offsets).await).await?;
-        let take_offset = |(partition, _): &(Partition, Record)| {
-            let next = offsets.get_mut(partition).expect("every batch was acknowledged");
-            std::mem::replace(next, *next + 1)
-        };
-        Ok(records.iter().map(take_offset).collect())
+        let mut offsets = vec![0; records.len()];
+        while !unsent.is_empty() {
+            let mut batches = BTreeMap::new();
+            for (&partition, places) in &unsent {
+                let records = places.iter().map(|&place| &records[place].1);
+                batches.insert(partition, self.next_batch(partition, records)?);
+            }
+            let mut bases = Bases::new();
+            self.client.persist(async |_| self.send_rest(&batches, &mut bases).await).await?;
+            for (partition, batch) in batches {
+                let Some(base) = bases[partition] else {
+                    self.batch_size = self.batch_size.min(batch.size / 2);
+                    continue;
+                };
+                let places = unsent.get_mut(partition).expect("the batch was made of them");
+                places.drain(..batch.count).zip(base..).for_each(|(at, it)| offsets[at] = it);
+                let sequence = self.sequences.entry(partition.clone()).or_insert(self.first);
+                sequence.next = sequence.next.wrapping_add(batch.count as i32) & i32::MAX;
+            }
+            unsent.retain(|_, places| !places.is_empty());
+        }
+        Ok(offsets)
+    }
+
+    /// Of as many of the records as fit, and at least one.
+    fn next_batch<'r>(
+        &self,
+        partition: &Partition,
+        records: impl Iterator<Item = &'r Record>,
+    ) -> Result<Batch> {
+        let (mut taken, mut size) = (Vec::new(), 0);
+        for record in records {
+            if !taken.is_empty() && size + record.size() > self.batch_size {
+                break;
+            }
+            size += record.size();
+            taken.push(record);
+        }
+        let sequence = *self.sequences.get(partition).unwrap_or(&self.first);
+        let bytes = encode(&taken, sequence, self.compression)?.into();
+        Ok(Batch { bytes, count: taken.len(), size })
     }
 
     async fn send_rest(
         &self,
-        batches: &BTreeMap<&Partition, Bytes>,
-        acknowledged: &mut Offsets,
+        batches: &BTreeMap<&Partition, Batch>,
+        answered: &mut Bases,
     ) -> Result<()> {
-        let entry = |index, batch: &Bytes| {
-            PartitionProduceData::default().with_index(index).with_records(Some(batch.clone()))
+        let entry = |index, batch: &Batch| {
+            PartitionProduceData::default()
+                .with_index(index)
+                .with_records(Some(batch.bytes.clone()))
         };
         let ask = async |(leader, batches)| {
             let topics = by_topic(batches, entry).map(|(name, it)| {
@@ -74,20 +125,26 @@ impl<'a> Producer<'a> {
                 .with_topic_data(topics.collect());
             self.client.call(&leader, &request).await
         };
-        let rest = batches.iter().filter(|(partition, _)| !acknowledged.contains_key(partition));
+        let rest = batches.iter().filter(|(partition, _)| !answered.contains_key(partition));
         let rest =
             self.client.by_leader(rest.map(|(&partition, batch)| (partition, batch))).await?;
         for response in join_all(rest.into_iter().map(ask)).await {
             for topic in response?.responses {
                 for it in topic.partition_responses {
                     let partition = Partition::new(&topic.name, it.index);
+                    if it.error_code == ResponseError::MessageTooLarge.code()
+                        && batches.get(&partition).is_some_and(|batch| batch.count > 1)
+                    {
+                        answered.insert(partition, None);
+                        continue;
+                    }
                     check_explained(it.error_code, &it.error_message)
                         .with_context(|| format!("cannot write to {partition}"))?;
-                    acknowledged.insert(partition, it.base_offset);
+                    answered.insert(partition, Some(it.base_offset));
                 }
             }
         }
-        let is_whole = batches.keys().all(|partition| acknowledged.contains_key(partition));
+        let is_whole = batches.keys().all(|partition| answered.contains_key(partition));
         ensure!(is_whole, "the broker's answer left partitions out");
         Ok(())
     }
