@@ -165,6 +165,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Consuming a topic that was created again](consuming-a-recreated-topic.md).
 - [A list that lacked a shard's groups](a-list-that-lacked-a-shards-groups.md).
 - [Producing under a low limit](producing-under-a-low-limit.md).
+- [Patterns that were read in the wrong syntax](patterns-in-the-wrong-syntax.md).
 - [A group that was deleted twice](a-group-deleted-twice.md).
 - [A change that was refused for its own success](a-change-refused-for-its-own-success.md).
 - [APPENDs to a setting that were lost](appends-to-a-setting-that-were-lost.md).

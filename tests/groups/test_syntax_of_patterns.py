@@ -8,7 +8,6 @@ from cluster import wait_until
 from kits import any_request as wire
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="128 == 0"), reason="patterns are read with Rust's syntax")
 @pytest.mark.parametrize("pattern", [r"[\w-.]+"])
 def test_a_class_may_have_a_hyphen_after_another_class(request, pattern):
     address = request.getfixturevalue("shared_cluster").brokers[0].kafka

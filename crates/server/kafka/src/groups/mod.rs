@@ -10,6 +10,7 @@ pub mod find_coordinator;
 pub mod membership;
 pub mod offset_fetch;
 pub mod pattern;
+mod re2;
 
 use std::cell::Cell;
 

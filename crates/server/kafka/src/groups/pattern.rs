@@ -21,6 +21,7 @@ use weir_group::{KnownTopics, Pattern, limits};
 use weir_node::View;
 use weir_types::{CatalogVersion, TopicId};
 
+use super::re2;
 use crate::Backend;
 use crate::call::Call;
 
@@ -92,7 +93,7 @@ impl Matcher {
         if pattern.len() > limits::PATTERN_BYTES {
             return Err(BadPattern::TooComplex);
         }
-        let whole = Hir::concat(vec![parse(&escape_quotations(pattern))?, Hir::look(Look::End)]);
+        let whole = Hir::concat(vec![parse(&re2::respell(pattern))?, Hir::look(Look::End)]);
 
         let limit = Some(AUTOMATON_BYTES);
         let nfa = thompson::Config::new().which_captures(WhichCaptures::None).utf8(false);
@@ -144,24 +145,6 @@ fn invalid(error: impl ToString) -> BadPattern {
     BadPattern::Invalid(error.to_string())
 }
 
-/// RE2 takes what stands between `\Q` and `\E` literally, and Java's `Pattern.quote` writes that.
-fn escape_quotations(pattern: &str) -> String {
-    let (mut escaped, mut rest) = (String::new(), pattern);
-    while let Some((before, after)) = rest.split_once('\\') {
-        escaped.push_str(before);
-        if let Some(quotation) = after.strip_prefix('Q') {
-            let literal;
-            (literal, rest) = quotation.split_once(r"\E").unwrap_or((quotation, ""));
-            regex_syntax::escape_into(literal, &mut escaped);
-        } else {
-            let next;
-            (next, rest) = after.split_at(after.ceil_char_boundary(1));
-            escaped.extend([r"\", next]);
-        }
-    }
-    escaped + rest
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -177,6 +160,18 @@ mod tests {
             (r"(?i)SCANS\b.*", "scans-eu", "scans_eu"),
             (r"\p{Lu}\w*?\b", "Scans", "scans"),
             (r"[[:alpha:]]{2,200}[^é]", "ab1", "a1"),
+            (r"scans[\w-.]+", "scans-eu.1", "scans"),
+            (r"[a-z\d-.]+", "a-1.", "A"),
+            ("[--a]", "Z", "b"),
+            ("[&&a]", "a", "b"),
+            ("[a~~a]", "a", "b"),
+            ("[[a]b]?", "ab", "a"),
+            ("[]a-]", "-", "b"),
+            ("[^]a]", "b", "a"),
+            ("[[:digit:]-z]", "-", "a"),
+            (r"a{1, 2}|b{,2}|c{01}|d{2}", "dd", "a"),
+            (r"\<a|\142", "b", "a"),
+            (r"\p{^Lu}\x{61}\_", "ba_", "Ba_"),
         ] {
             let matcher = Matcher::new(pattern).unwrap();
             assert!(matcher.matches(matched) && !matcher.matches(unmatched), "{pattern}");
