@@ -191,6 +191,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A bucket that was throttled by bandwidth stopped sealing altogether](a-narrow-bucket.md).
 - [One unanswered PUT stopped sealing for 150 s](an-unanswered-put.md).
 - [Memory grew with the log in an outage of the bucket](checkpoints-behind-a-backlog.md).
+- [A backlog stopped draining after a damaged entry was repaired](a-checkpoint-from-before-the-log.md).
 - [One broker lost its way to the bucket, and stopped every producer](one-broker-loses-the-bucket.md).
 - [Two buckets were confirmed at once](two-confirmed-buckets.md).
 - [A rolling restart went past brokers that could not reach the bucket](a-rolling-restart-past-a-lost-bucket.md).

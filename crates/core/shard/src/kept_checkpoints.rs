@@ -88,6 +88,14 @@ impl KeptCheckpoints {
         }
     }
 
+    /// The log begins at this cut, whoever truncated it. Nothing can be worked out from an earlier one.
+    pub fn begin_at(&mut self, cut: LogIndex, state: &Bytes) {
+        if self.kept.keys().next().is_some_and(|&first| first < cut) {
+            self.kept.entry(cut).or_insert_with(|| (state.clone(), 0));
+            self.forget_before(cut);
+        }
+    }
+
     /// The one that leaves the shortest gap, but none of the half that came last: the sealer and the
     /// readers of a backlog are about to go on from those.
     fn least_missed(&self) -> LogIndex {

@@ -16,6 +16,7 @@ use weir_wal::{Log, LogConfig, MemoryDisk};
 
 pub const ME: BrokerId = BrokerId(0);
 pub const CAPACITY: u64 = 1 << 20;
+const MEMORY: ShardMemory = ShardMemory(64 << 20);
 pub const SHARD: ShardId = ShardId(0);
 pub const SCANS: PartitionId = PartitionId::new(TopicId(0), 0);
 
@@ -91,9 +92,14 @@ impl Broker {
     }
 
     pub async fn found_with(capacity: u64) -> Self {
+        Self::found_within(capacity, MEMORY).await
+    }
+
+    pub async fn found_within(capacity: u64, memory: ShardMemory) -> Self {
         let disk = MemoryDisk::new(1);
         open_with(capacity, &disk, BootId(1)).0.write(&founding()).unwrap();
-        let mut broker = Self::configured(capacity, ClusterVersion::NEWEST, disk, BootId(2));
+        let mut broker =
+            Self::configured(capacity, memory, ClusterVersion::NEWEST, disk, BootId(2));
         broker.run().await;
         broker.create("scans", 1).await;
         broker
@@ -112,17 +118,23 @@ impl Broker {
 
     /// Likewise, of a build that knows no later cluster version.
     pub fn knowing(knows: ClusterVersion, disk: MemoryDisk, boot_id: BootId) -> Self {
-        Self::configured(CAPACITY, knows, disk, boot_id)
+        Self::configured(CAPACITY, MEMORY, knows, disk, boot_id)
     }
 
-    fn configured(capacity: u64, knows: ClusterVersion, disk: MemoryDisk, boot_id: BootId) -> Self {
+    fn configured(
+        capacity: u64,
+        memory: ShardMemory,
+        knows: ClusterVersion,
+        disk: MemoryDisk,
+        boot_id: BootId,
+    ) -> Self {
         let (log, recovered) = open_with(capacity, &disk, boot_id);
         let config = NodeConfig {
             me: ME,
             info: BrokerInfo { knows, ..BrokerInfo::default() },
             boot_id,
             log_capacity: capacity,
-            memory: ShardMemory(64 << 20),
+            memory,
             seal: SealRules { size: 1 << 20, interval: Duration::from_secs(1) },
             timing: Timing::default(),
             tolerated_delay: Duration::from_millis(25),
@@ -183,7 +195,13 @@ impl Broker {
             self.node.post(self.now, owner.done(run_blocking(job, &self.log.reader())));
         }
         for (owner, job) in round.bucket_jobs {
+            let is_download = matches!(job, job::BucketJob::DownloadCheckpoint { .. });
             let Some(job) = self.bucket_jobs.admit(job) else { continue };
+            if let Some(bucket) = self.bucket.as_ref().filter(|_| is_download) {
+                bucket.set_faults(Faults::default());
+                self.node.post(self.now, owner.done(job.run(&**bucket, Timestamp(0)).await));
+                continue;
+            }
             match &mut self.held_uploads {
                 Some(held) if job.is_upload() => held.push_back((owner, job)),
                 _ => self.upload(owner, job).await,
@@ -241,7 +259,7 @@ impl Broker {
         }
     }
 
-    async fn archive(&mut self) {
+    pub async fn archive(&mut self) {
         self.has_archived = true;
         let through = self.view.as_ref().unwrap().catalog.version();
         let archived = |segment| Request::Catalog(Command::Archived { segment, through });

@@ -1,9 +1,15 @@
-//! A cut's checkpoint is encoded by a job, and may be wanted before that is done.
+//! A cut's checkpoint is encoded by a job, and may be wanted before that is done. Behind a backlog
+//! it may be dropped, and is then worked out again.
 
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use weir_bucket::MemoryBucket;
 use weir_log::Change;
-use weir_types::{BootId, LogId};
+use weir_node::ShardMemory;
+use weir_types::{BatchBuilder, BootId, LogId, Offset, Timestamp};
 
-use crate::broker::{Broker, founded_disk, open};
+use crate::broker::{Broker, CAPACITY, SCANS, founded_disk, open};
 
 fn truncates_the_shard((log, change): &(LogId, Change)) -> bool {
     matches!((log, change), (LogId::Shard(..), Change::Truncate(_)))
@@ -25,4 +31,29 @@ async fn a_range_that_is_known_to_be_sealed_before_its_checkpoint_is_encoded_is_
     drop(log);
     let restarted = Broker::start(disk, BootId(4)).await;
     assert!(restarted.written.iter().any(truncates_the_shard));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_drains_after_a_checkpoint_from_elsewhere_has_replaced_a_damaged_entry() {
+    const RANGES: u64 = 12;
+    // Which checkpoints are dropped is the shard's choice.
+    for damaged in 0..4 {
+        let mut broker = Broker::found_within(CAPACITY, ShardMemory(1024)).await;
+        broker.bucket = Some(Arc::new(MemoryBucket::new(1)));
+        broker.held_uploads = Some(VecDeque::new());
+        for range in 0..RANGES {
+            let value: &[u8] = if range == damaged { b"soon damaged" } else { b"scan" };
+            broker.send(BatchBuilder::default().record(Timestamp(1), value).build()).await.unwrap();
+            if range <= damaged {
+                broker.finish_an_upload().await;
+            }
+        }
+
+        let (file, at) = broker.disk.find(b"soon damaged").unwrap();
+        broker.disk.flip_bit(&file, at);
+        broker.archive().await;
+        broker.seal_one_by_one().await;
+        let sealed = broker.view.unwrap().catalog.history().sealed_end(SCANS);
+        assert_eq!(sealed, Offset(RANGES), "with damage in range {damaged}");
+    }
 }

@@ -30,6 +30,7 @@ impl ShardReplica {
                 }
             }
         }
+        self.follow_the_logs_start();
         // A peer had truncated its log there, so the range is sealed, though no assignment says so
         // yet.
         if let Some(range) = self.raft.take_checkpoint_wanted().and_then(|to| self.shard.range(to))

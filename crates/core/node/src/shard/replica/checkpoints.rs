@@ -58,6 +58,16 @@ impl ShardReplica {
         }
     }
 
+    /// A checkpoint from a peer or the bucket truncates the log too, and restores nothing if the replica
+    /// has applied more.
+    pub(super) fn follow_the_logs_start(&mut self) {
+        if let Some(start) = self.raft.checkpoint()
+            && start.position.index <= self.shard.last_cut()
+        {
+            self.shard.checkpoints.begin_at(start.position.index, &start.state);
+        }
+    }
+
     pub(super) fn rebuild_a_checkpoint_if_needed(&mut self, turn: &mut Turn) {
         if turn.now < self.rebuild_at {
             return;
