@@ -194,6 +194,8 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A backlog stopped draining after a damaged entry was repaired](a-checkpoint-from-before-the-log.md).
 - [One broker lost its way to the bucket, and stopped every producer](one-broker-loses-the-bucket.md).
 - [Two buckets were confirmed at once](two-confirmed-buckets.md).
+- [A broker that came and went interrupted everybody's sealing](a-marker-that-was-forgotten.md).
+- [Every broker stood aside for one that could only read](standing-aside-for-a-reader.md).
 - [A rolling restart went past brokers that could not reach the bucket](a-rolling-restart-past-a-lost-bucket.md).
 - [Replicas that were given up, and went on acknowledging](replicas-that-were-given-up.md).
 - [A claim that nobody used, and that ended the catalog](a-claim-that-nobody-used.md).

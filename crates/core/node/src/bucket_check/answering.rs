@@ -7,7 +7,8 @@ use weir_types::{BrokerId, Moment};
 use super::RETRY_AFTER;
 use crate::interface::bucket_check::Question;
 
-/// Holds each broker's present question, for as long as it is asked.
+/// Holds each broker's present question, for as long as it is asked. A marker that was found is remembered
+/// while its broker is not heard, or one that comes and goes would interrupt all sealing each time.
 #[derive(Default)]
 pub(super) struct Answering(BTreeMap<BrokerId, (Question, Look)>);
 
@@ -25,7 +26,8 @@ impl Answering {
         questions: impl Iterator<Item = Question>,
         mut start_looking: impl FnMut(Question),
     ) {
-        let earlier = std::mem::take(&mut self.0);
+        let earlier = self.0.clone();
+        self.0.retain(|_, (_, look)| matches!(look, Look::Found(true)));
         for question in questions {
             let requester = question.marker.broker;
             let known = earlier.get(&requester).filter(|(asked, _)| *asked == question);

@@ -3,8 +3,8 @@
 use weir_types::{BootId, Moment};
 
 use super::{BucketCheck, RETRY_WRONG_AFTER, Stage};
-use crate::BucketStanding;
 use crate::peer_table::PeerTable;
+use crate::{BucketReport, BucketStanding};
 
 impl BucketCheck {
     /// Whether it may upload, offer a seal or run maintenance (I13).
@@ -39,8 +39,11 @@ impl BucketCheck {
     }
 
     pub(super) fn compare_with_the_others(&mut self, now: Moment, peer_table: &PeerTable) {
+        // One that is not confirmed only reads, and so is in reach while no PUT of anybody's succeeds.
+        let could_seal =
+            |it: &BucketReport| it.is_in_reach && it.standing == BucketStanding::Confirmed;
         let in_reach =
-            peer_table.brokers.iter().filter(|&(&id, it)| id != self.me && it.bucket.is_in_reach);
+            peer_table.brokers.iter().filter(|&(&id, it)| id != self.me && could_seal(&it.bucket));
         self.aside.observe(now, self.signs_of_life.is_in_reach(now), in_reach.map(|(&id, _)| id));
 
         if self.is(BucketStanding::Confirmed)

@@ -157,7 +157,8 @@ impl BucketCheck {
         let is_in_reach = self.is_in_reach(now);
         let mut answers = self.answering.answers();
         answers.retain(|(question, _)| {
-            peer_table.bucket_standing(question.marker.broker) != BucketStanding::Confirmed
+            let asker = peer_table.brokers.get(&question.marker.broker).map(|it| &it.bucket);
+            asker.is_some_and(|it| it.standing != BucketStanding::Confirmed)
         });
         BucketReport { is_in_reach, answers, ..self.report.clone() }
     }
@@ -282,6 +283,7 @@ impl BucketCheck {
         match outcome {
             Err(error @ (Empty | Foreign { .. } | OldCopy { .. })) => {
                 (self.has_archive, self.report.question) = (false, None);
+                self.answering = Answering::default();
                 self.settings = self.settings.max(Settings::Mistaken);
                 self.stand(BucketStanding::Wrong, Some(error.to_string()));
                 rest(RETRY_WRONG_AFTER)

@@ -1,4 +1,4 @@
-//! Who decides, when the catalog has just been revived with one voter.
+//! Who decides, when the catalog has just been revived with one voter, and what the others' reports change.
 
 use weir_archive::revive;
 use weir_bucket::MemoryBucket;
@@ -53,4 +53,51 @@ async fn no_majority_confirms_a_bucket_that_was_judged_by_the_catalog_that_the_p
     let (mut check, catalog, peer_table) = survivor().await;
     check.has_looked_for_all = false;
     assert_eq!(check.verdict(Moment::START + ANSWERS_TAKE, &catalog, &peer_table), None);
+}
+
+const OTHER: BrokerId = BrokerId(1);
+
+/// It has the bucket in reach, and its question stands.
+fn other(standing: BucketStanding) -> BrokerReport {
+    let marker = Marker { cluster: ClusterId(1), broker: OTHER, boot_id: BootId(3) };
+    let question = Some(Question { marker, round: 1 });
+    let bucket = BucketReport { standing, is_in_reach: true, question, answers: Vec::new() };
+    BrokerReport { bucket, ..BrokerReport::default() }
+}
+
+/// One that is not confirmed only reads, so it is in reach while the bucket refuses every PUT.
+#[tokio::test]
+async fn a_broker_stands_aside_only_for_one_that_could_seal() {
+    for standing in [BucketStanding::Unconfirmed, BucketStanding::Confirmed] {
+        let (mut check, _, mut peer_table) = survivor().await;
+        check.stand(BucketStanding::Confirmed, None);
+        peer_table.brokers.insert(OTHER, other(standing));
+        for seconds in [0, 60] {
+            check
+                .compare_with_the_others(Moment::START + Duration::from_secs(seconds), &peer_table);
+        }
+        assert_eq!(check.aside.is_aside(), standing == BucketStanding::Confirmed);
+    }
+}
+
+/// Maintenance begins afresh whenever its broker may not write, if only for a moment.
+#[tokio::test]
+async fn a_peer_that_comes_and_goes_does_not_interrupt_writing() {
+    let (mut check, catalog, mut peer_table) = survivor().await;
+    let (catalog, report) = (Arc::new(catalog), other(BucketStanding::Confirmed));
+    let poll = |check: &mut BucketCheck, peer_table: &PeerTable| {
+        check.poll(Moment::START, &catalog, peer_table, &mut Output::for_test())
+    };
+    check.stand(BucketStanding::Confirmed, None);
+    peer_table.brokers.insert(OTHER, report.clone());
+    poll(&mut check, &peer_table);
+    assert!(!check.may_write(&peer_table));
+    let found = Checked::Peer(report.bucket.question.unwrap(), Some(true));
+    check.finished(Moment::START, found, &catalog, &peer_table);
+
+    peer_table.brokers.remove(&OTHER);
+    poll(&mut check, &peer_table);
+    assert_eq!(check.report(Moment::START, &peer_table).answers, []);
+    peer_table.brokers.insert(OTHER, report);
+    assert!(check.may_write(&peer_table));
 }
