@@ -4,8 +4,8 @@
 
 **Cause.** A deleted topic's index is forgotten one shard at a time. The read found only the later shard's extents, and took the gap for a hole.
 
-**Fix.** A cold read begins only with a catalog that still has the partition. The simulator's consumer, which stands in for the broker's fetch, takes its index in the same way.
+**Fix.** A cold read, or a search by time, begins only with a catalog that still has the partition. The simulator's consumer, which stands in for the broker's fetch, takes its index in the same way.
 
 **Cost.** None.
 
-**Test.** `every_promise_holds_when_one_broker_has_a_smaller_log` found it, at seed 406. What a seed does changes with the code, so no test holds it for good.
+**Test.** `every_promise_holds_when_one_broker_has_a_smaller_log` found it, at seed 406. What a seed does changes with the code, so `a_deleted_topic_is_not_read_by_what_is_left_of_its_index` holds the rule.

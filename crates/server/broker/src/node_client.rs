@@ -18,7 +18,6 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::spawn_local;
 use tokio::time::Instant;
 use weir_cold::{ColdReader, ConsumerId, UserId};
-use weir_index::History;
 use weir_kafka::{Backend, ConnectionId, Received};
 use weir_node::{Answers, Reply, Request, RequestKey, Router, View};
 use weir_types::{Offset, PartitionId, RecordTime, Timestamp};
@@ -69,10 +68,6 @@ impl NodeClient {
         spawn_local(post_mail(shared.clone()));
         spawn_local(take_answers(shared.clone(), answers));
         Self { shared, view, cold, pauses }
-    }
-
-    fn history(&self) -> Arc<History> {
-        self.view().catalog.history().clone()
     }
 }
 
@@ -155,9 +150,9 @@ impl Backend for NodeClient {
         offsets: Range<Offset>,
         time: Timestamp,
     ) -> impl Future<Output = Option<Option<RecordTime>>> + 'static {
-        let search =
-            self.cold.find_time(self.history(), UserId::of(user), partition, offsets, time);
-        async { search.await.ok() }
+        let (history, user) = (self.view().history_of(partition), UserId::of(user));
+        let search = history.map(|it| self.cold.find_time(it, user, partition, offsets, time));
+        async { search?.await.ok() }
     }
 
     fn newest_cold(
@@ -166,8 +161,9 @@ impl Backend for NodeClient {
         partition: PartitionId,
         offsets: Range<Offset>,
     ) -> impl Future<Output = Option<Option<RecordTime>>> + 'static {
-        let search = self.cold.newest(self.history(), UserId::of(user), partition, offsets);
-        async { search.await.ok() }
+        let (history, user) = (self.view().history_of(partition), UserId::of(user));
+        let search = history.map(|it| self.cold.newest(it, user, partition, offsets));
+        async { search?.await.ok() }
     }
 }
 

@@ -68,3 +68,16 @@ async fn a_lookup_that_searches_many_batches_leaves_the_node_turns_in_between() 
     assert!(broker.turns_to_answer(searches()).await >= 25);
     assert!(broker.turns_to_answer(Request::Lookup(vec![(SCANS, Lookup::Bounds); 100])).await < 5);
 }
+
+/// Its index is forgotten later, and one shard at a time. A reader would take what is gone for a hole.
+#[tokio::test(start_paused = true)]
+async fn a_deleted_topic_is_not_read_by_what_is_left_of_its_index() {
+    let mut broker = Broker::found().await;
+    broker.produce().await.unwrap();
+    assert!(broker.view.as_ref().unwrap().history_of(SCANS).is_some());
+
+    broker.ask(Request::Catalog(weir_catalog::Command::DeleteTopic { name: "scans".into() })).await;
+    let view = broker.view.unwrap();
+    assert_eq!(view.catalog.history().sealed_end(SCANS), Offset(1));
+    assert!(view.history_of(SCANS).is_none());
+}
