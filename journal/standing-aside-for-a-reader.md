@@ -1,6 +1,6 @@
 # Every broker stood aside for one that could only read
 
-**How it showed.** In a unit test, after a reading of the code. The bucket refuses every PUT, and one broker is restarted. After 15 s all others would give it their leads, and fail `/readyz`.
+**How it showed.** The bucket refused every PUT, and one broker of three was restarted. The other two gave it all their leads, and failed `/readyz`.
 
 **Cause.** A broker that is not confirmed [looks at the bucket](one-broker-loses-the-bucket.md) with a GET alone. So it was in reach, while those that also tried a PUT were not.
 
