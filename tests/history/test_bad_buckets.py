@@ -123,7 +123,7 @@ def test_a_bucket_that_ignores_create_only_is_not_sealed_to(start_cluster, tmp_p
     topic.write(1000)
     cluster.wait_for_trouble("not safe to seal to")
     wait_until(
-        lambda: cluster.status()["shards"][0]["unsealed_ms"] > 3000, "the range to be overdue"
+        lambda: (cluster.status()["shards"][0]["unsealed_ms"] or 0) > 3000, "the range to be overdue"
     )
     topic.check()
 

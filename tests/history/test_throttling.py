@@ -57,7 +57,7 @@ def test_a_backlog_halves_when_the_bucket_has_three_tenths_of_its_requests_to_sp
     load_bytes_per_s = len(topics) * 50 * topics[0].record_size
 
     def backlog():
-        return sum(shard["unsealed_bytes"] for shard in cluster.status()["shards"])
+        return sum(shard["unsealed_bytes"] or 0 for shard in cluster.status()["shards"])
 
     with steady_load(topics):
         before = cluster.bucket.stats()

@@ -27,7 +27,7 @@ def test_sealing_goes_on_after_an_unanswered_put_or_the_status_says_why_not(star
         bucket.swallow(f"PUT .*{key}")
         topic.write(600)
         time.sleep(1)
-        is_sealed = within(PATIENCE, lambda: not any(it["unsealed_bytes"] for it in cluster.status()["shards"]))
+        is_sealed = within(PATIENCE, lambda: all(it["unsealed_bytes"] == 0 for it in cluster.status()["shards"]))
         said = subprocess.run([WEIR, "status", "--check", f"--dir={cluster.dir}"], capture_output=True, text=True)
         print(bucket.swallowed, said.stdout)
         assert len(bucket.swallowed) == bool(key)

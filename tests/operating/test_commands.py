@@ -141,7 +141,8 @@ def test_unsealed_bytes_counts_an_acknowledged_record_until_it_is_sealed(start_c
     cluster.bucket.set_faults(down=True)
     topic.write(1000)
     cluster.wait_for_all(
-        lambda status: 1_000_000 <= status["shards"][0]["unsealed_bytes"] < 1_100_000, "the count"
+        lambda status: 1_000_000 <= (status["shards"][0]["unsealed_bytes"] or 0) < 1_100_000,
+        "the count",
     )
     cluster.bucket.set_faults()
     cluster.wait_sealed()
