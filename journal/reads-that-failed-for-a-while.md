@@ -10,3 +10,7 @@ It tries again after a second, after twice as long each time, and after every re
 **Tests.** `test_reads_that_fail_for_a_while_destroy_nothing`, and `crates/storage/wal/tests/log/unreadable.rs`. The simulator has the fault, on one disk or on all.
 
 **Cost.** Availability: a log that is nearly full, and has unreadable bytes in many segments, may run out of room before they are repaired. The broker then ends, and says why.
+
+**The same at a start.** Reads that failed for a moment, while a start looked for the newest write, hid the end of the log, or all of a young one. By the time that the start looked for bad sectors there were none,
+so it went on from an earlier write, and wrote over the rest. A start now reads a segment until it reads whole or the same blocks fail twice running, and gives up after five tries.
+That doubles the time that a start spends on sectors that are bad for good. `reads_that_fail_for_a_moment_of_a_start_do_not_hide_the_end_of_the_log` shows it.

@@ -92,3 +92,28 @@ fn a_start_finds_entries_that_a_repair_has_moved_down() {
         assert_eq!(read_all(&log, A, index..=index), entries(A, 1, index..=index, 30));
     }
 }
+
+#[test]
+fn reads_that_fail_for_a_moment_of_a_start_do_not_hide_the_end_of_the_log() {
+    let open = |disk: &MemoryDisk| Log::open(Arc::new(disk.clone()), config(128 << 20));
+    for lost_power in [true, false] {
+        let written = MemoryDisk::new(0);
+        let mut log = open(&written).unwrap().0;
+        seed(&mut log);
+        (1..=10).for_each(|index| append(&mut log, A, 1, index..=index, 600));
+        if lost_power {
+            written.power_loss();
+        }
+        for (first, count) in (0..24).flat_map(|it| [2, 12, 500, 3000].map(|count| (it, count))) {
+            let disk = written.duplicate();
+            disk.fail_reads(first..first + count);
+            if let Ok((_, found)) = open(&disk) {
+                let last = found.get(&A).map(|it| it.last.index);
+                assert_eq!(last, Some(LogIndex(10)), "{count} reads failed, from {first} on");
+            }
+            disk.fail_reads(0..0);
+            let (log, _) = open(&disk).unwrap();
+            assert_eq!(read_all(&log, A, 1..=10), entries(A, 1, 1..=10, 600));
+        }
+    }
+}

@@ -54,9 +54,10 @@ impl DiskFile for Handle {
 
     fn read_at(&self, at: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.disk.alive()?;
+        let reads_fail = state.reads_fail || state.failing_reads.contains(&state.reads);
         state.reads += 1;
         state.bytes_read += buffer.len() as u64;
-        let (wanted, reads_fail) = (at as usize..at as usize + buffer.len(), state.reads_fail);
+        let wanted = at as usize..at as usize + buffer.len();
         self.with(&mut state, |file, _| {
             if reads_fail || file.unreadable.range(wanted).next().is_some() {
                 return Err(rustix::io::Errno::IO.into());

@@ -4,6 +4,7 @@ mod handle;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use rand::rngs::StdRng;
@@ -43,6 +44,7 @@ struct MemoryDiskState {
     crashed: bool,
     fail_next_sync: bool,
     reads_fail: bool,
+    failing_reads: Range<u64>,
     full: bool,
     sees_only_holes: bool,
     size: u64,
@@ -63,6 +65,7 @@ impl MemoryDisk {
             crashed: false,
             fail_next_sync: false,
             reads_fail: false,
+            failing_reads: 0..0,
             full: false,
             sees_only_holes: false,
             size: u64::MAX,
@@ -181,6 +184,12 @@ impl MemoryDisk {
     /// Meanwhile every read fails with EIO. Writes go on, and no byte is harmed.
     pub fn set_reads_fail(&self, fail: bool) {
         self.state().reads_fail = fail;
+    }
+
+    /// Likewise for some of the reads to come, of which the next is 0.
+    pub fn fail_reads(&self, which: Range<u64>) {
+        let mut state = self.state();
+        state.failing_reads = state.reads + which.start..state.reads + which.end;
     }
 
     pub fn reads_fail(&self) -> bool {
