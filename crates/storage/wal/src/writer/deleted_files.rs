@@ -46,30 +46,54 @@ impl SegmentWriter {
         tracing::warn!(dir, "files of the log have been deleted, and are being put back");
         for name in identity_files::FILES {
             if self.is_missing(name)? {
-                self.volume.identity.write(&*self.disk, name)?;
+                self.once_there_is_room(|| self.volume.identity.write(&*self.disk, name))?;
             }
         }
         for id in (0..self.segment_count()).map(|place| SegmentId(place as u16)) {
             if self.is_deleted(id)? {
-                let copied = self.copy_back(id, &*self.file(id)?);
-                copied.map_err(|source| self.io_error("put back a deleted segment", source))?;
+                let deleted = self.file(id)?;
+                let failed = |source| self.io_error("put back a deleted segment", source);
+                self.once_there_is_room(|| self.copy_back(id, &*deleted).map_err(failed))?;
             }
         }
         Ok(())
     }
 
-    /// A crash in the middle leaves what a segment that was cut short does.
-    fn copy_back(&self, id: SegmentId, deleted: &dyn DiskFile) -> io::Result<()> {
-        let size = self.volume.segment_size();
-        let copy = self.disk.allocate(&id.file_name(), size as u64)?;
-        let mut aligned = MmapMut::map_anon(LARGEST_READ)?;
-        for at in (0..size).step_by(LARGEST_READ) {
-            let part = &mut aligned[..LARGEST_READ.min(size - at)];
-            part.copy_from_slice(&disk::read(deleted, self.volume.block, at..at + part.len())?);
-            if part.iter().any(|&byte| byte != 0) {
-                copy.write_at(at as u64, part)?;
+    /// A full disk is the likeliest reason for the deletion, which frees nothing while a file is open.
+    fn once_there_is_room(&self, put: impl Fn() -> Result<(), LogError>) -> Result<(), LogError> {
+        let mut has_warned = false;
+        loop {
+            match put() {
+                Err(LogError::DiskFull { dir }) if self.disk.wait_for_space() => {
+                    if !std::mem::replace(&mut has_warned, true) {
+                        tracing::warn!(
+                            dir,
+                            "the log waits for room to put back its deleted files; free other space \
+                             on this disk, since stopping the broker would destroy them"
+                        );
+                    }
+                }
+                done => return done,
             }
         }
+    }
+
+    /// The copy stays short until its last block is written. One that had its size from the outset
+    /// would, after a power cut, pass for a segment whose last writes were never made.
+    fn copy_back(&self, id: SegmentId, deleted: &dyn DiskFile) -> io::Result<()> {
+        let (name, size, block) = (id.file_name(), self.volume.segment_size(), self.volume.block);
+        let copy = self.disk.allocate(&name, block as u64)?;
+        let mut aligned = MmapMut::map_anon(LARGEST_READ)?;
+        let last = size - block;
+        let parts = (0..last).step_by(LARGEST_READ).map(|at| at..last.min(at + LARGEST_READ));
+        for range in parts.chain(std::iter::once(last..size)) {
+            let (at, part) = (range.start as u64, &mut aligned[..range.len()]);
+            part.copy_from_slice(&disk::read(deleted, block, range)?);
+            if part.iter().any(|&byte| byte != 0) {
+                copy.write_at(at, part)?;
+            }
+        }
+        let copy = self.disk.allocate(&name, size as u64)?;
         self.volume.segment_map().set_file(id, copy);
         Ok(())
     }

@@ -97,6 +97,7 @@ struct Patient(MemoryDisk, AtomicBool);
 
 impl Disk for Patient {
     fn wait_for_space(&self) -> bool {
+        self.0.set_full(false);
         !self.1.swap(true, Ordering::Relaxed)
     }
     fn location(&self) -> &str {
@@ -138,6 +139,21 @@ fn a_write_that_fails_other_than_for_space_is_not_tried_again() {
     let (mut log, _) = Log::open(Arc::new(patient), config(CAPACITY)).unwrap();
     disk.fail_next_sync();
     assert!(matches!(log.write(&[(A, vote(2))]), Err(LogError::SyncFailed { .. })));
+}
+
+#[test]
+fn files_that_are_deleted_from_a_full_disk_are_kept_until_there_is_room_for_them() {
+    for spares_the_identity in [true, false] {
+        let (disk, _) = seeded();
+        let patient = Patient(disk.clone(), AtomicBool::new(false));
+        let (mut log, _) = Log::open(Arc::new(patient), config(CAPACITY)).unwrap();
+        append(&mut log, A, 1, 1..=3, 600);
+        disk.set_full(true);
+        let is_spared = |name: &str| spares_the_identity && name.starts_with("identity");
+        disk.files().iter().filter(|it| !is_spared(&it.0)).for_each(|it| disk.remove_file(&it.0));
+        log.look_at_disk().unwrap();
+        assert_eq!(read_all(&open(&disk).0, A, 1..=3), entries(A, 1, 1..=3, 600));
+    }
 }
 
 fn real_disk() -> (tempfile::TempDir, FileDisk) {

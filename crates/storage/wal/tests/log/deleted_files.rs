@@ -1,5 +1,6 @@
 //! Files that are deleted, moved or replaced while the log is open.
 
+use weir_log::Standing;
 use weir_wal::{FileDisk, LogError};
 
 use super::*;
@@ -18,7 +19,7 @@ fn whichever_files_are_deleted_a_restart_finds_every_write_that_came_after() {
         }
         append(&mut log, A, 1, last..=last, 600);
         let (restarted, found) = open(&disk.duplicate());
-        assert_eq!(found[&A].standing, weir_log::Standing::Current, "{names:?}");
+        assert_eq!(found[&A].standing, Standing::Current, "{names:?}");
         assert_eq!(read_all(&restarted, A, 1..=last), entries(A, 1, 1..=last, 600));
     }
 }
@@ -42,5 +43,19 @@ fn nothing_is_acknowledged_into_a_directory_that_was_moved_away() {
         }
         let written = log.write(&[(A, vote(2))]);
         assert!(matches!(written, Err(LogError::Moved { .. })), "{takes_its_place}: {written:?}");
+    }
+}
+
+#[test]
+fn a_copy_that_a_power_cut_left_unfinished_does_not_pass_for_a_whole_log() {
+    for changes in 0..12 {
+        let (disk, mut log) = seeded();
+        (1..=20).for_each(|index| append(&mut log, A, 1, index..=index, 600));
+        disk.remove_file(&disk.find(label(A, 1, 20).as_bytes()).unwrap().0);
+        disk.crash_after(changes);
+        drop(log.look_at_disk());
+        disk.power_loss();
+        let Recovered { last, standing, .. } = open(&disk).1[&A];
+        assert!(last.index == LogIndex(20) || standing == Standing::Incomplete, "{last:?}");
     }
 }
