@@ -7,7 +7,7 @@
 **Fix.** Relocation stops at bytes that it cannot read. The segment is then out of use, and does not count as room, until they can be read, are repaired from a peer, or are truncated.
 It tries again after a second, after twice as long each time, and after every repair. Likewise, a start that cannot find some bytes keeps every segment that it could not read all of.
 
-**Tests.** `test_reads_that_fail_for_a_while_destroy_nothing`, and `crates/storage/wal/tests/log/unreadable.rs`. The simulator has the fault, on one disk or on all.
+**Tests.** `test_reads_that_fail_for_a_while_destroy_nothing`, and `crates/storage/wal/tests/log/unreadable.rs`. The simulator has the fault, on one disk or on all (`--failing-reads`).
 
 **Cost.** Availability: a log that is nearly full, and has unreadable bytes in many segments, may run out of room before they are repaired. The broker then ends, and says why.
 

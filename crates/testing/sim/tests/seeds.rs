@@ -67,6 +67,18 @@ fn every_promise_holds_in_a_cluster_that_was_founded_small() {
 }
 
 #[test]
+fn every_promise_holds_while_reads_fail() {
+    let mut failures = Vec::new();
+    let threads = available_parallelism().map_or(1, usize::from);
+    let plan = |seed| Plan::of(seed).with_failing_reads();
+    run_many(0..SEEDS / 8, threads, plan, |run| {
+        failures.extend(run.failure.map(|failure| format!("seed {} {failure}", run.seed)));
+    });
+    let (failures, replay) = (failures.join("\n"), "weir-sim replay --failing-reads SEED");
+    assert!(failures.is_empty(), "`{replay}` shows each:\n{failures}");
+}
+
+#[test]
 fn every_promise_holds_while_machines_limp() {
     let (mut failures, mut counts) = (Vec::new(), Counts::default());
     let threads = available_parallelism().map_or(1, usize::from);
