@@ -12,7 +12,9 @@ A lone broker has nobody to ask, and a bad time server moves all clocks together
 Records then expire by the earlier of the two times and are dated by the later, until the jump has stood for an hour and the bucket answers.
 S3 answers no request that is signed 15 minutes off. That also guards a lone broker that starts with a wrong clock, since maintenance waits for the bucket.
 
-**Tests.** `tests/history/test_wrong_clocks.py`, and those in `crates/core/node/src/clocks.rs`. The simulator's clocks jump by a year, and its oracle allows retention to be early by nothing.
+**Tests.** `tests/history/test_wrong_clocks.py`, and those in `crates/core/node/src/clocks.rs`. The simulator's clocks jump by a year, and its oracle allows retention to be early by nothing for one that is ahead.
+Only a second such clock, or one in a cluster that was founded at an older version or by one broker, excuses its own skew:
+the fault moves the monotonic clock too, which a broker with nobody to ask cannot know.
 
 **Cost.** A field in the heartbeat, from cluster version 4. Retention is late by a heartbeat, and after a step forward by that step for an hour.
 It waits while only one broker of several is up. A record that is dated by a clock that is ahead is still kept for that much longer.
