@@ -133,12 +133,14 @@ impl Backend for NodeClient {
 
     fn read_cold(
         &self,
+        user: &str,
         connection: ConnectionId,
         partition: PartitionId,
         offset: Offset,
         max_bytes: usize,
     ) -> impl Future<Output = Option<Vec<Bytes>>> + 'static {
-        let (history, consumer) = (self.view().history_of(partition), ConsumerId(connection.0));
+        let consumer = ConsumerId { connection: connection.0, user: UserId::of(user) };
+        let history = self.view().history_of(partition);
         let read = history.map(|it| self.cold.read(it, consumer, partition, offset, max_bytes));
         async { read?.await.ok() }
     }

@@ -39,6 +39,7 @@ pub trait Backend: 'static {
     /// cached; otherwise that poll starts a download, which outlives the future.
     fn read_cold(
         &self,
+        user: &str,
         connection: ConnectionId,
         partition: PartitionId,
         offset: Offset,

@@ -21,7 +21,7 @@ use sealed::{Sealed, partition};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::{Instant, sleep, sleep_until};
 use weir_bucket::{BucketConfig, S3Bucket};
-use weir_cold::{ColdConfig, ColdReader, ConsumerId};
+use weir_cold::{ColdConfig, ColdReader, ConsumerId, UserId};
 use weir_index::{FANOUT, History};
 use weir_local_s3::{ACCESS_KEY, BUCKET, Faults, Latency, LocalS3, SECRET_KEY};
 use weir_types::{Offset, PartitionId, batches};
@@ -146,7 +146,8 @@ fn measure(
     let (started, mut most_memory) = (Instant::now(), 0);
     let longest_waits = Runtime::new()?.block_on(async {
         let start = |(id, replay)| tokio::spawn(consume(cold.clone(), history.clone(), id, replay));
-        let mut readers = join_all((0..).map(ConsumerId).zip(replays).map(start));
+        let ids = (0..).map(|connection| ConsumerId { connection, user: UserId::of("") });
+        let mut readers = join_all(ids.zip(replays).map(start));
         loop {
             most_memory = most_memory.max(cold.stats().memory_bytes);
             if let Some(done) = (&mut readers).now_or_never() {

@@ -55,6 +55,11 @@ impl ColdConfig {
         self.block_bytes() / 4 * 3
     }
 
+    /// With less than this unpinned, a user who has claimed more than is left gets no GET.
+    pub(crate) fn kept_for_others_bytes(&self) -> u64 {
+        self.block_bytes() / 8
+    }
+
     /// Searches by time stop here. The rest is for consumers.
     pub(crate) fn search_bytes(&self) -> u64 {
         self.block_bytes() / 4 * 3

@@ -1,4 +1,4 @@
-//! All cursors of one consumer. Memory and bandwidth are shared equally among consumers.
+//! All cursors of one consumer. What a user gets of memory and bandwidth, its consumers share equally.
 //!
 //! Invariant: a cursor is changed only between `take` and `put`, which keep the sums and the queue.
 
@@ -8,12 +8,16 @@ use std::sync::Arc;
 use weir_index::Extent;
 use weir_types::{Offset, PartitionId};
 
+use crate::UserId;
 use crate::cache::Cache;
 use crate::cursor::{Cursor, Need};
 
-/// One connection. Consumers get equal shares, however many partitions each reads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ConsumerId(pub u64);
+/// One connection. A user's consumers get equal shares, however many partitions each reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ConsumerId {
+    pub connection: u64,
+    pub user: UserId,
+}
 
 /// In a search for one to close, which runs on a client's thread.
 const MOST_LOOKED_AT: usize = 64;
@@ -22,7 +26,7 @@ const MOST_LOOKED_AT: usize = 64;
 /// different places do not disturb each other.
 pub(crate) type CursorKey = (PartitionId, Offset);
 
-/// A consumer's place in the schedule's line. The lowest is served first: whoever waits, then
+/// A consumer's place in its user's line. The lowest is served first: whoever waits, then
 /// whoever holds least, then in turn.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Rank {
@@ -126,6 +130,10 @@ impl Consumer {
     pub fn may_be_put_back(&self) -> bool {
         let first = self.queue.first().map(|first| &self.cursors[&first.key]);
         self.claimed_bytes > 0 || !first.is_some_and(Cursor::is_asked_in_vain)
+    }
+
+    pub fn claimed_bytes(&self) -> u64 {
+        self.claimed_bytes
     }
 
     pub fn weight(&self) -> u64 {

@@ -24,6 +24,7 @@ pub(super) async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], lim
     let first_served = parts.iter().position(|part| !part.records().is_empty());
     let (max_bytes, room) = (limits.max_bytes, &call.account);
     let mut portions = Portions { max_bytes, taken, first_served, room };
+    let (user, connection) = (call.client.user(), call.client.connection);
     let mut reads = Vec::new();
     for (place, part) in parts.iter_mut().enumerate().filter(|(_, part)| part.is_cold()) {
         let Ok(Served { asked, .. }) = part.outcome else { continue };
@@ -32,8 +33,7 @@ pub(super) async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], lim
         }
         let backend = &call.wire.backend;
         let max_bytes = asked.max_bytes.min(portions.left());
-        let read =
-            backend.read_cold(call.client.connection, asked.partition, asked.offset, max_bytes);
+        let read = backend.read_cold(&user, connection, asked.partition, asked.offset, max_bytes);
         let read =
             async move { read.await.ok_or_else(|| code_for_a_failure(call, asked.partition)) };
         // Even if we do not wait for it, this poll starts the download for the client's next fetch.

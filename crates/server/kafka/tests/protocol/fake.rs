@@ -249,6 +249,7 @@ impl Backend for Fake {
 
     fn read_cold(
         &self,
+        _: &str,
         _: ConnectionId,
         _: PartitionId,
         _: Offset,

@@ -1,7 +1,7 @@
 //! Decides what is fetched next, and for whom.
 //!
 //! Invariant: the first in line is never passed over for want of memory, so a large extent cannot
-//! starve.
+//! starve. Only a user who has claimed more than is left is, so that there is room for the others.
 
 use std::sync::Arc;
 
@@ -12,7 +12,7 @@ use crate::ConsumerId;
 use crate::budget::Reservation;
 use crate::cache::{BlockId, Outcome, peak_weight, weight};
 use crate::coalesced_get::{CoalescedGet, GetLimits};
-use crate::consumer::{CursorKey, Rank};
+use crate::consumer::CursorKey;
 use crate::cursor::Need;
 
 /// A GET that may start now.
@@ -31,7 +31,7 @@ impl Schedule {
     /// The next GET, unless there is none to make or no memory for it. Searches and consumers that
     /// are waiting take turns, and both go before reading ahead.
     pub fn grant(&mut self, may_read_ahead: bool) -> Option<Grant> {
-        let a_consumer_waits = self.line.first().is_some_and(|(rank, _)| rank.need < Need::Ahead);
+        let a_consumer_waits = self.first_in_line().is_some_and(|(need, _)| need < Need::Ahead);
         if (self.is_turn_of_searches || !a_consumer_waits)
             && let Some(grant) = self.grant_to_searches().ok()?
         {
@@ -67,7 +67,7 @@ impl Schedule {
     }
 
     fn grant_to_a_consumer(&mut self, may_read_ahead: bool) -> Result<Option<Grant>, NoMemory> {
-        while let Some(&(Rank { need, .. }, id)) = self.line.first() {
+        while let Some((need, id)) = self.first_in_line() {
             let consumer = &self.consumers[&id];
             if need == Need::Now && !consumer.has_a_read_waiting() && consumer.may_be_put_back() {
                 self.with_consumer(id, |_, consumer| consumer.is_away = true);
@@ -91,9 +91,19 @@ impl Schedule {
             let get = CoalescedGet::around(consumer, key, extent, &self.cache, limits);
             let grant = self.start(get.extents)?;
             self.claim_for(id, &get.claimants);
+            self.line.send_to_the_back(id.user);
             return Ok(Some(grant));
         }
         Ok(None)
+    }
+
+    fn first_in_line(&mut self) -> Option<(Need, ConsumerId)> {
+        let kept = self.config.kept_for_others_bytes();
+        let first = self.line.firsts().find(|(_, id)| !self.crowds_others_out(id.user, kept));
+        // The consumer that is passed over may be waiting for another of its user's, which lingers.
+        let head = self.line.firsts().next();
+        self.cache.has_run_short |= head != first && head.is_some_and(|it| it.0 == Need::Now);
+        first
     }
 
     /// From now on the cache expects these extents, and nobody else asks for them.

@@ -9,6 +9,7 @@
 //! memory that another needs by taking a little of an extent again and again.
 
 mod granting;
+mod line;
 mod planning;
 mod searching;
 mod serving;
@@ -24,8 +25,9 @@ pub(crate) use searching::{Delivery, Searches};
 pub(crate) use serving::{Read, Served};
 
 use crate::cache::Cache;
-use crate::consumer::{Consumer, Rank};
-use crate::{ColdConfig, ConsumerId};
+use crate::consumer::Consumer;
+use crate::{ColdConfig, ConsumerId, UserId};
+use line::{Line, Place};
 
 /// A cursor that nobody has asked for in this long is closed, and its claims with it.
 const ABANDONED: Duration = Duration::from_secs(10);
@@ -36,8 +38,7 @@ pub(crate) struct Schedule {
     pub searches: Searches,
     is_turn_of_searches: bool,
     consumers: BTreeMap<ConsumerId, Consumer>,
-    /// The consumers that want a GET, in the order in which they will get one.
-    line: BTreeSet<(Rank, ConsumerId)>,
+    line: Line,
     /// The consumers by how many cursors they have.
     by_cursors: BTreeSet<(usize, ConsumerId)>,
     /// Counts up, so that a cursor that has had its turn goes behind all others.
@@ -56,7 +57,7 @@ impl Schedule {
             searches,
             is_turn_of_searches: true,
             consumers: BTreeMap::new(),
-            line: BTreeSet::new(),
+            line: Line::default(),
             by_cursors: BTreeSet::new(),
             turns: 0,
             weight: 0,
@@ -94,6 +95,12 @@ impl Schedule {
         self.weight + (self.lookups.len() * size_of::<Lookup>()) as u64
     }
 
+    /// Whether less than `kept` is unpinned, and the user has claimed more than what is.
+    fn crowds_others_out(&self, user: UserId, kept: u64) -> bool {
+        let left = self.config.block_bytes().saturating_sub(self.cache.pinned());
+        left < kept && self.line.claimed_by(user) > left
+    }
+
     fn is_half_full(&self) -> bool {
         self.weight() >= self.config.cursor_bytes() / 2
     }
@@ -110,16 +117,12 @@ impl Schedule {
         change: impl FnOnce(&mut Self, &mut Consumer) -> T,
     ) -> T {
         let mut consumer = self.consumers.remove(&id).unwrap_or_default();
-        if let Some(rank) = consumer.rank() {
-            self.line.remove(&(rank, id));
-        }
+        let place_before = Place::of(&consumer);
         self.by_cursors.remove(&(consumer.cursors().len(), id));
         let weight_before = consumer.weight();
         let result = change(self, &mut consumer);
         self.weight = self.weight - weight_before + consumer.weight();
-        if let Some(rank) = consumer.rank() {
-            self.line.insert((rank, id));
-        }
+        self.line.change(id, place_before, Place::of(&consumer));
         if consumer.cursors().len() > 0 {
             self.by_cursors.insert((consumer.cursors().len(), id));
             self.consumers.insert(id, consumer);

@@ -63,8 +63,13 @@ impl Schedule {
             // far to read ahead once there is more. So it goes if memory is short.
             let is_in_the_way =
                 || this.is_half_full() && offset >= read.history.sealed_end(read.partition);
+            // What is in the cache is claimed without a turn, also beyond the point where GETs stop.
+            let kept = this.config.kept_for_others_bytes() / 2;
+            let takes_too_much = this.crowds_others_out(read.consumer.user, kept);
             match served {
-                Ok(Served::Now(_)) if is_in_the_way() => cursor.close(&mut this.cache),
+                Ok(Served::Now(_)) if takes_too_much || is_in_the_way() => {
+                    cursor.close(&mut this.cache)
+                }
                 Ok(_) => consumer.put((read.partition, offset), cursor, &mut this.cache),
                 Err(_) => cursor.close(&mut this.cache),
             }
@@ -97,8 +102,9 @@ impl Schedule {
     /// consumers end up with equal shares, and each one's partitions take turns at its share. Without
     /// this, whoever came last would wait until the others had finished their replay.
     fn make_room(&mut self, key: CursorKey, consumer: &mut Consumer) -> Option<()> {
-        let &(most, largest) = self.by_cursors.last().unwrap_or(&(0, ConsumerId(0)));
-        if most > consumer.cursors().len() + 1 {
+        if let Some(&(most, largest)) = self.by_cursors.last()
+            && most > consumer.cursors().len() + 1
+        {
             let closed = self.with_consumer(largest, |this, largest| {
                 let spare = largest.find_near(key, Cursor::holds_nothing);
                 // In a steady replay they have all read ahead.

@@ -6,7 +6,7 @@ use futures::FutureExt;
 use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use weir_bucket::Faults;
-use weir_cold::{ColdConfig, ConsumerId};
+use weir_cold::{ColdConfig, ConsumerId, UserId};
 use weir_index::FANOUT;
 use weir_types::{Offset, PartitionId};
 
@@ -172,7 +172,8 @@ async fn downloads_make_way_while_sealing_is_behind() {
 #[tokio::test(start_paused = true)]
 async fn dropping_the_reader_stops_its_work() {
     let Stage { bucket, history, cold } = Stage::new(27, &[(SCANS, 330)], memory(MIB)).await;
-    let read = cold.read(history, ConsumerId(0), SCANS, Offset(0), MIB);
+    let consumer = ConsumerId { connection: 0, user: UserId::of("") };
+    let read = cold.read(history, consumer, SCANS, Offset(0), MIB);
     assert!(timeout(Duration::from_millis(5), read).await.is_err());
     drop(cold);
     sleep(Duration::from_secs(5)).await;
@@ -194,5 +195,27 @@ async fn readers_that_sip_at_their_extents_for_ever_do_not_keep_another_out() {
     tokio::select! {
         _ = join_all((0..100).map(sip)) => unreachable!(),
         read = another => assert!(read.is_ok_and(|batches| batches.is_ok())),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_user_who_sips_on_many_connections_keeps_no_other_user_waiting() {
+    let stage = Stage::new(1, &topics(2, 200, 50_000), memory(4 * MIB)).await;
+    let sip = async |index: u32| loop {
+        let read = stage.read(index.into(), partition(0, index), 0, 1);
+        drop(timeout(Duration::from_millis(500), read).await);
+        sleep(Duration::from_millis(500)).await;
+    };
+    let another = async {
+        let consumer = ConsumerId { connection: 1000, user: UserId::of("billing") };
+        for partition in (0..100).map(|index| partition(1, index)) {
+            sleep(Duration::from_millis(330)).await;
+            let read = stage.cold.read(stage.history.clone(), consumer, partition, Offset(0), MIB);
+            timeout(Duration::from_secs(1), read).await.expect("no wait").unwrap();
+        }
+    };
+    tokio::select! {
+        _ = join_all((0..200).map(sip)) => unreachable!(),
+        () = another => {}
     }
 }

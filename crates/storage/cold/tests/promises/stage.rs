@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::runtime::Handle;
 use weir_bucket::{Faults, MemoryBucket};
-use weir_cold::{ColdConfig, ColdError, ColdReader, ConsumerId};
+use weir_cold::{ColdConfig, ColdError, ColdReader, ConsumerId, UserId};
 use weir_index::{History, Kind, ObjectKey};
 use weir_types::{Offset, PartitionId, batches};
 
@@ -65,7 +65,7 @@ impl Stage {
     ) -> impl Future<Output = Result<Vec<Bytes>, ColdError>> + use<> {
         self.cold.read(
             self.history.clone(),
-            ConsumerId(consumer),
+            ConsumerId { connection: consumer, user: UserId::of("") },
             partition,
             Offset(offset),
             max_bytes,

@@ -92,6 +92,7 @@ impl Backend for Broker {
 
     fn read_cold(
         &self,
+        _: &str,
         _: ConnectionId,
         _: PartitionId,
         _: Offset,

@@ -140,7 +140,8 @@ impl Reader {
     /// Reads from the start.
     pub fn new(world: &Rc<World>, partitions: Vec<PartitionId>) -> Self {
         let places = partitions.into_iter().map(|id| (id, Place::Unknown)).collect();
-        let id = ConsumerId(world.dice.within(0..1000));
+        let connection = world.dice.within(0..1000);
+        let id = ConsumerId { connection, user: UserId::of(&(connection % 3).to_string()) };
         Self { world: world.clone(), id, places, follows_the_tail: false, may_follow: false }
     }
 

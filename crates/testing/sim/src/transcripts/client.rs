@@ -6,7 +6,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_cold::ConsumerId;
+use weir_cold::{ConsumerId, UserId};
 use weir_group::{Commit, Committed, GroupReply, GroupRequest};
 use weir_node::{Appended, Fetch, FetchPartition, Fetched, Records, Refusal, Reply, Request};
 use weir_types::{
@@ -79,8 +79,13 @@ impl Client {
                 Records::Cold => {
                     is_cold = true;
                     let history = catalog.history().clone();
-                    let read =
-                        self.broker.cold.read(history, ConsumerId(0), partition, offset, ALL);
+                    let read = self.broker.cold.read(
+                        history,
+                        ConsumerId { connection: 0, user: UserId::of("") },
+                        partition,
+                        offset,
+                        ALL,
+                    );
                     read.await.expect("a sealed record can be read")
                 }
             };
