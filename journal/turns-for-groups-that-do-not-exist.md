@@ -4,9 +4,9 @@
 
 **Cause.** Costly requests wait in their group's owner's line. These had no owner, so each name got a line of its own.
 
-**Fix.** Requests that neither find a group nor can begin one share one line. Little that is honest waits there, and a user can have only
-[32 MiB of each kind decoded](memory-that-was-not-charged.md), which is sixteen of these. Where nobody logs in, each real group still has its own line.
+**Fix.** Every request carries its user to the coordinator, and waits in that user's line. A line for all absent groups would not do: the flood would stand before
+others' requests there, and in the line of any owner whose group it may describe. Where nobody logs in, each real group still has its own line, and an address stands for the user.
 
-**Cost.** During such a flood, a look at a group that does not exist waits behind it.
+**Cost.** A user's name is copied for each request.
 
-**Tests.** `test_one_users_flood_of_leaves_lets_another_users_group_form`; `requests_about_groups_that_do_not_exist_get_one_turn_between_them`.
+**Tests.** `test_one_users_flood_of_leaves_lets_another_users_group_form`; `requests_about_groups_that_do_not_exist_get_one_turn_between_them`; `a_flood_keeps_no_other_user_waiting_whichever_group_it_names`.

@@ -1,4 +1,4 @@
-"""Costly requests about groups wait "in rotation by owner", so one user's flood gets one turn in each round.
+"""Costly requests about groups wait in rotation by user, so one user's flood gets one turn in each round.
 
 A request that names a group which does not exist has no owner, and must not get a line of its own.
 """

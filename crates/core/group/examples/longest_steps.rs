@@ -223,7 +223,7 @@ impl Shard {
         self.tickets += 1;
         let ticket = Ticket(self.tickets);
         self.step(|it, out| {
-            it.coordinator.request(it.now, &it.groups, &it.topics, ticket, request, out)
+            it.coordinator.request(it.now, &it.groups, &it.topics, ticket, request.into(), out)
         });
         self.wait(Duration::from_micros(10));
         ticket

@@ -12,6 +12,20 @@ use crate::{Commit, ConsumerHeartbeat, GroupRefusal, limits};
 /// Roughly what an item of a list takes in memory, besides its strings.
 const ITEM_BYTES: usize = 64;
 
+/// A request, and whose turn it takes if it has to wait for one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct GroupCall {
+    /// Who has logged in, or else the client's address.
+    pub user: String,
+    pub request: GroupRequest,
+}
+
+impl From<GroupRequest> for GroupCall {
+    fn from(request: GroupRequest) -> Self {
+        Self { user: request.founder().unwrap_or_default().into(), request }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum GroupRequest {
     Join(Join),

@@ -15,9 +15,6 @@ struct Line<T> {
     bytes: usize,
 }
 
-/// The one line for requests about groups that do not exist, whose names cost nothing to make up.
-pub(crate) const ABOUT_NO_GROUP: &str = "\0";
-
 /// A group waits in its owner's line, or where nobody logs in, in its own.
 pub(crate) fn line_of<'a>(owner: &'a str, group: &'a str) -> &'a str {
     if owner.is_empty() { group } else { owner }

@@ -10,7 +10,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Outcome, Rejection};
-use weir_group::{GroupReply, GroupRequest};
+use weir_group::{GroupCall, GroupReply, GroupRequest};
 use weir_node::{Fetch, Fetched, Found, Lookup, Refusal, Reply, Request, View};
 use weir_types::{CatalogVersion, PartitionId, ProducerId, ShardId};
 
@@ -231,7 +231,8 @@ impl<'a, B: Backend> Call<'a, B> {
         shard: ShardId,
         request: GroupRequest,
     ) -> Result<GroupReply, Refusal> {
-        match self.wire.backend.ask(Request::Group(shard, request)).await {
+        let call = GroupCall { user: self.client.user(), request };
+        match self.wire.backend.ask(Request::Group(shard, call)).await {
             Reply::Group(reply) => reply,
             other => mismatched(other),
         }

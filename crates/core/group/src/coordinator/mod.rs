@@ -22,10 +22,9 @@ use crate::expiry::Expiry;
 use crate::live::{LiveGroup, LiveGroups};
 use crate::outbox::{Awaited, Outbox};
 use crate::queue::Queue;
-use crate::rotation::{ABOUT_NO_GROUP, line_of};
 use crate::{
-    ChangeId, ExpiryRules, GroupChange, GroupEffect, GroupOutcome, GroupRefusal, GroupReply,
-    GroupRequest, Groups, KnownTopics, Targets, inspection, limits,
+    ChangeId, ExpiryRules, GroupCall, GroupChange, GroupEffect, GroupOutcome, GroupRefusal,
+    GroupReply, GroupRequest, Groups, KnownTopics, Targets, inspection, limits,
 };
 
 /// The timers of one poll stop at the group that brings them to this many members.
@@ -79,7 +78,7 @@ impl Coordinator {
         groups: &Groups,
         topics: &dyn KnownTopics,
         ticket: Ticket,
-        request: GroupRequest,
+        GroupCall { user, request }: GroupCall,
         out: &mut Vec<GroupEffect>,
     ) {
         if let Err(refusal) = request.check() {
@@ -87,11 +86,10 @@ impl Coordinator {
         } else if self.size(groups, &request).is_none() || self.queue.is_open(now) {
             self.serve(now, groups, topics, ticket, request);
         } else {
-            let line = request.group().map_or("", |name| {
-                let owner = self.owner(groups, name).or(request.founder());
-                owner.map_or(ABOUT_NO_GROUP, |owner| line_of(owner, name))
-            });
-            let line = line.to_owned();
+            // Where nobody logs in, each real group has a line of its own.
+            let is_nobodys =
+                |name: &&str| self.owner(groups, name).or(request.founder()) == Some("");
+            let line = request.group().filter(is_nobodys).map_or(user, str::to_owned);
             if !self.queue.push(&line, ticket, request) {
                 self.outbox.refuse(ticket, GroupRefusal::Unavailable);
             }

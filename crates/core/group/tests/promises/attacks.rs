@@ -138,3 +138,22 @@ fn requests_about_groups_that_do_not_exist_get_one_turn_between_them() {
     stage.ask_in_turn(GroupRequest::Join(join));
     assert!(flood.iter().filter(|ticket| stage.replies.contains_key(ticket)).count() < 10);
 }
+
+#[test]
+fn a_flood_keeps_no_other_user_waiting_whichever_group_it_names() {
+    for group in ["absent", "billing"] {
+        let mut stage = Stage::new();
+        let join = Join { group: "billing".into(), user: "billing".into(), ..newcomer() };
+        stage.send(GroupRequest::Join(join));
+        let mut leave = |user: &str, members| {
+            let leave = Leave { group: group.into(), members: vec![Leaver::default(); members] };
+            stage.call(GroupCall { user: user.into(), request: GroupRequest::Leave(leave) })
+        };
+        let flood = Vec::from_iter((0..20).map(|_| leave("mallory", limits::MEMBERS)));
+        let honest = leave("billing", 1);
+        while !stage.replies.contains_key(&honest) {
+            stage.wait(std::time::Duration::from_millis(1));
+        }
+        assert!(flood.iter().filter(|ticket| stage.replies.contains_key(ticket)).count() < 10);
+    }
+}

@@ -107,9 +107,13 @@ impl Stage {
     }
 
     pub fn send(&mut self, request: GroupRequest) -> Ticket {
+        self.call(request.into())
+    }
+
+    pub fn call(&mut self, call: GroupCall) -> Ticket {
         self.tickets += 1;
         let (ticket, mut out) = (Ticket(self.tickets), Vec::new());
-        self.coordinator.request(self.now, &self.groups, &self.topics, ticket, request, &mut out);
+        self.coordinator.request(self.now, &self.groups, &self.topics, ticket, call, &mut out);
         self.perform(out);
         ticket
     }

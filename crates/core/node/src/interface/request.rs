@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_catalog::{Command, Outcome, Rejection};
-use weir_group::{GroupReply, GroupRequest};
+use weir_group::{GroupCall, GroupReply};
 use weir_shard::{Appended, Records, Refusal};
 use weir_types::{
     Batch, BatchView, LeaderEpoch, Offset, PartitionId, ProducerId, RecordTime, ShardId, Timestamp,
@@ -18,7 +18,7 @@ pub enum Request {
     Produce(Vec<(PartitionId, Batch)>),
     Fetch(Fetch),
     Lookup(Vec<(PartitionId, Lookup)>),
-    Group(ShardId, GroupRequest),
+    Group(ShardId, GroupCall),
     Catalog(Command),
     /// The same, for a client who waits just so long. After that it is offered to no leader.
     Change(Command, Duration),

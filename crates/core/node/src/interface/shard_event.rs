@@ -1,7 +1,7 @@
 //! Everything that can happen to a shard on one broker, and all that it tells the node.
 
 use weir_catalog::{Command, Outcome, Rejection};
-use weir_group::GroupRequest;
+use weir_group::GroupCall;
 use weir_log::{CleanStop, Damage};
 use weir_types::{
     Batch, BrokerId, CatalogVersion, ClusterVersion, LogId, Moment, PartitionId, Ticket,
@@ -21,7 +21,7 @@ pub enum ShardEvent {
     Read(Ticket, Query),
     /// The fetch is to be answered now, with whatever there is.
     EndWait(Ticket),
-    Group(Ticket, Box<GroupRequest>),
+    Group(Ticket, Box<GroupCall>),
 
     // From the driver.
     Message(BrokerId, PeerMessage),

@@ -1,7 +1,7 @@
 //! A group's request on its way to its coordinator. A commit first learns where its partitions end.
 
 use weir_catalog::Catalog;
-use weir_group::{GroupRefusal, GroupReply, GroupRequest};
+use weir_group::{GroupCall, GroupRefusal, GroupReply, GroupRequest};
 use weir_shard::Shard;
 use weir_types::{ClusterVersion, LogId, Moment, Ticket};
 
@@ -12,7 +12,8 @@ use crate::interface::message::EndsRequest;
 use crate::{Refusal, Reply, ShardEvent};
 
 impl ShardMachine {
-    pub(super) fn group(&mut self, now: Moment, ticket: Ticket, request: GroupRequest) {
+    pub(super) fn group(&mut self, now: Moment, ticket: Ticket, call: GroupCall) {
+        let GroupCall { user, request } = call;
         if let Err(refusal) = request.check() {
             return self.around.out.reply(ticket, Reply::Group(Ok(GroupReply::Refused(refusal))));
         }
@@ -23,7 +24,7 @@ impl ShardMachine {
                 if let Some(commit) =
                     self.commits.arrive(now, ticket, commit, catalog, replica.shard())
                 {
-                    self.coordinate(now, ticket, GroupRequest::Commit(commit));
+                    self.coordinate(now, ticket, GroupRequest::Commit(commit).into());
                 }
             }
             (GroupRequest::ConsumerHeartbeat(_), Some(_))
@@ -32,7 +33,7 @@ impl ShardMachine {
                 let refused = GroupReply::Refused(GroupRefusal::NeedsUpgrade);
                 self.around.out.reply(ticket, Reply::Group(Ok(refused)));
             }
-            (request, _) => self.coordinate(now, ticket, request),
+            (request, _) => self.coordinate(now, ticket, GroupCall { user, request }),
         }
     }
 
@@ -43,7 +44,7 @@ impl ShardMachine {
         let own = self.placement.replica.as_ref().map(|replica| replica.shard());
         let (ready, requests) = self.commits.poll(now, &self.around.view.catalog, own);
         for Waiting { ticket, commit, .. } in ready {
-            self.coordinate(now, ticket, GroupRequest::Commit(commit));
+            self.coordinate(now, ticket, GroupRequest::Commit(commit).into());
         }
         requests.into_iter().for_each(|request| self.ask_for_ends(request));
     }
@@ -61,16 +62,16 @@ impl ShardMachine {
         }
     }
 
-    fn coordinate(&mut self, now: Moment, ticket: Ticket, request: GroupRequest) {
+    fn coordinate(&mut self, now: Moment, ticket: Ticket, call: GroupCall) {
         let turn = &mut self.around.turn(now);
         match &mut self.placement.replica {
             Some(replica)
                 if replica.leading_since().is_some()
-                    && commits_to_a_deleted_topic(&request, turn.catalog, replica.shard()) =>
+                    && commits_to_a_deleted_topic(&call.request, turn.catalog, replica.shard()) =>
             {
                 turn.out.reply(ticket, Reply::Group(Err(Refusal::CatchingUp)));
             }
-            Some(replica) => replica.group(turn, ticket, request),
+            Some(replica) => replica.group(turn, ticket, call),
             None => turn.out.reply(ticket, Reply::Group(Err(Refusal::NotLeader))),
         }
     }

@@ -308,7 +308,7 @@ impl Broker {
         let offsets = partitions.iter().map(|&id| (id, committed.clone())).collect();
         let commit =
             GroupRequest::Commit(Commit { group: "readers".into(), offsets, ..Commit::default() });
-        let reply = self.ask(Request::Group(SHARD, commit)).await;
+        let reply = self.ask(Request::Group(SHARD, commit.into())).await;
         matches!(reply, Reply::Group(Ok(GroupReply::Each(each))) if each.iter().all(Result::is_ok))
     }
 

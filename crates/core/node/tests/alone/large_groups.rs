@@ -11,7 +11,7 @@ use weir_types::{PartitionId, TopicId};
 use crate::broker::*;
 
 async fn ask(broker: &mut Broker, request: GroupRequest) -> GroupReply {
-    match broker.ask(Request::Group(SHARD, request)).await {
+    match broker.ask(Request::Group(SHARD, request.into())).await {
         Reply::Group(Ok(reply)) => reply,
         other => panic!("{other:?}"),
     }
@@ -37,7 +37,7 @@ async fn no_commit_overtakes_large_metadata_that_a_job_is_encoding() {
     let sync = SyncGroup { group: "large".into(), caller: caller.clone(), ..SyncGroup::default() };
 
     // The sync is served, and its job handed out, in the same turn as the commit that follows it.
-    broker.tell(Request::Group(SHARD, GroupRequest::Sync(sync)));
+    broker.tell(Request::Group(SHARD, GroupRequest::Sync(sync).into()));
     let offsets = vec![(SCANS, Committed::default())];
     let commit =
         Commit { group: "large".into(), caller: Some(caller), offsets, ..Commit::default() };

@@ -63,6 +63,6 @@ async fn a_group_is_not_read_by_a_catalog_that_lacks_one_of_its_topics() {
     let mut broker = restart_with(broker, &before).await;
     let fetch =
         GroupRequest::FetchOffsets { group: "readers".into(), partitions: None, caller: None };
-    let reply = broker.ask(Request::Group(SHARD, fetch)).await;
+    let reply = broker.ask(Request::Group(SHARD, fetch.into())).await;
     assert!(matches!(reply, Reply::Group(Err(Refusal::CatchingUp))), "{reply:?}");
 }

@@ -110,7 +110,7 @@ pub(super) async fn states(node: &NodeHandle) -> BTreeMap<String, String> {
 }
 
 async fn ask(node: &NodeHandle, shard: ShardId, request: GroupRequest) -> Option<GroupReply> {
-    match timeout(PATIENCE, node.ask(Request::Group(shard, request))).await {
+    match timeout(PATIENCE, node.ask(Request::Group(shard, request.into()))).await {
         Ok(Reply::Group(reply)) => reply.ok(),
         _ => None,
     }

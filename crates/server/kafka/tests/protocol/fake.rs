@@ -173,7 +173,7 @@ impl Fake {
                 Reply::Fetched(fetch.partitions.iter().map(|_| tail(&[])).collect())
             }
             Request::Lookup(lookups) => Reply::Found(vec![Ok(FOUND); lookups.len()]),
-            Request::Group(_, request) => Reply::Group(Ok(agree_on_group(request))),
+            Request::Group(_, call) => Reply::Group(Ok(agree_on_group(call.request))),
             Request::Catalog(command) | Request::Change(command, _) => {
                 let outcome = self.apply(command);
                 // Only now, so that the first try at a deleted topic's name is rejected.

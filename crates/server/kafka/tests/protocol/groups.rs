@@ -4,7 +4,7 @@ use kafka_protocol::messages::offset_commit_request::{
 use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
 use kafka_protocol::messages::*;
 use weir_catalog::Command;
-use weir_group::{Committed, GroupRefusal, GroupReply, GroupRequest, Joined, Reset};
+use weir_group::{Committed, GroupCall, GroupRefusal, GroupReply, GroupRequest, Joined, Reset};
 use weir_kafka::{Closed, Wire, WireConfig};
 use weir_node::{Refusal, Reply, Request};
 use weir_types::Offset;
@@ -85,7 +85,8 @@ async fn commits_on_one_connection_take_effect_in_order_and_each_partition_hears
     settle().await;
     assert_eq!(fake.asked.borrow().len(), 1);
     let reply = GroupReply::Each(vec![Ok(()), Err(GroupRefusal::MetadataTooLarge)]);
-    let Request::Group(_, GroupRequest::Commit(asked)) = fake.answer(Reply::Group(Ok(reply))).await
+    let Request::Group(_, GroupCall { request: GroupRequest::Commit(asked), .. }) =
+        fake.answer(Reply::Group(Ok(reply))).await
     else {
         panic!()
     };
@@ -106,7 +107,8 @@ async fn a_newcomer_is_handed_its_member_id() {
     let mut client = Client::of(&fake);
     client.send(&JoinGroupRequest::default().with_group_id(name("billing")), 4).await;
     let refusal = GroupReply::Refused(GroupRefusal::MemberIdRequired("van-1".into()));
-    let Request::Group(_, GroupRequest::Join(join)) = fake.answer(Reply::Group(Ok(refusal))).await
+    let Request::Group(_, GroupCall { request: GroupRequest::Join(join), .. }) =
+        fake.answer(Reply::Group(Ok(refusal))).await
     else {
         panic!()
     };
@@ -177,7 +179,9 @@ async fn only_from_kafkajs_is_a_negative_commit_a_reset() {
         let request = commit(&[(0, -1), (1, -2)]).with_generation_id_or_member_epoch(1);
         client.send(&request, version).await;
         let done = Reply::Group(Ok(GroupReply::Each(vec![Ok(()); resets.len()])));
-        let Request::Group(_, GroupRequest::Commit(asked)) = fake.answer(done).await else {
+        let Request::Group(_, GroupCall { request: GroupRequest::Commit(asked), .. }) =
+            fake.answer(done).await
+        else {
             panic!()
         };
         assert_eq!((asked.offsets, asked.resets), (vec![], resets));

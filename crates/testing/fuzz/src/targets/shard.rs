@@ -96,7 +96,7 @@ fn consumer_joins(catalog: &weir_catalog::Catalog) -> GroupChange {
     }));
     let mut coordinator = Coordinator::new(&groups, Term(1), Default::default(), now);
     coordinator.set_quota(u64::MAX);
-    coordinator.request(now, &groups, catalog, Ticket(0), join, &mut effects);
+    coordinator.request(now, &groups, catalog, Ticket(0), join.into(), &mut effects);
     let Some(GroupEffect::Propose(_, change)) = effects.pop() else { panic!("it was not let in") };
     change
 }

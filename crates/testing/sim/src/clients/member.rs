@@ -222,7 +222,7 @@ pub(super) fn send(
     world.note(format_args!("{} is asked {request:?}", to.id));
     let reply = to
         .node_client
-        .ask(Request::Group(to.node_client.view().catalog.shard_of_group(group)?, request));
+        .ask(Request::Group(to.node_client.view().catalog.shard_of_group(group)?, request.into()));
     Some(async {
         match reply.await? {
             Reply::Group(reply) => reply.ok(),

@@ -153,7 +153,7 @@ impl Client {
     async fn ask_group(&self, request: GroupRequest) -> GroupReply {
         let node = &self.broker.node_client;
         let shard = node.view().catalog.shard_of_group(GROUP).expect("there is a shard");
-        match node.ask(Request::Group(shard, request)).await {
+        match node.ask(Request::Group(shard, request.into())).await {
             Some(Reply::Group(Ok(reply))) => reply,
             other => panic!("a group's request got {other:?}"),
         }

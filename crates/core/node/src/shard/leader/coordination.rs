@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_catalog::{Catalog, Command as CatalogCommand};
-use weir_group::{ChangeId, Coordinator, GroupChange, GroupEffect, GroupOutcome, GroupRequest};
+use weir_group::{
+    ChangeId, Coordinator, GroupCall, GroupChange, GroupEffect, GroupOutcome, GroupRequest,
+};
 use weir_log::footprint;
 use weir_raft::Replica;
 use weir_shard::{Room, Shard, ShardCommand};
@@ -60,12 +62,13 @@ impl Coordination {
         catalog: &Catalog,
         shard: &Shard,
         ticket: Ticket,
-        request: GroupRequest,
+        call: GroupCall,
     ) {
-        if matches!(request, GroupRequest::Delete { .. } | GroupRequest::DeleteOffsets { .. }) {
+        if matches!(call.request, GroupRequest::Delete { .. } | GroupRequest::DeleteOffsets { .. })
+        {
             self.deletions.insert(ticket);
         }
-        self.coordinator.request(now, shard.groups(), catalog, ticket, request, &mut self.effects);
+        self.coordinator.request(now, shard.groups(), catalog, ticket, call, &mut self.effects);
     }
 
     pub fn applied(&mut self, now: Moment, outcome: GroupOutcome) {

@@ -23,7 +23,7 @@ pub(crate) mod traffic;
 
 use std::time::Duration;
 
-use weir_group::GroupRequest;
+use weir_group::GroupCall;
 use weir_raft::Replica;
 use weir_shard::{Applied, Room, Shard, Tail};
 use weir_types::{Incarnation, LogId, Moment, Position, ShardId, Term, Ticket};
@@ -101,12 +101,12 @@ impl ShardLeader {
         is_busy: bool,
         shard: &Shard,
         ticket: Ticket,
-        request: GroupRequest,
+        call: GroupCall,
     ) {
-        if request.is_read() {
-            self.read_index.wait(turn.now, is_busy, Reader::Group(ticket, Box::new(request)));
+        if call.request.is_read() {
+            self.read_index.wait(turn.now, is_busy, Reader::Group(ticket, Box::new(call)));
         } else {
-            self.coordination.request(turn.now, turn.catalog, shard, ticket, request);
+            self.coordination.request(turn.now, turn.catalog, shard, ticket, call);
         }
     }
 
@@ -248,8 +248,8 @@ impl ShardLeader {
                 Reader::Group(ticket, _) if turn.catalog.version() < shard.adopted() => {
                     turn.out.reply(ticket, Reply::Group(Err(Refusal::CatchingUp)));
                 }
-                Reader::Group(ticket, request) => {
-                    self.coordination.request(turn.now, turn.catalog, shard, ticket, *request);
+                Reader::Group(ticket, call) => {
+                    self.coordination.request(turn.now, turn.catalog, shard, ticket, *call);
                 }
             }
         }

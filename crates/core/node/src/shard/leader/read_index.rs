@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use weir_group::GroupRequest;
+use weir_group::GroupCall;
 use weir_raft::{ReadRound, Replica};
 use weir_types::{BrokerId, Moment, Ticket};
 
@@ -17,7 +17,7 @@ const WAIT_FOR_AN_ENTRY: Duration = Duration::from_millis(2);
 pub(crate) enum Reader {
     /// A fetch or a lookup.
     Records(Ticket),
-    Group(Ticket, Box<GroupRequest>),
+    Group(Ticket, Box<GroupCall>),
     /// A broker that has commits to check.
     Ends(BrokerId, Box<EndsRequest>),
 }

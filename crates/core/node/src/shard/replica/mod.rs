@@ -14,7 +14,7 @@ mod proposing;
 
 use std::time::Duration;
 
-use weir_group::GroupRequest;
+use weir_group::GroupCall;
 use weir_log::{Damage, ReadError};
 use weir_raft::{DamagedPart, Replica, Trouble};
 use weir_shard::{ProposalQueue, RecentEntries, Shard};
@@ -119,10 +119,10 @@ impl ShardReplica {
         }
     }
 
-    pub fn group(&mut self, turn: &mut Turn, ticket: Ticket, request: GroupRequest) {
+    pub fn group(&mut self, turn: &mut Turn, ticket: Ticket, call: GroupCall) {
         let is_busy = self.is_busy(turn.now);
         match &mut self.leader {
-            Some(leader) => leader.group(turn, is_busy, &self.shard, ticket, request),
+            Some(leader) => leader.group(turn, is_busy, &self.shard, ticket, call),
             None => turn.out.reply(ticket, Reply::Group(Err(Refusal::NotLeader))),
         }
     }
