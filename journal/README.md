@@ -170,6 +170,8 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A change that was refused for its own success](a-change-refused-for-its-own-success.md).
 - [APPENDs to a setting that were lost](appends-to-a-setting-that-were-lost.md).
 - [A broker that was cut off from its peers kept its clients](clients-of-a-broker-that-is-cut-off.md).
+- [The last broker sent its clients away, though the others were down](hanging-up-with-nowhere-to-go.md).
+- [KafkaJS dropped records after a guessed leader](kafkajs-and-a-guessed-leader.md).
 - [A user with no ACL stopped other users' producers](waiting-fetches-that-held-the-budget.md).
 - [One user's memory grew with its connections, without bound](memory-that-was-not-charged.md).
 - [One user took nearly every turn of a shard's group queue](turns-for-groups-that-do-not-exist.md).

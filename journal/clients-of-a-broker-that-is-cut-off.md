@@ -12,11 +12,11 @@ Resetting all connections once would have missed those that came later, or came 
 
 KafkaJS and kafka-go's groups still stuck, since they come straight back to the same broker. Refusing connections would have refused everybody when the others are really down.
 So these two are sent to another of the shard's replicas, at random, as a stale broker might send them: KafkaJS by Metadata v6 once it has asked in vain, and kafka-go by FindCoordinator v0.
-If the others are down, they meet a failed connection where they met an error code.
+That needs [proof that the others run](hanging-up-with-nowhere-to-go.md), and [one name for all partitions](kafkajs-and-a-guessed-leader.md).
 
 With only one link cut, a few new producers never found the leader at its other end. Hanging up would be wrong there, since the broker serves its own shards. So from cluster version 4,
 heartbeats say whom their sender hears leading, and Metadata and FindCoordinator pass on a leader that this broker has not heard for 3 s. Nothing else acts on that.
 
-**Cost.** Each heartbeat has about 15 bytes more for each log. The broker cannot tell being cut off from the others being down. So when most brokers are down, the clients of the rest reconnect every few seconds.
+**Cost.** Each heartbeat has about 15 bytes more for each log. When most machines are off, the clients of the rest reconnect every few seconds.
 
 **Tests.** `tests/cluster_faults/test_cut_off_broker.py`, `tests/clients/test_leaving_a_cut_off_broker.py`, and `crates/server/kafka/tests/protocol/stranded.rs`.

@@ -26,10 +26,10 @@ use weir_types::ClusterVersion;
 use crate::client_threads::{Dealer, LoggedIn, report};
 use crate::connection_counts::{ConnectionCounts, Counted};
 use crate::connection_slots::ConnectionSlots;
-use crate::descriptors;
 use crate::node_handle::NodeHandle;
 use crate::security::ClientTls;
 use crate::socket::{Socket, Tcp};
+use crate::{descriptors, silent_peers};
 
 const BACKLOG: u32 = 4096;
 /// Each may hold 64 KiB of a TLS handshake.
@@ -95,6 +95,7 @@ impl Acceptor {
         tokio::spawn(acceptor.clone().watch_evictions());
         tokio::spawn(acceptor.clone().hang_up_when_told());
         tokio::spawn(acceptor.clone().hang_up_on_deleted_users());
+        tokio::spawn(silent_peers::probe_while_cut_off(acceptor.node.clone()));
         try_join_all(ports.into_iter().map(|port| acceptor.clone().accept_on(port))).await.map(drop)
     }
 

@@ -12,7 +12,7 @@
 //! | subject | modules |
 //! |---|---|
 //! | before it runs, and at its end | `settings`, `founding`, `stopping` |
-//! | a client's way to a shard | `accepting`, `client_threads`, `threads_in_use`, `node_client` |
+//! | a client's way to a shard | `accepting`, `client_threads`, `threads_in_use`, `node_client`, `silent_peers` |
 //! | the machines, and how they are reached | `driver`, `shard_threads`, `node_handle` |
 //! | where their outboxes go | `peers`, `log_thread`, `maintenance` |
 //! | the admin port | `admin_port`, `admin`, `status`, `observe` |
@@ -47,6 +47,7 @@ mod poll_coalescing;
 mod security;
 mod settings;
 mod shard_threads;
+mod silent_peers;
 mod socket;
 mod status;
 pub mod still_running;

@@ -18,9 +18,9 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::spawn_local;
 use tokio::time::Instant;
 use weir_cold::{ColdReader, ConsumerId, UserId};
-use weir_kafka::{Backend, ConnectionId, Received};
+use weir_kafka::{Backend, ConnectionId, Probed, Received};
 use weir_node::{Answers, Reply, Request, RequestKey, Router, View};
-use weir_types::{Offset, PartitionId, RecordTime, Timestamp};
+use weir_types::{BrokerId, Offset, PartitionId, RecordTime, Timestamp};
 
 use crate::mailbox::Mailbox;
 use crate::node_handle::NodeHandle;
@@ -125,6 +125,10 @@ impl Backend for NodeClient {
 
     fn wall(&self) -> Timestamp {
         self.view().time.for_records(self.shared.node.clock.now(), clock::wall())
+    }
+
+    fn probed(&self, silent: BrokerId) -> Probed {
+        self.shared.node.probed.borrow().get(&silent).copied().unwrap_or(Probed::Down)
     }
 
     fn received(&self, not_before: Option<Instant>) -> Received {

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use tokio::sync::{oneshot, watch};
+use weir_kafka::Probed;
 use weir_node::{
     Answers, Envelope, Event, Reply, Request, Router, RouterId, Sample, ShardEvent, View,
 };
@@ -20,6 +21,8 @@ pub(crate) struct NodeHandle {
     pub me: BrokerId,
     pub clock: Clock,
     pub views: watch::Receiver<Arc<View>>,
+    /// Empty unless this broker is cut off. See `silent_peers`.
+    pub probed: watch::Sender<BTreeMap<BrokerId, Probed>>,
     mailboxes: Arc<Mailboxes>,
 }
 
@@ -50,7 +53,8 @@ impl NodeHandle {
     /// The shards of the first view get their mailboxes at once. A broker that is its catalog's only
     /// voter may serve a client before the node's thread has started them, and that mail would be lost.
     pub fn new(me: BrokerId, clock: Clock, views: watch::Receiver<Arc<View>>) -> Self {
-        let this = Self { me, clock, views, mailboxes: Arc::default() };
+        let (probed, mailboxes) = Default::default();
+        let this = Self { me, clock, views, probed, mailboxes };
         for &shard in this.view().catalog.shards().keys() {
             this.add_shard(shard);
         }

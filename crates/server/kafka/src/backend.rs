@@ -6,13 +6,22 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tokio::time::Instant;
 use weir_node::{Reply, Request, View};
-use weir_types::{Offset, PartitionId, RecordTime, Timestamp};
+use weir_types::{BrokerId, Offset, PartitionId, RecordTime, Timestamp};
 
 use crate::received::Received;
 
 /// Tells one client connection from every other that this process has had.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
+
+/// What was found at another broker's port for clients. The later, the likelier it is to serve them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Probed {
+    Down,
+    /// Its machine is off, or this port is behind a cut too.
+    Unreachable,
+    Running,
+}
 
 /// The node and the cold reader, as one thread sees them. Nothing here needs to be `Send`.
 ///
@@ -28,6 +37,11 @@ pub trait Backend: 'static {
     fn ask(&self, request: Request) -> Self::Answer;
 
     fn wall(&self) -> Timestamp;
+
+    /// Of a broker that this one is cut off from.
+    fn probed(&self, _silent: BrokerId) -> Probed {
+        Probed::Running
+    }
 
     /// For a request that is found now, in a socket that this thread was waiting on. It is known
     /// not to have come before the given time.

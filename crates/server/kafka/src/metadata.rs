@@ -22,7 +22,7 @@ use crate::call::{Call, distinct};
 use crate::codec::{LONGEST_TOPIC_NAME, Writer};
 use crate::codes::{self, Code};
 use crate::names::{self, topic_by_uuid, topic_uuid};
-use crate::quirks::stranded::another_to_try;
+use crate::quirks::stranded::{leader_to_try, may_lead};
 use crate::response::{Response, finish};
 use crate::{Backend, Closed, Listener, leaders};
 
@@ -67,12 +67,13 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
     };
     let mut out = Vec::with_capacity(1 << 10);
     let writer = call.frame.begin_response(&mut out);
+    let guess = leader_to_try(call.wire, &call.frame, &view);
     let mut answer = Answer {
         writer,
         version: call.version(),
         view: &view,
         listener: &call.client.listener,
-        another_to_try: &|shard| another_to_try(&call.frame, &view, me, shard),
+        another_to_try: &|shard| guess.filter(|_| !may_lead(call.wire, &view, shard).is_empty()),
         shards: BTreeMap::new(),
     };
     answer.cluster(me);

@@ -31,7 +31,7 @@ use crate::call::{Call, Client};
 use crate::dispatch::Running;
 use crate::frame::Frame;
 use crate::produce::{Checking, Producing};
-use crate::quirks::stranded::Stranded;
+use crate::quirks::stranded::{Stranded, should_leave};
 use crate::routing::route;
 use crate::{Backend, Closed, Received, Wire};
 use admission::AdmissionPermit;
@@ -284,8 +284,8 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             let api = if let Queued::Other(api, _) = request { *api } else { Api::Produce };
             self.wire.meters.tally().answered(api, self.turn_began - *read_at);
             if matches!(api, Api::Metadata | Api::FindCoordinator) {
-                let is_cut_off = self.wire.backend.view().is_cut_off(self.wire.config.me);
-                self.stranded.was_told_who_leads(is_cut_off);
+                self.stranded
+                    .was_told_who_leads(should_leave(self.wire, self.client.software.get()));
             }
             self.queued_bytes -= *bytes;
             self.queue.pop_front();

@@ -9,7 +9,7 @@ use weir_node::View;
 use super::each_group;
 use crate::call::{Call, text};
 use crate::codes::{self, Code};
-use crate::quirks::stranded::another_to_try;
+use crate::quirks::stranded::coordinator_to_try;
 use crate::{Backend, leaders};
 
 /// The kinds of key that have a coordinator.
@@ -43,7 +43,7 @@ fn coordinator<B: Backend>(call: &Call<B>, view: &View, kind: i8, key: StrBytes)
         }
         GROUP => {
             let shard = view.catalog.shard_of_group(&key);
-            let another = |shard| another_to_try(&call.frame, view, call.wire.config.me, shard);
+            let another = |shard| coordinator_to_try(call.wire, &call.frame, view, shard);
             let leader =
                 shard.and_then(|it| leaders::leader_to_name(view, it).or_else(|| another(it)));
             let leader = leader.and_then(|leader| call.client.listener.endpoint(view, leader));

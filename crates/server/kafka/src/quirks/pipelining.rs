@@ -18,6 +18,7 @@ pub enum Software {
     #[default]
     Unnamed,
     Sarama,
+    KafkaPython,
     Other,
 }
 
@@ -26,6 +27,7 @@ impl Software {
         match (version, request.client_software_name.as_str()) {
             (2, _) => Self::Unnamed,
             (_, "sarama") => Self::Sarama,
+            (_, "kafka-python") => Self::KafkaPython,
             _ => Self::Other,
         }
     }
@@ -38,7 +40,7 @@ impl Software {
         match self {
             Self::Sarama => Pipelining::OneAtATime,
             Self::Unnamed if is_kafkajs => Pipelining::ReusesSequences,
-            Self::Unnamed | Self::Other => Pipelining::Several,
+            Self::Unnamed | Self::KafkaPython | Self::Other => Pipelining::Several,
         }
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A client asks the broker that it is connected to, and dials no other while that one answers. So it
 //! would never hear of the leaders that the majority has elected. But the others may as well be down,
-//! and then the client needs its answers. So it gets them, and only then loses its connection.
+//! and then the client needs its answers. So it gets them, and only then loses its connection. If the
+//! others are seen to be down, it keeps that too: kcat and kafka-python end when they have none left.
 //!
 //! Two clients come straight back to the same broker: KafkaJS, and kafka-go's groups. They leave only
 //! for a broker that they are sent to, so they are sent to another replica, which will know better.
@@ -14,8 +15,9 @@ use tokio::time::Instant;
 use weir_node::View;
 use weir_types::{BrokerId, ShardId};
 
-use crate::api::Api;
+use super::pipelining::Software;
 use crate::frame::Frame;
+use crate::{Backend, Probed, Wire};
 
 const KAFKAJS_METADATA: i16 = 6;
 const KAFKA_GO_FIND_COORDINATOR: i16 = 0;
@@ -32,8 +34,8 @@ pub struct Stranded {
 
 impl Stranded {
     /// The client has been answered a Metadata or a FindCoordinator.
-    pub fn was_told_who_leads(&mut self, is_cut_off: bool) {
-        self.since = is_cut_off.then(|| self.since.unwrap_or_else(Instant::now));
+    pub fn was_told_who_leads(&mut self, should_leave: bool) {
+        self.since = should_leave.then(|| self.since.unwrap_or_else(Instant::now));
         self.is_to_close |= self.has_asked_in_vain();
     }
 
@@ -47,19 +49,59 @@ impl Stranded {
     }
 }
 
-/// Whom to name instead of a leader that this broker does not know. It is chosen anew each time, since
-/// it may be down or only follow.
-pub fn another_to_try(
+/// Whether this broker is cut off, and its client may fare better with the others.
+pub fn should_leave<B: Backend>(wire: &Wire<B>, software: Software) -> bool {
+    // kafka-python's consumer ends if it cannot connect to the broker that it tries next.
+    let at_least = match software {
+        Software::KafkaPython => Probed::Running,
+        _ => Probed::Unreachable,
+    };
+    let view = wire.backend.view();
+    view.is_cut_off(wire.config.me)
+        && view.catalog.shards().keys().any(|&it| !elsewhere(wire, &view, it, at_least).is_empty())
+}
+
+/// Whom to name as a group's coordinator, if this broker knows none. It is chosen anew each time, since
+/// it may only follow. kafka-go asks on a new connection each time, so this cannot wait.
+pub fn coordinator_to_try<B: Backend>(
+    wire: &Wire<B>,
     frame: &Frame,
     view: &View,
-    me: BrokerId,
     shard: ShardId,
 ) -> Option<BrokerId> {
-    let would_come_back = match frame.api {
-        Api::Metadata => frame.version == KAFKAJS_METADATA && frame.has_asked_in_vain,
-        // It asks on a new connection each time.
-        _ => frame.version == KAFKA_GO_FIND_COORDINATOR,
-    };
-    let unheard = view.replicas(shard).iter().copied().filter(|&it| it != me && !view.is_up(it));
-    (would_come_back && view.is_cut_off(me)).then(|| unheard.choose(&mut rand::rng()))?
+    let would_come_back = frame.version == KAFKA_GO_FIND_COORDINATOR;
+    would_come_back.then(|| may_lead(wire, view, shard).into_iter().choose(&mut rand::rng()))?
+}
+
+/// Whom to name as the leader of every shard for which this broker knows none.
+///
+/// It is one broker for all, so that a wrong guess fails a whole `send`. KafkaJS never goes back to a
+/// broker that has taken its part of one, and would report the rest as sent if that one turned out to
+/// lead it. For the same reason no guess stands beside a leader that a peer has heard of.
+pub fn leader_to_try<B: Backend>(wire: &Wire<B>, frame: &Frame, view: &View) -> Option<BrokerId> {
+    let would_come_back = frame.version == KAFKAJS_METADATA && frame.has_asked_in_vain;
+    if !would_come_back || !view.hearsay.is_empty() {
+        return None;
+    }
+    let shards = view.catalog.shards().keys();
+    shards.flat_map(|&shard| may_lead(wire, view, shard)).choose(&mut rand::rng())
+}
+
+/// The replicas that this broker is cut off from, if enough of them run to elect a leader. Without
+/// those, a client is owed the answer that nobody leads (P8).
+pub fn may_lead<B: Backend>(wire: &Wire<B>, view: &View, shard: ShardId) -> Vec<BrokerId> {
+    elsewhere(wire, view, shard, Probed::Running)
+}
+
+fn elsewhere<B: Backend>(
+    wire: &Wire<B>,
+    view: &View,
+    shard: ShardId,
+    at_least: Probed,
+) -> Vec<BrokerId> {
+    let replicas = view.replicas(shard);
+    let counts = |&it: &BrokerId| !view.is_up(it) && wire.backend.probed(it) >= at_least;
+    let found = Vec::from_iter(replicas.iter().copied().filter(counts));
+    let may_elect = view.is_cut_off(wire.config.me) && found.len() * 2 > replicas.len();
+    if may_elect { found } else { Vec::new() }
 }
