@@ -9,4 +9,4 @@ Looking the id up in the broker would not do: one that wakes and catches up find
 
 **Test.** `tests/cluster_faults/test_late_deletions.py`.
 
-**Cost.** Each client thread wakes four times a second, to notice pauses. A stock client that itself sends a deletion by name again makes a new request, which no broker can tell from one that is meant.
+**Cost.** Each client thread wakes four times a second, to notice pauses. A stock client can also [send a deletion again](a-deletion-that-its-client-repeated.md) by itself.

@@ -17,6 +17,8 @@ class Proxy:
         self.mutes = False
         self.swallows = False
         self.is_closed = False
+        # Is given each request's API key, and may keep the request waiting.
+        self.before_request = lambda api: None
         self.clients = []
         # By client id.
         self.metadata_answers = collections.Counter()
@@ -73,6 +75,7 @@ class Proxy:
                 api, _, correlation, size = struct.unpack_from(">hh4sh", request)
                 if api == PRODUCE and self.swallows:
                     return self.muted.append(client)
+                self.before_request(api)
                 asked[correlation] = api, request[10 : 10 + size].decode()
                 broker.sendall(sized(request))
             broker.shutdown(socket.SHUT_RDWR)

@@ -127,3 +127,28 @@ def test_a_client_that_connects_after_a_pause_is_not_taken_for_a_late_one(start_
         setting = struct.pack(">i", 1) + string("retention.ms") + b"\0" + string(value)
         answer = exchange(broker.kafka, frame(44, 0, struct.pack(">i", 1) + b"\2" + string("scans") + setting + b"\0"))
         assert answer[12:14] == b"\0\0", answer
+
+
+def retention_change(value):
+    setting = struct.pack(">i", 1) + string("retention.ms") + b"\0" + string(value)
+    return frame(44, 0, struct.pack(">i", 1) + b"\2" + string("scans") + setting + b"\0")
+
+
+@pytest.mark.xfail(reason="a pause of under a second goes unnoticed; on a busy machine this one is longer")
+def test_a_change_that_was_given_up_within_a_second_does_not_undo_a_later_one(start_cluster):
+    cluster = start_cluster(shards=1, settings=QUICK)
+    settle(cluster)
+    head, broker = head_and_bystander(cluster)
+    operator = Operator(head)
+    operator.run("topic create scans")
+    with connect(broker.kafka) as connection:
+        answers = connection.makefile("rb")
+        connection.sendall(frame(18, 0, b""))
+        receive(answers)
+        pause(broker)
+        connection.sendall(retention_change("2000000"))
+        for value in "2000000", "3000000":
+            exchange(head.kafka, retention_change(value))
+        broker.resume()
+        receive(answers)
+    assert not within(1, lambda: operator.retention("scans") != 3000000)

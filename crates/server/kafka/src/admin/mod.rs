@@ -41,13 +41,15 @@ const MESSAGE_BYTES: usize = 1 << 10;
 struct Failure {
     code: Code,
     message: String,
+    /// It may have been done all the same, or may yet be.
+    is_fate_unknown: bool,
 }
 
 impl Failure {
     fn new(code: Code, message: impl ToString) -> Self {
         let mut message = message.to_string();
         message.truncate(message.floor_char_boundary(MESSAGE_BYTES));
-        Self { code, message }
+        Self { code, message, is_fate_unknown: false }
     }
 
     /// For "no such topic", which an admin client's caller takes for final.

@@ -3,6 +3,8 @@
 //! Invariant: a change is proposed again only when it is known not to have been made. And it is made
 //! on a newer catalog than its request found only while its client surely still waits.
 
+use std::time::Duration;
+
 use tokio::time::{Instant, sleep, timeout_at};
 use weir_catalog::{Command, Outcome, Rejection};
 use weir_node::Refusal;
@@ -14,6 +16,8 @@ use crate::call::Call;
 use crate::codes::{self, Code};
 
 const LARGEST_COMMAND: usize = 4 << 10;
+/// After the deadline, for the node to say whether a deletion ever left this broker.
+const VERDICT_WITHIN: Duration = Duration::from_millis(500);
 
 /// Offers a command to the catalog until it is applied or rejected, or the deadline passes.
 ///
@@ -35,9 +39,14 @@ pub(super) async fn submit<B: Backend>(
     }
     let is_deletion = matches!(command, Command::DeleteTopic { .. });
     let mut trouble = "the catalog's brokers have no majority; see `weir status`".to_owned();
-    while Instant::now() < deadline
-        && let Ok(reply) = timeout_at(deadline, call.ask_catalog(command, seen, deadline)).await
-    {
+    let listens_until = if is_deletion { deadline + VERDICT_WITHIN } else { deadline };
+    while Instant::now() < deadline {
+        let reply = match timeout_at(listens_until, call.ask_catalog(command, seen, deadline)).await
+        {
+            Ok(reply) => reply,
+            Err(_silence) if is_deletion => Err(Refusal::FateUnknown),
+            Err(_silence) => break,
+        };
         match reply {
             Ok(Ok(outcome)) => return Ok(outcome),
             // This broker has applied whatever it had missed, since it has the answer.
@@ -55,7 +64,8 @@ pub(super) async fn submit<B: Backend>(
                     true => "the topic may or may not be deleted",
                     false => "the change may or may not have been made; look before asking again",
                 };
-                return Err(Failure::new(codes::CATALOG_DOWN, message));
+                let failure = Failure::new(codes::CATALOG_DOWN, message);
+                return Err(Failure { is_fate_unknown: true, ..failure });
             }
             Err(_never_proposed) => sleep(RETRY_PAUSE).await,
         }

@@ -189,6 +189,20 @@ pub async fn delete<B: Backend>(
     let asked = early.chain(request.topics.into_iter().map(|topic| (topic.name, topic.topic_id)));
     let results = distinct(asked.collect(), Clone::clone).into_iter().map(async |(name, id)| {
         let deleted = submit(call, deadline, || deletion(call, name.as_ref(), id)).await;
+        (name, id, deleted)
+    });
+    let results = each_and_spread(call, results).await;
+    // At one NOT_CONTROLLER stock clients send the whole request again, and a name that this one has
+    // freed may be another topic's by then.
+    let is_unsafe_to_repeat = results.iter().any(|(name, _, deleted)| {
+        name.is_some() && deleted.as_ref().err().is_none_or(|failure| failure.is_fate_unknown)
+    });
+    let responses = results.into_iter().map(|(name, id, mut deleted)| {
+        if let Err(Failure { code: code @ codes::CATALOG_DOWN, .. }) = &mut deleted
+            && is_unsafe_to_repeat
+        {
+            *code = Code::RequestTimedOut;
+        }
         let (code, message) = code_and_message(&deleted);
         DeletableTopicResult::default()
             .with_name(name)
@@ -196,7 +210,7 @@ pub async fn delete<B: Backend>(
             .with_error_code(code)
             .with_error_message(message)
     });
-    DeleteTopicsResponse::default().with_responses(each_and_spread(call, results).await)
+    DeleteTopicsResponse::default().with_responses(responses.collect())
 }
 
 fn deletion<B: Backend>(
