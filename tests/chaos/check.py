@@ -45,7 +45,7 @@ RETRIABLE = {
     "committed": {14, 15, 16},
     "producer_id": {14},
     "create": {36, 41},  # 36: it exists already.
-    "delete": {3, 41},
+    "delete": {3, 7, 41},  # 7: it may have been made, and so must not be repeated unasked.
 }
 
 

@@ -286,16 +286,32 @@ async fn records_count_as_deleted_only_once_their_shard_says_so() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
-async fn a_deletion_of_unknown_fate_is_retried_by_the_client_and_never_by_the_broker() {
+async fn a_deletion_of_unknown_fate_is_repeated_by_neither_the_broker_nor_a_stock_client() {
     let fake = Fake::by_hand();
     let mut client = Client::of(&fake);
     let request = DeleteTopicsRequest::default().with_topic_names(vec![name("scans")]);
     client.send(&request, 5).await;
     fake.answer(Reply::Catalog(Err(Refusal::FateUnknown))).await;
     let said = &client.receive::<DeleteTopicsResponse>().await.responses[0];
-    assert_eq!(said.error_code, 41);
+    assert_eq!(said.error_code, 7);
     assert!(said.error_message.as_ref().unwrap().contains("may or may not be deleted"));
     assert!(fake.asked.borrow().is_empty());
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_client_is_asked_to_repeat_deletions_only_if_none_of_them_was_made() {
+    let refused = || Reply::Catalog(Err(Refusal::NoMajority));
+    for (first, codes) in [(refused(), [41, 41]), (Reply::Catalog(Ok(Ok(Outcome::Done))), [0, 7])] {
+        let fake = Fake::by_hand();
+        let mut client = Client::of(&fake);
+        let names = vec![name("scans"), name("routes")];
+        let request = DeleteTopicsRequest::default().with_topic_names(names).with_timeout_ms(50);
+        client.send(&request, 5).await;
+        fake.answer(first).await;
+        fake.answer(refused()).await;
+        let said = client.receive::<DeleteTopicsResponse>().await.responses;
+        assert_eq!(Vec::from_iter(said.iter().map(|it| it.error_code)), codes);
+    }
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
