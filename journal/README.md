@@ -188,6 +188,9 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Another user's batch under a producer's id](borrowed-producer-ids.md).
 - [Producer ids that were chosen to collide](colliding-producer-ids.md).
 - [A duplicate was acknowledged with the retry's time](the-time-of-a-duplicate.md).
+- [A retry whose records had other times was stored twice](a-retry-with-other-times.md).
+- [KafkaJS lost a record to a like one that had overtaken it](kafkajs-overtakes-at-a-new-leader.md).
+- [A refused copy of a stored batch held its producer up](a-refused-copy-of-a-stored-batch.md).
 - [A move and a disaster forgot a partition's producers](producers-lost-in-a-move.md).
 - [A shard without a leader was said to have nothing unsealed](unknown-is-not-nothing.md).
 - [A consumer with one busy partition got nothing from its sealed ones](a-busy-partition-beside-a-sealed-one.md).

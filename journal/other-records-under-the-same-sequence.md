@@ -7,11 +7,21 @@ whole request. Its next batch to a partition had the sequence and the count of a
 
 **Fix.** Two things.
 
-- The ledger also compares a fingerprint: xxHash32 of the inflated records, made when the batch is validated and carried in the entry's table. The batch's own checksum would not do,
+- The ledger also compares a fingerprint: xxHash32 of the inflated records without their times, made when the batch is validated and carried in the entry's table. The batch's own checksum would not do,
   since KafkaJS and `LogAppendTime` change its timestamps at each attempt. Other records get error 45.
 - KafkaJS is known by its InitProducerId, and its id says so. It is never refused for being unknown. Its other records are stored, since it has no way to recover from 45.
 
 **Test.** `tests/clients/test_kafkajs_sequences.py` and `tests/clients/test_duplicates.py`. KafkaJS and kcat now run with idempotence on.
 
 **Cost.** Cluster version 4. Each idempotent batch is hashed once, and takes four more bytes in the log and in a checkpoint. With [the times](the-time-of-a-duplicate.md), a row in memory grows from 64 to 104 bytes.
-After an error KafkaJS can still store a record twice, if it sends it to another partition or under another sequence. Nothing then marks it as a retry.
+
+**What is left.** KafkaJS's sequence numbers do not name its batches, so two cases cannot be told from their twins. Their tests are in `tests/clients/test_kafkajs_retries.py`.
+
+- *A record is stored twice.* An answer is lost, and the retry goes to another partition, or under a later sequence. A producer that got the answer, and sends a like record anew, sends the same requests.
+  No broker knows which answers arrived. To drop the batch would lose that second producer's record, so it is stored.
+- *A batch is lost.* Send A is stored by the old leader, and its answer is lost. Send B is acknowledged by the new one. A then fails, so the next send, C, gets B's sequence. If C has B's very keys and values, it is the request that
+  B's retry would be, had B's answer been lost. To store it would make every retry of KafkaJS's a duplicate. The connection is no witness, since KafkaJS can give up on a request and keep the connection.
+  The same befalls a send that overtakes another where the partition does not know its producer.
+
+A KafkaJS producer that has its id from before cluster version 4 is not known as one. Its other records get 45 until it is restarted, where they were lost before. Every client's old id otherwise carries on:
+`tests/clients/test_producers_through_an_upgrade.py`.

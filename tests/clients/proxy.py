@@ -16,6 +16,8 @@ class Proxy:
         self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
         self.mutes = False
         self.swallows = False
+        # What follows a lost request or answer on its connection still gets through.
+        self.passes_the_rest = False
         self.is_closed = False
         # Is given each request's API key, and may keep the request waiting.
         self.before_request = lambda api: None
@@ -61,7 +63,10 @@ class Proxy:
             while answer := receive(answers):
                 api, client_id = asked.pop(answer[:4])
                 if api == PRODUCE and self.mutes:
-                    return self.muted.append(client)
+                    self.muted.append(client)
+                    if self.passes_the_rest:
+                        continue
+                    return
                 client.sendall(sized(answer))
                 self.metadata_answers[client_id] += api == METADATA
         if client not in self.muted:
@@ -74,7 +79,10 @@ class Proxy:
             while request := receive(requests):
                 api, _, correlation, size = struct.unpack_from(">hh4sh", request)
                 if api == PRODUCE and self.swallows:
-                    return self.muted.append(client)
+                    self.muted.append(client)
+                    if self.passes_the_rest:
+                        continue
+                    return
                 self.before_request(api)
                 asked[correlation] = api, request[10 : 10 + size].decode()
                 broker.sendall(sized(request))

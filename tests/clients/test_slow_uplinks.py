@@ -86,3 +86,19 @@ def test_a_batch_that_a_full_log_refused_is_not_overtaken(start_cluster, case):
         link.bytes_per_s = None
         cluster.bucket.set_faults()
         check_nothing_is_lost(topic, [van])
+
+
+def test_a_refused_copy_of_a_stored_batch_holds_nothing_back(start_cluster):
+    """The copy is from a connection that its producer has abandoned, so that batch never comes again."""
+    cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
+    topic, filler = Topic(cluster, partitions=1), Topic(cluster, "filler", partitions=1)
+    first, second = (kafka.batch(kafka.record(os.urandom(size)), sequence=(7, 0, n)) for n, size in enumerate([760_000, 10]))
+    assert kafka.produce(cluster.leader(), topic.name, 0, first) == 0
+    cluster.wait_sealed()
+    cluster.bucket.set_faults(down=True)
+    fill_log(cluster, filler.name, leaving=400_000)
+    assert kafka.produce(cluster.leader(), topic.name, 0, first) == KafkaError.NOT_ENOUGH_REPLICAS
+
+    cluster.bucket.set_faults()
+    cluster.wait_sealed()
+    assert within(20, lambda: kafka.produce(cluster.leader(), topic.name, 0, second) == 0), "it is still held back"

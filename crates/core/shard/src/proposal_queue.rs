@@ -10,11 +10,11 @@ use bytes::Bytes;
 use weir_log::footprint;
 use weir_types::{Batch, Moment, PartitionId};
 
-use crate::Room;
 use crate::compressing::Compressor;
 use crate::packing::{EntryRecords, Packer};
 use crate::prefetch::prefetch;
 use crate::refused::Refused;
+use crate::{Room, Shard};
 
 const QUEUE_BYTES: usize = 128 << 20;
 const ENTRY_BYTES: usize = 1 << 20;
@@ -104,6 +104,12 @@ impl<T> ProposalQueue<T> {
         self.bytes += batch.bytes().len();
         self.queue.push_back(Waiting { partition: to, batch, slot, since: now });
         Ok(())
+    }
+
+    /// A batch waits for no refused one that is stored. That was a late copy, and will not come again.
+    #[inline]
+    pub fn release(&mut self, to: PartitionId, batch: &Batch, shard: &Shard) {
+        self.refused.release(to, batch, |refused| shard.is_past(to, refused));
     }
 
     pub fn is_empty(&self) -> bool {

@@ -5,7 +5,8 @@
 //! Were that one stored, librdkafka would report the refused one as delivered too.
 //!
 //! Invariant (I2): no batch is proposed that continues from such a refusal, until its producer has
-//! shown that it gave the refused one up. Time alone does not show that: a link may be slower still.
+//! shown that it gave the refused one up, or the ledger has another copy of it. Time alone shows
+//! nothing: a link may be slower still.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -67,6 +68,23 @@ impl Refused {
     pub fn holds_back(&mut self, now: Moment, to: PartitionId, batch: &Batch) -> bool {
         !self.lowest.is_empty()
             && batch.view().sequence().is_some_and(|it| self.follows(now, to, it))
+    }
+
+    /// Forgets the refusal that would hold this batch back, if what was refused is stored all the same.
+    #[inline]
+    pub fn release(
+        &mut self,
+        to: PartitionId,
+        batch: &Batch,
+        is_stored: impl Fn(Sequence) -> bool,
+    ) {
+        if !self.lowest.is_empty()
+            && let Some(Sequence { producer, .. }) = batch.view().sequence()
+            && let Some(&Lowest { epoch, first, .. }) = self.lowest.get(&(to, producer))
+            && is_stored(Sequence { producer, epoch, first })
+        {
+            self.lowest.remove(&(to, producer));
+        }
     }
 
     fn follows(&mut self, now: Moment, to: PartitionId, batch: Sequence) -> bool {

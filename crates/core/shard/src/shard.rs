@@ -273,6 +273,11 @@ impl Shard {
         self.bounds(partition).is_some() && !self.outgoing_moves().is_frozen(partition)
     }
 
+    /// Whether the partition knows this batch's producer to have got past it.
+    pub fn is_past(&self, partition: PartitionId, batch: weir_types::Sequence) -> bool {
+        self.ledger.is_past(partition, batch)
+    }
+
     /// False if it has too many producers to carry along.
     pub fn can_move(&self, partition: PartitionId) -> bool {
         self.ledger.can_move(partition)

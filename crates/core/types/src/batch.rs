@@ -78,13 +78,15 @@ impl Batch {
 ///
 /// The batch's own checksum would not do. It covers the header's timestamps, which KafkaJS and the
 /// broker write anew for each attempt, and compressed bytes, which may differ when they are made again.
+/// The records' own times are left out too, since a client may date a record when it builds the attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Fingerprint(pub NonZeroU32);
 
 impl Fingerprint {
-    pub fn of(inflated_records: &[u8]) -> Self {
+    pub fn of<'a>(records: impl IntoIterator<Item = &'a [u8]>) -> Self {
         // Not a CRC, which is the same for all values of one length that end in their own.
-        Self(NonZeroU32::new(XxHash32::oneshot(0, inflated_records)).unwrap_or(NonZeroU32::MIN))
+        let hash = records.into_iter().fold(0, XxHash32::oneshot);
+        Self(NonZeroU32::new(hash).unwrap_or(NonZeroU32::MIN))
     }
 }
 

@@ -72,6 +72,17 @@ impl<'a> BatchView<'a> {
     }
 }
 
+/// What follows the timestamp in each of these well-formed records.
+pub(crate) fn undated(inflated: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let mut fields = Fields(inflated);
+    std::iter::from_fn(move || {
+        let size = fields.int()?;
+        let mut after_attributes = fields.take(size)?.get(1..)?;
+        varint::take_signed(&mut after_attributes)?;
+        Some(after_attributes)
+    })
+}
+
 /// The bytes that are left to read. Every method gives `None` for malformed input.
 struct Fields<'a>(&'a [u8]);
 

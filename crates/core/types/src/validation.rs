@@ -9,6 +9,7 @@ use bytes::Bytes;
 
 use crate::batch::{FORMAT_V2, at, attribute, put, renew_checksum};
 use crate::reading::Reading;
+use crate::record::undated;
 use crate::{BadBatch, Batch, BatchView, Effort, Fingerprint, Timestamp};
 
 /// What a topic asks of its batches.
@@ -102,7 +103,7 @@ impl Batch {
             }
         })?;
         fault.map_or(Ok(()), Err)?;
-        let fingerprint = batch.sequence().map(|_| Fingerprint::of(&records));
+        let fingerprint = batch.sequence().map(|_| Fingerprint::of(undated(&records)));
 
         // Records with no timestamp would otherwise be as old as 1970, and expire once sealed.
         let is_undated = newest == Timestamp::UNSET;

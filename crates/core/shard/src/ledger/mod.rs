@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 use weir_catalog::{PlacementEpoch, ShardAssignment, UnarchivedTopics};
 use weir_group::Groups;
 use weir_types::{
-    CatalogVersion, Fingerprint, Header, LogIndex, Offset, PartitionId, TopicId,
+    CatalogVersion, Fingerprint, Header, LogIndex, Offset, PartitionId, Sequence, TopicId,
     UNSEALED_OFFSET_LIMIT, format,
 };
 
@@ -153,6 +153,10 @@ impl Ledger {
 
     pub fn placement_epoch(&self, id: PartitionId) -> Option<PlacementEpoch> {
         self.partitions.get(&id).map(|partition| partition.placement_epoch)
+    }
+
+    pub fn is_past(&self, id: PartitionId, batch: Sequence) -> bool {
+        self.partitions.get(&id).is_some_and(|it| it.producers.is_past(batch))
     }
 
     pub fn can_move(&self, id: PartitionId) -> bool {

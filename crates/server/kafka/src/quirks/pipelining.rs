@@ -1,7 +1,7 @@
 //! Which producers are known to send one batch at a time to a partition.
 //!
 //! A partition that does not know a producer refuses its batch at first, in case that has overtaken
-//! another. These two never overtake, and cannot afford the refusal:
+//! another. These two never overtake at one broker, and cannot afford the refusal:
 //!
 //! - sarama makes four attempts, and one dead connection can take two.
 //! - KafkaJS takes back the sequence numbers of a whole request if any partition of it is refused,

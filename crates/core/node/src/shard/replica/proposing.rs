@@ -37,6 +37,7 @@ impl ShardReplica {
         batch: Batch,
         slot: ReplySlot,
     ) -> Result<(), ReplySlot> {
+        self.proposal_queue.release(to, &batch, &self.shard);
         self.proposal_queue.push(now, to, batch, slot)
     }
 

@@ -39,6 +39,9 @@ const ATTEMPTS: u8 = 2;
 /// Except that librdkafka, when an old leader's refusal reaches it, can send the next batch once
 /// more before the refused one is back in its queue.
 const ATTEMPTS_AT_A_NEW_LEADER: u8 = 3;
+/// KafkaJS does not go back until the old leader's request has failed, which may take half a minute.
+/// All its other sends try the same sequence meanwhile.
+const ATTEMPTS_AT_REUSED_SEQUENCES: u8 = 100;
 
 /// The seconds for which a shard has been taking writes, summed from its cuts. Unlike a wall
 /// clock it cannot jump, and so cannot make a shard forget a producer that is still retrying.
@@ -126,6 +129,13 @@ impl Producers {
         let pipelining = content.fingerprint.map_or(Pipelining::Several, |_| id.pipelining());
         let refusal = match known {
             Some(producer) if producer.epoch > batch.epoch => Some(Refusal::StaleProducerEpoch),
+            Some(producer)
+                if pipelining == Pipelining::ReusesSequences
+                    && producer.epoch == batch.epoch
+                    && precedes(producer.next, batch.first) =>
+            {
+                self.may_overtake(batch, base, now).then_some(Refusal::Overtaking)
+            }
             // It has no other way to send these records, and would be refused for good.
             _ if pipelining == Pipelining::ReusesSequences => None,
             Some(producer) if producer.epoch == batch.epoch => {
@@ -175,12 +185,28 @@ impl Producers {
         Refusal::OutOfOrder
     }
 
+    /// Whether a producer that reuses sequences, and skips ahead, may have a batch at an old leader.
+    ///
+    /// When that one fails, this one's sequence goes to the next. Were this one stored by then, and
+    /// the next had the same records, that would be taken for its retry, and lost.
+    fn may_overtake(&mut self, batch: Sequence, end: Offset, now: Uptime) -> bool {
+        let last_write = Some(self.known[&batch.producer].base);
+        self.earlier.is_leader_new()
+            && self.gaps.attempt(batch, last_write, end, now) < ATTEMPTS_AT_REUSED_SEQUENCES
+    }
+
     /// One of its batches was refused unjudged, so no other has shown itself to be the oldest.
     #[cold]
     pub fn passed_over(&mut self, id: ProducerId, rows: &mut Rows) {
         *rows -= self.rows();
         self.gaps.remove(id);
         *rows += self.rows();
+    }
+
+    /// Whether its producer is known to have got past this batch.
+    pub fn is_past(&self, batch: Sequence) -> bool {
+        let known = self.known.get(&batch.producer);
+        known.is_some_and(|it| it.epoch == batch.epoch && precedes(batch.first, it.next))
     }
 
     #[inline]

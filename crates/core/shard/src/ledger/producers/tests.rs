@@ -27,7 +27,7 @@ struct Partition {
 
 impl Partition {
     fn send(&mut self, first: i32, count: u32) -> SequenceCheck {
-        self.offer(first, Content::new(count, Some(Fingerprint::of(b"")), None))
+        self.offer(first, Content::new(count, Some(Fingerprint::of([])), None))
     }
 
     fn offer(&mut self, first: i32, content: Content) -> SequenceCheck {

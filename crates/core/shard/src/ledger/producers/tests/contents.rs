@@ -10,7 +10,7 @@ impl Partition {
     }
 
     fn says(&mut self, first: i32, word: &str) -> SequenceCheck {
-        self.offer(first, Content::new(1, Some(Fingerprint::of(word.as_bytes())), None))
+        self.offer(first, Content::new(1, Some(Fingerprint::of([word.as_bytes()])), None))
     }
 
     fn says_as_before_version_4(&mut self, first: i32) -> SequenceCheck {
@@ -38,6 +38,18 @@ fn a_producer_that_reuses_sequences_has_its_other_records_stored() {
 }
 
 #[test]
+fn a_producer_that_reuses_sequences_waits_for_what_the_old_leader_has_but_not_for_good() {
+    let mut partition = Partition::of(Pipelining::ReusesSequences);
+    partition.write(0..1);
+    partition.change_leader();
+    assert_eq!(partition.hears([2, 2, 2, 1, 2]), [OVERTAKING, OVERTAKING, OVERTAKING, New, New]);
+    (1..ATTEMPTS_AT_REUSED_SEQUENCES).for_each(|_| assert_eq!(partition.send(4, 1), OVERTAKING));
+    assert_eq!(partition.send(4, 1), New);
+    partition.wait(RETRIES_LAST + 1);
+    assert_eq!(partition.send(9, 1), New, "no earlier leader has anything any more");
+}
+
+#[test]
 fn an_unknown_producer_that_sends_one_batch_at_a_time_is_taken_at_once() {
     let mut partition = Partition::of(Pipelining::OneAtATime);
     partition.write(0..1);
@@ -58,7 +70,7 @@ fn before_version_4_neither_ids_nor_records_count() {
 
 #[test]
 fn a_duplicate_is_told_how_much_earlier_its_first_copy_was_dated() {
-    let at = |time| Content::new(1, Some(Fingerprint::of(b"a")), Some(Timestamp(time)));
+    let at = |time| Content::new(1, Some(Fingerprint::of([])), Some(Timestamp(time)));
     let (mut partition, wraps) = (Partition::default(), 400 << 32);
     assert_eq!(partition.offer(0, at(wraps - 100)), New);
     partition.producers =

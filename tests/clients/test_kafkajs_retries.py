@@ -1,0 +1,137 @@
+"""KafkaJS builds each attempt anew: with other times, under whatever sequence is next, and perhaps for another partition."""
+
+import contextlib
+import json
+import os
+import subprocess
+import time
+from collections import Counter
+
+import pytest
+
+from cluster import ROOT, SMALL_LOG, wait_until, weir
+from kits import record_requests as wire
+from proxy import put_proxies_before
+from test_kafkajs_sequences import MODULES, stored_values
+
+pytestmark = pytest.mark.weir_only
+
+TOPIC = "scans"
+TICK = [{"value": "tick", "partition": 0}]
+
+
+class Scene:
+    """A KafkaJS producer, and a proxy before each broker."""
+
+    def __init__(self, cluster, proxies, producer):
+        self.cluster, self.proxies, self.producer = cluster, proxies, producer
+
+    def begin(self, messages):
+        print(json.dumps(messages), file=self.producer.stdin, flush=True)
+
+    def await_acknowledgements(self, count=1):
+        assert [self.producer.stdout.readline().strip() for _ in range(count)] == ["acknowledged"] * count
+
+    def send(self, messages):
+        self.begin(messages)
+        self.await_acknowledgements()
+
+    def leader(self):
+        def known():
+            address = wire.Connection(self.cluster.brokers[0].kafka).leaders(TOPIC)[0]
+            return next((broker for broker, proxy in self.proxies.items() if proxy.address == address), None)
+
+        return wait_until(known, "a leader")
+
+    def begin_and_lose(self, what, messages):
+        """Returns the proxy that has lost the send's request or its answer."""
+        proxy = self.proxies[self.leader()]
+        proxy.passes_the_rest, proxy.swallows, proxy.mutes = True, what == "request", what == "answer"
+        self.begin(messages)
+        wait_until(lambda: proxy.muted, f"the {what} to be lost")
+        return proxy
+
+    def move_to_another_leader(self):
+        cluster, leader = self.cluster, self.leader().id
+        other = next(shard["id"] for shard in cluster.status()["shards"] if shard["leader"] != leader)
+        weir("move", f"--dir={cluster.dir}", f"--topic={TOPIC}", "--partition=0", f"--to={other}")
+        cluster.wait_for_all(lambda status: not status["moves"], "the move to end")
+
+    def stored(self, partitions=1):
+        return stored_values(dict.fromkeys(range(partitions), self.leader().kafka), TOPIC)
+
+
+@pytest.fixture
+def start_scene(start_cluster):
+    def start(brokers=1, partitions=1, first_retry_ms=300):
+        cluster = start_cluster(brokers=brokers, shards=brokers, settings=SMALL_LOG | {"seal.interval": "1s"})
+        proxies = put_proxies_before(cluster)
+        cluster.wait_for_all(
+            lambda status: all(it["leader"] == it["replicas"][0] for it in status["shards"]), "the preferred leaders"
+        )
+        wire.create_topic(cluster.bootstrap, TOPIC, partitions)
+        program = ROOT / "tests/clients/programs/node/overlapping_sends.js"
+        command = ["node", program, ",".join(it.address for it in proxies.values()), TOPIC, str(first_retry_ms)]
+        environment = os.environ | {"NODE_PATH": str(MODULES), "KAFKAJS_NO_PARTITIONER_WARNING": "1"}
+        producer = stack.enter_context(
+            subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=environment)
+        )
+        stack.callback(producer.kill)
+        scene = Scene(cluster, proxies, producer)
+        scene.send(TICK)
+        return scene
+
+    with contextlib.ExitStack() as stack:
+        yield start
+
+
+def test_a_retry_whose_records_have_other_times_is_stored_once(start_scene):
+    """A message without a timestamp gets the time of the attempt."""
+    scene = start_scene()
+    messages = [{"value": "dated", "timestamp": int(time.time() * 1000)}, {"value": "undated"}]
+    scene.begin_and_lose("answer", messages).hang_up()
+    scene.await_acknowledgements()
+    assert scene.stored() == Counter(["tick", "dated", "undated"])
+
+
+def test_kafkajs_loses_no_record_to_a_like_one_that_overtook_it(start_scene):
+    """Once the first send has failed, its retry has the second one's sequence."""
+    scene = start_scene(brokers=3)
+    old = scene.begin_and_lose("request", TICK)
+    scene.move_to_another_leader()
+    scene.begin(TICK)
+    # Time enough for several attempts at the new leader.
+    time.sleep(3)
+    old.hang_up()
+    scene.await_acknowledgements(2)
+    assert scene.stored() == {"tick": 3}
+
+
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="is not stored"),
+    reason="it is the very request that a retry after a lost answer would be",
+)
+def test_kafkajs_loses_no_record_that_it_sends_under_the_sequence_of_a_like_one(start_scene):
+    scene = start_scene(brokers=3, first_retry_ms=5000)
+    old = scene.begin_and_lose("answer", [{"value": "tock", "partition": 0}])
+    scene.move_to_another_leader()
+    scene.send(TICK)
+    old.hang_up()
+    # It takes back one sequence number, and gives that to a new send before it retries the old one.
+    time.sleep(1)
+    scene.begin(TICK)
+    scene.await_acknowledgements(2)
+    assert scene.stored()["tick"] == 3, "an acknowledged record is not stored"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="stored twice"),
+    reason="nothing marks it as a retry",
+)
+def test_a_retry_that_kafkajs_sends_to_another_partition_is_stored_once(start_scene):
+    scene = start_scene(partitions=2)
+    scene.begin_and_lose("answer", [{"value": "without a key"}]).hang_up()
+    scene.await_acknowledgements()
+    assert scene.stored(partitions=2)["without a key"] == 1, "it is stored twice"
