@@ -122,19 +122,20 @@ impl Row for Producer {
 
 impl Row for Gap {
     fn pack(&self, before: &mut Before, out: &mut Vec<u8>) {
-        let &Self { epoch, lowest, attempts, latest, end, found } = self;
+        let &Self { epoch, lowest, attempts, short_returns, latest, end, found } = self;
         put_signed(out, epoch.into());
         put_signed(out, lowest.into());
-        put(out, attempts.into());
+        put(out, u16::from_be_bytes([short_returns, attempts]).into());
         put_signed(out, latest.into());
         before.put(found, end, out);
     }
 
     fn unpack(before: &mut Before, bytes: &mut &[u8]) -> Option<Self> {
         let (epoch, lowest) = (signed(bytes)?, signed(bytes)?);
-        let (attempts, latest) = (unsigned(bytes)?, signed(bytes)?);
+        let [short_returns, attempts] = u16::to_be_bytes(unsigned(bytes)?);
+        let latest = signed(bytes)?;
         let (found, end) = before.take(bytes)?;
-        Some(Self { epoch, lowest, attempts, latest, end, found })
+        Some(Self { epoch, lowest, attempts, short_returns, latest, end, found })
     }
 }
 

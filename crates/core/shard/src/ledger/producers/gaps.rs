@@ -14,6 +14,10 @@ use weir_types::{Offset, ProducerId, Sequence};
 use super::Uptime;
 use super::producer::{Age, Table, precedes, retain};
 
+/// A producer has given its lowest batch up once it has gone back so often, and not as far as that.
+/// Each connection that it has abandoned may still deliver copies of later batches.
+const SHORT_RETURNS: u8 = 20;
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Gaps(pub Table<Gap>);
 
@@ -23,6 +27,8 @@ pub(crate) struct Gap {
     /// The lowest sequence number since the producer last went back, and the attempts at that.
     pub lowest: i32,
     pub attempts: u8,
+    /// How often it has gone back since the last of those, and not as far. Zero before cluster version 4.
+    pub short_returns: u8,
     /// The sequence number of its latest batch.
     pub latest: i32,
     /// Where the partition ended when the gap was found, and when that was.
@@ -41,7 +47,15 @@ impl Gaps {
         now: Uptime,
     ) -> u8 {
         let Sequence { producer, epoch, first } = batch;
-        let new = Gap { epoch, lowest: first, attempts: 0, latest: first, end, found: now };
+        let new = Gap {
+            epoch,
+            lowest: first,
+            attempts: 0,
+            short_returns: 0,
+            latest: first,
+            end,
+            found: now,
+        };
         let gap = Arc::make_mut(&mut self.0).entry(producer).or_insert(new);
         let is_same_gap = gap.epoch == epoch && last_write < Some(gap.end);
         if is_same_gap && precedes(gap.latest, first) {
@@ -52,8 +66,22 @@ impl Gaps {
         if !is_same_gap || first != gap.lowest {
             *gap = new;
         }
-        (gap.latest, gap.attempts) = (first, gap.attempts.saturating_add(1));
+        (gap.latest, gap.short_returns) = (first, 0);
+        gap.attempts = gap.attempts.saturating_add(1);
         gap.attempts
+    }
+
+    /// Whether an unknown producer has gone back, but may yet go back further. That is no attempt.
+    pub fn falls_short(&mut self, batch: Sequence) -> bool {
+        let Some(gap) = Arc::make_mut(&mut self.0).get_mut(&batch.producer) else { return false };
+        let falls_short = gap.epoch == batch.epoch
+            && precedes(gap.lowest, batch.first)
+            && !precedes(gap.latest, batch.first)
+            && gap.short_returns < SHORT_RETURNS;
+        if falls_short {
+            (gap.latest, gap.short_returns) = (batch.first, gap.short_returns + 1);
+        }
+        falls_short
     }
 
     pub fn remove(&mut self, id: ProducerId) {

@@ -149,6 +149,9 @@ impl Producers {
             _ if batch.first == 0 => None,
             Some(_) => Some(self.name_gap(batch, base, now)),
             None if pipelining == Pipelining::OneAtATime => None,
+            None if content.fingerprint.is_some() && self.gaps.falls_short(batch) => {
+                Some(Refusal::UnknownProducer)
+            }
             None => (!self.is_oldest(batch, base, now)).then_some(Refusal::UnknownProducer),
         };
         if let Some(refusal) = refusal {

@@ -11,6 +11,13 @@ fn attempts_in_one_epoch_do_not_count_for_the_next() {
 }
 
 #[test]
+fn copies_from_abandoned_connections_do_not_overtake_an_unknown_producers_oldest_batch() {
+    let mut partition = Partition::default();
+    assert_eq!(partition.hears([5, 6, 7, 8, 7, 8, 7, 6, 6]), [UNKNOWN; 9]);
+    assert_eq!(partition.hears([5, 6, 7]), [New; 3]);
+}
+
+#[test]
 fn attempts_are_counted_afresh_once_a_missing_batch_has_come() {
     let mut partition = Partition::default();
     partition.write(0..1);
