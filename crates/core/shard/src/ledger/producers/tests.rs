@@ -140,7 +140,9 @@ fn an_unknown_producer_begins_at_the_lowest_batch_that_it_sends_again() {
     assert_eq!(partition.hears([7, 8, 9]), [New; 3]);
 
     partition.id += 1;
-    assert_eq!(partition.hears([7, 8, 8, 8]), [UNKNOWN, UNKNOWN, UNKNOWN, New], "7 was given up");
+    assert_eq!(partition.hears([7, 8]), [UNKNOWN; 2]);
+    assert_eq!(partition.hears([8; 20]), [UNKNOWN; 20], "these may be late copies");
+    assert_eq!(partition.hears([8, 8]), [UNKNOWN, New], "7 was given up");
 }
 
 #[test]
