@@ -38,12 +38,14 @@ pub async fn revive(
     let (first_tried, claim) =
         (catalog.archive_end().next_segment, Body::Revival { up, by: boot_id });
     let mut races_lost = 0;
-    let mut carried = None;
     loop {
         check_descent(survivor, &catalog)?;
         // The race that was lost may have been to an earlier try's claim.
-        carried = carried_over(archive, survivor, &catalog).await?.or(carried);
-        let own = carried.as_ref().unwrap_or(survivor).unarchived_beyond(catalog.archive_end());
+        let own = match carried_over(archive, survivor, &catalog).await? {
+            // In one segment, since the next try would take a first one for a revived catalog's work.
+            Some(carried) => carried.all_unarchived_beyond(catalog.archive_end()),
+            None => survivor.unarchived_beyond(catalog.archive_end()),
+        };
         let own = own.filter(|own| follows_on(&catalog, own));
         // Every claim skips ids and offsets, so a bucket that loses its replies must not get many.
         if own.is_none() && ends_with_claim_by(archive, &catalog, boot_id).await? {
@@ -60,7 +62,6 @@ pub async fn revive(
             return Ok(catalog);
         }
         if !is_won {
-            carried = None;
             races_lost += 1;
             if races_lost == MOST_RACES_LOST {
                 return Err(ArchiveError::CatalogIsAlive);

@@ -85,6 +85,13 @@ impl Catalog {
         (!commands.is_empty()).then_some(Body::Commands(commands))
     }
 
+    /// Likewise, but whole, whatever its size.
+    pub fn all_unarchived_beyond(&self, end: ArchiveEnd) -> Option<Body> {
+        let unarchived = self.backlog.iter().skip_while(|applied| applied.version <= end.through);
+        let commands = Vec::from_iter(unarchived.cloned());
+        (!commands.is_empty()).then_some(Body::Commands(commands))
+    }
+
     /// Whether a segment holds the start of what this catalog would put in its next one.
     pub fn would_write(&self, segment: &ArchiveSegment) -> bool {
         let is_own = match &segment.body {

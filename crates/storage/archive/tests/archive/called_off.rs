@@ -77,6 +77,20 @@ async fn what_a_catalog_did_after_a_claim_that_nobody_used_is_carried_over() {
     }
 }
 
+/// A try that ended between two segments would leave the rest behind.
+#[tokio::test(start_paused = true)]
+async fn more_changes_than_a_segment_takes_are_carried_over_in_one_step() {
+    let old = Cluster::found(1);
+    archive(&old).await;
+    let first = claim(&old, &old.now()).await.archive_end().next_segment;
+    for number in 0..1100 {
+        old.topic(&format!("scans-{number}"), 1, &[]);
+    }
+    let revived = claim(&old, &old.now()).await;
+    assert_eq!(revived.archive_end().claim, first.next());
+    assert_eq!(archived_catalog(&old.bucket).await.unwrap().topics().count(), 1100);
+}
+
 #[tokio::test(start_paused = true)]
 async fn nothing_is_carried_over_what_a_revived_catalog_has_done_since() {
     let old = Cluster::found(1);
