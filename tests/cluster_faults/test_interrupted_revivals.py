@@ -9,6 +9,7 @@ import time
 import pytest
 
 from cluster import ROOT, WEIR, wait_until
+from kits.late_commands import relays_between, within
 from survivors import assert_keeps, replace_disks
 from traffic import Topic
 
@@ -78,6 +79,35 @@ def test_a_survivor_that_crashes_while_it_revives_the_catalog_can_revive_it_agai
         troubles = survivor.status()["troubles"]
         pytest.fail(f"the survivor's disk is whole, and the status leads nowhere: {troubles}\nweir revive says: {said}")
     assert_keeps(topic, topic.acknowledged)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="no catalog is left"),
+    reason="a broker drops the old catalog before it has the new one",
+)
+def test_a_survivor_that_is_lost_before_anybody_has_copied_its_catalog_costs_no_record(start_cluster, ports):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
+    with relays_between(cluster, ports) as network:
+        topic = Topic(cluster)
+        topic.write(1000)
+        cluster.wait_in_sync()
+        *others, survivor = cluster.brokers
+
+        # The others hear of the revival, but cannot ask for a copy.
+        with network.cut([(it.id, survivor.id) for it in others]):
+            command = wait_until(lambda: advised(survivor), "the advice to revive the catalog")
+            with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as revival:
+                wait_until(lambda: survivor.status()["catalog_incarnation"], "the revival")
+                revival.kill()
+            within(10, lambda: all("catalog: it has no log" in str(it.status()["troubles"]) for it in others))
+            for broker in cluster.brokers:
+                broker.kill()
+        survivor.wipe()
+        for broker in cluster.brokers:
+            broker.restart()
+        assert is_mended_by_the_advice(others[0], seconds=15), "two of the shard's disks are whole, and no catalog is left"
+        assert_keeps(topic, topic.acknowledged)
 
 
 @pytest.mark.parametrize("how", ["it is called off"])
