@@ -214,6 +214,9 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A partition that was given back empty](a-partition-that-was-given-back-empty.md).
 - [An old cluster that went on acknowledging after a restore](an-old-cluster-that-went-on.md).
 - [Two restores of one archive](two-restores-of-one-archive.md).
+- [Replicas that returned to a closed shard](replicas-that-returned-to-a-closed-shard.md).
+- [A survivor that voted before it had read its catalog](a-survivor-that-voted-before-it-had-read-its-catalog.md).
+- [Changes that were carried over in part](changes-that-were-carried-over-in-part.md).
 - [A revived catalog that never gained a second broker](a-revived-catalog-without-voters.md).
 - [A broker acknowledged records into deleted files](deleted-log-files.md).
 - [Reads that failed for a while destroyed records](reads-that-failed-for-a-while.md).

@@ -12,6 +12,7 @@ import pytest
 
 from cluster import wait_until
 from kits.late_commands import PATIENCE, QUICK, Operator, WayToTheBucket, finish, pause, relays_between, settle, within
+from test_interrupted_revivals import stall, status_of  # noqa: F401
 
 # Nothing is sealed during a test, but for what a new leader finds.
 SETTINGS = QUICK | {"seal.interval": "10m"}
@@ -122,6 +123,32 @@ def test_a_revive_command_that_a_link_holds_up_does_not_end_a_shard_that_serves(
                 network.reset(scene.survivor.id)
                 time.sleep(0.2)
         scene.assert_kept()
+
+
+def test_replicas_that_return_to_a_closed_shard_call_its_revival_off(stall, start_cluster, tmp_path):  # noqa: F811
+    scene = Scene(start_cluster(brokers=6, shards=2, settings=SETTINGS))
+    survivor, away = scene.survivor, [scene.returning, scene.other]
+    leader = lambda: scene.head.status()["shards"][scene.id]["leader"]
+    survivor.kill()
+    wait_until(lambda: leader() in [it.id for it in away], "another leader")
+    scene.operator = Operator(scene.head)
+    scene.write("missed")
+    for broker in away:
+        broker.kill()
+    survivor.restart()
+    wait_until(lambda: f"from broker {survivor.id}'s copy" in str(scene.head.status()["troubles"]), "the advice")
+    wait_until(lambda: (status_of(survivor) or {}).get("shards"), "the survivor's catalog")
+    time.sleep(1)
+
+    # The last step waits until the closure is on the survivor's disk.
+    stall(survivor)
+    scene.command = scene.begin_the_revival()
+    within(3, lambda: "has closed it" in str(survivor.status()["troubles"]))
+    for broker in away:
+        broker.restart()
+    within(20, lambda: leader() is not None)
+    (tmp_path / f"stall-{survivor.pid}").unlink()
+    scene.assert_kept()
 
 
 @pytest.mark.parametrize("revival", ["is_begun"])

@@ -60,6 +60,16 @@ impl View {
         self.brokers.get(&broker)?.holdings.get(&log)
     }
 
+    /// Whether most of the log's voters are up, on disks that they may vote with or be vouched for.
+    pub(crate) fn is_majority_up(&self, log: LogId) -> bool {
+        let copies = self.remains_of(log);
+        let newest = copies.values().filter(|it| it.last.is_some()).max_by_key(|it| it.last);
+        newest.is_some_and(|Remains { voters, .. }| {
+            let whole = voters.iter().filter_map(|id| copies.get(id));
+            whole.filter(|it| it.standing != Standing::Incomplete).count() > voters.len() / 2
+        })
+    }
+
     fn advise(&self, log: LogId) -> Option<Advice> {
         if self.logs.get(&log).is_some_and(|report| report.leader.is_some()) {
             return None;

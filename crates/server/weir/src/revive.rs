@@ -228,7 +228,7 @@ async fn revive(admin: &Admin, status: &Status, target: Target, from: BrokerId) 
                 None
             }
             Some((_, failure)) => failure,
-            None if log.is_being_revived => {
+            None if log.is_being_revived && log.leader.is_some() => {
                 Some("it has a leader again, but a step of the revival is still on its way".into())
             }
             None => None,

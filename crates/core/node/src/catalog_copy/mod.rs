@@ -75,6 +75,8 @@ pub(crate) struct CatalogCopy {
     /// The replica's checkpoint, kept so that another thread can be the one to free it.
     checkpoint: Bytes,
     applied: Position,
+    /// What the disk showed to be committed when this process began, until that has been applied.
+    replays_through: Option<LogIndex>,
     /// The footprint of the entries applied since the last checkpoint was begun.
     since_checkpoint: u64,
 }
@@ -111,6 +113,7 @@ impl CatalogCopy {
         replica.doubt_being_alone(true);
         Self {
             witness: ArchiveWitness::new(!replica.is_mute()),
+            replays_through: Some(replica.remains().committed.index),
             replica,
             incarnation,
             replaces: None,
@@ -156,6 +159,11 @@ impl CatalogCopy {
                 },
             }
         }
+        // Nothing waits for a log that is damaged, or has been dropped.
+        self.replays_through.take_if(|through| {
+            self.applied.index >= self.replica.remains().committed.index.min(*through)
+                || !self.replica.damage().is_empty()
+        });
         // A seal that the leader leaves until the archive has caught up is no sign of silence: it
         // would leave any other broker's too.
         if self.proposals.take_overdue(now) {
@@ -257,6 +265,11 @@ impl CatalogCopy {
 
     fn has_room_for_a_seal(&self) -> bool {
         self.catalog.unarchived_bytes() <= self.replica.quota_for_ranges() / UNARCHIVED_PARTS
+    }
+
+    /// The copy may still lack what an earlier process had applied, and acted on.
+    pub fn is_replaying(&self) -> bool {
+        self.replays_through.is_some()
     }
 
     pub fn applied(&self) -> LogIndex {

@@ -92,12 +92,18 @@ pub(crate) struct GivenUp {
     pub cluster: bool,
     /// The disk would show after a crash that this broker has closed the shards that it has.
     pub are_closures_durable: bool,
+    /// It has just started, and has yet to read whether it had closed any shard.
+    pub are_closures_unread: bool,
 }
 
 impl GivenUp {
     pub fn includes(&self, log: LogId) -> bool {
         let LogId::Shard(id, incarnation) = log else { return false };
         self.below.get(&id).is_some_and(|&first| incarnation < first)
+    }
+
+    pub fn silences(&self, log: LogId) -> bool {
+        self.are_closures_unread || self.includes(log)
     }
 
     pub fn stops_records(&self) -> bool {

@@ -25,6 +25,7 @@ mod placement;
 pub(crate) mod reads;
 pub(crate) mod replica;
 mod revival;
+mod revival_pause;
 mod seeds;
 mod tombstones;
 mod turn;

@@ -19,6 +19,7 @@ use weir_types::{
 };
 
 use super::placement::is_replaced;
+use super::revival_pause::RevivalPause;
 use crate::Refusal;
 use crate::catalog_copy::revival::{TRY_AGAIN_AFTER, UNSURE_OF_THE_BUCKET};
 use crate::interface::job::{BlockingJob, BucketJob, ForRevival, ReadBackError, Uploaded};
@@ -40,6 +41,7 @@ const DOES_NOT_CONTINUE: &str = "its copy does not continue the shard's sealed h
 #[derive(Default)]
 pub(super) struct Revivals {
     by_log: BTreeMap<LogId, ShardRevival>,
+    pauses: BTreeMap<LogId, RevivalPause>,
     /// Counts the polls, so that each job has a name of its own.
     polls: u64,
 }
@@ -100,7 +102,13 @@ impl Revivals {
             revival.is_called_off |= is_over(log);
             revival.is_busy() || !revival.is_called_off
         });
+        self.pauses.retain(|log, _| self.by_log.contains_key(log));
         for (&log, revival) in &mut self.by_log {
+            let pause = self.pauses.entry(log).or_default();
+            pause.poll(turn, log);
+            if pause.is_on() {
+                continue;
+            }
             self.polls += 1;
             let name = turn.config.boot_id.0.wrapping_add(self.polls);
             revival.poll(turn, log, replica.filter(|it| it.log() == log), name);
@@ -133,7 +141,8 @@ impl Revivals {
 
     /// Each, with what holds it up if anything does.
     pub fn under_way(&self) -> BTreeMap<LogId, Option<String>> {
-        let wanted = self.by_log.iter().filter(|(_, it)| !it.is_called_off);
+        let is_paused = |log| self.pauses.get(log).is_some_and(RevivalPause::is_on);
+        let wanted = self.by_log.iter().filter(|(log, it)| !it.is_called_off && !is_paused(log));
         wanted.map(|(&log, it)| (log, it.failure.clone())).collect()
     }
 }

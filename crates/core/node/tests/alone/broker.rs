@@ -28,6 +28,7 @@ pub struct Broker {
     now: Moment,
     pub view: Option<Arc<View>>,
     pub written: Vec<(LogId, Change)>,
+    pub sent: Vec<(BrokerId, PeerMessage)>,
     replies: BTreeMap<Ticket, Reply>,
     /// No upload ends, and no read of the log.
     pub jobs_hang: bool,
@@ -154,6 +155,7 @@ impl Broker {
             now: Moment::START,
             view: None,
             written: Vec::new(),
+            sent: Vec::new(),
             replies: BTreeMap::new(),
             jobs_hang: false,
             flushes_hang_at: None,
@@ -176,6 +178,7 @@ impl Broker {
         let round = self.node.round(self.now);
         self.view = self.node.view.clone();
         self.replies.extend(round.replies);
+        self.sent.extend(round.messages);
         if !round.changes.is_empty() {
             self.log.write(&round.changes).unwrap();
             self.written.extend(round.changes);

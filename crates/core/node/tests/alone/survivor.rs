@@ -31,9 +31,9 @@ async fn seal_the_first_range_in_a_later_term(broker: Broker) -> Broker {
     broker
 }
 
-/// Starts on the log of a follower that made these writes, but heard of no commit, and whose two
-/// peers are gone. Asks it to revive the shard.
-async fn try_reviving_from(mut broker: Broker, mut writes: Vec<Change>) -> Broker {
+/// Leaves the log of a follower that made these writes, but heard of no commit, and whose two
+/// peers are gone.
+fn keep_as_a_follower(broker: &mut Broker, mut writes: Vec<Change>) {
     writes.retain(|change| !matches!(change, Change::Commit(_)));
     for change in &mut writes {
         if let Change::Reset(checkpoint) = change {
@@ -42,7 +42,11 @@ async fn try_reviving_from(mut broker: Broker, mut writes: Vec<Change>) -> Broke
     }
     broker.log.write(&[(LOG, Change::Remove)]).unwrap();
     broker.log.write(&Vec::from_iter(writes.into_iter().map(|change| (LOG, change)))).unwrap();
+}
 
+/// Starts on such a log, and asks the broker to revive the shard.
+async fn try_reviving_from(mut broker: Broker, writes: Vec<Change>) -> Broker {
+    keep_as_a_follower(&mut broker, writes);
     let mut broker = Broker::start(broker.disk, BootId(4)).await;
     broker.revive(LOG).await;
     broker
@@ -101,6 +105,19 @@ async fn a_log_that_begins_beyond_the_recorded_history_says_what_to_do() {
         assert!(failure.as_ref().is_some_and(|it| it.contains("--from")), "{failure:?}");
     }
     assert_eq!(revive_from(broker, Vec::new()).await, Offset(0));
+}
+
+/// Its `Revive` may still be on its way, and would drop whatever it helped a leader to commit.
+#[tokio::test(start_paused = true)]
+async fn a_survivor_that_restarts_joins_no_election_before_it_has_read_its_catalog() {
+    let (mut broker, writes) = three_unsealed_ranges().await;
+    keep_as_a_follower(&mut broker, writes);
+    let mut broker = Broker::new(broker.disk, BootId(5));
+    broker.jobs_hang = true;
+    broker.run().await;
+    let is_for_the_shard = |it: &_| format!("{it:?}").contains(&format!("Replica({LOG:?}"));
+    let said = Vec::from_iter(broker.sent.iter().filter(|(_, it)| is_for_the_shard(it)));
+    assert!(said.is_empty(), "{said:?}");
 }
 
 /// For a moment it has heard nobody lately, not even itself, and would choose no voters.
