@@ -199,6 +199,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [One unanswered PUT stopped sealing for 150 s](an-unanswered-put.md).
 - [Memory grew with the log in an outage of the bucket](checkpoints-behind-a-backlog.md).
 - [A backlog stopped draining after a damaged entry was repaired](a-checkpoint-from-before-the-log.md).
+- [A damaged range that the leader had in memory was not sealed](records-in-memory-without-a-checkpoint.md).
 - [One broker lost its way to the bucket, and stopped every producer](one-broker-loses-the-bucket.md).
 - [Two buckets were confirmed at once](two-confirmed-buckets.md).
 - [A broker that came and went interrupted everybody's sealing](a-marker-that-was-forgotten.md).

@@ -64,10 +64,12 @@ impl KeptCheckpoints {
         (waiting < LEAST_ENCODING || takes <= self.budget) && self.encoding.insert(cut)
     }
 
-    pub(crate) fn insert(&mut self, cut: LogIndex, state: Bytes) {
+    /// Returns those that made room for it.
+    pub(crate) fn insert(&mut self, cut: LogIndex, state: Bytes) -> Vec<(LogIndex, Bytes)> {
+        let mut dropped = Vec::new();
         self.encoding.remove(&cut);
         if self.kept.keys().next().is_some_and(|&first| cut <= first) {
-            return;
+            return dropped;
         }
         self.arrivals += 1;
         self.memory += state.len() as u64;
@@ -76,8 +78,11 @@ impl KeptCheckpoints {
         }
         while self.memory > self.budget && self.kept.len() > LEAST_KEPT {
             let cut = self.least_missed();
-            self.memory -= self.kept.remove(&cut).expect("it was just found").0.len() as u64;
+            let (state, _) = self.kept.remove(&cut).expect("it was just found");
+            self.memory -= state.len() as u64;
+            dropped.push((cut, state));
         }
+        dropped
     }
 
     /// The log is being truncated at this cut, whose checkpoint is here.

@@ -242,11 +242,9 @@ impl Shard {
     }
 
     /// The ledger at a committed entry is the same whenever it was copied (I1), so this may come at
-    /// any time, and in any order.
-    pub fn checkpoint_encoded(&mut self, cut: LogIndex, state: &Bytes) {
-        if cut <= self.open.from {
-            self.checkpoints.insert(cut, state.clone());
-        }
+    /// any time, and in any order. Returns the checkpoints that made room for it.
+    pub fn checkpoint_encoded(&mut self, cut: LogIndex, state: &Bytes) -> Vec<(LogIndex, Bytes)> {
+        if cut <= self.open.from { self.checkpoints.insert(cut, state.clone()) } else { Vec::new() }
     }
 
     /// As of the last assignment.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use weir_bucket::MemoryBucket;
 use weir_log::Change;
 use weir_node::ShardMemory;
-use weir_types::{BatchBuilder, BootId, LogId, Offset, Timestamp};
+use weir_types::{BatchBuilder, BootId, LogId, Offset, PartitionId, Timestamp, TopicId, crc32c};
 
 use crate::broker::{Broker, CAPACITY, SCANS, founded_disk, open};
 
@@ -52,6 +52,37 @@ async fn a_backlog_drains_after_a_checkpoint_from_elsewhere_has_replaced_a_damag
         let (file, at) = broker.disk.find(b"soon damaged").unwrap();
         broker.disk.flip_bit(&file, at);
         broker.archive().await;
+        broker.seal_one_by_one().await;
+        let sealed = broker.view.unwrap().catalog.history().sealed_end(SCANS);
+        assert_eq!(sealed, Offset(RANGES), "with damage in range {damaged}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_seals_a_damaged_range_of_a_backlog_that_it_still_has_in_memory() {
+    const RANGES: u64 = 9;
+    for damaged in 2..6 {
+        let mut broker = Broker::found_within(CAPACITY, ShardMemory(1 << 20)).await;
+        broker.bucket = Some(Arc::new(MemoryBucket::new(1)));
+        // So large that only a few checkpoints are kept.
+        broker.create("wide", 5).await;
+        for number in 0..5 {
+            assert!(broker.commit(&[PartitionId::new(TopicId(1), number)], 4000).await);
+        }
+        broker.run_and_archive().await;
+        broker.held_uploads = Some(VecDeque::new());
+        // Each fills a range, and does not compress.
+        let noise = |range: u64| {
+            let words = (0..11_000u64).map(|at| crc32c(&(at << 8 | range).to_le_bytes()));
+            Vec::from_iter(words.flat_map(u32::to_le_bytes))
+        };
+        for range in 0..RANGES {
+            let batch = BatchBuilder::default().record(Timestamp(1), &noise(range)).build();
+            broker.send(batch).await.unwrap();
+        }
+
+        let (file, at) = broker.disk.find(&noise(damaged)[100..116]).unwrap();
+        broker.disk.flip_bit(&file, at);
         broker.seal_one_by_one().await;
         let sealed = broker.view.unwrap().catalog.history().sealed_end(SCANS);
         assert_eq!(sealed, Offset(RANGES), "with damage in range {damaged}");

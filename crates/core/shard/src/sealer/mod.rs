@@ -269,7 +269,8 @@ impl Sealer {
 
         let range = shard.range(to).expect("what is not recorded is not sealed");
         let earlier = self.uploading.get(&to).map(|upload| upload.checkpoint.clone());
-        let Some(checkpoint) = earlier.or_else(|| shard.checkpoints.get(to)) else {
+        let at_hand = earlier.or_else(|| shard.checkpoints.get(to));
+        let Some(checkpoint) = at_hand.or_else(|| tail.checkpoint(to)) else {
             self.awaited_checkpoint = Some(range.to);
             return None;
         };

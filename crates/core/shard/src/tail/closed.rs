@@ -9,6 +9,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use bytes::Bytes;
 use weir_types::{LogIndex, Moment};
 
 use crate::Contents;
@@ -35,6 +36,8 @@ pub(super) struct ClosedRanges {
 pub(super) struct Closed {
     pub to: LogIndex,
     pub contents: Contents,
+    /// Once its shard has dropped it. Without it, damage to the log would keep these records from being sealed.
+    pub checkpoint: Option<Bytes>,
     /// It has been given to an upload, so only readers could still want it.
     pub is_uploaded: bool,
     pub last_read: Option<Moment>,
@@ -53,7 +56,8 @@ impl ClosedRanges {
     pub fn add(&mut self, now: Moment, to: LogIndex, contents: Contents, is_read: bool) {
         assert!(self.get(to).is_none(), "a range is in memory once");
         let last_read = is_read.then_some(now);
-        self.ranges.push(Closed { to, contents, is_uploaded: false, last_read, arrived: now });
+        let (checkpoint, is_uploaded) = (None, false);
+        self.ranges.push(Closed { to, contents, checkpoint, is_uploaded, last_read, arrived: now });
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Closed> {
@@ -69,7 +73,8 @@ impl ClosedRanges {
     }
 
     pub fn memory(&self) -> u64 {
-        self.ranges.iter().map(|range| range.contents.memory()).sum()
+        let checkpoint = |range: &Closed| range.checkpoint.as_ref().map_or(0, |it| it.len() as u64);
+        self.ranges.iter().map(|range| range.contents.memory() + checkpoint(range)).sum()
     }
 
     pub fn drop_sealed(&mut self, now: Moment, sealed: LogIndex) {

@@ -195,6 +195,17 @@ impl Tail {
         Some(self.closed.get(to)?.contents.memory())
     }
 
+    /// Takes over a checkpoint that the shard has dropped, for as long as its range is in memory.
+    pub fn keep_checkpoint(&mut self, to: LogIndex, state: bytes::Bytes) {
+        if let Some(range) = self.closed.get_mut(to) {
+            range.checkpoint = Some(state);
+        }
+    }
+
+    pub(crate) fn checkpoint(&self, to: LogIndex) -> Option<bytes::Bytes> {
+        self.closed.get(to)?.checkpoint.clone()
+    }
+
     /// The range must be in memory.
     pub(crate) fn contents_to_upload(&mut self, to: LogIndex) -> &Contents {
         let range = self.closed.get_mut(to).expect("only a range in memory is uploaded");

@@ -39,7 +39,10 @@ impl ShardReplica {
     }
 
     pub fn checkpoint_encoded(&mut self, at: Position, state: Bytes) {
-        self.shard.checkpoint_encoded(at.index, &state);
+        let dropped = self.shard.checkpoint_encoded(at.index, &state);
+        if let Some(leader) = &mut self.leader {
+            dropped.into_iter().for_each(|(cut, state)| leader.tail.keep_checkpoint(cut, state));
+        }
         self.raft.expect_checkpoint(state.len());
         if at.index <= self.truncate_at.index {
             self.truncate(at);
