@@ -310,6 +310,12 @@ impl View {
         self.own.access_rules
     }
 
+    /// It has gone for seconds without users or ACLs that others have, though the catalog is up. Then
+    /// those who have logged in already are better off elsewhere, if they still may be anywhere.
+    pub fn is_left_with_old_rules(&self) -> bool {
+        self.own.alone_lacks_catalog && matches!(self.access_rules(), AccessRules::ReplacedBy(_))
+    }
+
     /// Whether this broker should run maintenance (I13).
     pub fn runs_maintenance(&self, me: BrokerId) -> bool {
         self.catalog_leader() == Some(me) && self.own.is_bucket_confirmed

@@ -216,7 +216,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
     fn admit(&mut self, mut frame: Frame, turn_is_over: &impl Fn() -> bool) -> Result<(), Closed> {
         let view = self.wire.backend.view();
         // A client that is hung up on asks another broker, where it would believe an old answer (P9).
-        if !view.caught_up {
+        if !view.caught_up || (self.client.pass.is_some() && view.is_left_with_old_rules()) {
             return Err(Closed::Behind);
         }
         if let Some(pass) = &self.client.pass {

@@ -74,7 +74,9 @@ async fn ask<B: Backend>(call: &Call<'_, B>, request: GroupRequest) -> Result<Gr
 
 /// A group has no version, so a deletion that is late or repeated would take later commits.
 async fn delete<B: Backend>(call: &Call<'_, B>, request: GroupRequest) -> Result<GroupReply, Code> {
-    if !call.is_prompt() {
+    // No catalog judges it again, so it must not be allowed by rules that are known to be old.
+    let has_old_rules = call.view().access_rules() != weir_node::AccessRules::Current;
+    if !call.is_prompt() || (has_old_rules && call.client.pass.is_some()) {
         return Err(Code::CoordinatorNotAvailable);
     }
     let reply = call.ask_group(request).await.map_err(codes::group_deletion)?;

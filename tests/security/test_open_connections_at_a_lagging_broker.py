@@ -1,0 +1,61 @@
+"""A user is deleted while it has a connection to a shard's leader that does not hear the catalog's."""
+
+import contextlib
+import struct
+import time
+from types import SimpleNamespace
+
+import pytest
+
+import raw_groups
+import raw_kafka as kafka
+from kits.hostile_user import SETTINGS, Secured, ask
+from kits.single_links import between, catalog_leader, relays_between, take_the_catalog_from, within
+
+ALTER_CREDENTIALS = 51
+
+
+@pytest.fixture
+def deleted(tmp_path, ports):
+    with Secured(tmp_path, shards=1, **SETTINGS) as cluster, contextlib.ExitStack() as stack:
+        topic = cluster.start().create_topic(1)
+        leaver = cluster.add_user(("ALL", "TOPIC", topic), ("ALL", "GROUP", "billing"))
+        network = stack.enter_context(relays_between(cluster, ports))
+        lagging = cluster.leader()
+        take_the_catalog_from(cluster, lagging)
+        current = catalog_leader(cluster)
+        link = stack.enter_context(cluster.logged_in(lagging.kafka, leaver))
+        commit = raw_groups.commit("billing", topic, [(0, 0, "")])
+        assert within(20, lambda: raw_groups.commit_errors(topic, ask(link, commit)) == [0])
+        as_admin = stack.enter_context(cluster.logged_in(current.kafka, cluster.login("admin", cluster.admin_password)))
+
+        stack.enter_context(network.cut(between(lagging, [current])))
+        gone = b"".join(raw_groups.compact(leaver["user"].encode()) + bytes([it, 0]) for it in [1, 2])
+        answer = ask(as_admin, kafka.frame(ALTER_CREDENTIALS, 0, b"\0" + raw_groups.compact(gone, 2) + b"\1\0"))
+        assert answer[-5:] == bytes(5), "the user was not deleted"
+        # By then the third broker's heartbeats have told of it.
+        time.sleep(1.5)
+        yield SimpleNamespace(link=link, topic=topic)
+
+
+def answer_to(link, request):
+    with contextlib.suppress(OSError):
+        return ask(link, request)
+
+
+def test_it_deletes_no_group_and_is_soon_hung_up_on(deleted):
+    answer = answer_to(deleted.link, kafka.frame(raw_groups.DELETE, 0, raw_groups.array([kafka.string("billing")])))
+    assert not answer or answer[-2:] != bytes(2), "a deleted user has deleted a group"
+    metadata = kafka.frame(kafka.METADATA, 1, struct.pack(">i", -1))
+    assert within(20, lambda: not answer_to(deleted.link, metadata)), "a deleted user is still answered"
+
+
+# Not strict: on a busy machine the three seconds may be over before it asks.
+@pytest.mark.xfail(
+    raises=pytest.RaisesExc(AssertionError, match="was acknowledged"),
+    reason="open connections go on until their broker has lagged for three seconds",
+)
+def test_it_writes_nothing_once_its_broker_has_heard_of_newer_rules(deleted):
+    answer = answer_to(deleted.link, kafka.produce_frame(deleted.topic, 0, kafka.batch(kafka.record(b"late"))))
+    error = struct.unpack_from(">h", answer, 16 + len(kafka.string(deleted.topic)))[0] if answer else None
+    assert error != 0, "a deleted user's record was acknowledged"
