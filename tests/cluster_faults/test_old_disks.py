@@ -180,7 +180,36 @@ def test_one_disk_that_is_rolled_back_with_its_mark_dir_loses_no_record(start_cl
     assert found == topic.count(), f"{found} of {topic.count()} acknowledged records are left"
 
 
-def test_an_old_disk_that_has_run_alone_stops_and_harms_nobody_once_it_hears_the_others(start_cluster, tmp_path):
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="passes for current"),
+    reason="a mark that is rolled back with its log, in the same boot, is believed",
+)
+def test_nor_does_one_whose_mark_dir_lies_beside_its_data_dir(start_cluster, tmp_path):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
+    topic = Topic(cluster, partitions=1)
+    witness, old, laggard = cluster.brokers
+    topic.write(100)
+    cluster.wait_in_sync()
+    old.pause()
+    snapshot = image_of(old, tmp_path / "snapshot")
+    marks = {it: it.read_bytes() for it in cluster.marks.glob(f"weir-{old.id}-*")}
+    old.resume()
+    cluster.wait_in_sync()
+    laggard.kill()
+    topic.write(100)
+
+    kill_at_once(witness, old)
+    put_back(old, snapshot)
+    for mark, content in marks.items():
+        mark.write_bytes(content)
+    old.restart()
+    laggard.restart()
+    offset = first_acknowledgement([old, laggard], topic.name, 0, b"another record", seconds=30)
+    assert offset is None or offset > max(topic.acknowledged[0]), "the old disk passes for current"
+
+
+def fork_the_first_broker(start_cluster, tmp_path, starts=4):
     cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
     (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
     probed = Topic(cluster, "probed", partitions=1)
@@ -196,19 +225,58 @@ def test_an_old_disk_that_has_run_alone_stops_and_harms_nobody_once_it_hears_the
     kill_at_once(first, *others)
     reboot(cluster, first)
     put_back(first, image)
-    for start in range(4):
+    for start in range(starts):
         if start:
             first.kill()
         first.restart()
         assert first_acknowledgement([first], probed.name, 0, b"on a fork", seconds=60) is not None
+    return cluster, topic, probed
 
-    for broker in others:
-        broker.restart()
-    wait_until(lambda: "old disk" in troubles_of(first), "it to say that its disk is old")
-    assert first_acknowledgement([first, *others], probed.name, 0, b"another record", seconds=60) >= 50
 
+def assert_it_can_be_replaced(cluster, topic):
+    first = cluster.brokers[0]
     first.kill()
     first.wipe()
     first.restart()
     wait_until(lambda: all(map(is_whole, cluster.brokers)), "it to rejoin")
     assert sum(map(len, topic.read().values())) == topic.count()
+
+
+def test_an_old_disk_that_has_run_alone_stops_and_harms_nobody_once_it_hears_the_others(start_cluster, tmp_path):
+    cluster, topic, probed = fork_the_first_broker(start_cluster, tmp_path)
+    first, *others = cluster.brokers
+    for broker in others:
+        broker.restart()
+    wait_until(lambda: "old disk" in troubles_of(first), "it to say that its disk is old")
+    assert first_acknowledgement([first, *others], probed.name, 0, b"another record", seconds=60) >= 50
+    assert_it_can_be_replaced(cluster, topic)
+
+
+@pytest.mark.parametrize("rebooted", ["it", "all"])
+def test_nor_does_it_harm_them_if_it_is_rebooted_before_it_hears_them(start_cluster, tmp_path, rebooted):
+    cluster, topic, probed = fork_the_first_broker(start_cluster, tmp_path)
+    first, *others = cluster.brokers
+    first.kill()
+    reboot(cluster, first, *(others if rebooted == "all" else []))
+    for broker in [*others, first]:
+        broker.restart()
+    holds_within(20, lambda: "old disk" in troubles_of(first))
+    offset = first_acknowledgement([first], probed.name, 0, b"another record", seconds=2)
+    assert offset is None, f"it still takes records, at {offset}: {troubles_of(first)}"
+    assert_it_can_be_replaced(cluster, topic)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="it has forgotten"),
+    reason="a broker does not store that its disk is old",
+)
+def test_an_old_disk_that_has_been_told_so_takes_no_record_after_a_restart(start_cluster, tmp_path):
+    cluster, _, probed = fork_the_first_broker(start_cluster, tmp_path, starts=1)
+    first, *others = cluster.brokers
+    for broker in others:
+        broker.restart()
+    wait_until(lambda: "old disk" in troubles_of(first), "it to say that its disk is old")
+    kill_at_once(first, *others)
+    first.restart()
+    assert first_acknowledgement([first], probed.name, 0, b"lost", seconds=30) is None, "it has forgotten"

@@ -28,7 +28,8 @@ impl Node {
         self.copy.witness.poll(now, &self.copy.catalog, &mut self.out);
         let doubts = now - self.started_at < LISTENS_FOR_STRANGERS
             || self.copy.witness.is_awaited(now)
-            || self.copy.is_old_copy();
+            || self.copy.is_old_copy()
+            || self.is_forked;
         self.copy.replica.doubt_being_alone(doubts);
     }
 

@@ -67,6 +67,7 @@ pub struct Node {
     is_left_behind: bool,
     /// Its logs have gone another way than the cluster's. See [`strangers`].
     is_forked: bool,
+    started_as_sole_voter: bool,
     /// See [`Event::Duplicate`].
     duplicate: bool,
     readiness: BTreeMap<LogId, readiness::Seen>,
@@ -94,8 +95,10 @@ impl Node {
     pub fn new(now: Moment, config: NodeConfig, mut recovered: BTreeMap<LogId, Recovered>) -> Self {
         let version = recovered.values().map(|log| log.cluster_version).max().unwrap_or_default();
         let stop = recovered.values().filter_map(|log| log.clean_stop).max_by_key(|it| it.number);
+        let copy = CatalogCopy::open(now, &config, recovered.remove(&LogId::Catalog));
         let mut node = Self {
-            copy: CatalogCopy::open(now, &config, recovered.remove(&LogId::Catalog)),
+            started_as_sole_voter: strangers::has_a_sole_voters_log(&copy.replica, config.me),
+            copy,
             shards: BTreeMap::new(),
             own_state: OwnState::default(),
             quotas: Quotas::new(config.log_capacity, config.memory),

@@ -17,8 +17,8 @@ impl Node {
         let mut is_due = now >= self.announce_at || self.announced_leading != self.copy.leading;
         is_due |= std::mem::take(&mut self.bucket_check.has_news);
         is_due |= std::mem::take(&mut self.health.has_news);
-        // Whoever created a topic waits to hear that every broker has it.
-        is_due |= self.caught_up && self.lacks_our_topics(self.config.me);
+        // Whoever created a topic waits to hear that every broker has it. A fork never says so.
+        is_due |= self.caught_up && !self.is_forked && self.lacks_our_topics(self.config.me);
         if is_due {
             self.announce(now);
         }

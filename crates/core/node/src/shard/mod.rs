@@ -155,8 +155,7 @@ impl ShardMachine {
         }
         // A sole voter's disk may be from before the sender joined (`node/strangers.rs`).
         let is_stranger = |replica: &ShardReplica| {
-            replica.raft.membership().voters.len() == 1
-                && !replica.raft.is_mute()
+            replica.raft.latest_membership().voters.iter().eq([&config.me])
                 && !view.catalog.has_heard_of(from)
         };
         match body {

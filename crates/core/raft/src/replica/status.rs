@@ -88,6 +88,11 @@ impl Replica {
         self.raft.applied_membership()
     }
 
+    /// The last one in its log, committed or not.
+    pub fn latest_membership(&self) -> &Membership {
+        self.raft.store().membership()
+    }
+
     /// In this boot it has applied all that some leader had committed (P9), or its disk was
     /// current and it has applied as far as that knew to be committed.
     pub fn caught_up(&self) -> bool {
