@@ -4,9 +4,9 @@
 
 **Cause.** The libraries that Weir validates with take more than the consumers' do.
 
-**Fix.** A batch that arrives is read strictly, and these get INVALID_RECORD. So does a record whose attributes have the top bit, since kafka-python reads them as a varint. Searches by time read what is stored as leniently as before.
+**Fix.** A batch that arrives is read strictly, and these get INVALID_RECORD. So does a record whose attributes have the top bit, since kafka-python reads them as a varint, and one with a header name that is not UTF-8, at which kafka-python stopped for good. Searches by time read what is stored as leniently as before.
 LZ4's last match is held to the rule of its own decoder, which counts from the end of the largest block. The format's stricter rule would refuse blocks that everybody reads.
 
 **Test.** `tests/clients/test_batches_that_stop_consumers.py`, and `what_some_consumer_could_not_read_is_refused_but_still_searched_where_it_is_stored`.
 
-**Cost.** One more pass over the tokens of each LZ4 block, not measured. Kafka accepts some of these batches. Those that are already stored still stop the same consumers, until they are trimmed away.
+**Cost.** One more pass over the tokens of each LZ4 block, not measured. Kafka accepts some of these batches, and a Go or C program can put any bytes in a header's name. Those that are already stored still stop the same consumers, until they are trimmed away.

@@ -3,11 +3,13 @@
 librdkafka inflates only the first member of a gzip stream, and Weir validates all of them together.
 """
 
+import contextlib
 import gzip
 import subprocess
 import sys
 
 import pytest
+from kafka import KafkaConsumer, TopicPartition
 
 import raw_kafka as kafka
 from cluster import SMALL_LOG, wait_until, weir
@@ -43,3 +45,24 @@ def test_no_accepted_batch_stops_librdkafka(start_cluster, cut):
     print(f"the batch got {code}; the reader ended with {reader.returncode}: {reader.stderr[-200:]}")
     odd = ["odd 0", "odd 1"] if code == 0 else []
     assert reader.stdout.splitlines() == ["before", *odd, "after"], "one batch stopped a consumer"
+
+
+@pytest.mark.weir_only
+@pytest.mark.parametrize("name, is_text", [(b"zon\xe9", False), ("zoné".encode(), True)])
+def test_no_accepted_header_name_stops_kafka_python(start_cluster, name, is_text):
+    cluster = start_cluster(brokers=1, shards=1, settings=SMALL_LOG)
+    (broker,) = cluster.brokers
+    weir("topic", "create", "scans", "--partitions=1", f"--dir={cluster.dir}")
+    wait_until(lambda: kafka.produce(broker, "scans", 0, kafka.batch(kafka.record(b"before"))) == 0, "a first record")
+    null = kafka.varint(-1)
+    header = kafka.varint(len(name)) + name + null
+    body = b"\0\0\0" + null + kafka.varint(3) + b"odd" + kafka.varint(1) + header
+    code = kafka.produce(broker, "scans", 0, kafka.batch(kafka.varint(len(body)) + body))
+    assert kafka.produce(broker, "scans", 0, kafka.batch(kafka.record(b"after"))) == 0
+
+    expected = [b"before", *[b"odd"] * (code == 0), b"after"]
+    consumer = KafkaConsumer(bootstrap_servers=cluster.bootstrap, auto_offset_reset="earliest", consumer_timeout_ms=60_000)
+    with contextlib.closing(consumer):
+        consumer.assign([TopicPartition("scans", 0)])
+        assert [next(consumer).value for _ in expected] == expected
+    assert (code == 0) == is_text

@@ -20,7 +20,9 @@ pub enum BadBatch {
         "the batch cannot be decompressed, or is compressed in a way that some consumers cannot read"
     )]
     Unreadable,
-    #[error("the batch does not hold the records that its header describes")]
+    #[error(
+        "the batch does not hold the records that its header describes, or one is malformed, as by a header name that is not UTF-8"
+    )]
     LiesAboutRecords,
     #[error("the batch has a producer id, but a negative epoch or sequence number")]
     NegativeSequence,

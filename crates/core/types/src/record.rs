@@ -108,7 +108,11 @@ impl<'a> Fields<'a> {
         let headers = u32::try_from(record.int()?).ok()?;
         for _ in 0..headers {
             let name_size = record.int()?;
-            let _name = record.take(name_size)?;
+            let name = record.take(name_size)?;
+            // Python's clients stop at a name that is not text.
+            if reading == Reading::Strict && !name.is_ascii() && str::from_utf8(name).is_err() {
+                return None;
+            }
             let _value = record.nullable()?;
         }
         record.0.is_empty().then_some((time_delta, key.is_some()))

@@ -318,6 +318,8 @@ mod tests {
             |fields: &[u8]| [&[2 * fields.len() as u8], fields, &records[8..]].concat();
         let with_time =
             |last| with_first(&[&[0][..], &[0x80; 9], &[last], &records[3..8]].concat());
+        let with_header =
+            |name: [u8; 2]| with_first(&[&records[1..7], &[2, 4], &name, &[1]].concat());
         // The last record's value is `c` six times, of which the last four are a match.
         let start = [&records[..16], &[24], &records[17..21], b"\x0ccc"].concat();
         let block = [&[0xf0, start.len() as u8 - 15], &start[..], b"\x01\0\x10\0"].concat();
@@ -332,6 +334,8 @@ mod tests {
             (Snappy, java_snappy(2), false),
             (Compression::None, with_time(0), true),
             (Compression::None, with_time(2), false),
+            (Compression::None, with_header([0xc3, 0xa9]), true),
+            (Compression::None, with_header([0xe9, b'e']), false),
             (Compression::None, with_first(&[&[0x80], &records[2..8]].concat()), false),
         ] {
             let mut batch = [&scans(codec)[..at::RECORDS], &packed].concat();
