@@ -5,7 +5,9 @@
 **Cause.** Patterns are RE2's, and the parser reads Rust's. They differ in classes, in braces and in escapes.
 
 **Fix.** `groups/re2.rs` finds each literal by RE2's rules, and escapes it for the parser.
-Of 30,000 random patterns that Kafka's RE2/J takes, all but 35 now match the same names. 34 repeat a group of flags, as in `a(?i)*`, and are refused. One negates a Unicode class of one case while it ignores case.
+A group of flags is written after the repetitions that follow it, since in `a(?i)*` it is the `a` that repeats. 30,000 random patterns that Kafka's RE2/J takes, none with `\p{Ll}`, then matched the same names.
+
+**Still open.** Under `(?i)`, RE2/J 1.8 takes `\p{Ll}` to match `k` and `K`, but not `A`. Weir takes it to match every letter, as both do for `\p{Lu}`.
 
 **Test.** `tests/groups/test_syntax_of_patterns.py`, and `a_pattern_matches_whole_names_as_re2_would`.
 

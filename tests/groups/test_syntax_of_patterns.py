@@ -8,7 +8,7 @@ from cluster import wait_until
 from kits import any_request as wire
 
 
-@pytest.mark.parametrize("pattern", [r"[\w-.]+"])
+@pytest.mark.parametrize("pattern", [r"[\w-.]+", "(?i)*"])
 def test_a_class_may_have_a_hyphen_after_another_class(request, pattern):
     address = request.getfixturevalue("shared_cluster").brokers[0].kafka
     group = f"billing-{uuid.uuid4()}"
@@ -21,3 +21,21 @@ def test_a_class_may_have_a_hyphen_after_another_class(request, pattern):
 
     answer = wait_until(answered, "the coordinator")
     assert answer["ErrorCode"] == 0, answer["ErrorMessage"]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="the capital"), reason="Kafka's RE2/J folds few of these letters")
+def test_lower_case_letters_match_no_capital_though_case_is_ignored(shared_cluster):
+    address, stem = shared_cluster.brokers[0].kafka, uuid.uuid4().int
+    for name, partitions in [(f"{stem}A", 2), (f"{stem}a", 1)]:
+        wire.create_topic(address, name, partitions)
+    me = {"GroupId": f"billing-{stem}", "MemberId": "m", "MemberEpoch": 0}
+    wish = {"RebalanceTimeoutMs": 60_000, "TopicPartitions": [], "SubscribedTopicRegex": rf"{stem}(?i)\p{{Ll}}"}
+
+    def assigned():
+        answer = wire.ask(wire.coordinator(address, me["GroupId"]), "ConsumerGroupHeartbeat", 1, **me, **wish)
+        me["MemberEpoch"] = answer["MemberEpoch"]
+        topics = (answer["Assignment"] or {}).get("TopicPartitions", [])
+        counts = sorted(len(it["Partitions"]) for it in topics)
+        return 1 in counts and counts
+
+    assert wait_until(assigned, "the topic in lower case") == [1], "it has the capital's partitions too"

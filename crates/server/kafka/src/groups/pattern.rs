@@ -171,6 +171,10 @@ mod tests {
             ("[[:digit:]-z]", "-", "a"),
             (r"a{1, 2}|b{,2}|c{01}|d{2}", "dd", "a"),
             (r"\<a|\142", "b", "a"),
+            ("a(?i)*b", "aaB", "Ab"),
+            ("a(?i)(?s){2}?", "aa", "a"),
+            (r"a+(?i)?b+\Q\E?c", "C", "Ac"),
+            ("(?)(?ii)a(?i-i)b(?:c)??", "Ab", "AB"),
             (r"\p{^Lu}\x{61}\_", "ba_", "Ba_"),
         ] {
             let matcher = Matcher::new(pattern).unwrap();

@@ -5,25 +5,62 @@
 //! and escaped. What is malformed is passed on, for the parser to refuse.
 
 pub fn respell(pattern: &str) -> String {
-    let mut speller = Speller { rest: pattern, out: String::new() };
+    let mut speller = Speller { rest: pattern, out: String::new(), flags: String::new() };
     while let Some(next) = speller.rest.chars().next() {
+        if speller.flags_or_repetition() {
+            continue;
+        }
+        speller.out += &std::mem::take(&mut speller.flags);
         match next {
             '\\' if speller.rest.starts_with(r"\Q") => speller.quotation(),
             '\\' => speller.escape(),
             '[' => speller.class(),
-            '{' if !begins_with_count(speller.rest) => speller.literal(),
+            '{' => speller.literal(),
+            '(' if speller.rest.starts_with("(?") => speller.copy(2),
             _ => speller.copy(next.len_utf8()),
         }
     }
-    speller.out
+    speller.out + &speller.flags
 }
 
 struct Speller<'a> {
     rest: &'a str,
     out: String,
+    /// Groups of flags that are read and not yet written.
+    flags: String,
 }
 
 impl<'a> Speller<'a> {
+    /// Takes one of these, if it is next. In `a(?i)*` it is the `a` that repeats, so flags wait.
+    fn flags_or_repetition(&mut self) -> bool {
+        if let Some(flags) = leading_flags(self.rest) {
+            self.take(flags.len() + "(?)".len());
+            // One to a group, since RE2 lets a group name a flag twice, or none.
+            let (on, off) = flags.split_once('-').unwrap_or((flags, ""));
+            self.flags.extend(on.chars().map(|flag| format!("(?{flag})")));
+            self.flags.extend(off.chars().map(|flag| format!("(?-{flag})")));
+            return true;
+        }
+        if let Some(rest) = self.rest.strip_prefix(r"\Q\E") {
+            self.rest = rest;
+            return true;
+        }
+        match self.rest.as_bytes()[0] {
+            // In `a+(?i)?` it must not become part of a lazy `+?`, nor begin a group's flags.
+            b'?' if self.out.ends_with(['*', '+', '?', '}', '(']) => {
+                self.take(1);
+                self.out += "{0,1}";
+            }
+            b'*' | b'+' | b'?' => self.copy(1),
+            b'{' if begins_with_count(self.rest) => self.copy_through_brace(),
+            _ => return false,
+        }
+        if self.rest.starts_with('?') {
+            self.copy(1);
+        }
+        true
+    }
+
     /// Java's `Pattern.quote` writes these.
     fn quotation(&mut self) {
         let quotation = &self.rest[2..];
@@ -101,6 +138,13 @@ impl<'a> Speller<'a> {
         (taken, self.rest) = self.rest.split_at(self.rest.ceil_char_boundary(bytes));
         taken
     }
+}
+
+/// The `i-s` of `(?i-s)`.
+fn leading_flags(text: &str) -> Option<&str> {
+    let text = text.strip_prefix("(?")?;
+    let (flags, rest) = text.split_at(text.find(|it| !"imsU-".contains(it))?);
+    (rest.starts_with(')') && !flags.ends_with('-')).then_some(flags)
 }
 
 /// `{2}`, `{2,}` or `{2,5}`.
