@@ -178,6 +178,15 @@ mod tests {
     }
 
     #[test]
+    fn a_lone_broker_goes_by_whichever_of_its_two_clocks_has_moved_less() {
+        for (monotonic, wall, expected) in [(5, DAY, 5), (DAY as u64, 5, 5), (5, 5, 5)] {
+            let mut clocks = showing(&[0]);
+            clocks.read(at(monotonic), time(wall), true);
+            assert_eq!(clocks.agreed(false).for_expiry(), Some(time(expected)));
+        }
+    }
+
+    #[test]
     fn a_jump_of_every_clock_at_once_is_doubted_too() {
         let mut clocks = showing(&[0]);
         clocks.read(at(1), time(DAY), true);
