@@ -9,7 +9,7 @@ whole request. Its next batch to a partition had the sequence and the count of a
 
 - The ledger also compares a fingerprint: xxHash32 of the inflated records without their times, made when the batch is validated and carried in the entry's table. The batch's own checksum would not do,
   since KafkaJS and `LogAppendTime` change its timestamps at each attempt. Other records get error 45.
-- KafkaJS is known by its InitProducerId, and its id says so. It is never refused for being unknown. Its other records are stored, since it has no way to recover from 45.
+- KafkaJS is known by its InitProducerId [and its batches](clients-mistaken-for-kafkajs.md), and its id says so. It is never refused for being unknown. Its other records are stored, since it has no way to recover from 45.
 
 **Test.** `tests/clients/test_kafkajs_sequences.py` and `tests/clients/test_duplicates.py`. KafkaJS and kcat now run with idempotence on.
 

@@ -62,8 +62,15 @@ impl Batch {
     #[must_use]
     #[inline]
     pub fn in_name_of(self, user: &str) -> Self {
+        self.map_producer(|id| id.in_name_of(user))
+    }
+
+    /// The batch under another producer id, if it has one. It is copied only if that differs.
+    #[must_use]
+    #[inline]
+    pub fn map_producer(self, replace: impl FnOnce(ProducerId) -> ProducerId) -> Self {
         let Some(Sequence { producer, .. }) = self.view().sequence() else { return self };
-        let own = producer.in_name_of(user);
+        let own = replace(producer);
         if own == producer {
             return self;
         }

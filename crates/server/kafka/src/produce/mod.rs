@@ -28,6 +28,7 @@ use crate::codec::Malformed;
 use crate::codes::Unfit;
 use crate::frame::Frame;
 use crate::names::{locate, topic_by_uuid};
+use crate::quirks::pipelining::{confirm, is_like_kafkajs};
 use crate::{Backend, Closed, Wire};
 
 /// What one partition of a request costs in flight, here and in the node, besides its batch.
@@ -189,12 +190,17 @@ impl Checking {
         let rules = topic.settings.batch_rules();
         let wall = *wall.get_or_insert_with(|| wire.backend.wall());
         let bytes = || frame.bytes.slice(part.batch.clone());
+        let is_kafkajs = is_like_kafkajs(frame.version, &frame.bytes[part.batch.clone()]);
         match validate_here(bytes(), rules, wall) {
-            Some(Ok(batch)) => self.valid.push((partition, in_name_of(client.owner(), batch))),
+            Some(Ok(batch)) => {
+                let batch = confirm(is_kafkajs, in_name_of(client.owner(), batch));
+                self.valid.push((partition, batch));
+            }
             Some(Err(refused)) => return Err(self.request.blame(place, refused)),
             None => {
                 let fairness = wire.config.fairness.clone();
-                let validity = validate_elsewhere(fairness, client, bytes(), rules, wall);
+                let validity =
+                    validate_elsewhere(fairness, client, is_kafkajs, bytes(), rules, wall);
                 self.elsewhere = Some((partition, validity));
             }
         }

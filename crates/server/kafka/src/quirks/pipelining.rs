@@ -7,10 +7,32 @@
 //! - KafkaJS takes back the sequence numbers of a whole request if any partition of it is refused,
 //!   and sends even what was stored again, perhaps to another partition.
 //!
+//! sarama names itself. KafkaJS does not, and on most connections sends no ApiVersions at all. Whatever
+//! is taken for it loses the checks of its sequence numbers, so it must look like KafkaJS both when it
+//! asks for its id and in each batch. In doubt the strict rule holds.
+//!
 //! Invariant: librdkafka is never taken for either. It reports a batch that was overtaken as delivered.
 
 use kafka_protocol::messages::{ApiVersionsRequest, InitProducerIdRequest};
-use weir_types::Pipelining;
+use weir_types::{Batch, Pipelining, ProducerId};
+
+/// KafkaJS stops at this version of Produce.
+const KAFKAJS_PRODUCE: i16 = 7;
+/// Where a batch has its leader's epoch. KafkaJS puts 0 there, and Kafka's own clients -1.
+const LEADER_EPOCH: std::ops::Range<usize> = 12..16;
+
+/// Whether KafkaJS could have sent this batch, in this version of Produce.
+#[inline]
+pub fn is_like_kafkajs(version: i16, batch: &[u8]) -> bool {
+    version == KAFKAJS_PRODUCE && batch.get(LEADER_EPOCH) == Some(&[0; 4])
+}
+
+/// Any client can ask for its id as KafkaJS does. If its batches show that it is another, they are
+/// judged and stored under the id that it should have had.
+#[inline]
+pub fn confirm(is_like_kafkajs: bool, batch: Batch) -> Batch {
+    if is_like_kafkajs { batch } else { batch.map_producer(ProducerId::without_reuse) }
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Software {
@@ -48,6 +70,15 @@ impl Software {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_batch_is_like_kafkajs_only_in_its_version_and_with_its_leader_epoch() {
+        let batch = |epoch: i32| [&[0; 12][..], &epoch.to_be_bytes()].concat();
+        assert!(is_like_kafkajs(7, &batch(0)));
+        for (version, epoch) in [(3, 0), (6, 0), (8, 0), (13, 0), (7, -1)] {
+            assert!(!is_like_kafkajs(version, &batch(epoch)));
+        }
+    }
 
     #[test]
     fn only_sarama_and_kafkajs_are_taken_to_send_one_batch_at_a_time() {
