@@ -16,3 +16,7 @@ The broker does end if the directory is gone, or if something else has taken its
 did not know. The copy now stays short until its last block: `a_copy_that_a_power_cut_left_unfinished_does_not_pass_for_a_whole_log`.
 And on a full disk, which is where people delete logs, the broker ended and took the files with it. It now waits for room, acknowledges nothing meanwhile, and says so in its log:
 `files_that_are_deleted_from_a_full_disk_are_kept_until_there_is_room_for_them`.
+
+**Two more, in the copy.** It was lengthened by its name. If somebody had deleted it meanwhile, as one who repeats an `rm` would, that made a blank file, for which the log gave up the only handle to its bytes.
+The log now compares the two inodes, and copies again: `a_copy_that_is_deleted_while_it_is_made_is_made_again`.
+And a block whose read failed once was copied as zeros. It is now read again, as at a start: `reads_that_fail_for_a_moment_leave_no_holes_in_a_copy`.

@@ -116,6 +116,35 @@ pub fn read(file: &dyn DiskFile, block: usize, range: Range<usize>) -> io::Resul
     Ok(read_and_list_bad_blocks(file, block, range)?.0)
 }
 
+/// What several reads of one range have shown.
+pub enum Sectors {
+    Sound,
+    /// The same ones failed twice running.
+    Bad,
+    /// Others failed each time.
+    Erratic,
+}
+
+/// Like [`read`], for those who get no second chance. It outlasts reads that fail for a moment.
+pub fn read_until_sure(
+    file: &dyn DiskFile,
+    block: usize,
+    range: Range<usize>,
+) -> io::Result<(Bytes, Sectors)> {
+    const MOST_READS: usize = 5;
+    let (mut bytes, mut bad) = Default::default();
+    for _ in 0..MOST_READS {
+        let bad_before: Vec<usize> = bad;
+        (bytes, bad) = read_and_list_bad_blocks(file, block, range.clone())?;
+        if bad.is_empty() {
+            return Ok((bytes, Sectors::Sound));
+        } else if bad == bad_before {
+            return Ok((bytes, Sectors::Bad));
+        }
+    }
+    Ok((bytes, Sectors::Erratic))
+}
+
 /// Like [`read`], and also says where each block begins that came as zeros.
 pub fn read_and_list_bad_blocks(
     file: &dyn DiskFile,

@@ -81,20 +81,32 @@ impl SegmentWriter {
     /// The copy stays short until its last block is written. One that had its size from the outset
     /// would, after a power cut, pass for a segment whose last writes were never made.
     fn copy_back(&self, id: SegmentId, deleted: &dyn DiskFile) -> io::Result<()> {
-        let (name, size, block) = (id.file_name(), self.volume.segment_size(), self.volume.block);
-        let copy = self.disk.allocate(&name, block as u64)?;
+        let name = id.file_name();
+        loop {
+            let copy = self.disk.allocate(&name, self.volume.block as u64)?;
+            self.copy_blocks(deleted, &*copy)?;
+            let whole = self.disk.allocate(&name, self.volume.segment_size() as u64)?;
+            if whole.inode()? == copy.inode()? {
+                self.volume.segment_map().set_file(id, whole);
+                return Ok(());
+            }
+            // The copy was deleted too, so this is a new, blank file. It may be gone already as well.
+            let _ = self.disk.remove(&name);
+        }
+    }
+
+    fn copy_blocks(&self, deleted: &dyn DiskFile, copy: &dyn DiskFile) -> io::Result<()> {
+        let (size, block) = (self.volume.segment_size(), self.volume.block);
         let mut aligned = MmapMut::map_anon(LARGEST_READ)?;
         let last = size - block;
         let parts = (0..last).step_by(LARGEST_READ).map(|at| at..last.min(at + LARGEST_READ));
         for range in parts.chain(std::iter::once(last..size)) {
             let (at, part) = (range.start as u64, &mut aligned[..range.len()]);
-            part.copy_from_slice(&disk::read(deleted, block, range)?);
+            part.copy_from_slice(&disk::read_until_sure(deleted, block, range)?.0);
             if part.iter().any(|&byte| byte != 0) {
                 copy.write_at(at, part)?;
             }
         }
-        let copy = self.disk.allocate(&name, size as u64)?;
-        self.volume.segment_map().set_file(id, copy);
         Ok(())
     }
 

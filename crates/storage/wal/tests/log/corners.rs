@@ -93,50 +93,63 @@ fn a_large_membership_fits_the_manifest_of_its_write() {
 }
 
 /// A disk on which time passes, as on a real one, so that the log may wait for space.
-struct Patient(MemoryDisk, AtomicBool);
+struct Patient {
+    disk: MemoryDisk,
+    has_waited: AtomicBool,
+    /// The next file to be lengthened is deleted just before.
+    deletes: AtomicBool,
+}
+
+fn open_patiently(disk: &MemoryDisk) -> (Arc<Patient>, Log) {
+    let (has_waited, deletes) = Default::default();
+    let patient = Arc::new(Patient { disk: disk.clone(), has_waited, deletes });
+    (patient.clone(), Log::open(patient, config(CAPACITY)).unwrap().0)
+}
 
 impl Disk for Patient {
     fn wait_for_space(&self) -> bool {
-        self.0.set_full(false);
-        !self.1.swap(true, Ordering::Relaxed)
+        self.disk.set_full(false);
+        !self.has_waited.swap(true, Ordering::Relaxed)
     }
     fn location(&self) -> &str {
-        self.0.location()
+        self.disk.location()
     }
     fn block_size(&self) -> usize {
-        self.0.block_size()
+        self.disk.block_size()
     }
     fn list(&self) -> io::Result<Vec<String>> {
-        self.0.list()
+        self.disk.list()
     }
     fn open(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        self.0.open(name)
+        self.disk.open(name)
     }
     fn allocate(&self, name: &str, size: u64) -> io::Result<Arc<dyn DiskFile>> {
-        self.0.allocate(name, size)
+        if self.disk.inode_of(name)?.is_some() && self.deletes.swap(false, Ordering::Relaxed) {
+            self.disk.remove_file(name);
+        }
+        self.disk.allocate(name, size)
     }
     fn inode_of(&self, name: &str) -> io::Result<Option<weir_wal::Inode>> {
-        self.0.inode_of(name)
+        self.disk.inode_of(name)
     }
     fn free_bytes(&self) -> u64 {
-        self.0.free_bytes()
+        self.disk.free_bytes()
     }
     fn remove(&self, name: &str) -> io::Result<()> {
-        self.0.remove(name)
+        self.disk.remove(name)
     }
     fn load_mark(&self, broker: BrokerId) -> io::Result<Vec<u8>> {
-        self.0.load_mark(broker)
+        self.disk.load_mark(broker)
     }
     fn store_mark(&self, broker: BrokerId, mark: &[u8]) -> io::Result<()> {
-        self.0.store_mark(broker, mark)
+        self.disk.store_mark(broker, mark)
     }
 }
 
 #[test]
 fn a_write_that_fails_other_than_for_space_is_not_tried_again() {
     let (disk, _) = seeded();
-    let patient = Patient(disk.clone(), AtomicBool::new(false));
-    let (mut log, _) = Log::open(Arc::new(patient), config(CAPACITY)).unwrap();
+    let (_, mut log) = open_patiently(&disk);
     disk.fail_next_sync();
     assert!(matches!(log.write(&[(A, vote(2))]), Err(LogError::SyncFailed { .. })));
 }
@@ -145,8 +158,7 @@ fn a_write_that_fails_other_than_for_space_is_not_tried_again() {
 fn files_that_are_deleted_from_a_full_disk_are_kept_until_there_is_room_for_them() {
     for spares_the_identity in [true, false] {
         let (disk, _) = seeded();
-        let patient = Patient(disk.clone(), AtomicBool::new(false));
-        let (mut log, _) = Log::open(Arc::new(patient), config(CAPACITY)).unwrap();
+        let (_, mut log) = open_patiently(&disk);
         append(&mut log, A, 1, 1..=3, 600);
         disk.set_full(true);
         let is_spared = |name: &str| spares_the_identity && name.starts_with("identity");
@@ -154,6 +166,19 @@ fn files_that_are_deleted_from_a_full_disk_are_kept_until_there_is_room_for_them
         log.look_at_disk().unwrap();
         assert_eq!(read_all(&open(&disk).0, A, 1..=3), entries(A, 1, 1..=3, 600));
     }
+}
+
+#[test]
+fn a_copy_that_is_deleted_while_it_is_made_is_made_again() {
+    let (disk, _) = seeded();
+    let (patient, mut log) = open_patiently(&disk);
+    append(&mut log, A, 1, 1..=3, 600);
+    disk.remove_file(&disk.find(label(A, 1, 3).as_bytes()).unwrap().0);
+    patient.deletes.store(true, Ordering::Relaxed);
+    log.look_at_disk().unwrap();
+    assert!(!patient.deletes.load(Ordering::Relaxed));
+    assert_eq!(read_all(&log, A, 1..=3), entries(A, 1, 1..=3, 600));
+    assert_eq!(read_all(&open(&disk).0, A, 1..=3), entries(A, 1, 1..=3, 600));
 }
 
 fn real_disk() -> (tempfile::TempDir, FileDisk) {

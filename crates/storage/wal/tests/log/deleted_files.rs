@@ -59,3 +59,15 @@ fn a_copy_that_a_power_cut_left_unfinished_does_not_pass_for_a_whole_log() {
         assert!(last.index == LogIndex(20) || standing == Standing::Incomplete, "{last:?}");
     }
 }
+
+#[test]
+fn reads_that_fail_for_a_moment_leave_no_holes_in_a_copy() {
+    for count in 1..=5 {
+        let (disk, mut log) = seeded();
+        append(&mut log, A, 1, 1..=3, 600);
+        disk.remove_file(&disk.find(label(A, 1, 3).as_bytes()).unwrap().0);
+        disk.fail_reads(0..count);
+        log.look_at_disk().unwrap();
+        assert_eq!(read_all(&log, A, 1..=3), entries(A, 1, 1..=3, 600), "{count} reads failed");
+    }
+}
