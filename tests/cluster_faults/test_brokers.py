@@ -68,13 +68,14 @@ def test_what_a_restarted_follower_has_missed_is_sealed_and_not_sent(start_clust
     leader = cluster.leader()
     follower = next(broker for broker in cluster.brokers if broker is not leader)
 
-    def unsealed():
-        return leader.status()["shards"][0]["unsealed_bytes"]
+    def is_short():
+        unsealed = leader.status()["shards"][0]["unsealed_bytes"]
+        return unsealed is not None and unsealed < 9 * MB
 
     topic.write(2000)
     follower.kill(how)
     topic.write(2000)
-    wait_until(lambda: unsealed() < 9 * MB, "a short log")
+    wait_until(is_short, "a short log")
     follower.restart()
     cluster.wait_in_sync()
     assert "installs a snapshot" in follower.log.read_text().rpartition("started broker")[2]

@@ -6,7 +6,7 @@ import time
 import pytest
 
 from kits.single_links import SMALL, between, catalog_leader, relays_between
-from traffic import MB, Topic
+from traffic import Topic
 
 RECORDS = 100_000
 
@@ -39,5 +39,5 @@ def test_a_shard_drains_though_the_catalogs_leader_cannot_reach_it(start_cluster
             assert topic.count() >= RECORDS, (
                 f"broker {ill.id} cannot reach brokers {shard['replicas']}; after 90 s broker "
                 f"{leader.status()['catalog']['leader']} leads the catalog, and their shard has "
-                f"{seen['unsealed_bytes'] // MB} MB unsealed: {seen}"
+                f"{seen['unsealed_bytes']} bytes unsealed: {seen}"
             )

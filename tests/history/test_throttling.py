@@ -56,8 +56,12 @@ def test_a_backlog_halves_when_the_bucket_has_three_tenths_of_its_requests_to_sp
     topics = [Topic(cluster, f"topic-{n}", partitions=3) for n in range(40)]
     load_bytes_per_s = len(topics) * 50 * topics[0].record_size
 
+    def figures():
+        unsealed = [shard["unsealed_bytes"] for shard in cluster.status()["shards"]]
+        return None not in unsealed and unsealed
+
     def backlog():
-        return sum(shard["unsealed_bytes"] or 0 for shard in cluster.status()["shards"])
+        return sum(wait_until(figures, "every shard to have a leader", seconds=10))
 
     with steady_load(topics):
         before = cluster.bucket.stats()

@@ -45,7 +45,7 @@ def test_a_founding_that_is_run_again_can_be_restored(tmp_path, shards):
         found_twice(site, ["--brokers=3", f"--shards={shards}"], ["--brokers=3", "--shards=6"])
         topic = Topic(site.start(), partitions=6)
         topic.write(600)
-        is_sealed = lambda: not any(shard["unsealed_bytes"] for shard in site.status()["shards"])
+        is_sealed = lambda: all(shard["unsealed_bytes"] == 0 for shard in site.status()["shards"])
         assert comes_true(is_sealed, 30), weir("status", site.admin())
         site.wait_sealed()
 
