@@ -43,7 +43,9 @@ would pay a timeout rather than a refusal.
 **librdkafka 2.16 segfaults** when its admin call for a group's offsets is answered with
 NOT_COORDINATOR. It killed six test workers as soon as the hang above was cured. The same script
 crashes against Kafka 4.4 once the coordinator has moved, so the suite now reads commits through a
-consumer, and the hang has a test of its own, which fails without lingering.
+consumer, and the hang has a test of its own, which fails without lingering. MirrorMaker's tests kept
+the admin call, and on a busy machine one lost its worker to a Kafka that had only just started. They now
+read through a consumer too: against a new Kafka, the call crashed both of two processes and the consumer neither.
 
 **KafkaJS 2.2.4 can report success for records that it never delivered.** One run waited in vain
 for a record that `send` had resolved. When it retries, KafkaJS skips every broker that answered the

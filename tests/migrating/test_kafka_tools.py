@@ -7,7 +7,7 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, Producer, TopicPartition
+from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, ConfigResource, NewTopic
 
 from cluster import ROOT, SMALL_LOG, claim_ports, http, wait_until
@@ -74,9 +74,19 @@ class Broker:
         (described,) = self.admin.describe_configs([ConfigResource("topic", topic)]).values()
         return {name: it.value for name, it in described.result().items()}
 
-    def committed(self, group):
-        asked = self.admin.list_consumer_group_offsets([ConsumerGroupTopicPartitions(group)])
-        return {it.partition: it.offset for it in asked[group].result().topic_partitions}
+    def committed(self, group, topic):
+        # Not the admin call: librdkafka 2.16 crashes if that is answered with "not coordinator", as it is
+        # by a Kafka that has only just started.
+        reader = Consumer(self.settings | {"group.id": group, "enable.auto.commit": False})
+
+        def ask():
+            with contextlib.suppress(KafkaException):
+                answer = reader.committed([TopicPartition(topic, index) for index in range(PARTITIONS)], 10)
+                return None if any(it.error for it in answer) else answer
+
+        with contextlib.closing(reader):
+            answer = wait_until(ask, f"the offsets of {group}", PATIENCE_S)
+        return {it.partition: it.offset for it in answer if it.offset >= 0}
 
 
 @contextlib.contextmanager
@@ -104,7 +114,7 @@ def check_a_move(source, target, tmp_path, **more):
     def is_committed():
         source.admin.alter_consumer_group_offsets([ConsumerGroupTopicPartitions("billing", offsets)])["billing"].result()
         listed = source.admin.list_consumer_groups().result().valid
-        return source.committed("billing") == ends and "billing" in [group.group_id for group in listed]
+        return source.committed("billing", "scans") == ends and "billing" in [group.group_id for group in listed]
 
     wait_until(is_committed, "the source to have the group", PATIENCE_S)
 
@@ -124,7 +134,7 @@ def check_a_move(source, target, tmp_path, **more):
     }
     with java("org.apache.kafka.connect.mirror.MirrorMaker", properties(tmp_path / "mm2.properties", mirror | more)):
         wait_until(lambda: target.read("scans") == written, "every record", PATIENCE_S)
-        wait_until(lambda: target.committed("billing") == ends, "the group's offsets", PATIENCE_S)
+        wait_until(lambda: target.committed("billing", "scans") == ends, "the group's offsets", PATIENCE_S)
     assert target.settings_of("scans").items() >= settings.items()
 
 
