@@ -220,6 +220,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Two restores of one archive](two-restores-of-one-archive.md).
 - [Replicas that returned to a closed shard](replicas-that-returned-to-a-closed-shard.md).
 - [A survivor that voted before it had read its catalog](a-survivor-that-voted-before-it-had-read-its-catalog.md).
+- [A revived shard that gave an end from before its hole](an-end-from-before-the-hole.md), which is still open.
 - [Changes that were carried over in part](changes-that-were-carried-over-in-part.md).
 - [A revived catalog that never gained a second broker](a-revived-catalog-without-voters.md).
 - [A broker acknowledged records into deleted files](deleted-log-files.md).

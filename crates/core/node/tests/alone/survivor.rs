@@ -2,7 +2,8 @@
 
 use std::collections::VecDeque;
 
-use weir_log::Change;
+use weir_log::{Change, Space};
+use weir_node::{Lookup, Reply, Request};
 use weir_types::*;
 
 use crate::broker::*;
@@ -105,6 +106,47 @@ async fn a_log_that_begins_beyond_the_recorded_history_says_what_to_do() {
         assert!(failure.as_ref().is_some_and(|it| it.contains("--from")), "{failure:?}");
     }
     assert_eq!(revive_from(broker, Vec::new()).await, Offset(0));
+}
+
+/// A known issue: it answers from its seed, until its first assignment brings the hole (P6).
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an end from before the hole")]
+async fn a_revived_shard_gives_no_end_from_before_its_hole() {
+    let mut broker = Broker::found().await;
+    let bucket = Some(std::sync::Arc::new(weir_bucket::MemoryBucket::new(1)));
+    broker.bucket = bucket.clone();
+    assert_eq!(broker.produce().await, Ok(Offset(0)));
+    broker.held_uploads = Some(VecDeque::new());
+    assert_eq!(broker.produce().await, Ok(Offset(1)));
+
+    // The survivor lacks the second record, so the revival gives that up.
+    keep_as_a_follower(&mut broker, Vec::new());
+    let mut broker = Broker::new(broker.disk, BootId(4));
+    broker.bucket = bucket;
+    broker.run().await;
+    broker.revive(LOG).await;
+
+    let through = broker.view.as_ref().unwrap().catalog.version();
+    let segment = broker.view.as_ref().unwrap().catalog.archive_end().next_segment;
+    broker.tell(Request::Catalog(weir_catalog::Command::Archived { segment, through }));
+
+    let revived = LogId::Shard(SHARD, Incarnation(1));
+    let is_first_entry =
+        |it: &(LogId, Change)| it.0 == revived && matches!(it.1, Change::Append(_));
+    for _ in 0..500 {
+        if !broker.written.iter().any(is_first_entry) {
+            broker.turn().await;
+        }
+    }
+
+    // A restart with no room for the assignment makes that moment last.
+    let mut broker = Broker::new(broker.disk, BootId(5));
+    broker.pretended_space = Some(Space { pool: 0, ..broker.log.space() });
+    broker.run().await;
+    let reply = broker.ask(Request::Lookup(vec![(SCANS, Lookup::Bounds)])).await;
+    let Reply::Found(found) = reply else { panic!("{reply:?}") };
+    let end = found[0].as_ref().ok().map(|it| it.end);
+    assert!(end.is_none_or(|it| it >= Offset(2)), "an end from before the hole: {end:?}");
 }
 
 /// Its `Revive` may still be on its way, and would drop whatever it helped a leader to commit.
