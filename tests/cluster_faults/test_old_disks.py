@@ -209,6 +209,27 @@ def test_nor_does_one_whose_mark_dir_lies_beside_its_data_dir(start_cluster, tmp
     assert offset is None or offset > max(topic.acknowledged[0]), "the old disk passes for current"
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="it asks to be wiped"),
+    reason="nothing on a sole broker's disk says whether it has run alone",
+)
+def test_a_sole_brokers_old_disk_that_never_ran_alone_catches_up_by_itself(start_cluster, tmp_path):
+    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
+    (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
+    topic.write(100)
+    image = image_of(first, tmp_path / "image")
+    join(cluster), join(cluster)
+    wait_until(lambda: all(map(is_whole, cluster.brokers)), "every log to have three voters")
+
+    first.kill()
+    reboot(cluster, first)
+    put_back(first, image)
+    first.restart()
+    wait_until(lambda: is_whole(first) or "old disk" in troubles_of(first), "it to rejoin or to stop")
+    assert "old disk" not in troubles_of(first), "it asks to be wiped"
+
+
 def fork_the_first_broker(start_cluster, tmp_path, starts=4):
     cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
     (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
