@@ -7,6 +7,7 @@ stored, librdkafka would report the refused batch as delivered too.
 
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from confluent_kafka import OFFSET_BEGINNING, KafkaError, TopicPartition
@@ -102,3 +103,27 @@ def test_a_refused_copy_of_a_stored_batch_holds_nothing_back(start_cluster):
     cluster.bucket.set_faults()
     cluster.wait_sealed()
     assert within(20, lambda: kafka.produce(cluster.leader(), topic.name, 0, second) == 0), "it is still held back"
+
+
+def test_a_batch_that_was_refused_with_a_copy_of_a_stored_one_still_holds_the_next_back(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
+    topic, filler = Topic(cluster, partitions=1), Topic(cluster, "filler", partitions=1)
+    sizes = enumerate([760_000, 760_000, 10])
+    first, second, third = (kafka.batch(kafka.record(os.urandom(size)), sequence=(7, 0, n)) for n, size in sizes)
+    leader = cluster.leader()
+
+    def send(batch):
+        return kafka.produce(leader, topic.name, 0, batch)
+
+    assert send(first) == 0
+    cluster.wait_sealed()
+    cluster.bucket.set_faults(down=True)
+    fill_log(cluster, filler.name, leaving=400_000)
+    with ThreadPoolExecutor() as pool:
+        assert list(pool.map(send, [first, second])) == [KafkaError.NOT_ENOUGH_REPLICAS] * 2
+    assert send(third) == KafkaError.NOT_ENOUGH_REPLICAS
+
+    cluster.bucket.set_faults()
+    cluster.wait_sealed()
+    assert within(20, lambda: send(second) == 0)
+    assert send(third) == 0

@@ -109,7 +109,7 @@ impl<T> ProposalQueue<T> {
     /// A batch waits for no refused one that is stored. That was a late copy, and will not come again.
     #[inline]
     pub fn release(&mut self, to: PartitionId, batch: &Batch, shard: &Shard) {
-        self.refused.release(to, batch, |refused| shard.is_past(to, refused));
+        self.refused.release(to, batch, |refused| shard.next_past(to, refused));
     }
 
     pub fn is_empty(&self) -> bool {

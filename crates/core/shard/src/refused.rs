@@ -70,20 +70,21 @@ impl Refused {
             && batch.view().sequence().is_some_and(|it| self.follows(now, to, it))
     }
 
-    /// Forgets the refusal that would hold this batch back, if what was refused is stored all the same.
+    /// If what was refused is stored all the same, the refusal passes to the first batch that is not.
+    /// That one may have been refused too, and only the lowest is noted.
     #[inline]
     pub fn release(
         &mut self,
         to: PartitionId,
         batch: &Batch,
-        is_stored: impl Fn(Sequence) -> bool,
+        next_past: impl Fn(Sequence) -> Option<i32>,
     ) {
         if !self.lowest.is_empty()
             && let Some(Sequence { producer, .. }) = batch.view().sequence()
-            && let Some(&Lowest { epoch, first, .. }) = self.lowest.get(&(to, producer))
-            && is_stored(Sequence { producer, epoch, first })
+            && let Some(Lowest { epoch, first, .. }) = self.lowest.get_mut(&(to, producer))
+            && let Some(next) = next_past(Sequence { producer, epoch: *epoch, first: *first })
         {
-            self.lowest.remove(&(to, producer));
+            *first = next;
         }
     }
 

@@ -271,9 +271,9 @@ impl Shard {
         self.bounds(partition).is_some() && !self.outgoing_moves().is_frozen(partition)
     }
 
-    /// Whether the partition knows this batch's producer to have got past it.
-    pub fn is_past(&self, partition: PartitionId, batch: weir_types::Sequence) -> bool {
-        self.ledger.is_past(partition, batch)
+    /// Where the producer's next batch begins, if the partition knows that to be past this one.
+    pub fn next_past(&self, partition: PartitionId, batch: weir_types::Sequence) -> Option<i32> {
+        self.ledger.next_past(partition, batch)
     }
 
     /// False if it has too many producers to carry along.

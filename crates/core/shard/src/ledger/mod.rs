@@ -155,8 +155,8 @@ impl Ledger {
         self.partitions.get(&id).map(|partition| partition.placement_epoch)
     }
 
-    pub fn is_past(&self, id: PartitionId, batch: Sequence) -> bool {
-        self.partitions.get(&id).is_some_and(|it| it.producers.is_past(batch))
+    pub fn next_past(&self, id: PartitionId, batch: Sequence) -> Option<i32> {
+        self.partitions.get(&id)?.producers.next_past(batch)
     }
 
     pub fn can_move(&self, id: PartitionId) -> bool {

@@ -95,6 +95,10 @@ impl Producers {
             && Some(producer.base) >= self.leader_began
         {
             producer.remember(content, base, now);
+            // Were it evicted, a gap that has closed would pass for a batch that it has yet to send again.
+            if self.gaps.len() > 0 && content.fingerprint.is_some() {
+                self.passed_over(batch.producer, rows);
+            }
             return SequenceCheck::New;
         }
         *rows -= self.rows();
@@ -198,7 +202,7 @@ impl Producers {
             && self.gaps.attempt(batch, last_write, end, now) < ATTEMPTS_AT_REUSED_SEQUENCES
     }
 
-    /// One of its batches was refused unjudged, so no other has shown itself to be the oldest.
+    /// One of its batches was stored, or refused unjudged, so no other has shown itself to be the oldest.
     #[cold]
     pub fn passed_over(&mut self, id: ProducerId, rows: &mut Rows) {
         *rows -= self.rows();
@@ -206,10 +210,10 @@ impl Producers {
         *rows += self.rows();
     }
 
-    /// Whether its producer is known to have got past this batch.
-    pub fn is_past(&self, batch: Sequence) -> bool {
-        let known = self.known.get(&batch.producer);
-        known.is_some_and(|it| it.epoch == batch.epoch && precedes(batch.first, it.next))
+    /// Where its producer's next batch begins, if that is known to be past this one.
+    pub fn next_past(&self, batch: Sequence) -> Option<i32> {
+        let known = self.known.get(&batch.producer)?;
+        (known.epoch == batch.epoch && precedes(batch.first, known.next)).then_some(known.next)
     }
 
     #[inline]

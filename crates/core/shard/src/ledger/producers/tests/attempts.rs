@@ -28,6 +28,24 @@ fn attempts_are_counted_afresh_once_a_missing_batch_has_come() {
 }
 
 #[test]
+fn a_gap_that_has_closed_costs_an_evicted_producer_no_retries() {
+    let mut partition = Partition::default();
+    partition.change_leader();
+    partition.write(0..1);
+    assert_eq!(partition.hears([2, 1, 2]), [OVERTAKING, New, New]);
+    partition.producers.keep_only(Rows { known: 0, temporary: 10 });
+    assert_eq!(partition.hears([3, 3, 3]), [UNKNOWN, UNKNOWN, New]);
+}
+
+#[test]
+fn before_version_4_a_gap_that_has_closed_keeps_its_row() {
+    let mut partition = Partition::default();
+    partition.change_leader();
+    let checks = [0, 2, 1].map(|first| partition.offer(first, Content::new(1, None, None)));
+    assert_eq!((checks, partition.producers.gaps.len()), ([New, OVERTAKING, New], 1));
+}
+
+#[test]
 fn an_attempt_takes_a_row_until_no_client_can_still_be_retrying() {
     let mut partition = Partition::default();
     assert_eq!(partition.hears([5]), [UNKNOWN]);
