@@ -13,6 +13,7 @@ use std::time::Duration;
 use weir_catalog::Catalog;
 use weir_types::{CatalogVersion, LogId, Moment};
 
+use super::proposals::RESEND_AFTER;
 use crate::peer_table::PeerTable;
 use crate::{AccessRules, BrokerReport};
 
@@ -20,6 +21,8 @@ use crate::{AccessRules, BrokerReport};
 const PATIENCE: Duration = Duration::from_secs(3);
 /// Once one broker has been heard, all that are up and in reach are within this.
 const HEARS_ALL_WITHIN: Duration = Duration::from_secs(1);
+/// Time for a proposal that the leader had left to be sent again, and applied.
+const ANSWERED_WITHIN: Duration = RESEND_AFTER.saturating_mul(2);
 
 #[derive(Default)]
 pub(crate) struct Contact {
@@ -27,7 +30,8 @@ pub(crate) struct Contact {
     lacks: Option<(CatalogVersion, Moment)>,
     leaderless_since: Option<Moment>,
     /// A proposal is overdue, and no entry has been applied since.
-    pub is_unanswered: bool,
+    is_unanswered: bool,
+    log_moved_at: Moment,
     /// The newest catalog that it has heard of, and the version of that one's access rules.
     newest: (CatalogVersion, Option<u64>),
     first_heard_at: Option<Moment>,
@@ -55,6 +59,16 @@ impl Contact {
         }
     }
 
+    pub fn log_has_moved(&mut self, now: Moment) {
+        (self.is_unanswered, self.log_moved_at) = (false, now);
+    }
+
+    /// A seal that the leader leaves until the archive has caught up is no sign of silence: it would
+    /// leave any other broker's too. The latest entry may be the one that ended that wait.
+    pub fn proposal_is_overdue(&mut self, now: Moment, unarchived_bytes: u64) {
+        self.is_unanswered = unarchived_bytes == 0 && now - self.log_moved_at >= ANSWERED_WITHIN;
+    }
+
     pub fn access_rules(&self, own: &Catalog) -> AccessRules {
         let (version, rules) = self.newest;
         if !self.is_informed {
@@ -79,5 +93,25 @@ impl Contact {
     /// Stricter than "not lost", so that no shard changes hands while the catalog is down for all.
     pub fn is_good(&self, now: Moment) -> bool {
         self.leaderless_since.is_none() && !self.is_lost(now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a proposal that falls overdue this long after the last entry loses the catalog.
+    fn is_lost(after: Duration, unarchived_bytes: u64) -> bool {
+        let (mut contact, moved_at) = (Contact::default(), Moment::START + PATIENCE);
+        contact.log_has_moved(moved_at);
+        contact.proposal_is_overdue(moved_at + after, unarchived_bytes);
+        contact.is_lost(moved_at + after)
+    }
+
+    #[test]
+    fn a_seal_that_waited_for_the_archive_is_sent_again_before_it_counts_as_unanswered() {
+        assert!(!is_lost(PATIENCE, 1));
+        assert!(!is_lost(RESEND_AFTER, 0));
+        assert!(is_lost(ANSWERED_WITHIN, 0));
     }
 }

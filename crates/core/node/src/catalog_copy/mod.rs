@@ -164,11 +164,11 @@ impl CatalogCopy {
             self.applied.index >= self.replica.remains().committed.index.min(*through)
                 || !self.replica.damage().is_empty()
         });
-        // A seal that the leader leaves until the archive has caught up is no sign of silence: it
-        // would leave any other broker's too.
+        if self.applied != applied_before {
+            self.contact.log_has_moved(now);
+        }
         if self.proposals.take_overdue(now) {
-            self.contact.is_unanswered =
-                self.applied == applied_before && self.catalog.unarchived_bytes() == 0;
+            self.contact.proposal_is_overdue(now, self.catalog.unarchived_bytes());
         }
         settled.extend(self.proposals.expire(now).map(|(purpose, why)| (purpose, Err(why))));
 
@@ -315,7 +315,6 @@ impl CatalogCopy {
     fn apply(&mut self, entry: Entry) -> Option<Settled> {
         self.proposals.reached(entry.position);
         self.applied = entry.position;
-        self.contact.is_unanswered = false;
         self.since_checkpoint += footprint(entry.data.len());
         if entry.kind == EntryKind::Membership || entry.data.is_empty() {
             // Every write of this broker's disk lists these, so they must not gather for months.

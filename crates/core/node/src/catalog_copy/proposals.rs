@@ -17,7 +17,7 @@ use crate::interface::message::Proposal;
 use crate::interface::message::ProposalId;
 use crate::interface::shard_event::Purpose;
 
-const RESEND_AFTER: Duration = Duration::from_millis(250);
+pub(super) const RESEND_AFTER: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(3);
 const MOST_PENDING: usize = 1024;
 
