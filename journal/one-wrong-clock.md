@@ -17,7 +17,7 @@ Only a second such clock, or one in a cluster that was founded at an older versi
 the fault moves the monotonic clock too, which a broker with nobody to ask cannot know.
 
 A simulated lone broker then expired records 1.5 s early: the fault had put its time of day forward by 3 s, and its monotonic clock by 1.4 s. It doubted the jump and went by the lesser, as it should.
-No broker can tell two clocks that move together from a pause. So the oracle allows a lone broker as much as both are ahead, with the second that counts as no jump, and what its clock was ahead at its start.
+No broker can tell two clocks that move together from a pause. The excuse above covers that.
 
 **Cost.** A field in the heartbeat, from cluster version 4. Retention is late by a heartbeat, and after a step forward by that step for an hour.
 It waits while only one broker of several is up. A record that is dated by a clock that is ahead is still kept for that much longer.
