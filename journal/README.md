@@ -193,6 +193,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A retry whose records had other times was stored twice](a-retry-with-other-times.md).
 - [KafkaJS lost a record to a like one that had overtaken it](kafkajs-overtakes-at-a-new-leader.md).
 - [Plain clients were taken for KafkaJS, and lost idempotence](clients-mistaken-for-kafkajs.md).
+- [KafkaJS's consumer never returned from `disconnect`](kafkajs-spins-in-disconnect.md).
 - [A refused copy of a stored batch held its producer up](a-refused-copy-of-a-stored-batch.md).
 - [Copies from abandoned connections overtook an unknown producer's oldest batch](copies-that-overtake-an-unknown-producer.md).
 - [A move and a disaster forgot a partition's producers](producers-lost-in-a-move.md).

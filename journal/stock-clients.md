@@ -63,11 +63,11 @@ request was malformed and to read the broker's logs. From v3 the code is now
 at least name the transactional id. Up to v2 it stays `TRANSACTIONAL_ID_AUTHORIZATION_FAILED`, at
 which librdkafka and aiokafka stop at once. sarama tries 50 times, for five seconds, first.
 
-## Still open
+## A consumer that never stopped
 In one run on two busy cores, KafkaJS's consumer read every record through three failovers, having
 restarted itself once (so it can do that without lingering, too), and then never returned from
-`disconnect()`. It logged no request timeout in those 120 s, which points at the client, but the
-cause has not been found.
+`disconnect()`. It logged no request timeout in those 120 s, which points at the client.
+[The cause was found later](kafkajs-spins-in-disconnect.md).
 
 ## Smaller things
 - librdkafka silently stops compressing if it dislikes a broker's versions, and no consumer shows

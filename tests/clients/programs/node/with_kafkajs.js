@@ -33,6 +33,20 @@ async function using(client, work) {
   return result;
 }
 
+// When the list of brokers changes, KafkaJS waits for its fetchers to end, and starts new ones. If `disconnect` comes
+// meanwhile, nothing stops those, and they spin for good. So it is called only while no fetcher may have ended.
+function usingConsumer(work) {
+  const consumer = kafka.consumer({ groupId: job.group });
+  const { FETCH, FETCH_START, CRASH } = consumer.events;
+  const resting = new Set();
+  consumer.on(FETCH, ({ payload }) => resting.add(payload.nodeId));
+  consumer.on(FETCH_START, ({ payload }) => resting.delete(payload.nodeId));
+  return using(consumer, async () => {
+    await work(consumer);
+    if (resting.size > 0) await new Promise((resolve) => [FETCH_START, CRASH].forEach((it) => consumer.on(it, resolve)));
+  });
+}
+
 // The default partitioner, watched: `send` tells only the first offset of each partition.
 const partitionOf = new Map();
 function createPartitioner() {
@@ -119,7 +133,6 @@ function fail(error) {
   process.exit(1);
 }
 
-const consumer = () => kafka.consumer({ groupId: job.group });
 const modes = {
   create: () => using(kafka.admin(), (admin) => admin.createTopics({ topics: [{ topic, numPartitions: job.partitions }] })),
   delete: () => using(kafka.admin(), (admin) => admin.deleteTopics({ topics: [topic] })),
@@ -129,14 +142,14 @@ const modes = {
       admin.alterPartitionReassignments({ topics: [{ topic, partitionAssignment: [{ partition: 0, replicas: [0, 1, 2] }] }] }),
     ),
   produce: () => using(kafka.producer({ createPartitioner, idempotent: Boolean(job.idempotent) }), produce),
-  consume: () => using(consumer(), read),
-  replay: () => using(consumer(), replay),
-  retry: () => using(consumer(), retry),
-  jump: () => using(consumer(), (reader) => read(reader, { partition: job.partition, offset: String(job.offset) })),
+  consume: () => usingConsumer(read),
+  replay: () => usingConsumer(replay),
+  retry: () => usingConsumer(retry),
+  jump: () => usingConsumer((reader) => read(reader, { partition: job.partition, offset: String(job.offset) })),
   reset: () => using(kafka.admin(), (admin) => admin.resetOffsets({ groupId: job.group, topic, earliest: job.earliest })),
   async seek() {
     const found = await using(kafka.admin(), (admin) => admin.fetchTopicOffsetsByTimestamp(topic, job.timestamp));
-    await using(consumer(), (reader) => read(reader, found.find(({ partition }) => partition === job.partition)));
+    await usingConsumer((reader) => read(reader, found.find(({ partition }) => partition === job.partition)));
   },
 };
 
