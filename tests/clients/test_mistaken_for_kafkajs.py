@@ -41,3 +41,5 @@ def test_a_client_that_only_begins_like_kafkajs_has_gaps_and_repeats_refused(sta
     assert send(20)[0] == OUT_OF_ORDER, "a batch after a gap"
     assert send(1)[0] == OUT_OF_ORDER, "a repeat of an old batch"
     assert send(10) == (0, 10)
+    stored = wire.batches(connection.fetch("scans", 0, 0).records)
+    assert {struct.unpack_from(">qh", batch.data, 43) for batch in stored} == {producer}

@@ -47,7 +47,11 @@ struct Lowest {
 
 impl Refused {
     pub fn add(&mut self, now: Moment, to: PartitionId, batch: &Batch) {
-        let can_be_overtaken = |it: &Sequence| it.producer.pipelining() == Pipelining::Several;
+        let can_be_overtaken = |it: &Sequence| {
+            batch
+                .fingerprint()
+                .is_none_or(|print| print.pipelining(it.producer) == Pipelining::Several)
+        };
         let Some(sequence) = batch.view().sequence().filter(can_be_overtaken) else { return };
         self.expire(now);
         if self.lowest.len() >= MOST {

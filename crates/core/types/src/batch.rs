@@ -8,7 +8,7 @@ use std::num::NonZeroU32;
 use bytes::Bytes;
 use twox_hash::XxHash32;
 
-use crate::{LeaderEpoch, Offset, ProducerId, Timestamp, crc32c};
+use crate::{LeaderEpoch, Offset, Pipelining, ProducerId, Timestamp, crc32c};
 
 /// Where each field of the header starts.
 pub(crate) mod at {
@@ -57,20 +57,25 @@ impl Batch {
         self.1
     }
 
+    /// Notes whether the request bore out its id's claim that its producer reuses sequences. The
+    /// bytes stay as they are, and so does a batch whose id makes no such claim.
+    #[must_use]
+    #[inline]
+    pub fn confirming_reuse(self, is_confirmed: bool) -> Self {
+        let claim = self.view().sequence().map(|it| it.producer.pipelining());
+        if claim != Some(Pipelining::ReusesSequences) {
+            return self;
+        }
+        Self(self.0, self.1.map(|it| it.confirming_reuse(is_confirmed)))
+    }
+
     /// The batch as it is judged and stored when this user sends it. A producer id that is another's
     /// is replaced, so that nobody can take up the sequence numbers of somebody else's producer.
     #[must_use]
     #[inline]
     pub fn in_name_of(self, user: &str) -> Self {
-        self.map_producer(|id| id.in_name_of(user))
-    }
-
-    /// The batch under another producer id, if it has one. It is copied only if that differs.
-    #[must_use]
-    #[inline]
-    pub fn map_producer(self, replace: impl FnOnce(ProducerId) -> ProducerId) -> Self {
         let Some(Sequence { producer, .. }) = self.view().sequence() else { return self };
-        let own = replace(producer);
+        let own = producer.in_name_of(user);
         if own == producer {
             return self;
         }
@@ -86,6 +91,8 @@ impl Batch {
 /// The batch's own checksum would not do. It covers the header's timestamps, which KafkaJS and the
 /// broker write anew for each attempt, and compressed bytes, which may differ when they are made again.
 /// The records' own times are left out too, since a client may date a record when it builds the attempt.
+///
+/// Under an id that says [`Pipelining::ReusesSequences`], the last bit tells whether that is believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Fingerprint(pub NonZeroU32);
 
@@ -94,6 +101,21 @@ impl Fingerprint {
         // Not a CRC, which is the same for all values of one length that end in their own.
         let hash = records.into_iter().fold(0, XxHash32::oneshot);
         Self(NonZeroU32::new(hash).unwrap_or(NonZeroU32::MIN))
+    }
+
+    #[must_use]
+    pub fn confirming_reuse(self, is_confirmed: bool) -> Self {
+        let number = self.0.get() & !1 | u32::from(is_confirmed);
+        Self(NonZeroU32::new(number).unwrap_or(NonZeroU32::MIN.saturating_add(1)))
+    }
+
+    /// What a batch with this fingerprint and this id is judged by.
+    #[inline]
+    pub fn pipelining(self, id: ProducerId) -> Pipelining {
+        match id.pipelining() {
+            Pipelining::ReusesSequences if self.0.get() & 1 == 0 => Pipelining::Several,
+            claimed => claimed,
+        }
     }
 }
 

@@ -59,16 +59,6 @@ impl ProducerId {
         Self(self.0 & !OWNER | u64::from(XxHash32::oneshot(seed, user.as_bytes())) & OWNER)
     }
 
-    /// The same id, as it would have been given to a client that is not known to reuse sequences.
-    #[must_use]
-    #[inline]
-    pub fn without_reuse(self) -> Self {
-        match self.pipelining() {
-            Pipelining::ReusesSequences => Self(self.0 & !(0b11 << PIPELINING_AT)),
-            Pipelining::Several | Pipelining::OneAtATime => self,
-        }
-    }
-
     #[inline]
     pub fn pipelining(self) -> Pipelining {
         match self.0 >> PIPELINING_AT & 0b11 {
@@ -112,15 +102,6 @@ mod tests {
             assert_ne!(id.in_name_of("van-2"), id);
         }
         assert_eq!(ProducerId(7).in_name_of("van-2"), ProducerId(7), "an older id has no owner");
-    }
-
-    #[test]
-    fn an_id_without_reuse_keeps_its_serial_number_and_its_owner() {
-        for owner in [None, Some("ann")] {
-            let issue = |pipelining| ProducerId(4097).issue(pipelining, owner);
-            assert_eq!(issue(ReusesSequences).without_reuse(), issue(Several));
-            assert_eq!(issue(OneAtATime).without_reuse(), issue(OneAtATime));
-        }
     }
 
     /// Ids that are out must go on meaning the same.

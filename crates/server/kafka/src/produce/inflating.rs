@@ -16,7 +16,6 @@ use weir_types::{BadBatch, Batch, BatchRules, Effort, Timestamp};
 
 use crate::Fairness;
 use crate::call::Client;
-use crate::quirks::pipelining::confirm;
 
 /// A little more than stock clients put in one batch by default.
 const LARGEST_HERE: usize = 5 << 18;
@@ -82,7 +81,7 @@ pub fn validate_elsewhere(
 ) -> Validating {
     let (user, owner) = (client.user(), client.owner().map(String::from));
     let validate = move || match Batch::validate(bytes.clone(), rules, wall) {
-        Ok(batch) => Ok(confirm(is_like_kafkajs, in_name_of(owner.as_deref(), batch))),
+        Ok(batch) => Ok(in_name_of(owner.as_deref(), batch).confirming_reuse(is_like_kafkajs)),
         Err(why) => Err(Refused::new(why, &bytes, rules, wall)),
     };
     async move { fairness.inflate(&user, validate).await }.boxed_local()

@@ -28,7 +28,7 @@ use crate::codec::Malformed;
 use crate::codes::Unfit;
 use crate::frame::Frame;
 use crate::names::{locate, topic_by_uuid};
-use crate::quirks::pipelining::{confirm, is_like_kafkajs};
+use crate::quirks::pipelining::is_like_kafkajs;
 use crate::{Backend, Closed, Wire};
 
 /// What one partition of a request costs in flight, here and in the node, besides its batch.
@@ -193,7 +193,7 @@ impl Checking {
         let is_kafkajs = is_like_kafkajs(frame.version, &frame.bytes[part.batch.clone()]);
         match validate_here(bytes(), rules, wall) {
             Some(Ok(batch)) => {
-                let batch = confirm(is_kafkajs, in_name_of(client.owner(), batch));
+                let batch = in_name_of(client.owner(), batch).confirming_reuse(is_kafkajs);
                 self.valid.push((partition, batch));
             }
             Some(Err(refused)) => return Err(self.request.blame(place, refused)),

@@ -14,7 +14,7 @@
 //! Invariant: librdkafka is never taken for either. It reports a batch that was overtaken as delivered.
 
 use kafka_protocol::messages::{ApiVersionsRequest, InitProducerIdRequest};
-use weir_types::{Batch, Pipelining, ProducerId};
+use weir_types::Pipelining;
 
 /// KafkaJS stops at this version of Produce.
 const KAFKAJS_PRODUCE: i16 = 7;
@@ -25,13 +25,6 @@ const LEADER_EPOCH: std::ops::Range<usize> = 12..16;
 #[inline]
 pub fn is_like_kafkajs(version: i16, batch: &[u8]) -> bool {
     version == KAFKAJS_PRODUCE && batch.get(LEADER_EPOCH) == Some(&[0; 4])
-}
-
-/// Any client can ask for its id as KafkaJS does. If its batches show that it is another, they are
-/// judged and stored under the id that it should have had.
-#[inline]
-pub fn confirm(is_like_kafkajs: bool, batch: Batch) -> Batch {
-    if is_like_kafkajs { batch } else { batch.map_producer(ProducerId::without_reuse) }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -130,7 +130,7 @@ impl Producers {
             return SequenceCheck::Duplicate(base, earlier_by);
         }
         // Before cluster version 4 an id said nothing of its producer, and a batch had no fingerprint.
-        let pipelining = content.fingerprint.map_or(Pipelining::Several, |_| id.pipelining());
+        let pipelining = content.fingerprint.map_or(Pipelining::Several, |it| it.pipelining(id));
         let refusal = match known {
             Some(producer) if producer.epoch > batch.epoch => Some(Refusal::StaleProducerEpoch),
             Some(producer)

@@ -10,7 +10,8 @@ impl Partition {
     }
 
     fn says(&mut self, first: i32, word: &str) -> SequenceCheck {
-        self.offer(first, Content::new(1, Some(Fingerprint::of([word.as_bytes()])), None))
+        let fingerprint = Fingerprint::of([word.as_bytes()]).confirming_reuse(true);
+        self.offer(first, Content::new(1, Some(fingerprint), None))
     }
 
     fn says_as_before_version_4(&mut self, first: i32) -> SequenceCheck {
@@ -77,4 +78,16 @@ fn a_duplicate_is_told_how_much_earlier_its_first_copy_was_dated() {
         weir_types::format::decode(&weir_types::format::encode(&partition.producers)).unwrap();
     assert_eq!(partition.offer(0, at(wraps + 400)), SequenceCheck::Duplicate(Offset(0), 500));
     assert_eq!(partition.offer(0, at(wraps - 130)), SequenceCheck::Duplicate(Offset(0), -30));
+}
+
+#[test]
+fn an_id_that_claims_to_reuse_sequences_is_judged_strictly_unless_its_batch_confirms_that() {
+    let mut partition = Partition::of(Pipelining::ReusesSequences);
+    let mut says = |first, word: &str| {
+        let fingerprint = Fingerprint::of([word.as_bytes()]).confirming_reuse(false);
+        partition.offer(first, Content::new(1, Some(fingerprint), None))
+    };
+    assert_eq!(says(0, "a"), New);
+    assert_eq!(says(5, "b"), Refused(Refusal::OutOfOrder));
+    assert_eq!(says(0, "c"), Refused(Refusal::StaleSequence));
 }
