@@ -39,6 +39,7 @@ const MUCH_NICER: i32 = 10;
 
 /// Huge pages add some 25 MB to a replay, whatever its size: the allocator has part-used pages for
 /// each size of block and each thread. A smaller `cold.memory` than this has no room for that.
+/// They add as much to a backlog, which is out of proportion to a smaller `log.capacity`.
 const HUGE_PAGES_FROM: u64 = 256 << 20;
 
 /// Downloads give way once an unsealed record is this much older than a cut and a paced upload
@@ -53,7 +54,7 @@ const TASKS_PER_SEARCH_FOR_ORPHANS: u32 = 6;
 pub fn run(settings: &Settings, build: &str) -> Result<()> {
     settings.check()?;
     weir_process::manage_memory()?;
-    if settings.cold_memory() < HUGE_PAGES_FROM {
+    if settings.cold_memory().min(settings.log.capacity.0) < HUGE_PAGES_FROM {
         weir_process::use_small_pages();
     }
     let pools = Pools::start(settings)?;
