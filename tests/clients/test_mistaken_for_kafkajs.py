@@ -11,10 +11,13 @@ from raw_kafka import sized
 
 INIT_PRODUCER_ID = 22
 OUT_OF_ORDER = 45
+TAKEN_FOR_KAFKAJS = pytest.mark.xfail(
+    strict=True, raises=pytest.RaisesExc(AssertionError, match="after a gap"), reason="nothing tells such a client from KafkaJS"
+)
 
 
 @pytest.mark.weir_only
-@pytest.mark.parametrize(("version", "leader_epoch"), [(8, 0), (7, -1), (5, 0)])
+@pytest.mark.parametrize(("version", "leader_epoch"), [(8, 0), (7, -1), (5, 0), pytest.param(7, 0, marks=TAKEN_FOR_KAFKAJS)])
 def test_a_client_that_only_begins_like_kafkajs_has_gaps_and_repeats_refused(start_cluster, version, leader_epoch):
     cluster = start_cluster(brokers=1, settings=SMALL_LOG)
     wire.create_topic(cluster.bootstrap, "scans")

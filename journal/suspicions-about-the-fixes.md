@@ -1,0 +1,20 @@
+# Suspicions about the fixes of cluster version 4
+
+Each fix was attacked by somebody who had not written it. What was reproduced is fixed, or is among the README's
+[known issues](../README.md#known-issues). These were only read in the code. Each is to be reproduced or refuted.
+
+| where | what might happen |
+|---|---|
+| the copy of a deleted segment | If a whole MiB is unreadable meanwhile, the broker ends, and the deleted files go with it. |
+| a nearly full log | With many unreadable segments it has no room, and its broker ends. The simulator excuses that. |
+| a catalog that revives itself | Changes that were made after a second interrupted carry-over are skipped. |
+| a revival that is called off | While an old build leads the catalog it stays superseded, and new brokers refuse records until all are upgraded. |
+| a sole broker's old disk | In a cluster of version 3 that was drained back to its founder, a retired broker's heartbeat could make the good disk call itself old until a restart. |
+| leads that go to the newer catalog | They could swing if the only informed replica is short of disk. |
+| a broker that is cut off | It takes a proxy that accepts connections for a dead peer as proof that the peer runs, and it probes only the main listener. |
+| a drain | One that is accepted before the planner's first step may never end. |
+| `weir move` | At a broker that was just wiped it said once that a partition which existed did not. |
+
+**A seed that fails.** `weir-sim replay 77003103 --slow-uplinks`, at ffb6ab57, says that a batch was always refused and a later one acknowledged.
+Added shards had shrunk the quota, so the batch was too large. The simulated librdkafka keeps such a batch, where the real one should report it as failed.
+That has not been tried on the real one, so the simulator is unchanged.
