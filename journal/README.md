@@ -154,6 +154,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Old disks gave out sealed offsets again](old-disks-and-the-archive.md).
 - [An old disk from a time with one voter led alone](a-sole-voters-old-disk.md).
 - [A cluster that began small never got three replicas](growing-to-three-replicas.md).
+- [What the fixes cost in speed](what-the-fixes-cost.md).
 - [Suspicions about the fixes](suspicions-about-the-fixes.md) that nobody has reproduced, and a seed that fails.
 - [A pause in the tests that returned too early](a-pause-that-returned-too-early.md).
 - [A cold read of a deleted topic passed over records](a-read-of-a-deleted-topic.md).

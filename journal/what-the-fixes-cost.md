@@ -1,0 +1,18 @@
+# What the fixes of cluster version 4 cost in speed
+
+Half of `peak` on three brokers, with one generator, on a machine of 32 EPYC cores that ran nothing else. The two commits took turns, four times each.
+
+```sh
+scripts/bench --weir BINARY --brokers 3 --bucket-in /dev/shm --set log.capacity=4GB peak --scale 0.5 --warmup 5s --duration 12s
+```
+
+| | 6cdd8af5 | 44d04233 |
+|---|---|---|
+| ack p50, ms | 6.2, 6.2, 6.3, 6.4 | 6.4, 6.7, 6.8, 6.7 |
+| ack p99, ms | 11.6, 16.8, 12.5, 18.1 | 11.3, 12.5, 10.8, 12.6 |
+| MB/s a core | 18.1, 18.3, 18.1, 17.5 | 18.0, 17.0, 16.8, 16.9 |
+
+So the median acknowledgement takes about 0.4 ms longer, and a byte about 6% more processor time. The p99 varies more between runs than between commits.
+No run had an error. Nothing was profiled or tuned. The likely causes are the [fingerprints of batches](other-records-under-the-same-sequence.md) and the [look at a segment's name](deleted-log-files.md) after each write.
+
+What a fix costs in availability or in formats is in its own entry.
