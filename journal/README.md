@@ -156,6 +156,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A cluster that began small never got three replicas](growing-to-three-replicas.md).
 - [What the fixes cost in speed](what-the-fixes-cost.md).
 - [Suspicions about the fixes](suspicions-about-the-fixes.md) that nobody has reproduced, and a seed that fails.
+- [`weir bench --delete-topics` deleted nothing](a-benchmark-that-left-its-topics.md).
 - [A pause in the tests that returned too early](a-pause-that-returned-too-early.md).
 - [A cold read of a deleted topic passed over records](a-read-of-a-deleted-topic.md).
 - [A repair took the leaders of shards that had a majority](a-repair-of-full-logs.md).

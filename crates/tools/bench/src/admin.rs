@@ -7,6 +7,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use kafka_protocol::ResponseError;
 use kafka_protocol::error::ParseResponseErrorCode;
 use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
+use kafka_protocol::messages::delete_topics_request::DeleteTopicState;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::{
     CreateTopicsRequest, DeleteTopicsRequest, InitProducerIdRequest, ListOffsetsRequest,
@@ -121,8 +122,10 @@ pub async fn await_partitions(bench: &Bench) -> Result<bool> {
 }
 
 pub async fn delete_topics(bench: &Bench) -> Result<()> {
-    let names = bench.layout.topics.all_names().collect();
-    let request = DeleteTopicsRequest::default().with_topic_names(names).with_timeout_ms(25_000);
+    // Version 6, which the connection speaks, has no `topic_names`.
+    let by_name = |name| DeleteTopicState::default().with_name(Some(name));
+    let topics = bench.layout.topics.all_names().map(by_name).collect();
+    let request = DeleteTopicsRequest::default().with_topics(topics).with_timeout_ms(25_000);
     let deleted = persist(bench, PATIENCE, async |any| {
         let mut connection = connect(&bench.leaders.controller().unwrap_or(any)).await?;
         let topics = connection.call(&request).await?.responses;
