@@ -35,5 +35,5 @@ def test_its_bucket_is_read_by_this_version(old_cluster):
     cluster, _ = old_cluster
     for binary in (LATER, WEIR):
         verify = subprocess.run([binary, "verify", f"--dir={cluster.dir}"], capture_output=True)
-        assert verify.returncode == 0, (binary, verify.stdout, verify.stderr)
+        assert verify.returncode == 0, f"{binary}: {verify.stdout} {verify.stderr}"
     weir("restore", "--dry-run", f"--config={cluster.dir / 'broker-0.toml'}")
