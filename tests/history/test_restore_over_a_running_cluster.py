@@ -39,7 +39,6 @@ def assert_it_was_spared(site, topic, restore):
     assert "running" in said
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore looks for running brokers only once")
 @pytest.mark.parametrize("back", ["while it reads the archive"])
 def test_a_restore_spares_a_cluster_that_comes_back_before_the_claim(tmp_path, back):
     """The restore sees the archive grow under it, which only a running cluster can cause."""

@@ -10,7 +10,10 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use weir_archive::{bare_claim, check_unused, claim_unused};
+use weir_archive::{
+    archived_catalog, bare_claim, check_not_running, check_unused, claim_unused, prepare_claim,
+    restore_if_unchanged,
+};
 use weir_bucket::S3Bucket;
 use weir_catalog::{ArchiveError, Catalog, Founding, REPLICAS};
 use weir_log::Recovered;
@@ -118,13 +121,24 @@ pub async fn restore(settings: &Settings, brokers: u16, if_running: IfRunning) -
     ensure!(brokers > 0, "a cluster needs at least one broker");
     let log = open_empty_log(settings)?;
     let bucket = S3Bucket::new(&settings.bucket)?;
-    if if_running == IfRunning::RefuseIfItLatelyWas {
-        still_running::check_none_lately_was(&bucket).await?;
-    }
-    if if_running != IfRunning::EndIt {
-        still_running::check_none_is(settings, &bucket).await?;
-    }
-    let catalog = weir_archive::restore(&bucket, brokers, BootId(rand::random())).await?;
+    let by = BootId(rand::random());
+    let catalog = if if_running == IfRunning::EndIt {
+        weir_archive::restore(&bucket, brokers, by).await?
+    } else {
+        let check_heartbeats = async || match if_running {
+            IfRunning::RefuseIfItLatelyWas => still_running::check_none_lately_was(&bucket).await,
+            IfRunning::Refuse | IfRunning::EndIt => Ok(()),
+        };
+        check_heartbeats().await?;
+        // First, so that no question is left in a bucket that this build is too old for.
+        let checked = archived_catalog(&bucket).await?;
+        check_not_running(&bucket).await?;
+        still_running::check_none_is_cut_off(settings, &checked).await?;
+        prepare_claim(&bucket, &checked).await?;
+        // A cluster that has started since the roll call may have nothing to archive for a minute.
+        check_heartbeats().await?;
+        restore_if_unchanged(&bucket, checked, brokers, by).await?
+    };
     let catalog = begin(settings, log, catalog)?;
     note_as_founded(settings)?;
     Ok(catalog)

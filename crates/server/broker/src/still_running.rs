@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::join_all;
-use weir_archive::{archived_catalog, check_not_lately_running, check_not_running};
+use weir_archive::{archived_catalog, check_not_lately_running};
 use weir_bucket::Bucket;
 use weir_catalog::{ArchiveError, Catalog};
 
@@ -26,13 +26,10 @@ pub async fn check_none_lately_was(bucket: &dyn Bucket) -> Result<(), ArchiveErr
     check_not_lately_running(bucket, clock::wall()).await
 }
 
-pub(crate) async fn check_none_is(settings: &Settings, bucket: &dyn Bucket) -> Result<()> {
-    // First, so that no question is left in a bucket that this build is too old for.
-    let catalog = archived_catalog(bucket).await?;
-    check_not_running(bucket).await?;
+pub(crate) async fn check_none_is_cut_off(settings: &Settings, catalog: &Catalog) -> Result<()> {
     let is_cut_off =
         |status: &&Status| status.broker(status.me).is_some_and(|own| !own.reaches_bucket);
-    match statuses(settings, &catalog).await?.iter().find(is_cut_off) {
+    match statuses(settings, catalog).await?.iter().find(is_cut_off) {
         Some(status) => Err(ArchiveError::StillRunning { broker: status.me }.into()),
         None => Ok(()),
     }

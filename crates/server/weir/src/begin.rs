@@ -150,7 +150,7 @@ pub async fn restore_with_progress(
     let doing = match if_running {
         IfRunning::EndIt => "reading the archive".into(),
         IfRunning::Refuse | IfRunning::RefuseIfItLatelyWas => {
-            format!("giving old brokers {seconds} s to answer, then reading the archive")
+            format!("reading the archive, then giving old brokers {seconds} s to answer")
         }
     };
     Progress::during(&doing, weir_broker::restore(settings, brokers, if_running)).await

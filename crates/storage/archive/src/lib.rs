@@ -31,7 +31,7 @@ pub use maintenance::{LocalBroker, MaintenanceConfig, maintain};
 pub use ownership::{check_holds_archive, newest_segment_beyond};
 pub use restore::{
     archived_catalog, bare_claim, check_not_lately_running, check_not_running, check_unused,
-    claim_unused, rehearse_restore, restore,
+    claim_unused, prepare_claim, rehearse_restore, restore, restore_if_unchanged,
 };
 pub use roll_call::{ROLL_CALL_LASTS, RollCall};
 pub use survivor::revive;

@@ -94,6 +94,33 @@ pub async fn restore(
     }
 }
 
+/// The first step of a restore that is to spare a running cluster. Any that starts from now on
+/// fills the segment after `checked` as soon as it can, and so defeats the claim.
+pub async fn prepare_claim(bucket: &dyn Bucket, checked: &Catalog) -> Result<(), ArchiveError> {
+    probe(bucket).await?;
+    Archive(bucket).declare_intent(checked.archive_end().next_segment).await
+}
+
+/// Like [`restore`], but only if the archive still ends where it did in `checked`, which was read
+/// before the search for running brokers. It gives no notice: whoever fills a segment is running.
+pub async fn restore_if_unchanged(
+    bucket: &dyn Bucket,
+    mut checked: Catalog,
+    brokers: u16,
+    boot_id: BootId,
+) -> Result<Catalog, ArchiveError> {
+    let (archive, claim) = (Archive(bucket), Body::Claim { brokers, by: boot_id });
+    let held = archive.fill(checked.next_segment(claim.clone())).await?;
+    if held.body != claim {
+        return Err(ArchiveError::GrewMeanwhile);
+    }
+    // A claim in a segment that had been pruned fences nobody.
+    match archive.check_never_pruned(held.number).await {
+        Err(ArchiveError::Overtaken { .. }) => Err(ArchiveError::GrewMeanwhile),
+        outcome => outcome.and_then(|()| checked.replay(held)).map(|()| checked),
+    }
+}
+
 async fn try_restore(archive: Archive<'_>, body: &Body) -> Result<Catalog, ArchiveError> {
     let (mut catalog, _) = try_read_catalog(archive).await?;
     probe(archive.0).await?;
@@ -113,6 +140,7 @@ async fn claim(
     catalog: &mut Catalog,
     body: &Body,
 ) -> Result<(), ArchiveError> {
+    archive.declare_intent(catalog.archive_end().next_segment).await?;
     loop {
         let held = archive.fill(catalog.next_segment(body.clone())).await?;
         let (number, won) = (held.number, held.body == *body);

@@ -14,6 +14,7 @@ use weir_types::{ClusterVersion, Medium, crc32c};
 const SEGMENTS: &str = "archive/slots/";
 const SNAPSHOTS: &str = "archive/snapshots/";
 const NOTICES: &str = "archive/notices/";
+const INTENTS: &str = "archive/intents/";
 
 /// A checksum that fails may have been damaged on its way, and not in the bucket.
 const READS_BEFORE_CORRUPT: usize = 5;
@@ -105,6 +106,16 @@ impl Archive<'_> {
     /// Whether the generation that began with this claim has been given notice.
     pub async fn has_notice(self, claim: ArchiveSegmentNumber) -> Result<bool, ArchiveError> {
         Ok(!self.list(NOTICES, claim).await?.is_empty())
+    }
+
+    /// Says that a restore's claim to this segment may be on its way. Once the segment is filled,
+    /// that means nothing.
+    pub async fn declare_intent(self, segment: ArchiveSegmentNumber) -> Result<(), ArchiveError> {
+        self.create_if_absent(&key(INTENTS, segment), &Notice(segment)).await
+    }
+
+    pub async fn has_intent(self, segment: ArchiveSegmentNumber) -> Result<bool, ArchiveError> {
+        Ok(self.read(&key(INTENTS, segment)).await?.is_some())
     }
 
     /// Fails if the segment may have been pruned at some time, and so may have been filled twice.

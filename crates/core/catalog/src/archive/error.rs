@@ -54,6 +54,11 @@ pub enum ArchiveError {
         ago.as_secs()
     )]
     LatelyRunning { broker: BrokerId, ago: Duration },
+    #[error(
+        "the archive has grown since this restore began, so the bucket's cluster or another restore \
+         is running, and nothing was restored; find out which before you try again"
+    )]
+    GrewMeanwhile,
     #[error("{key} is missing from the bucket; put it back from a copy or an older version")]
     Missing { key: String },
     #[error("{key} fails its checksum; put it back from a copy or an older version")]

@@ -58,6 +58,24 @@ pub(super) async fn keep_first_segment(maintenance: &Maintenance<'_>) {
     }
 }
 
+/// A restore that failed or was interrupted may have a claim on its way, and the operator may have
+/// started this cluster again. Filling that segment first makes the claim fail.
+pub(super) async fn forestall_a_late_claim(maintenance: &Maintenance<'_>) {
+    let next = maintenance.broker.catalog().archive_end().next_segment;
+    while let found @ (Ok(true) | Err(_)) = maintenance.archive().has_intent(next).await {
+        let catalog = maintenance.broker.catalog();
+        if catalog.archive_end().next_segment != next || !catalog.is_archived() {
+            return;
+        }
+        if found.is_ok() {
+            // It changes nothing, but every cluster version archives it.
+            let position = catalog.orphan_search().cloned();
+            maintenance.broker.propose(Command::SearchedForOrphans { position }).await;
+        }
+        sleep(RETRY_AFTER).await;
+    }
+}
+
 pub(super) async fn run(maintenance: &Maintenance<'_>) {
     // Whether this leader's last write went in at the very end of the archive.
     let mut at_head = false;

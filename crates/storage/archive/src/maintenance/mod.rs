@@ -95,6 +95,7 @@ impl Maintenance<'_> {
         futures::join!(
             archiving::run(self),
             archiving::keep_first_segment(self),
+            archiving::forestall_a_late_claim(self),
             self.tidy(),
             folding::run(self),
         );

@@ -6,6 +6,7 @@ mod cluster;
 mod deletion;
 mod disaster;
 mod formats;
+mod late_claims;
 mod moves;
 mod ownership;
 mod revival;
