@@ -1,5 +1,6 @@
 """`weir found` is safe to run again, also if the bucket stores late. A restore has all that was sealed."""
 
+import json
 import threading
 
 import pytest
@@ -34,11 +35,6 @@ def found_twice(site, first, second):
         print(site.run("found", tap.flag, *second))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="a whole cluster"),
-    reason="a founding takes an earlier one's claim for its own",
-)
 @pytest.mark.parametrize("shards", [3])
 def test_a_founding_that_is_run_again_can_be_restored(tmp_path, shards):
     with Site(tmp_path) as site:
@@ -54,3 +50,30 @@ def test_a_founding_that_is_run_again_can_be_restored(tmp_path, shards):
         site.start()
         weir("resume", site.admin())
         assert sum(map(len, topic.read(20).values())) == 600
+
+
+def test_the_loser_of_two_foundings_at_once_succeeds_with_if_unused(tmp_path):
+    sent, go_on = threading.Event(), threading.Event()
+
+    def hold(_, line):
+        if line.startswith("PUT") and "archive/" in line:
+            sent.set()
+            go_on.wait(60)
+
+    with Site(tmp_path, brokers=2) as site, Tap(site.bucket.url, before=hold) as tap:
+        loser = site.begin("found", "--if-unused", tap.flag, on=1)
+        assert sent.wait(60)
+        assert "Founded" in site.run("found", "--if-unused")
+        go_on.set()
+        said = loser.communicate(timeout=60)[0]
+        assert loser.returncode == 0 and "none was founded" in said, said
+
+
+def test_a_founding_that_was_killed_at_its_very_end_is_done(tmp_path):
+    with Site(tmp_path, brokers=1) as site:
+        cluster = site.found().status()["cluster"]
+        site.wait_sealed()
+        site.brokers[0].kill()
+        note = site.brokers[0].data_dir / "founding.json"
+        note.write_text(json.dumps([{"claiming": cluster}, json.loads(note.read_text())[1]]))
+        assert "already belongs" in site.run("found")

@@ -40,27 +40,37 @@ pub async fn found(settings: &Settings, brokers: u16, shards: u16) -> Result<Fou
     // Before all else: the log takes minutes to open, and a broker must start with the bucket down.
     let cluster = match FoundingNote::read(settings)? {
         Some(FoundingNote::Done) => return Ok(Founded::Before),
+        Some(FoundingNote::Claiming(_)) if holds_log(settings)? => {
+            return FoundingNote::Done.write(settings).map(|()| Founded::Before);
+        }
         Some(FoundingNote::Claiming(cluster)) => cluster,
         None => ClusterId(rand::random::<u64>().max(1)),
     };
     let bucket = S3Bucket::new(&settings.bucket)?;
-    let founded = match check_unused(&bucket).await {
+    let mut log = None;
+    let claimed = match check_unused(&bucket).await {
         Ok(()) => {
-            let log = open_empty_log(settings)?;
+            log = Some(open_empty_log(settings)?);
             let (replicas, version) =
                 (REPLICAS.min(brokers.into()) as u8, settings.newest_version());
             let catalog = Catalog::found(Founding { cluster, brokers, shards, replicas, version });
             FoundingNote::Claiming(cluster).write(settings)?;
-            claim_unused(&bucket, &catalog).await?;
-            Founded::Now(begin(settings, log, catalog)?.into())
+            claim_unused(&bucket, &catalog).await
         }
-        Err(in_use @ ArchiveError::InUse { .. }) => match bare_claim(&bucket, cluster).await? {
-            None => return Ok(Founded::Elsewhere(in_use)),
-            Some(_) if holds_log(settings)? => Founded::Before,
-            Some(own) => Founded::Now(begin(settings, open_empty_log(settings)?, own)?.into()),
-        },
-        Err(error) => return Err(error.into()),
+        Err(error) => Err(error),
     };
+    let own = match claimed {
+        // It may have become so only just now, by a rival's claim or by an earlier try's.
+        Err(taken @ (ArchiveError::InUse { .. } | ArchiveError::Foreign { .. })) => {
+            match bare_claim(&bucket, cluster).await? {
+                Some(own) => own,
+                None => return Ok(Founded::Elsewhere(taken)),
+            }
+        }
+        claimed => claimed?,
+    };
+    let log = log.map_or_else(|| open_empty_log(settings), Ok)?;
+    let founded = Founded::Now(begin(settings, log, own)?.into());
     FoundingNote::Done.write(settings)?;
     Ok(founded)
 }

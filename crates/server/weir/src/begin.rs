@@ -7,7 +7,7 @@ use serde_json::json;
 use weir_archive::{ROLL_CALL_LASTS, rehearse_restore};
 use weir_broker::{Founded, IfRunning, Settings, still_running};
 use weir_bucket::S3Bucket;
-use weir_catalog::{ArchiveError, Catalog};
+use weir_catalog::{ArchiveError, Catalog, Founding};
 use weir_types::{ShardId, Timestamp};
 
 use crate::config::ConfigArgs;
@@ -49,10 +49,16 @@ pub struct RestoreArgs {
 
 pub async fn found(FoundArgs { config, brokers, shards, if_unused }: FoundArgs) -> Result<()> {
     let settings = config.settings()?;
-    match weir_broker::found(&settings, brokers, shards.unwrap_or(brokers)).await? {
+    let asked = (brokers, shards.unwrap_or(brokers));
+    match weir_broker::found(&settings, asked.0, asked.1).await? {
         Founded::Now(catalog) => {
-            let (cluster, brokers) = (catalog.cluster(), catalog.founding().brokers);
+            let Founding { cluster, brokers, shards, .. } = catalog.founding();
             println!("Founded cluster {cluster}.");
+            if (brokers, shards) != asked {
+                println!(
+                    "An earlier try had claimed the bucket for {brokers} brokers and {shards} shards, and that holds. More of both can be added later."
+                );
+            }
             println!(
                 "Now run `weir broker` on all {brokers} brokers, with this one among their `join`."
             );

@@ -22,11 +22,17 @@ pub async fn check_unused(bucket: &dyn Bucket) -> Result<(), ArchiveError> {
 }
 
 /// Makes an unused bucket a new cluster's. Of two that are founded on it at once, one fails.
-pub async fn claim_unused(bucket: &dyn Bucket, catalog: &Catalog) -> Result<(), ArchiveError> {
+///
+/// The cluster must begin from the result. An earlier try's claim may have been stored late, with
+/// another number of brokers or shards.
+pub async fn claim_unused(bucket: &dyn Bucket, catalog: &Catalog) -> Result<Catalog, ArchiveError> {
     check_unused(bucket).await?;
     probe(bucket).await?;
-    let found = Archive(bucket).fill(catalog.first_segment()).await?.founding.cluster;
-    if found == catalog.cluster() { Ok(()) } else { Err(ArchiveError::Foreign { found }) }
+    let held = Archive(bucket).fill(catalog.first_segment()).await?.founding;
+    if held.cluster != catalog.cluster() {
+        return Err(ArchiveError::Foreign { found: held.cluster });
+    }
+    Ok(Catalog::found(held))
 }
 
 /// The catalog that [`claim_unused`] was given, if that was for `cluster` and nothing has followed.
