@@ -25,7 +25,6 @@ def spoil(broker, wanted):
     assert spoiled, "it is not on the disk"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a damaged voter of such a catalog drops its whole log")
 @pytest.mark.parametrize("was_revived", [True])
 def test_two_damaged_checkpoints_of_a_restored_catalog_are_repaired(start_cluster, was_revived):
     cluster = start_cluster(shards=1, settings=SETTINGS)

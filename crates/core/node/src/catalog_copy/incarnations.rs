@@ -17,6 +17,12 @@ use crate::output::Output;
 /// Each incarnation has indexes of its own, as it has terms, so that neither ever goes back.
 const INDEX_BITS: u32 = 40;
 
+/// Where a log begins, whether it is founded, restored or revived. A restore keeps the incarnation.
+pub(super) fn first_position(incarnation: Incarnation) -> Position {
+    let index = LogIndex((u64::from(incarnation.0) << INDEX_BITS).max(1));
+    Position { term: incarnation.first_term(), index }
+}
+
 /// Its checkpoint says so too, but may be damaged. The log would then be dropped as an earlier one.
 pub(super) fn of_log(log: &Recovered) -> Incarnation {
     let incarnation = log.checkpoint.position.index.0 >> INDEX_BITS;
@@ -64,9 +70,8 @@ impl CatalogCopy {
         let incarnation = revived.incarnation();
         tracing::warn!(%incarnation, "the catalog goes on from this broker's copy");
         self.replaces = Some(self.durable_incarnation());
-        let index = LogIndex(u64::from(incarnation.0) << INDEX_BITS);
         let checkpoint = Checkpoint {
-            position: Position { term: incarnation.first_term(), index },
+            position: first_position(incarnation),
             membership: Membership { voters: [self.me].into(), ..Membership::default() },
             state: revived.encode(),
         };

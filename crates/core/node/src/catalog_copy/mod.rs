@@ -83,7 +83,7 @@ pub(crate) struct CatalogCopy {
 
 /// What founds a cluster, once written to the empty log of broker `me`: a catalog with one voter.
 pub fn first_changes(me: BrokerId, catalog: &Catalog) -> Vec<(LogId, Change)> {
-    let position = Position { term: Term(1), index: LogIndex(1) };
+    let position = incarnations::first_position(catalog.incarnation());
     let membership = Membership { voters: [me].into(), ..Membership::default() };
     let checkpoint = Checkpoint { position, membership, state: catalog.encode() };
     let vote = Vote { term: position.term, voted_for: None };
