@@ -16,11 +16,6 @@ def restore(site, *flags):
     return min(shard["complete_until_ms"] for shard in report["shards"])
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="all is there until"),
-    reason="commits to a read-only cluster move the time on",
-)
 @pytest.mark.parametrize("consumers", ["commit"])
 @pytest.mark.parametrize("again", ["--dry-run"])
 def test_a_restore_that_is_repeated_still_says_from_when_records_are_lost(tmp_path, again, consumers):

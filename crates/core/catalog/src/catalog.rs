@@ -3,7 +3,7 @@
 //! A copy is made after every command, for other threads to read. So every large part is behind
 //! an `Arc`, and a command copies only the parts that it changes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -44,6 +44,8 @@ pub struct Catalog {
     pub(crate) shards: Arc<BTreeMap<ShardId, ShardInfo>>,
     /// By shard, placed or not.
     pub(crate) progress: Arc<Vec<Progress>>,
+    /// For each restore or revival of a shard, the time after which it may have lost records.
+    pub(crate) losses: Arc<BTreeMap<ShardId, BTreeSet<Timestamp>>>,
     pub(crate) topics: Arc<Topics>,
     /// Each with the version that deleted it, until every shard has logged that.
     pub(crate) deleted_names: Arc<BTreeMap<String, CatalogVersion>>,
@@ -113,6 +115,7 @@ impl Catalog {
             roles: Arc::default(),
             shards: Arc::default(),
             progress: Arc::new(vec![Progress::default(); founding.shards.into()]),
+            losses: Arc::default(),
             topics: Arc::default(),
             deleted_names: Arc::default(),
             moves: Arc::default(),

@@ -18,7 +18,7 @@ use std::time::Duration;
 use weir_index::{HistoryRejection, Seal};
 use weir_types::{
     BootId, BrokerId, CatalogVersion, ClusterVersion, Incarnation, Offset, PartitionId, ShardId,
-    TopicId, UNSEALED_OFFSET_LIMIT,
+    Timestamp, TopicId, UNSEALED_OFFSET_LIMIT,
 };
 
 use crate::backlog::Reveals;
@@ -55,12 +55,27 @@ impl Catalog {
                 Progress { incarnation, began: version, assignment_version: version, ..*progress };
         }
 
+        (0..self.progress.len() as u16).for_each(|shard| self.note_loss(ShardId(shard)));
         (self.revival, self.is_superseded) = (None, false);
         self.skip_unarchived_ids();
         for id in self.topics.ids().to_vec() {
             self.restore_topic(id);
         }
         self.writes = Writes::AwaitResume { first_new: self.topics.next_id };
+    }
+
+    /// The times before [`Self::recorded_until`] after which a disaster may have cost the shard
+    /// records. That of one which had no timed seal is 0.
+    pub fn earlier_losses(&self, shard: ShardId) -> impl Iterator<Item = Timestamp> {
+        let until = self.progress(shard).recorded_until;
+        self.losses.get(&shard).into_iter().flatten().copied().filter(move |&it| Some(it) < until)
+    }
+
+    fn note_loss(&mut self, shard: ShardId) {
+        if self.cluster_version >= ClusterVersion::FOURTH {
+            let after = self.progress(shard).recorded_until.unwrap_or(Timestamp(0));
+            Arc::make_mut(&mut self.losses).entry(shard).or_default().insert(after);
+        }
     }
 
     fn restore_topic(&mut self, id: TopicId) {
@@ -151,6 +166,7 @@ impl Catalog {
         next.make_holes(|_, on| on == shard, version);
         next.record_salvaged(shard, salvage.uncertain)?;
         *self = next;
+        self.note_loss(shard);
 
         if let Some(progress) = self.progress_mut(shard) {
             let incarnation = incarnation.next();

@@ -93,7 +93,13 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     let (cluster, generation, topics) =
         (catalog.cluster(), catalog.generation(), catalog.topics().count());
     if json {
-        let shard = |(id, until): (ShardId, Option<Timestamp>)| json!({"id": id, "complete_until": until.map(in_utc), "complete_until_ms": until});
+        let shard = |(id, until): (ShardId, Option<Timestamp>)| {
+            let earlier = Vec::from_iter(catalog.earlier_losses(id));
+            json!({
+                "id": id, "complete_until": until.map(in_utc), "complete_until_ms": until,
+                "earlier_losses_after_ms": earlier,
+            })
+        };
         let shards = Vec::from_iter(catalog.recorded_until().map(shard));
         let report = json!({
             "cluster": cluster, "generation": generation, "topics": topics, "shards": shards,
@@ -168,6 +174,12 @@ pub fn print_shards(catalog: &Catalog) {
         match until.map(in_utc) {
             Some(until) => println!("  shard {shard} has all that it acknowledged until {until}"),
             None => println!("  shard {shard} has no timed seal, and may lack any record"),
+        }
+        for after in catalog.earlier_losses(shard) {
+            let after = if after == Timestamp(0) { "its start".into() } else { in_utc(after) };
+            println!(
+                "    except what an earlier restore or revival gave up, from {after} until that"
+            );
         }
     }
     println!("Later records may be lost. Send them again from the earliest of those times.");

@@ -1,13 +1,13 @@
 //! The catalog's whole state: the checkpoint of its log, and a snapshot in the archive.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use weir_group::Split;
 use weir_proto::catalog as proto;
 use weir_proto::catalog::shard::Placement;
-use weir_types::ShardId;
 use weir_types::format::{Decoded, Format, live, required};
+use weir_types::{ShardId, Timestamp};
 
 use super::topics::{pack_move, unpack_move, unpack_topics};
 use super::{require, rows};
@@ -37,6 +37,7 @@ impl Format for Catalog {
             shards,
             progress,
             topics,
+            losses,
             deleted_names,
             moves,
             group_splits,
@@ -52,10 +53,11 @@ impl Format for Catalog {
         } = self;
         let restored = Founding { brokers: founding.brokers, ..*first_founding };
         assert_eq!(*founding, restored, "a restore changes only the number of brokers");
-        let shards = (0..=u16::MAX)
-            .map(ShardId)
-            .zip(progress.iter())
-            .map(|(id, progress)| pack_shard(progress, shards.get(&id), group_splits.get(&id)));
+        let shards =
+            (0..=u16::MAX).map(ShardId).zip(progress.iter()).map(|(id, progress)| proto::Shard {
+                lost_after: losses.get(&id).map(Format::to_proto).unwrap_or_default(),
+                ..pack_shard(progress, shards.get(&id), group_splits.get(&id))
+            });
         proto::Catalog {
             cluster_version: cluster_version.to_proto(),
             founding: Some(first_founding.to_proto()),
@@ -88,7 +90,7 @@ impl Format for Catalog {
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         let first_founding = required(proto.founding)?;
-        let Shards { progress, placed, splits } = unpack_shards(proto.shards)?;
+        let Shards { progress, placed, splits, losses } = unpack_shards(proto.shards)?;
         Ok(Self {
             founding: Founding { brokers: live(proto.generation_broker_count)?, ..first_founding },
             first_founding,
@@ -103,6 +105,7 @@ impl Format for Catalog {
             roles: required(proto.roles)?,
             shards: Arc::new(placed),
             progress: Arc::new(progress),
+            losses: Arc::new(losses),
             topics: Arc::new(unpack_topics(proto.topics, live(proto.next_topic_id)?)?),
             deleted_names: live(proto.deleted_topic_names)?,
             moves: Arc::new(proto.moves.into_iter().map(unpack_move).collect::<Decoded<_>>()?),
@@ -140,6 +143,7 @@ fn pack_shard(
         assignment_version: assignment_version.to_proto(),
         placement,
         group_split: split.map(Split::to_proto),
+        lost_after: Vec::new(),
     }
 }
 
@@ -148,6 +152,7 @@ struct Shards {
     progress: Vec<Progress>,
     placed: BTreeMap<ShardId, ShardInfo>,
     splits: BTreeMap<ShardId, Split>,
+    losses: BTreeMap<ShardId, BTreeSet<Timestamp>>,
 }
 
 fn unpack_shards(stored: Vec<proto::Shard>) -> Decoded<Shards> {
@@ -167,6 +172,9 @@ fn unpack_shards(stored: Vec<proto::Shard>) -> Decoded<Shards> {
                 id,
                 ShardInfo { incarnation, replicas, unseeded, seed, closed: live(closed)? },
             );
+        }
+        if !shard.lost_after.is_empty() {
+            shards.losses.insert(id, live(shard.lost_after)?);
         }
         if let Some(split) = live::<Option<Split>>(shard.group_split)? {
             require(split.shard == id)?;

@@ -211,6 +211,30 @@ async fn a_rehearsal_only_reads_and_tells_the_time_of_each_shards_last_archived_
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_later_restore_still_tells_of_what_earlier_disasters_lost() {
+    let record = async |cluster: &Cluster, cut_at| {
+        let _maintenance = cluster.maintenance();
+        settle().await;
+        let seal = Seal { cut_at: Some(Timestamp(cut_at)), ..cluster.upload(SHARD).await };
+        cluster.apply(Command::Seal(seal)).unwrap();
+        settle().await;
+    };
+    let (first, _) = sealed(1).await;
+    record(&first, 7).await;
+    let second = first.restored().await;
+    assert_eq!(second.now().earlier_losses(SHARD).count(), 0);
+    second.apply(Command::Resume).unwrap();
+    record(&second, 8).await;
+    let (incarnation, among) = (second.now().shards()[&SHARD].incarnation, [BrokerId(0)].into());
+    let revive = Command::Revive { shard: SHARD, incarnation, among, salvage: Box::default() };
+    second.apply(revive).unwrap();
+    record(&second, 9).await;
+
+    let third = second.restored().await.now();
+    assert_eq!(Vec::from_iter(third.earlier_losses(SHARD)), [7, 8].map(Timestamp));
+}
+
 /// Ninety days of peak are 350 million objects, which is under a day at 4,100 a second.
 #[tokio::test(start_paused = true)]
 async fn the_search_for_orphans_is_quick_and_goes_on_where_the_last_leader_left_it() {

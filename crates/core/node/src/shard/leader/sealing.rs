@@ -75,12 +75,14 @@ impl Sealing {
                 SealStep::Upload { range, runs, checkpoint, pace } => {
                     let to = range.to.index;
                     let name = range_name(turn.catalog, id, incarnation, range.from, to);
+                    // Until a restored cluster is resumed, another restore must give the same time.
+                    let cut_at = self.sealer.cut_at(to).filter(|_| turn.catalog.is_writable());
                     turn.out.transfer(BucketJob::Upload {
                         term: self.term,
                         upload: self.upload_of(name, range.to.term),
                         runs,
                         age: range.age,
-                        since_cut: self.sealer.cut_at(to).map(|cut| turn.now - cut),
+                        since_cut: cut_at.map(|cut| turn.now - cut),
                         checkpoint,
                         pace,
                         version: turn.out.version,
