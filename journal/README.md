@@ -145,6 +145,9 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [An old disk that had run alone, and was then rebooted, ruined the others' logs](a-forked-disk-that-was-rebooted.md).
 - [A deleted user kept its connection to a broker that had lost the catalog](open-connections-at-a-lagging-broker.md).
 - [Followers asked their logs for less room than one entry needed](too-little-room-asked-for.md).
+- [A damaged disk of another cluster was let in](a-damaged-disk-of-another-cluster.md).
+- [An empty broker joined a survivor from before a restore](an-empty-broker-that-joined-a-survivor.md).
+- [A sole broker's old disk did not remember whether it had run alone](a-disk-that-remembers-running-alone.md).
 - [A mark on the data disk was rolled back with it](a-mark-on-the-disk.md).
 - [A broker that was out of touch said that a topic did not exist](a-missed-topic-called-unknown.md).
 - [A broker that was behind took a shard while the catalog was down](a-coordinator-behind-the-catalog.md).

@@ -13,5 +13,4 @@ The simulator then showed that a broker which had stopped so sent heartbeats wit
 
 **Test.** `test_nor_does_it_harm_them_if_it_is_rebooted_before_it_hears_them`.
 
-**Cost.** Such a disk no longer catches up by itself, even if it has never run alone. The status says to wipe it, and the simulator's operator now does.
-That is a known issue, which `test_a_sole_brokers_old_disk_that_never_ran_alone_catches_up_by_itself` shows.
+**Cost.** Such a disk no longer caught up by itself, even if it had never run alone. It does again, now that it [remembers](a-disk-that-remembers-running-alone.md).

@@ -3,10 +3,14 @@
 Two of the three brokers keep their disks and never stop.
 """
 
+import shutil
+
 import pytest
 
+from cluster import wait_until
 from kits.old_disks import (
     LOGS_ALONE,
+    QUICK_SEALS,
     forget_if_ended,
     holds_within,
     image_of,
@@ -14,12 +18,12 @@ from kits.old_disks import (
     put_back,
     reboot,
     spoil_the_catalogs_checkpoint,
+    status_of,
     troubles_of,
 )
 from traffic import Topic
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="another cluster's damaged disk is let in, and does harm if its terms are the higher")
 @pytest.mark.parametrize("checkpoint", ["damaged"])
 def test_a_volume_of_another_cluster_harms_no_other_broker(start_cluster, tmp_path, checkpoint):
     other = start_cluster(shards=1, settings=LOGS_ALONE)
@@ -61,3 +65,32 @@ def test_a_volume_of_another_cluster_harms_no_other_broker(start_cluster, tmp_pa
     is_led = holds_within(20, lambda: healthy[0].status()["catalog"]["leader"] in (0, 1))
     assert is_led, f"the two that kept their disks have lost the catalog: {troubles_of(healthy[0])}"
     Topic(cluster, "newer").write(100)
+
+
+def test_an_empty_broker_does_not_join_a_survivor_from_before_a_restore(start_cluster, tmp_path):
+    cluster = start_cluster(shards=1, settings=QUICK_SEALS)
+    topic = Topic(cluster)
+    topic.write(100)
+    cluster.wait_sealed()
+    old_disk = image_of(cluster.brokers[2], tmp_path / "survivor")
+    cluster.stop()
+    for folder in cluster.dir.glob("broker-?"):
+        shutil.rmtree(folder)
+    cluster.start("--restore")
+    cluster.wait_in_sync()
+    restored, empty, survivor = cluster.brokers
+
+    # The survivor is the first to greet it.
+    kill_at_once(*cluster.brokers)
+    empty.wipe()
+    newer_disk = survivor.data_dir.rename(tmp_path / "newer")
+    put_back(survivor, old_disk)
+    survivor.restart()
+    empty.restart()
+    holds_within(5, lambda: "before this cluster was restored" in troubles_of(empty))
+    survivor.kill()
+    put_back(survivor, newer_disk)
+    restored.restart()
+    survivor.restart()
+    wait_until(lambda: (status_of(empty) or {}).get("caught_up") or "stop this" in troubles_of(empty), "it to join")
+    assert "stop this" not in troubles_of(empty)

@@ -4,7 +4,7 @@ import signal
 
 import pytest
 
-from cluster import wait_until
+from cluster import wait_until, weir
 from kits.old_disks import LOGS_ALONE, QUICK_SEALS, first_acknowledgement, forget_if_ended, holds_within
 from kits.old_disks import image_of, join, kill_at_once, put_back, reboot, status_of, troubles_of
 from survivors import follow_the_advice
@@ -209,15 +209,31 @@ def test_nor_does_one_whose_mark_dir_lies_beside_its_data_dir(start_cluster, tmp
     assert offset is None or offset > max(topic.acknowledged[0]), "the old disk passes for current"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="it asks to be wiped"),
-    reason="nothing on a sole broker's disk says whether it has run alone",
-)
 def test_a_sole_brokers_old_disk_that_never_ran_alone_catches_up_by_itself(start_cluster, tmp_path):
     cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
     (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
     topic.write(100)
+    image = image_of(first, tmp_path / "image")
+    join(cluster), join(cluster)
+    wait_until(lambda: all(map(is_whole, cluster.brokers)), "every log to have three voters")
+
+    first.kill()
+    reboot(cluster, first)
+    put_back(first, image)
+    first.restart()
+    wait_until(lambda: is_whole(first) or "old disk" in troubles_of(first), "it to rejoin or to stop")
+    assert "old disk" not in troubles_of(first), "it asks to be wiped"
+
+
+def test_so_does_one_that_was_rebooted_while_it_really_was_alone(start_cluster, tmp_path):
+    cluster = start_cluster(brokers=1, shards=1, settings=QUICK_SEALS)
+    (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
+    first.kill()
+    reboot(cluster, first)
+    first.restart()
+    for _ in range(2):
+        topic.write(100)
+        cluster.wait_sealed()
     image = image_of(first, tmp_path / "image")
     join(cluster), join(cluster)
     wait_until(lambda: all(map(is_whole, cluster.brokers)), "every log to have three voters")
@@ -287,11 +303,6 @@ def test_nor_does_it_harm_them_if_it_is_rebooted_before_it_hears_them(start_clus
     assert_it_can_be_replaced(cluster, topic)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="it has forgotten"),
-    reason="a broker does not store that its disk is old",
-)
 def test_an_old_disk_that_has_been_told_so_takes_no_record_after_a_restart(start_cluster, tmp_path):
     cluster, _, probed = fork_the_first_broker(start_cluster, tmp_path, starts=1)
     first, *others = cluster.brokers
@@ -301,3 +312,7 @@ def test_an_old_disk_that_has_been_told_so_takes_no_record_after_a_restart(start
     kill_at_once(first, *others)
     first.restart()
     assert first_acknowledgement([first], probed.name, 0, b"lost", seconds=30) is None, "it has forgotten"
+
+    # If the others are gone for good, it is all that is left.
+    weir("vouch", f"--broker={first.id}", f"--admin={first.admin}")
+    assert first_acknowledgement([first], probed.name, 0, b"kept", seconds=60) is not None

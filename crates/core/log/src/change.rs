@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use weir_types::{BootId, BrokerId, ClusterVersion, LogIndex, Position, Term};
 
-use crate::{Damage, OwnDisk, Registration, Registry, footprint};
+use crate::{Damage, OwnDisk, Provenance, Registration, Registry, footprint};
 
 /// One change to one replica's log. Changes become durable in the order in which they were made.
 #[derive(Clone, Debug)]
@@ -47,6 +47,8 @@ pub enum Change {
     KeepRoom(u64),
     /// Later changes to any replica may be of this cluster version. No older build opens the disk.
     Upgrade(ClusterVersion),
+    /// Of the whole disk, whichever replica asks for it.
+    Provenance(Provenance),
     /// This broker no longer holds the replica. If a `Reset` of the same log comes right after it, no
     /// crash leaves the disk with neither log.
     Remove,
@@ -111,6 +113,8 @@ pub struct Checkpoint {
 pub struct Recovered {
     /// The whole disk's: the highest of any `Upgrade`.
     pub cluster_version: ClusterVersion,
+    /// Likewise the whole disk's.
+    pub provenance: Provenance,
     pub standing: Standing,
     pub vote: Vote,
     /// Between the checkpoint and `last`.

@@ -3,11 +3,15 @@
 use weir_proto::log as proto;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live};
-use weir_types::format_as_enum;
+use weir_types::{ClusterId, format_as_enum};
 
-use crate::{CleanStop, DiskId, EntryKind, Membership, Registration, Registry, Standing, Vote};
+use crate::{
+    CleanStop, DiskId, EntryKind, Fork, Lineage, Membership, Provenance, Registration, Registry,
+    Standing, Vote,
+};
 
 format_as_enum!(EntryKind, proto::EntryKind, [Command, Membership]);
+format_as_enum!(Fork, proto::Fork, [Possible, RuledOut, Found]);
 format_as_enum!(Standing, proto::Standing, [Current, Unproven, Incomplete]);
 
 impl Format for DiskId {
@@ -99,5 +103,28 @@ impl Format for CleanStop {
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         Ok(Self { number: proto.number, boot_id: live(proto.boot_id)? })
+    }
+}
+
+impl Format for Provenance {
+    type Proto = proto::Provenance;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { lineage, fork } = self;
+        proto::Provenance {
+            cluster: lineage.map_or(0, |it| it.cluster.0),
+            generation: lineage.map(|it| it.generation.to_proto()).unwrap_or_default(),
+            restored_by: lineage.and_then(|it| it.restored_by).to_proto(),
+            fork: fork.to_proto(),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let lineage = Lineage {
+            cluster: ClusterId(proto.cluster),
+            generation: live(proto.generation)?,
+            restored_by: live(proto.restored_by)?,
+        };
+        Ok(Self { lineage: (proto.cluster != 0).then_some(lineage), fork: live(proto.fork)? })
     }
 }

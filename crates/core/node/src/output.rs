@@ -228,6 +228,15 @@ impl Output {
         flush <= self.flushed
     }
 
+    /// Like `write`, but ahead of all else that this turn has written, save a new cluster version.
+    pub fn write_first(&mut self, log: LogId, change: Change) -> FlushId {
+        let id = self.write(log, change);
+        let changes = &mut self.outbox.flush.as_mut().expect("it has just written").changes;
+        let upgrade = changes.iter().rposition(|(_, it)| matches!(it, Change::Upgrade(_)));
+        changes[upgrade.map_or(0, |at| at + 1)..].rotate_right(1);
+        id
+    }
+
     pub fn write(&mut self, log: LogId, change: Change) -> FlushId {
         if let Change::Append(entries) = &change {
             self.appended_bytes += entries.iter().map(Entry::footprint).sum::<u64>();

@@ -287,6 +287,7 @@ impl<'a> Broker<'a> {
             boot_id: self.config.boot_id,
             join: self.settings.join.clone(),
             trust: Trust::new(self.settings.secret()?, self.pools.peer_logins.handle().clone()),
+            bucket: self.bucket.clone(),
             links: outlets.links.clone(),
             node: self.node.clone(),
             threads: outlets.threads.clone(),

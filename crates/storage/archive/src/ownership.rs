@@ -6,6 +6,7 @@
 
 use weir_bucket::Bucket;
 use weir_catalog::{ArchiveError, ArchiveSegment, Catalog};
+use weir_types::{ClusterId, Generation};
 
 use crate::store::Archive;
 
@@ -48,4 +49,9 @@ pub async fn newest_segment_beyond(
     let is_ours =
         (newest.founding.cluster, newest.generation) == (catalog.cluster(), catalog.generation());
     Ok(is_ours.then_some(newest))
+}
+
+/// The cluster and the generation that last wrote to the archive, if there is one.
+pub async fn owner(bucket: &dyn Bucket) -> Result<Option<(ClusterId, Generation)>, ArchiveError> {
+    Ok(Archive(bucket).newest_segment().await?.map(|it| (it.founding.cluster, it.generation)))
 }

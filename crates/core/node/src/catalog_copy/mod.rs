@@ -13,7 +13,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use weir_catalog::{Catalog, Command, Founding, Outcome, Rejection};
-use weir_log::{Change, Checkpoint, Entry, EntryKind, Membership, Recovered, Vote, footprint};
+use weir_log::{
+    Change, Checkpoint, Entry, EntryKind, Fork, Lineage, Membership, Provenance, Recovered, Vote,
+    footprint,
+};
 use weir_raft::Replica;
 use weir_types::{
     BrokerId, ClusterId, ClusterVersion, Incarnation, LogId, LogIndex, Moment, Position, Term,
@@ -87,13 +90,21 @@ pub fn first_changes(me: BrokerId, catalog: &Catalog) -> Vec<(LogId, Change)> {
     let membership = Membership { voters: [me].into(), ..Membership::default() };
     let checkpoint = Checkpoint { position, membership, state: catalog.encode() };
     let vote = Vote { term: position.term, voted_for: None };
-    let changes = [
-        Change::Upgrade(catalog.cluster_version()),
-        Change::Reset(checkpoint),
-        Change::Vote(vote),
-        Change::Prove,
-    ];
-    changes.map(|change| (LogId::Catalog, change)).into()
+    let mut changes = vec![Change::Upgrade(catalog.cluster_version())];
+    if catalog.cluster_version() >= ClusterVersion::FOURTH {
+        // It has just claimed the archive.
+        let provenance = Provenance { lineage: lineage_of(catalog), fork: Fork::RuledOut };
+        changes.push(Change::Provenance(provenance));
+    }
+    changes.extend([Change::Reset(checkpoint), Change::Vote(vote), Change::Prove]);
+    changes.into_iter().map(|change| (LogId::Catalog, change)).collect()
+}
+
+/// `None` for the catalog of a broker that has yet to read or receive one.
+pub(crate) fn lineage_of(catalog: &Catalog) -> Option<Lineage> {
+    let (cluster, generation) = (catalog.cluster(), catalog.generation());
+    let restored_by = catalog.restored_by();
+    (cluster != ClusterId(0)).then_some(Lineage { cluster, generation, restored_by })
 }
 
 impl CatalogCopy {

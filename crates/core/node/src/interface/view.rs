@@ -9,6 +9,7 @@ use std::sync::Arc;
 use weir_catalog::Catalog;
 use weir_health::Suspects;
 use weir_index::History;
+use weir_log::Lineage;
 use weir_log::Membership;
 use weir_raft::Remains;
 use weir_raft::Replica;
@@ -27,6 +28,8 @@ pub struct View {
     pub caught_up: bool,
     /// Another disk or process has this broker's id.
     pub superseded: bool,
+    /// Whose logs this broker has. Its disk may know that though it has no catalog.
+    pub lineage: Option<Lineage>,
     /// The cluster is at this version, which this build does not know. The process must end.
     pub too_old_for: Option<ClusterVersion>,
     /// Some replica is mute, and would not be if the proof of the last clean stop were claimed.

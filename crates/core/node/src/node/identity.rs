@@ -25,11 +25,12 @@ impl Node {
 
     /// Asks the archive, and keeps a sole voter of the catalog mute while anybody may yet tell it better.
     pub(super) fn hear_witnesses(&mut self, now: Moment) {
+        self.rule_out_a_fork();
         self.copy.witness.poll(now, &self.copy.catalog, &mut self.out);
         let doubts = now - self.started_at < LISTENS_FOR_STRANGERS
             || self.copy.witness.is_awaited(now)
             || self.copy.is_old_copy()
-            || self.is_forked;
+            || self.is_forked();
         self.copy.replica.doubt_being_alone(doubts);
     }
 

@@ -5,6 +5,7 @@ mod housekeeping;
 mod identity;
 mod jobs;
 mod news;
+mod provenance;
 mod readiness;
 mod revivals;
 mod shards;
@@ -15,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use weir_catalog::{Command, Outcome};
-use weir_log::Recovered;
+use weir_log::{Provenance, Recovered};
 use weir_types::{
     BrokerId, ClusterVersion, Incarnation, LogId, Moment, ShardId, Term, Ticket, Timestamp,
 };
@@ -36,8 +37,8 @@ use crate::planner::Planner;
 use crate::quotas::Quotas;
 use crate::scrubber::Scrubber;
 use crate::{
-    Address, Event, LogReport, Machine, NodeConfig, Outbox, OwnState, PeerMessage, Refusal, Reply,
-    Sample, ShardEvent, View, clean_stop,
+    Address, Event, FlushId, LogReport, Machine, NodeConfig, Outbox, OwnState, PeerMessage,
+    Refusal, Reply, Sample, ShardEvent, View, clean_stop,
 };
 
 pub struct Node {
@@ -65,9 +66,10 @@ pub struct Node {
     superseded: bool,
     /// The catalog goes on without this broker, which was probably retired while it was away.
     is_left_behind: bool,
-    /// Its logs have gone another way than the cluster's. See [`strangers`].
-    is_forked: bool,
-    started_as_sole_voter: bool,
+    provenance: Provenance,
+    /// What the disk has of that, once this flush is over.
+    stored_provenance: (Provenance, FlushId),
+    solitude: strangers::Solitude,
     /// See [`Event::Duplicate`].
     duplicate: bool,
     readiness: BTreeMap<LogId, readiness::Seen>,
@@ -95,9 +97,10 @@ impl Node {
     pub fn new(now: Moment, config: NodeConfig, mut recovered: BTreeMap<LogId, Recovered>) -> Self {
         let version = recovered.values().map(|log| log.cluster_version).max().unwrap_or_default();
         let stop = recovered.values().filter_map(|log| log.clean_stop).max_by_key(|it| it.number);
+        let (stored, provenance) = provenance::recover(&recovered);
         let copy = CatalogCopy::open(now, &config, recovered.remove(&LogId::Catalog));
         let mut node = Self {
-            started_as_sole_voter: strangers::has_a_sole_voters_log(&copy.replica, config.me),
+            solitude: strangers::Solitude::of(&copy.replica, config.me),
             copy,
             shards: BTreeMap::new(),
             own_state: OwnState::default(),
@@ -116,7 +119,8 @@ impl Node {
             caught_up: false,
             superseded: false,
             is_left_behind: false,
-            is_forked: false,
+            provenance,
+            stored_provenance: (stored, FlushId::default()),
             duplicate: false,
             readiness: BTreeMap::new(),
             clean_stop: stop.map(|stop| clean_stop::Claim::new(stop, now)),
@@ -205,6 +209,7 @@ impl Machine for Node {
             Event::Vouch(only) => {
                 if only.is_none_or(|only| only == LogId::Catalog) {
                     self.copy.replica.vouch();
+                    self.forget_the_fork(now);
                 }
                 self.tell_shards(|| ShardEvent::Vouch(only));
             }
@@ -285,7 +290,7 @@ impl Node {
     fn receive(&mut self, now: Moment, from: BrokerId, body: Body) {
         match body {
             Body::Replica(..) | Body::Propose(_)
-                if self.is_forked || self.is_unheard_stranger(from) => {}
+                if self.is_forked() || self.is_unheard_stranger(from) => {}
             Body::Replica(LogId::Catalog, incarnation, message) => {
                 self.follow_catalog(now, incarnation);
                 self.copy.receive(now, from, incarnation, message);
@@ -323,6 +328,8 @@ impl Node {
             self.settle(now, settled);
         }
         self.hear_of_version(self.copy.catalog.cluster_version());
+        self.note_running_alone();
+        self.store_provenance();
         let is_placed = !self.copy.catalog.shards().is_empty();
         // A disk that has been replaced still has its mark, and only a voter can tell it otherwise.
         if !self.caught_up
@@ -362,7 +369,7 @@ impl Node {
             && !self.duplicate
             && !self.is_retired()
             && !self.is_left_behind
-            && !self.is_forked
+            && !self.is_forked()
     }
 
     /// A retired broker no longer follows the catalog, and may never get the entry that says so.

@@ -18,7 +18,7 @@ impl Node {
         is_due |= std::mem::take(&mut self.bucket_check.has_news);
         is_due |= std::mem::take(&mut self.health.has_news);
         // Whoever created a topic waits to hear that every broker has it. A fork never says so.
-        is_due |= self.caught_up && !self.is_forked && self.lacks_our_topics(self.config.me);
+        is_due |= self.caught_up && !self.is_forked() && self.lacks_our_topics(self.config.me);
         if is_due {
             self.announce(now);
         }
@@ -43,6 +43,7 @@ impl Node {
         View {
             catalog: self.copy.catalog.clone(),
             caught_up: self.serves_clients(),
+            lineage: self.provenance.lineage,
             superseded: self.superseded || self.duplicate,
             too_old_for: self.too_old_for,
             awaits_clean_stop: self.awaits_clean_stop(),
@@ -89,10 +90,12 @@ impl Node {
                 false => BTreeMap::new(),
             },
         };
-        if self.is_forked {
+        if self.is_forked() {
             // Nobody is to follow it, or to revive anything from it.
             (heartbeat.leading, heartbeat.awaited) = Default::default();
-            let troubles = vec![super::strangers::FORKED.into()];
+            // Whoever reads this may stop the broker at once.
+            let is_stored = self.out.is_flushed(self.stored_provenance.1);
+            let troubles = Vec::from_iter(is_stored.then(|| super::strangers::FORKED.into()));
             heartbeat.broker = BrokerReport { troubles, ..BrokerReport::default() };
         }
         for &peer in &self.peers {

@@ -126,7 +126,7 @@ impl Node {
             has_yet_to_reach_bucket: self.bucket_check.has_yet_to_reach_it(),
             has_mistaken_bucket: self.bucket_check.is_mistaken(),
             lacks_catalog: !self.copy.contact.is_good(now),
-            is_forked: self.is_forked,
+            is_forked: self.is_forked(),
             has_lost_catalog: self.copy.contact.is_lost(now),
             access_rules: self.copy.contact.access_rules(&self.copy.catalog),
             alone_lacks_catalog: self.copy.contact.is_lost(now)

@@ -165,6 +165,7 @@ impl Seeds {
         let flush = turn.out.write(log, Change::Prove);
         let seed = Recovered {
             cluster_version: ClusterVersion::NONE,
+            provenance: Default::default(),
             standing: Standing::Unproven,
             vote,
             commit: position.index,

@@ -78,7 +78,7 @@ impl Disk {
             }
             Change::Identify(own) => (self.own_disk, self.clean_stop) = (own, None),
             Change::Reserve(_) | Change::KeepRoom(_) | Change::CheckpointPart { .. } => {}
-            Change::Upgrade(_) => {}
+            Change::Upgrade(_) | Change::Provenance(_) => {}
             Change::Remove => *self = Self::default(),
         }
     }
@@ -120,6 +120,7 @@ impl Disk {
         let memberships = self.entries.iter().filter(|entry| entry.kind == EntryKind::Membership);
         Some(Recovered {
             cluster_version: ClusterVersion::NONE,
+            provenance: Default::default(),
             standing: match (self.is_whole, self.is_marked) {
                 (true, true) => Standing::Current,
                 (true, false) => Standing::Unproven,

@@ -4,13 +4,13 @@
 //! written in the first format, and only gains fields that an older build may ignore.
 
 use bytes::Bytes;
+use weir_log::Lineage;
 use weir_proto::broker as proto;
 use weir_types::format::{Decoded, Format, decode_versioned, encode_versioned, live, required};
 use weir_types::{ClusterVersion, Medium};
 
 use super::duplicates::Process;
 use super::greeting::Greeting;
-use super::lineage::Lineage;
 
 impl Greeting {
     pub fn encode(&self) -> Bytes {
@@ -28,7 +28,7 @@ impl Format for Greeting {
     fn to_proto(&self) -> Self::Proto {
         let Self { lineage, broker, process, others, incumbents } = self;
         proto::Greeting {
-            lineage: lineage.to_proto(),
+            lineage: lineage.map(lineage_to_proto),
             broker: broker.to_proto(),
             process: Some(process.to_proto()),
             peer_addresses: others.to_proto(),
@@ -38,7 +38,7 @@ impl Format for Greeting {
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         Ok(Self {
-            lineage: live(proto.lineage)?,
+            lineage: proto.lineage.map(lineage_from_proto).transpose()?,
             broker: live(proto.broker)?,
             process: required(proto.process)?,
             others: live(proto.peer_addresses)?,
@@ -47,25 +47,20 @@ impl Format for Greeting {
     }
 }
 
-impl Format for Lineage {
-    type Proto = proto::Lineage;
-
-    fn to_proto(&self) -> Self::Proto {
-        let Self { cluster, generation, restored_by } = self;
-        proto::Lineage {
-            cluster: cluster.to_proto(),
-            generation: generation.to_proto(),
-            restored_by: restored_by.to_proto(),
-        }
+fn lineage_to_proto(Lineage { cluster, generation, restored_by }: Lineage) -> proto::Lineage {
+    proto::Lineage {
+        cluster: cluster.to_proto(),
+        generation: generation.to_proto(),
+        restored_by: restored_by.to_proto(),
     }
+}
 
-    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
-        Ok(Self {
-            cluster: live(proto.cluster)?,
-            generation: live(proto.generation)?,
-            restored_by: live(proto.restored_by)?,
-        })
-    }
+fn lineage_from_proto(proto: proto::Lineage) -> Decoded<Lineage> {
+    Ok(Lineage {
+        cluster: live(proto.cluster)?,
+        generation: live(proto.generation)?,
+        restored_by: live(proto.restored_by)?,
+    })
 }
 
 impl Format for Process {

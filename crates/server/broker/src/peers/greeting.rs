@@ -9,11 +9,11 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
+use weir_log::Lineage;
 use weir_types::BrokerId;
 
 use super::Socket;
 use super::duplicates::Process;
-use super::lineage::Lineage;
 use super::trust::Side;
 
 const MAGIC: [u8; 4] = *b"WEIR";

@@ -3,46 +3,83 @@
 //! A restore keeps the cluster's id and the brokers' ids, and starts the catalog's log afresh. So
 //! to Raft a survivor of the old generation looks like a member with a better log, and if it were
 //! let in it would replace the restored catalog with its own.
+//!
+//! A broker with an empty disk takes the lineage of a peer, and cannot give it back. So it asks the
+//! bucket first, and goes by the peer's word alone only if that does not answer (I3).
 
-use weir_catalog::Catalog;
-use weir_types::{BootId, ClusterId, Generation};
+use std::cell::Cell;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Lineage {
-    pub cluster: ClusterId,
-    pub generation: Generation,
-    pub restored_by: Option<BootId>,
+use tokio::sync::Mutex;
+use tokio::time::timeout;
+use weir_bucket::S3Bucket;
+use weir_log::Lineage;
+use weir_types::{ClusterId, Generation};
+
+const WAITS_FOR_THE_BUCKET: Duration = Duration::from_secs(2);
+const ANSWER_LASTS: Duration = Duration::from_secs(1);
+/// If only another cluster's brokers call for this long, the mistake may be in the bucket's settings.
+/// The broker then joins them, and its check of the bucket tells the operator.
+const WAITS_FOR_THE_BUCKETS_CLUSTER: Duration = Duration::from_secs(5);
+
+/// The cluster and the generation that last wrote to the archive.
+type Owner = (ClusterId, Generation);
+
+/// What the bucket has to say about the peers of a broker with an empty disk.
+pub(super) struct Referee {
+    bucket: Arc<S3Bucket>,
+    first_asked: Cell<Option<Instant>>,
+    answer: Mutex<Option<(Instant, Option<Owner>)>>,
 }
 
-impl Lineage {
-    /// `None` for the catalog of a broker with an empty disk.
-    pub fn of(catalog: &Catalog) -> Option<Self> {
-        let (cluster, generation) = (catalog.cluster(), catalog.generation());
-        (cluster != ClusterId(0)).then_some(Self {
-            cluster,
-            generation,
-            restored_by: catalog.restored_by(),
-        })
+impl Referee {
+    pub fn new(bucket: Arc<S3Bucket>) -> Self {
+        Self { bucket, first_asked: Cell::default(), answer: Mutex::default() }
     }
 
-    /// Why a broker of this lineage will not talk to one of `theirs`.
-    pub fn complaint(self, theirs: Self) -> Option<&'static str> {
-        if self.cluster != theirs.cluster {
-            Some("belongs to another cluster; correct its `join` or its data_dir")
-        } else if self.generation < theirs.generation {
-            Some(
-                "is of a restored cluster; stop this broker, and move its old data_dir away, but keep that: it has what was never sealed",
-            )
-        } else if self.generation > theirs.generation {
-            Some(
-                "is from before this cluster was restored; stop it, and move its data_dir away, but keep that: it has what was never sealed",
-            )
-        } else if self.restored_by != theirs.restored_by {
-            Some(
-                "is of another restore of this cluster, such as one from a copy of the bucket; stop whichever is not wanted, and move its data_dir away",
-            )
-        } else {
-            None
+    /// Why this broker should not take the lineage.
+    pub async fn objection(&self, theirs: Lineage) -> Option<&'static str> {
+        let first_asked = self.first_asked.get().unwrap_or_else(Instant::now);
+        self.first_asked.set(Some(first_asked));
+        let (cluster, generation) = self.owner().await?;
+        let is_stranger = cluster != theirs.cluster;
+        if is_stranger && first_asked.elapsed() > WAITS_FOR_THE_BUCKETS_CLUSTER {
+            return None;
         }
+        // A bucket that is a copy may lack a later generation.
+        let generation = generation.max(theirs.generation);
+        complaint(Lineage { cluster, generation, ..theirs }, theirs)
+    }
+
+    async fn owner(&self) -> Option<Owner> {
+        let mut answer = self.answer.lock().await;
+        if answer.is_none_or(|(at, _)| at.elapsed() > ANSWER_LASTS) {
+            let asked = timeout(WAITS_FOR_THE_BUCKET, weir_archive::owner(&*self.bucket)).await;
+            let owner = asked.ok().and_then(|it| it.ok()).flatten();
+            *answer = Some((Instant::now(), owner.or(answer.and_then(|(_, known)| known))));
+        }
+        answer.and_then(|(_, owner)| owner)
+    }
+}
+
+/// Why a broker of `ours` will not talk to one of `theirs`.
+pub(super) fn complaint(ours: Lineage, theirs: Lineage) -> Option<&'static str> {
+    if ours.cluster != theirs.cluster {
+        Some("belongs to another cluster; correct its `join` or its data_dir")
+    } else if ours.generation < theirs.generation {
+        Some(
+            "is of a restored cluster; stop this broker, and move its old data_dir away, but keep that: it has what was never sealed",
+        )
+    } else if ours.generation > theirs.generation {
+        Some(
+            "is from before this cluster was restored; stop it, and move its data_dir away, but keep that: it has what was never sealed",
+        )
+    } else if ours.restored_by != theirs.restored_by {
+        Some(
+            "is of another restore of this cluster, such as one from a copy of the bucket; stop whichever is not wanted, and move its data_dir away",
+        )
+    } else {
+        None
     }
 }

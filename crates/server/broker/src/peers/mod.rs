@@ -30,8 +30,9 @@ use tokio::net::TcpListener;
 use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
-use weir_catalog::Catalog;
-use weir_node::{Envelope, Event, PeerMessage};
+use weir_bucket::S3Bucket;
+use weir_log::Lineage;
+use weir_node::{Envelope, Event, PeerMessage, View};
 use weir_types::{BootId, BrokerId, CatalogVersion};
 
 pub(crate) use self::link::Links;
@@ -40,7 +41,7 @@ pub(crate) use self::trust::Trust;
 use self::duplicates::Process;
 use self::frame::FrameReader;
 use self::greeting::Greeting;
-use self::lineage::Lineage;
+use self::lineage::Referee;
 use self::trust::Side;
 use crate::node_handle::NodeHandle;
 use crate::shard_threads::ShardThreads;
@@ -59,8 +60,9 @@ pub(crate) struct Peers {
 struct Shared {
     address: String,
     boot_id: BootId,
-    /// A broker with an empty disk takes that of the first peer that has one, and keeps to it.
+    /// A broker with an empty disk takes that of the first peer that the referee allows.
     lineage: Cell<Option<Lineage>>,
+    referee: Referee,
     /// When a peer was last turned away, for as long as the alarm about it stands.
     refused_at: Cell<Option<Instant>>,
     /// Likewise, when this process and when a peer's was last turned away as a duplicate.
@@ -90,6 +92,7 @@ pub(crate) struct PeersConfig {
     /// Addresses at which to ask for the other brokers.
     pub join: Vec<String>,
     pub trust: Trust,
+    pub bucket: Arc<S3Bucket>,
     pub links: Links,
     pub node: NodeHandle,
     pub threads: Arc<ShardThreads>,
@@ -98,12 +101,13 @@ pub(crate) struct PeersConfig {
 impl Peers {
     /// Dials every broker that it hears of, and answers those that dial. It never returns.
     pub async fn run(config: PeersConfig, listener: TcpListener) {
-        let PeersConfig { address, boot_id, join, trust, links, node, threads } = config;
+        let PeersConfig { address, boot_id, join, trust, bucket, links, node, threads } = config;
         let mut views = node.views.clone();
         let shared = Shared {
             address,
             boot_id,
             lineage: Cell::default(),
+            referee: Referee::new(bucket),
             refused_at: Cell::default(),
             duplicate_seen_at: Default::default(),
             catalog_seen: Cell::default(),
@@ -120,14 +124,14 @@ impl Peers {
         }
         loop {
             let view = views.borrow_and_update().clone();
-            peers.learn(&view.catalog);
+            peers.learn(&view);
             views.changed().await.expect("the node outlives the other threads");
         }
     }
 
-    /// Takes the lineage, and the addresses of brokers, from a new catalog.
-    fn learn(&self, catalog: &Catalog) {
-        self.shared.lineage.update(|met| Lineage::of(catalog).or(met));
+    /// Takes the lineage, and the addresses of brokers, from a new view.
+    fn learn(&self, View { catalog, lineage, .. }: &View) {
+        self.shared.lineage.update(|met| lineage.or(met));
         if self.shared.catalog_seen.replace(catalog.version()) != catalog.version() {
             for (&broker, info) in catalog.brokers() {
                 self.meet(broker, &info.peer, false);
@@ -189,7 +193,7 @@ impl Peers {
             // That is no twin, and no cause for alarm: every broker may be given the same `join`.
             return Err(io::Error::other("this broker has dialled itself, by another name"));
         }
-        self.admit(&theirs)?;
+        self.admit(&theirs).await?;
         self.refuse_duplicates(&ours, &theirs)?;
 
         self.meet(theirs.broker, &theirs.process.address, true);
@@ -205,9 +209,13 @@ impl Peers {
     }
 
     /// Turns away a broker of another lineage, or one that has this broker's id.
-    fn admit(&self, theirs: &Greeting) -> io::Result<()> {
+    async fn admit(&self, theirs: &Greeting) -> io::Result<()> {
+        let objection = match (self.shared.lineage.get(), theirs.lineage) {
+            (None, Some(offered)) => self.shared.referee.objection(offered).await,
+            _ => None,
+        };
         let lineage = self.shared.lineage.get().or(theirs.lineage);
-        let Some(complaint) = self.complaint(lineage, theirs) else {
+        let Some(complaint) = objection.or_else(|| self.complaint(lineage, theirs)) else {
             self.shared.lineage.set(lineage);
             return Ok(());
         };
@@ -224,7 +232,7 @@ impl Peers {
 
     fn complaint(&self, lineage: Option<Lineage>, peer: &Greeting) -> Option<&'static str> {
         if let (Some(ours), Some(theirs)) = (lineage, peer.lineage)
-            && let Some(complaint) = ours.complaint(theirs)
+            && let Some(complaint) = lineage::complaint(ours, theirs)
         {
             return Some(complaint);
         }

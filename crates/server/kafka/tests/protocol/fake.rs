@@ -91,6 +91,7 @@ impl Fake {
                 catalog: Arc::new(catalog),
                 caught_up: true,
                 superseded: false,
+                lineage: None,
                 too_old_for: None,
                 awaits_clean_stop: false,
                 logs,

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use weir_log::{CleanStop, OwnDisk, Registry, Standing, Vote};
+use weir_log::{CleanStop, OwnDisk, Provenance, Registry, Standing, Vote};
 use weir_types::format::{Decoded, decode_versioned, encode_versioned};
 use weir_types::{BootId, ClusterVersion, LogId, LogIndex, Medium, Position};
 
@@ -19,6 +19,7 @@ use crate::format::outline::Outline;
 pub struct Manifest {
     /// Nothing on the disk is of a later one.
     pub cluster_version: ClusterVersion,
+    pub provenance: Provenance,
     pub boot_id: BootId,
     pub previous: WriteName,
     /// A bit for each segment that may hold something live. Recovery reads no other.

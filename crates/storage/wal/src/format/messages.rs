@@ -53,9 +53,10 @@ impl Format for Manifest {
     type Proto = proto::Manifest;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { cluster_version, boot_id, previous, in_use, spare, replicas } = self;
+        let Self { cluster_version, provenance, boot_id, previous, in_use, spare, replicas } = self;
         proto::Manifest {
             cluster_version: cluster_version.to_proto(),
+            provenance: unless_default(provenance),
             boot_id: boot_id.to_proto(),
             previous: Some(previous.to_proto()),
             segments_in_use: in_use.clone(),
@@ -70,6 +71,7 @@ impl Format for Manifest {
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         Ok(Self {
             cluster_version: live(proto.cluster_version)?,
+            provenance: live(proto.provenance.unwrap_or_default())?,
             boot_id: live(proto.boot_id)?,
             previous: required(proto.previous)?,
             in_use: proto.segments_in_use,

@@ -61,6 +61,14 @@ fn manifest() -> Manifest {
     };
     Manifest {
         cluster_version: ClusterVersion::NEWEST,
+        provenance: Provenance {
+            lineage: Some(Lineage {
+                cluster: ClusterId(1 << 60),
+                generation: Generation(2),
+                restored_by: Some(BootId(5)),
+            }),
+            fork: Fork::RuledOut,
+        },
         boot_id: BootId(4),
         previous: WRITE,
         in_use: Bytes::from_static(&[0b101]),

@@ -215,6 +215,7 @@ impl Log {
             }
             Change::Reserve(bytes) => self.asked = self.asked.max(*bytes),
             Change::KeepRoom(bytes) => self.kept_room = *bytes,
+            Change::Provenance(provenance) => self.writer.set_provenance(*provenance),
             Change::Upgrade(version) => self.writer.upgrade(*version),
             Change::Remove => {
                 self.drop_parts(log);

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use bytes::Bytes;
-use weir_log::{Checkpoint, Damage, Recovered};
+use weir_log::{Checkpoint, Damage, Provenance, Recovered};
 use weir_types::format::decode;
 use weir_types::{BrokerId, ClusterVersion, LogId};
 
@@ -77,9 +77,9 @@ pub fn recover(disk: &dyn Disk, config: &LogConfig) -> Result<Recovery, LogError
 
     let mut surveys =
         survey(&volume, &written, &newest, config.memory.newest_entries).map_err(unreadable)?;
-    let version = newest.manifest.cluster_version;
+    let Manifest { cluster_version, provenance, .. } = newest.manifest;
     newest.manifest.replicas.retain(|&log, metadata| {
-        let Some(found) = describe(log, metadata, version, &mut surveys) else {
+        let Some(found) = describe(log, metadata, cluster_version, provenance, &mut surveys) else {
             return false;
         };
         replicas.insert(log, found);
@@ -228,6 +228,7 @@ fn describe(
     log: LogId,
     metadata: &mut ReplicaMetadata,
     cluster_version: ClusterVersion,
+    provenance: Provenance,
     surveys: &mut Surveys,
 ) -> Option<Recovered> {
     let live_range = metadata.checkpoint.as_ref()?;
@@ -259,6 +260,7 @@ fn describe(
     let ReplicaMetadata { vote, commit, dismissed_at, .. } = *metadata;
     Some(Recovered {
         cluster_version,
+        provenance,
         standing: metadata.standing(),
         vote,
         commit,

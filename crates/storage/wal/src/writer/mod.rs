@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use weir_log::Provenance;
 use weir_types::{ClusterVersion, LogId};
 
 use self::draft::{FRAME_OVERHEAD, WriteDraft};
@@ -168,6 +169,11 @@ impl SegmentWriter {
     pub fn upgrade(&mut self, version: ClusterVersion) {
         self.changed = true;
         self.manifest.cluster_version = self.manifest.cluster_version.max(version);
+    }
+
+    pub fn set_provenance(&mut self, provenance: Provenance) {
+        self.changed = true;
+        self.manifest.provenance = provenance;
     }
 
     pub fn remove_metadata(&mut self, log: LogId) {

@@ -326,6 +326,7 @@ impl Run {
             | Change::Register(..)
             | Change::Identify(_)
             | Change::Upgrade(_)
+            | Change::Provenance(_)
             | Change::Repair(_) => {
                 unreachable!("none is drawn")
             }

@@ -1,11 +1,9 @@
 //! A cluster that was founded small, and a disk from that time.
 
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
 use weir_bucket::Faults;
-use weir_node::View;
 
 use super::{recovery, storm};
 use crate::faults::Strike;
@@ -36,16 +34,5 @@ pub async fn grow_and_roll_back(world: &Rc<World>) {
         }
     });
     world.rest(7000..=9000).await;
-    // Only the disk of a cluster's sole broker can have run alone, and the status then asks for this.
-    let machine = world.cluster().machine(founder).clone();
-    let is_stopped = |view: Arc<View>| {
-        let mut troubles = view.brokers.get(&founder).into_iter().flat_map(|it| &it.troubles);
-        troubles.any(|it| it.starts_with("old disk"))
-    };
-    if world.plan.founded_with == Some(1)
-        && machine.process().is_some_and(|it| is_stopped(it.node_client.view()))
-    {
-        Strike { world, cluster: world.cluster(), machine, lasts }.wipe();
-    }
     recovery::recover(world).await;
 }

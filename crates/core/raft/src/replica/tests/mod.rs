@@ -50,6 +50,7 @@ fn disk(voters: &[u16]) -> Recovered {
     Recovered {
         newest_entries: Vec::new(),
         cluster_version: ClusterVersion::NEWEST,
+        provenance: Default::default(),
         standing: Standing::Current,
         vote: Vote { term: Term(2), voted_for: None },
         commit: LogIndex(2),

@@ -1,0 +1,31 @@
+//! What a disk remembers of itself, apart from any one log. Every write repeats it, so no damage
+//! hides it.
+
+use weir_types::{BootId, ClusterId, Generation};
+
+/// Since cluster version 4.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Provenance {
+    /// Whose logs these are. The catalog says so too, but may be damaged, or have been dropped.
+    pub lineage: Option<Lineage>,
+    pub fork: Fork,
+}
+
+/// One cluster, and one generation of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Lineage {
+    pub cluster: ClusterId,
+    pub generation: Generation,
+    pub restored_by: Option<BootId>,
+}
+
+/// Whether a sole broker's disk has run alone although its cluster had grown.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Fork {
+    #[default]
+    Possible,
+    /// The archive has had nothing newer since the disk last began to run alone.
+    RuledOut,
+    /// It may have run alone, and has heard that the cluster had grown.
+    Found,
+}
