@@ -8,6 +8,7 @@ from urllib.parse import urlsplit
 
 import pytest
 from confluent_kafka import TopicPartition
+from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource
 
 from cluster import wait_until
 from traffic import Topic
@@ -80,14 +81,30 @@ def assert_no_alarm(cluster):
     assert not said
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="is missing from the bucket"),
-    reason="a read that deletion overtakes reports its 404",
-)
 def test_a_cold_read_that_deletion_overtakes_raises_no_alarm(slow):
     cluster, topic, reads = slow
     with topic.consumer(**{"fetch.wait.max.ms": 20_000}) as consumer:
         consumer.assign([TopicPartition(topic.name, 0, 0)])
         delete_under_the_read(cluster, topic, reads)
         assert_no_alarm(cluster)
+
+
+def test_retention_that_deletion_overtakes_raises_no_alarm(slow):
+    cluster, topic, reads = slow
+    entry = ConfigEntry("retention.ms", str(50 * HOUR_MS), incremental_operation=AlterConfigOpType.SET)
+    resource, admin = ConfigResource("topic", topic.name, incremental_configs=[entry]), topic.admin()
+    admin.incremental_alter_configs([resource])[resource].result()
+    delete_under_the_read(cluster, topic, reads)
+    assert_no_alarm(cluster)
+
+
+def test_an_object_that_is_lost_under_a_read_raises_the_alarm(slow):
+    cluster, topic, reads = slow
+    with topic.consumer() as consumer:
+        consumer.assign([TopicPartition(topic.name, 0, 0)])
+        assert reads.is_holding.wait(30)
+        (lost,) = cluster.bucket.files()
+        lost.unlink()
+        reads.lets_through.set()
+        alarm = f"{lost.name} is missing from the bucket; put it back"
+        wait_until(lambda: any(alarm in it for it in cluster.status()["troubles"]), "the alarm")

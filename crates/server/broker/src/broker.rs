@@ -14,7 +14,7 @@ use weir_archive::MaintenanceConfig;
 use weir_bucket::S3Bucket;
 use weir_cold::{ColdConfig, ColdReader};
 use weir_kafka::{BytesByRack, Fairness, Listener, Meters, Security, WireConfig};
-use weir_node::{Event, LogReport, Machine, Node, NodeConfig, SealRules, View};
+use weir_node::{LogReport, Machine, Node, NodeConfig, SealRules, View};
 use weir_types::{BootId, BrokerId};
 use weir_wal::{Log, LogReader};
 
@@ -302,6 +302,8 @@ impl<'a> Broker<'a> {
     fn start_background(&self) {
         let background = &self.pools.background;
         let inflating = self.pools.inflating.handle().clone();
+        let this = maintenance::ThisBroker::new(self.node.clone(), inflating.clone());
+        background.spawn(crate::cold_alarm::run(this, self.bucket.clone(), self.cold.clone()));
         let config = maintenance_config(self.settings);
         background.spawn(maintenance::run(
             self.node.clone(),
@@ -344,7 +346,7 @@ impl<'a> Broker<'a> {
     }
 }
 
-/// Tells the cold reader when to give way to sealing, and the node what is wrong with cold reads.
+/// Tells the cold reader when to give way to sealing.
 async fn watch_cold_reads(node: NodeHandle, cold: ColdReader, rules: SealRules) {
     let behind_ms =
         (rules.interval + rules.longest_pace() + SEALING_IS_BEHIND_AFTER).as_millis() as u64;
@@ -354,7 +356,6 @@ async fn watch_cold_reads(node: NodeHandle, cold: ColdReader, rules: SealRules) 
         let view = node.view();
         let mut led = view.logs.values().filter(|log| log.leader == Some(node.me));
         cold.set_sealing_behind(led.any(is_behind));
-        node.tell(Event::Alarm("cold reads", cold.alarm()));
         sleep(Duration::from_millis(500)).await;
     }
 }

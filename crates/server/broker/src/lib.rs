@@ -29,6 +29,7 @@ mod awake_time;
 mod broker;
 mod client_threads;
 mod clock;
+mod cold_alarm;
 mod connection_counts;
 mod connection_slots;
 mod descriptors;

@@ -23,11 +23,7 @@ pub(crate) async fn run(
     let leads = |view: &View| view.runs_maintenance(node.me);
     loop {
         node.wait_for(leads).await;
-        let broker = Arc::new(ThisBroker {
-            node: node.clone(),
-            inflating: inflating.clone().into(),
-            raised: Mutex::default(),
-        });
+        let broker = Arc::new(ThisBroker::new(node.clone(), inflating.clone()));
         let config = MaintenanceConfig { seed: rand::random(), ..config.clone() };
         tokio::select! {
             () = maintain(bucket.clone(), broker, config) => {}
@@ -36,11 +32,17 @@ pub(crate) async fn run(
     }
 }
 
-struct ThisBroker {
-    node: NodeHandle,
+pub(crate) struct ThisBroker {
+    pub node: NodeHandle,
     /// Locked for each batch, so that only one is in memory.
     inflating: tokio::sync::Mutex<Handle>,
     raised: Mutex<BTreeSet<&'static str>>,
+}
+
+impl ThisBroker {
+    pub fn new(node: NodeHandle, inflating: Handle) -> Self {
+        Self { node, inflating: inflating.into(), raised: Mutex::default() }
+    }
 }
 
 #[async_trait]

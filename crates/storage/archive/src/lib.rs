@@ -27,7 +27,7 @@ mod verify;
 
 pub use claims::look_for_a_claim;
 pub use heartbeat::{BucketHeartbeat, LATELY};
-pub use maintenance::{LocalBroker, MaintenanceConfig, maintain};
+pub use maintenance::{Absence, LocalBroker, MaintenanceConfig, maintain};
 pub use ownership::{check_holds_archive, newest_segment_beyond, owner};
 pub use restore::{
     archived_catalog, bare_claim, check_not_lately_running, check_not_running, check_unused,

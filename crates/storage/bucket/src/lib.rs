@@ -43,5 +43,5 @@ pub use lookup::{SizedStart, find_newest, find_time, locate, start_for_size};
 pub use orphan::{Judge, ObjectStatus};
 pub use pages::{IndexSource, Uncached};
 pub use read::{download_checkpoint, read_extent, read_once};
-pub use sweep::{Starts, Sweep, sweep};
+pub use sweep::{Starts, Sweep, is_needed, sweep};
 pub use upload::{run_upload, upload};

@@ -133,7 +133,7 @@ fn toward(children: &[Child], key: &ObjectKey) -> Option<Child> {
 }
 
 /// Whether `object` is `key`, or the one index object of its level that could name it.
-fn leads_to(object: &ObjectRef, key: &ObjectKey) -> bool {
+pub(crate) fn leads_to(object: &ObjectRef, key: &ObjectKey) -> bool {
     let (outer, inner) = (object.key.range, key.range);
     let is_above = object.key.kind.level() > key.kind.level();
     object.key == *key || (is_above && outer.from <= inner.from && inner.to <= outer.to)

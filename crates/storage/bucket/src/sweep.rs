@@ -15,6 +15,7 @@ use weir_index::{Extent, History, ObjectKey, ReadFailure, Root, RootName, Swept,
 use weir_types::{LogIndex, Offset, PartitionId, ShardId};
 
 use crate::Bucket;
+use crate::orphan::leads_to;
 use crate::pages::read_index;
 
 /// Each partition's log start, or `None` once its topic is deleted.
@@ -22,6 +23,35 @@ pub type Starts<'a> = &'a (dyn Fn(PartitionId) -> Option<Offset> + Sync);
 
 pub(crate) fn is_released(starts: Starts<'_>, extent: &Extent) -> bool {
     starts(extent.partition).is_none_or(|start| extent.end <= start)
+}
+
+/// Whether the object holds or indexes a record that has not been released. It follows the one path
+/// down the index on which the object could be, and opens only what is needed itself.
+pub async fn is_needed(
+    bucket: &dyn Bucket,
+    history: &History,
+    starts: Starts<'_>,
+    key: &ObjectKey,
+) -> Result<bool, ReadFailure> {
+    let toward = |table: &Table| {
+        let mut objects = table.by_object().into_iter();
+        let found = objects.find(|(object, extents)| {
+            leads_to(object, key) && !extents.iter().all(|extent| is_released(starts, extent))
+        });
+        found.map(|(object, _)| object)
+    };
+    let mut next = history.roots(key.range.shard).iter().find_map(|root| toward(&root.table));
+    while let Some(object) = next {
+        if object.key == *key {
+            return Ok(true);
+        }
+        next = toward(&read_index(bucket, &object).await?);
+        // Every step must go down a level, or the search could go round in circles.
+        if next.is_some_and(|below| below.key.kind.level() >= object.key.kind.level()) {
+            return Err(ReadFailure::malformed(object.key));
+        }
+    }
+    Ok(false)
 }
 
 /// What one step of deletion has to do.

@@ -10,7 +10,7 @@ use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 use weir_bucket::Bucket;
-use weir_index::History;
+use weir_index::{History, ReadFailure};
 use weir_types::{Offset, PartitionId, RecordTime};
 
 use crate::pages::CachedOnly;
@@ -81,9 +81,10 @@ impl ColdReader {
         }
     }
 
-    /// Says which object a consumer has lately found missing or corrupt.
-    pub fn alarm(&self) -> Option<String> {
-        self.shared.metrics.alarm(now(&self.runtime))
+    /// The objects that consumers have lately found missing or corrupt, the newest first. Only the
+    /// catalog can say whether one was deleted on purpose.
+    pub fn failures(&self) -> Vec<ReadFailure> {
+        self.shared.metrics.failures(now(&self.runtime))
     }
 
     async fn wait_for(&self, read: &Read) -> Result<Vec<Bytes>, ColdError> {

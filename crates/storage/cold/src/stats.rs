@@ -1,5 +1,6 @@
-//! Counters, and the alarm that a missing or damaged object raises.
+//! Counters, and the objects that consumers have lately found missing or damaged.
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
@@ -10,6 +11,8 @@ use weir_index::ReadFailure;
 /// A consumer that is stuck on an object asks for it every second or so, which keeps the alarm up.
 /// After a passing fault, it lasts long enough for a monitor to see it, and then lets `weir status --wait` go.
 const ALARM_LASTS: Duration = Duration::from_secs(60);
+/// Several, so that reads which deletion has overtaken do not hide an object that is lost.
+const FAILURES_KEPT: usize = 64;
 
 /// Totals since the start, except where a field says "now".
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -56,7 +59,8 @@ pub(crate) struct ColdMetrics {
     pub failed_reads: Counter,
     pub cursors: Counter,
     pub cursor_bytes: Counter,
-    damage: Mutex<Option<(Instant, ReadFailure)>>,
+    /// The newest first.
+    damage: Mutex<VecDeque<(Instant, ReadFailure)>>,
 }
 
 impl ColdMetrics {
@@ -66,15 +70,18 @@ impl ColdMetrics {
             ReadFailure::Missing(_) | ReadFailure::Corrupt(_) | ReadFailure::Unreadable(..) => {
                 // Whoever holds the lock, the consumer will be back to raise the alarm again.
                 if let Ok(mut damage) = self.damage.try_lock() {
-                    *damage = Some((now, failure.clone()));
+                    damage.retain(|(_, earlier)| earlier != failure);
+                    damage.push_front((now, failure.clone()));
+                    damage.truncate(FAILURES_KEPT);
                 }
             }
             ReadFailure::Bucket(..) | ReadFailure::Released(..) => {}
         }
     }
 
-    pub fn alarm(&self, now: Instant) -> Option<String> {
-        let (at, failure) = self.damage.lock().unwrap_or_else(PoisonError::into_inner).clone()?;
-        (now - at < ALARM_LASTS).then(|| format!("a consumer cannot go on: {failure}"))
+    pub fn failures(&self, now: Instant) -> Vec<ReadFailure> {
+        let damage = self.damage.lock().unwrap_or_else(PoisonError::into_inner);
+        let recent = damage.iter().filter(|(at, _)| now - *at < ALARM_LASTS);
+        recent.map(|(_, failure)| failure.clone()).collect()
     }
 }

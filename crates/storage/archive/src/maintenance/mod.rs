@@ -7,6 +7,7 @@
 //! leader's may run beside its successor for any length of time: each acts only on what has
 //! committed, and what it learns counts only once the catalog has accepted it.
 
+mod absence;
 mod archiving;
 mod deletion;
 mod folding;
@@ -27,6 +28,7 @@ use weir_catalog::{ArchiveError, Catalog};
 use weir_index::FANOUT;
 use weir_types::Generation;
 
+pub use absence::Absence;
 pub use local_broker::LocalBroker;
 
 use crate::store::Archive;
@@ -148,6 +150,7 @@ impl Maintenance<'_> {
 
     /// Raises or clears a task's alarm, and waits until its next turn.
     async fn rest(&self, task: &'static str, result: Result<(), Trouble>, wait: Duration) {
+        let result = self.explain(result).await;
         self.broker.alarm(task, result.err().map(|trouble| trouble.to_string()));
         sleep(wait).await;
     }

@@ -33,7 +33,10 @@ async fn search(maintenance: &Maintenance<'_>) -> Result<(), Trouble> {
     let (mut result, mut saved_at) = (Ok(()), Instant::now());
     loop {
         match listing.next().await {
-            Ok(listed) => result = result.and(clear(maintenance, &listed).await),
+            Ok(listed) => {
+                let cleared = clear(maintenance, &listed).await;
+                result = result.and(maintenance.explain(cleared).await);
+            }
             Err(error) => {
                 maintenance
                     .rest("orphans", Err(error.into()), maintenance.config.orphan_interval)

@@ -71,7 +71,9 @@ impl Trimmer<'_> {
         let looked = self.look_at_what_is_due(&catalog).await;
         let read = self.read_some_extents().await;
         self.raise_starts().await;
-        looked.and(read)?;
+        for result in [looked, read] {
+            self.maintenance.explain(result.map_err(Trouble::from)).await?;
+        }
         self.held_up(&catalog).map_or(Ok(()), |trouble| Err(trouble.into()))
     }
 

@@ -2,9 +2,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{interval, sleep};
-use weir_archive::verify;
+use weir_archive::{Absence, verify};
 use weir_bucket::{Bucket, Faults};
 use weir_catalog::{Catalog, Command};
+use weir_index::ObjectKey;
 use weir_types::{Offset, PartitionId, ShardId};
 
 use crate::cluster::{Cluster, RECORD_BYTES, SHARD, settle};
@@ -262,4 +263,31 @@ async fn deletion_keeps_up_with_twice_the_objects_of_peak_in_a_bucket_that_takes
     let most = Vec::from_iter(seconds_held.chunks(40).map(|part| *part.iter().max().unwrap()));
     println!("the bucket held at most {most:?} seconds of objects");
     assert!(most.iter().all(|&seconds| seconds < 240), "{most:?}");
+}
+
+/// The index is several levels deep, and its objects are shared with a topic that stays.
+#[tokio::test(start_paused = true)]
+async fn an_object_is_called_missing_only_while_a_current_catalog_needs_it() {
+    let mut cluster = Cluster::found(1);
+    let maintenance = cluster.maintenance();
+    let scans = PartitionId::new(cluster.topic("scans", 1, &[("retention.ms", "-1")]), 0);
+    cluster.topic("lasting", 1, &[]);
+    cluster.seal(SHARD, 20).await;
+    settle().await;
+    let (before, keys) = (cluster.now(), [cluster.keys(".data"), cluster.keys(".index")].concat());
+    cluster.apply(Command::RaiseStart(vec![(scans, Offset(11))])).unwrap();
+    settle().await;
+    drop(maintenance);
+    assert_eq!(cluster.keys(".data").len(), 29);
+
+    for name in &keys {
+        let (key, is_kept) = (ObjectKey::parse(name).unwrap(), !cluster.keys(name).is_empty());
+        let expected = if is_kept { Absence::Missing(key) } else { Absence::Deleted };
+        assert_eq!(Absence::of(key, &cluster.bucket, &cluster).await, expected);
+    }
+    cluster = cluster.succeeded_by(Catalog::clone(&cluster.now()));
+    cluster.stale_view = Some(before);
+    for key in keys.iter().filter_map(|name| ObjectKey::parse(name)) {
+        assert_eq!(Absence::of(key, &cluster.bucket, &cluster).await, Absence::Unexplained(key));
+    }
 }

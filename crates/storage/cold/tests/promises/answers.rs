@@ -72,15 +72,15 @@ async fn a_missing_object_raises_the_alarm_and_is_never_skipped() {
             Ok(served) => offset = check(SCANS, offset, &served),
             Err(error) => break error,
         }
-        assert_eq!(stage.cold.alarm(), None);
+        assert_eq!(stage.cold.failures(), []);
     };
     assert!(matches!(error, ColdError::Read(ReadFailure::Missing(_))) && offset == 40);
-    assert!(stage.cold.alarm().unwrap().contains(key));
+    assert!(stage.cold.failures()[0].to_string().contains(key));
 
     stage.bucket.replace(key, object);
     check(SCANS, offset, &stage.read(0, SCANS, offset, MIB).await.unwrap());
     sleep(Duration::from_secs(61)).await;
-    assert_eq!(stage.cold.alarm(), None);
+    assert_eq!(stage.cold.failures(), []);
 }
 
 #[tokio::test(start_paused = true)]

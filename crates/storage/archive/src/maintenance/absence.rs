@@ -1,0 +1,71 @@
+//! Why an object that a read did not find is not in the bucket.
+//!
+//! A read goes by the catalog that it began with, and deletion may overtake it. Invariant: an object
+//! is called missing only if a catalog that was current after the read had failed still needs it.
+
+use std::fmt;
+
+use weir_bucket::{Bucket, is_needed};
+use weir_catalog::Command;
+use weir_index::{ObjectKey, ReadFailure};
+
+use super::{LocalBroker, Maintenance, Trouble};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Absence {
+    /// Its records have been released, so nothing is wrong.
+    Deleted,
+    /// This one is needed: the object itself, or an index object on the way to it.
+    Missing(ObjectKey),
+    /// The catalog or the bucket did not answer.
+    Unexplained(ObjectKey),
+}
+
+impl Absence {
+    /// Call it after the read has failed.
+    pub async fn of(mut key: ObjectKey, bucket: &dyn Bucket, broker: &dyn LocalBroker) -> Self {
+        loop {
+            let is_answered = broker.propose(Command::BARRIER).await.is_some();
+            let catalog = broker.catalog();
+            // The cluster that has taken the bucket over deletes by a catalog of its own.
+            let is_current = is_answered && catalog.fenced_by().is_none();
+            let starts = |partition| catalog.start(partition);
+            match is_needed(bucket, catalog.history(), &starts, &key).await {
+                // Log starts never fall, so even an old catalog proves this.
+                Ok(false) if key.range.to <= catalog.recorded_end(key.range.shard) => {
+                    return Self::Deleted;
+                }
+                Ok(true) if is_current => return Self::Missing(key),
+                // It is of a higher level, so this ends.
+                Err(ReadFailure::Missing(index)) if is_current => key = index,
+                Ok(_) | Err(_) => return Self::Unexplained(key),
+            }
+        }
+    }
+}
+
+impl fmt::Display for Absence {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self::Deleted => f.write_str("its records have been deleted"),
+            Self::Missing(key) => ReadFailure::Missing(key).fmt(f),
+            Self::Unexplained(key) => write!(
+                f,
+                "{key} was not found in the bucket, and this broker cannot tell yet whether it was \
+                 deleted on purpose; `weir verify` can"
+            ),
+        }
+    }
+}
+
+impl Maintenance<'_> {
+    /// A task that deletion has overtaken is in no trouble: its next turn has a newer catalog.
+    pub(super) async fn explain(&self, result: Result<(), Trouble>) -> Result<(), Trouble> {
+        let Err(trouble) = result else { return Ok(()) };
+        let Some(&ReadFailure::Missing(key)) = trouble.downcast_ref() else { return Err(trouble) };
+        match Absence::of(key, self.bucket, self.broker).await {
+            Absence::Deleted => Ok(()),
+            absence => Err(absence.to_string().into()),
+        }
+    }
+}
