@@ -6,6 +6,9 @@
 **Cause.** The new log begins from the last sealed checkpoint, and the hole comes only with its first assignment. Reads are answered as soon as the term's empty entry is applied (`node/shard/reads/query.rs`).
 The shard takes no records until then, and tells nobody that an offset is out of range, so only the end falls. A leader does the same for as long as its log has no room for the assignment.
 
-**Still open.** No fix has been tried. A replica could refuse, retriably, while the catalog's floor for the partition is above the ledger's end. A restored cluster must still answer before `weir resume`.
+**Fix.** A replica refuses reads, retriably, while its ledger ends below the last hole that the catalog has for the partition, archived or not (`Catalog::lowest_end`). It has that catalog, since it starts a revived log by it.
+A restored cluster still answers until `weir resume` is archived.
 
-**Test.** `a_revived_shard_gives_no_end_from_before_its_hole`, which is expected to fail.
+**Cost.** After a revival or `weir resume`, reads wait for the first assignment, as writes do.
+
+**Test.** `a_revived_shard_gives_no_end_from_before_its_hole`.

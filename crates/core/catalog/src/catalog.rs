@@ -215,6 +215,13 @@ impl Catalog {
             .map_or(offset, |numbering| numbering.past_holes(offset, self.archive.through))
     }
 
+    /// Offsets below this may have been read from a log that is lost, so no end below it is true.
+    /// A restored cluster says where its records end until it is resumed.
+    pub fn lowest_end(&self, partition: PartitionId) -> Offset {
+        let numbering = self.numbering(partition).filter(|_| self.is_writable());
+        numbering.map_or(Offset(0), |numbering| numbering.floor(self.version()))
+    }
+
     /// How many records there are among `offsets`, which must not run past the partition's end.
     pub fn count_records(&self, partition: PartitionId, offsets: Range<Offset>) -> u64 {
         self.numbering(partition)

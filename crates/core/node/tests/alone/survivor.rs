@@ -108,9 +108,8 @@ async fn a_log_that_begins_beyond_the_recorded_history_says_what_to_do() {
     assert_eq!(revive_from(broker, Vec::new()).await, Offset(0));
 }
 
-/// A known issue: it answers from its seed, until its first assignment brings the hole (P6).
+/// It begins from its seed, and only its first assignment brings the hole (P6).
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "an end from before the hole")]
 async fn a_revived_shard_gives_no_end_from_before_its_hole() {
     let mut broker = Broker::found().await;
     let bucket = Some(std::sync::Arc::new(weir_bucket::MemoryBucket::new(1)));

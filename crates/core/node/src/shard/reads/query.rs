@@ -262,6 +262,8 @@ impl Source<'_> {
         // Unless the ledger and the catalog agree, one of them has yet to hear of a move.
         let agrees = |it: &_| Some(*it) == self.catalog.placement_epoch(partition);
         let shift = self.shard.placement_epoch(partition).filter(agrees).map(|it| it.shift);
-        self.shard.bounds(partition).zip(shift).ok_or(Refusal::NotLeader)
+        // A revived log begins at its last seal, and gets its hole only with an assignment (P6).
+        let is_past_holes = |it: &Bounds| it.end >= self.catalog.lowest_end(partition);
+        self.shard.bounds(partition).filter(is_past_holes).zip(shift).ok_or(Refusal::NotLeader)
     }
 }
