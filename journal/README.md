@@ -141,6 +141,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 
 One entry for each: how it showed, what caused it, how it was fixed, and which test shows it.
 
+- [Commands believed a broker that had no catalog](commands-that-believed-an-empty-broker.md).
 
 - [Objects that were deleted on purpose were called missing](deleted-objects-called-missing.md).
 - [Huge pages made a small log's backlog take up to 50 MB more](huge-pages-and-a-small-log.md).

@@ -6,15 +6,10 @@ import subprocess
 import pytest
 
 from cluster import WEIR, wait_until
-from kits.founding_by_hand import Site, answer
+from kits.founding_by_hand import Site, Tap, answer
 from traffic import Topic
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="The cluster takes writes"),
-    reason="commands believe a broker that has no catalog",
-)
 @pytest.mark.parametrize("asked", ["before it has joined"])
 def test_resume_at_a_new_broker_resumes_or_fails(tmp_path, asked):
     with Site(tmp_path) as site:
@@ -38,3 +33,28 @@ def test_resume_at_a_new_broker_resumes_or_fails(tmp_path, asked):
         said = resume.communicate(timeout=60)[0]
 
         assert resume.returncode != 0 or site.status()["writable"], f"{said}{site.status()['troubles']}"
+
+
+def test_no_command_concludes_anything_from_a_broker_that_has_not_joined(tmp_path):
+    """The admin ports are behind a load balancer, and the broker that is to take another's place starts."""
+    with Site(tmp_path, brokers=5) as site:
+        site.found(brokers=4)
+        first, _, leaving, spare, new = site.brokers
+        # With its only spare down, the drain cannot end.
+        spare.kill()
+        new.command += [f"--set=join=127.0.0.1:{site.port + 74}", f"--set=peer.listen=127.0.0.1:{site.port + 73}"]
+        new.restart()
+        wait_until(lambda: answer(f"{new.admin}/healthz"), "its admin port")
+        assert not new.status()["writable"]
+
+        for words in (["resume"], ["upgrade", "finish"], ["revive", "--shard=0", "--dry-run"]):
+            ran = subprocess.run([WEIR, *words, site.admin(new.id)], capture_output=True, text=True, timeout=60)
+            assert ran.returncode == 1 and "there is no shard" not in ran.stderr, ran
+
+        # The drain's first look and its order reach a broker that has joined, and its next look does not.
+        with Tap(first.admin, new.admin, choose=lambda number: int(number == 3)) as balancer:
+            command = [WEIR, "drain", f"--broker={leaving.id}", f"--admin={balancer.url}"]
+            drain = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+            wait_until(lambda: drain.poll() is not None or len(balancer.seen) > 6, "the drain to look again")
+            drain.kill()
+        assert "switched off" not in drain.communicate()[0]

@@ -73,7 +73,9 @@ pub struct Upgrade {
 
 pub(crate) fn routes(node: NodeHandle, runtime: &Handle) -> Router {
     let orders = Orders { pauses: PauseWatch::start(runtime, node.clone()), node: node.clone() };
-    let changes = Router::new()
+    let through_the_catalog = Router::new()
+        .route("/v1/status", get(status))
+        .route("/v1/topics/{topic}/shards", get(shards_of))
         .route("/v1/resume", post(resume))
         .route("/v1/drain", post(drain))
         .route("/v1/upgrade", post(upgrade))
@@ -83,12 +85,10 @@ pub(crate) fn routes(node: NodeHandle, runtime: &Handle) -> Router {
     Router::new()
         .route("/healthz", get(|| async { "ok\n" }))
         .route("/readyz", get(ready))
-        .route("/v1/status", get(status))
         .route("/v1/revive", post(revive))
         .route("/v1/vouch", post(vouch))
-        .route("/v1/topics/{topic}/shards", get(shards_of))
         .with_state(node)
-        .merge(changes)
+        .merge(through_the_catalog)
 }
 
 /// The broker serves clients, and its logs have it in sync. With `?cluster` every log has all its
@@ -116,8 +116,17 @@ async fn ready(State(node): State<NodeHandle>, RawQuery(query): RawQuery) -> Ans
     (StatusCode::SERVICE_UNAVAILABLE, format!("{why_not}; see /v1/status\n"))
 }
 
-async fn status(State(node): State<NodeHandle>) -> Json<Status> {
-    Json(Status::of(node.me, &*node.fresh_view().await))
+/// With `?current` it shows every change that was made before it was asked for, or else fails.
+async fn status(
+    State(orders): State<Orders>,
+    RawQuery(query): RawQuery,
+) -> Result<Json<Status>, Answer> {
+    let is_current = query.as_deref() == Some("current");
+    if is_current {
+        orders.catch_up().await?;
+    }
+    let status = Status::of(orders.node.me, &*orders.node.fresh_view().await);
+    Ok(Json(Status { is_current, ..status }))
 }
 
 async fn resume(State(orders): State<Orders>) -> Answer {
@@ -217,12 +226,16 @@ async fn move_partition(State(orders): State<Orders>, Json(asked): Json<MovePart
     orders.propose_once_current(decide).await
 }
 
-/// The shard of each of the topic's partitions, in order.
+/// The shard of each of the topic's partitions, in order. It takes `?current` as the status does.
 async fn shards_of(
-    State(node): State<NodeHandle>,
+    State(orders): State<Orders>,
     Path(topic): Path<String>,
-) -> Result<Json<Vec<ShardId>>, StatusCode> {
-    let view = node.view();
-    let topic = view.catalog.topic(&topic).ok_or(StatusCode::NOT_FOUND)?;
-    Ok(Json(topic.shards.clone()))
+    RawQuery(query): RawQuery,
+) -> Result<Json<Vec<ShardId>>, Answer> {
+    if query.as_deref() == Some("current") || !orders.node.view().caught_up {
+        orders.catch_up().await?;
+    }
+    let view = orders.node.view();
+    let missing = || (StatusCode::NOT_FOUND, format!("there is no topic {topic}"));
+    Ok(Json(view.catalog.topic(&topic).ok_or_else(missing)?.shards.clone()))
 }

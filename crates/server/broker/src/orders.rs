@@ -20,7 +20,16 @@ pub(crate) struct Orders {
 
 impl Orders {
     pub async fn propose(&self, decide: impl Fn(&Catalog) -> Result<Command, Answer>) -> Answer {
+        // Its catalog may be empty, and would send the order off unchecked.
+        if !self.node.view().caught_up {
+            return self.propose_once_current(decide).await;
+        }
         answer(self.carry_out(self.received(), decide).await)
+    }
+
+    /// Returns once this broker's catalog has all that was committed before.
+    pub async fn catch_up(&self) -> Result<(), Answer> {
+        self.ask(Command::BARRIER).await.map(drop)
     }
 
     /// For an order whose meaning depends on the catalog, which this broker may be behind.
@@ -29,8 +38,8 @@ impl Orders {
         decide: impl Fn(&Catalog) -> Result<Command, Answer>,
     ) -> Answer {
         let received = self.received();
-        match self.ask(Command::BARRIER).await {
-            Ok(_) => answer(self.carry_out(received, decide).await),
+        match self.catch_up().await {
+            Ok(()) => answer(self.carry_out(received, decide).await),
             Err(silence) => silence,
         }
     }

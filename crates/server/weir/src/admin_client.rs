@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use reqwest::{RequestBuilder, Response, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -65,6 +65,11 @@ impl AdminArgs {
     }
 }
 
+pub fn has_not_caught_up(status: &Status) -> String {
+    let me = status.me;
+    format!("broker {me} has not caught up with the cluster; wait, or give --admin one that has")
+}
+
 impl Admin {
     pub fn new(url: &str, secret: Option<Secret>) -> Result<Self> {
         let scheme = if url.contains("://") { "" } else { "http://" };
@@ -82,6 +87,15 @@ impl Admin {
         self.get("status").await
     }
 
+    /// One that shows every change made before this call. Any other may be old or empty, and behind
+    /// a load balancer each may come from another broker. So only this one proves that a change is done.
+    pub async fn current_status(&self) -> Result<Status> {
+        let status: Status = self.get("status?current").await?;
+        // An earlier build does not know that question.
+        ensure!(status.is_current || status.caught_up, "{}", has_not_caught_up(&status));
+        Ok(status)
+    }
+
     /// What `/readyz` says.
     pub async fn is_ready(&self) -> bool {
         let response = self.client.get(format!("{}/readyz", self.url)).send().await;
@@ -90,7 +104,7 @@ impl Admin {
 
     /// The shard of each of the topic's partitions, in order.
     pub async fn shards_of(&self, topic: &str) -> Result<Vec<ShardId>> {
-        self.get(&format!("topics/{topic}/shards")).await
+        self.get(&format!("topics/{topic}/shards?current")).await
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {

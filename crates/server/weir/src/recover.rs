@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use anstream::println;
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use weir_broker::{Status, Vouch};
 use weir_types::{BrokerId, LogId, ShardId};
 
-use crate::admin_client::{Admin, AdminArgs};
+use crate::admin_client::{Admin, AdminArgs, has_not_caught_up};
 use crate::progress::Progress;
 
 #[derive(clap::Args)]
@@ -23,8 +23,8 @@ pub struct VouchArgs {
 }
 
 pub async fn resume(args: AdminArgs) -> Result<()> {
-    let (admin, status) = args.reach().await?;
-    if !status.writable {
+    let (admin, _) = args.reach().await?;
+    if !admin.current_status().await?.writable {
         admin.post("resume", &()).await?;
         wait_until(&admin, |status| status.writable).await?;
     }
@@ -35,6 +35,8 @@ pub async fn resume(args: AdminArgs) -> Result<()> {
 pub async fn vouch(args: VouchArgs) -> Result<()> {
     let (mut admin, status) = args.admin.reach().await?;
     let broker = args.broker.map_or(status.me, BrokerId);
+    let needs_catalog = broker != status.me || args.shard.is_some();
+    ensure!(status.has_catalog() || !needs_catalog, "{}", has_not_caught_up(&status));
     if broker != status.me {
         let other =
             status.broker(broker).with_context(|| format!("there is no broker {broker}"))?;
@@ -53,7 +55,8 @@ pub async fn vouch(args: VouchArgs) -> Result<()> {
 async fn wait_until(admin: &Admin, holds: impl Fn(&Status) -> bool) -> Result<()> {
     let mut progress = Progress::new();
     for _ in 0..600 {
-        if holds(&admin.status().await?) {
+        if holds(&admin.status().await?) && admin.current_status().await.is_ok_and(|it| holds(&it))
+        {
             return Ok(());
         }
         progress.say("waiting for the archive".into());

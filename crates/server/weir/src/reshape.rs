@@ -85,7 +85,8 @@ pub async fn drain(DrainArgs { watch, broker, undo }: DrainArgs) -> Result<()> {
 }
 
 pub async fn add_shards(AddShardsArgs { watch, total }: AddShardsArgs) -> Result<()> {
-    let (admin, status) = watch.admin.reach().await?;
+    let (admin, _) = watch.admin.reach().await?;
+    let status = admin.current_status().await?;
     let has = status.shards.len();
     ensure!(has <= total.into(), "the cluster has {has} shards, and cannot lose any");
     let among = status.brokers_in_service().map(|broker| broker.id).collect();
@@ -132,7 +133,15 @@ impl Watch {
         let mut progress = Progress::new();
         loop {
             let status = admin.status().await?;
-            let Some(left) = left(&status) else { break };
+            // Nothing is left, either, in the eyes of a broker that has yet to hear of the change.
+            let left = match left(&status) {
+                Some(left) => left,
+                None => match admin.current_status().await.map(|current| left(&current)) {
+                    Ok(None) => break,
+                    Ok(Some(left)) => left,
+                    Err(error) => error.to_string(),
+                },
+            };
             let trouble = status.troubles.first().map(|it| format!(" ({it})")).unwrap_or_default();
             progress.say(format!("{left}{trouble}"));
             tokio::time::sleep(Duration::from_millis(100)).await;

@@ -11,7 +11,7 @@ use weir_broker::{CopyStatus, LogStatus, Revive, Status, Survivors};
 use weir_node::{Advice, Remedy};
 use weir_types::{BrokerId, ClusterVersion, Incarnation, LogId, ShardId};
 
-use crate::admin_client::{Admin, AdminArgs};
+use crate::admin_client::{Admin, AdminArgs, has_not_caught_up};
 use crate::progress::Progress;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -257,6 +257,7 @@ async fn is_called_off(survivor: &Admin, target: Target, incarnation: Incarnatio
 impl Target {
     fn of(self, status: &Status) -> Result<(&LogStatus, Incarnation)> {
         let Some(id) = self.0 else { return Ok((&status.catalog, status.catalog_incarnation)) };
+        ensure!(status.has_catalog(), "{}", has_not_caught_up(status));
         let shard = status.shard(id).with_context(|| format!("there is no shard {id}"))?;
         Ok((&shard.log, shard.incarnation))
     }

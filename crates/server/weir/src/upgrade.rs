@@ -22,7 +22,8 @@ pub struct FinishArgs {
 }
 
 pub async fn run(Command::Finish(args): Command) -> Result<()> {
-    let (admin, status) = args.admin.reach().await?;
+    let (admin, _) = args.admin.reach().await?;
+    let status = admin.current_status().await?;
     let from = status.cluster_version;
     // The brokers' builds decide, not this command's: it may be run from any machine.
     let to = status.brokers.iter().map(|broker| broker.knows_version).fold(from, Ord::max);

@@ -21,11 +21,15 @@ pub struct Status {
     pub me: BrokerId,
     /// It has caught up with the catalog.
     pub caught_up: bool,
+    /// It was asked for with `?current`, and the catalog has answered this broker since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_current: bool,
+    /// Zero at a broker that has no catalog yet.
     pub cluster: ClusterId,
     pub generation: Generation,
     /// It decides the formats that are written. `weir upgrade finish` raises it.
     pub cluster_version: ClusterVersion,
-    /// False after a restore, until it is resumed.
+    /// False after a restore, until it is resumed. Also at a broker that has no catalog.
     pub writable: bool,
     pub catalog: LogStatus,
     /// How often the catalog has been revived.
@@ -138,10 +142,11 @@ impl Status {
         let mut status = Self {
             me,
             caught_up: view.caught_up,
+            is_current: false,
             cluster: catalog.cluster(),
             generation: catalog.generation(),
             cluster_version: catalog.cluster_version(),
-            writable: catalog.is_writable(),
+            writable: catalog.cluster() != ClusterId(0) && catalog.is_writable(),
             catalog: LogStatus::of(view, LogId::Catalog, catalog.voters().into_iter().collect()),
             catalog_incarnation: catalog.incarnation(),
             brokers: brokers.collect(),
@@ -155,6 +160,10 @@ impl Status {
         status.troubles = status.troubles(view);
         status.summary = summary::summarize(&status.troubles);
         status
+    }
+
+    pub fn has_catalog(&self) -> bool {
+        self.cluster != ClusterId(0)
     }
 
     pub fn shard(&self, id: ShardId) -> Option<&ShardStatus> {
@@ -196,7 +205,7 @@ impl Status {
         }
         if let Some(by) = view.catalog.fenced_by() {
             troubles.push(Rejection::Fenced { by }.to_string());
-        } else if !self.writable {
+        } else if !view.catalog.is_writable() {
             troubles.push("the cluster is read-only after a restore; run `weir resume`".into());
         }
         for broker in self.brokers.iter().filter(|broker| !broker.up) {

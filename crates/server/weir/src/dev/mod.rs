@@ -220,7 +220,7 @@ fn welcome(cluster: &ClusterFile, status: &Status, layout: &Layout) {
         println!("  break      kill -9 {}  (broker {}; the others carry on)", last.pid, last.id);
     }
     println!("  logs       {}\n", layout.log("*").display());
-    if !status.writable {
+    if !status.writable && status.has_catalog() {
         println!("It is read-only until: weir resume {this}\n");
     }
     println!("Topics are created on first use. Ctrl-C stops it, and keeps the data.");

@@ -54,7 +54,7 @@ fn health(out: &mut Exposition, view: &View, status: &Status, parts: &Parts) {
     out.family("weir_ready", "This broker has caught up, and serves clients.")
         .is(u8::from(status.caught_up));
     out.family("weir_writable", "0 after a restore, until it is resumed.")
-        .is(u8::from(status.writable));
+        .is(u8::from(status.writable || !status.has_catalog()));
     let down = status.brokers.iter().filter(|broker| !broker.up).count();
     out.family("weir_brokers_down", "Brokers that this one does not hear from.").is(down);
     out.family("weir_troubles", "What is wrong on this broker; `weir status` has the words.")
