@@ -20,7 +20,7 @@ and four of them then ask for their offsets, to see that they carry on.
 did: 2.0 has v4, and 2.1 has v6. None of our other eight clients sends it. If KafkaJS ever sends a later one, its test fails.
 
 **The connection remembers, not the coordinator,** because OffsetFetch names no member. It also makes the error come even if the coordinator moves between the two requests.
-A join clears it, since a member then asks because it has new partitions. What is left is a connection that breaks in that moment, and a seek is lost on Kafka too if its commit fails.
+A join clears it, since a member then asks because it has new partitions. For a connection that breaks in that moment, [the broker remembers too](a-seek-over-a-broken-connection.md).
 
 **Resets.** KafkaJS commits -1 for "latest" and -2 for "earliest". Both used to mean "the start, if the group is behind it". Now they are the end and the start, as the partition's leader
 gives them after the commit arrived. We first meant to take -1 as the end from every client. But to Kafka it means "no offset", after which a client may well start from the

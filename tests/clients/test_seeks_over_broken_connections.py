@@ -68,11 +68,6 @@ def proxy(listener, address, has_cut):
 
 
 @pytest.mark.weir_only
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="skipped in silence"),
-    reason="the refused seek is noted with the connection",
-)
 def test_a_seek_back_is_done_or_fails_though_the_connection_breaks(start_cluster, ports):
     address = start_cluster(brokers=1, settings=SMALL_LOG).bootstrap
     topic, port, has_cut = f"scans-{os.urandom(4).hex()}", next(ports), threading.Event()

@@ -20,7 +20,7 @@ use crate::fetcher::{Redirects, Session};
 use crate::frame::Frame;
 use crate::names::NamedTopic;
 use crate::pass::Pass;
-use crate::quirks::kafkajs::Rewinds;
+use crate::quirks::kafkajs::{Presence, Rewinds};
 use crate::quirks::pipelining::Software;
 use crate::received::Received;
 use crate::response::Response;
@@ -44,6 +44,7 @@ pub struct Client {
     /// A member has been given its partitions on this connection.
     pub is_assigned: Cell<bool>,
     pub rewinds: Rewinds,
+    pub presence: Presence,
     /// What it has called itself in ApiVersions.
     pub software: Cell<Software>,
     pub unsent: Unsent,
@@ -70,6 +71,7 @@ impl Client {
             redirects: RefCell::default(),
             is_assigned: Cell::new(false),
             rewinds: Rewinds::default(),
+            presence: Presence::new(),
             software: Cell::default(),
             unsent: Unsent::default(),
             pass: None,

@@ -71,6 +71,7 @@ pub use listener::Listener;
 pub use login::log_in;
 pub use meters::{ClientTotals, MOST_TOPICS, Meters, TopicTotals};
 pub use quirks::hang_ups::HangUps;
+pub use quirks::kafkajs::RecentRewinds;
 pub use received::Received;
 pub use routing::{Forwarded, Routes};
 pub use security::Security;
@@ -101,6 +102,7 @@ pub struct WireConfig {
     /// `None` lets anybody do anything.
     pub security: Option<Arc<Security>>,
     pub hang_ups: HangUps,
+    pub rewinds: RecentRewinds,
     pub admission: AdmissionControl,
     /// One for all threads, since a connection may move between a refusal and the batch behind it.
     pub gaps: Arc<Mutex<Gaps>>,
@@ -123,6 +125,7 @@ impl Default for WireConfig {
             session_bytes: 64 << 20,
             security: None,
             hang_ups: HangUps::default(),
+            rewinds: RecentRewinds::default(),
             gaps: Arc::new(Gaps::new().into()),
             admission: AdmissionControl::default(),
             fairness: Fairness::new(None),

@@ -17,7 +17,7 @@ use weir_group::{Commit, Committed, GroupRefusal, GroupRequest, Reset, limits};
 use weir_types::{Offset, PartitionId};
 
 use super::ask_each;
-use super::membership::caller;
+use super::membership::{caller, same_client};
 use crate::call::Call;
 use crate::codes::{self, Code};
 use crate::names::topic_uuid;
@@ -57,6 +57,9 @@ async fn commit_each<B: Backend>(
     let head = Commit { group: request.group_id.to_string(), user, caller, ..Commit::default() };
     let is_kafkajs = is_member && call.version() == kafkajs::COMMIT_VERSION;
 
+    call.client.presence.speak();
+    let client = is_kafkajs.then(|| same_client(call, &head.group));
+
     let (mut codes, parts) = split(call, &request, is_kafkajs);
     for part in parts {
         let offsets = part.offsets.iter().map(|(place, (partition, _))| (*place, *partition));
@@ -76,8 +79,9 @@ async fn commit_each<B: Backend>(
         assert_eq!(answered.len(), places.len(), "one result for each partition");
         for ((place, partition), code) in places.into_iter().zip(answered) {
             codes[place] = code;
-            if is_kafkajs {
+            if let Some((client, presence)) = &client {
                 call.client.rewinds.note(&head.group, partition, code == backward());
+                call.wire.config.rewinds.note((client, presence), partition, code == backward());
             }
         }
     }

@@ -1,5 +1,7 @@
 //! Joining a classic group, staying in it and leaving it.
 
+use std::hash::Hash;
+
 use kafka_protocol::messages::join_group_response::JoinGroupResponseMember;
 use kafka_protocol::messages::leave_group_response::MemberResponse;
 use kafka_protocol::messages::{
@@ -15,10 +17,11 @@ use weir_group::{
 use super::{ask, ask_each, authorize};
 use crate::call::{Call, mismatched, text};
 use crate::codec::millis;
+use crate::quirks::kafkajs::Presence;
 use crate::{Backend, codes};
 
 pub async fn join<B: Backend>(call: &Call<'_, B>, request: JoinGroupRequest) -> JoinGroupResponse {
-    call.client.rewinds.forget();
+    forget_seeks(call);
     let session_timeout = millis(request.session_timeout_ms);
     let protocols = request.protocols.into_iter();
     let join = Join {
@@ -77,7 +80,7 @@ fn welcome(joined: Joined, version: i16) -> JoinGroupResponse {
 }
 
 pub async fn sync<B: Backend>(call: &Call<'_, B>, request: SyncGroupRequest) -> SyncGroupResponse {
-    call.client.rewinds.forget();
+    forget_seeks(call);
     let assignments = request.assignments.into_iter();
     let sync = SyncGroup {
         group: request.group_id.to_string(),
@@ -106,6 +109,7 @@ pub async fn heartbeat<B: Backend>(
     call: &Call<'_, B>,
     request: HeartbeatRequest,
 ) -> HeartbeatResponse {
+    call.client.presence.speak();
     let heartbeat = Heartbeat {
         group: request.group_id.to_string(),
         caller: caller(&request.member_id, &request.group_instance_id, request.generation_id),
@@ -118,6 +122,7 @@ pub async fn leave<B: Backend>(
     call: &Call<'_, B>,
     request: LeaveGroupRequest,
 ) -> LeaveGroupResponse {
+    forget_seeks(call);
     let is_batched = call.version() >= 3;
     let members = if is_batched {
         let leavers = request.members.iter().map(|leaver| Leaver {
@@ -143,6 +148,20 @@ pub async fn leave<B: Backend>(
         Ok(codes) => response.with_error_code(codes.first().copied().unwrap_or(0)),
         Err(code) => response.with_error_code(code.code()),
     }
+}
+
+fn forget_seeks<B: Backend>(call: &Call<B>) {
+    call.client.rewinds.forget();
+    call.client.presence.end_seeks();
+}
+
+/// What a member's next connection will have in common with this one.
+pub(super) fn same_client<'a, B: Backend>(
+    call: &Call<'a, B>,
+    group: &'a str,
+) -> (impl Hash + use<'a, B>, &'a Presence) {
+    let client = call.client;
+    ((client.login(), client.peer.ip(), call.frame.client_id(), group), &client.presence)
 }
 
 /// As Kafka's tools show it.

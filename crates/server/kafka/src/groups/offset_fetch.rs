@@ -16,11 +16,12 @@ use weir_group::{Caller, Committed, GroupRefusal, GroupReply, GroupRequest, limi
 use weir_node::View;
 use weir_types::PartitionId;
 
-use super::membership::caller;
+use super::membership::{caller, same_client};
 use super::{ResponseSize, authorize, each_group, make_room};
 use crate::call::{Call, distinct, mismatched, text};
 use crate::codes::{self, Code};
 use crate::names::locate;
+use crate::quirks::kafkajs;
 use crate::response::Response;
 use crate::{Backend, Closed};
 
@@ -107,6 +108,17 @@ async fn fetch_group<B: Backend>(
     OffsetFetchResponseGroup::default().with_topics(topics.collect()).with_error_code(code)
 }
 
+async fn follows_a_rewind<B: Backend>(call: &Call<'_, B>, group: &str, asked: &Asked) -> bool {
+    let view = call.view();
+    let partitions = || each_id(&view, asked).flatten();
+    // After a join, a member asks where the group is because it has been given partitions.
+    let may_have_reconnected =
+        call.version() == kafkajs::OFFSET_FETCH_VERSION && !call.client.is_assigned.get();
+    call.client.rewinds.include(group, partitions())
+        || may_have_reconnected
+            && call.wire.config.rewinds.include(same_client(call, group), partitions()).await
+}
+
 /// The group's offsets, and a view that is recent enough to say whose they are.
 async fn read<B: Backend>(
     call: &Call<'_, B>,
@@ -115,7 +127,7 @@ async fn read<B: Backend>(
     asked: &Asked,
     size: &ResponseSize,
 ) -> Result<(BTreeMap<PartitionId, Committed>, Arc<View>), Code> {
-    if call.client.rewinds.include(group, each_id(&call.view(), asked).flatten()) {
+    if follows_a_rewind(call, group, asked).await {
         return Err(codes::group(&GroupRefusal::Backward));
     }
     let mut partitions = ids(&call.view(), asked);

@@ -6,6 +6,8 @@
 //! an error. The commit itself is not: KafkaJS also commits backward to no harm, and a refusal ends
 //! its consumer. Other clients keep their own position, and may ask what they like.
 
+mod reconnects;
+
 use std::cell::RefCell;
 use std::collections::HashSet;
 use std::hash::BuildHasher;
@@ -13,9 +15,14 @@ use std::hash::BuildHasher;
 use weir_group::{Reset, limits};
 use weir_types::PartitionId;
 
+pub use self::reconnects::{Presence, RecentRewinds};
+
 /// KafkaJS stops at this version of OffsetCommit. No release of Kafka did, so neither does any client
 /// that goes by Kafka's releases.
 pub const COMMIT_VERSION: i16 = 5;
+
+/// And at this one of OffsetFetch.
+pub const OFFSET_FETCH_VERSION: i16 = 4;
 
 /// What it means by a negative offset. These are the numbers of ListOffsets.
 pub fn reset(offset: i64) -> Reset {

@@ -1,0 +1,163 @@
+//! A seek back whose connection breaks between its commit and its question.
+//!
+//! The question then comes on a new connection, and names no member. It is taken for the same
+//! client's if that has the same user, address and client id, has joined no group, and the connection
+//! that committed says no more. So a monitor beside a consumer that replays is still answered.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::hash::{BuildHasher, Hash, RandomState};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
+use weir_types::PartitionId;
+
+/// Longer than KafkaJS tries to connect again, and than its session.
+const KEPT_FOR: Duration = Duration::from_secs(60);
+const KEPT: usize = 1 << 16;
+/// A broken connection may look open from here. One that works has a heartbeat every 3 s.
+const SPEAKS_WITHIN: Duration = Duration::from_secs(4);
+
+/// How other connections can tell whether this one is still there.
+pub struct Presence {
+    since: Instant,
+    /// It changes whenever the member speaks, to `true` when its seeks no longer count.
+    is_over: RefCell<Option<watch::Sender<bool>>>,
+}
+
+/// The backward commits of all connections. Clones share them.
+#[derive(Clone, Debug, Default)]
+pub struct RecentRewinds(Arc<Mutex<Table>>, RandomState);
+
+#[derive(Debug, Default)]
+struct Table {
+    rewinds: HashMap<(u64, PartitionId), Rewind>,
+    pruned_at: Option<Instant>,
+}
+
+#[derive(Debug)]
+struct Rewind {
+    at: Instant,
+    is_over: watch::Receiver<bool>,
+}
+
+impl Presence {
+    pub fn new() -> Self {
+        Self { since: Instant::now(), is_over: RefCell::default() }
+    }
+
+    pub fn speak(&self) {
+        self.is_over.borrow().iter().for_each(|it| it.send_modify(|_| ()));
+    }
+
+    /// The member has joined again, or left.
+    pub fn end_seeks(&self) {
+        self.is_over.take().iter().for_each(|it| it.send_modify(|is_over| *is_over = true));
+    }
+}
+
+impl RecentRewinds {
+    /// `client` is all that a client's next connection has in common with this one, and the group.
+    pub(crate) fn note(
+        &self,
+        (client, presence): (impl Hash, &Presence),
+        partition: PartitionId,
+        is_backward: bool,
+    ) {
+        let (now, key, mut table) =
+            (Instant::now(), (self.1.hash_one(client), partition), self.table());
+        table.rewinds.remove(&key);
+        if !is_backward {
+            return;
+        }
+        if table.pruned_at.is_none_or(|at| now - at >= KEPT_FOR / 8) {
+            table.rewinds.retain(|_, it| now - it.at < KEPT_FOR);
+            table.pruned_at = Some(now);
+        }
+        if table.rewinds.len() < KEPT {
+            let is_over = presence.is_over.borrow_mut().get_or_insert_default().subscribe();
+            table.rewinds.insert(key, Rewind { at: now, is_over });
+        }
+    }
+
+    /// Whether a question about these partitions is the second half of a seek back.
+    pub(crate) async fn include(
+        &self,
+        (client, presence): (impl Hash, &Presence),
+        partitions: impl Iterator<Item = PartitionId>,
+    ) -> bool {
+        let client = self.1.hash_one(client);
+        let mut committers: Vec<watch::Receiver<bool>> = Vec::new();
+        for partition in partitions {
+            let table = self.table();
+            let Some(Rewind { at, is_over }) = table.rewinds.get(&(client, partition)) else {
+                continue;
+            };
+            let is_known = committers.iter().any(|it| it.same_channel(is_over));
+            if *at <= presence.since && at.elapsed() < KEPT_FOR && !is_known {
+                committers.push(is_over.clone());
+            }
+        }
+        committers.retain_mut(|is_over| !*is_over.borrow_and_update());
+        let all_speak = async {
+            for committer in &mut committers {
+                committer.changed().await.ok()?;
+            }
+            Some(())
+        };
+        !matches!(timeout(SPEAKS_WITHIN, all_speak).await, Ok(Some(())))
+    }
+
+    fn table(&self) -> MutexGuard<'_, Table> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::iter::once;
+
+    use tokio::time::sleep;
+    use weir_types::TopicId;
+
+    use super::*;
+
+    fn scans() -> PartitionId {
+        PartitionId::new(TopicId(1), 0)
+    }
+
+    async fn is_refused(recent: &RecentRewinds, client: &str) -> bool {
+        recent.include((client, &Presence::new()), once(scans())).await
+    }
+
+    fn rewound() -> (RecentRewinds, Presence) {
+        let (recent, member) = (RecentRewinds::default(), Presence::new());
+        recent.note(("billing", &member), scans(), true);
+        (recent, member)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_rewind_outlives_a_connection_that_is_silent_or_closed() {
+        let (recent, member) = rewound();
+        assert!(is_refused(&recent, "billing").await);
+        drop(member);
+        assert!(is_refused(&recent, "billing").await && !is_refused(&recent, "other").await);
+        sleep(KEPT_FOR).await;
+        assert!(!is_refused(&recent, "billing").await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_monitor_is_answered_beside_a_member_that_speaks_or_has_left() {
+        let (recent, member) = rewound();
+        let heartbeat = async {
+            sleep(Duration::from_secs(3)).await;
+            member.speak();
+        };
+        assert!(!tokio::join!(is_refused(&recent, "billing"), heartbeat).0);
+        member.end_seeks();
+        drop(member);
+        assert!(!is_refused(&recent, "billing").await);
+    }
+}
