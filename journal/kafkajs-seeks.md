@@ -27,4 +27,4 @@ gives them after the commit arrived. We first meant to take -1 as the end from e
 earliest, so for any other client going to the end could skip records. Theirs change nothing.
 
 **What we could not mend.** `admin.setOffsets` runs a consumer of its own, and waits for its first fetch. If that consumer meets any error, the promise is never settled. So a rewind by
-that call no longer reports a false success, but the error is only logged, and a script that awaits it ends with status 0.
+that call [no longer reports a false success](resets-that-kafkajs-took-for-done.md), but the error is only logged, and a script that awaits it ends with status 0.

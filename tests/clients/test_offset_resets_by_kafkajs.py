@@ -54,11 +54,6 @@ const offsets = () =>
 
 
 @pytest.mark.weir_only
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="success was reported"),
-    reason="KafkaJS resolves when any of its fetchers ends a round",
-)
 @pytest.mark.parametrize("call, partitions", [("earliest", 1)])
 def test_kafkajs_is_not_told_that_offsets_moved_which_did_not(start_cluster, call, partitions):
     cluster = start_cluster(settings=SMALL_LOG)

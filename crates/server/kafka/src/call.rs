@@ -20,7 +20,7 @@ use crate::fetcher::{Redirects, Session};
 use crate::frame::Frame;
 use crate::names::NamedTopic;
 use crate::pass::Pass;
-use crate::quirks::kafkajs::{Presence, Rewinds};
+use crate::quirks::kafkajs::{AdminMoves, Presence, Rewinds};
 use crate::quirks::pipelining::Software;
 use crate::received::Received;
 use crate::response::Response;
@@ -45,6 +45,7 @@ pub struct Client {
     pub is_assigned: Cell<bool>,
     pub rewinds: Rewinds,
     pub presence: Presence,
+    pub admin_moves: AdminMoves,
     /// What it has called itself in ApiVersions.
     pub software: Cell<Software>,
     pub unsent: Unsent,
@@ -72,6 +73,7 @@ impl Client {
             is_assigned: Cell::new(false),
             rewinds: Rewinds::default(),
             presence: Presence::new(),
+            admin_moves: AdminMoves::default(),
             software: Cell::default(),
             unsent: Unsent::default(),
             pass: None,

@@ -112,7 +112,8 @@ async fn forward<B: Backend>(
 ) -> Result<Response, Closed> {
     let copy = client.elsewhere.take().unwrap_or_else(|| {
         let fresh = Client::new(client.connection, client.peer, client.listener.clone());
-        Box::new(Client { pass: client.pass.clone(), software: client.software.clone(), ..fresh })
+        let (pass, admin_moves) = (client.pass.clone(), client.admin_moves.clone());
+        Box::new(Client { pass, software: client.software.clone(), admin_moves, ..fresh })
     });
     let (reply, answered) = oneshot::channel();
     let _ =

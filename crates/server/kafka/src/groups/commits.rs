@@ -85,6 +85,9 @@ async fn commit_each<B: Backend>(
             }
         }
     }
+    if is_kafkajs && codes.iter().any(|&code| code != 0) {
+        call.client.admin_moves.commit_failed(&head.group);
+    }
     // A member has consumed all before its offset, so success is the truth. A tool would take
     // success for a rewind that did not happen.
     let mut codes = codes.into_iter().map(|it| if is_member && it == backward() { 0 } else { it });

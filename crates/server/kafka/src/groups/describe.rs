@@ -49,6 +49,9 @@ pub async fn classic_groups<B: Backend>(
                 return DescribedGroup::default().with_error_code(code.code()).with_group_id(group);
             }
         };
+        if description.members.is_empty() {
+            call.client.admin_moves.described_as_empty(&group, call.version());
+        }
         let asked = request.include_authorized_operations;
         let operations = authorized(call, asked, Resource::Group(&group));
         classic_group(description).with_authorized_operations(operations).with_group_id(group)

@@ -22,6 +22,7 @@ use crate::{Backend, codes};
 
 pub async fn join<B: Backend>(call: &Call<'_, B>, request: JoinGroupRequest) -> JoinGroupResponse {
     forget_seeks(call);
+    call.client.admin_moves.joins(&request.group_id, call.version());
     let session_timeout = millis(request.session_timeout_ms);
     let protocols = request.protocols.into_iter();
     let join = Join {
@@ -123,6 +124,7 @@ pub async fn leave<B: Backend>(
     request: LeaveGroupRequest,
 ) -> LeaveGroupResponse {
     forget_seeks(call);
+    call.client.admin_moves.leaves(&request.group_id);
     let is_batched = call.version() >= 3;
     let members = if is_batched {
         let leavers = request.members.iter().map(|leaver| Leaver {

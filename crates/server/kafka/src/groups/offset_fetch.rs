@@ -127,6 +127,9 @@ async fn read<B: Backend>(
     asked: &Asked,
     size: &ResponseSize,
 ) -> Result<(BTreeMap<PartitionId, Committed>, Arc<View>), Code> {
+    if let Some(refusal) = call.client.admin_moves.refusal(group) {
+        return Err(codes::group(&refusal));
+    }
     if follows_a_rewind(call, group, asked).await {
         return Err(codes::group(&GroupRefusal::Backward));
     }

@@ -6,6 +6,7 @@
 //! an error. The commit itself is not: KafkaJS also commits backward to no harm, and a refusal ends
 //! its consumer. Other clients keep their own position, and may ask what they like.
 
+mod admin_moves;
 mod reconnects;
 
 use std::cell::RefCell;
@@ -15,6 +16,7 @@ use std::hash::BuildHasher;
 use weir_group::{Reset, limits};
 use weir_types::PartitionId;
 
+pub use self::admin_moves::AdminMoves;
 pub use self::reconnects::{Presence, RecentRewinds};
 
 /// KafkaJS stops at this version of OffsetCommit. No release of Kafka did, so neither does any client
