@@ -7,7 +7,8 @@
 **Fix.** `groups/re2.rs` finds each literal by RE2's rules, and escapes it for the parser.
 A group of flags is written after the repetitions that follow it, since in `a(?i)*` it is the `a` that repeats. 30,000 random patterns that Kafka's RE2/J takes, none with `\p{Ll}`, then matched the same names.
 
-**Still open.** Under `(?i)`, RE2/J 1.8 takes `\p{Ll}` to match `k` and `K`, but not `A`. Weir takes it to match every letter, as both do for `\p{Lu}`.
+Under `(?i)`, RE2/J 1.8 takes `\p{Ll}` to match `K` and `S`, but no other capital, and Weir took it to match every letter. `groups/lower_case.rs` now does as RE2/J does.
+Of 22 classes that were compared on every character that a name may have, no other is folded oddly.
 
 **Test.** `tests/groups/test_syntax_of_patterns.py`, and `a_pattern_matches_whole_names_as_re2_would`.
 

@@ -23,7 +23,6 @@ def test_a_class_may_have_a_hyphen_after_another_class(request, pattern):
     assert answer["ErrorCode"] == 0, answer["ErrorMessage"]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="the capital"), reason="Kafka's RE2/J folds few of these letters")
 def test_lower_case_letters_match_no_capital_though_case_is_ignored(shared_cluster):
     address, stem = shared_cluster.brokers[0].kafka, uuid.uuid4().int
     for name, partitions in [(f"{stem}A", 2), (f"{stem}a", 1)]:

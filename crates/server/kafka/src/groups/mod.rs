@@ -7,6 +7,7 @@ pub mod commits;
 pub mod consumer;
 pub mod describe;
 pub mod find_coordinator;
+mod lower_case;
 pub mod membership;
 pub mod offset_fetch;
 pub mod pattern;

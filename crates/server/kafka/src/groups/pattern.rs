@@ -122,6 +122,10 @@ fn parse(pattern: &str) -> Result<Hir, BadPattern> {
         {
             return Err(BadPattern::TooComplex);
         }
+        let mut ast = ast.clone();
+        if unicode {
+            super::lower_case::fold_as_kafka(pattern, &mut ast, &mut false);
+        }
         let mut translator = TranslatorBuilder::new().unicode(unicode).utf8(false).build();
         translator.translate(pattern, &ast).map_err(invalid)
     };
@@ -175,6 +179,11 @@ mod tests {
             ("a(?i)(?s){2}?", "aa", "a"),
             (r"a+(?i)?b+\Q\E?c", "C", "Ac"),
             ("(?)(?ii)a(?i-i)b(?:c)??", "Ab", "AB"),
+            (r"(?i)\p{Ll}+", "aKSz", "A"),
+            (r"(?i)\P{Ll}", "A", "K"),
+            (r"(?i)[a1\p{Ll}]+", "A1Kb", "B"),
+            (r"(?i:[^b\p{Ll}])\p{Ll}", "Aa", "Ba"),
+            (r"(?i)(?-i:\p{Ll})[^\P{Ll}]", "kK", "KK"),
             (r"\p{^Lu}\x{61}\_", "ba_", "Ba_"),
         ] {
             let matcher = Matcher::new(pattern).unwrap();
