@@ -34,11 +34,6 @@ def alter(topic, value):
     return kafka.frame(ALTER_CONFIGS, 0, array([b"\2" + kafka.string(topic) + array([setting])]) + b"\0")
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=AssertionError,
-    reason="revocations share the archive's backlog with all changes; a slow answer ends the test's flood too soon",
-)
 @pytest.mark.parametrize("case", ["it_fills_the_backlog"])
 def test_a_user_cannot_put_off_its_own_deletion_while_the_bucket_is_down(tmp_path, case):
     with Secured(tmp_path, shards=1, **SETTINGS) as cluster:

@@ -51,6 +51,20 @@ pub enum AccessChange {
     Relock(Vec<Relock>),
 }
 
+impl AccessChange {
+    /// The user whose open connections it may leave with fewer rights, or `*` for any.
+    pub fn revoked_user(&self) -> Option<&str> {
+        match self {
+            Self::Passwords { user, credentials } => {
+                credentials.values().all(Option::is_none).then_some(user)
+            }
+            Self::AddAcl(acl) => (acl.permission == Permission::Deny).then_some(&acl.user),
+            Self::RemoveAcls(filter) => Some(filter.user.as_deref().unwrap_or(EVERY)),
+            Self::Relock(_) => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadChange {
     #[error("the name of a user or a resource has 1 to {LONGEST_NAME} bytes")]

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use weir_types::crc32c;
 
 #[derive(Clone, Debug, Default)]
-pub(crate) struct ByUser<T>(BTreeMap<u8, Arc<BTreeMap<String, Arc<T>>>>);
+pub struct ByUser<T>(BTreeMap<u8, Arc<BTreeMap<String, Arc<T>>>>);
 
 impl<T: Clone + Default> ByUser<T> {
     pub fn get(&self, name: &str) -> Option<&T> {
@@ -33,7 +33,7 @@ impl<T: Clone + Default> ByUser<T> {
     }
 
     /// One that `dice` choose. Adding or removing a name changes the choice for few dice.
-    pub fn pick(&self, dice: [u8; 32]) -> Option<&T> {
+    pub(crate) fn pick(&self, dice: [u8; 32]) -> Option<&T> {
         let mut bins = self.0.range(dice[0]..).chain(&self.0).map(|(_, bin)| bin);
         let bin = bins.find(|bin| !bin.is_empty())?;
         let factor = u32::from_be_bytes([dice[1], dice[2], dice[3], dice[4]]) | 1;
@@ -41,7 +41,7 @@ impl<T: Clone + Default> ByUser<T> {
         bin.iter().min_by_key(|(name, _)| rank(name)).map(|(_, value)| &**value)
     }
 
-    pub fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.0.values().map(|bin| bin.len()).sum()
     }
 }

@@ -24,6 +24,7 @@ pub use access::{ADMIN, Access, AccessChange, BadChange, Credential, Relock, Use
 pub use acl::{
     Acl, Filter, Naming, Operation, Operations, Pattern, Permission, Resource, ResourceKind,
 };
+pub use by_user::ByUser;
 pub use gate::{Gate, Principal, Requester};
 pub use relocking::Locks;
 pub use scram::{Challenged, Denied, Hello, Mechanism, Verifier};

@@ -5,12 +5,13 @@
 
 use std::sync::Arc;
 
+use weir_access::AccessChange;
 use weir_types::{CatalogVersion, format};
 
-use crate::backlog::{Applied, Reveals};
+use crate::backlog::{Applied, Reveals, Share, Urgency, charge};
 use crate::catalog::Writes;
 use crate::command::{Accepted, PRODUCER_ID_BLOCK};
-use crate::{ArchiveSegmentNumber, Catalog, Command, Outcome, Rejection};
+use crate::{ArchiveSegmentNumber, Catalog, Command, Outcome, Rejection, TopicOutline};
 
 impl Catalog {
     pub fn apply(&mut self, command: Command) -> Result<Outcome, Rejection> {
@@ -28,18 +29,42 @@ impl Catalog {
             command,
             Command::Archived { .. } | Command::Fence { .. } | Command::Supersede { .. }
         );
-        if is_kept && !self.backlog.has_room(&encoded, command.urgency()) {
+        let user = command.limited_user().map(str::to_owned);
+        if is_kept && !self.backlog.has_room(&encoded, self.urgency(&command), user.as_deref()) {
             return Err(Rejection::BacklogFull);
         }
+        let topic = command.outlined_topic().map(str::to_owned);
         let version = self.version.next();
         let Accepted::Changed(outcome, reveals) = self.execute(command, version)? else {
             return Ok(Outcome::Done);
         };
         self.version = version;
         if is_kept {
-            Arc::make_mut(&mut self.backlog).push(Applied { version, command: encoded }, reveals);
+            let share = user.map(|user| {
+                let outline = topic.and_then(|name| self.topic(&name)).map(TopicOutline::of);
+                let logged = outline.map_or(0, |outline| format::encode(&outline).len());
+                Share { user, bytes: charge(&encoded) + logged }
+            });
+            let applied = Applied { version, command: encoded };
+            Arc::make_mut(&mut self.backlog).push(applied, reveals, share);
         }
         Ok(outcome)
+    }
+
+    fn urgency(&self, command: &Command) -> Urgency {
+        let revokes = match command.bare() {
+            // A new password shuts out whoever has stolen the old one.
+            Command::Access(AccessChange::Passwords { user, .. }) => {
+                self.access.user(user).is_some()
+            }
+            Command::Access(change) => change.revoked_user().is_some(),
+            _ => false,
+        };
+        match command.limited_user() {
+            _ if !(revokes && self.checks_requests()) => command.urgency(),
+            Some(_) => Urgency::Revokes,
+            None => Urgency::RevokesAsSuperUser,
+        }
     }
 
     /// `version` is the one that the catalog will have if the command changes it.
@@ -122,8 +147,8 @@ impl Catalog {
             Command::Requested { command, by: Some(by), .. } if !self.allows(&by, &command) => {
                 Err(Rejection::Outdated)
             }
-            Command::Requested { seen, command, .. } => {
-                self.execute_requested(seen, *command, version)
+            Command::Requested { seen, command, by } => {
+                self.execute_requested(seen, by.as_deref(), *command, version)
             }
         }
     }

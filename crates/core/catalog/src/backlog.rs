@@ -2,11 +2,14 @@
 //!
 //! They are part of the replicated state, so whoever leads next can archive them. Invariant: the
 //! backlog is bounded, in bytes and so in commands, which tells a restore how many ids to skip.
+//!
+//! Invariant: whatever a user sends, the others have room for changes, and for revoking that user.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use weir_access::ByUser;
 use weir_types::{CatalogVersion, LogIndex, ShardId, TopicId};
 
 const MAX_BYTES: usize = 16 << 20;
@@ -14,13 +17,33 @@ const MAX_BYTES: usize = 16 << 20;
 const OVERHEAD_BYTES: usize = 128;
 pub(crate) const MAX_UNARCHIVED_COMMANDS: u32 = (MAX_BYTES / OVERHEAD_BYTES) as u32;
 
+/// A user may have this many times what is left. So one alone gets seven eighths.
+const SHARE: usize = 7;
+
 /// Every command is applied to a copy of the catalog. In pieces, a backlog is not copied whole.
 const PIECE_COMMANDS: usize = 256;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Backlog {
-    pieces: VecDeque<Arc<VecDeque<(Applied, Reveals)>>>,
+    pieces: VecDeque<Arc<VecDeque<Unarchived>>>,
     bytes: usize,
+    shares: ByUser<usize>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Unarchived {
+    pub applied: Applied,
+    pub reveals: Reveals,
+    /// `None` unless a user who is no super user asked for it.
+    pub share: Option<Share>,
+}
+
+/// What one command counts against its user.
+#[derive(Clone, Debug)]
+pub(crate) struct Share {
+    pub user: String,
+    /// With what each shard has to log of it.
+    pub bytes: usize,
 }
 
 /// A command as the archive holds it.
@@ -50,29 +73,41 @@ pub(crate) enum Urgency {
     Ordinary,
     /// Without it no new producer could start (I3). The extra room is for 130 million of them.
     StartsProducers,
+    /// It takes rights or a password away. The extra room is for some thousands of those.
+    Revokes,
+    /// Likewise for a super user, since one who may alter ACLs can make up revocations.
+    RevokesAsSuperUser,
     /// A cluster whose bucket has been down for long needs it in order to recover.
     DigsOut,
 }
 
 impl Backlog {
-    pub fn has_room(&self, command: &Bytes, urgency: Urgency) -> bool {
+    pub fn has_room(&self, command: &Bytes, urgency: Urgency, user: Option<&str>) -> bool {
         let limit = match urgency {
             Urgency::Ordinary => MAX_BYTES / 2,
             Urgency::StartsProducers => MAX_BYTES / 4 * 3,
+            Urgency::Revokes => MAX_BYTES / 16 * 13,
+            Urgency::RevokesAsSuperUser => MAX_BYTES / 16 * 14,
             Urgency::DigsOut => MAX_BYTES,
         };
-        self.bytes + charge(command) <= limit
+        let Some(left) = limit.checked_sub(self.bytes + charge(command)) else { return false };
+        let held = user.and_then(|user| self.shares.get(user));
+        held.is_none_or(|&held| held < SHARE * left.min(limit / (SHARE + 1)))
     }
 
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
-    pub fn push(&mut self, applied: Applied, reveals: Reveals) {
+    pub fn push(&mut self, applied: Applied, reveals: Reveals, share: Option<Share>) {
         self.bytes += charge(&applied.command);
+        if let Some(Share { user, bytes }) = &share {
+            *self.shares.entry(user) += bytes;
+        }
+        let entry = Unarchived { applied, reveals, share };
         match self.pieces.back_mut().filter(|piece| piece.len() < PIECE_COMMANDS) {
-            Some(piece) => Arc::make_mut(piece).push_back((applied, reveals)),
-            None => self.pieces.push_back(Arc::new([(applied, reveals)].into())),
+            Some(piece) => Arc::make_mut(piece).push_back(entry),
+            None => self.pieces.push_back(Arc::new([entry].into())),
         }
     }
 
@@ -82,34 +117,41 @@ impl Backlog {
             return None;
         }
         let piece = Arc::make_mut(self.pieces.front_mut()?);
-        let (applied, reveals) = piece.pop_front()?;
+        let Unarchived { applied, reveals, share } = piece.pop_front()?;
         if piece.is_empty() {
             self.pieces.pop_front();
         }
         self.bytes -= charge(&applied.command);
+        if let Some(Share { user, bytes }) = share {
+            let held = self.shares.entry(&user);
+            *held -= bytes;
+            if *held == 0 {
+                self.shares.remove(&user);
+            }
+        }
         Some(reveals)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Applied> {
-        self.entries().map(|(applied, _)| applied)
+        self.entries().map(|it| &it.applied)
     }
 
-    pub fn entries(&self) -> impl Iterator<Item = &(Applied, Reveals)> {
+    pub fn entries(&self) -> impl Iterator<Item = &Unarchived> {
         self.pieces.iter().flat_map(|piece| piece.iter())
     }
 
     pub fn changed_topics(&self) -> impl Iterator<Item = TopicId> {
-        self.entries().filter_map(|(_, reveals)| match reveals {
-            Reveals::Topic(id) => Some(*id),
+        self.entries().filter_map(|it| match it.reveals {
+            Reveals::Topic(id) => Some(id),
             _ => None,
         })
     }
 
     pub fn newest(&self) -> Option<CatalogVersion> {
-        self.pieces.back()?.back().map(|(applied, _)| applied.version)
+        self.pieces.back()?.back().map(|it| it.applied.version)
     }
 }
 
-fn charge(command: &Bytes) -> usize {
+pub(crate) fn charge(command: &Bytes) -> usize {
     command.len() + OVERHEAD_BYTES
 }

@@ -62,6 +62,8 @@ pub struct Catalog {
     pub(crate) backlog: Arc<Backlog>,
     pub(crate) access: Arc<Access>,
     pub(crate) recent_changes: Arc<RecentChanges>,
+    /// Apart, so that no flood of other changes, and no name chosen for its hash, outdates a revocation.
+    pub(crate) recent_access_changes: Arc<RecentChanges>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -129,6 +131,7 @@ impl Catalog {
             backlog: Arc::default(),
             access: Arc::default(),
             recent_changes: Arc::default(),
+            recent_access_changes: Arc::default(),
         }
     }
 

@@ -188,6 +188,22 @@ impl Command {
         matches!(self.urgency(), Urgency::Ordinary) && !is_upkeep
     }
 
+    /// Who asked for it, unless that is an operator or a super user.
+    pub(crate) fn limited_user(&self) -> Option<&str> {
+        let Self::Requested { by: Some(by), .. } = self else { return None };
+        (!by.principal.is_super).then_some(&by.principal.user)
+    }
+
+    /// The topic whose outline it may bring into every shard's log.
+    pub(crate) fn outlined_topic(&self) -> Option<&str> {
+        match self.bare() {
+            Self::CreateTopic { name, .. }
+            | Self::GrowTopic { name, .. }
+            | Self::AlterTopic { name, .. } => Some(name),
+            _ => None,
+        }
+    }
+
     pub(crate) fn urgency(&self) -> Urgency {
         match self.bare() {
             Self::ReserveProducerIds => Urgency::StartsProducers,

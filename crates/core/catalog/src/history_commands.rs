@@ -16,8 +16,8 @@ use crate::{Catalog, Command, Outcome, Rejection};
 impl Catalog {
     /// Those that are recorded, and wait for the archive.
     pub fn unarchived_seals(&self) -> impl Iterator<Item = Seal> {
-        let seals = self.backlog.entries().filter(|(_, it)| matches!(it, Reveals::Sealed(..)));
-        seals.filter_map(|(applied, _)| match format::decode(&applied.command) {
+        let seals = self.backlog.entries().filter(|it| matches!(it.reveals, Reveals::Sealed(..)));
+        seals.filter_map(|it| match format::decode(&it.applied.command) {
             Ok(Command::Seal(seal)) => Some(seal),
             _ => None,
         })

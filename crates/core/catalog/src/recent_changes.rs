@@ -46,6 +46,11 @@ impl Subject {
         Self::of(7, [topic.0.to_be_bytes(), index.to_be_bytes()].as_flattened())
     }
 
+    /// What a user has done to its own passwords, which is no reason to spare it.
+    pub(crate) fn own_password(user: &str) -> Self {
+        Self::of(8, user.as_bytes())
+    }
+
     /// The hash is stored, so it is part of the format.
     fn of(kind: u64, name: &[u8]) -> Self {
         Self(XxHash64::oneshot(kind, name))

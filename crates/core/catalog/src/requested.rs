@@ -121,28 +121,45 @@ impl Catalog {
     pub(crate) fn execute_requested(
         &mut self,
         seen: CatalogVersion,
+        by: Option<&Requester>,
         command: Command,
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
+        let (mut assumed, mut subjects) = (self.assumes(&command), self.changes(&command));
+        // Or a user could keep its deletion outdated, by changing its password without end.
+        if let Command::Access(change @ AccessChange::Passwords { user, .. }) = &command {
+            let is_own = by.is_some_and(|by| by.principal.user == *user);
+            if is_own {
+                subjects = vec![Subject::own_password(user)];
+            }
+            if is_own || change.revoked_user().is_none() {
+                assumed.push(Subject::own_password(user));
+            }
+        }
+        let is_access = matches!(command, Command::Access(_));
         // Only a catalog that has since been lost can have had a later version than this one.
-        if seen >= version || self.recent_changes.any_since(seen, &self.assumes(&command)) {
+        if seen >= version || self.recent(is_access).any_since(seen, &assumed) {
             return Err(Rejection::Outdated);
         }
-        let subjects = self.changes(&command);
         let accepted = self.execute(command, version)?;
         if subjects.is_empty() {
             return Ok(accepted);
         }
-        let recent = Arc::make_mut(&mut self.recent_changes);
+        let recent = Arc::make_mut(self.recent(is_access));
         subjects.into_iter().for_each(|subject| recent.push(version, subject));
         // Otherwise a late `Drain` would pass after an `Undrain` that found nothing to undo.
         Ok(if matches!(accepted, Accepted::Unchanged) { Accepted::DONE } else { accepted })
+    }
+
+    fn recent(&mut self, is_access: bool) -> &mut Arc<RecentChanges> {
+        if is_access { &mut self.recent_access_changes } else { &mut self.recent_changes }
     }
 
     /// For when changes up to `version` may have been lost, or were not noted.
     pub(crate) fn forget_changes(&mut self, version: CatalogVersion) {
         if self.checks_requests() {
             self.recent_changes = Arc::new(RecentChanges::starting_after(version));
+            self.recent_access_changes = self.recent_changes.clone();
         }
     }
 }

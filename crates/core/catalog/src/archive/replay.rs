@@ -48,7 +48,7 @@ impl Catalog {
             return Err(format!("command {} changes nothing", applied.version));
         };
         self.version = applied.version;
-        Arc::make_mut(&mut self.backlog).push(applied, reveals);
+        Arc::make_mut(&mut self.backlog).push(applied, reveals, None);
         Ok(())
     }
 }

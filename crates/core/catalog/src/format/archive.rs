@@ -8,7 +8,7 @@ use weir_types::format::{Decoded, Format, live, required};
 
 use super::require;
 use crate::archive::{ArchiveSegment, Body};
-use crate::backlog::{Applied, Backlog, Reveals};
+use crate::backlog::{Applied, Backlog, Reveals, Share, Unarchived};
 use crate::catalog::ArchiveEnd;
 use crate::{ArchiveSegmentNumber, Founding};
 
@@ -113,10 +113,14 @@ impl Format for Backlog {
     type Proto = Vec<proto::Unarchived>;
 
     fn to_proto(&self) -> Self::Proto {
-        let entries = self.entries().map(|(applied, reveals)| proto::Unarchived {
-            applied: Some(applied.to_proto()),
-            reveals: reveals.to_proto(),
-        });
+        let entries =
+            self.entries().map(|Unarchived { applied, reveals, share }| proto::Unarchived {
+                applied: Some(applied.to_proto()),
+                reveals: reveals.to_proto(),
+                share: share
+                    .clone()
+                    .map(|Share { user, bytes }| unarchived::Share { user, bytes: bytes as u32 }),
+            });
         entries.collect()
     }
 
@@ -125,7 +129,9 @@ impl Format for Backlog {
         for entry in proto {
             let applied: Applied = required(entry.applied)?;
             require(backlog.newest() < Some(applied.version))?;
-            backlog.push(applied, live(entry.reveals)?);
+            require(entry.share.as_ref().is_none_or(|it| it.bytes > 0))?;
+            let share = entry.share.map(|it| Share { user: it.user, bytes: it.bytes as usize });
+            backlog.push(applied, live(entry.reveals)?, share);
         }
         Ok(backlog)
     }

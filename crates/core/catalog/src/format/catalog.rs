@@ -50,6 +50,7 @@ impl Format for Catalog {
             backlog,
             access,
             recent_changes,
+            recent_access_changes,
         } = self;
         let restored = Founding { brokers: founding.brokers, ..*first_founding };
         assert_eq!(*founding, restored, "a restore changes only the number of brokers");
@@ -83,8 +84,8 @@ impl Format for Catalog {
             access: Some(access.to_proto()),
             history: Some(history.to_proto()),
             orphan_search: orphan_search.clone(),
-            // Before cluster version 4 there are none, and they take no bytes.
-            recent_changes: Some(recent_changes.to_proto()).filter(|it| *it != Default::default()),
+            recent_changes: unless_empty(recent_changes.to_proto()),
+            recent_access_changes: unless_empty(recent_access_changes.to_proto()),
         }
     }
 
@@ -119,8 +120,14 @@ impl Format for Catalog {
             backlog: live(proto.backlog)?,
             access: required(proto.access)?,
             recent_changes: live(proto.recent_changes.unwrap_or_default())?,
+            recent_access_changes: live(proto.recent_access_changes.unwrap_or_default())?,
         })
     }
+}
+
+/// Before cluster version 4 there are none, and they take no bytes.
+fn unless_empty(recent: proto::RecentChanges) -> Option<proto::RecentChanges> {
+    Some(recent).filter(|it| *it != Default::default())
 }
 
 fn pack_shard(

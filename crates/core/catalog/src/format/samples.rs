@@ -12,7 +12,7 @@ use weir_types::format::{Format, encode, live};
 use weir_types::sample::{check_sample, check_sample_bytes};
 use weir_types::*;
 
-use crate::backlog::{Applied, Backlog, Reveals};
+use crate::backlog::{Applied, Backlog, Reveals, Share};
 use crate::broker::Roles;
 use crate::catalog::Writes;
 use crate::numbering::{Hole, Numbering};
@@ -141,7 +141,7 @@ fn catalog() -> Catalog {
     let mut backlog = Backlog::default();
     let sealed = Reveals::Sealed(SHARD, RANGE.to);
     let all = [Reveals::Nothing, sealed, Reveals::Writable, Reveals::Moves, Reveals::Topic(TOPIC)];
-    (56..).zip(all).for_each(|(version, reveals)| backlog.push(applied(version), reveals));
+    (56..).zip(all).for_each(|(version, reveals)| backlog.push(applied(version), reveals, None));
     let retired = [(BrokerId(8), info())].into();
     Catalog {
         founding: Founding { brokers: 4, ..FOUNDING },
@@ -180,6 +180,7 @@ fn catalog() -> Catalog {
         backlog: Arc::new(backlog),
         access: Arc::default(),
         recent_changes: Arc::default(),
+        recent_access_changes: Arc::default(),
     }
 }
 
@@ -276,6 +277,16 @@ fn recent_changes_keep_their_encoding() {
     }
     let catalog = Catalog { recent_changes: Arc::new(recent), ..Catalog::found(FOUNDING) };
     check_sample("catalog/recent-changes", &catalog);
+}
+
+#[test]
+fn what_is_kept_of_users_changes_keeps_its_encoding() {
+    let (mut recent, mut backlog) = (RecentChanges::default(), Backlog::default());
+    recent.push(CatalogVersion(41), Subject::own_password("a"));
+    backlog.push(applied(41), Reveals::Nothing, Some(Share { user: "a".into(), bytes: 200 }));
+    let (recent_access_changes, backlog) = (Arc::new(recent), Arc::new(backlog));
+    let catalog = Catalog { recent_access_changes, backlog, ..Catalog::found(FOUNDING) };
+    check_sample("catalog/users-changes", &catalog);
 }
 
 #[test]

@@ -3,4 +3,5 @@
 mod commands;
 mod late_commands;
 mod placement;
+mod revocations;
 mod topics;
