@@ -1,7 +1,7 @@
 """What a client sends costs "in proportion to what was sent" (docs/security.md).
 
 Every assignment describes every topic whose creation is not yet archived, and each creation brings every shard a
-new assignment. So while the bucket is down, a request of 50 bytes writes all those topics to every shard's log again.
+new assignment. Were it whole each time, a request of 50 bytes would write all those topics to every shard's log again.
 """
 
 import struct
@@ -23,11 +23,6 @@ def create_frame(names, settings=()):
     return kafka.frame(CREATE_TOPICS, 2, raw_groups.array(topics) + struct.pack(">i?", 5000, False))
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=AssertionError,
-    reason="each creation writes every unarchived topic to every log again, unless several go together",
-)
 @pytest.mark.parametrize("is_down", [True])
 def test_a_megabyte_of_creations_fills_nobodys_log(tmp_path, is_down):
     def codes():

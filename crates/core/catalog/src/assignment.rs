@@ -10,7 +10,7 @@ use weir_types::{
     CatalogVersion, ClusterVersion, Incarnation, LogIndex, Offset, PartitionId, ShardId, TopicId,
 };
 
-use crate::{Catalog, Move, MoveId, PlacementEpoch, UnarchivedTopics};
+use crate::{Amendment, Catalog, Move, MoveId, PlacementEpoch, UnarchivedTopics};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ShardAssignment {
@@ -34,6 +34,8 @@ pub struct ShardAssignment {
     /// The catalog has been revived. A partition that was given back after an upgrade may have higher
     /// leader epochs than before, and is the same partition for all that.
     pub may_shift_epochs: bool,
+    /// `None` for a whole one, as the catalog gives them. Since cluster version 4.
+    pub amends: Option<Amendment>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,6 +70,7 @@ impl Catalog {
             unarchived: self.unarchived_topics(),
             may_shift_epochs: self.revival.is_some()
                 && self.cluster_version >= ClusterVersion::FOURTH,
+            amends: None,
         }
     }
 

@@ -17,12 +17,13 @@
 //! | the way to the bucket | `backlog`, `segment_number` | `archive` |
 //! | the way back | `unarchived` | `disaster`, `revival` |
 //!
-//! `assignment` is what a shard is told, and `format` is what is stored and sent.
+//! `assignment` is what a shard is told, `amendment` how that is kept short, and `format` is what is stored and sent.
 //!
 //! Invariant: whatever lets data be dropped, or an offset be skipped, waits for the archive.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod amendment;
 mod apply;
 mod archive;
 mod assignment;
@@ -56,6 +57,7 @@ mod topics;
 mod unarchived;
 mod upgrade;
 
+pub use amendment::Amendment;
 pub use archive::{ArchiveError, ArchiveSegment, Body, Claim, check_is_known};
 pub use assignment::{MoveRole, PartitionAssignment, ShardAssignment};
 pub use broker::{Address, BrokerInfo};

@@ -10,7 +10,9 @@ use weir_types::{PartitionId, TopicId};
 
 use super::topics::{pack_placement_epochs, unpack_placement_epochs};
 use super::{require, rows};
-use crate::{MoveRole, PartitionAssignment, ShardAssignment, TopicOutline, UnarchivedTopics};
+use crate::{
+    Amendment, MoveRole, PartitionAssignment, ShardAssignment, TopicOutline, UnarchivedTopics,
+};
 
 impl Format for ShardAssignment {
     type Proto = proto::ShardAssignment;
@@ -26,6 +28,7 @@ impl Format for ShardAssignment {
             move_roles,
             unarchived,
             may_shift_epochs,
+            amends,
         } = self;
         let (log_start_offset, floor_offset) = (partitions.iter())
             .map(|PartitionAssignment { id: _, start, floor, placement_epoch: _ }| {
@@ -47,6 +50,7 @@ impl Format for ShardAssignment {
             moves: move_roles.iter().map(pack_move_role).collect(),
             unarchived_topics: pack_unarchived_topics(unarchived),
             may_shift_epochs: *may_shift_epochs,
+            amends: amends.to_proto(),
         }
     }
 
@@ -74,7 +78,33 @@ impl Format for ShardAssignment {
             move_roles: proto.moves.into_iter().map(unpack_move_role).collect::<Decoded<_>>()?,
             unarchived: unpack_unarchived_topics(proto.unarchived_topics)?,
             may_shift_epochs: proto.may_shift_epochs,
+            amends: live(proto.amends)?,
         })
+    }
+}
+
+impl Format for Amendment {
+    type Proto = shard_assignment::Amendment;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { of, deleted_topics, lost_partitions, archived_topics } = self;
+        shard_assignment::Amendment {
+            of_version: of.to_proto(),
+            deleted_topics: deleted_topics.to_proto(),
+            lost_partitions: lost_partitions.to_proto(),
+            archived_topics: archived_topics.to_proto(),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let amendment = Self {
+            of: live(proto.of_version)?,
+            deleted_topics: live(proto.deleted_topics)?,
+            lost_partitions: live(proto.lost_partitions)?,
+            archived_topics: live(proto.archived_topics)?,
+        };
+        require(amendment.deleted_topics.is_sorted() && amendment.lost_partitions.is_sorted())?;
+        Ok(amendment)
     }
 }
 

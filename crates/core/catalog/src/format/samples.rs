@@ -315,8 +315,16 @@ fn an_assignment_keeps_its_encoding() {
         move_roles: [(id, MoveRole::Leaving(MOVE)), (PARTITION, arriving)].into(),
         unarchived: [(TopicId(2), None), (TOPIC, Some(outline()))].into(),
         may_shift_epochs: true,
+        amends: None,
     };
     check_sample("catalog/shard-assignment", &assignment);
+    let amends = Some(crate::Amendment {
+        of: CatalogVersion(45),
+        deleted_topics: vec![TopicId(2)],
+        lost_partitions: vec![PartitionId::new(TOPIC, 9)],
+        archived_topics: vec![TopicId(1)],
+    });
+    check_sample("catalog/amendment", &ShardAssignment { amends, ..assignment });
 }
 
 #[test]

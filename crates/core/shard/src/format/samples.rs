@@ -46,6 +46,7 @@ fn adopt(version: u64, sealed: u64, leaving: u32) -> ShardCommand {
         move_roles: (1..=leaving).map(leaves).collect(),
         unarchived: [(TopicId(5), None)].into(),
         may_shift_epochs: false,
+        amends: None,
     })
 }
 

@@ -214,7 +214,9 @@ impl Ledger {
 
     /// Ignores an older assignment than the last, which a leader whose catalog lags may propose.
     pub fn adopt(&mut self, assignment: ShardAssignment) {
-        if assignment.version <= self.adopted {
+        let has_its_base = assignment.amends.as_ref().is_none_or(|it| it.of == self.adopted);
+        debug_assert!(has_its_base, "a leader amends only the last that it has proposed");
+        if assignment.version <= self.adopted || !has_its_base {
             return;
         }
         self.adopted = assignment.version;
@@ -222,8 +224,18 @@ impl Ledger {
         self.allowance.sealed(assignment.sealed);
         self.outgoing_moves.adopt(&assignment.move_roles, assignment.sealed);
         self.adopt_partitions(&assignment);
-        self.adopt_topics(assignment.topics);
-        self.unarchived = assignment.unarchived;
+        let ShardAssignment { mut topics, unarchived, amends, .. } = assignment;
+        match amends {
+            None => self.unarchived = unarchived,
+            Some(amendment) => {
+                topics.extend(self.topics.iter().filter(|&&id| amendment.keeps_topic(id)));
+                topics.sort();
+                topics.dedup();
+                amendment.archived_topics.iter().for_each(|id| drop(self.unarchived.remove(id)));
+                self.unarchived.extend(unarchived);
+            }
+        }
+        self.adopt_topics(topics);
     }
 
     /// Each partition's records from that offset on are put after a hole. One that is not here has
@@ -282,13 +294,13 @@ impl Ledger {
             }
             partition.start = partition.start.max(told.start.min(partition.open.end));
         }
-        if self.partitions.len() > assignment.partitions.len() {
-            rows_changed = true;
-            let is_told =
-                |id: &_| assignment.partitions.binary_search_by_key(id, |it| it.id).is_ok();
-            self.partitions.retain(|id, _| is_told(id));
+        let had = self.partitions.len();
+        if let Some(amendment) = &assignment.amends {
+            self.partitions.retain(|&id, _| amendment.keeps_partition(id));
+        } else if had > assignment.partitions.len() {
+            self.partitions.retain(|&id, _| assignment.partition(id).is_some());
         }
-        if rows_changed {
+        if rows_changed || self.partitions.len() < had {
             self.count_producers();
         }
     }

@@ -1,3 +1,4 @@
+mod amendments;
 mod limits;
 mod moves;
 

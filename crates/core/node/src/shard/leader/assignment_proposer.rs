@@ -1,15 +1,17 @@
 //! Copies the catalog's assignments into a shard's log.
 //!
+//! The first of a term is whole, and each later one says only what has changed.
+//!
 //! An assignment that does not fit waits. That holds up no sealing: each replica drops a range as
 //! soon as its own copy of the catalog says so (`shard_replica::draining`).
 
 use std::time::Duration;
 
-use weir_catalog::{Catalog, Command as CatalogCommand, ShardAssignment};
+use weir_catalog::{Catalog, Command as CatalogCommand, PartitionAssignment, ShardAssignment};
 use weir_log::footprint;
 use weir_raft::Replica;
 use weir_shard::{Room, Shard, ShardCommand};
-use weir_types::{CatalogVersion, Moment, ShardId};
+use weir_types::{CatalogVersion, ClusterVersion, Moment, ShardId};
 
 use crate::interface::shard_event::Purpose;
 use crate::shard::turn::Turn;
@@ -21,6 +23,8 @@ const GIVE_BACK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 pub(super) struct AssignmentProposer {
     proposed: CatalogVersion,
+    /// That one, whole, if this leader proposed it. Then it is sure to be applied before the next.
+    last: Option<ShardAssignment>,
     /// The last assignment had no room in the log.
     withheld: Option<Withheld>,
     /// The catalog's version when a lost change was last given back to it, and when to try again.
@@ -34,7 +38,7 @@ struct Withheld {
 
 impl AssignmentProposer {
     pub fn new(shard: &Shard) -> Self {
-        Self { proposed: shard.adopted(), withheld: None, giving_back: None }
+        Self { proposed: shard.adopted(), last: None, withheld: None, giving_back: None }
     }
 
     /// A revived catalog may lack topics that this log has taken records for, and its assignment
@@ -74,15 +78,29 @@ impl AssignmentProposer {
         (is_new && may_try).then(|| catalog.assignment(id))
     }
 
-    pub fn offer(&mut self, now: Moment, assignment: ShardAssignment, replica: &mut Replica) {
-        let version = assignment.version;
-        let entry = ShardCommand::Adopt(assignment).encode();
+    pub fn offer(
+        &mut self,
+        turn: &Turn,
+        assignment: ShardAssignment,
+        shard: &Shard,
+        replica: &mut Replica,
+    ) {
+        // A ledger takes a start only as far as its partition's end.
+        let is_unsettled = |told: &PartitionAssignment| {
+            shard.bounds(told.id).is_some_and(|bounds| bounds.start < told.start)
+        };
+        let told = match self.last.as_ref().filter(|_| turn.out.version >= ClusterVersion::FOURTH) {
+            Some(last) => assignment.amending(last, is_unsettled),
+            None => assignment.clone(),
+        };
+        let entry = ShardCommand::Adopt(told).encode();
         let bytes = footprint(entry.len());
         let room = Room::Assignments.bytes_left(replica.fullness(), replica.smallest_quota());
         if bytes <= room && replica.propose(entry).is_ok() {
-            (self.proposed, self.withheld) = (version, None);
+            (self.proposed, self.withheld) = (assignment.version, None);
+            self.last = Some(assignment);
         } else {
-            self.withheld = Some(Withheld { bytes, retry_at: now + TRY_AGAIN_AFTER });
+            self.withheld = Some(Withheld { bytes, retry_at: turn.now + TRY_AGAIN_AFTER });
         }
     }
 

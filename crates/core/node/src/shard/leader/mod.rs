@@ -260,7 +260,7 @@ impl ShardLeader {
             && replica.takes_proposals()
             && let Some(assignment) = self.assignment_proposer.due(turn.now, turn.catalog, self.id)
         {
-            self.assignment_proposer.offer(turn.now, assignment, replica);
+            self.assignment_proposer.offer(turn, assignment, shard, replica);
         }
     }
 
