@@ -146,6 +146,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Commands believed a broker that had no catalog](commands-that-believed-an-empty-broker.md).
 
 - [Objects that were deleted on purpose were called missing](deleted-objects-called-missing.md).
+- [A deleted user wrote on at a broker that had heard of newer rules](whose-rights-were-taken.md).
 - [A megabyte of CreateTopics filled every shard's log](assignments-written-whole.md).
 - [A user put off its own revocation](putting-off-a-revocation.md).
 - [Huge pages made a small log's backlog take up to 50 MB more](huge-pages-and-a-small-log.md).

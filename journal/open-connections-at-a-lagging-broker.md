@@ -9,4 +9,4 @@ While the catalog is down for all, open connections go on.
 
 **Test.** `test_it_deletes_no_group_and_is_soon_hung_up_on`.
 
-**Cost.** A broker that lags for 3 s through a change of users or ACLs loses its clients. To do so sooner would also hit brokers that are merely busy, so produces and commits are still taken for that long.
+**Cost.** A broker that lags for 3 s through a change of users or ACLs loses its clients. To do so sooner would also hit brokers that are merely busy, so other users' produces and commits are still taken for that long. [The revoked user's are not](whose-rights-were-taken.md).

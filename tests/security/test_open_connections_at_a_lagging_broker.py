@@ -9,10 +9,17 @@ import pytest
 
 import raw_groups
 import raw_kafka as kafka
+from cluster import wait_until
 from kits.hostile_user import SETTINGS, Secured, ask
 from kits.single_links import between, catalog_leader, relays_between, take_the_catalog_from, within
 
 ALTER_CREDENTIALS = 51
+
+
+def delete(as_admin, leaver):
+    gone = b"".join(raw_groups.compact(leaver["user"].encode()) + bytes([it, 0]) for it in [1, 2])
+    answer = ask(as_admin, kafka.frame(ALTER_CREDENTIALS, 0, b"\0" + raw_groups.compact(gone, 2) + b"\1\0"))
+    assert answer[-5:] == bytes(5), "the user was not deleted"
 
 
 @pytest.fixture
@@ -30,9 +37,7 @@ def deleted(tmp_path, ports):
         as_admin = stack.enter_context(cluster.logged_in(current.kafka, cluster.login("admin", cluster.admin_password)))
 
         stack.enter_context(network.cut(between(lagging, [current])))
-        gone = b"".join(raw_groups.compact(leaver["user"].encode()) + bytes([it, 0]) for it in [1, 2])
-        answer = ask(as_admin, kafka.frame(ALTER_CREDENTIALS, 0, b"\0" + raw_groups.compact(gone, 2) + b"\1\0"))
-        assert answer[-5:] == bytes(5), "the user was not deleted"
+        delete(as_admin, leaver)
         # By then the third broker's heartbeats have told of it.
         time.sleep(1.5)
         yield SimpleNamespace(link=link, topic=topic)
@@ -50,12 +55,31 @@ def test_it_deletes_no_group_and_is_soon_hung_up_on(deleted):
     assert within(20, lambda: not answer_to(deleted.link, metadata)), "a deleted user is still answered"
 
 
-# Not strict: on a busy machine the three seconds may be over before it asks.
-@pytest.mark.xfail(
-    raises=pytest.RaisesExc(AssertionError, match="was acknowledged"),
-    reason="open connections go on until their broker has lagged for three seconds",
-)
 def test_it_writes_nothing_once_its_broker_has_heard_of_newer_rules(deleted):
     answer = answer_to(deleted.link, kafka.produce_frame(deleted.topic, 0, kafka.batch(kafka.record(b"late"))))
     error = struct.unpack_from(">h", answer, 16 + len(kafka.string(deleted.topic)))[0] if answer else None
     assert error != 0, "a deleted user's record was acknowledged"
+
+
+def test_while_the_catalog_has_no_leader_it_alone_is_turned_away(tmp_path, ports):
+    with Secured(tmp_path, brokers=5, shards=1, **SETTINGS) as cluster, contextlib.ExitStack() as stack:
+        topic = cluster.start().create_topic(1)
+        leaver, stayer = [cluster.add_user(("WRITE", "TOPIC", topic)) for _ in range(2)]
+        network = stack.enter_context(relays_between(cluster, ports))
+        voters = [cluster.brokers[it] for it in cluster.status()["catalog"]["replicas"]]
+        lagging, informed = [it for it in cluster.brokers if it not in voters]
+        leaving, staying = [stack.enter_context(cluster.logged_in(lagging.kafka, it)) for it in [leaver, stayer]]
+        administrator = cluster.login("admin", cluster.admin_password)
+        as_admin = stack.enter_context(cluster.logged_in(informed.kafka, administrator))
+
+        with network.cut(between(lagging, voters)):
+            delete(as_admin, leaver)
+            for voter in voters[1:]:
+                voter.kill()
+            wait_until(lambda: informed.status()["catalog"]["leader"] is None, "the catalog to lose its leader")
+            wait_until(lambda: voters[0].status()["catalog"]["leader"] is None, "its last voter to know")
+        wait_until(lambda: "newer users or ACLs" in str(lagging.status()["troubles"]), "it to hear of the deletion")
+
+        produce = kafka.produce_frame(topic, 0, kafka.batch(kafka.record(b"a scan")))
+        assert not answer_to(leaving, produce), "a deleted user is still answered"
+        assert answer_to(staying, produce), "another user was hung up on"

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 
 /// As a user or as a literal name: all of them.
-pub(crate) const EVERY: &str = "*";
+pub const EVERY: &str = "*";
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Acl {

@@ -22,7 +22,7 @@ mod secret;
 
 pub use access::{ADMIN, Access, AccessChange, BadChange, Credential, Relock, User};
 pub use acl::{
-    Acl, Filter, Naming, Operation, Operations, Pattern, Permission, Resource, ResourceKind,
+    Acl, EVERY, Filter, Naming, Operation, Operations, Pattern, Permission, Resource, ResourceKind,
 };
 pub use by_user::ByUser;
 pub use gate::{Gate, Principal, Requester};

@@ -122,10 +122,7 @@ impl Catalog {
                 Ok(Accepted::DONE)
             }
             Command::Fold(fold) => self.record_fold(fold),
-            Command::Access(change) => {
-                let removed = Arc::make_mut(&mut self.access).apply(change)?;
-                Ok(Accepted::Changed(Outcome::AccessChanged(removed), Reveals::Nothing))
-            }
+            Command::Access(change) => self.change_access(change, version),
             Command::Swept(swept) => Ok(self.record_sweep(&swept)),
             Command::SearchedForOrphans { position } => {
                 self.orphan_search = position;

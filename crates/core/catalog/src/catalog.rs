@@ -24,7 +24,7 @@ use crate::recent_changes::RecentChanges;
 use crate::shards::Progress;
 use crate::topics::Topics;
 use crate::unarchived::Revival;
-use crate::{ArchiveSegmentNumber, BrokerInfo, Move, Retention, ShardInfo, Topic};
+use crate::{ArchiveSegmentNumber, BrokerInfo, Move, Retention, Revocations, ShardInfo, Topic};
 
 #[derive(Clone, Debug)]
 pub struct Catalog {
@@ -64,6 +64,7 @@ pub struct Catalog {
     pub(crate) recent_changes: Arc<RecentChanges>,
     /// Apart, so that no flood of other changes, and no name chosen for its hash, outdates a revocation.
     pub(crate) recent_access_changes: Arc<RecentChanges>,
+    pub(crate) revocations: Revocations,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -132,6 +133,7 @@ impl Catalog {
             access: Arc::default(),
             recent_changes: Arc::default(),
             recent_access_changes: Arc::default(),
+            revocations: Revocations::default(),
         }
     }
 

@@ -13,6 +13,7 @@
 //! | topics | `topics`, `settings`, `numbering` | `topic_commands`, `deleted_names` |
 //! | partitions that move | `moves` | `move_commands` |
 //! | commands that come late | `recent_changes` | `requested` |
+//! | users and ACLs | those of `weir-access` | `revocations` |
 //! | what is sealed | those of `weir-index` | `history_commands` |
 //! | the way to the bucket | `backlog`, `segment_number` | `archive` |
 //! | the way back | `unarchived` | `disaster`, `revival` |
@@ -48,6 +49,7 @@ mod rejection;
 mod requested;
 mod retention;
 mod revival;
+mod revocations;
 mod segment_number;
 mod settings;
 mod shard_commands;
@@ -70,6 +72,7 @@ pub use moves::{EpochShift, HandOver, Move, MoveId, PlacementEpoch};
 pub use recent_changes::Subject;
 pub use rejection::Rejection;
 pub use retention::Retention;
+pub use revocations::Revocations;
 pub use segment_number::ArchiveSegmentNumber;
 pub use settings::{
     BadSetting, REPLICATION_FACTOR, Setting, SettingKind, TimestampType, TopicSettings,

@@ -57,7 +57,7 @@ impl Subject {
     }
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct RecentChanges {
     /// Anything may have changed up to here.
     pub forgotten_through: CatalogVersion,
@@ -78,7 +78,11 @@ impl RecentChanges {
 
     pub fn push(&mut self, version: CatalogVersion, subject: Subject) {
         self.changes.push_back((version, subject));
-        if self.changes.len() > REMEMBERED
+        self.keep_only(REMEMBERED);
+    }
+
+    pub fn keep_only(&mut self, latest: usize) {
+        while self.changes.len() > latest
             && let Some((oldest, _)) = self.changes.pop_front()
         {
             self.forgotten_through = oldest;

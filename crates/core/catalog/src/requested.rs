@@ -160,6 +160,7 @@ impl Catalog {
         if self.checks_requests() {
             self.recent_changes = Arc::new(RecentChanges::starting_after(version));
             self.recent_access_changes = self.recent_changes.clone();
+            self.revocations.0 = self.recent_changes.clone();
         }
     }
 }

@@ -16,7 +16,9 @@ use crate::catalog::Writes;
 use crate::recent_changes::RecentChanges;
 use crate::shards::Progress;
 use crate::unarchived::Revival;
-use crate::{Address, BrokerInfo, Catalog, Closure, Founding, Seed, ShardInfo, Subject};
+use crate::{
+    Address, BrokerInfo, Catalog, Closure, Founding, Revocations, Seed, ShardInfo, Subject,
+};
 
 impl Format for Catalog {
     type Proto = proto::Catalog;
@@ -51,6 +53,7 @@ impl Format for Catalog {
             access,
             recent_changes,
             recent_access_changes,
+            revocations,
         } = self;
         let restored = Founding { brokers: founding.brokers, ..*first_founding };
         assert_eq!(*founding, restored, "a restore changes only the number of brokers");
@@ -86,6 +89,7 @@ impl Format for Catalog {
             orphan_search: orphan_search.clone(),
             recent_changes: unless_empty(recent_changes.to_proto()),
             recent_access_changes: unless_empty(recent_access_changes.to_proto()),
+            revocations: revocations.to_proto(),
         }
     }
 
@@ -121,6 +125,7 @@ impl Format for Catalog {
             access: required(proto.access)?,
             recent_changes: live(proto.recent_changes.unwrap_or_default())?,
             recent_access_changes: live(proto.recent_access_changes.unwrap_or_default())?,
+            revocations: live(proto.revocations)?,
         })
     }
 }
@@ -281,6 +286,18 @@ impl Format for RecentChanges {
         let subjects = proto.subject.into_iter().map(Subject).collect();
         let changes = rows(live(proto.version)?, subjects)?.into();
         Ok(Self { forgotten_through: live(proto.forgotten_through_version)?, changes })
+    }
+}
+
+impl Format for Revocations {
+    type Proto = Option<proto::RecentChanges>;
+
+    fn to_proto(&self) -> Self::Proto {
+        unless_empty(self.0.to_proto())
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self(live(proto.unwrap_or_default())?))
     }
 }
 

@@ -181,6 +181,7 @@ fn catalog() -> Catalog {
         access: Arc::default(),
         recent_changes: Arc::default(),
         recent_access_changes: Arc::default(),
+        revocations: Default::default(),
     }
 }
 
@@ -285,7 +286,9 @@ fn what_is_kept_of_users_changes_keeps_its_encoding() {
     recent.push(CatalogVersion(41), Subject::own_password("a"));
     backlog.push(applied(41), Reveals::Nothing, Some(Share { user: "a".into(), bytes: 200 }));
     let (recent_access_changes, backlog) = (Arc::new(recent), Arc::new(backlog));
-    let catalog = Catalog { recent_access_changes, backlog, ..Catalog::found(FOUNDING) };
+    let revocations = crate::Revocations(recent_access_changes.clone());
+    let catalog =
+        Catalog { recent_access_changes, revocations, backlog, ..Catalog::found(FOUNDING) };
     check_sample("catalog/users-changes", &catalog);
 }
 

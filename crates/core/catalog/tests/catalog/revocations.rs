@@ -146,3 +146,27 @@ fn a_users_own_new_password_outdates_an_older_one_but_not_its_deletion() {
     }
     stage.catalog.apply(deletion).unwrap();
 }
+
+#[test]
+fn a_broker_that_lags_is_told_whose_rights_it_must_doubt() {
+    let mut stage = Stage::new();
+    let had = stage.catalog.version();
+    let doubted = |stage: &Stage| {
+        let copy = Catalog::decode(&stage.catalog.encode()).unwrap();
+        ["thief", "ops"].map(|user| copy.revocations().may_touch(user, had))
+    };
+    let vans = || (0..100).map(|number| format!("van-{number}"));
+    vans().for_each(|van| drop(stage.ask("admin", stage.set_password(&van)).unwrap()));
+    stage.ask("admin", remove_acls("*")).unwrap();
+    assert_eq!(doubted(&stage), [false, false]);
+    stage.ask("admin", remove_acls("thief")).unwrap();
+    assert_eq!(doubted(&stage), [true, false]);
+
+    let before = stage.catalog.clone();
+    stage.ask("admin", add("*", ResourceKind::Topic, Permission::Deny)).unwrap();
+    assert_eq!(doubted(&stage), [true, true]);
+    stage.catalog = before;
+    vans().for_each(|van| drop(stage.ask("admin", delete(&van)).unwrap()));
+    assert_eq!(doubted(&stage), [true, true]);
+    assert!(!stage.catalog.revocations().may_touch("thief", stage.catalog.version()));
+}

@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use weir_catalog::Catalog;
+use weir_catalog::{Catalog, Revocations};
 use weir_types::{CatalogVersion, LogId, Moment};
 
 use super::proposals::RESEND_AFTER;
@@ -34,6 +34,8 @@ pub(crate) struct Contact {
     log_moved_at: Moment,
     /// The newest catalog that it has heard of, and the version of that one's access rules.
     newest: (CatalogVersion, Option<u64>),
+    /// As that one has them.
+    pub revocations: Revocations,
     first_heard_at: Option<Moment>,
     /// Since it started, it has heard the catalog's leader, or else whoever there is to hear.
     is_informed: bool,
@@ -54,8 +56,9 @@ impl Contact {
     /// takes all that the catalog's leader has for a change of rules.
     pub fn hear(&mut self, now: Moment, peer: &BrokerReport, leads: bool) {
         self.first_heard_at.get_or_insert(now);
-        if peer.access_version.is_some() || (leads && !self.is_informed) {
-            self.newest = self.newest.max((peer.catalog_version, peer.access_version));
+        let heard = (peer.catalog_version, peer.access_version);
+        if heard > self.newest && (peer.access_version.is_some() || (leads && !self.is_informed)) {
+            (self.newest, self.revocations) = (heard, peer.revocations.clone());
         }
     }
 

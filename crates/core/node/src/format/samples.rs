@@ -51,6 +51,12 @@ fn heartbeat(standing: BucketStanding) -> BrokerHeartbeat {
         catching_up: vec![LogId::Catalog, LOG],
         catalog_version: CatalogVersion(41),
         access_version: Some(17),
+        revocations: weir_types::format::live(Some(weir_proto::catalog::RecentChanges {
+            forgotten_through_version: 30,
+            version: vec![40],
+            subject: vec![1 << 60],
+        }))
+        .unwrap(),
         reaches_catalog: true,
         bucket: BucketReport {
             standing,

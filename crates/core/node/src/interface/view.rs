@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use weir_catalog::Catalog;
+use weir_catalog::{Catalog, Revocations};
 use weir_health::Suspects;
 use weir_index::History;
 use weir_log::Lineage;
@@ -77,6 +77,8 @@ pub struct OwnState {
     /// Its logs have gone another way than the cluster's, and must hear nobody.
     pub(crate) is_forked: bool,
     pub(crate) access_rules: AccessRules,
+    /// Those of the newest catalog that it has heard of.
+    pub(crate) revocations: Revocations,
     /// It is out of touch with the catalog, and some other broker is not.
     pub(crate) alone_lacks_catalog: bool,
     /// The logs in which another broker's replica waits for this one's answer or vote.
@@ -180,6 +182,7 @@ pub struct BrokerReport {
     pub catalog_version: CatalogVersion,
     /// Of the users and ACLs in that. `None` before cluster version 4.
     pub access_version: Option<u64>,
+    pub revocations: Revocations,
     /// Its copy of the catalog keeps up, and its proposals are answered.
     pub reaches_catalog: bool,
     pub bucket: BucketReport,
@@ -311,6 +314,11 @@ impl View {
     /// Nobody may log in by rules that are not current.
     pub fn access_rules(&self) -> AccessRules {
         self.own.access_rules
+    }
+
+    /// Another broker has rules that this one lacks, and they may leave the user with fewer rights.
+    pub fn may_be_revoked(&self, user: &str) -> bool {
+        self.own.revocations.may_touch(user, self.catalog.version())
     }
 
     /// It has gone for seconds without users or ACLs that others have, though the catalog is up. Then

@@ -70,6 +70,7 @@ impl Node {
                 catalog_version: self.copy.catalog.version(),
                 access_version: (self.out.version >= ClusterVersion::FOURTH)
                     .then(|| self.copy.catalog.access().version()),
+                revocations: self.copy.catalog.revocations().clone(),
                 reaches_catalog: self.copy.contact.is_good(now),
                 bucket: self.bucket_check.report(now, &self.peer_table),
                 troubles: self.troubles(now),

@@ -129,6 +129,7 @@ impl Node {
             is_forked: self.is_forked(),
             has_lost_catalog: self.copy.contact.is_lost(now),
             access_rules: self.copy.contact.access_rules(&self.copy.catalog),
+            revocations: self.copy.contact.revocations.clone(),
             alone_lacks_catalog: self.copy.contact.is_lost(now)
                 && reports().any(|it| it.reaches_catalog),
             awaited_in: self.peer_table.logs_that_await(self.config.me),

@@ -9,12 +9,13 @@
 mod admission;
 mod arrival;
 mod inbox;
+mod old_rules;
 mod response_queue;
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
@@ -36,6 +37,7 @@ use crate::routing::route;
 use crate::{Backend, Closed, Received, Wire};
 use admission::AdmissionPermit;
 use inbox::Inbox;
+use old_rules::OldRules;
 use response_queue::ResponseQueue;
 
 /// How long a connection may keep the thread before the others get a turn.
@@ -80,6 +82,7 @@ struct Connection<'a, B: Backend, S> {
     /// Its next request is for another thread, and waits until those before it are answered.
     is_to_move: bool,
     stranded: Stranded,
+    old_rules: OldRules,
     /// Requests are timed by this, which spares them a look at the clock.
     turn_began: Instant,
     last_read_at: Instant,
@@ -123,6 +126,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             belongs_here,
             is_to_move: false,
             stranded: Stranded::default(),
+            old_rules: OldRules::default(),
             turn_began: Instant::now(),
             last_read_at: Instant::now(),
             unread_since: None,
@@ -144,6 +148,9 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
     }
 
     fn poll(&mut self, cx: &mut Context) -> Poll<Result<Pause, Closed>> {
+        if let Some(pass) = &self.client.pass {
+            ready!(self.old_rules.poll(cx, &self.wire.backend, pass))?;
+        }
         self.turn_began = Instant::now();
         let turn_ends = self.turn_began + TURN;
         let turn_is_over = || Instant::now() >= turn_ends;
