@@ -72,12 +72,11 @@ def test_while_the_catalog_has_no_leader_it_alone_is_turned_away(tmp_path, ports
         administrator = cluster.login("admin", cluster.admin_password)
         as_admin = stack.enter_context(cluster.logged_in(informed.kafka, administrator))
 
-        with network.cut(between(lagging, voters)):
-            delete(as_admin, leaver)
-            for voter in voters[1:]:
-                voter.kill()
-            wait_until(lambda: informed.status()["catalog"]["leader"] is None, "the catalog to lose its leader")
-            wait_until(lambda: voters[0].status()["catalog"]["leader"] is None, "its last voter to know")
+        stack.enter_context(network.cut(between(lagging, voters)))
+        delete(as_admin, leaver)
+        for voter in voters[1:]:
+            voter.kill()
+        wait_until(lambda: informed.status()["catalog"]["leader"] is None, "the catalog to lose its leader")
         wait_until(lambda: "newer users or ACLs" in str(lagging.status()["troubles"]), "it to hear of the deletion")
 
         produce = kafka.produce_frame(topic, 0, kafka.batch(kafka.record(b"a scan")))

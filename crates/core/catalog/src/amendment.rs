@@ -5,22 +5,9 @@
 //!
 //! Invariant: after the assignment that it amends, it leaves a ledger as the whole one would.
 
-use weir_types::{CatalogVersion, PartitionId, TopicId};
+use weir_types::{PartitionId, TopicId};
 
-use crate::{MoveRole, PartitionAssignment, ShardAssignment};
-
-/// What an assignment takes away from the one before. It lists only what is new or has changed.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Amendment {
-    /// The version of the one before.
-    pub of: CatalogVersion,
-    /// Sorted. Their partitions go with them.
-    pub deleted_topics: Vec<TopicId>,
-    /// Sorted. Those of other topics that are no longer this shard's.
-    pub lost_partitions: Vec<PartitionId>,
-    /// Those that are no longer among the unarchived.
-    pub archived_topics: Vec<TopicId>,
-}
+use crate::{Amendment, MoveRole, PartitionAssignment, ShardAssignment};
 
 impl Amendment {
     pub fn keeps_topic(&self, id: TopicId) -> bool {

@@ -10,7 +10,7 @@ use weir_types::{
     CatalogVersion, ClusterVersion, Incarnation, LogIndex, Offset, PartitionId, ShardId, TopicId,
 };
 
-use crate::{Amendment, Catalog, Move, MoveId, PlacementEpoch, UnarchivedTopics};
+use crate::{Catalog, Move, MoveId, PlacementEpoch, UnarchivedTopics};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ShardAssignment {
@@ -36,6 +36,19 @@ pub struct ShardAssignment {
     pub may_shift_epochs: bool,
     /// `None` for a whole one, as the catalog gives them. Since cluster version 4.
     pub amends: Option<Amendment>,
+}
+
+/// What an assignment takes away from the one before. It lists only what is new or has changed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Amendment {
+    /// The version of the one before.
+    pub of: CatalogVersion,
+    /// Sorted. Their partitions go with them.
+    pub deleted_topics: Vec<TopicId>,
+    /// Sorted. Those of other topics that are no longer this shard's.
+    pub lost_partitions: Vec<PartitionId>,
+    /// Those that are no longer among the unarchived.
+    pub archived_topics: Vec<TopicId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

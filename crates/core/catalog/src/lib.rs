@@ -13,7 +13,7 @@
 //! | topics | `topics`, `settings`, `numbering` | `topic_commands`, `deleted_names` |
 //! | partitions that move | `moves` | `move_commands` |
 //! | commands that come late | `recent_changes` | `requested` |
-//! | users and ACLs | those of `weir-access` | `revocations` |
+//! | users and ACLs | those of `weir-access`, `revocations` | `access_commands` |
 //! | what is sealed | those of `weir-index` | `history_commands` |
 //! | the way to the bucket | `backlog`, `segment_number` | `archive` |
 //! | the way back | `unarchived` | `disaster`, `revival` |
@@ -24,6 +24,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod access_commands;
 mod amendment;
 mod apply;
 mod archive;
@@ -59,9 +60,8 @@ mod topics;
 mod unarchived;
 mod upgrade;
 
-pub use amendment::Amendment;
 pub use archive::{ArchiveError, ArchiveSegment, Body, Claim, check_is_known};
-pub use assignment::{MoveRole, PartitionAssignment, ShardAssignment};
+pub use assignment::{Amendment, MoveRole, PartitionAssignment, ShardAssignment};
 pub use broker::{Address, BrokerInfo};
 pub use catalog::{ArchiveEnd, Catalog, Founding};
 pub use command::{Command, FinalSeals, Outcome};
