@@ -89,12 +89,14 @@ impl AssignmentProposer {
         let is_unsettled = |told: &PartitionAssignment| {
             shard.bounds(told.id).is_some_and(|bounds| bounds.start < told.start)
         };
-        let told = match self.last.as_ref().filter(|_| turn.out.version >= ClusterVersion::FOURTH) {
-            Some(last) => assignment.amending(last, is_unsettled),
-            None => assignment.clone(),
+        let whole = ShardCommand::Adopt(assignment.clone()).encode();
+        let entry = match self.last.as_ref().filter(|_| turn.out.version >= ClusterVersion::FOURTH)
+        {
+            Some(last) => ShardCommand::Adopt(assignment.amending(last, is_unsettled)).encode(),
+            None => whole.clone(),
         };
-        let entry = ShardCommand::Adopt(told).encode();
-        let bytes = footprint(entry.len());
+        // Or the ledger could grow, in small steps, beyond what a checkpoint or a new leader has room for.
+        let bytes = footprint(whole.len().max(entry.len()));
         let room = Room::Assignments.bytes_left(replica.fullness(), replica.smallest_quota());
         if bytes <= room && replica.propose(entry).is_ok() {
             (self.proposed, self.withheld) = (assignment.version, None);
