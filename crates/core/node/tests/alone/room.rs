@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use weir_catalog::Command;
+use weir_catalog::{Catalog, Command, Founding};
 use weir_log::Space;
 use weir_node::*;
 use weir_types::sample::noise;
@@ -12,9 +12,14 @@ use crate::broker::*;
 
 const WIDE: TopicId = TopicId(1);
 
-/// The bucket is down, and each assignment takes between 5% and 6% of the shard's quota.
+/// The bucket is down, and each assignment takes between 5% and 6% of the shard's quota. That needs
+/// cluster version 3, since later only a leader's first assignment is whole.
 async fn with_large_assignments_and_no_bucket() -> Broker {
-    let mut broker = Broker::found().await;
+    let (disk, version) = (weir_wal::MemoryDisk::new(1), ClusterVersion::THIRD);
+    let founding = Founding { cluster: ClusterId(1), brokers: 1, shards: 1, replicas: 1, version };
+    open(&disk, BootId(1)).0.write(&first_changes(ME, &Catalog::found(founding))).unwrap();
+    let mut broker = Broker::start(disk, BootId(2)).await;
+    broker.create("scans", 1).await;
     broker.create("wide", 10_000).await;
     broker.held_uploads = Some(VecDeque::new());
     broker
@@ -47,6 +52,22 @@ async fn topics_that_are_created_while_the_bucket_is_down_do_not_fill_the_log_fo
         broker.create(&format!("more-{topic}"), 1).await;
     }
     let newest = [PartitionId::new(WIDE + 20, 0)];
+    assert!(!broker.commit(&newest, 0).await, "it would be ahead of its topic's assignment");
+    assert_that_it_drains(broker).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_do_they_where_assignments_are_amended() {
+    let mut broker = Broker::found().await;
+    broker.create("wide", 10_000).await;
+    broker.held_uploads = Some(VecDeque::new());
+    for topic in 0..20 {
+        broker.create(&format!("small-{topic}"), 1).await;
+    }
+    assert!(broker.commit(&[PartitionId::new(WIDE + 20, 0)], 0).await, "small ones filled it");
+    fill_with(&mut broker, batch(50_000)).await;
+    broker.create("more", 4000).await;
+    let newest = [PartitionId::new(WIDE + 21, 0)];
     assert!(!broker.commit(&newest, 0).await, "it would be ahead of its topic's assignment");
     assert_that_it_drains(broker).await;
 }
