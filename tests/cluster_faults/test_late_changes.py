@@ -134,21 +134,45 @@ def retention_change(value):
     return frame(44, 0, struct.pack(">i", 1) + b"\2" + string("scans") + setting + b"\0")
 
 
-@pytest.mark.xfail(reason="a pause of under a second goes unnoticed; on a busy machine this one is longer")
-def test_a_change_that_was_given_up_within_a_second_does_not_undo_a_later_one(start_cluster):
+def retention_after_a_change_was_given_up(start_cluster, last_word, held_by, rounds=1):
+    """A client asks for 2000000, waits a tenth of a second, and asks elsewhere. It stays connected."""
     cluster = start_cluster(shards=1, settings=QUICK)
     settle(cluster)
     head, broker = head_and_bystander(cluster)
     operator = Operator(head)
     operator.run("topic create scans")
-    with connect(broker.kafka) as connection:
-        answers = connection.makefile("rb")
-        connection.sendall(frame(18, 0, b""))
-        receive(answers)
-        pause(broker)
-        connection.sendall(retention_change("2000000"))
-        for value in "2000000", "3000000":
-            exchange(head.kafka, retention_change(value))
-        broker.resume()
-        receive(answers)
-    assert not within(1, lambda: operator.retention("scans") != 3000000)
+    for _ in range(rounds):
+        with connect(broker.kafka) as connection:
+            answers = connection.makefile("rb")
+            connection.sendall(frame(18, 0, b""))
+            receive(answers)
+            if held_by == "a pause":
+                pause(broker)
+                connection.sendall(retention_change("2000000"))
+            time.sleep(0.1)
+            for value in "2000000", str(last_word):
+                assert exchange(head.kafka, retention_change(value))[12:14] == b"\0\0"
+            if held_by == "a pause":
+                broker.resume()
+            else:
+                time.sleep(0.1)
+                connection.sendall(retention_change("2000000"))
+            receive(answers)
+        if within(1 / rounds, lambda: operator.retention("scans") != last_word):
+            break
+    return operator.retention("scans")
+
+
+def test_a_change_that_was_given_up_within_a_second_does_not_undo_a_later_one(start_cluster):
+    # Now and then a broker that wakes learns of the later change before it reads the request.
+    assert retention_after_a_change_was_given_up(start_cluster, 3000000, "a pause", rounds=10) == 3000000
+
+
+@pytest.mark.xfail(reason="only a change that would delete records is refused so soon; on a busy machine the pause is longer")
+def test_nor_does_one_that_deletes_nothing(start_cluster):
+    assert retention_after_a_change_was_given_up(start_cluster, 1000000, "a pause") == 1000000
+
+
+@pytest.mark.xfail(strict=True, reason="a request that is held on its way to the broker cannot be told from a new one")
+def test_nor_does_one_that_the_network_has_held(start_cluster):
+    assert retention_after_a_change_was_given_up(start_cluster, 3000000, "the network") == 3000000

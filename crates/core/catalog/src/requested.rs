@@ -65,6 +65,25 @@ impl Catalog {
         self.cluster_version >= ClusterVersion::FOURTH
     }
 
+    /// Whether records could go because of the command, if it were applied now.
+    pub fn would_delete(&self, command: &Command) -> bool {
+        match command {
+            Command::DeleteTopic { name } => self.topic(name).is_some(),
+            Command::DeleteTopicById(_) | Command::RaiseStart(_) => true,
+            Command::AlterTopic { name, changes, replace, validate_only: false } => {
+                self.topic(name).is_some_and(|topic| {
+                    let now = &topic.settings;
+                    let base = if *replace { &now.reset() } else { now };
+                    base.altered(changes, self.cluster_version).is_ok_and(|new| {
+                        is_tighter(new.retention, now.retention)
+                            || is_tighter(new.retention_bytes, now.retention_bytes)
+                    })
+                })
+            }
+            _ => false,
+        }
+    }
+
     /// What the command takes to be as its client last knew it.
     pub fn assumes(&self, command: &Command) -> Vec<Subject> {
         match command.bare() {
@@ -163,6 +182,11 @@ impl Catalog {
             self.revocations.0 = self.recent_changes.clone();
         }
     }
+}
+
+/// `None` is no limit.
+fn is_tighter<T: Ord>(new: Option<T>, old: Option<T>) -> bool {
+    new.is_some_and(|new| old.is_none_or(|old| new < old))
 }
 
 impl Command {

@@ -7,6 +7,7 @@
 //! have slots of their own, so they can put out only each other.
 
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -134,10 +135,12 @@ impl Acceptor {
             let mut slot = self.unauthenticated.take(id, from.ip().to_string(), None).await;
             let (acceptor, listener, tls) = (self.clone(), listener.clone(), tls.clone());
             let counted = self.counts.accepted();
+            let (versions, socket) = (self.node.versions.clone(), stream.as_raw_fd());
             tokio::spawn(async move {
                 match slot.during(acceptor.log_in(stream, id, from, listener, tls)).await {
                     Ok(mut arrival) => {
                         arrival.note_connected_after(was_empty_at);
+                        arrival.date_changes_by(move || versions.of_last_bytes(socket));
                         acceptor.admit(arrival, id, from, counted).await
                     }
                     Err(why) => report(from, counted, why),

@@ -131,6 +131,7 @@ impl Outlets {
             self.start(id, shard, log);
         }
         if let Some(view) = outbox.view.take() {
+            self.node.versions.note(view.catalog.version());
             self.views.send_replace(view);
             self.node.post_to_every_shard(|| Input::NewView);
         }

@@ -12,6 +12,7 @@ use weir_types::{BrokerId, Offset, PartitionId, ShardId};
 
 use crate::clock::Clock;
 use crate::mailbox::Mailbox;
+use crate::pauses::Versions;
 
 /// They take a shard about a tenth of a millisecond.
 const ENDS_AT_ONCE: usize = 1024;
@@ -21,6 +22,7 @@ pub(crate) struct NodeHandle {
     pub me: BrokerId,
     pub clock: Clock,
     pub views: watch::Receiver<Arc<View>>,
+    pub versions: Versions,
     /// Empty unless this broker is cut off. See `silent_peers`.
     pub probed: watch::Sender<BTreeMap<BrokerId, Probed>>,
     mailboxes: Arc<Mailboxes>,
@@ -53,8 +55,9 @@ impl NodeHandle {
     /// The shards of the first view get their mailboxes at once. A broker that is its catalog's only
     /// voter may serve a client before the node's thread has started them, and that mail would be lost.
     pub fn new(me: BrokerId, clock: Clock, views: watch::Receiver<Arc<View>>) -> Self {
-        let (probed, mailboxes) = Default::default();
-        let this = Self { me, clock, views, probed, mailboxes };
+        let (versions, probed, mailboxes) = Default::default();
+        let this = Self { me, clock, views, versions, probed, mailboxes };
+        this.versions.note(this.view().catalog.version());
         for &shard in this.view().catalog.shards().keys() {
             this.add_shard(shard);
         }

@@ -55,6 +55,8 @@ pub struct Client {
     pub paced_until: Cell<Option<Instant>>,
     /// It had not connected yet at this time.
     pub connected_after: Option<Instant>,
+    /// When bytes last reached its socket.
+    pub last_bytes: Option<Box<dyn Fn() -> Option<Received> + Send>>,
     /// When a change of its was last made promptly.
     pub progress: Cell<Received>,
     /// What other threads know of it. This goes with each request that is forwarded, and comes back.
@@ -79,6 +81,7 @@ impl Client {
             pass: None,
             paced_until: Cell::new(None),
             connected_after: None,
+            last_bytes: None,
             progress: Cell::default(),
             elsewhere: Cell::new(None),
         }
@@ -290,6 +293,11 @@ impl<'a, B: Backend> Call<'a, B> {
     /// is concurrent with whatever else has happened, so it may as well come after that.
     pub fn seen(&self) -> CatalogVersion {
         self.present().unwrap_or(self.received()).seen
+    }
+
+    /// The version that its client can have known of.
+    pub fn seen_on_arrival(&self) -> CatalogVersion {
+        self.received().seen
     }
 
     /// One of its changes is settled, so those behind it on the connection do not wait in vain.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use weir_types::CatalogVersion;
 
-/// No client gives up on a request so soon.
+/// No stock client gives up on a request so soon, unless it is told to.
 const PROMPT_WITHIN: Duration = Duration::from_secs(1);
 
 /// No later than the first byte of a request can have reached this machine.
@@ -21,6 +21,10 @@ pub struct Received {
 }
 
 impl Received {
+    pub(crate) fn no_later_than(self, other: Option<Self>) -> Self {
+        other.map_or(self, |it| Self { seen: self.seen.min(it.seen), at: self.at.min(it.at) })
+    }
+
     pub fn is_recent(&self) -> bool {
         self.at.is_some_and(|at| at.elapsed() < PROMPT_WITHIN)
     }

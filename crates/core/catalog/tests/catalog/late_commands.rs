@@ -106,3 +106,23 @@ fn an_older_cluster_gets_no_envelope() {
     let catalog = Catalog::found(Founding { version: ClusterVersion::THIRD, ..founding(1, 1, 1) });
     assert!(matches!(catalog.requested(Command::Resume, catalog.version()), Command::Resume));
 }
+
+#[test]
+fn only_some_changes_would_delete_records() {
+    let mut catalog = scans();
+    let alter = |changes: &[(&str, &str)], replace| Command::AlterTopic {
+        name: "scans".into(),
+        changes: changes.iter().map(|&(name, it)| (name.into(), Some(it.into()))).collect(),
+        replace,
+        validate_only: false,
+    };
+    ask(&mut catalog, retain("-1")).unwrap();
+    assert!(catalog.would_delete(&alter(&[], true)), "the default is shorter");
+    ask(&mut catalog, retain("2000")).unwrap();
+    for command in [retain("1999"), alter(&[("retention.bytes", "9")], false), delete("scans")] {
+        assert!(catalog.would_delete(&command), "{command:?}");
+    }
+    for command in [retain("2000"), retain("-1"), delete("routes"), grant("scans")] {
+        assert!(!catalog.would_delete(&command), "{command:?}");
+    }
+}

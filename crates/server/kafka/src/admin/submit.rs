@@ -1,13 +1,15 @@
 //! Takes one change to the catalog, and finds out what became of it.
 //!
 //! Invariant: a change is proposed again only when it is known not to have been made. And it is made
-//! on a newer catalog than its request found only while its client surely still waits.
+//! on a newer catalog than its request found only while its client is likely to wait still, and never if
+//! it would delete records.
 
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout_at};
 use weir_catalog::{Command, Outcome, Rejection};
 use weir_node::Refusal;
+use weir_types::CatalogVersion;
 use weir_types::format::encode;
 
 use super::{Failure, RETRY_PAUSE};
@@ -32,8 +34,14 @@ pub(super) async fn submit<B: Backend>(
         return Err(Failure::new(codes::CATALOG_DOWN, "this broker is behind the catalog"));
     }
     let not_after = |seen| call.frame.decided_on.map_or(seen, |own| own.min(seen));
-    let mut seen = not_after(call.seen());
-    let mut command = bounded(decide()?)?;
+    let on_arrival = call.seen_on_arrival();
+    let decide = |earlier: CatalogVersion| {
+        let (newest, command) = (call.seen().max(earlier), bounded(decide()?)?);
+        // However soon it is, its client may have given up and thought better of it.
+        let seen = if call.view().catalog.would_delete(&command) { on_arrival } else { newest };
+        Ok((command, not_after(seen)))
+    };
+    let (mut command, mut seen) = decide(on_arrival)?;
     if !call.may_begin_a_change() {
         return Err(waited_too_long());
     }
@@ -50,7 +58,8 @@ pub(super) async fn submit<B: Backend>(
         match reply {
             Ok(Ok(outcome)) => return Ok(outcome),
             // This broker has applied whatever it had missed, since it has the answer.
-            Ok(Err(Rejection::Outdated)) if not_after(call.seen()) > seen => {}
+            Ok(Err(Rejection::Outdated))
+                if not_after(call.seen()) > seen && decide(seen)?.1 > seen => {}
             Ok(Err(Rejection::Outdated)) if call.frame.decided_on == Some(seen) => {
                 return Err(Failure::new(Code::InvalidUpdateVersion, Rejection::Outdated));
             }
@@ -69,8 +78,7 @@ pub(super) async fn submit<B: Backend>(
             }
             Err(_never_proposed) => sleep(RETRY_PAUSE).await,
         }
-        seen = seen.max(not_after(call.seen()));
-        command = bounded(decide()?)?;
+        (command, seen) = decide(seen)?;
     }
     Err(Failure::new(codes::CATALOG_DOWN, format!("{trouble}; the change may yet take effect")))
 }

@@ -18,7 +18,7 @@ use crate::api::Api;
 use crate::call::Client;
 use crate::pass::Pass;
 use crate::quirks::pipelining::Software;
-use crate::{Backend, Closed, ConnectionId, Listener, Wire};
+use crate::{Backend, Closed, ConnectionId, Listener, Received, Wire};
 
 /// Nothing of it is in flight. Its next request may be in `inbox`.
 pub struct Arrival<S> {
@@ -101,6 +101,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Arrival<S> {
     /// So none of its requests has waited through a pause that was over by then.
     pub fn note_connected_after(&mut self, time: tokio::time::Instant) {
         self.client.connected_after = Some(time);
+    }
+
+    /// The function says when the last bytes reached its socket. It lasts no longer than that.
+    pub fn date_changes_by(&mut self, last_bytes: impl Fn() -> Option<Received> + Send + 'static) {
+        self.client.last_bytes = Some(Box::new(last_bytes));
     }
 
     pub fn user(&self) -> String {

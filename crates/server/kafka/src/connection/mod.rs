@@ -240,6 +240,11 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             self.has_new_change |= api.changes_something();
             frame.has_asked_in_vain = self.stranded.has_asked_in_vain();
             frame.received = self.unread_since.unwrap_or_else(|| self.received());
+            if let Some(last_bytes) = &self.client.last_bytes
+                && api.changes_something()
+            {
+                frame.received = frame.received.no_later_than(last_bytes());
+            }
             let running =
                 route(Call::new(self.wire, self.client, self.share.account.clone(), frame));
             self.enqueue(Queued::Other(api, running), bytes);

@@ -1,0 +1,20 @@
+# A change that was given up within a second
+
+**How it showed.** A broker was paused for a moment with a change of retention in its socket. The client gave up, stayed connected, and had a longer retention set elsewhere. The broker woke, and set the shorter one again.
+
+**Cause.** There were two. The catalog did reject the command, but its broker took a request under a second old for one that was still wanted, and proposed it again on the newer catalog.
+With that taken out, 5 of 150 tries still failed: the broker had applied the later change before it read the request, and so dated the request after it.
+
+**Fix.** A deletion of a topic or of records, or a shorter retention, is judged by the catalog as it was when the request came, however young that is.
+The kernel says when that was (`TCP_INFO`), and the broker remembers since when it has had each version. None of 300 tries then failed, with pauses of 50 ms.
+
+**Tests.** `test_a_change_that_was_given_up_within_a_second_does_not_undo_a_later_one`, and `only_some_changes_would_delete_records`.
+
+**Cost.** Such a change gets 41 if the topic's name or settings changed while it was on its way, or just before it came to a broker that had yet to hear of that. It waits for cluster version 4.
+
+**What stays,** as known issues.
+
+- *A request that the network holds.* A client sends A, gives up, and has B made; then A arrives. Or it has B made, and then sends A. Every broker gets the same bytes at the same times in both.
+  In the second A must be made, or no setting could ever be changed twice. So no fix exists for a client that sends neither a time nor a version.
+- *A hold of under 30 ms,* since the kernel's clock is that coarse. It matters only if the broker also learns of the later change first.
+- *A change that deletes nothing.* The same rule would cure it. But two clients that ask at once look just like one that gave up, so it would refuse APPENDs to one list, or a tool that grants and revokes a user's ACLs side by side. Many such tools do not ask again.
