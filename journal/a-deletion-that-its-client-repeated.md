@@ -10,5 +10,19 @@
 
 **Cost.** Availability. A deletion that was under way when the catalog lost its majority gets 7, where P8 named only 41, and the application sees that. The answer can come half a second after the request's timeout.
 
-**Still open.** A client that loses its connection, or times out, repeats the deletion too. That request has only a name, and is byte for byte what somebody would send who means the new topic.
-Refusing a second deletion from the same client would refuse those people, and a broker cannot know whether its first answer arrived. It is a known issue.
+## After a lost connection
+
+**How it showed.** The same, but the broker was killed. Java, and by their code franz-go and sarama, repeat a request whose connection breaks.
+
+**Cause.** The second request has only a name, and is byte for byte what somebody would send who means the new topic.
+
+**Fix.** The catalog keeps a hash of the name, the user and the client id with each deletion by those clients, and rejects another with that hash. The broker takes it out once the answer has arrived:
+when the connection brings another request, or ends within 2 s as a tool's does, or after two minutes. A broker that dies takes nothing out. The refusal is 7, and is an answer too, so whoever asks again is obeyed.
+
+**Tests.** `test_a_deletion_that_java_repeats_after_a_lost_connection_spares_the_next_topic` and those after it, and `a_client_deletes_a_name_again_only_once_it_has_had_its_answer`.
+
+**Cost.** Two commands, from cluster version 4, and so one more entry for each such request. An honest deletion can fail once: within two minutes of the last one of that name and client id, if that one's connection went idle,
+or at any later time if its broker stopped meanwhile.
+
+**Still open.** A connection that ends just after the answer, and loses it, looks like a tool that has exited. To doubt that too would fail every second run of a script that deletes and creates one name.
+The client then asks again at once, so the new topic is only moments old. It is a known issue. A client that goes on asking for over two minutes is not recognised either.

@@ -1,14 +1,17 @@
 """Java sends a deletion again by itself. That must not take the next topic of the name (P1)."""
 
 import contextlib
+import struct
 import threading
+import time
 
 import pytest
 
 from cluster import wait_until
 from kits.late_commands import QUICK, Operator, catalog_leader, relays_between
 from proxy import put_proxies_before
-from stock import JAVA_CLIENT
+from raw_kafka import connect, frame, receive, sized, string
+from stock import CLIENTS, JAVA_CLIENT
 from topic import Topic
 
 pytestmark = pytest.mark.weir_only
@@ -55,7 +58,63 @@ def test_java_does_not_repeat_a_deletion_whose_fate_its_broker_does_not_know(sta
         wait_until(is_answered, "Java to give up, or to ask again")
 
 
-@pytest.mark.xfail(strict=True, reason="no broker can tell a deletion by name that is sent again from a new one")
 def test_a_deletion_that_java_repeats_after_a_lost_connection_spares_the_next_topic(start_cluster, ports):
     with deleted_unheard_and_created_again(start_cluster(shards=1, settings=QUICK), ports) as (asked, _):
         asked.kill()
+
+
+class LikeJava:
+    """A connection that calls itself Java's."""
+
+    def __init__(self, broker):
+        self.socket = connect(broker.kafka)
+        self.answers = self.socket.makefile("rb")
+        self.socket.sendall(sized(struct.pack(">hhi", 18, 3, 1) + string("raw") + b"\0\x12apache-kafka-java\x021\0"))
+        receive(self.answers)
+
+    def delete(self):
+        self.socket.sendall(frame(DELETE_TOPICS, 1, struct.pack(">i", 1) + string("scans") + struct.pack(">i", 20_000)))
+        return int.from_bytes(receive(self.answers)[-2:], "big")
+
+    def close(self):
+        self.answers.close()
+        self.socket.close()
+
+
+@pytest.fixture
+def operator(start_cluster):
+    operator = Operator(start_cluster(brokers=1, shards=1, settings=QUICK).brokers[0])
+    operator.run("topic create scans")
+    return operator
+
+
+def repeat_after_a_silence(operator, seconds):
+    """For all that the broker can see, the first answer is lost on its way."""
+    with contextlib.closing(LikeJava(operator.broker)) as first:
+        assert first.delete() == 0
+        time.sleep(seconds)
+    operator.run("topic create scans")
+    with contextlib.closing(LikeJava(operator.broker)) as second:
+        assert second.delete() == 7 and "scans" in operator.topics()
+        assert second.delete() == 0, "whoever means the new topic asks again"
+
+
+def test_a_deletion_is_refused_once_if_the_last_answer_may_not_have_arrived(operator):
+    repeat_after_a_silence(operator, 2.5)
+
+
+@pytest.mark.xfail(reason="a connection that ends just after the answer looks like a tool that has exited")
+def test_so_it_is_if_the_connection_ends_just_after_that_answer(operator):
+    repeat_after_a_silence(operator, 0)
+
+
+def test_clients_that_hear_their_answers_delete_one_name_again_and_again(operator):
+    with contextlib.closing(LikeJava(operator.broker)) as client:
+        for _ in range(5):
+            assert client.delete() == 0
+            operator.run("topic create scans")
+    with Topic(operator.broker.kafka) as topic:
+        for program in 2 * [it for it in CLIENTS if it.name in ("java", "franz-go", "sarama")]:
+            operator.run(f"topic create {topic.name}")
+            assert topic.start(program, "delete").exit_code() == 0
+            assert topic.name not in operator.topics()

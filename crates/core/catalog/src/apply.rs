@@ -86,6 +86,21 @@ impl Catalog {
                 Ok(self.delete_topic(self.topics.existing(&name)?.id, version))
             }
             Command::DeleteTopicById(id) => Ok(self.delete_topic(id, version)),
+            Command::DeleteTopicOnce { name, deletion } => {
+                let id = self.topics.existing(&name)?.id;
+                if self.is_unanswered(deletion) {
+                    return Err(Rejection::MayBeRepeated(name));
+                }
+                Ok(self.delete_topic(id, version))
+            }
+            Command::DeletionsAnswered { deletions, through } => {
+                let recent = Arc::make_mut(&mut self.recent_changes);
+                Ok(if recent.remove(&deletions, through) {
+                    Accepted::DONE
+                } else {
+                    Accepted::Unchanged
+                })
+            }
             Command::FreeNames { through } => Ok(self.free_names(through)),
             Command::GrowTopic { name, partitions, validate_only } => {
                 self.grow_topic(&name, partitions, validate_only, version)

@@ -11,7 +11,7 @@ use weir_types::{
 };
 
 use crate::backlog::{Reveals, Urgency};
-use crate::{ArchiveSegmentNumber, BrokerInfo, HandOver, MoveId, Retention, TopicOutline};
+use crate::{ArchiveSegmentNumber, BrokerInfo, HandOver, MoveId, Retention, Subject, TopicOutline};
 
 /// The archive keeps these for good, so what one does may change only with the cluster version.
 #[derive(Clone, Debug)]
@@ -139,6 +139,17 @@ pub enum Command {
     Access(weir_access::AccessChange),
     /// Never takes a later topic of the same name. One that is gone already is passed over.
     DeleteTopicById(TopicId),
+    /// For a client that sends a deletion again by itself. It is rejected while the last such
+    /// `deletion` is not known to have been answered. Only as `Requested`, so since cluster version 4.
+    DeleteTopicOnce {
+        name: String,
+        deletion: Subject,
+    },
+    /// A broker's: their client will not send these again. Later ones than `through` stay.
+    DeletionsAnswered {
+        deletions: Vec<Subject>,
+        through: CatalogVersion,
+    },
     /// The leader's: every shard has logged the deletions up to this version, so their names may be
     /// used again.
     FreeNames {

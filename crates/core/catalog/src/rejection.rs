@@ -27,6 +27,11 @@ pub enum Rejection {
 
     #[error("it was changed after this was asked for, so nothing was done; look, and ask again")]
     Outdated,
+    #[error(
+        "this client has deleted an earlier topic named {0}, and may not have heard so; if you mean \
+         the one that has been created since, ask again"
+    )]
+    MayBeRepeated(String),
 
     #[error("topic {0} already exists")]
     TopicExists(String),

@@ -48,7 +48,9 @@ impl Catalog {
                 may(Operation::Create, Resource::Cluster)
                     || may(Operation::Create, Resource::Topic(name))
             }
-            Command::DeleteTopic { name } => may(Operation::Delete, Resource::Topic(name)),
+            Command::DeleteTopic { name } | Command::DeleteTopicOnce { name, .. } => {
+                may(Operation::Delete, Resource::Topic(name))
+            }
             Command::DeleteTopicById(id) => may_delete(*id),
             Command::GrowTopic { name, .. } => may(Operation::Alter, Resource::Topic(name)),
             Command::AlterTopic { name, .. } => may(Operation::AlterConfigs, Resource::Topic(name)),
@@ -65,10 +67,17 @@ impl Catalog {
         self.cluster_version >= ClusterVersion::FOURTH
     }
 
+    /// Whether such a `DeleteTopicOnce` was made lately, and its client may still send it again.
+    pub fn is_unanswered(&self, deletion: Subject) -> bool {
+        self.recent_changes.changes.iter().any(|&(_, it)| it == deletion)
+    }
+
     /// Whether records could go because of the command, if it were applied now.
     pub fn would_delete(&self, command: &Command) -> bool {
         match command {
-            Command::DeleteTopic { name } => self.topic(name).is_some(),
+            Command::DeleteTopic { name } | Command::DeleteTopicOnce { name, .. } => {
+                self.topic(name).is_some()
+            }
             Command::DeleteTopicById(_) | Command::RaiseStart(_) => true,
             Command::AlterTopic { name, changes, replace, validate_only: false } => {
                 self.topic(name).is_some_and(|topic| {
@@ -89,6 +98,7 @@ impl Catalog {
         match command.bare() {
             Command::CreateTopic { name, .. }
             | Command::DeleteTopic { name }
+            | Command::DeleteTopicOnce { name, .. }
             | Command::GrowTopic { name, .. } => vec![Subject::topic(name)],
             Command::AlterTopic { name, .. } => vec![Subject::topic(name), Subject::settings(name)],
             // The client named these topics, and its broker may have looked the names up late.
@@ -119,6 +129,7 @@ impl Catalog {
         match command.bare() {
             Command::CreateTopic { name, validate_only: false, .. }
             | Command::DeleteTopic { name } => vec![Subject::topic(name)],
+            Command::DeleteTopicOnce { name, deletion } => vec![Subject::topic(name), *deletion],
             Command::DeleteTopicById(id) => {
                 self.topics.get(*id).iter().map(|topic| Subject::topic(&topic.name)).collect()
             }

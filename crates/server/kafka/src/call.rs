@@ -22,6 +22,7 @@ use crate::names::NamedTopic;
 use crate::pass::Pass;
 use crate::quirks::kafkajs::{AdminMoves, Presence, Rewinds};
 use crate::quirks::pipelining::Software;
+use crate::quirks::repeated_deletions::Answered;
 use crate::received::Received;
 use crate::response::Response;
 use crate::unsent::Unsent;
@@ -59,6 +60,7 @@ pub struct Client {
     pub last_bytes: Option<Box<dyn Fn() -> Option<Received> + Send>>,
     /// When a change of its was last made promptly.
     pub progress: Cell<Received>,
+    pub deletions: Cell<Option<Answered>>,
     /// What other threads know of it. This goes with each request that is forwarded, and comes back.
     pub elsewhere: Cell<Option<Box<Client>>>,
 }
@@ -83,6 +85,7 @@ impl Client {
             connected_after: None,
             last_bytes: None,
             progress: Cell::default(),
+            deletions: Cell::new(None),
             elsewhere: Cell::new(None),
         }
     }

@@ -248,6 +248,7 @@ pub fn catalog(rejection: &Rejection) -> Code {
         | Rejection::Outdated
         | Rejection::NameHeldBack(_)
         | Rejection::TooManyNamesHeldBack => CATALOG_DOWN,
+        Rejection::MayBeRepeated(_) => Code::RequestTimedOut,
         Rejection::TopicExists(_) => Code::TopicAlreadyExists,
         Rejection::UnknownTopic(_) => Code::UnknownTopicOrPartition,
         Rejection::BadTopicName(_) => Code::InvalidTopicException,

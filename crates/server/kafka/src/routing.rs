@@ -23,6 +23,7 @@ use crate::budget::Account;
 use crate::call::{Call, Client};
 use crate::dispatch::{Running, start};
 use crate::frame::Frame;
+use crate::quirks::repeated_deletions;
 use crate::response::{Response, hold_until_sent, size};
 use crate::{Backend, Closed, Wire, metadata};
 
@@ -127,6 +128,7 @@ impl Forwarded {
     /// Gives up if the connection ends.
     pub async fn answer<B: Backend>(self, wire: Rc<Wire<B>>) {
         let Self { frame, account, client, mut reply } = self;
+        repeated_deletions::before_a_request(&client);
         let response = {
             let call = Call::new(&wire, &client, account, frame);
             let answering = async {
@@ -143,6 +145,7 @@ impl Forwarded {
                 response = answering => response,
             }
         };
+        repeated_deletions::after_a_request(&wire, &client);
         let _ = reply.send((client, response));
     }
 }

@@ -12,7 +12,7 @@ use weir_types::format::{Decoded, Format, live, required};
 
 use super::assignment::{pack_unarchived_topic, unpack_unarchived_topic};
 use super::{require, rows};
-use crate::{Command, FinalSeals, HandOver, Retention};
+use crate::{Command, FinalSeals, HandOver, Retention, Subject};
 
 impl Format for Command {
     type Proto = proto::Command;
@@ -73,6 +73,15 @@ impl Format for Command {
             }
             Self::DeleteTopicById(id) => {
                 Kind::DeleteTopic(DeleteTopic { topic: Some(Topic::Id(id.to_proto())) })
+            }
+            Self::DeleteTopicOnce { name, deletion } => {
+                Kind::DeleteTopicOnce(DeleteTopicOnce { name: name.clone(), deletion: deletion.0 })
+            }
+            Self::DeletionsAnswered { deletions, through } => {
+                Kind::DeletionsAnswered(DeletionsAnswered {
+                    deletions: deletions.iter().map(|it| it.0).collect(),
+                    through_version: through.to_proto(),
+                })
             }
             Self::FreeNames { through } => {
                 Kind::FreeNames(FreeNames { through_version: through.to_proto() })
@@ -208,6 +217,13 @@ impl Format for Command {
             Kind::DeleteTopic(it) => match it.topic.ok_or(Malformed)? {
                 Topic::Name(name) => Self::DeleteTopic { name },
                 Topic::Id(id) => Self::DeleteTopicById(live(id)?),
+            },
+            Kind::DeleteTopicOnce(it) => {
+                Self::DeleteTopicOnce { name: it.name, deletion: Subject(it.deletion) }
+            }
+            Kind::DeletionsAnswered(it) => Self::DeletionsAnswered {
+                deletions: it.deletions.into_iter().map(Subject).collect(),
+                through: live(it.through_version)?,
             },
             Kind::FreeNames(it) => Self::FreeNames { through: live(it.through_version)? },
             Kind::Access(it) => Self::Access(live(it)?),

@@ -207,6 +207,7 @@ fn commands() -> Vec<(&'static str, Command)> {
         closed_at: Some(through),
     });
     let (validate_only, other) = (true, PartitionId::new(TopicId(1), 7));
+    let deletion = crate::Subject::deletion("scans", "van", "adminclient-1");
     vec![
         ("seal", Seal(seal(1))),
         ("fold", Fold(live(tier::Fold { inputs: vec![root_name], root }).unwrap())),
@@ -214,6 +215,8 @@ fn commands() -> Vec<(&'static str, Command)> {
         ("archived", Archived { segment: ArchiveSegmentNumber(12), through }),
         ("raise-start", RaiseStart(vec![(partition, Offset(95)), (other, Offset(5))])),
         ("expire", Expire(vec![(partition, Offset(95), retention)])),
+        ("delete-topic-once", DeleteTopicOnce { name: "scans".into(), deletion }),
+        ("deletions-answered", DeletionsAnswered { deletions: vec![deletion], through }),
         ("reserve-producer-ids", ReserveProducerIds),
         ("searched-for-orphans", SearchedForOrphans { position: Some("objects/7/".into()) }),
         (

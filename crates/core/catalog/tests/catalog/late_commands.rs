@@ -1,7 +1,7 @@
 //! A command that was decided on an old version of the catalog undoes nothing.
 
 use weir_access::{AccessChange, Acl, Filter, Operation, Pattern, Permission, ResourceKind};
-use weir_catalog::{Catalog, Command, Founding, Outcome, Rejection};
+use weir_catalog::{Catalog, Command, Founding, Outcome, Rejection, Subject};
 use weir_types::{BrokerId, ClusterVersion, Offset, PartitionId, ShardId, TopicId};
 
 use crate::commands::{create, founding, grow};
@@ -125,4 +125,26 @@ fn only_some_changes_would_delete_records() {
     for command in [retain("2000"), retain("-1"), delete("routes"), grant("scans")] {
         assert!(!catalog.would_delete(&command), "{command:?}");
     }
+}
+
+#[test]
+fn a_client_deletes_a_name_again_only_once_it_has_had_its_answer() {
+    let mut catalog = scans();
+    let subject = |client| Subject::deletion("scans", "van", client);
+    let once =
+        |client| Command::DeleteTopicOnce { name: "scans".into(), deletion: subject(client) };
+    let answered = |through| Command::DeletionsAnswered { deletions: vec![subject("a")], through };
+    let refusal = Err(Rejection::MayBeRepeated("scans".into()));
+    let before = catalog.version();
+    for client in ["a", "b"] {
+        ask(&mut catalog, once(client)).unwrap();
+        assert_eq!(ask(&mut catalog, once(client)), Err(Rejection::UnknownTopic("scans".into())));
+        ask(&mut catalog, create("scans", 1, &[])).unwrap();
+        assert_eq!(ask(&mut catalog, once(client)), refusal);
+    }
+    catalog.apply(answered(before)).unwrap();
+    assert_eq!(ask(&mut catalog, once("a")), refusal, "that was of an earlier deletion");
+    catalog.apply(answered(catalog.version())).unwrap();
+    assert_eq!(ask(&mut catalog, once("b")), refusal);
+    assert_eq!(ask(&mut catalog, once("a")), Ok(Outcome::Done));
 }

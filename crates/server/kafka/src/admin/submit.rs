@@ -45,7 +45,8 @@ pub(super) async fn submit<B: Backend>(
     if !call.may_begin_a_change() {
         return Err(waited_too_long());
     }
-    let is_deletion = matches!(command, Command::DeleteTopic { .. });
+    let is_deletion =
+        matches!(command, Command::DeleteTopic { .. } | Command::DeleteTopicOnce { .. });
     let mut trouble = "the catalog's brokers have no majority; see `weir status`".to_owned();
     let listens_until = if is_deletion { deadline + VERDICT_WITHIN } else { deadline };
     while Instant::now() < deadline {

@@ -26,6 +26,7 @@ use crate::Backend;
 use crate::call::{Call, distinct, text};
 use crate::codes::{self, Code};
 use crate::names::{topic_by_uuid, topic_uuid};
+use crate::quirks::repeated_deletions;
 
 pub async fn create<B: Backend>(
     call: &Call<'_, B>,
@@ -192,10 +193,16 @@ pub async fn delete<B: Backend>(
         (name, id, deleted)
     });
     let results = each_and_spread(call, results).await;
+    let is_settled = |deleted: &Result<_, Failure>| {
+        deleted.as_ref().err().is_none_or(|failure| failure.code != codes::CATALOG_DOWN)
+    };
+    let settled = results.iter().filter(|(.., deleted)| is_settled(deleted));
+    repeated_deletions::note_answer(call, settled.filter_map(|(name, ..)| name.as_ref()), deadline);
     // At one NOT_CONTROLLER stock clients send the whole request again, and a name that this one has
     // freed may be another topic's by then.
     let is_unsafe_to_repeat = results.iter().any(|(name, _, deleted)| {
-        name.is_some() && deleted.as_ref().err().is_none_or(|failure| failure.is_fate_unknown)
+        let may_be_made = |it: &Failure| it.is_fate_unknown || it.code == Code::RequestTimedOut;
+        name.is_some() && deleted.as_ref().err().is_none_or(may_be_made)
     });
     let responses = results.into_iter().map(|(name, id, mut deleted)| {
         if let Err(Failure { code: code @ codes::CATALOG_DOWN, .. }) = &mut deleted
@@ -219,9 +226,7 @@ fn deletion<B: Backend>(
     id: Uuid,
 ) -> Result<Command, Failure> {
     let (name, command) = match name {
-        Some(name) if id.is_nil() => {
-            (name.to_string(), Command::DeleteTopic { name: name.to_string() })
-        }
+        Some(name) if id.is_nil() => (name.to_string(), repeated_deletions::command(call, name)),
         Some(_) => {
             return Err(Failure::new(Code::InvalidRequest, "give a name or an id, not both"));
         }

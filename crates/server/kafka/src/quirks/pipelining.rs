@@ -34,6 +34,7 @@ pub enum Software {
     Unnamed,
     Sarama,
     KafkaPython,
+    JavaOrFranzGo,
     Other,
 }
 
@@ -43,6 +44,7 @@ impl Software {
             (2, _) => Self::Unnamed,
             (_, "sarama") => Self::Sarama,
             (_, "kafka-python") => Self::KafkaPython,
+            (_, "apache-kafka-java" | "kgo") => Self::JavaOrFranzGo,
             _ => Self::Other,
         }
     }
@@ -55,7 +57,9 @@ impl Software {
         match self {
             Self::Sarama => Pipelining::OneAtATime,
             Self::Unnamed if is_kafkajs => Pipelining::ReusesSequences,
-            Self::Unnamed | Self::KafkaPython | Self::Other => Pipelining::Several,
+            Self::Unnamed | Self::KafkaPython | Self::JavaOrFranzGo | Self::Other => {
+                Pipelining::Several
+            }
         }
     }
 }
