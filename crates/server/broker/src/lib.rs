@@ -55,6 +55,7 @@ pub mod still_running;
 mod stopping;
 mod threads;
 mod threads_in_use;
+mod versions;
 
 pub use admin::{AddShards, Drain, MovePartition, Revive, Upgrade, Vouch};
 pub use admin_port::send_signed;

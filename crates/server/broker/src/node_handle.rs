@@ -12,7 +12,7 @@ use weir_types::{BrokerId, Offset, PartitionId, ShardId};
 
 use crate::clock::Clock;
 use crate::mailbox::Mailbox;
-use crate::pauses::Versions;
+use crate::versions::Versions;
 
 /// They take a shard about a tenth of a millisecond.
 const ENDS_AT_ONCE: usize = 1024;

@@ -4,10 +4,8 @@
 //! requests may have lain in their sockets for hours, and their clients have gone elsewhere. Only a
 //! connection that is known to be newer than the pause is spared.
 //!
-//! A shorter pause cannot be told from a busy machine. There the kernel says when a request came.
+//! A shorter pause cannot be told from a busy machine. There the kernel says when a request came: see `versions`.
 
-use std::collections::VecDeque;
-use std::os::fd::RawFd;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -23,35 +21,6 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
 /// Time enough to have looked into every socket.
 const DOUBT_LASTS: Duration = Duration::from_secs(1);
-/// The kernel counts in ticks of up to 10 ms, and may be a few of them behind.
-const KERNEL_IS_OFF_BY: Duration = Duration::from_millis(30);
-const VERSIONS_REMEMBERED: usize = 4096;
-
-/// Since when this broker's copy of the catalog has had each of its latest versions.
-#[derive(Clone, Default)]
-pub(crate) struct Versions(Arc<Mutex<VecDeque<(Instant, CatalogVersion)>>>);
-
-impl Versions {
-    /// Call it before anybody can learn of the version from this broker.
-    pub fn note(&self, version: CatalogVersion) {
-        let mut versions = self.0.lock().expect("a panic ends the process");
-        if versions.back().is_none_or(|&(_, last)| last != version) {
-            if versions.len() == VERSIONS_REMEMBERED {
-                versions.pop_front();
-            }
-            versions.push_back((Instant::now(), version));
-        }
-    }
-
-    /// For the last bytes that reached a socket, however long they have lain there.
-    pub fn of_last_bytes(&self, socket: RawFd) -> Option<Received> {
-        let age = weir_process::since_last_bytes(socket)?;
-        let at = Instant::now().checked_sub(age.saturating_sub(KERNEL_IS_OFF_BY))?;
-        let versions = self.0.lock().expect("a panic ends the process");
-        let then = versions.iter().rfind(|&&(since, _)| since <= at);
-        Some(Received { seen: then.map(|&(_, it)| it).unwrap_or_default(), at: Some(at) })
-    }
-}
 
 #[derive(Clone)]
 pub(crate) struct PauseWatch(Arc<Mutex<Looks>>);

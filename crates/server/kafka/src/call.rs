@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use kafka_protocol::protocol::{Decodable, Encodable, StrBytes};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::Instant;
 use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Outcome, Rejection};
@@ -22,7 +22,6 @@ use crate::names::NamedTopic;
 use crate::pass::Pass;
 use crate::quirks::kafkajs::{AdminMoves, Presence, Rewinds};
 use crate::quirks::pipelining::Software;
-use crate::quirks::repeated_deletions::Answered;
 use crate::received::Received;
 use crate::response::Response;
 use crate::unsent::Unsent;
@@ -63,6 +62,14 @@ pub struct Client {
     pub deletions: Cell<Option<Answered>>,
     /// What other threads know of it. This goes with each request that is forwarded, and comes back.
     pub elsewhere: Cell<Option<Box<Client>>>,
+}
+
+/// What a connection has to show about its last deletions.
+pub enum Answered {
+    /// The answer is about to leave. It is `in_time` if its client can still be waiting for it.
+    Leaving { command: Command, in_time: bool },
+    /// Its next request is to be told of, which shows that the answer has arrived.
+    Left(oneshot::Sender<()>),
 }
 
 impl Client {

@@ -18,12 +18,12 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::admin::repeated_deletions;
 use crate::api::Api;
 use crate::budget::Account;
 use crate::call::{Call, Client};
 use crate::dispatch::{Running, start};
 use crate::frame::Frame;
-use crate::quirks::repeated_deletions;
 use crate::response::{Response, hold_until_sent, size};
 use crate::{Backend, Closed, Wire, metadata};
 

@@ -6,6 +6,7 @@ pub mod acls;
 pub mod cluster;
 pub mod configs;
 pub mod records;
+pub mod repeated_deletions;
 mod submit;
 pub mod topics;
 pub mod users;

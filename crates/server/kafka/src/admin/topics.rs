@@ -20,13 +20,13 @@ use weir_catalog::{BadSetting, Command, Outcome, REPLICATION_FACTOR, Rejection, 
 use weir_types::ClusterVersion;
 
 use super::configs::{source, value_of};
+use super::repeated_deletions;
 use super::submit::submit;
 use super::{Failure, authorize, code_and_message, deadline, each, wait_until_topics_have_spread};
 use crate::Backend;
 use crate::call::{Call, distinct, text};
 use crate::codes::{self, Code};
 use crate::names::{topic_by_uuid, topic_uuid};
-use crate::quirks::repeated_deletions;
 
 pub async fn create<B: Backend>(
     call: &Call<'_, B>,

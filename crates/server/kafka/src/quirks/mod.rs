@@ -7,11 +7,9 @@
 //! | `kafkajs` | KafkaJS | skip records after it seeks back, or report a reset that was refused |
 //! | `stranded` | most | ask a broker that is cut off who leads, and never another |
 //! | `pipelining` | sarama, KafkaJS | fail sends or write duplicates, if refused by a partition that does not know it |
-//! | `repeated_deletions` | Java, franz-go, sarama | delete the next topic of a name, if an answer is lost |
 
 pub mod gaps;
 pub mod hang_ups;
 pub mod kafkajs;
 pub mod pipelining;
-pub mod repeated_deletions;
 pub mod stranded;

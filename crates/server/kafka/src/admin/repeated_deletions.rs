@@ -15,22 +15,14 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use weir_catalog::{Command, Subject};
 use weir_node::Request;
 
-use super::pipelining::Software;
-use crate::call::{Call, Client};
+use crate::call::{Answered, Call, Client};
+use crate::quirks::pipelining::Software;
 use crate::{Backend, Wire};
 
 /// A tool exits as soon as it has its answer. One that waits in vain stays for longer.
 const EXITS_WITHIN: Duration = Duration::from_secs(2);
 /// Twice as long as Java goes on asking, unless it is told otherwise.
 const REPEATS_WITHIN: Duration = Duration::from_secs(120);
-
-/// What a connection has to show about its last deletions.
-pub enum Answered {
-    /// The answer is about to leave. It is `in_time` if its client can still be waiting for it.
-    Leaving { command: Command, in_time: bool },
-    /// Its next request is to be told of, which shows that the answer has arrived.
-    Left(oneshot::Sender<()>),
-}
 
 pub fn command<B: Backend>(call: &Call<'_, B>, name: &str) -> Command {
     match subject(call, name) {
