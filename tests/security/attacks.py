@@ -25,8 +25,13 @@ from cluster import wait_until
 from kits.hostile_user import fetch_frame
 from raw_kafka import string
 from secured import connect
+from test_chosen_producer_ids import colliding_ids, produce_frame
+from test_creations_without_the_bucket import LONG_SETTINGS, create_frame
+from test_revoking_without_the_bucket import alter
+from test_turns_of_one_user import leave_frame
 
 LIST_OFFSETS, API_VERSIONS, DESCRIBE_CONFIGS, ALTER_CONFIGS = 2, 18, 32, 33
+DELETE_TOPICS = 20
 GZIP, LZ4, ZSTD = 1, 3, 4
 WIDE = 2000
 
@@ -39,6 +44,7 @@ class Target:
         self.long_topic = cluster.create_topic(1)
         operations, topics = ["WRITE", "READ", "ALTER_CONFIGS"], [self.topic, self.wide_topic, self.long_topic]
         grants = [(operation, "TOPIC", topic) for operation in operations for topic in topics]
+        grants += [(operation, "TOPIC", "own") for operation in ["CREATE", "DELETE"]]
         self.login = cluster.add_user(*grants, ("READ", "GROUP", "*"))
         self.broker = cluster.leader()
         request = kafka.produce_frame(self.topic, 0, bomb())
@@ -192,6 +198,39 @@ def empty_keys(target, stop):
     return repeat(target.connect, stop, kafka.frame(raw_groups.FIND_COORDINATOR, 4, b"\0\0" + keys + b"\0"))
 
 
+def in_turn(target, stop, requests, pause=0):
+    """Sends each after the answer to the one before."""
+    answers = 0
+    while not stop.is_set():
+        with contextlib.suppress(OSError), target.connect() as link, link.makefile("rb") as stream:
+            while not stop.wait(pause):
+                link.sendall(next(requests))
+                if kafka.receive(stream) is None:
+                    break
+                answers += 1
+    return answers
+
+
+def chosen_producer_ids(target, stop):
+    ids = colliding_ids()
+    return in_turn(target, stop, (produce_frame(target.topic, ids) for _ in itertools.count()), pause=2)
+
+
+def leaves_of_absent_groups(target, stop):
+    return repeat(target.connect, stop, leave_frame(os.urandom(8).hex()))
+
+
+def padded_changes(target, stop):
+    """Each waits for the archive, with all its spaces."""
+    return in_turn(target, stop, itertools.cycle(alter(target.topic, it + " " * 3900) for it in "01"))
+
+
+def creations(target, stop):
+    """Each brings the shard a new assignment, and so does each deletion."""
+    deletion = kafka.frame(DELETE_TOPICS, 1, array([string("own")]) + struct.pack(">i", 5000))
+    return in_turn(target, stop, itertools.cycle([create_frame(["own"], LONG_SETTINGS), deletion]))
+
+
 def pipelined_versions(target, stop):
     """Needs no login."""
     requests, answers = kafka.frame(API_VERSIONS, 0, b"") * 500, 0
@@ -251,12 +290,15 @@ ATTACKS = {
     long_descriptions: 4,
     long_commands: 2,
     tagged_fields: 1,
+    chosen_producer_ids: 1,
+    padded_changes: 1,
+    creations: 1,
     pipelined_versions: 8,
     peer_handshakes: 2,
     unread_pages: 1,
 }
 # These take so many connections that only their user's share of the threads' budgets bounds them.
-HOARDING = {padded_waits: 4, unread_fetches: 4, empty_keys: 64}
+HOARDING = {padded_waits: 4, unread_fetches: 4, empty_keys: 64, leaves_of_absent_groups: 32}
 
 
 def on_a_group(attack):
