@@ -2,19 +2,22 @@
 
 import contextlib
 import os
+import struct
 import time
 
 import crc32c
+import pytest
 from confluent_kafka import admin
 
 import raw_groups
 import raw_kafka as kafka
 from kits.hostile_user import MB, MOST_GROWTH_MB, SETTINGS, Secured, ask, fetch_frame
 
+DESCRIBE_LOG_DIRS = 35
 ONE_THREAD = SETTINGS | {"tuning.client_threads": 1}
 
 
-def growth_mb(cluster, login, request, connections):
+def growth_mb(cluster, login, request, connections, seconds=12):
     """Sends the request once on each connection, and reads nothing."""
     (broker,) = cluster.brokers
     with contextlib.ExitStack() as stack:
@@ -23,7 +26,7 @@ def growth_mb(cluster, login, request, connections):
         for part in [request[:-1], request[-1:]]:
             for link in links:
                 link.sendall(part)
-        time.sleep(12)
+        time.sleep(seconds)
         growth = (broker.peak_memory() - before) // MB
     print(f"{connections} requests of {len(request)} bytes made the broker grow by {growth} MB")
     return growth
@@ -48,6 +51,16 @@ def test_a_reader_of_one_topic_fetches_on_many_connections_and_reads_nothing(tmp
         # It asks for more than there is, and so waits out its two seconds.
         request = fetch_frame([topic], max_wait_ms=2000, min_bytes=100 * MB)
         assert growth_mb(cluster, reader, request, 300) < MOST_GROWTH_MB
+
+
+@pytest.mark.parametrize("api", ["DescribeLogDirs", "Metadata"])
+def test_small_requests_whose_large_answers_are_built_after_a_wait(tmp_path, api):
+    with Secured(tmp_path, brokers=1, shards=1, **ONE_THREAD, **{"topics.auto_create": "true"}) as cluster:
+        user = cluster.start().add_user(("ALL", "TOPIC", "*"), ("DESCRIBE", "BROKER", "kafka-cluster"))
+        names = [cluster.create_topic(10_000) for _ in range(12)] + ["the catalog rejects this name"]
+        log_dirs = kafka.frame(DESCRIBE_LOG_DIRS, 1, struct.pack(">i", -1))
+        metadata = kafka.frame(kafka.METADATA, 1, raw_groups.array([kafka.string(it) for it in names]))
+        assert growth_mb(cluster, user, metadata if api == "Metadata" else log_dirs, 400, 5) < MOST_GROWTH_MB
 
 
 def test_a_deleted_user_loses_its_connections_whether_they_wait_or_are_idle(tmp_path):

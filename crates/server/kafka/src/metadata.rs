@@ -36,6 +36,9 @@ const TIME_TO_REACH_THE_SHARDS: Duration = Duration::from_millis(25);
 /// The rest are created when the client asks again.
 const CREATIONS_PER_REQUEST: usize = 64;
 
+/// About what one takes in an answer.
+const PARTITION_BYTES: usize = 48;
+
 const FEW_TOPICS: usize = 16;
 const FEW_PARTITIONS: usize = 1024;
 
@@ -167,7 +170,13 @@ async fn create_missing<B: Backend>(
             Ok(Err(_)) | Err(_) => None,
         }
     });
-    join_all(creations).await.into_iter().flatten().collect()
+    let outcomes = join_all(creations).await;
+    // It has given up its user's turn meanwhile, and so may any number of others have.
+    if !outcomes.is_empty() {
+        let known = asked.iter().filter_map(|asked| find(&view, asked));
+        call.account.reserve(known.map(|topic| PARTITION_BYTES * topic.shards.len()).sum()).await;
+    }
+    outcomes.into_iter().flatten().collect()
 }
 
 /// The response as it is written.

@@ -18,7 +18,7 @@ use weir_types::{BrokerId, PartitionId};
 
 use super::acls::authorized;
 use super::{authorize, code_and_message};
-use crate::call::{Call, text};
+use crate::call::{Call, ITEM_BYTES, text};
 use crate::codes::Code;
 use crate::listener::Endpoint;
 use crate::{Backend, leaders, names};
@@ -82,6 +82,8 @@ pub async fn describe_log_dirs<B: Backend>(
         let ids = known.flat_map(|(id, it)| it.partitions.iter().map(move |&index| (id, index)));
         BTreeSet::from_iter(ids.map(|(id, index)| PartitionId::new(id, index as u32)))
     });
+    let all = || view.catalog.topics().map(|topic| topic.shards.len()).sum();
+    call.account.reserve(ITEM_BYTES * asked.as_ref().map_or_else(all, BTreeSet::len)).await;
     let mut topics = Vec::new();
     for topic in view.catalog.topics() {
         let held = held_by(&view, call.wire.config.me, topic);

@@ -11,6 +11,8 @@ use crate::ConnectionId;
 
 /// A user's share is this many times what is left.
 const SHARE: usize = 7;
+/// Likewise for fetches that wait, which must leave some of the share to those that have records.
+const SHARE_FOR_WAITING: usize = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Need {
@@ -38,6 +40,15 @@ impl Ledger {
 
     pub fn has_room(&self, user: &str) -> bool {
         self.held_by(user) < SHARE * self.left()
+    }
+
+    /// As it will be once the user has given back `bytes`.
+    pub fn has_room_without(&self, user: &str, bytes: usize) -> bool {
+        self.held_by(user).saturating_sub(bytes) < SHARE * (self.left() + bytes)
+    }
+
+    pub fn has_room_to_wait(&self, user: &str) -> bool {
+        self.held_by(user) < SHARE_FOR_WAITING * self.left()
     }
 
     pub fn left_beyond_what_is_held_by(&self, user: &str) -> usize {

@@ -77,6 +77,16 @@ impl Account {
         self.tab.ledger().has_room(&self.tab.user)
     }
 
+    /// Likewise, once the answer has taken the place of what its request is charged.
+    pub fn has_room_for_the_answer(&self) -> bool {
+        self.tab.ledger().has_room_without(&self.tab.user, self.tab.work.load(Relaxed))
+    }
+
+    /// Whether its user is far enough from its share to hold memory for a request that waits.
+    pub fn has_room_to_wait(&self) -> bool {
+        self.tab.ledger().has_room_to_wait(&self.tab.user)
+    }
+
     /// The most that one response should take now. Responses shrink long before the share is used up,
     /// so that a user's hungry readers leave about half of the budget to producers.
     pub fn for_response(&self) -> usize {
@@ -97,6 +107,14 @@ impl Account {
             Poll::Pending
         })
         .await;
+    }
+
+    /// Charges for a large answer before it is built, as soon as there is room.
+    pub async fn reserve(&self, bytes: usize) {
+        if bytes > ALLOWANCE {
+            self.room().await;
+            self.charge(bytes);
+        }
     }
 
     /// Counts `bytes` against its user until the request has been answered.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tokio::time::sleep;
 use weir_types::Limit;
 
 use super::{Part, record_bytes};
@@ -12,6 +13,9 @@ use crate::{Backend, Closed};
 
 /// A client that got nothing, though there are records, would otherwise be back at once.
 pub(super) const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
+/// For a wide fetch that has no room to wait at the shards. It waits here, and then only looks.
+const LOOK_AFTER: Duration = Duration::from_millis(250);
 
 #[derive(PartialEq)]
 pub(super) enum Kept {
@@ -26,10 +30,18 @@ pub(super) async fn decode<B: Backend>(call: &Call<'_, B>) -> Result<FetchReques
     let followed = call.client.session.borrow().as_ref().map_or(0, Session::partitions);
     // Most of those that a busy consumer names are in its session already.
     let bytes = ITEM_BYTES * followed.max(request.wanted.len() + request.forgotten.len());
-    if bytes > ALLOWANCE && !call.account.has_room() {
+    if bytes > ALLOWANCE && !call.account.has_room_to_wait() {
+        let pause = request.max_wait.min(LOOK_AFTER);
         drop(request);
+        // At the share, others wait for the room that its frame takes.
+        if call.account.has_room() {
+            Box::pin(sleep(pause)).await;
+        }
         call.account.room().await;
         request = decode()?;
+        if !call.account.has_room_to_wait() {
+            request.max_wait = Duration::ZERO;
+        }
     }
     call.account.charge(bytes);
     Ok(request)
@@ -41,7 +53,7 @@ pub(super) fn keep_within_the_room<B: Backend>(call: &Call<B>, parts: &mut [Part
     if bytes <= ALLOWANCE {
         return Kept::AllOrSome;
     }
-    let mut limit = match call.account.has_room() {
+    let mut limit = match call.account.has_room_for_the_answer() {
         // Twice, since the room always varies a little, and a cold batch that is left out is read again.
         true => Limit { bytes: 2 * call.account.for_response(), at_least_one: true },
         false => Limit { bytes: ALLOWANCE, at_least_one: false },

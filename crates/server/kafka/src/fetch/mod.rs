@@ -32,9 +32,9 @@ use crate::{Backend, Closed};
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
 
 pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
+    let began = Instant::now();
     let mut request = memory::decode(call).await?;
     let max_wait = if request.only_ends_a_session() { Duration::ZERO } else { request.max_wait };
-    let began = Instant::now();
     let deadline = began + max_wait.min(LONGEST_WAIT);
     let room = call.account.for_response();
     let max_bytes = request.max_bytes.min(call.wire.config.fetch_bytes).min(room);
@@ -44,7 +44,8 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let min_bytes = request.min_bytes.min(max_bytes);
     let limits = Limits { min_bytes, max_bytes, deadline, may_follow };
 
-    let wanted = match call.wire.sessions.expand(&mut call.client.session.borrow_mut(), request) {
+    let (sessions, user) = (&call.wire.sessions, || call.client.user());
+    let wanted = match sessions.expand(&mut call.client.session.borrow_mut(), request, user) {
         Ok(wanted) => wanted,
         Err(code) => return Ok(response::refuse(&call.frame, code)),
     };

@@ -5,10 +5,8 @@
 //! reconnects is told that its session is gone, and opens another.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
+use std::collections::{BTreeSet, HashMap};
+use std::sync::{Arc, Mutex};
 
 use weir_types::Offset;
 
@@ -20,10 +18,19 @@ use crate::codes::Code;
 /// What a session takes for a partition, besides its topic's name.
 const PARTITION_BYTES: usize = 128;
 
+/// A user's sessions may take this many times what they leave, so one alone gets seven eighths.
+const SHARE: usize = 7;
+
 /// Grants one thread's sessions.
 pub struct Sessions {
-    free_bytes: Arc<AtomicUsize>,
+    room: Arc<Mutex<Room>>,
     last_id: Cell<i32>,
+}
+
+struct Room {
+    free_bytes: usize,
+    /// Only of the users who hold something.
+    held: HashMap<String, usize>,
 }
 
 pub struct Session {
@@ -35,7 +42,8 @@ pub struct Session {
     /// Which of them is first in line.
     first: usize,
     bytes: usize,
-    free_bytes: Arc<AtomicUsize>,
+    user: String,
+    room: Arc<Mutex<Room>>,
 }
 
 struct Followed {
@@ -47,7 +55,8 @@ struct Followed {
 
 impl Sessions {
     pub fn new(bytes: usize) -> Self {
-        Self { free_bytes: Arc::new(bytes.into()), last_id: Cell::new(0) }
+        let room = Room { free_bytes: bytes, held: HashMap::new() };
+        Self { room: Arc::new(Mutex::new(room)), last_id: Cell::new(0) }
     }
 
     /// Opens, continues or ends the connection's session, and lists every partition to fetch.
@@ -55,12 +64,13 @@ impl Sessions {
         &self,
         current: &mut Option<Session>,
         request: FetchRequest,
+        user: impl FnOnce() -> String,
     ) -> Result<Vec<(TopicKey, Wanted)>, Code> {
         let previous = current.take();
         if request.session_epoch <= 0 {
             drop(previous);
             if request.session_epoch == 0 {
-                *current = self.open(request.has_topic_ids).updated(&request);
+                *current = self.open(request.has_topic_ids, user()).updated(&request);
             }
             return Ok(request.wanted);
         }
@@ -75,9 +85,9 @@ impl Sessions {
         Ok(current.insert(session).in_turn())
     }
 
-    fn open(&self, has_topic_ids: bool) -> Session {
+    fn open(&self, has_topic_ids: bool, user: String) -> Session {
         self.last_id.set(following(self.last_id.get()));
-        let (id, free_bytes) = (self.last_id.get(), self.free_bytes.clone());
+        let (id, room) = (self.last_id.get(), self.room.clone());
         Session {
             id,
             next_epoch: 0,
@@ -85,7 +95,8 @@ impl Sessions {
             followed: Vec::new(),
             first: 0,
             bytes: 0,
-            free_bytes,
+            user,
+            room,
         }
     }
 }
@@ -129,10 +140,23 @@ impl Session {
         self.followed.shrink_to_fit();
 
         let bytes = self.followed.iter().map(|it| it.topic.bytes() + PARTITION_BYTES).sum();
-        let exchange = |free: usize| (free + self.bytes).checked_sub(bytes);
-        self.free_bytes.fetch_update(Relaxed, Relaxed, exchange).ok()?;
-        self.bytes = bytes;
-        (self.followed.len() <= MAX_ELEMENTS).then_some(self)
+        (self.followed.len() <= MAX_ELEMENTS && self.resize(bytes)).then_some(self)
+    }
+
+    /// False if its user has no room for that.
+    fn resize(&mut self, bytes: usize) -> bool {
+        let mut room = self.room.lock().expect("nothing panics while it is locked");
+        let held = room.held.get(&self.user).unwrap_or(&0) - self.bytes + bytes;
+        let left = (room.free_bytes + self.bytes).checked_sub(bytes);
+        let Some(left) = left.filter(|left| bytes <= self.bytes || held <= SHARE * left) else {
+            return false;
+        };
+        (room.free_bytes, self.bytes) = (left, bytes);
+        match held {
+            0 => room.held.remove(&self.user),
+            _ => room.held.insert(self.user.clone(), held),
+        };
+        true
     }
 
     fn find(&self, topic: &TopicKey, index: i32) -> Option<usize> {
@@ -188,7 +212,7 @@ impl Followed {
 
 impl Drop for Session {
     fn drop(&mut self) {
-        self.free_bytes.fetch_add(self.bytes, Relaxed);
+        self.resize(0);
     }
 }
 

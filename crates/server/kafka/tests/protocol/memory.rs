@@ -209,3 +209,62 @@ async fn wide_fetches_that_together_exceed_the_share_are_all_answered() {
     let (wire, wide) = (tight(&fake), fetch(&Vec::from_iter((0..2000).map(|index| (index, 60)))));
     join_all((0..50).map(async |_| Client::on(&wire).call(&wide, 12).await)).await;
 }
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn wide_fetches_that_wait_beyond_their_users_share_starve_none_that_has_records() {
+    let fake = Fake::by_hand();
+    let (name, partitions) = ("scans".to_owned(), 2000);
+    fake.apply(weir_catalog::Command::GrowTopic { name, partitions, validate_only: false })
+        .unwrap();
+    let config = WireConfig { thread_bytes: 16 * MIB, ..WireConfig::default() };
+    let wire = Wire::new(fake.clone(), config);
+    let wide = |offset| fetch(&Vec::from_iter((0..2000).map(|index| (index, offset))));
+    let node = async {
+        loop {
+            sleep(Duration::from_millis(5)).await;
+            for (request, sender) in fake.asked.take() {
+                let weir_node::Request::Fetch(asked) = request else { unreachable!() };
+                let mut fetched = Vec::from_iter(asked.partitions.iter().map(|_| tail(&[])));
+                let mut wait = asked.max_wait;
+                if asked.partitions[0].offset.0 == 60 {
+                    (fetched[0], wait) = (tail(&[batch(100_000)]), Duration::ZERO);
+                }
+                tokio::task::spawn_local(async move {
+                    sleep(wait).await;
+                    drop(sender.send(Reply::Fetched(fetched)));
+                });
+            }
+        }
+    };
+    let idle = join_all((0..40).map(async |_| {
+        let (mut client, request) = (Client::on(&wire), wide(90).with_max_wait_ms(10_000));
+        loop {
+            client.call(&request, 12).await;
+        }
+    }));
+    let busy = async {
+        sleep(Duration::from_secs(1)).await;
+        let (mut client, began) = (Client::on(&wire), Instant::now());
+        for _ in 0..12 {
+            let answer = client.call(&wide(60), 12).await;
+            assert!(answer.responses[0].partitions[0].records.as_ref().unwrap().len() > 100_000);
+        }
+        assert!(began.elapsed() < Duration::from_secs(4));
+    };
+    tokio::select! {
+        () = busy => {}
+        () = node => {}
+        _ = idle => {}
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn one_users_sessions_leave_room_for_those_of_another() {
+    let config = WireConfig { session_bytes: 10_000, ..WireConfig::default() };
+    let (wire, request) = (Wire::new(Fake::new(), config), fetch(&[(0, 60)]).with_session_epoch(0));
+    let mut greedy = Vec::from_iter((0..100).map(|_| from(1, &wire)));
+    for client in &mut greedy {
+        client.call(&request, 12).await;
+    }
+    assert_ne!(from(2, &wire).call(&request, 12).await.session_id, 0);
+}
