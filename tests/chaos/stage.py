@@ -149,6 +149,7 @@ class Stage(contextlib.AbstractContextManager):
                 and status["caught_up"]
                 and all(change.startswith("the upgrade") for change in status["changes"])
                 and all(map(whole, [status["catalog"], *status["shards"]]))
+                and all(shard["unsealed_bytes"] is not None for shard in status["shards"])
                 and all(shard["unsealed_bytes"] <= unsealed_bytes for shard in status["shards"])
             )
 

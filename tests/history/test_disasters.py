@@ -207,8 +207,10 @@ def test_a_running_cluster_that_is_cut_off_from_its_bucket_is_found_too(start_cl
         forget_heartbeats(cluster)
         refusal = restore(cluster, tmp_path / "new", succeeds=False)
         assert "answered" in refusal and "--accept-data-loss" in refusal
-        rehearsal = json.loads(restore(cluster, tmp_path / "new", "--dry-run", "--json"))
-        assert rehearsal["unsealed_bytes"] >= 400 * topic.record_size
+        rehearse = lambda: json.loads(restore(cluster, tmp_path / "new", "--dry-run", "--json"))
+        # It is null while a shard is between leaders.
+        known = lambda: (rehearsal := rehearse())["unsealed_bytes"] is not None and rehearsal
+        assert wait_until(known, "the unsealed bytes to be known")["unsealed_bytes"] >= 400 * topic.record_size
         relay.mend()
         cluster.wait_sealed()
         assert cluster.verify()["records"] == 800

@@ -106,7 +106,9 @@ def test_consumers_read_a_backlog_that_no_leader_has_in_memory(start_cluster):
         broker.restart()
     topic.write(1000)
     topic.check()
-    assert cluster.status()["shards"][0]["unsealed_bytes"] > 26 * MB
+    # It is null until the broker that is asked has heard from the new leader.
+    known = lambda: (shard := cluster.status()["shards"][0])["unsealed_bytes"] is not None and shard
+    assert wait_until(known, "the unsealed bytes to be known")["unsealed_bytes"] > 26 * MB
     cluster.wait_for_trouble("the bucket is unavailable")
 
     cluster.bucket.restart()
