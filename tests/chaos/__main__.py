@@ -50,6 +50,11 @@ def parse():
     whole.add_argument("--rate", type=int, default=0, help="records a second of freight, from franz-go")
     whole.add_argument("--tour", action="store_true", help="each fault once, before the minutes begin")
     whole.add_argument("--upgrade-from", type=Path, metavar="BINARY", help="begin with this, and upgrade under load")
+    whole.add_argument("--harsh", action="store_true", help="far clocks, lasting faults, interrupted revivals, deleted users")
+    whole.add_argument("--grow", action="store_true", help="begin with one broker; the others join under load")
+    whole.add_argument("--evict", action="store_true", help="with more producers than a shard remembers")
+    whole.add_argument("--sarama", action="store_true", help="with sarama's idempotent producer too; not with --secure")
+    whole.add_argument("--kafkajs", action="store_true", help="the same for KafkaJS")
     whole.add_argument("--dir", type=Path, help="a new folder for the run, which is then kept")
     whole.add_argument("--port", type=int, help="the first of 101 free ports")
 
@@ -69,6 +74,8 @@ def parse():
 
 
 def run_command(options):
+    if options.secure and (options.sarama or options.kafkajs):
+        sys.exit("scripts/chaos: the programs on sarama and KafkaJS cannot log in, so leave out --secure")
     if options.machines:
         machines.enter()
     folder = (options.dir or Path(tempfile.mkdtemp(prefix="weir-chaos-"))).resolve()

@@ -32,6 +32,7 @@ RETRIABLE = {
     "zombie": {*WRITE_AGAIN, INVALID_PRODUCER_EPOCH},
     "trim": {3, 5, 6, 7, 56},
     "acl": {41},
+    "user": {41},
     "fetch": READ_AGAIN,
     "glean": {*READ_AGAIN, OFFSET_OUT_OF_RANGE},  # The last is judged with retention.
     "search": {3, 5, 6, 56},
@@ -282,6 +283,8 @@ def access_is_only_as_granted(history):
     for event in history.of("allowed"):
         if event["error"] in NOT_AUTHORIZED:
             yield "a broker did not heed an ACL that it had acknowledged", [event]
+    for event in history.successes("revoked"):
+        yield "a user whose deletion had been acknowledged was served", [event]
     for event in history.of("old_secret"):
         if event["worked"]:
             yield "a secret that was replaced still opens the admin port", [event]
@@ -347,6 +350,9 @@ def work_goes_on_where_promised(history):
     for event in history.of("settle"):
         if not event["settled"]:
             yield "replicas or sealing did not catch up after healing", [event]
+    for event in history.of("sealing"):
+        if not event["goes_on"]:
+            yield "sealing stopped, though one broker alone lacked the bucket", [event]
 
 
 @claim

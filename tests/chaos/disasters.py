@@ -4,11 +4,14 @@ Invariant: those that no survivor holds are `doomed` in the history, and all oth
 on a survivor. So everything else must come back, committed offsets too, and each hole is known to the offset.
 """
 
+import contextlib
 import itertools
 import math
+import threading
 import time
 
 from chaos import starts, van
+from chaos.faults.catalogue import down
 from chaos.faults.runbooks import follow_the_status
 from chaos.load import PATIENCE_SECONDS, create_topic, sweep
 from chaos.plan import CONSUMER_GROUPS, LEDGERS, PARTITIONS, SCANS, TOPICS, TRIMMED
@@ -36,7 +39,7 @@ def lose_every_broker(stage, while_read_only):
     stage.settle(unsealed_bytes=0)
 
 
-def lose_a_majority(stage, random):
+def lose_a_majority(stage, random, interrupted=False):
     """Two replicas of a shard lose their disks, while freight flows. The operator does what the status says.
 
     Each shard that had both is revived, and no other is touched. So is the catalog, if they were most of its voters.
@@ -72,9 +75,30 @@ def lose_a_majority(stage, random):
         broker.lose_marks()
     for broker in stopped:
         broker.start()
-    follow_the_status(stage, stage.brokers, replaced=set(lost))
+    follow_the_status(stage, stage.brokers, replaced=set(lost), interrupt=interruptions(stage, random) if interrupted else None)
     carry_on(stage, "revived")
     stage.settle(unsealed_bytes=math.inf)
+
+
+def interruptions(stage, random):
+    """Brokers crash at some moment of the first three revivals, and keep their disks. The operator tries again."""
+    turns = itertools.count()
+
+    def crash(victims):
+        with down(victims):
+            stage.recorder.record("fault", name="interrupt_revival", brokers=[it.id for it in victims])
+
+    @contextlib.contextmanager
+    def interrupt(asked):
+        victims = random.choice([[asked], [asked], stage.brokers, random.sample(stage.brokers, 1)])
+        timer = threading.Timer(random.choice([0.03, 0.2, 1.5]) * random.random(), crash, [victims])
+        if is_due := next(turns) < 3:
+            timer.start()
+        yield
+        if is_due:
+            timer.join()
+
+    return interrupt
 
 
 def seal_everything(stage):

@@ -57,7 +57,7 @@ def create_topics(router):
 
 
 @contextlib.contextmanager
-def load(target, recorder, with_java=False):
+def load(target, recorder, with_java=False, more_writers=None):
     """Offers load during the block. The cluster should be healed by its end: clients then finish.
 
     Yields a function to call once the cluster speaks KIP-848's protocol, which starts those groups.
@@ -69,6 +69,7 @@ def load(target, recorder, with_java=False):
     spawn = multiprocessing.get_context("spawn")
     stop_writing, stop_reading = spawn.Event(), spawn.Event()
     writers = {"probes": probing.clients, "starts": starts.clients, "producers": stock.producers}
+    writers |= more_writers or {}
     readers, later = {"consumers": stock.consumers}, {"kip-848": stock.kip_848_consumers}
     if with_java:
         writers["java-producers"], readers["java-consumers"] = java.producers, java.consumers

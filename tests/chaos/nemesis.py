@@ -8,7 +8,7 @@ import contextlib
 import random
 import time
 
-from chaos.faults import FAULTS, Unavailable
+from chaos.faults import FAULTS, HARSH, Unavailable
 from chaos.plan import FREIGHT_BYTES, LEDGERS, SCANS
 from chaos.probe import Router, new_records
 
@@ -19,12 +19,12 @@ CAUGHT_UP_BYTES = 1_000_000
 
 
 class Nemesis:
-    def __init__(self, stage, seed, names=None, rate=0):
+    def __init__(self, stage, seed, names=None, rate=0, harsh=False):
         self.stage, self.recorder = stage, stage.recorder
         self.random = random.Random(seed)
-        self.faults = {name: FAULTS[name] for name in names or sorted(FAULTS)}
-        seal_seconds = int(stage.settings["seal.interval"].removesuffix("s"))
-        self.caught_up_bytes = CAUGHT_UP_BYTES + 3 * seal_seconds * rate * FREIGHT_BYTES / len(stage.brokers)
+        self.faults = {name: FAULTS[name] for name in names or sorted(FAULTS if harsh else FAULTS.keys() - HARSH)}
+        self.seal_seconds = int(stage.settings["seal.interval"].removesuffix("s"))
+        self.caught_up_bytes = CAUGHT_UP_BYTES + 3 * self.seal_seconds * rate * FREIGHT_BYTES / len(stage.brokers)
         self.taken, self.drained = set(), set()
         self.disk_destroyed = False
         self.catalog_voters, self.shards, self.placement = [], 1, {}
@@ -124,6 +124,12 @@ class Nemesis:
 
     def some(self, count):
         return self.random.sample(self.others(), count)
+
+    def a_leader(self):
+        """The catalog's leader, as a rule: it decides for all, so what ails it alone can harm everybody."""
+        [anyone] = self.some(1)
+        leader = (self.stage.brokers[anyone].status() or {"catalog": {}})["catalog"].get("leader")
+        return anyone if self.random.random() < 0.3 or leader is None else leader
 
     def a_shard(self):
         """Its replicas. Of many brokers, three that are drawn at random seldom share one."""

@@ -287,7 +287,7 @@ class Probe:
         )
         return self.attempt("producer_id", request, InitProducerIdResponse, outcome)
 
-    def create_topic(self, topic, partitions, settings=None):
+    def create_topic(self, topic, partitions, settings=None, op="create"):
         Topic = CreateTopicsRequest.CreatableTopic
         configs = [Topic.CreatableTopicConfig(name=k, value=v) for k, v in (settings or {}).items()]
         wanted = Topic(
@@ -299,7 +299,7 @@ class Probe:
         )
         request = CreateTopicsRequest(version=4, topics=[wanted], timeout_ms=3000)
         outcome = lambda response: {"error": response.topics[0].error_code}
-        return self.attempt("create", request, CreateTopicsResponse, outcome, topic=topic, wait=3)
+        return self.attempt(op, request, CreateTopicsResponse, outcome, topic=topic, wait=3)
 
     def delete_topic(self, topic):
         request = DeleteTopicsRequest(version=3, topic_names=[topic], timeout_ms=3000)

@@ -41,9 +41,15 @@ def summary(history):
     yield from freight_summary(history)
     faults = collections.Counter(event["name"] for event in history.of("fault"))
     yield f"{faults.total()} faults: {tally(faults)}"
-    for op in RETRIABLE:
+    for op in filter(history.by_op.get, RETRIABLE):
         codes = collections.Counter(event["error"] for event in history.of(op))
         yield f"  {op}: {tally(codes)}"
+    for op in "employed", "revoked":
+        if codes := collections.Counter(event["error"] for event in history.of(op)):
+            yield f"  creations by users while {op}: {tally(codes)}"
+    for name in "crowd", "producer-sarama", "producer-kafkajs":
+        if codes := collections.Counter(e["error"] for e in history.of("produce") if e.get("client", "").startswith(name)):
+            yield f"  {name}: {tally(codes)}"
     commands = (event["command"][0] for event in history.of("command") if event["worked"])
     yield f"commands that worked: {tally(collections.Counter(commands))}"
     expired = {event["partition"]: event["offset"] for event in history.successes("retained")}

@@ -3,8 +3,9 @@
 import dataclasses
 import time
 
+from chaos import crowd, leavers, one_by_one
 from chaos.disasters import lose_a_majority, lose_every_broker
-from chaos.faults.runbooks import upgrade
+from chaos.faults.runbooks import see_three_replicas, upgrade
 from chaos.freight import Freight
 from chaos.history import Recorder
 from chaos.load import load, sweep
@@ -30,31 +31,50 @@ class Options:
     rate: int = 0
     tour: bool = False
     upgrade_from: str | None = None
+    harsh: bool = False
+    grow: bool = False
+    evict: bool = False
+    sarama: bool = False
+    kafkajs: bool = False
+
+    def more_writers(self):
+        wanted = [
+            (self.evict, "crowd", crowd.clients),
+            (self.harsh and self.secure, "leavers", leavers.clients),
+            (self.sarama, "sarama", one_by_one.sarama),
+            (self.kafkajs, "kafkajs", one_by_one.kafkajs),
+        ]
+        return {name: clients for is_wanted, name, clients in wanted if is_wanted}
 
 
 def run(folder, port, options):
     """Leaves the history in `folder`/history, for `check`."""
     recorder, settings, brokers = Recorder(folder / "history", "nemesis"), dict(options.settings), options.brokers
+    if options.evict:
+        settings |= crowd.SETTINGS
     network = Machines(log_capacity(settings) * 3 // 2) if options.machines else Relays(port, recorder)
     with Stage(folder, network, brokers, recorder, settings, options.secure, options.upgrade_from or WEIR) as stage:
         # Beyond three, the last broker is a stranger until it joins under load.
-        founders = max(brokers - 1, min(brokers, 3))
+        founders = 1 if options.grow else max(brokers - 1, min(brokers, 3))
+        nemesis = Nemesis(stage, options.seed, options.faults, options.rate, options.harsh)
+        if "far_clock" in nemesis.faults:
+            stage.loosen_clocks()
         stage.start(count=founders)
-        nemesis = Nemesis(stage, options.seed, options.faults, options.rate)
         with Freight(stage.target, recorder, options.rate) as freight:
-            with load(stage.target, recorder, options.java) as start_kip_848:
+            with load(stage.target, recorder, options.java, options.more_writers()) as start_kip_848:
                 for broker in stage.brokers[founders:]:
                     time.sleep(5)
                     broker.start()
                     recorder.record("fault", name="join", brokers=[broker.id])
-                recovered = not options.upgrade_from or upgrade(nemesis, options.upgrade_from)
+                recovered = not options.grow or see_three_replicas(stage)
+                recovered = recovered and (not options.upgrade_from or upgrade(nemesis, options.upgrade_from))
                 start_kip_848()
                 freight.start_kip_848()
                 recovered = recovered and (not options.tour or nemesis.tour()) and nemesis.run(options.minutes * 60)
             # A cluster that is stuck has broken a claim already. What it still serves shows whether it broke more.
             sweep(stage.target, recorder)
             if recovered and brokers >= 3:
-                lose_a_majority(stage, nemesis.random)
+                lose_a_majority(stage, nemesis.random, interrupted=options.harsh)
         freight.sweep("freight-sweep")
         if recovered:
             lose_every_broker(stage, lambda: freight.sweep("freight-restored"))

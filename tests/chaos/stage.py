@@ -76,6 +76,22 @@ class Stage(contextlib.AbstractContextManager):
         """The flag that lets a command in."""
         return [f"--secret-file={file}"] if (file := self.settings.get("auth.secret_file")) else []
 
+    def loosen_clocks(self):
+        """Lets `shifted_clock` work, from each broker's next start. Every look at a clock then costs more."""
+        library = self.folder / "shifted_clock.so"
+        subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", library, ROOT / "tests/kits/shifted_clock.c"], check=True)
+        for broker in self.machines:
+            broker.environment["LD_PRELOAD"] += f":{library}"
+            broker.environment["SHIFTED_CLOCK"] = str(self.folder)
+
+    @contextlib.contextmanager
+    def shifted_clock(self, broker, seconds):
+        draft = self.folder / "shift"
+        draft.write_text(str(seconds))
+        switch = draft.rename(self.folder / f"shift-{broker.child.pid}")
+        yield
+        switch.unlink()
+
     def start(self, how="found", count=None):
         """`how` is the command that begins the cluster, with `count` brokers: found or restore."""
         brokers = self.brokers[:count]

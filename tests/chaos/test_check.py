@@ -201,6 +201,7 @@ BROKEN = {
     "access_is_only_as_granted": {
         "a stranger is answered": [answer("trespass", 10, -1, error=6)],
         "the old secret still works": [event("old_secret", 10, worked=True)],
+        "a deleted user is served": [answer("revoked", 10, 0)],
         "a writer reads": [answer("forbidden", 10, 0)],
         "a grant is not heeded": [answer("allowed", 10, 0, error=30)],
     },
@@ -255,6 +256,7 @@ BROKEN = {
     "work_goes_on_where_promised": {
         "no ack": [event("progress", 10, 20, partitions=[P], groups=[]), answer("latest", 11, 2)],
         "no coordinator": [event("progress", 10, 20, partitions=[], groups=["g"])],
+        "one broker stops the sealing": [event("sealing", 10, goes_on=False)],
         "never in sync": [event("settle", 10, settled=False)],
     },
     "the_bucket_is_sound": {
@@ -307,6 +309,7 @@ ALLOWED = {
     "a slow bucket gives an empty fetch": [fetch(10, 0, {}, watermark=2)],
     "a batch starts before the offset asked for": [fetch(10, 1, {0: A, 1: B})],
     "a member's old commit is ignored": [answer("commit", 10, 1, member=True)],
+    "a deleted user is refused or put out": [answer("revoked", 10, 0, error=code) for code in (29, 41, None)],
     "a rewind is refused": [answer("commit", 10, 1, error=44)],
     "a paused broker is silent": [
         answer("latest", 10, -1, error=None, end=25, broker=0),

@@ -9,17 +9,21 @@ import itertools
 import signal
 
 FAULTS = {}
+# Drawn only with `--harsh`, or by name. Any other that is added changes which faults a seed draws.
+HARSH = set()
 
 
 class Unavailable(Exception):
     """The fault cannot strike now, as when what it needs is in the hands of another."""
 
 
-def fault(weight=1, alone=False):
+def fault(weight=1, alone=False, harsh=False):
     """One that strikes `alone` waits for the cluster on its way, which a storm would not let it."""
 
     def register(generator):
         FAULTS[generator.__name__] = contextlib.contextmanager(generator), weight, alone
+        if harsh:
+            HARSH.add(generator.__name__)
         return generator
 
     return register

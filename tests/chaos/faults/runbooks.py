@@ -29,10 +29,11 @@ def troubles(stage, broker):
     return []
 
 
-def follow_the_status(stage, brokers, replaced):
+def follow_the_status(stage, brokers, replaced, interrupt=None):
     """Runs each command that the status gives, until every log has a leader. Only `brokers` can be had.
 
     The disks of `replaced` are gone for good, and the others are as their brokers left them.
+    `interrupt(asked)` is a context in which each revival runs.
     """
     asked = next(broker for broker in brokers if broker.id not in replaced)
     deadline, said = time.monotonic() + PATIENCE_SECONDS, []
@@ -48,8 +49,21 @@ def follow_the_status(stage, brokers, replaced):
                 commands[*revive[1].split(), "--dry-run"] = commands[*revive[1].split(), "--accept-data-loss"] = line
         for command, line in commands.items():
             stage.recorder.record("advice", said=line)
-            stage.administer(asked.id, *command, seconds=60)
+            with interrupt(asked) if interrupt and "--accept-data-loss" in command else contextlib.nullcontext():
+                stage.administer(asked.id, *command, seconds=60)
     return step(stage, "mend the cluster as the status says", False, said=said)
+
+
+def see_three_replicas(stage):
+    """In a cluster that has grown. Until then no disk may be lost."""
+
+    def have_grown():
+        status = stage.brokers[0].status()
+        logs = [status["catalog"], *status["shards"]] if status else []
+        return logs and all(len(log["in_sync"]) >= min(len(stage.brokers), 3) for log in logs)
+
+    grown = any(have_grown() or time.sleep(1) for _ in range(PATIENCE_SECONDS))
+    return step(stage, "see every log grow to three replicas", grown)
 
 
 def restart(stage, broker, how=signal.SIGTERM):
