@@ -25,6 +25,8 @@ SETTINGS = {
     "bucket.access_key": "weir",
     "bucket.secret_key": "weir-local",
 }
+# docs/operations.md: a broker that has limped again and again waits so long before it leads.
+LONGEST_QUARANTINE_SECONDS = 600
 
 
 def log_capacity(settings):
@@ -154,24 +156,33 @@ class Stage(contextlib.AbstractContextManager):
         )
 
     def settle(self, unsealed_bytes, seconds=120, brokers=None):
-        """Waits until all brokers see all replicas in sync, no change going on, and little unsealed."""
+        """Waits until all brokers see all replicas in sync, no change going on, and little unsealed.
+
+        If after `seconds` only a quarantine is left, that may take as long as the documents allow.
+        """
 
         def whole(log):
             return log["leader"] is not None and set(log["in_sync"]) >= set(log["replicas"])
 
-        def settled(status):
+        def settled(status, but_for_quarantine=False):
             return (
                 status
                 and status["caught_up"]
-                and all(change.startswith("the upgrade") for change in status["changes"])
+                and all(
+                    change.startswith("the upgrade") or (but_for_quarantine and "has limped" in change)
+                    for change in status["changes"]
+                )
                 and all(map(whole, [status["catalog"], *status["shards"]]))
                 and all(shard["unsealed_bytes"] is not None for shard in status["shards"])
                 and all(shard["unsealed_bytes"] <= unsealed_bytes for shard in status["shards"])
             )
 
-        start = self.recorder.now()
+        start, is_extended = self.recorder.now(), False
         while not all(map(settled, seen := [broker.status() for broker in brokers or self.brokers])):
-            if self.recorder.now() - start > seconds:
+            waited = self.recorder.now() - start
+            if waited > seconds and not is_extended and all(settled(it, but_for_quarantine=True) for it in seen):
+                seconds, is_extended = LONGEST_QUARANTINE_SECONDS + seconds, True
+            if waited > seconds:
                 self.recorder.record("settle", start, settled=False, statuses=seen)
                 return False
             time.sleep(0.2)
