@@ -14,6 +14,7 @@ use rustix::fs::OFlags;
 use rustix::io::Errno;
 use weir_types::{BrokerId, crc32c};
 
+use super::mark_witness::MarkWitness;
 use super::read_queue::{QueuedFile, ReadQueue};
 use crate::{Disk, DiskFile, Inode, LogError};
 
@@ -30,6 +31,8 @@ pub struct FileDisk {
     /// Tells its mark from that of a broker with the same id and path in another container.
     cluster: String,
     mark: OnceLock<Option<File>>,
+    /// Only for a mark that could be rolled back with the log.
+    witness: OnceLock<MarkWitness>,
     reads: Arc<ReadQueue>,
 }
 
@@ -69,8 +72,8 @@ impl FileDisk {
         }
         let mark_dir = mark_dir.unwrap_or(Path::new("/dev/shm")).to_owned();
         let folder = DataDir { path, directory: directory.into() };
-        let (foreseen, cluster, mark, reads) = Default::default();
-        Ok(Self { folder, location, foreseen, mark_dir, cluster, mark, reads })
+        let (foreseen, cluster, mark, witness, reads) = Default::default();
+        Ok(Self { folder, location, foreseen, mark_dir, cluster, mark, witness, reads })
     }
 
     /// `cluster` is any text that no other cluster on this machine has.
@@ -92,7 +95,7 @@ impl FileDisk {
         let open = || {
             let path = self.mark_path(broker);
             open_own_file(&path)
-                .and_then(|mark| erase_if_of_another_boot(&mark, &path).map(|()| mark))
+                .and_then(|mark| self.erase_if_stale(&mark, &path).map(|()| mark))
                 .inspect_err(|error| {
                     let path = path.display();
                     tracing::warn!(%path, %error, "no mark can be kept: each start will rejoin");
@@ -100,6 +103,29 @@ impl FileDisk {
                 .ok()
         };
         self.mark.get_or_init(open).as_ref()
+    }
+
+    #[cfg(target_os = "linux")]
+    fn erase_if_stale(&self, mark: &File, path: &Path) -> io::Result<()> {
+        const TMPFS_MAGIC: u32 = 0x0102_1994;
+        let is_in_memory = rustix::fs::fstatfs(mark)?.f_type as u32 == TMPFS_MAGIC;
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        let note = path.with_file_name(format!("boot-of-{name}"));
+        // An older build keeps neither a note nor a witness.
+        let had_note = note.exists();
+        if had_note || !is_in_memory {
+            erase_if_of_another_boot(mark, &note)?;
+        }
+        if !is_in_memory || mark.inode()?.device == self.folder.directory.inode()?.device {
+            let file = open_own_file(&MarkWitness::path_for(path))?;
+            let _ = self.witness.set(MarkWitness::check(file, mark, path, !had_note)?);
+        }
+        Ok(())
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn erase_if_stale(&self, _: &File, _: &Path) -> io::Result<()> {
+        Ok(())
     }
 
     fn opened(&self, file: File) -> Arc<dyn DiskFile> {
@@ -165,15 +191,9 @@ fn open_own_file(path: &Path) -> io::Result<File> {
 /// A mark that was put on a disk outlives the machine, and may have been rolled back with the log.
 /// So a file beside it names the kernel's boot. That leaves the mark as an older build reads it.
 #[cfg(target_os = "linux")]
-fn erase_if_of_another_boot(mark: &File, path: &Path) -> io::Result<()> {
-    const TMPFS_MAGIC: u32 = 0x0102_1994;
-    let name = path.file_name().unwrap_or_default().to_string_lossy();
-    let note = path.with_file_name(format!("boot-of-{name}"));
-    if rustix::fs::fstatfs(mark)?.f_type as u32 == TMPFS_MAGIC && !note.exists() {
-        return Ok(());
-    }
+fn erase_if_of_another_boot(mark: &File, note: &Path) -> io::Result<()> {
     let Ok(boot) = fs::read("/proc/sys/kernel/random/boot_id") else { return Ok(()) };
-    let (note, mut noted) = (open_own_file(&note)?, vec![0; boot.len()]);
+    let (note, mut noted) = (open_own_file(note)?, vec![0; boot.len()]);
     note.read_exact_at(&mut noted, 0)?;
     if noted != boot {
         // An older build keeps no note.
@@ -184,11 +204,6 @@ fn erase_if_of_another_boot(mark: &File, path: &Path) -> io::Result<()> {
         note.write_all_at(&boot, 0)?;
         note.sync_data()?;
     }
-    Ok(())
-}
-
-#[cfg(not(target_os = "linux"))]
-fn erase_if_of_another_boot(_: &File, _: &Path) -> io::Result<()> {
     Ok(())
 }
 
@@ -288,7 +303,11 @@ impl Disk for FileDisk {
     fn store_mark(&self, broker: BrokerId, mark: &[u8]) -> io::Result<()> {
         // A signal does not interrupt the copy into one page, which holds about 100 replicas. A
         // longer mark that is torn fails its checksum, and the start that follows is a rejoin.
-        self.mark_file(broker).map_or(Ok(()), |file| file.write_all_at(mark, 0))
+        let Some(file) = self.mark_file(broker) else { return Ok(()) };
+        match self.witness.get() {
+            Some(witness) => witness.store(file, mark),
+            None => file.write_all_at(mark, 0),
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! All that the log needs of a disk, so that it runs unchanged on a simulated one.
 
 mod file;
+mod mark_witness;
 mod memory;
 mod read_limit;
 mod read_queue;

@@ -55,6 +55,23 @@ fn a_mark_that_has_outlived_the_machine_proves_nothing() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn nor_does_one_that_was_rolled_back_with_its_log() {
+    let root = TempDir::new().unwrap();
+    seed(&mut open(disk(&root).unwrap()).0);
+    let folders = [root.path().to_owned(), root.path().join("data")];
+    let files = folders.iter().flat_map(|it| it.read_dir().unwrap()).map(|it| it.unwrap().path());
+    let image = Vec::from_iter(files.filter_map(|it| Some((std::fs::read(&it).ok()?, it))));
+    let (mut log, found) = open(disk(&root).unwrap());
+    assert_eq!(found[&A].standing, Standing::Current);
+    append(&mut log, A, 1, 1..=1, 10);
+    drop(log);
+
+    image.iter().for_each(|(bytes, file)| std::fs::write(file, bytes).unwrap());
+    assert_eq!(open(disk(&root).unwrap()).1[&A].standing, Standing::Unproven);
+}
+
+#[test]
 fn a_data_dir_that_is_in_use_or_anothers_or_of_another_format_is_refused() {
     let root = TempDir::new().unwrap();
     let (log, _) = open(disk(&root).unwrap());
