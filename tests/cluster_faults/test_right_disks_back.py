@@ -10,11 +10,6 @@ from kits.old_disks import LOGS_ALONE, first_acknowledgement, image_of, kill_at_
 from traffic import Topic
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="every disk is whole"),
-    reason="a start on a snapshot overwrites the mark",
-)
 @pytest.mark.parametrize("started_on", ["old snapshots"])
 def test_whole_disks_serve_again_after_a_start_on_the_wrong_ones(start_cluster, tmp_path, started_on):
     cluster = start_cluster(shards=1, settings=LOGS_ALONE)

@@ -6,11 +6,15 @@
 //!
 //! A mark stays behind when its disk moves to another machine. So one that is older than the disk,
 //! or another disk's, says nothing about it.
+//!
+//! An old copy that is started by mistake takes the mark over. It hands on what that said of the logs
+//! that it lacks, so the right disk still agrees with the mark when it is put back.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use bytes::Bytes;
-use weir_types::{BrokerId, LogId};
+use weir_types::{BrokerId, ClusterVersion, LogId};
 
 use crate::format::envelope;
 use crate::format::identity::DiskIdentity;
@@ -37,9 +41,15 @@ pub fn advance(
             vote,
             last: metadata.last(),
             since: own_disk.since,
+            is_handed_on: false,
         })
     };
-    let complete = manifest.replicas.iter().filter_map(marked).collect();
+    let complete = manifest
+        .replicas
+        .iter()
+        .filter_map(marked)
+        .chain(manifest.lacked.values().copied())
+        .collect();
     let mut mark = Mark { disk: identity.secret, write, complete, manifest: encoded };
     let wrap = |mark: &Mark| envelope::wrap(manifest.cluster_version, mark);
     let whole = (mark.manifest.len() < PAGE).then(|| wrap(&mark)).filter(|it| it.len() <= PAGE);
@@ -89,8 +99,22 @@ impl Mark {
 
     /// On a disk that is behind the mark: did the writes that it lacks leave this replica alone?
     pub fn agrees_with(&self, log: LogId, metadata: &ReplicaMetadata) -> bool {
-        let found = (log, metadata.vote, metadata.last());
-        self.complete.iter().any(|marked| (marked.log, marked.vote, marked.last) == found)
+        let (vote, last) = (metadata.vote, metadata.last());
+        self.complete.iter().filter(|marked| marked.log == log).any(|marked| {
+            match marked.is_handed_on {
+                false => (vote, last) == (marked.vote, marked.last),
+                // A crash can have left the right disk one write ahead of the earlier mark.
+                true => vote.term >= marked.vote.term && last >= marked.last,
+            }
+        })
+    }
+
+    /// What it says of the replicas that are not complete on this disk. That proves none of them.
+    pub fn lacked_by(&self, manifest: &Manifest) -> BTreeMap<LogId, Marked> {
+        let is_lacked = |it: &&Marked| !manifest.is_complete(it.log);
+        let lacked = self.complete.iter().filter(is_lacked);
+        let is_handed_on = manifest.cluster_version >= ClusterVersion::FOURTH;
+        lacked.map(|it| (it.log, Marked { proven: false, is_handed_on, ..*it })).collect()
     }
 }
 

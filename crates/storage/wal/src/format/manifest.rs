@@ -13,6 +13,7 @@ use weir_types::{BootId, ClusterVersion, LogId, LogIndex, Medium, Position};
 
 use crate::format::frame::{SegmentId, WriteNumber};
 use crate::format::live_range::LiveRange;
+use crate::format::mark::Marked;
 use crate::format::outline::Outline;
 
 #[derive(Clone, Debug, Default)]
@@ -27,6 +28,9 @@ pub struct Manifest {
     /// Where writing goes on when this segment is full. If that file is lost, so may be writes.
     pub spare: Option<SegmentId>,
     pub replicas: BTreeMap<LogId, ReplicaMetadata>,
+    /// What an earlier mark said of the replicas that this disk, being an old copy, has yet to catch up
+    /// with. It goes into each mark, and not onto the disk.
+    pub lacked: BTreeMap<LogId, Marked>,
 }
 
 impl Manifest {
@@ -36,6 +40,10 @@ impl Manifest {
 
     pub fn decode(bytes: &[u8]) -> Decoded<Self> {
         decode_versioned(Medium::Log, bytes)
+    }
+
+    pub fn is_complete(&self, log: LogId) -> bool {
+        self.replicas.get(&log).is_some_and(|metadata| metadata.complete)
     }
 
     pub fn uses(&self, segment: SegmentId) -> bool {

@@ -10,16 +10,19 @@ pub struct Mark {
     /// The secret of the disk's identity.
     pub disk: u64,
     pub write: WriteName,
-    /// The replicas whose logs were complete at that write.
+    /// The replicas whose logs were complete at that write, or on a newer copy of this disk.
     pub complete: Vec<Marked>,
     /// That write's manifest, encoded, in case it is damaged on the disk. Empty if it is too large.
     pub manifest: Bytes,
 }
 
+#[derive(Clone, Copy, Debug)]
 pub struct Marked {
     pub log: LogId,
     pub proven: bool,
     pub vote: Vote,
     pub last: Position,
     pub since: Registration,
+    /// This is what an earlier mark said, of a newer copy of the disk. Since cluster version 4.
+    pub is_handed_on: bool,
 }

@@ -53,7 +53,16 @@ impl Format for Manifest {
     type Proto = proto::Manifest;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { cluster_version, provenance, boot_id, previous, in_use, spare, replicas } = self;
+        let Self {
+            cluster_version,
+            provenance,
+            boot_id,
+            previous,
+            in_use,
+            spare,
+            replicas,
+            lacked: _,
+        } = self;
         proto::Manifest {
             cluster_version: cluster_version.to_proto(),
             provenance: unless_default(provenance),
@@ -81,6 +90,7 @@ impl Format for Manifest {
                 .into_iter()
                 .map(metadata_from_proto)
                 .collect::<Decoded<_>>()?,
+            lacked: Default::default(),
         })
     }
 }
@@ -236,12 +246,13 @@ impl Format for Marked {
     type Proto = proto::MarkedReplica;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { log, proven, vote, last, since } = self;
+        let Self { log, proven, vote, last, since, is_handed_on } = self;
         proto::MarkedReplica {
             log: Some(log.to_proto()),
             is_current: *proven,
             vote: Some(vote.to_proto()),
             last: Some(last.to_proto()),
+            is_handed_on: *is_handed_on,
             disk_id_since: unless_default(since),
         }
     }
@@ -252,6 +263,7 @@ impl Format for Marked {
             proven: proto.is_current,
             vote: required(proto.vote)?,
             last: required(proto.last)?,
+            is_handed_on: proto.is_handed_on,
             since: live(proto.disk_id_since.unwrap_or_default())?,
         })
     }

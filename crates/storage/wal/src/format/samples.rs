@@ -14,7 +14,7 @@ use super::manifest::{Manifest, ReplicaMetadata, WriteName};
 use super::outline::Outline;
 use super::{entry, envelope};
 use crate::format::live_range::LiveRange;
-use crate::format::mark::Mark;
+use crate::format::mark::{Mark, Marked};
 use crate::mark;
 use crate::writer::{MANIFEST_GROWTH, WRITE_GROWTH};
 use crate::*;
@@ -73,6 +73,7 @@ fn manifest() -> Manifest {
         previous: WRITE,
         in_use: Bytes::from_static(&[0b101]),
         spare: Some(SegmentId(0)),
+        lacked: BTreeMap::new(),
         replicas: [
             (LogId::Catalog, ReplicaMetadata::default()),
             (LogId::Shard(ShardId(1), Incarnation(2)), metadata),
@@ -93,12 +94,16 @@ fn what_has_tagged_fields_encodes_as_it_did() {
         assert_eq!(envelope::unwrap(&stored), Ok(IDENTITY));
     }
     let disk = MemoryDisk::new(0);
+    let (log, vote, since) = (LogId::Catalog, Vote::default(), Registration::default());
+    let lacked = Marked { log, proven: false, vote, last: at(3, 4), since, is_handed_on: true };
+    manifest.lacked.insert(log, lacked);
     mark::advance(&disk, &IDENTITY, WRITE, &manifest, manifest.encode()).unwrap();
     for stored in check_sample_bytes("log/mark", &disk.load_mark(IDENTITY.broker).unwrap()) {
         let mark: Mark = envelope::unwrap(&stored).unwrap();
         assert!(mark.proves(LogId::Shard(ShardId(1), Incarnation(2))) && mark.manifest().is_some());
     }
 
+    manifest.lacked.clear();
     let read = Manifest::decode(&manifest.encode()).unwrap();
     manifest.replicas.values_mut().for_each(|metadata| metadata.proven = false);
     assert_eq!(format!("{read:?}"), format!("{manifest:?}"));

@@ -104,6 +104,9 @@ fn hold_against(
         for (&log, metadata) in &mut newest.manifest.replicas {
             metadata.proven = mark.proves(log);
         }
+        // One that the mark proves was given up by the last write, and not by a rollback.
+        newest.manifest.lacked = mark.lacked_by(&newest.manifest);
+        newest.manifest.lacked.retain(|&log, _| !mark.proves(log));
         // Or one more crash could leave the disk two writes ahead of the mark.
         mark::advance(disk, identity, newest.name, &newest.manifest, newest.manifest.encode())
     } else {
@@ -111,6 +114,7 @@ fn hold_against(
         for (&log, metadata) in &mut newest.manifest.replicas {
             metadata.complete &= mark.agrees_with(log, metadata);
         }
+        newest.manifest.lacked = mark.lacked_by(&newest.manifest);
         Ok(())
     }
 }

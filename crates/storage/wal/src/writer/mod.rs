@@ -178,6 +178,7 @@ impl SegmentWriter {
 
     pub fn remove_metadata(&mut self, log: LogId) {
         self.changed = true;
+        self.manifest.lacked.remove(&log);
         let metadata = self.manifest.replicas.remove(&log).unwrap_or_default();
         metadata.all_live_ranges().for_each(|live_range| self.discard(live_range));
     }
@@ -260,6 +261,8 @@ impl SegmentWriter {
 
         let name = WriteName { boot_id: self.manifest.boot_id, number: self.number, checksum };
         self.measure(manifest.len());
+        let Manifest { lacked, replicas, .. } = &mut self.manifest;
+        lacked.retain(|log, _| !replicas.get(log).is_some_and(|it| it.complete));
         mark::advance(&*self.disk, &self.volume.identity, name, &self.manifest, manifest)?;
         self.manifest.previous = name;
         self.number = self.number.next();

@@ -2,7 +2,7 @@
 
 use weir_log::Standing::{self, Current, Incomplete, Unproven};
 use weir_log::{CleanStop, DiskId, OwnDisk, Registration};
-use weir_wal::LogError;
+use weir_wal::{Disk, LogError};
 
 use super::*;
 
@@ -49,6 +49,40 @@ fn a_rolled_back_disk_is_never_current() {
     assert_eq!(standings(&disk), [Incomplete, Unproven]);
     disk.roll_back(&image);
     assert_eq!(standings(&disk), [Incomplete, Unproven]);
+}
+
+#[test]
+fn the_right_disk_is_whole_after_starts_on_an_old_copy_but_for_what_rejoined_there() {
+    for (rejoined, expected) in [(None, Unproven), (Some(B), Incomplete)] {
+        let (disk, mut log) = seeded();
+        let old = disk.image();
+        log.write(&[(A, vote(2)), (B, vote(2))]).unwrap();
+        let right = disk.image();
+        for _ in 0..2 {
+            disk.roll_back(&old);
+            assert_eq!(standings(&disk), [Incomplete, Incomplete]);
+        }
+        let (mut log, _) = open(&disk);
+        rejoined.inspect(|&it| log.write(&[(it, vote(3)), (it, Change::Prove)]).unwrap());
+        disk.roll_back(&right);
+        assert_eq!(standings(&disk), [Unproven, expected]);
+    }
+}
+
+#[test]
+fn so_is_one_whose_process_died_between_a_write_and_its_mark() {
+    let (disk, mut log) = seeded();
+    log.write(&[(A, Change::Upgrade(ClusterVersion::FOURTH))]).unwrap();
+    let old = disk.image();
+    append(&mut log, A, 1, 1..=1, 10);
+    let mark = disk.load_mark(BrokerId(1)).unwrap();
+    append(&mut log, A, 1, 2..=2, 10);
+    disk.store_mark(BrokerId(1), &mark).unwrap();
+    let right = disk.image();
+    disk.roll_back(&old);
+    assert_eq!(standings(&disk), [Incomplete, Unproven]);
+    disk.roll_back(&right);
+    assert_eq!(standings(&disk), [Unproven, Unproven]);
 }
 
 #[test]
