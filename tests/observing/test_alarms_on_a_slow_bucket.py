@@ -1,13 +1,12 @@
 """A bucket that is merely slow must not make the status say that the catalog's voters are old copies.
 
 `check_standing` notes the archive's next segment, makes two GETs, and then lists the snapshots beyond that
-segment. If this very catalog has written a snapshot meanwhile, it takes that for somebody else's.
+segment. If this very catalog has written a snapshot meanwhile, it must not take that for somebody else's.
 """
 
 import itertools
 import time
 
-import pytest
 from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource
 
 from traffic import Topic
@@ -15,7 +14,6 @@ from traffic import Topic
 SETTINGS = {"log.capacity": "256MiB", "seal.interval": "50ms", "tuning.chore_interval": "20ms"}
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the catalog takes its own new snapshot for a stranger's, which is a race")
 def test_a_healthy_cluster_on_a_slow_bucket_is_never_told_that_its_disks_are_old(start_cluster):
     cluster = start_cluster(brokers=1, shards=8, settings=SETTINGS)
     # So there is always something to delete.

@@ -48,6 +48,8 @@ async fn sweep_all(maintenance: &Maintenance<'_>) -> Result<bool, Trouble> {
                 Err(trouble) => last_trouble = Some(trouble),
             }
         }
+        // A large deletion takes hours, and an earlier one's trouble must not stand for that long.
+        maintenance.broker.alarm("deletion", last_trouble.as_ref().map(Trouble::to_string));
     }
     last_trouble.map_or(Ok(all_heard), Err)
 }

@@ -10,11 +10,25 @@ use crate::check_holds_archive;
 
 impl Maintenance<'_> {
     pub(super) async fn check_standing(&self) -> Result<(), ArchiveError> {
-        let (archive, catalog) = (self.archive(), self.broker.catalog());
+        loop {
+            let catalog = self.broker.catalog();
+            let next = catalog.archive_end().next_segment;
+            match self.check_standing_of(&catalog).await {
+                // On a slow bucket this very catalog may have gone on meanwhile, and so have written
+                // a snapshot, or pruned. One whose disks are old archives nothing, and is told at once.
+                Err(ArchiveError::Overtaken { .. } | ArchiveError::Missing { .. })
+                    if self.broker.catalog().archive_end().next_segment != next => {}
+                standing => return standing,
+            }
+        }
+    }
+
+    async fn check_standing_of(&self, catalog: &Catalog) -> Result<(), ArchiveError> {
+        let archive = self.archive();
         let next = catalog.archive_end().next_segment;
-        check_holds_archive(self.bucket, &catalog).await?;
+        check_holds_archive(self.bucket, catalog).await?;
         if let Some(ahead) = archive.segment(next).await? {
-            self.check_owner(&catalog, &ahead).await?;
+            self.check_owner(catalog, &ahead).await?;
             if ahead.through() > self.broker.catalog().version() {
                 return Err(ArchiveError::Overtaken { segment: next });
             }

@@ -31,6 +31,8 @@ pub struct Cluster {
     /// Not a `watch` channel: that wakes its waiters in a random order, and a seed would not replay.
     change: Arc<Notify>,
     alarms: Arc<Mutex<BTreeMap<&'static str, String>>>,
+    /// Every one that was ever raised.
+    pub raised: Arc<Mutex<Vec<String>>>,
     random: Arc<Mutex<StdRng>>,
     began: Instant,
     /// Each of one record.
@@ -96,6 +98,7 @@ impl Cluster {
             catalog: Arc::new(Mutex::new(Arc::new(catalog))),
             change: Arc::default(),
             alarms: Arc::default(),
+            raised: Arc::default(),
             random: Arc::new(Mutex::new(StdRng::seed_from_u64(seed))),
             began: Instant::now(),
             batches_per_run: 1,
@@ -253,6 +256,7 @@ impl LocalBroker for Cluster {
     }
 
     fn alarm(&self, task: &'static str, trouble: Option<String>) {
+        self.raised.lock().unwrap().extend(trouble.clone());
         let mut alarms = self.alarms.lock().unwrap();
         match trouble {
             Some(trouble) => alarms.insert(task, trouble),

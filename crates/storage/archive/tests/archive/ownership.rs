@@ -301,3 +301,19 @@ async fn a_seal_is_not_archived_in_a_copy_of_the_bucket_that_lacks_its_objects()
     settle().await;
     assert_eq!(cluster.now().unarchived_seals().count(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn on_a_slow_bucket_a_catalog_does_not_take_its_own_snapshots_for_a_strangers() {
+    let mut cluster = Cluster::found(1);
+    (cluster.config.chore_interval, cluster.config.segments_per_snapshot) =
+        (Duration::from_millis(20), 4);
+    cluster.topic("brief", 1, &[("retention.ms", "100")]);
+    let (latency_p50, latency_p99) = (Duration::from_millis(5), Duration::from_secs(2));
+    cluster.bucket.set_faults(Faults { latency_p50, latency_p99, ..Faults::default() });
+    let _maintenance = cluster.maintenance();
+    for _ in 0..300 {
+        cluster.apply(Command::Seal(cluster.upload(SHARD).await)).unwrap();
+    }
+    assert!(cluster.now().archive_end().next_segment.0 > 40);
+    assert_eq!(*cluster.raised.lock().unwrap(), [""; 0]);
+}
