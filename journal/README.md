@@ -162,6 +162,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A mark beside the data was rolled back with it](a-mark-beside-the-data.md).
 - [Putting the right disks back failed for good](the-right-disks-put-back.md).
 - [A catalog took its own snapshot for a stranger's](a-snapshot-taken-for-a-strangers.md).
+- [Two quick restarts were called a duplicate id](restarts-called-a-duplicate.md).
 - [A mark on the data disk was rolled back with it](a-mark-on-the-disk.md).
 - [A broker that was out of touch said that a topic did not exist](a-missed-topic-called-unknown.md).
 - [A broker that was behind took a shard while the catalog was down](a-coordinator-behind-the-catalog.md).

@@ -17,7 +17,6 @@ def answers_metadata(broker):
         return kafka.exchange(broker.kafka, kafka.frame(kafka.METADATA, 1, struct.pack(">i", -1))) is not None
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="two restarts within 2 s add up to a duplicate, which is a race")
 @pytest.mark.parametrize("apart", [0.8])
 def test_a_restart_while_a_peer_is_paused_is_not_taken_for_a_duplicate(start_cluster, apart):
     cluster = start_cluster(shards=1, settings=LOGS_ALONE)

@@ -33,6 +33,31 @@ enum Whose {
     Peers,
 }
 
+/// The recent refusals, by the process that kept its place. Each restart is refused in favour of
+/// another one, so restarts do not add up. A real duplicate meets the same one, however often it starts.
+#[derive(Default)]
+pub(super) struct Refusals(BTreeMap<u64, Refused>);
+
+struct Refused {
+    first_at: Instant,
+    last_at: Instant,
+    trouble: String,
+}
+
+impl Refusals {
+    fn note(&mut self, now: Instant, incumbent: BootId, trouble: String) {
+        let first = Refused { first_at: now, last_at: now, trouble };
+        self.0.entry(incumbent.0).or_insert(first).last_at = now;
+    }
+
+    /// Forgets those that have stopped, and tells of one that has lasted.
+    fn trouble(&mut self, now: Instant) -> Option<String> {
+        self.0.retain(|_, it| now - it.last_at < ALARM_LASTS);
+        let lasting = self.0.values().find(|it| it.last_at - it.first_at >= NO_RESTART_AFTER);
+        lasting.map(|it| it.trouble.clone())
+    }
+}
+
 /// One process that runs under a broker's id.
 #[derive(Clone, Debug)]
 pub(super) struct Process {
@@ -74,25 +99,31 @@ impl Peers {
         let duplicate = |of: &Greeting, at: &Greeting| {
             let heard = at.incumbents.get(&of.broker).filter(|it| of.process.yields_to(it))?;
             let (id, heard, other) = (of.broker, &heard.address, &of.process.address);
-            Some(format!(
-                "duplicate broker id {id}: the process at {other} is turned away, because the one \
+            Some((
+                at.incumbents[&of.broker].boot_id,
+                format!(
+                    "duplicate broker id {id}: the process at {other} is turned away, because the one \
                  at {heard} has that id; stop it, or give it an id of its own"
+                ),
             ))
         };
-        let (whose, trouble) = match (duplicate(ours, theirs), duplicate(theirs, ours)) {
-            (Some(trouble), _) => (Whose::Own, trouble),
-            (None, Some(trouble)) => (Whose::Peers, trouble),
+        let (whose, (incumbent, trouble)) = match (duplicate(ours, theirs), duplicate(theirs, ours))
+        {
+            (Some(found), _) => (Whose::Own, found),
+            (None, Some(found)) => (Whose::Peers, found),
             (None, None) => return Ok(()),
         };
-        if self.shared.duplicate_seen_at[whose as usize].replace(Some(Instant::now())).is_none() {
-            spawn_local(self.clone().report_duplicate(whose, trouble.clone()));
+        let mut refusals = self.shared.refusals[whose as usize].borrow_mut();
+        if refusals.0.is_empty() {
+            spawn_local(self.clone().report_duplicate(whose));
         }
+        refusals.note(Instant::now(), incumbent, trouble.clone());
         Err(io::Error::other(trouble))
     }
 
     /// A process that is turned away dials again several times a second, and this lasts as long.
-    async fn report_duplicate(self, whose: Whose, trouble: String) {
-        let (node, seen_at) = (&self.shared.node, &self.shared.duplicate_seen_at[whose as usize]);
+    async fn report_duplicate(self, whose: Whose) {
+        let (node, refusals) = (&self.shared.node, &self.shared.refusals[whose as usize]);
         let report = |trouble: Option<String>| match whose {
             Whose::Own => {
                 node.tell(Event::Duplicate(trouble.is_some()));
@@ -100,15 +131,15 @@ impl Peers {
             }
             Whose::Peers => node.tell(Event::Alarm("another process", trouble)),
         };
-        let (began, mut trouble) = (Instant::now(), Some(trouble));
-        while let Some(at) = seen_at.get().filter(|at| at.elapsed() < ALARM_LASTS) {
-            if at - began >= NO_RESTART_AFTER && trouble.is_some() {
-                report(trouble.take());
-            }
+        let mut reported = None;
+        while !refusals.borrow().0.is_empty() {
             sleep(NO_RESTART_AFTER / 4).await;
+            let trouble = refusals.borrow_mut().trouble(Instant::now());
+            if trouble.is_some() != reported.is_some() {
+                reported = trouble;
+                report(reported.clone());
+            }
         }
-        seen_at.set(None);
-        report(None);
     }
 
     pub(super) fn make_incumbent(&self, broker: BrokerId, process: Process) {
@@ -150,6 +181,19 @@ mod tests {
         }
         assert!(process(1, true).with_latest_word(Duration::ZERO, None).unwrap().is_ready);
         assert!(process(1, true).with_latest_word(ANNOUNCES_WITHIN, None).is_none());
+    }
+
+    #[test]
+    fn refusals_add_up_only_if_the_same_process_keeps_its_place() {
+        let (mut refusals, began) = (Refusals::default(), Instant::now());
+        let mut refuse = |after, incumbent| {
+            refusals.note(began + after, BootId(incumbent), "duplicate".into());
+            refusals.trouble(began + after).is_some()
+        };
+        assert!(!refuse(Duration::ZERO, 1));
+        assert!(!refuse(NO_RESTART_AFTER, 2));
+        assert!(refuse(NO_RESTART_AFTER * 2, 2));
+        assert!(!refuse(NO_RESTART_AFTER * 2 + ALARM_LASTS, 3));
     }
 
     #[test]

@@ -38,7 +38,7 @@ use weir_types::{BootId, BrokerId, CatalogVersion};
 pub(crate) use self::link::Links;
 pub(crate) use self::trust::Trust;
 
-use self::duplicates::Process;
+use self::duplicates::{Process, Refusals};
 use self::frame::FrameReader;
 use self::greeting::Greeting;
 use self::lineage::Referee;
@@ -65,8 +65,8 @@ struct Shared {
     referee: Referee,
     /// When a peer was last turned away, for as long as the alarm about it stands.
     refused_at: Cell<Option<Instant>>,
-    /// Likewise, when this process and when a peer's was last turned away as a duplicate.
-    duplicate_seen_at: [Cell<Option<Instant>>; 2],
+    /// When this process, and when a peer's, was turned away as a duplicate.
+    refusals: [RefCell<Refusals>; 2],
     catalog_seen: Cell<CatalogVersion>,
     known: RefCell<BTreeMap<BrokerId, Peer>>,
     links: Links,
@@ -109,7 +109,7 @@ impl Peers {
             lineage: Cell::default(),
             referee: Referee::new(bucket),
             refused_at: Cell::default(),
-            duplicate_seen_at: Default::default(),
+            refusals: Default::default(),
             catalog_seen: Cell::default(),
             known: RefCell::default(),
             links,
