@@ -19,12 +19,11 @@ def the_last_segment_but_one(bucket):
     return sorted(bucket.dir.glob("*/archive/slots/*"))[-2]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="nothing can be restored"),
-    reason="a restore cannot stop at a gap in the archive",
-)
-@pytest.mark.parametrize("late", [the_last_segment_but_one])
+def the_last_checkpoint(bucket):
+    return bucket.files("*.checkpoint")[-1]
+
+
+@pytest.mark.parametrize("late", [the_last_segment_but_one, the_last_checkpoint])
 def test_one_object_of_the_last_second_does_not_cost_all_earlier_history(start_cluster, late):
     cluster = start_cluster(shards=1, settings=SETTINGS)
     topic = Topic(cluster)
@@ -52,3 +51,35 @@ def test_one_object_of_the_last_second_does_not_cost_all_earlier_history(start_c
     found = topic.read(seconds=30)
     served = sum(len(earlier[it].items() & found[it].items()) for it in earlier)
     assert served == 4000, f"all that these need has arrived: {cluster.status()['troubles']}"
+
+
+def test_a_shard_whose_checkpoint_is_gone_takes_its_groups_from_one_that_the_archive_never_named(start_cluster):
+    cluster = start_cluster(shards=1, settings=SETTINGS)
+    topic = Topic(cluster)
+    topic.write(400)
+    topic.commit("readers", 50)
+    cluster.wait_sealed()
+    named = set(cluster.bucket.dir.glob("*/archive/slots/*"))
+    topic.write(40)
+    cluster.wait_sealed()
+
+    # The newest checkpoint has arrived, and so has the deletion of the others, but not its seal.
+    for process in [cluster.bucket, *cluster.brokers]:
+        process.kill()
+    for broker in cluster.brokers:
+        broker.wipe()
+    for late in {*cluster.bucket.dir.glob("*/archive/slots/*"), *cluster.bucket.files("*.checkpoint")[:-1]} - named:
+        late.unlink()
+    cluster.bucket.restart()
+
+    command = [WEIR, *RESTORE, f"--config={cluster.dir}/broker-0.toml"]
+    assert FLAG in subprocess.run(command, capture_output=True, text=True).stderr
+    assert "lacks its checkpoint" in weir(*command[1:], FLAG)
+    for broker in cluster.brokers:
+        broker.restart()
+    assert sum(map(len, topic.read().values())) == 400
+    assert topic.committed("readers") == 50
+    weir("resume", f"--admin={cluster.brokers[0].admin}")
+    topic.write(40)
+    cluster.wait_sealed()
+    assert sum(map(len, topic.read().values())) == 440

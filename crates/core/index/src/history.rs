@@ -175,6 +175,13 @@ impl History {
         Ok(())
     }
 
+    /// Puts another checkpoint of the same cut in place of a shard's newest.
+    pub fn replace_checkpoint(&mut self, stand_in: ObjectRef) {
+        let shard = Arc::make_mut(self.shards.entry(stand_in.key.range.shard).or_default());
+        let lost = shard.checkpoint.replace(stand_in);
+        assert_eq!(lost.map(|it| it.key.range), Some(stand_in.key.range));
+    }
+
     /// Puts an index object in place of the roots that it was made from, if all are still there.
     pub fn fold(&mut self, fold: Fold) -> Result<(), HistoryRejection> {
         let shard = fold.root.name.range.shard;

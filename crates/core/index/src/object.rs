@@ -10,7 +10,7 @@
 //! (`tier.proto`). The trailer is the place of the contents, as three little-endian `u32`s,
 //! then `WEIR`. So an object can be understood, and checked to its last byte, with nothing else.
 
-use bytes::{BufMut, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use crc_fast::{CrcAlgorithm, Digest};
 use weir_types::format::{Decoded, decode_versioned, encode_versioned};
 use weir_types::{ClusterVersion, Medium};
@@ -105,6 +105,13 @@ pub struct Closed {
 impl ObjectRef {
     pub fn size(&self) -> u64 {
         self.contents.range().end + TRAILER_BYTES
+    }
+
+    /// Out of all of an object's bytes, for one that no catalog names. Nothing is checked yet.
+    pub fn from_trailer(key: ObjectKey, bytes: &[u8]) -> Option<Self> {
+        let mut trailer = bytes.last_chunk::<{ TRAILER_BYTES as usize }>()?.as_slice();
+        let [position, length, checksum] = [(); 3].map(|()| trailer.get_u32_le());
+        Some(Self { key, contents: Place { position, length, checksum } })
     }
 
     pub fn trailer(&self) -> Bytes {

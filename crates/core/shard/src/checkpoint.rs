@@ -8,7 +8,9 @@
 //! checkpoint waits for that event.
 
 use bytes::Bytes;
-use weir_types::format;
+use weir_catalog::ShardAssignment;
+use weir_types::format::{self, Undecodable};
+use weir_types::{CatalogVersion, Offset, PartitionId};
 
 use crate::ledger::Ledger;
 
@@ -18,4 +20,29 @@ impl LedgerCopy {
     pub fn encode(self) -> Bytes {
         format::encode(&*self.0)
     }
+}
+
+/// For a restored shard whose checkpoint is lost. The catalog knows where each partition ends, and
+/// `donor`, which is another checkpoint of the shard, has its groups. The producers are forgotten.
+pub fn stand_in_checkpoint(
+    mut assignment: ShardAssignment,
+    sealed_end: impl Fn(PartitionId) -> Offset,
+    donor: Option<&[u8]>,
+) -> Result<Bytes, Undecodable> {
+    let mut ledger = Ledger::default();
+    if let Some(donor) = donor {
+        Ledger { groups: ledger.groups, topics: ledger.topics, .. } = format::decode(donor)?;
+    }
+    for partition in &mut assignment.partitions {
+        partition.floor = partition.floor.max(sealed_end(partition.id));
+    }
+    ledger.adopt(assignment);
+    // Its first leader proposes an assignment, as after any restore.
+    (ledger.adopted, ledger.writable) = (CatalogVersion(0), false);
+    Ok(format::encode(&ledger))
+}
+
+/// How many shards there were when the checkpoint's shard last passed groups on.
+pub fn shards_split_for(checkpoint: &[u8]) -> Result<u16, Undecodable> {
+    Ok(format::decode::<Ledger>(checkpoint)?.groups.split().shards)
 }

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use weir_archive::{
-    archived_catalog, bare_claim, check_not_running, check_unused, claim_unused, prepare_claim,
-    restore_if_unchanged,
+    Arrived, archived_catalog, bare_claim, check_not_running, check_unused, claim_unused,
+    prepare_claim, restore_if_unchanged, restore_what_has_arrived,
 };
 use weir_bucket::S3Bucket;
 use weir_catalog::{ArchiveError, Catalog, Founding, REPLICAS};
@@ -149,6 +149,21 @@ pub async fn restore(settings: &Settings, brokers: u16, if_running: IfRunning) -
         check_heartbeats().await?;
         restore_if_unchanged(&bucket, checked, brokers, by).await?
     };
+    let catalog = begin(settings, log, catalog)?;
+    note_as_founded(settings)?;
+    Ok(catalog)
+}
+
+/// Likewise, from a bucket that lacks some recent objects. It ends a cluster that is running.
+pub async fn restore_arrived(
+    settings: &Settings,
+    brokers: u16,
+    arrived: &Arrived,
+) -> Result<Catalog> {
+    ensure!(brokers > 0, "a cluster needs at least one broker");
+    let (log, bucket) = (open_empty_log(settings)?, S3Bucket::new(&settings.bucket)?);
+    let catalog =
+        restore_what_has_arrived(&bucket, arrived, brokers, BootId(rand::random())).await?;
     let catalog = begin(settings, log, catalog)?;
     note_as_founded(settings)?;
     Ok(catalog)

@@ -1,10 +1,10 @@
 //! `weir found` and `weir restore`: the two ways in which a cluster begins.
 
 use anstream::println;
-use anyhow::Result;
+use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
 use serde_json::json;
-use weir_archive::{ROLL_CALL_LASTS, rehearse_restore};
+use weir_archive::{Arrived, ROLL_CALL_LASTS, check_has_checkpoints, rehearse_restore};
 use weir_broker::{Founded, IfRunning, Settings, still_running};
 use weir_bucket::S3Bucket;
 use weir_catalog::{ArchiveError, Catalog, Founding};
@@ -43,6 +43,9 @@ pub struct RestoreArgs {
     /// Restore even if the bucket's cluster is, or lately was, running. That ends it, and loses what it has not sealed
     #[arg(long)]
     accept_data_loss: bool,
+    /// For a copy of the bucket that lacks recent objects: give up all that came after the first of them
+    #[arg(long)]
+    skip_missing: bool,
     #[arg(long)]
     json: bool,
 }
@@ -76,10 +79,30 @@ pub async fn found(FoundArgs { config, brokers, shards, if_unused }: FoundArgs) 
 }
 
 pub async fn restore(args: RestoreArgs) -> Result<()> {
-    let RestoreArgs { config, brokers, dry_run, accept_data_loss, json } = args;
+    let RestoreArgs { config, brokers, dry_run, accept_data_loss, skip_missing, json } = args;
     let settings = config.settings()?;
-    let (catalog, old) = if dry_run {
-        let bucket = S3Bucket::new(&settings.bucket)?;
+    let bucket = S3Bucket::new(&settings.bucket)?;
+    let arrived = if skip_missing {
+        ensure!(
+            dry_run || accept_data_loss,
+            "--skip-missing needs --dry-run or --accept-data-loss"
+        );
+        Some(Progress::during("looking for what is missing", Arrived::find(&bucket)).await?)
+    } else {
+        match Progress::during("reading the archive", check_has_checkpoints(&bucket)).await {
+            Err(error @ (ArchiveError::Missing { .. } | ArchiveError::Corrupt { .. })) => {
+                bail!("{error}. If there is none, see --skip-missing --dry-run")
+            }
+            checked => checked.map(|()| None)?,
+        }
+    };
+    let (catalog, old) = if let Some(arrived) = &arrived {
+        let catalog = match dry_run {
+            true => arrived.rehearse(brokers),
+            false => weir_broker::restore_arrived(&settings, brokers, arrived).await?,
+        };
+        (catalog, OldCluster::default())
+    } else if dry_run {
         let catalog = Progress::during("reading the archive", rehearse_restore(&bucket, brokers));
         (catalog.await?, OldCluster::find(&settings).await?)
     } else if accept_data_loss {
@@ -104,6 +127,8 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
         let report = json!({
             "cluster": cluster, "generation": generation, "topics": topics, "shards": shards,
             "lately_running": old.ran_lately, "unsealed_bytes": old.unsealed_bytes,
+            "segments_given_up": arrived.as_ref().map_or(0, |it| it.segments_given_up),
+            "lost_checkpoints": Vec::from_iter(arrived.iter().flat_map(|it| it.stand_ins.keys())),
             "dry_run": dry_run,
         });
         println!("{report}");
@@ -112,6 +137,7 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     let verb = if dry_run { "Would restore" } else { "Restored" };
     println!("{verb} cluster {cluster} as generation {generation}, with {topics} topics.");
     print_shards(&catalog);
+    arrived.iter().for_each(print_what_is_skipped);
     match old.unsealed_bytes.map(|bytes| bytes.map(|it| ByteSize(it).display().si())) {
         Some(Some(size)) => println!(
             "The old cluster still answers, and says that it has {size} which is not sealed."
@@ -131,6 +157,19 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
         println!("Run `weir broker` on all {brokers} brokers, and `weir resume` to allow writes.");
     }
     Ok(())
+}
+
+fn print_what_is_skipped(Arrived { segments_given_up, stand_ins, .. }: &Arrived) {
+    println!(
+        "That is without the archive's last {segments_given_up} segments, and any changes to topics and users in them."
+    );
+    for (shard, donor) in stand_ins {
+        let groups = match donor {
+            Some(donor) => format!("takes its groups' offsets from {}", donor.key),
+            None => "loses its groups' offsets".into(),
+        };
+        println!("  shard {shard} lacks its checkpoint: it forgets its producers, and {groups}");
+    }
 }
 
 /// What can be learned of the cluster that is restored, without writing to the bucket.

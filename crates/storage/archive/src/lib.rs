@@ -8,12 +8,13 @@
 //! |---|---|
 //! | the archive's objects | `store`, `replay`, `ownership` |
 //! | the way to the bucket | `maintenance` |
-//! | the way back | `restore`, `roll_call`, `heartbeat`, `survivor`, `verify` |
+//! | the way back | `restore`, `incomplete`, `stand_ins`, `roll_call`, `heartbeat`, `survivor`, `verify` |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod claims;
 mod heartbeat;
+mod incomplete;
 mod maintenance;
 mod ownership;
 mod replay;
@@ -21,12 +22,14 @@ mod restore;
 mod roll_call;
 #[cfg(test)]
 mod samples;
+mod stand_ins;
 mod store;
 mod survivor;
 mod verify;
 
 pub use claims::look_for_a_claim;
 pub use heartbeat::{BucketHeartbeat, LATELY};
+pub use incomplete::{Arrived, restore_what_has_arrived};
 pub use maintenance::{Absence, LocalBroker, MaintenanceConfig, maintain};
 pub use ownership::{check_holds_archive, newest_segment_beyond, owner};
 pub use restore::{
@@ -34,5 +37,6 @@ pub use restore::{
     claim_unused, prepare_claim, rehearse_restore, restore, restore_if_unchanged,
 };
 pub use roll_call::{ROLL_CALL_LASTS, RollCall};
+pub use stand_ins::check_has_checkpoints;
 pub use survivor::revive;
 pub use verify::{Plan, Report, Round, Stage, Strays, Verification, verify};

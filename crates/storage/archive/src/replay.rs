@@ -75,7 +75,7 @@ async fn read_from(
 }
 
 /// The newest snapshot that can be read, or else the founding.
-async fn starting_point(
+pub(crate) async fn starting_point(
     archive: Archive<'_>,
     snapshots: &[ArchiveSegmentNumber],
     damage: &mut Vec<ArchiveError>,

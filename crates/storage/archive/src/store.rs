@@ -45,9 +45,11 @@ impl Archive<'_> {
         self,
         number: ArchiveSegmentNumber,
     ) -> Result<ArchiveSegment, ArchiveError> {
-        self.segment(number)
-            .await?
-            .ok_or_else(|| ArchiveError::Missing { key: key(SEGMENTS, number) })
+        self.segment(number).await?.ok_or_else(|| Self::missing(number))
+    }
+
+    pub fn missing(number: ArchiveSegmentNumber) -> ArchiveError {
+        ArchiveError::Missing { key: key(SEGMENTS, number) }
     }
 
     /// It is never pruned.

@@ -19,6 +19,7 @@
 //! This module says what a segment holds and does. `weir-archive` reads and writes them.
 
 mod error;
+mod gaps;
 mod replay;
 mod segment;
 

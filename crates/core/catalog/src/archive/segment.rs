@@ -10,7 +10,7 @@ use crate::catalog::ArchiveEnd;
 use crate::{Catalog, Founding};
 
 /// A segment's limits keep its PUT short, and bound the work of the `Archived` that follows it.
-const MAX_COMMANDS: usize = 1024;
+pub(super) const MAX_COMMANDS: usize = 1024;
 const MAX_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -6,6 +6,7 @@ mod cluster;
 mod deletion;
 mod disaster;
 mod formats;
+mod incomplete;
 mod late_claims;
 mod moves;
 mod ownership;

@@ -1,0 +1,194 @@
+//! Restores from a copy of the bucket at which some recent objects never arrived.
+//!
+//! The catalog goes back to the last segment before a gap, or before a seal whose records are not
+//! there. The claim still takes the segment after the very last, so it fences as any other does.
+//! A snapshot then follows the claim, and no replay ever reads the segments that were given up.
+//!
+//! Invariant (P3): nothing is given up that is known to have made a hole or begun an incarnation, and
+//! ids skip all that the later segments can have used.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use weir_bucket::{Bucket, probe, retry};
+use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Catalog};
+use weir_index::{Attempt, BucketError, ObjectKey, ObjectRef, RootName};
+use weir_types::{BootId, ShardId};
+
+use crate::replay::starting_point;
+use crate::stand_ins::{find_donors, is_absence, write_stand_in};
+use crate::store::Archive;
+
+const PARALLEL_READS: usize = 32;
+/// Two snapshots' worth. Replication is never that late, so more would be a bucket that has lost its
+/// snapshots, and going back would throw its history away.
+const MOST_SEGMENTS_GIVEN_UP: u64 = 1024;
+
+/// What [`restore_what_has_arrived`] would do.
+pub struct Arrived {
+    /// It ends where the archive does, though it lacks the last segments.
+    catalog: Catalog,
+    /// The segment that it stopped at, if that is there and names an object that is not.
+    lacks_records_at: Option<ArchiveSegmentNumber>,
+    pub segments_given_up: u64,
+    /// The shards whose checkpoint is not there, each with the newest other one that is.
+    pub stand_ins: BTreeMap<ShardId, Option<ObjectRef>>,
+}
+
+/// The segments from some snapshot on, as far as they can be read.
+struct Stretch {
+    start: Catalog,
+    segments: BTreeMap<ArchiveSegmentNumber, ArchiveSegment>,
+    end: ArchiveSegmentNumber,
+}
+
+impl Arrived {
+    /// Only reads.
+    pub async fn find(bucket: &dyn Bucket) -> Result<Self, ArchiveError> {
+        let archive = Archive(bucket);
+        let snapshots = archive.snapshots().await?;
+        let earlier = snapshots.split_last().map_or(&[][..], |(_, earlier)| earlier);
+        let newest = snapshots.last();
+        let from = async |snapshots: &[ArchiveSegmentNumber]| {
+            Stretch::read(archive, snapshots, newest).await?.go_back(bucket).await
+        };
+        // The newest snapshot may itself name records that have not arrived. Those that the one
+        // before it lacks are not late but lost, and going back would not help.
+        let further_back = match newest {
+            Some(_) => match from(earlier).await {
+                Err(error @ ArchiveError::Bucket(_)) => return Err(error),
+                found => found.ok(),
+            },
+            None => None,
+        };
+        match further_back {
+            Some(it) if it.lacks_records_at.is_some_and(|at| Some(&at) < newest) => Ok(it),
+            further_back => match from(&snapshots).await {
+                Err(error) if is_absence(&error) => further_back.ok_or(error),
+                result => result,
+            },
+        }
+    }
+
+    /// The catalog that the restore would build. No broker may be given it.
+    pub fn rehearse(&self, brokers: u16) -> Catalog {
+        let mut catalog = self.catalog.clone();
+        catalog.begin_generation(brokers, BootId(0));
+        catalog
+    }
+}
+
+/// Like [`restore`](crate::restore()), but it fails if anything more arrives in the archive. If it is
+/// interrupted, it can be run again.
+pub async fn restore_what_has_arrived(
+    bucket: &dyn Bucket,
+    arrived: &Arrived,
+    brokers: u16,
+    boot_id: BootId,
+) -> Result<Catalog, ArchiveError> {
+    probe(bucket).await?;
+    let mut catalog =
+        crate::restore_if_unchanged(bucket, arrived.catalog.clone(), brokers, boot_id).await?;
+    for (&shard, &donor) in &arrived.stand_ins {
+        write_stand_in(bucket, &mut catalog, shard, donor, Attempt(boot_id.0)).await?;
+    }
+    Archive(bucket).write_snapshot(&catalog).await?;
+    Ok(catalog)
+}
+
+impl Stretch {
+    async fn read(
+        archive: Archive<'_>,
+        snapshots: &[ArchiveSegmentNumber],
+        newest_snapshot: Option<&ArchiveSegmentNumber>,
+    ) -> Result<Self, ArchiveError> {
+        let start = starting_point(archive, snapshots, &mut Vec::new()).await?;
+        let first = start.archive_end().next_segment;
+        let listed = archive.segments(first).await?;
+        let listed_end = listed.last().map_or(first, |last| last.next());
+        let end = listed_end.max(newest_snapshot.copied().unwrap_or_default());
+        let read = |number| async move {
+            match archive.segment(number).await {
+                Err(ArchiveError::Corrupt { .. }) => Ok(None),
+                segment => segment,
+            }
+        };
+        let found: Vec<_> =
+            stream::iter(listed).map(read).buffered(PARALLEL_READS).try_collect().await?;
+        let segments = found.into_iter().flatten().map(|it| (it.number, it)).collect();
+        Ok(Self { start, segments, end })
+    }
+
+    async fn go_back(&self, bucket: &dyn Bucket) -> Result<Arrived, ArchiveError> {
+        let (latest, mut seen) = (self.latest(), BTreeSet::new());
+        let mut catalog = self.start.clone();
+        new_objects(&catalog, &latest, &mut seen);
+        let mut stopped_by = None;
+        while let number = catalog.archive_end().next_segment
+            && (number < self.end || !catalog.is_archived())
+        {
+            let mut next = catalog.clone();
+            let step = async {
+                let segment = self.segments.get(&number).ok_or(Archive::missing(number))?;
+                next.replay(segment.clone())?;
+                check_all_exist(bucket, new_objects(&next, &latest, &mut seen)).await
+            };
+            match step.await {
+                Ok(()) => catalog = next,
+                Err(error) if is_absence(&error) => {
+                    stopped_by = Some(error);
+                    break;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+
+        let first_given_up = catalog.archive_end().next_segment;
+        let segments_given_up = self.end.0.saturating_sub(first_given_up.0);
+        let lacks_records_at = Some(first_given_up).filter(|it| self.segments.contains_key(it));
+        if let Some(error) = stopped_by {
+            let later = Vec::from_iter(self.segments.range(first_given_up..).map(|(_, it)| it));
+            if segments_given_up > MOST_SEGMENTS_GIVEN_UP || !catalog.give_up(&later, self.end) {
+                return Err(error);
+            }
+        }
+        let stand_ins = find_donors(bucket, &self.start, &catalog).await?;
+        Ok(Arrived { catalog, lacks_records_at, segments_given_up, stand_ins })
+    }
+
+    /// As near to the lost cluster's last catalog as can be told, to know what it deleted on purpose.
+    fn latest(&self) -> Catalog {
+        let mut catalog = self.start.clone();
+        for segment in self.segments.values() {
+            catalog.replay_past_gaps(segment);
+        }
+        catalog
+    }
+}
+
+/// The objects of the roots that have not been `seen`, but for those that `latest` has released.
+fn new_objects(
+    catalog: &Catalog,
+    latest: &Catalog,
+    seen: &mut BTreeSet<RootName>,
+) -> BTreeSet<ObjectKey> {
+    let history = catalog.history();
+    let roots = history.shards().flat_map(|shard| history.roots(shard));
+    let extents = roots.filter(|root| seen.insert(root.name)).flat_map(|root| root.table.extents());
+    let kept = extents.filter(|it| latest.start(it.partition).is_some_and(|start| start < it.end));
+    kept.map(|extent| extent.object).collect()
+}
+
+async fn check_all_exist(
+    bucket: &dyn Bucket,
+    keys: BTreeSet<ObjectKey>,
+) -> Result<(), ArchiveError> {
+    let check = |key: ObjectKey| async move {
+        let key = key.to_string();
+        match retry(|| bucket.get(&key, Some(0..1))).await {
+            Err(BucketError::NotFound) => Err(ArchiveError::Missing { key }),
+            found => Ok(found.map(drop)?),
+        }
+    };
+    stream::iter(keys).map(check).buffered(PARALLEL_READS).try_collect().await
+}

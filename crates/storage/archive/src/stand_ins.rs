@@ -1,0 +1,136 @@
+//! Checkpoints that a restore makes up, for shards whose newest is not in the bucket.
+//!
+//! A *stand-in* has the partitions' ends from the catalog, and the groups from a *donor*: the newest
+//! checkpoint of that shard which is there, whether the archive names it or not.
+
+use std::collections::BTreeMap;
+
+use weir_bucket::{Bucket, download_checkpoint, retry, upload};
+use weir_catalog::{ArchiveError, Catalog};
+use weir_index::{
+    Attempt, Kind, Layout, OBJECTS, ObjectKey, ObjectRef, RangeName, ReadFailure, SPREAD,
+};
+use weir_shard::{shards_split_for, stand_in_checkpoint};
+use weir_types::{LogIndex, ShardId};
+
+use crate::replay::read_catalog;
+use crate::store::Archive;
+
+/// Fails if a restored shard could not start. It only reads.
+pub async fn check_has_checkpoints(bucket: &dyn Bucket) -> Result<(), ArchiveError> {
+    let (catalog, _) = read_catalog(Archive(bucket)).await?;
+    for shard in catalog.history().shards() {
+        let checkpoint = catalog.history().checkpoint(shard);
+        if let Some(checkpoint) = checkpoint
+            && let Err(failure) = download_checkpoint(bucket, &checkpoint).await
+            // A cluster that still runs deletes each checkpoint once it has the next.
+            && read_catalog(Archive(bucket)).await?.0.history().checkpoint(shard) == Some(checkpoint)
+        {
+            return Err(archive_error(failure));
+        }
+    }
+    Ok(())
+}
+
+/// For each shard of `catalog` that needs a stand-in. None is looked for before those of `earlier`.
+pub(crate) async fn find_donors(
+    bucket: &dyn Bucket,
+    earlier: &Catalog,
+    catalog: &Catalog,
+) -> Result<BTreeMap<ShardId, Option<ObjectRef>>, ArchiveError> {
+    let mut donors = BTreeMap::new();
+    for shard in catalog.history().shards() {
+        let Some(own) = catalog.history().checkpoint(shard) else { continue };
+        match download_checkpoint(bucket, &own).await.map_err(archive_error) {
+            Ok(_) => continue,
+            Err(error) if is_absence(&error) => {}
+            Err(error) => return Err(error),
+        }
+        let oldest = earlier.history().checkpoint(shard);
+        let from = oldest.map_or(LogIndex(0), |it| it.key.range.from);
+        let mut keys = list_checkpoints(bucket, RangeName { from, ..own.key.range }).await?;
+        // It may be of an earlier incarnation.
+        keys.extend(oldest.map(|it| it.key));
+        keys.sort_by_key(|key| key.range.to);
+        let donor: &mut Option<_> = donors.entry(shard).or_default();
+        while donor.is_none()
+            && let Some(key) = keys.pop()
+        {
+            *donor = match read_donor(bucket, key, catalog).await {
+                Err(error) if is_absence(&error) => None,
+                found => found?,
+            };
+        }
+    }
+    Ok(donors)
+}
+
+pub(crate) async fn write_stand_in(
+    bucket: &dyn Bucket,
+    catalog: &mut Catalog,
+    shard: ShardId,
+    donor: Option<ObjectRef>,
+    attempt: Attempt,
+) -> Result<(), ArchiveError> {
+    let lost = catalog.history().checkpoint(shard).expect("it was found missing").key;
+    let donor = match donor {
+        Some(donor) => Some(download_checkpoint(bucket, &donor).await.map_err(archive_error)?),
+        None => None,
+    };
+    let sealed_end = |partition| catalog.history().sealed_end(partition);
+    let state = stand_in_checkpoint(catalog.assignment(shard), sealed_end, donor.as_deref())
+        .map_err(|why| ArchiveError::Unreadable { key: lost.to_string(), why })?;
+    let seal = upload(bucket, lost.range, attempt, Layout::new(Vec::new(), None), state).await?;
+    catalog.replace_checkpoint(seal.checkpoint);
+    Ok(())
+}
+
+/// Those of the range's log, from where it begins.
+async fn list_checkpoints(
+    bucket: &dyn Bucket,
+    range: RangeName,
+) -> Result<Vec<ObjectKey>, ArchiveError> {
+    let RangeName { cluster, generation, shard, incarnation, from, .. } = range;
+    let mut keys = Vec::new();
+    for spread in 0..SPREAD {
+        let log = format!("{OBJECTS}{spread:x}/c{cluster}-g{generation}-s{shard}-i{incarnation}/");
+        let mut after = format!("{log}{from:014}");
+        loop {
+            let mut page = retry(|| bucket.list(&log, Some(&after))).await?;
+            let all = page.iter().filter_map(|listed| ObjectKey::parse(&listed.key));
+            keys.extend(all.filter(|key| key.kind == Kind::Checkpoint));
+            let Some(last) = page.pop() else { break };
+            after = last.key;
+        }
+    }
+    Ok(keys)
+}
+
+async fn read_donor(
+    bucket: &dyn Bucket,
+    key: ObjectKey,
+    catalog: &Catalog,
+) -> Result<Option<ObjectRef>, ArchiveError> {
+    let name = key.to_string();
+    let bytes = retry(|| bucket.get(&name, None)).await;
+    let bytes = bytes.map_err(|error| archive_error(ReadFailure::of(key, error)))?;
+    let Some(donor) = ObjectRef::from_trailer(key, &bytes) else { return Ok(None) };
+    let state = download_checkpoint(bucket, &donor).await.map_err(archive_error)?;
+    // A later one may pass groups on to shards that this catalog does not have.
+    let shards = catalog.recorded_until().count();
+    Ok(shards_split_for(&state).is_ok_and(|it| usize::from(it) <= shards).then_some(donor))
+}
+
+pub(crate) fn is_absence(error: &ArchiveError) -> bool {
+    matches!(error, ArchiveError::Missing { .. } | ArchiveError::Corrupt { .. })
+}
+
+fn archive_error(failure: ReadFailure) -> ArchiveError {
+    match failure {
+        ReadFailure::Missing(key) => ArchiveError::Missing { key: key.to_string() },
+        ReadFailure::Corrupt(key) => ArchiveError::Corrupt { key: key.to_string() },
+        ReadFailure::Unreadable(key, why) => ArchiveError::Unreadable { key: key.to_string(), why },
+        ReadFailure::Bucket(_, error) => error.into(),
+        ReadFailure::Released(..) => unreachable!("a checkpoint has no offsets"),
+    }
+}
