@@ -11,14 +11,13 @@ import subprocess
 
 import pytest
 
-from cluster import WEIR
+from cluster import WEIR, wait_until, weir
 from kits.old_disks import LOGS_ALONE, holds_within, kill_at_once, spoil_the_catalogs_checkpoint, status_of, troubles_of
 from survivors import assert_keeps
 from traffic import Topic
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="weir revive"), reason="a revival cannot start from the archive alone")
-@pytest.mark.parametrize("brokers, wiped", [(1, 0)])
+@pytest.mark.parametrize("brokers, wiped", [(3, 0), (1, 0)])
 def test_the_shards_records_outlive_the_catalogs_checkpoint(start_cluster, brokers, wiped):
     cluster = start_cluster(brokers=brokers, shards=1, settings=LOGS_ALONE)
     topic = Topic(cluster)
@@ -48,3 +47,20 @@ def test_the_shards_records_outlive_the_catalogs_checkpoint(start_cluster, broke
         said = revive("revive --catalog")
         assert holds_within(10, is_mended), f"weir revive: {said}\nweir status: {troubles_of(asked)}"
     assert_keeps(topic, topic.acknowledged)
+
+
+def test_a_disk_without_a_catalog_does_not_take_that_of_a_later_generation(start_cluster):
+    """By that catalog it would drop the shard's log, which has the only copy of these records."""
+    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
+    Topic(cluster).write(100)
+    cluster_id, broker = cluster.status()["cluster"], cluster.brokers[0]
+    broker.kill()
+    weir("restore", "--accept-data-loss", f"--config={cluster.dir}/broker-0.toml", f"--set=data_dir={cluster.dir}/other")
+    spoil_the_catalogs_checkpoint(broker.data_dir, cluster_id)
+    broker.restart()
+    wait_until(lambda: "weir revive --catalog" in troubles_of(broker), "the advice")
+    command = [WEIR, "revive", "--catalog", "--accept-data-loss", f"--admin={broker.admin}"]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as revival:
+        is_refused = holds_within(30, lambda: "another generation" in str(broker.status()["catalog"]))
+        revival.kill()
+    assert is_refused and broker.status()["generation"] == 0

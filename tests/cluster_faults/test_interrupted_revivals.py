@@ -81,11 +81,6 @@ def test_a_survivor_that_crashes_while_it_revives_the_catalog_can_revive_it_agai
     assert_keeps(topic, topic.acknowledged)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="no catalog is left"),
-    reason="a broker drops the old catalog before it has the new one",
-)
 def test_a_survivor_that_is_lost_before_anybody_has_copied_its_catalog_costs_no_record(start_cluster, ports):
     cluster = start_cluster(shards=1, settings=LOGS_ALONE)
     with relays_between(cluster, ports) as network:

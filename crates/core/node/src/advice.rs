@@ -12,8 +12,7 @@ use weir_log::Standing;
 use weir_raft::Remains;
 use weir_types::{BrokerId, CatalogVersion, LogId};
 
-use crate::Holding;
-use crate::View;
+use crate::{BrokerReport, Holding, View};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Advice {
@@ -56,6 +55,14 @@ impl View {
         Some(best)
     }
 
+    /// The brokers that are up and have some log, and so know whose archive to revive the catalog from.
+    pub fn holders(&self) -> Vec<BrokerId> {
+        let has_log = |it: &BrokerReport| it.holdings.values().any(|it| it.remains.last.is_some());
+        // A disk names its cluster from version 4 on, which is also when that field is sent.
+        let is_fit = |it: &BrokerReport| has_log(it) && it.access_version.is_some();
+        self.brokers.iter().filter(|(_, report)| is_fit(report)).map(|(&id, _)| id).collect()
+    }
+
     pub fn holding(&self, broker: BrokerId, log: LogId) -> Option<&Holding> {
         self.brokers.get(&broker)?.holdings.get(&log)
     }
@@ -75,9 +82,8 @@ impl View {
             return None;
         }
         let (copies, from) = (self.remains_of(log), self.best_survivor(log));
-        // Empty disks alone cannot tell a lost cluster from one that is yet to be founded.
         if log == LogId::Catalog && from.is_none() {
-            return None;
+            return self.advise_without_a_catalog();
         }
         let newest = copies.values().filter(|it| it.last.is_some()).max_by_key(|it| it.last);
         let voters = newest.map(|it| it.voters.clone()).unwrap_or_default();
@@ -108,6 +114,16 @@ impl View {
         } else {
             None
         }
+    }
+
+    /// Every copy that is up is damaged or dropped, but the bucket has the archive.
+    fn advise_without_a_catalog(&self) -> Option<Advice> {
+        // Empty disks alone cannot tell a lost cluster from one that is yet to be founded.
+        self.holders().first()?;
+        let holdings = self.brokers.values().flat_map(|report| report.holdings.values());
+        let voters = BTreeSet::from_iter(holdings.flat_map(|it| &it.remains.voters).copied());
+        let bring_back = self.missing_holders(LogId::Catalog, &voters);
+        Some(Advice { log: LogId::Catalog, bring_back, last_resort: Remedy::Revive { from: None } })
     }
 
     /// Of the brokers that are down, those that may have the log.

@@ -12,7 +12,7 @@ use tokio::runtime::Handle;
 use tokio::time::timeout;
 use weir_catalog::{Catalog, Command};
 use weir_node::Event;
-use weir_types::{BrokerId, ClusterId, ClusterVersion, Incarnation, LogId, PartitionId, ShardId};
+use weir_types::{BrokerId, ClusterVersion, Incarnation, LogId, PartitionId, ShardId};
 
 use crate::Status;
 use crate::node_handle::NodeHandle;
@@ -146,7 +146,11 @@ async fn revive(State(node): State<NodeHandle>, Json(revive): Json<Revive>) -> A
     let catalog = node.view().catalog.clone();
     let present = match shard {
         Some(shard) => catalog.shards().get(&shard).map(|info| info.incarnation),
-        None => (catalog.cluster() != ClusterId(0)).then(|| catalog.incarnation()),
+        None if node.view().lineage.is_none() => {
+            let why = "this broker has no catalog, and its disk does not name its cluster";
+            return (StatusCode::CONFLICT, format!("{why}; give --from another"));
+        }
+        None => Some(catalog.incarnation()),
     };
     if present != Some(incarnation) {
         let advice = format!("this broker's catalog has no such {log}; see `weir status`");

@@ -82,11 +82,13 @@ async fn settled_status(admin: &Admin, target: Target) -> Result<Status> {
 }
 
 fn choose_survivor(status: &Status, target: Target, from: Option<BrokerId>) -> Result<BrokerId> {
-    let best = target.survivors(status)?.best;
+    let Survivors { best, holders, .. } = target.survivors(status)?;
+    let other_holder =
+        holders.first().filter(|_| target.0.is_none() && !holders.contains(&status.me));
     match (from, target.advice(status)) {
         (Some(from), _) => Ok(from),
         (None, Some(Advice { last_resort: Remedy::Revive { from }, .. })) => {
-            Ok(from.unwrap_or(status.me))
+            Ok(from.or(other_holder.copied()).unwrap_or(status.me))
         }
         (None, Some(advice)) => bail!(
             "there is a way that keeps more. {advice}. If a disk is an old copy, add --from {}",
@@ -114,6 +116,12 @@ fn describe(status: &Status, target: Target, from: BrokerId) -> Result<()> {
     let size = |bytes| ByteSize(bytes).display().si();
     println!("To revive {target}:");
     match (target.0.and_then(|id| status.shard(id)), copy) {
+        (None, _) if survivors.best.is_none() => {
+            println!("  keeps     the bucket's archive, and every shard's records");
+            println!(
+                "  gives up  changes to users, ACLs, settings and empty topics that were not archived"
+            );
+        }
         (None, _) => {
             println!(
                 "  keeps     broker {from}'s copy, the bucket's archive, and every shard's records"

@@ -121,6 +121,10 @@ impl AdmittedJob {
                 let revived = revive(bucket, &survivor, up, by).await.map(Box::new);
                 Done(LogId::Catalog, Finished::ForRevival(ForRevival::Catalog(revived)))
             }
+            BucketJob::ReadArchivedCatalog => {
+                let archived = weir_archive::archived_catalog(bucket).await.map(Box::new);
+                Done(LogId::Catalog, Finished::ForRevival(ForRevival::Archived(archived)))
+            }
             BucketJob::Check(job) => {
                 Done(LogId::Catalog, Finished::Checked(bucket_check::run(job, bucket, wall).await))
             }

@@ -2,6 +2,7 @@
 //!
 //! The copy only ever shows committed facts, but may show old ones.
 
+mod borrowing;
 mod contact;
 pub(crate) mod decoding;
 mod incarnations;
@@ -23,6 +24,7 @@ use weir_types::{
     format,
 };
 
+use self::borrowing::Borrowing;
 use self::contact::Contact;
 use self::decoding::{Decoding, Ready};
 use self::proposals::{Proposals, Taken};
@@ -65,6 +67,7 @@ pub(crate) struct CatalogCopy {
     pub has_news: bool,
     /// Some broker is reviving the catalog, and would not have a change that was made now.
     pub holds_changes: bool,
+    pub borrowing: Borrowing,
     pub contact: Contact,
     pub witness: ArchiveWitness,
     me: BrokerId,
@@ -133,6 +136,7 @@ impl CatalogCopy {
             leading: None,
             has_news: true,
             holds_changes: false,
+            borrowing: Borrowing::default(),
             contact: Contact::default(),
             me: config.me,
             knows: config.info.knows,
@@ -301,7 +305,7 @@ impl CatalogCopy {
 
     /// In this boot, the copy has had all that some leader had committed (P9).
     pub fn caught_up(&self) -> bool {
-        self.replica.caught_up() && !self.decoding.is_under_way()
+        self.replica.caught_up() && !self.decoding.is_under_way() && !self.borrowing.is_borrowed
     }
 
     /// All registered brokers follow the catalog, and a few of them vote.
@@ -315,6 +319,7 @@ impl CatalogCopy {
         self.replica.expect_peers(usize::from(catalog.founding().brokers).saturating_sub(1));
         self.incarnation = catalog.incarnation();
         self.catalog = Arc::new(catalog);
+        self.borrowing.is_borrowed = false;
         self.checkpoint = checkpoint.state;
         self.applied = checkpoint.position;
         self.since_checkpoint = 0;
@@ -324,6 +329,7 @@ impl CatalogCopy {
     }
 
     fn apply(&mut self, entry: Entry) -> Option<Settled> {
+        assert!(!self.borrowing.is_borrowed, "entries follow their log's own checkpoint");
         self.proposals.reached(entry.position);
         self.applied = entry.position;
         self.since_checkpoint += footprint(entry.data.len());

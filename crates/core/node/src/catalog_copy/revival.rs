@@ -10,7 +10,7 @@ use std::time::Duration;
 use weir_catalog::{ArchiveError, Catalog};
 use weir_types::{BootId, CatalogVersion, Incarnation, LogId, Moment};
 
-use super::CatalogCopy;
+use super::{CatalogCopy, lineage_of};
 use crate::bucket_check::BucketCheck;
 use crate::interface::job::BucketJob;
 use crate::output::Output;
@@ -67,6 +67,10 @@ impl CatalogRevival {
         let Some(attempt) = self.attempt.as_mut().filter(|it| now >= it.try_at) else { return };
         if is_led {
             attempt.try_at = now + TRY_AGAIN_AFTER;
+            return;
+        }
+        if lineage_of(&copy.catalog).is_none() {
+            attempt.failure.clone_from(&copy.borrowing.failure);
             return;
         }
         if !bucket_check.is_right_by_those_left(now, peer_table) {

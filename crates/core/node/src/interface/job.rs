@@ -118,6 +118,8 @@ pub enum BucketJob {
         up: BTreeSet<BrokerId>,
         by: BootId,
     },
+    /// For a revival on a broker that has no catalog.
+    ReadArchivedCatalog,
     Check(CheckJob),
     /// The archive's newest segment, unless this catalog knows it to be archived.
     ReadArchiveEnd(Arc<Catalog>),
@@ -173,6 +175,7 @@ pub enum ForRevival {
     Read(Result<Salvaged, ReadBackError>),
     Uploaded(Box<Uploaded>),
     Catalog(Result<Box<Catalog>, ArchiveError>),
+    Archived(Result<Box<Catalog>, ArchiveError>),
 }
 
 #[derive(Clone, Copy, Debug)]

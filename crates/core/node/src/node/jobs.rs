@@ -31,6 +31,10 @@ impl Node {
                     }
                 }
             }
+            Finished::ForRevival(ForRevival::Archived(archived)) => {
+                let own = self.provenance.lineage.expect("a disk never forgets its lineage");
+                self.copy.borrow(now, archived, own, &self.peer_table);
+            }
             Finished::ForRevival(ForRevival::Catalog(revived)) => {
                 self.housekeeping_at = now;
                 if let Some(revived) =

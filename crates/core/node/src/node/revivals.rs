@@ -32,6 +32,9 @@ impl Node {
         self.copy.holds_changes = self.peer_table.is_anybody_reviving(LogId::Catalog);
         self.write_down_closures();
         self.take_up_abandoned_revival(now);
+        if self.provenance.lineage.is_some() {
+            self.copy.borrow_if_needed(now, &self.peer_table, &mut self.out);
+        }
         self.revival.poll(now, &self.copy, &self.bucket_check, &self.peer_table, &mut self.out);
         if now >= self.revivals.propose_at {
             for command in self.reopenings().into_iter().chain(self.answer_to_a_claim()) {
@@ -88,6 +91,7 @@ impl Node {
         let latest = closures.filter(|it| it.by == self.config.me).map(|it| it.at).max();
         if let Some(at) = latest.filter(|&at| Some(at) > self.revivals.closure.map(|it| it.0))
             && self.copy.catalog.incarnation() == self.copy.incarnation()
+            && !self.copy.borrowing.is_borrowed
             && self.copy.replica.remains().last.is_some()
         {
             self.out.write(LogId::Catalog, Change::Commit(self.copy.applied()));

@@ -120,7 +120,9 @@ impl Revivals {
         match done {
             ForRevival::Read(range) => revival.read(now, range),
             ForRevival::Uploaded(uploaded) => revival.uploaded(now, *uploaded),
-            ForRevival::Catalog(_) => unreachable!("that job is the node's"),
+            ForRevival::Catalog(_) | ForRevival::Archived(_) => {
+                unreachable!("that job is the node's")
+            }
         }
     }
 

@@ -9,6 +9,9 @@ pub struct Survivors {
     /// The brokers that are up and have some of the log.
     pub copies: Vec<CopyStatus>,
     pub best: Option<BrokerId>,
+    /// Who can revive the catalog from the archive alone, if there is no `best`.
+    #[serde(default)]
+    pub holders: Vec<BrokerId>,
     /// How far its last leader said that it had come, if this broker heard.
     pub last_reported: Option<LogIndex>,
     /// The broker that is reviving it, and what holds that up, if anything does.
@@ -38,6 +41,7 @@ impl Survivors {
         Self {
             copies: view.brokers.keys().filter_map(copy).collect(),
             best: view.best_survivor(log),
+            holders: view.holders(),
             last_reported: view.logs.get(&log).map(|report| report.applied),
             reviving: brokers.find_map(|(&id, it)| Some((id, it.reviving.get(&log)?.clone()))),
         }
