@@ -5,7 +5,7 @@ import threading
 
 import pytest
 
-from cluster import weir
+from cluster import wait_until, weir
 from kits.founding_by_hand import Site, Tap, comes_true
 from traffic import Topic
 
@@ -72,7 +72,7 @@ def test_the_loser_of_two_foundings_at_once_succeeds_with_if_unused(tmp_path):
 def test_a_founding_that_was_killed_at_its_very_end_is_done(tmp_path):
     with Site(tmp_path, brokers=1) as site:
         cluster = site.found().status()["cluster"]
-        site.wait_sealed()
+        wait_until(lambda: len(site.bucket.files("slots/*")) > 1, "more than the claim")
         site.brokers[0].kill()
         note = site.brokers[0].data_dir / "founding.json"
         note.write_text(json.dumps([{"claiming": cluster}, json.loads(note.read_text())[1]]))
