@@ -256,6 +256,8 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A catalog that no disk could read](a-catalog-that-no-disk-could-read.md).
 - [A broker acknowledged records into deleted files](deleted-log-files.md).
 - [Reads that failed for a while destroyed records](reads-that-failed-for-a-while.md).
+- [Deleted files were given up while they could not be read](deleted-files-that-could-not-be-read.md).
+- [A full log ended its broker when reads failed for a moment](no-room-while-reads-failed.md).
 - [A start misread a log whose entries a repair had moved](a-repair-that-moved-entries.md).
 
 ## Old words for Raft and the disk

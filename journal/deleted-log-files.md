@@ -19,4 +19,4 @@ And on a full disk, which is where people delete logs, the broker ended and took
 
 **Two more, in the copy.** It was lengthened by its name. If somebody had deleted it meanwhile, as one who repeats an `rm` would, that made a blank file, for which the log gave up the only handle to its bytes.
 The log now compares the two inodes, and copies again: `a_copy_that_is_deleted_while_it_is_made_is_made_again`.
-And a block whose read failed once was copied as zeros. It is now read again, as at a start: `reads_that_fail_for_a_moment_leave_no_holes_in_a_copy`.
+And a block whose read failed once was copied as zeros. It is now [read until that succeeds](deleted-files-that-could-not-be-read.md): `reads_that_fail_for_a_moment_leave_no_holes_in_a_copy`.

@@ -9,7 +9,7 @@ It tries again after a second, after twice as long each time, and after every re
 
 **Tests.** `test_reads_that_fail_for_a_while_destroy_nothing`, and `crates/storage/wal/tests/log/unreadable.rs`. The simulator has the fault, on one disk or on all (`--failing-reads`).
 
-**Cost.** Availability: a log that is nearly full, and has unreadable bytes in many segments, may run out of room before they are repaired. The broker then ends, and says why.
+**Cost.** Availability: a log that is nearly full, and has unreadable bytes in many segments, may run out of room before they are repaired. The broker then [waits for a minute](no-room-while-reads-failed.md), ends, and says why.
 
 **The same at a start.** Reads that failed for a moment, while a start looked for the newest write, hid the end of the log, or all of a young one. By the time that the start looked for bad sectors there were none,
 so it went on from an earlier write, and wrote over the rest. A start now reads a segment until it reads whole or the same blocks fail twice running, and gives up after five tries.

@@ -5,7 +5,7 @@ import time
 import pytest
 
 from cluster import weir
-from kits.file_systems import LOGS_ALONE, forget_if_ended, holds_within, kill_at_once, troubles_of
+from kits.file_systems import LOGS_ALONE, FaultyDisks, forget_if_ended, holds_within, kill_at_once, troubles_of
 from traffic import Topic
 
 
@@ -54,4 +54,27 @@ def test_files_that_are_deleted_on_every_broker_at_once_are_put_back(start_clust
     kill_at_once(*cluster.brokers)
     for broker in cluster.brokers:
         broker.restart()
+    topic.check()
+
+
+@pytest.mark.parametrize("capacity", ["64MiB", "256MiB"])
+def test_files_that_are_deleted_while_reads_fail_are_put_back_whole(
+    start_cluster, tmp_path, monkeypatch, capacity
+):
+    disks = FaultyDisks(tmp_path, monkeypatch)
+    cluster = start_cluster(brokers=1, shards=1, settings={**LOGS_ALONE, "log.capacity": capacity})
+    (broker,), topic = cluster.brokers, Topic(cluster, partitions=1)
+    topic.write(100)
+    reads_fail = disks.switch("reads_fail", broker)
+    reads_fail.touch()
+    empty(broker)
+    assert holds_within(30, lambda: any(broker.data_dir.glob("segment-*")))
+    time.sleep(1)
+    reads_fail.unlink()
+    assert broker.running()
+    topic.write(100)
+
+    broker.kill()
+    broker.restart()
+    assert holds_within(20, lambda: len(topic.read(seconds=5)[0])) == 200
     topic.check()

@@ -34,7 +34,7 @@ pub trait Disk: Send + Sync {
     fn foresee(&self, _name: &str, _size: u64) {}
     /// What the file system says that `allocate` could still get.
     fn free_bytes(&self) -> u64;
-    /// Lets a moment pass in which someone may free some space. False if time does not pass here.
+    /// Lets a moment pass in which space may be freed, or reads recover. False if time does not pass here.
     fn wait_for_space(&self) -> bool {
         false
     }
@@ -115,35 +115,6 @@ pub fn read_behind_writes(
 /// cannot read comes as zeros, so it is damage to just what lies in it.
 pub fn read(file: &dyn DiskFile, block: usize, range: Range<usize>) -> io::Result<Bytes> {
     Ok(read_and_list_bad_blocks(file, block, range)?.0)
-}
-
-/// What several reads of one range have shown.
-pub enum Sectors {
-    Sound,
-    /// The same ones failed twice running.
-    Bad,
-    /// Others failed each time.
-    Erratic,
-}
-
-/// Like [`read`], for those who get no second chance. It outlasts reads that fail for a moment.
-pub fn read_until_sure(
-    file: &dyn DiskFile,
-    block: usize,
-    range: Range<usize>,
-) -> io::Result<(Bytes, Sectors)> {
-    const MOST_READS: usize = 5;
-    let (mut bytes, mut bad) = Default::default();
-    for _ in 0..MOST_READS {
-        let bad_before: Vec<usize> = bad;
-        (bytes, bad) = read_and_list_bad_blocks(file, block, range.clone())?;
-        if bad.is_empty() {
-            return Ok((bytes, Sectors::Sound));
-        } else if bad == bad_before {
-            return Ok((bytes, Sectors::Bad));
-        }
-    }
-    Ok((bytes, Sectors::Erratic))
 }
 
 /// Like [`read`], and also says where each block begins that came as zeros.

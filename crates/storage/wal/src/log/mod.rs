@@ -310,10 +310,14 @@ impl Log {
     }
 
     fn require_reserve(&mut self) -> Result<(), LogError> {
+        let mut waits = 0;
         while !self.relocation.make_room(&mut self.writer)? {
             // The disk may read again what it could not.
             self.writer.volume.segment_map().retry_now();
-            if !self.relocation.make_room(&mut self.writer)? && !self.writer.wait_to_grow()? {
+            if !self.relocation.make_room(&mut self.writer)?
+                && !self.writer.wait_to_grow()?
+                && !self.writer.wait_for_reads(&mut waits)?
+            {
                 return Err(self.writer.out_of_space());
             }
         }

@@ -6,12 +6,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use weir_types::crc32c;
 
-use crate::disk::Sectors;
 use crate::format::envelope;
 use crate::format::frame::{CHECKSUM, Frame, SegmentId, StreamId, WriteNumber};
 use crate::format::manifest::{Manifest, WriteName};
 use crate::volume::Volume;
 use crate::{Disk, DiskFile, LogError, disk};
+
+/// Of one segment, before a start gives up on a disk whose answers keep changing.
+const MOST_READS: usize = 5;
 
 /// A segment that has been written to.
 pub struct WrittenSegment {
@@ -92,15 +94,21 @@ impl WrittenSegment {
 }
 
 /// Reads that failed only for a moment could hide the end of the log, and leave no bad sector to show
-/// for it.
+/// for it. So blocks count as bad only once the same ones have failed twice running.
 fn read_whole(volume: &Volume, id: SegmentId, file: &dyn DiskFile) -> io::Result<Bytes> {
-    let (bytes, sectors) = disk::read_until_sure(file, volume.block, 0..volume.segment_size())?;
-    match sectors {
-        Sectors::Sound => {}
-        Sectors::Bad => volume.segment_map().hold(id),
-        Sectors::Erratic => return Err(io::Error::other("its reads fail now here and now there")),
+    let mut bad_before = Vec::new();
+    for _ in 0..MOST_READS {
+        let (bytes, bad) =
+            disk::read_and_list_bad_blocks(file, volume.block, 0..volume.segment_size())?;
+        if bad.is_empty() {
+            return Ok(bytes);
+        } else if bad == bad_before {
+            volume.segment_map().hold(id);
+            return Ok(bytes);
+        }
+        bad_before = bad;
     }
-    Ok(bytes)
+    Err(io::Error::other("its reads fail now here and now there"))
 }
 
 /// The checksum of the write that this manifest ends, if it holds.

@@ -4,24 +4,31 @@
 //!
 //! A deleted file still takes writes and reads back, so only its name shows that it is gone. Ending
 //! the process would destroy it for good, and whoever deleted it may have done so on every broker.
-//! So it is copied back from its handle. If something else has its name, the process does end.
+//! So it is copied back from its handle, which is given up only once every block has been read. If
+//! something else has its name, the process does end.
 
 use std::io;
+use std::ops::Range;
+use std::sync::Arc;
 
 use memmap2::MmapMut;
 
 use super::SegmentWriter;
 use crate::disk::LARGEST_READ;
 use crate::format::frame::SegmentId;
-use crate::{DiskFile, LogError, disk, identity_files};
+use crate::volume::Volume;
+use crate::{Disk, DiskFile, LogError, disk, identity_files};
 
 /// So a thousand segments are gone through in about four seconds.
 const SEGMENTS_IN_A_LOOK: usize = 64;
+/// A read that has failed is repeated so often before the log begins to wait.
+const ROUNDS_AT_ONCE: usize = 2;
 
 impl SegmentWriter {
     /// Comes between a write and its acknowledgement.
     pub(super) fn make_sure_of(&self, written: SegmentId) -> Result<(), LogError> {
-        if self.is_deleted(written)? || self.is_missing(identity_files::FILES[0])? {
+        // To put files back takes time, in which this one may be deleted too.
+        while self.is_deleted(written)? || self.is_missing(identity_files::FILES[0])? {
             self.put_back_deleted_files()?;
         }
         Ok(())
@@ -49,18 +56,47 @@ impl SegmentWriter {
                 self.once_there_is_room(|| self.volume.identity.write(&*self.disk, name))?;
             }
         }
+        let mut copies = Vec::new();
         for id in (0..self.segment_count()).map(|place| SegmentId(place as u16)) {
             if self.is_deleted(id)? {
-                let deleted = self.file(id)?;
-                let failed = |source| self.io_error("put back a deleted segment", source);
-                self.once_there_is_room(|| self.copy_back(id, &*deleted).map_err(failed))?;
+                copies.push(SegmentCopy { id, deleted: self.file(id)?, begun: None });
+            }
+        }
+        self.copy_back(copies)
+    }
+
+    /// All that can be read is back before it waits for the rest, which a stop would destroy.
+    fn copy_back(&self, mut copies: Vec<SegmentCopy>) -> Result<(), LogError> {
+        let failed = |source| self.io_error("put back a deleted segment", source);
+        for round in 0.. {
+            for mut copy in std::mem::take(&mut copies) {
+                let go_on = || copy.go_on(&*self.disk, &self.volume).map_err(failed);
+                match self.once_there_is_room(go_on)? {
+                    Some(whole) => self.volume.segment_map().set_file(copy.id, whole),
+                    None => copies.push(copy),
+                }
+            }
+            let dir = self.disk.location();
+            if copies.is_empty() {
+                break;
+            } else if round >= ROUNDS_AT_ONCE && !self.disk.wait_for_space() {
+                return Err(LogError::Unreadable { dir: dir.to_owned() });
+            } else if round == ROUNDS_AT_ONCE {
+                tracing::warn!(
+                    dir,
+                    "the log waits until the rest of its deleted files can be read; if the disk \
+                     does not recover, restart the broker, which gives that rest up"
+                );
             }
         }
         Ok(())
     }
 
     /// A full disk is the likeliest reason for the deletion, which frees nothing while a file is open.
-    fn once_there_is_room(&self, put: impl Fn() -> Result<(), LogError>) -> Result<(), LogError> {
+    fn once_there_is_room<T>(
+        &self,
+        mut put: impl FnMut() -> Result<T, LogError>,
+    ) -> Result<T, LogError> {
         let mut has_warned = false;
         loop {
             match put() {
@@ -76,38 +112,6 @@ impl SegmentWriter {
                 done => return done,
             }
         }
-    }
-
-    /// The copy stays short until its last block is written. One that had its size from the outset
-    /// would, after a power cut, pass for a segment whose last writes were never made.
-    fn copy_back(&self, id: SegmentId, deleted: &dyn DiskFile) -> io::Result<()> {
-        let name = id.file_name();
-        loop {
-            let copy = self.disk.allocate(&name, self.volume.block as u64)?;
-            self.copy_blocks(deleted, &*copy)?;
-            let whole = self.disk.allocate(&name, self.volume.segment_size() as u64)?;
-            if whole.inode()? == copy.inode()? {
-                self.volume.segment_map().set_file(id, whole);
-                return Ok(());
-            }
-            // The copy was deleted too, so this is a new, blank file. It may be gone already as well.
-            let _ = self.disk.remove(&name);
-        }
-    }
-
-    fn copy_blocks(&self, deleted: &dyn DiskFile, copy: &dyn DiskFile) -> io::Result<()> {
-        let (size, block) = (self.volume.segment_size(), self.volume.block);
-        let mut aligned = MmapMut::map_anon(LARGEST_READ)?;
-        let last = size - block;
-        let parts = (0..last).step_by(LARGEST_READ).map(|at| at..last.min(at + LARGEST_READ));
-        for range in parts.chain(std::iter::once(last..size)) {
-            let (at, part) = (range.start as u64, &mut aligned[..range.len()]);
-            part.copy_from_slice(&disk::read_until_sure(deleted, block, range)?.0);
-            if part.iter().any(|&byte| byte != 0) {
-                copy.write_at(at, part)?;
-            }
-        }
-        Ok(())
     }
 
     fn is_deleted(&self, id: SegmentId) -> Result<bool, LogError> {
@@ -128,4 +132,67 @@ impl SegmentWriter {
     fn moved(&self, source: io::Error) -> LogError {
         LogError::Moved { dir: self.disk.location().to_owned(), source }
     }
+}
+
+/// It stays short until its last block is written. One that had its size from the outset would,
+/// after a power cut, pass for a segment whose last writes were never made.
+struct SegmentCopy {
+    id: SegmentId,
+    deleted: Arc<dyn DiskFile>,
+    /// The new file, and the parts that it lacks but for its last block.
+    begun: Option<(Arc<dyn DiskFile>, Parts)>,
+}
+
+type Parts = Vec<Range<usize>>;
+
+impl SegmentCopy {
+    /// Copies what can be read now. Returns the new file once it is whole.
+    fn go_on(&mut self, disk: &dyn Disk, volume: &Volume) -> io::Result<Option<Arc<dyn DiskFile>>> {
+        let (name, size, block) = (self.id.file_name(), volume.segment_size(), volume.block);
+        let last = size - block;
+        let (copy, lacks) = match &mut self.begun {
+            Some(begun) => begun,
+            none => {
+                let parts = (0..last).step_by(LARGEST_READ);
+                let parts = parts.map(|at| at..last.min(at + LARGEST_READ)).collect();
+                none.insert((disk.allocate(&name, block as u64)?, parts))
+            }
+        };
+        let copy_part = |part| copy_blocks(&*self.deleted, &**copy, block, part);
+        *lacks = lacks.iter().cloned().map(copy_part).collect::<io::Result<Vec<_>>>()?.concat();
+        if !lacks.is_empty() || !copy_part(last..size)?.is_empty() {
+            return Ok(None);
+        }
+        let whole = disk.allocate(&name, size as u64)?;
+        if whole.inode()? == copy.inode()? {
+            return Ok(Some(whole));
+        }
+        // The copy was deleted too, so this is a new, blank file. It may be gone already as well.
+        let _ = disk.remove(&name);
+        self.begun = None;
+        Ok(None)
+    }
+}
+
+/// Returns what it could not read.
+fn copy_blocks(
+    from: &dyn DiskFile,
+    to: &dyn DiskFile,
+    block: usize,
+    part: Range<usize>,
+) -> io::Result<Parts> {
+    let (bytes, bad) = match disk::read_and_list_bad_blocks(from, block, part.clone()) {
+        Err(error) if disk::is_bad_sector(&error) => return Ok(vec![part]),
+        read => read?,
+    };
+    if bytes.iter().any(|&byte| byte != 0) {
+        let mut aligned = MmapMut::map_anon(bytes.len())?;
+        aligned.copy_from_slice(&bytes);
+        to.write_at(part.start as u64, &aligned)?;
+    }
+    Ok(if bad.len() * block == part.len() {
+        vec![part]
+    } else {
+        bad.into_iter().map(|at| at..at + block).collect()
+    })
 }

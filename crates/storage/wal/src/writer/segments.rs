@@ -70,6 +70,18 @@ impl SegmentWriter {
         Ok(true)
     }
 
+    /// For a log that lacks room because it cannot move what it cannot read. False if it is no use.
+    pub fn wait_for_reads(&mut self, waits: &mut u32) -> Result<bool, LogError> {
+        // About a minute. Sectors that are bad for good need a repair, which needs a new start.
+        const MOST_WAITS: u32 = 300;
+        *waits += 1;
+        let is_stuck = self.volume.segment_map().out_of_use() > 0;
+        if !is_stuck || *waits > MOST_WAITS || !self.disk.wait_for_space() {
+            return Ok(false);
+        }
+        self.look_at_disk().map(|()| true)
+    }
+
     pub(super) fn next_segment(&mut self) -> Result<(), LogError> {
         assert!(self.draft.is_empty(), "a write lies in one segment");
         self.choose_spare();

@@ -1,6 +1,7 @@
 //! Rules that only an odd size, a failing call or a hostile record puts to use.
 
 use std::io;
+use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
 
 use weir_log::Standing;
@@ -92,23 +93,33 @@ fn a_large_membership_fits_the_manifest_of_its_write() {
     assert_eq!(open(&disk).1[&A].membership_entries, membership);
 }
 
-/// A disk on which time passes, as on a real one, so that the log may wait for space.
+type Meanwhile = Box<dyn Fn(&MemoryDisk) + Send>;
+
+/// A disk on which time passes, as on a real one, so that the log may wait for a fault to end.
 struct Patient {
     disk: MemoryDisk,
     has_waited: AtomicBool,
     /// The next file to be lengthened is deleted just before.
     deletes: AtomicBool,
+    /// What else happens while the log waits.
+    meanwhile: Mutex<Option<Meanwhile>>,
 }
 
 fn open_patiently(disk: &MemoryDisk) -> (Arc<Patient>, Log) {
-    let (has_waited, deletes) = Default::default();
-    let patient = Arc::new(Patient { disk: disk.clone(), has_waited, deletes });
-    (patient.clone(), Log::open(patient, config(CAPACITY)).unwrap().0)
+    open_patiently_with(disk, CAPACITY)
+}
+
+fn open_patiently_with(disk: &MemoryDisk, capacity: u64) -> (Arc<Patient>, Log) {
+    let (has_waited, deletes, meanwhile) = Default::default();
+    let patient = Arc::new(Patient { disk: disk.clone(), has_waited, deletes, meanwhile });
+    (patient.clone(), Log::open(patient, config(capacity)).unwrap().0)
 }
 
 impl Disk for Patient {
     fn wait_for_space(&self) -> bool {
         self.disk.set_full(false);
+        self.disk.set_reads_fail(false);
+        self.meanwhile.lock().unwrap().take().inspect(|it| it(&self.disk));
         !self.has_waited.swap(true, Ordering::Relaxed)
     }
     fn location(&self) -> &str {
@@ -179,6 +190,95 @@ fn a_copy_that_is_deleted_while_it_is_made_is_made_again() {
     assert!(!patient.deletes.load(Ordering::Relaxed));
     assert_eq!(read_all(&log, A, 1..=3), entries(A, 1, 1..=3, 600));
     assert_eq!(read_all(&open(&disk).0, A, 1..=3), entries(A, 1, 1..=3, 600));
+}
+
+#[test]
+fn files_that_are_deleted_while_reads_fail_are_kept_until_they_can_be_read() {
+    // Only in segments of over a MiB does a read that fails throughout come as an error.
+    for capacity in [CAPACITY, 128 << 20] {
+        let disk = MemoryDisk::new(0);
+        let (_, mut log) = open_patiently_with(&disk, capacity);
+        seed(&mut log);
+        append(&mut log, A, 1, 1..=3, 600);
+        disk.set_reads_fail(true);
+        disk.files().iter().for_each(|(name, _)| disk.remove_file(name));
+        append(&mut log, A, 1, 4..=4, 600);
+        disk.set_reads_fail(false);
+        let (_, log) = open_patiently_with(&disk, capacity);
+        assert_eq!(read_all(&log, A, 1..=4), entries(A, 1, 1..=4, 600));
+    }
+}
+
+#[test]
+fn a_bad_sector_in_a_deleted_file_costs_only_what_lies_in_it() {
+    let (disk, mut log) = seeded();
+    (1..=60).for_each(|index| append(&mut log, A, 1, index..=index, 600));
+    let (file, at) = disk.find(label(A, 1, 2).as_bytes()).unwrap();
+    disk.spoil_sector(&file, at);
+    disk.files().iter().for_each(|(name, _)| disk.remove_file(name));
+    drop(log.look_at_disk());
+    let (log, found) = open(&disk);
+    assert!(!found[&A].damage.is_empty());
+    assert_eq!(read_all(&log, A, 50..=60), entries(A, 1, 50..=60, 600));
+    assert!((3..=60).all(|index| disk.find(label(A, 1, index).as_bytes()).is_some()));
+}
+
+#[test]
+fn a_write_does_not_count_if_its_file_is_deleted_while_another_is_put_back() {
+    let (disk, _) = seeded();
+    let (patient, mut log) = open_patiently(&disk);
+    append(&mut log, A, 1, 1..=3, 600);
+    let (active, _) = disk.find(label(A, 1, 3).as_bytes()).unwrap();
+    let (last, _) = disk.files().pop().unwrap();
+    ["identity", &last].iter().for_each(|name| disk.remove_file(name));
+    // The identity finds room, and the segment has to wait for some.
+    let (identity_bytes, used) = (BLOCK as u64, disk.used_bytes());
+    disk.set_size(used + identity_bytes);
+    *patient.meanwhile.lock().unwrap() = Some(Box::new(move |disk| {
+        disk.set_size(u64::MAX);
+        disk.remove_file(&active);
+    }));
+    append(&mut log, A, 1, 4..=4, 600);
+    assert!(patient.has_waited.load(Ordering::Relaxed));
+    assert_eq!(read_all(&open(&disk).0, A, 1..=4), entries(A, 1, 1..=4, 600));
+}
+
+/// B's next entry, of which it keeps the last few, and one that pins its segment for A.
+fn fragment(log: &mut Log, index: u64) -> Result<(), LogError> {
+    log.write(&[
+        (A, Change::Append(entries(A, 1, index..=index, 60))),
+        (B, Change::Append(entries(B, 1, index..=index, 2000))),
+    ])?;
+    log.write(&[(B, Change::Truncate(checkpoint(index, 100)))])
+}
+
+#[test]
+fn a_log_that_runs_out_of_room_while_reads_fail_waits_for_them() {
+    let (disk, _) = seeded();
+    let (patient, mut log) = open_patiently(&disk);
+    disk.set_reads_fail(true);
+    (1..=600).for_each(|index| fragment(&mut log, index).unwrap());
+    assert!(patient.has_waited.load(Ordering::Relaxed));
+    assert_eq!(read_all(&open(&disk).0, A, 1..=600), entries(A, 1, 1..=600, 60));
+}
+
+#[test]
+fn one_that_has_ended_for_that_starts_with_all_its_entries_and_has_room_again() {
+    for first_failure in [1, 100, 400, 700] {
+        let (disk, mut log) = seeded();
+        (1..first_failure).for_each(|index| fragment(&mut log, index).unwrap());
+        disk.set_reads_fail(true);
+        let failed = |index| Some((index, fragment(&mut log, index).err()?));
+        let (failed_at, error) = (first_failure..).find_map(failed).unwrap();
+        assert!(matches!(error, LogError::Unreadable { .. }), "{error}");
+        disk.set_reads_fail(false);
+        let (mut log, found) = open(&disk);
+        assert!(found.values().all(|it| it.standing == Standing::Current));
+        let (kept, last) = (failed_at - 1, failed_at + 300);
+        assert_eq!(read_all(&log, A, 1..=kept), entries(A, 1, 1..=kept, 60));
+        let next = found[&B].last.index.0 + 1;
+        (next..=last).for_each(|index| fragment(&mut log, index).unwrap());
+    }
 }
 
 fn real_disk() -> (tempfile::TempDir, FileDisk) {
