@@ -258,6 +258,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Reads that failed for a while destroyed records](reads-that-failed-for-a-while.md).
 - [Deleted files were given up while they could not be read](deleted-files-that-could-not-be-read.md).
 - [A full log ended its broker when reads failed for a moment](no-room-while-reads-failed.md).
+- [The tests did not notice a missing sync, or a failed write that was acknowledged](syncs-that-no-test-watched.md).
 - [A start misread a log whose entries a repair had moved](a-repair-that-moved-entries.md).
 
 ## Old words for Raft and the disk
