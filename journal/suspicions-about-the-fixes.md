@@ -5,7 +5,6 @@ Each fix was attacked by somebody who had not written it. What was reproduced is
 
 | where | what might happen |
 |---|---|
-| a catalog that revives itself | Changes that were made after a second interrupted carry-over are skipped. |
 | a revival that is called off | While an old build leads the catalog it stays superseded, and new brokers refuse records until all are upgraded. |
 | a sole broker's old disk | In a cluster of version 3 that was drained back to its founder, a retired broker's heartbeat could make the good disk call itself old until a restart. |
 | leads that go to the newer catalog | They could swing if the only informed replica is short of disk. |

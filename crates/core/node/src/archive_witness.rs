@@ -103,7 +103,7 @@ fn has(catalog: &Catalog, segment: &ArchiveSegment) -> bool {
     match segment.body {
         _ if segment.number < next => true,
         Body::Revival { .. } | Body::Claim { .. } => segment.after <= catalog.version(),
-        Body::Founding | Body::Commands(_) => {
+        Body::Founding | Body::Commands(_) | Body::CarriedOver { .. } => {
             segment.number == next && catalog.would_write(segment)
         }
     }

@@ -29,6 +29,7 @@ pub async fn look_for_a_claim(
                 return Ok(Some(Claim::Restored(segment.generation)));
             }
             Body::Revival { up, .. } => among.extend(up),
+            Body::CarriedOver { .. } => {}
             _ if !among.is_empty() => return Ok(Some(Claim::Revived)),
             Body::Founding | Body::Commands(_) | Body::Claim { .. } => {}
         }

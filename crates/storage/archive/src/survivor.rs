@@ -42,8 +42,8 @@ pub async fn revive(
         check_descent(survivor, &catalog)?;
         // The race that was lost may have been to an earlier try's claim.
         let own = match carried_over(archive, survivor, &catalog).await? {
-            // In one segment, since the next try would take a first one for a revived catalog's work.
-            Some(carried) => carried.all_unarchived_beyond(catalog.archive_end()),
+            // In one segment, since the next try goes on from where that says it ends.
+            Some(carried) => carried.carried_over_beyond(catalog.archive_end(), survivor),
             None => survivor.unarchived_beyond(catalog.archive_end()),
         };
         let own = own.filter(|own| follows_on(&catalog, own));
@@ -101,6 +101,10 @@ async fn carried_over(
         };
         match segment.body {
             Body::Revival { .. } => cut_off_at = cut_off_at.or(Some(segment.after)),
+            // An earlier try's, and the old log may have gone on since.
+            Body::CarriedOver { through, .. } => {
+                cut_off_at = Some(cut_off_at.unwrap_or(segment.after).max(through));
+            }
             // Its changes are later than the survivor's, and must not be undone.
             _ if cut_off_at.is_some() => return Ok(None),
             Body::Founding | Body::Commands(_) | Body::Claim { .. } => {}

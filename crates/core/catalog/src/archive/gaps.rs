@@ -20,7 +20,7 @@ impl Catalog {
             match &segment.body {
                 Body::Revival { .. } => return false,
                 Body::Founding | Body::Claim { .. } => {}
-                Body::Commands(all) => {
+                Body::Commands(all) | Body::CarriedOver { commands: all, .. } => {
                     let makes_holes =
                         |it: Command| matches!(it.bare(), Command::Resume | Command::Revive { .. });
                     if all.iter().any(|it| format::decode(&it.command).map_or(true, makes_holes)) {
@@ -53,7 +53,9 @@ impl Catalog {
         if segment.number == self.archive.next_segment && self.replay(segment.clone()).is_ok() {
             return;
         }
-        let Body::Commands(commands) = &segment.body else { return };
+        let (Body::Commands(commands) | Body::CarriedOver { commands, .. }) = &segment.body else {
+            return;
+        };
         for applied in commands {
             if let Ok(command) = format::decode::<Command>(&applied.command) {
                 let _ = self.execute(command.bare().clone(), applied.version);

@@ -18,7 +18,7 @@ impl Catalog {
         }
         match segment.body {
             Body::Founding => {}
-            Body::Commands(commands) => {
+            Body::Commands(commands) | Body::CarriedOver { commands, .. } => {
                 for applied in commands {
                     self.replay_command(applied).map_err(inconsistent)?;
                     check_is_known(self.cluster_version)?;

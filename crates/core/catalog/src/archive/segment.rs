@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use weir_types::{BootId, BrokerId, CatalogVersion, Generation};
+use weir_types::{BootId, BrokerId, CatalogVersion, ClusterVersion, Generation};
 
 use crate::ArchiveSegmentNumber;
 use crate::backlog::Applied;
@@ -28,6 +28,12 @@ pub struct ArchiveSegment {
 pub enum Body {
     Founding,
     Commands(Vec<Applied>),
+    /// What an earlier incarnation did after a claim that nobody used, up to its version `through`.
+    /// No catalog has gone on from the claim by this. Since cluster version 4.
+    CarriedOver {
+        commands: Vec<Applied>,
+        through: CatalogVersion,
+    },
     /// `by` tells a restore that lost its reply whether the claim is its own or a rival's.
     Claim {
         brokers: u16,
@@ -46,7 +52,7 @@ pub enum Claim {
     Restored(Generation),
     /// A later incarnation of the catalog has archived commands.
     Revived,
-    /// Revivals have claimed it, and nothing has followed. Their survivors are among `up`.
+    /// Revivals have claimed it, and no catalog has gone on from them. Their survivors are among `up`.
     Unused {
         up: BTreeSet<BrokerId>,
     },
@@ -56,7 +62,9 @@ impl ArchiveSegment {
     /// The version up to which this segment makes the catalog archived.
     pub fn through(&self) -> CatalogVersion {
         match &self.body {
-            Body::Commands(commands) => commands.last().map_or(self.after, |last| last.version),
+            Body::Commands(commands) | Body::CarriedOver { commands, .. } => {
+                commands.last().map_or(self.after, |last| last.version)
+            }
             Body::Founding | Body::Claim { .. } | Body::Revival { .. } => self.after,
         }
     }
@@ -85,11 +93,17 @@ impl Catalog {
         (!commands.is_empty()).then_some(Body::Commands(commands))
     }
 
-    /// Likewise, but whole, whatever its size.
-    pub fn all_unarchived_beyond(&self, end: ArchiveEnd) -> Option<Body> {
+    /// Likewise for what it has carried over from `old`, but whole, whatever its size.
+    pub fn carried_over_beyond(&self, end: ArchiveEnd, old: &Self) -> Option<Body> {
         let unarchived = self.backlog.iter().skip_while(|applied| applied.version <= end.through);
         let commands = Vec::from_iter(unarchived.cloned());
-        (!commands.is_empty()).then_some(Body::Commands(commands))
+        if commands.is_empty() {
+            None
+        } else if self.cluster_version >= ClusterVersion::FOURTH {
+            Some(Body::CarriedOver { commands, through: old.version })
+        } else {
+            Some(Body::Commands(commands))
+        }
     }
 
     /// Whether a segment holds the start of what this catalog would put in its next one.
@@ -99,7 +113,7 @@ impl Catalog {
             Body::Commands(commands) => {
                 commands.iter().eq(self.backlog.iter().take(commands.len()))
             }
-            Body::Claim { .. } | Body::Revival { .. } => false,
+            Body::CarriedOver { .. } | Body::Claim { .. } | Body::Revival { .. } => false,
         };
         is_own && segment.after == self.archive.through
     }
@@ -111,7 +125,10 @@ impl Catalog {
     pub fn next_segment(&self, body: Body) -> ArchiveSegment {
         let generation = match body {
             Body::Claim { .. } => self.generation.next(),
-            Body::Founding | Body::Commands(_) | Body::Revival { .. } => self.generation,
+            Body::Founding
+            | Body::Commands(_)
+            | Body::CarriedOver { .. }
+            | Body::Revival { .. } => self.generation,
         };
         let (number, after) = (self.archive.next_segment, self.archive.through);
         ArchiveSegment { founding: self.first_founding, generation, number, after, body }

@@ -28,6 +28,13 @@ impl Format for ArchiveSegment {
             Body::Commands(commands) => {
                 archive_segment::Body::Commands(archive_segment::Commands {
                     commands: commands.to_proto(),
+                    carried_over_through: None,
+                })
+            }
+            Body::CarriedOver { commands, through } => {
+                archive_segment::Body::Commands(archive_segment::Commands {
+                    commands: commands.to_proto(),
+                    carried_over_through: Some(through.to_proto()),
                 })
             }
             Body::Claim { brokers, by } => {
@@ -53,7 +60,12 @@ impl Format for ArchiveSegment {
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         let body = match proto.body.ok_or(Malformed)? {
             archive_segment::Body::First(Unit {}) => Body::Founding,
-            archive_segment::Body::Commands(it) => Body::Commands(live(it.commands)?),
+            archive_segment::Body::Commands(it) => match it.carried_over_through {
+                None => Body::Commands(live(it.commands)?),
+                Some(through) => {
+                    Body::CarriedOver { commands: live(it.commands)?, through: live(through)? }
+                }
+            },
             archive_segment::Body::Restore(it) => {
                 Body::Claim { brokers: live(it.broker_count)?, by: live(it.claimant)? }
             }

@@ -339,6 +339,10 @@ fn every_segment_keeps_its_encoding() {
     for (name, body) in [
         ("first", Body::Founding),
         ("commands", Body::Commands(vec![applied(56), applied(57)])),
+        (
+            "carried-over",
+            Body::CarriedOver { commands: vec![applied(56)], through: CatalogVersion(41) },
+        ),
         ("restore", Body::Claim { brokers: 4, by }),
         ("revive", Body::Revival { up: brokers([0, 2]), by }),
     ] {

@@ -92,6 +92,37 @@ async fn more_changes_than_a_segment_takes_are_carried_over_in_one_step() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn changes_are_carried_over_however_often_a_revival_is_called_off() {
+    let old = Cluster::found(1);
+    old.topic("scans", 1, &[]);
+    archive(&old).await;
+    claim(&old, &old.now()).await;
+    for (round, millis) in [1000, 2000, 3000].into_iter().enumerate() {
+        old.apply(keep_for(&millis.to_string())).unwrap();
+        old.topic(&format!("newer-{round}"), 1, &[]);
+        let revived = claim(&old, &old.now()).await;
+        for catalog in [archived_catalog(&old.bucket).await.unwrap(), revived] {
+            assert_eq!((retention(&catalog), catalog.topics().count()), (Some(millis), 2 + round));
+        }
+        let found = look_for_a_claim(&old.bucket, &old.now()).await.unwrap();
+        assert_eq!(found, Some(Claim::Unused { up: [SURVIVOR].into() }));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_survivor_that_is_behind_undoes_nothing_that_another_has_carried_over() {
+    let old = Cluster::found(1);
+    old.topic("scans", 1, &[]);
+    archive(&old).await;
+    claim(&old, &old.now()).await;
+    old.apply(keep_for("1000")).unwrap();
+    let behind = old.now();
+    old.apply(keep_for("-1")).unwrap();
+    claim(&old, &old.now()).await;
+    assert_eq!(retention(&claim(&old, &behind).await), None);
+}
+
+#[tokio::test(start_paused = true)]
 async fn nothing_is_carried_over_what_a_revived_catalog_has_done_since() {
     let old = Cluster::found(1);
     old.topic("scans", 1, &[]);
