@@ -260,6 +260,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A full log ended its broker when reads failed for a moment](no-room-while-reads-failed.md).
 - [The tests did not notice a missing sync, or a failed write that was acknowledged](syncs-that-no-test-watched.md).
 - [Changes were lost when a revival of the catalog was called off twice](changes-after-a-second-claim.md).
+- [A revived catalog was not recognised once it had pruned its archive](a-claim-before-pruned-segments.md).
 - [A start misread a log whose entries a repair had moved](a-repair-that-moved-entries.md).
 
 ## Old words for Raft and the disk

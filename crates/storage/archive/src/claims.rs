@@ -20,7 +20,15 @@ pub async fn look_for_a_claim(
 ) -> Result<Option<Claim>, ArchiveError> {
     let mut among = BTreeSet::new();
     for number in (catalog.archive_end().next_segment.0..).take(MOST_SEGMENTS) {
-        let segment = Archive(bucket).segment(ArchiveSegmentNumber(number)).await?;
+        let number = ArchiveSegmentNumber(number);
+        let segment = Archive(bucket).segment(number).await?;
+        // What followed the claim may have been pruned, which only a revived catalog does.
+        if segment.is_none() && !among.is_empty() {
+            match Archive(bucket).check_never_pruned(number).await {
+                Err(ArchiveError::Overtaken { .. }) => return Ok(Some(Claim::Revived)),
+                checked => checked?,
+            }
+        }
         let Some(segment) = segment.filter(|it| it.founding.cluster == catalog.cluster()) else {
             break;
         };

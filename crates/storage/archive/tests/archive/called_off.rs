@@ -152,6 +152,31 @@ async fn a_catalog_can_tell_what_has_become_of_a_claim() {
     assert_eq!(look(&new.now()).await, Some(Claim::Restored(Generation(1))));
 }
 
+/// Machines may come back long afterwards, and some will have missed the last segment of their own.
+#[tokio::test(start_paused = true)]
+async fn a_claim_does_not_pass_for_unused_once_what_followed_it_is_pruned() {
+    for is_restored in [false, true] {
+        let old = Cluster::found(1);
+        archive(&old).await;
+        let lagging = old.now();
+        old.topic("scans", 1, &[]);
+        archive(&old).await;
+        let (new, expected) = match is_restored {
+            true => (old.restored().await, Claim::Restored(Generation(1))),
+            false => (old.succeeded_by(claim(&old, &old.now()).await), Claim::Revived),
+        };
+        let _maintenance = new.maintenance();
+        new.apply(Command::Resume).ok();
+        settle().await;
+        new.seal(SHARD, 60).await;
+        settle().await;
+        for catalog in [old.now(), lagging] {
+            let found = look_for_a_claim(&old.bucket, &catalog).await.unwrap();
+            assert_eq!(found.as_ref(), Some(&expected));
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn maintenance_that_sleeps_through_a_revival_deletes_nothing_by_its_old_catalog() {
     let old = Cluster::found(1);
