@@ -1,9 +1,11 @@
 """A broker that missed a little of the catalog comes back while the catalog has no majority."""
 
 import itertools
+import shutil
 import time
 
 from kits import any_request as wire
+from kits.file_systems import FileSystem, keep_mounts_private
 from cluster import SMALL_LOG, wait_until, weir
 
 
@@ -17,6 +19,7 @@ class Story:
         voters = set(status["catalog"]["replicas"])
         shard = next(it for it in status["shards"] if len(voters - set(it["replicas"])) >= 2)
         self.catalog_majority = [cluster.brokers[id] for id in voters - set(shard["replicas"])]
+        self.shard = shard
         self.home, self.other = (cluster.brokers[id] for id in shard["replicas"][:2])
         wait_until(lambda: cluster.leader(shard["id"]) is self.home, "the shard's lead to be at home")
         self.at = f"--bootstrap={self.other.kafka}"
@@ -73,3 +76,34 @@ def test_a_commit_is_not_stored_for_a_deleted_topic_of_the_same_name(start_clust
     story.cluster.wait_in_sync()
     offset = wire.committed(story.other.kafka, story.group, "scans", 0)
     assert offset == 0 or not is_acknowledged, f"a commit was acknowledged, and reads as {offset}"
+
+
+def test_the_lead_comes_to_rest_though_the_newer_catalog_is_on_a_short_disk(start_cluster, tmp_path):
+    keep_mounts_private()
+    story = Story(start_cluster)
+    cluster = story.cluster
+    short, *behind = (cluster.brokers[id] for id in story.shard["replicas"])
+    with FileSystem(tmp_path / "short", "tmpfs", 100) as disk:
+        try:
+            short.kill()
+            shutil.rmtree(short.data_dir)
+            short.data_dir.symlink_to(disk.path)
+            short.restart()
+            cluster.wait_in_sync()
+            for broker in behind:
+                broker.kill()
+            weir("topic", "create", "newer", "--partitions=4", f"--bootstrap={short.kafka}")
+            time.sleep(1)
+            for broker in story.catalog_majority:
+                broker.kill()
+            for broker in behind:
+                broker.restart()
+            shard = lambda: short.status()["shards"][story.shard["id"]]
+            wait_until(lambda: shard()["leader"] is not None, "the shard to have a leader")
+            time.sleep(5)
+            before = shard()["term"]
+            time.sleep(5)
+            # It swung dozens of times a second. A busy machine may cause a few elections.
+            assert shard()["term"] - before <= 10
+        finally:
+            short.kill()

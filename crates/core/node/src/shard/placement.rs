@@ -245,8 +245,13 @@ fn transfer_to_better_informed(turn: &Turn, replica: &mut ShardReplica) {
     let (own, view) = (turn.catalog.version(), turn.view);
     let lacks_rules = matches!(view.access_rules(), AccessRules::ReplacedBy(_));
     if own < replica.shard().adopted() || lacks_rules {
-        let is_better =
-            |&voter: &BrokerId| view.is_ready(voter) && view.catalog_version(voter) > own;
+        // One whose disk is short, full or slow would hand the lead straight back.
+        let is_better = |&voter: &BrokerId| {
+            view.is_ready(voter)
+                && view.catalog_version(voter) > own
+                && replica.raft.is_fit_to_lead(voter, turn.now)
+                && !replica.raft.has_a_shorter_disk(voter)
+        };
         let better = replica.raft.in_sync(turn.now).into_iter().filter(is_better);
         if let Some(voter) = better.max_by_key(|&it| view.catalog_version(it)) {
             replica.raft.transfer_leadership(Some(voter), TransferReason::Unfit);
