@@ -262,6 +262,8 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Changes were lost when a revival of the catalog was called off twice](changes-after-a-second-claim.md).
 - [A revived catalog was not recognised once it had pruned its archive](a-claim-before-pruned-segments.md).
 - [A lead swung between a short disk and an old copy of the catalog](a-lead-between-a-short-disk-and-an-old-catalog.md).
+- [A sole voter's good disk called itself old](a-good-disk-that-called-itself-old.md).
+- [An earlier build that led a superseded catalog kept it from being revived](an-old-build-that-led-a-superseded-catalog.md).
 - [A start misread a log whose entries a repair had moved](a-repair-that-moved-entries.md).
 
 ## Old words for Raft and the disk

@@ -5,8 +5,6 @@ Each fix was attacked by somebody who had not written it. What was reproduced is
 
 | where | what might happen |
 |---|---|
-| a revival that is called off | While an old build leads the catalog it stays superseded, and new brokers refuse records until all are upgraded. |
-| a sole broker's old disk | In a cluster of version 3 that was drained back to its founder, a retired broker's heartbeat could make the good disk call itself old until a restart. |
 | a broker that is cut off | It takes a proxy that accepts connections for a dead peer as proof that the peer runs, and it probes only the main listener. |
 | a drain | One that is accepted before the planner's first step may never end. |
 | `weir move` | At a broker that was just wiped it said once that a partition which existed did not. |

@@ -295,8 +295,11 @@ impl Node {
                 self.follow_catalog(now, incarnation);
                 self.copy.receive(now, from, incarnation, message);
             }
-            Body::Heartbeat(heartbeat) => {
+            // The rest of its own log may yet show that those voters came and went.
+            Body::Heartbeat(it) if self.copy.is_replaying() && self.shows_a_fork(&it) => {}
+            Body::Heartbeat(mut heartbeat) => {
                 self.follow_catalog(now, heartbeat.incarnation);
+                self.doubt_a_superseded_leader(&mut heartbeat);
                 self.look_for_a_fork(now, &heartbeat);
                 let leads = heartbeat.leading.contains_key(&LogId::Catalog);
                 self.copy.contact.hear(now, &heartbeat.broker, leads);

@@ -12,6 +12,7 @@ use weir_types::{CatalogVersion, ClusterVersion, LogId, Moment};
 
 use super::Node;
 use crate::catalog_copy::revival::TRY_AGAIN_AFTER;
+use crate::interface::message::BrokerHeartbeat;
 use crate::interface::shard_event::Purpose;
 use crate::interface::view::GivenUp;
 use crate::{BucketStanding, FlushId};
@@ -62,6 +63,14 @@ impl Node {
                 .is_none_or(|(_, it)| self.out.is_flushed(it)),
             are_closures_unread: self.copy.is_replaying()
                 && self.out.version >= ClusterVersion::FOURTH,
+        }
+    }
+
+    /// An earlier build still says that it leads such a catalog, which would rule out its revival.
+    pub(super) fn doubt_a_superseded_leader(&self, heartbeat: &mut BrokerHeartbeat) {
+        let catalog = &self.copy.catalog;
+        if catalog.is_superseded() && heartbeat.incarnation == catalog.incarnation() {
+            heartbeat.leading.remove(&LogId::Catalog);
         }
     }
 

@@ -107,13 +107,16 @@ impl Node {
             && !self.peer_table.brokers.contains_key(&broker)
     }
 
-    pub(super) fn look_for_a_fork(&mut self, now: Moment, heartbeat: &BrokerHeartbeat) {
-        let Some(theirs) = heartbeat.broker.holdings.get(&LogId::Catalog) else { return };
-        if self.goes_alone()
+    pub(super) fn shows_a_fork(&self, heartbeat: &BrokerHeartbeat) -> bool {
+        let Some(theirs) = heartbeat.broker.holdings.get(&LogId::Catalog) else { return false };
+        self.goes_alone()
             && (self.may_have_run_alone() || self.copy.elected_in().is_some())
             && heartbeat.incarnation == self.copy.incarnation()
             && theirs.remains.voters.iter().any(|&it| self.is_stranger(it))
-        {
+    }
+
+    pub(super) fn look_for_a_fork(&mut self, now: Moment, heartbeat: &BrokerHeartbeat) {
+        if self.shows_a_fork(heartbeat) {
             (self.provenance.fork, self.copy.has_news, self.announce_at) = (Fork::Found, true, now);
         }
     }

@@ -272,6 +272,17 @@ impl Broker {
         }
     }
 
+    /// What it would tell a peer now.
+    pub async fn heartbeat(mut self) -> PeerMessage {
+        let peer = BrokerId(1);
+        self.notify(Event::PeerUp(peer));
+        let info = BrokerInfo { knows: ClusterVersion::NEWEST, ..BrokerInfo::default() };
+        self.tell(Request::Catalog(Command::Register { broker: peer, info }));
+        self.run().await;
+        let mut sent = self.sent.into_iter().map(|(_, message)| message);
+        sent.rfind(|it| format!("{it:?}").contains("body: Heartbeat(")).expect("it sends some")
+    }
+
     pub fn hear(&mut self, from: BrokerId, message: PeerMessage) {
         self.node.post(self.now, Envelope::message(from, message));
     }

@@ -1,5 +1,6 @@
 //! A log that was lost or rolled back is not taken for the current one (P1, P9).
 
+use weir_catalog::{BrokerInfo, Command};
 use weir_log::Change;
 use weir_node::*;
 use weir_types::*;
@@ -41,4 +42,34 @@ async fn a_fresh_seed_does_not_pass_for_a_log_that_was_lost() {
         let mut broker = Broker::start(disk, BootId(4)).await;
         assert!(broker.produce().await.is_err(), "with the catalog committed to {hint}");
     }
+}
+
+/// It was drained while it was away, so its log still names it as a voter.
+#[tokio::test(start_paused = true)]
+async fn a_retired_broker_does_not_make_a_sole_voters_good_disk_pass_for_old() {
+    let (mut broker, retired) = (Broker::found().await, BrokerId(1));
+    let info = BrokerInfo { knows: ClusterVersion::NEWEST, ..BrokerInfo::default() };
+    broker.ask(Request::Catalog(Command::Register { broker: retired, info })).await;
+    broker.ask(Request::Catalog(Command::Drain(retired))).await;
+    broker.ask(Request::Catalog(Command::Retire(retired))).await;
+    assert!(broker.view.as_ref().unwrap().catalog.is_retired(retired));
+
+    let mut changes = founding();
+    for (_, change) in &mut changes {
+        if let Change::Reset(checkpoint) = change {
+            checkpoint.membership.voters.insert(retired);
+        }
+    }
+    let disk = weir_wal::MemoryDisk::new(1);
+    open(&disk, BootId(1)).0.write(&changes).unwrap();
+    let heartbeat = Broker::start(disk, BootId(2)).await.heartbeat().await;
+
+    // It is heard before the catalog's log has been read.
+    let mut broker = Broker::new(broker.disk, BootId(3));
+    broker.jobs_hang = true;
+    broker.run().await;
+    broker.hear(retired, heartbeat);
+    broker.run().await;
+    let troubles = broker.view.as_ref().unwrap().brokers[&ME].troubles.concat();
+    assert!(!troubles.contains("old disk"), "{troubles}");
 }

@@ -171,3 +171,17 @@ async fn a_broker_that_wakes_from_a_pause_claims_no_archive_before_it_has_looked
     broker.revive(LogId::Catalog).await;
     assert!(!bucket.keys().iter().any(|key| key.starts_with("archive/")));
 }
+
+/// An earlier build goes on announcing that it leads a catalog which a claim has ended.
+#[tokio::test(start_paused = true)]
+async fn a_superseded_catalog_is_to_be_revived_whoever_says_that_it_leads_it() {
+    let heartbeat = Broker::found().await.heartbeat().await;
+    let mut broker = Broker::found().await;
+    let supersede = weir_catalog::Command::Supersede { incarnation: Incarnation(0) };
+    broker.ask(Request::Catalog(supersede)).await;
+    for _ in 0..50 {
+        broker.hear(BrokerId(1), heartbeat.clone());
+        broker.turn().await;
+        assert_eq!(broker.view.as_ref().unwrap().logs[&LogId::Catalog].leader, None);
+    }
+}
