@@ -11,7 +11,7 @@ import pytest
 
 import raw_kafka
 from cluster import wait_until
-from kits.file_systems import LOGS_ALONE, Drives, FaultyDisks, cluster_on, forget_if_ended, run
+from kits.file_systems import LOGS_ALONE, Drives, FaultyDisks, cluster_on, forget_if_ended, run, said_by
 from traffic import Topic
 
 
@@ -49,6 +49,8 @@ def test_a_write_that_fails_is_not_acknowledged(start_cluster, tmp_path, monkeyp
     wait_until(failed.exists, "a write to fail")
     if fault == "writes_fail":
         wait_until_all_have_ended(cluster)
+        said = said_by(cluster, broker)
+        assert "could not be made durable" in said and "panicked" not in said
         broker.restart()
     assert broker.running()
     switch.unlink()
