@@ -1,6 +1,6 @@
 # An earlier build that led a superseded catalog kept it from being revived
 
-**How it showed.** It was found by reading, and then by a test. In the middle of an upgrade, a [claim that nobody used](a-claim-that-nobody-used.md) ends the catalog, and brokers of this build take no records until it is revived.
+**How it showed.** It was found by reading, and then with two brokers of the previous version's real binary. In the middle of an upgrade, a [claim that nobody used](a-claim-that-nobody-used.md) ends the catalog, and brokers of this build take no records until it is revived.
 While a broker of an earlier build led it, the status advised no revival, and none could begin.
 
 **Cause.** Only the leader itself kept quiet about leading such a catalog, and earlier builds do not.
