@@ -19,6 +19,9 @@ const BYTES_BETWEEN_LOOKS: usize = 8 << 10;
 /// A context keeps the window of the last frame, which a producer can make 128 MiB.
 const LARGEST_SPARE_CONTEXT: usize = 16 << 20;
 
+/// Go's library reads no longer name or comment in a gzip header.
+const LONGEST_GZIP_TEXT: usize = 511;
+
 /// The Java client wraps snappy blocks in a frame of its own: this, then two version numbers.
 const JAVA_SNAPPY_MAGIC: &[u8] = b"\x82SNAPPY\0";
 /// With any others, aiokafka takes the frame for a block.
@@ -60,7 +63,13 @@ impl Compression {
         let inflated = match self {
             Self::None => return Ok(Cow::Borrowed(packed)),
             Self::Gzip if reading == Reading::Strict => {
-                read_capped(GzDecoder::new(&mut timed), limit)?
+                let decoder = GzDecoder::new(&mut timed);
+                let texts =
+                    decoder.header().into_iter().flat_map(|it| [it.filename(), it.comment()]);
+                if texts.flatten().any(|text| text.len() > LONGEST_GZIP_TEXT) {
+                    return Err(BadBatch::Unreadable);
+                }
+                read_capped(decoder, limit)?
             }
             Self::Gzip => read_capped(MultiGzDecoder::new(&mut timed), limit)?,
             Self::Snappy => return inflate_snappy(packed, limit, reading).map(Cow::Owned),

@@ -89,7 +89,12 @@ struct Fields<'a>(&'a [u8]);
 impl<'a> Fields<'a> {
     /// Reads a whole record, and returns its timestamp delta and whether it has a key.
     fn record(&mut self, offset_delta: u32, reading: Reading) -> Option<(i64, bool)> {
+        let start = self.0;
         let size = self.int()?;
+        // sarama fails on a size that takes more bytes than it needs. Only that can end in a zero.
+        if reading == Reading::Strict && start[start.len() - self.0.len() - 1] == 0 {
+            return None;
+        }
         let mut record = Fields(self.take(size)?);
         let attributes = record.take(1)?[0];
         let before = record.0;

@@ -325,8 +325,18 @@ mod tests {
         let block = [&[0xf0, start.len() as u8 - 15], &start[..], b"\x01\0\x10\0"].concat();
         let block = sized(&block, (block.len() as u32).to_le_bytes());
         let short_lz4 = [&b"\x04\x22\x4d\x18\x60\x40\x82"[..], &block, &[0; 4]].concat();
+        let gzip_with = |flag: u8, text_bytes| {
+            let plain = Gzip.deflate(records).unwrap();
+            [&plain[..3], &[flag], &plain[4..10], &vec![b'n'; text_bytes], &[0], &plain[10..]]
+                .concat()
+        };
+        let (name, comment) = (8, 16);
 
         for (codec, packed, is_sound) in [
+            (Gzip, gzip_with(name, 511), true),
+            (Gzip, gzip_with(name, 512), false),
+            (Gzip, gzip_with(comment, 512), false),
+            (Compression::None, [&[records[0] | 0x80, 0], &records[1..]].concat(), false),
             (Gzip, in_two(Gzip), false),
             (Zstd, in_two(Zstd), true),
             (Lz4, short_lz4, false),
