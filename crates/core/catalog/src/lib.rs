@@ -36,6 +36,7 @@ mod catalog;
 mod command;
 mod deleted_names;
 mod disaster;
+mod early_builds;
 mod format;
 mod group_splits;
 mod history_commands;

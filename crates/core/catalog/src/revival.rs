@@ -26,6 +26,7 @@ use weir_types::{
 use crate::backlog::{MAX_UNARCHIVED_COMMANDS, Reveals};
 use crate::catalog::ArchiveEnd;
 use crate::command::{Accepted, PRODUCER_ID_BLOCK};
+use crate::early_builds::LateRule;
 use crate::limits::MAX_NAME_LENGTH;
 use crate::unarchived::Revival;
 use crate::{Catalog, Command, Outcome, Rejection, placement};
@@ -152,7 +153,8 @@ impl Catalog {
     fn skip_for_added_partitions(&self) -> u64 {
         let lowest = self.progress.iter().map(|it| it.incarnation).min().unwrap_or_default();
         let spread = u64::from(self.highest_incarnation().0 - lowest.0);
-        let holes = if self.cluster_version >= ClusterVersion::THIRD { 1 + spread } else { 1 };
+        let skips_epochs = self.version_for(LateRule::SkippedEpochs) >= ClusterVersion::THIRD;
+        let holes = if skips_epochs { 1 + spread } else { 1 };
         holes * UNSEALED_OFFSET_LIMIT
     }
 
@@ -217,12 +219,13 @@ impl Catalog {
             }
             fresh_start = fresh_start.max(*first + self.skip_for_added_partitions());
         }
+        let rules = self.version_for(LateRule::SkippedEpochs);
         let topics = Arc::make_mut(&mut self.topics);
         if topics.get(id).is_none() {
             let free = names_for(&name, id).find(|name| topics.named(name).is_none());
             topics.create_as(id, &free.expect("there are more names than topics"), settings);
         }
-        topics.extend(id, &partitions, fresh_start, self.cluster_version);
+        topics.extend(id, &partitions, fresh_start, rules);
         Ok(())
     }
 

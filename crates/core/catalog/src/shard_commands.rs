@@ -8,6 +8,7 @@ use weir_types::{BrokerId, CatalogVersion, ClusterVersion, Incarnation, ShardId}
 
 use crate::backlog::Reveals;
 use crate::command::Accepted;
+use crate::early_builds::LateRule;
 use crate::limits::MAX_SHARDS;
 use crate::shards::Progress;
 use crate::{Catalog, Outcome, Rejection, placement};
@@ -34,7 +35,13 @@ impl Catalog {
     /// Places every shard of a cluster that has just been founded or restored.
     pub(crate) fn place_first_shards(&mut self) {
         let (shards, replicas) = (self.progress.len(), self.first_replicas());
-        let placed = placement::place(&self.brokers, [], 0..shards, replicas, self.cluster_version);
+        let placed = placement::place(
+            &self.brokers,
+            [],
+            0..shards,
+            replicas,
+            self.version_for(LateRule::Copysets),
+        );
         for (id, replicas) in (0..=u16::MAX).zip(placed) {
             self.start_incarnation(ShardId(id), replicas);
         }
@@ -56,7 +63,13 @@ impl Catalog {
         }
         let held = self.shards.values().flat_map(|info| info.replicas.iter().copied());
         let (added, replicas) = (first..total.into(), self.first_replicas());
-        let placed = placement::place(&candidates, held, added, replicas, self.cluster_version);
+        let placed = placement::place(
+            &candidates,
+            held,
+            added,
+            replicas,
+            self.version_for(LateRule::Copysets),
+        );
 
         // Like a revived shard, a new one is not seeded before the archive knows of it.
         // Its epochs start no lower than the others': it may get a partition that a restore lost.

@@ -6,6 +6,7 @@ use weir_types::{CatalogVersion, Offset, PartitionId, TopicId, UNSEALED_OFFSET_L
 
 use crate::backlog::Reveals;
 use crate::command::Accepted;
+use crate::early_builds::LateRule;
 use crate::{Catalog, Outcome, Rejection, Retention, TopicSettings};
 
 impl Catalog {
@@ -19,16 +20,16 @@ impl Catalog {
     ) -> Result<Accepted, Rejection> {
         self.topics.check_new(name, partitions)?;
         let given = settings.iter().map(|(name, value)| (name.as_str(), value.as_str()));
-        let settings = TopicSettings::parse(given, self.cluster_version)?;
+        let settings = TopicSettings::parse(given, self.version_for(LateRule::Settings))?;
         self.check_placed()?;
         self.check_name_is_free(name)?;
         if validate_only {
             return Ok(Accepted::Unchanged);
         }
-        let shards = self.open_shards();
+        let (shards, rules) = (self.open_shards(), self.version_for(LateRule::SkippedEpochs));
         let topics = Arc::make_mut(&mut self.topics);
         let id = topics.create(name, settings);
-        topics.grow(id, partitions, &shards, self.cluster_version);
+        topics.grow(id, partitions, &shards, rules);
         self.assignments_version = version;
         Ok(Accepted::Changed(Outcome::Created(id), Reveals::Topic(id)))
     }
@@ -61,8 +62,8 @@ impl Catalog {
         if validate_only {
             return Ok(Accepted::Unchanged);
         }
-        let shards = self.open_shards();
-        Arc::make_mut(&mut self.topics).grow(id, partitions, &shards, self.cluster_version);
+        let (shards, rules) = (self.open_shards(), self.version_for(LateRule::SkippedEpochs));
+        Arc::make_mut(&mut self.topics).grow(id, partitions, &shards, rules);
         self.assignments_version = version;
         Ok(Accepted::Changed(Outcome::Done, Reveals::Topic(id)))
     }
@@ -77,7 +78,7 @@ impl Catalog {
         let topic = self.topics.existing(name)?;
         let id = topic.id;
         let base = if replace { &topic.settings.reset() } else { &topic.settings };
-        let settings = base.altered(changes, self.cluster_version)?;
+        let settings = base.altered(changes, self.version_for(LateRule::Settings))?;
         if validate_only || settings == topic.settings {
             return Ok(Accepted::Unchanged);
         }

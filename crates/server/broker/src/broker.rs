@@ -284,6 +284,7 @@ impl<'a> Broker<'a> {
     fn start_peers(&self, outlets: &Outlets, listener: std::net::TcpListener) -> Result<()> {
         let config = PeersConfig {
             address: self.config.info.peer.clone(),
+            build: self.config.info.build.clone(),
             boot_id: self.config.boot_id,
             join: self.settings.join.clone(),
             trust: Trust::new(self.settings.secret()?, self.pools.peer_logins.handle().clone()),
@@ -328,10 +329,12 @@ impl<'a> Broker<'a> {
     ) -> Result<()> {
         let accepting = self.pools.logins.spawn(acceptor.accept(kafka));
         let stopping = stopping::stop_when_told(&self.node, &*self.bucket, &self.config, log);
+        let mut unsupported = self.node.unsupported.subscribe();
         tokio::select! {
             failed = accepting => failed?,
             stopped = stopping => stopped,
             too_old = self.found_too_old() => Err(too_old),
+            why = unsupported.wait_for(Option::is_some) => anyhow::bail!(why?.clone().unwrap_or_default()),
         }
     }
 

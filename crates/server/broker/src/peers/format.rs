@@ -26,13 +26,14 @@ impl Format for Greeting {
     type Proto = proto::Greeting;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { lineage, broker, process, others, incumbents } = self;
+        let Self { lineage, broker, process, others, incumbents, build } = self;
         proto::Greeting {
             lineage: lineage.map(lineage_to_proto),
             broker: broker.to_proto(),
             process: Some(process.to_proto()),
             peer_addresses: others.to_proto(),
             heard_processes: incumbents.to_proto(),
+            build: build.clone(),
         }
     }
 
@@ -43,6 +44,7 @@ impl Format for Greeting {
             process: required(proto.process)?,
             others: live(proto.peer_addresses)?,
             incumbents: live(proto.heard_processes)?,
+            build: proto.build,
         })
     }
 }
@@ -102,6 +104,7 @@ mod tests {
             process: process(4),
             others: [(BrokerId(0), "a:9093".into()), (BrokerId(5), "c:9093".into())].into(),
             incumbents: [(BrokerId(5), process(6))].into(),
+            build: Some("0.1.0 (0123abcd)".into()),
         };
         let bytes = greeting.encode();
         for stored in check_sample_bytes("broker/greeting", &bytes) {

@@ -35,6 +35,8 @@ pub(super) struct Greeting {
     pub others: BTreeMap<BrokerId, String>,
     /// The process that it hears under each other id. From these both ends can tell a duplicate.
     pub incumbents: BTreeMap<BrokerId, Process>,
+    /// `None` from an earlier build, of which only the catalog says which it is.
+    pub build: Option<String>,
 }
 
 pub(super) async fn connect(address: &str) -> io::Result<TcpStream> {
@@ -131,6 +133,7 @@ mod tests {
             },
             others: BTreeMap::new(),
             incumbents: BTreeMap::new(),
+            build: None,
         };
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let stream = connect(&listener.local_addr().unwrap().to_string()).await.unwrap();

@@ -9,6 +9,7 @@
 //! the peer's `lineage`, and any `duplicates` of an id. After that the dialler's `link` writes `frame`s to it.
 
 mod duplicates;
+mod early_builds;
 mod encryption;
 mod format;
 mod frame;
@@ -18,7 +19,7 @@ mod link;
 mod trust;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::io;
 use std::rc::Rc;
@@ -59,6 +60,10 @@ pub(crate) struct Peers {
 
 struct Shared {
     address: String,
+    build: String,
+    /// The peers that were let in with a greeting that named no build.
+    unnamed_builds: RefCell<BTreeSet<BrokerId>>,
+    has_served: Cell<bool>,
     boot_id: BootId,
     /// A broker with an empty disk takes that of the first peer that the referee allows.
     lineage: Cell<Option<Lineage>>,
@@ -88,6 +93,7 @@ struct Peer {
 /// What the peers' thread is given.
 pub(crate) struct PeersConfig {
     pub address: String,
+    pub build: String,
     pub boot_id: BootId,
     /// Addresses at which to ask for the other brokers.
     pub join: Vec<String>,
@@ -101,10 +107,14 @@ pub(crate) struct PeersConfig {
 impl Peers {
     /// Dials every broker that it hears of, and answers those that dial. It never returns.
     pub async fn run(config: PeersConfig, listener: TcpListener) {
-        let PeersConfig { address, boot_id, join, trust, bucket, links, node, threads } = config;
+        let PeersConfig { address, build, boot_id, join, trust, bucket, links, node, threads } =
+            config;
         let mut views = node.views.clone();
         let shared = Shared {
             address,
+            build,
+            unnamed_builds: RefCell::default(),
+            has_served: Cell::default(),
             boot_id,
             lineage: Cell::default(),
             referee: Referee::new(bucket),
@@ -125,6 +135,7 @@ impl Peers {
         loop {
             let view = views.borrow_and_update().clone();
             peers.learn(&view);
+            peers.drop_early_builds(&view);
             views.changed().await.expect("the node outlives the other threads");
         }
     }
@@ -187,6 +198,7 @@ impl Peers {
             process: Process { boot_id: *boot_id, address: address.clone(), is_ready },
             others,
             incumbents: self.incumbents(),
+            build: Some(self.shared.build.clone()),
         };
         let theirs = greeting::exchange(stream, side, &ours).await?;
         if ours.process.boot_id == theirs.process.boot_id {
@@ -195,6 +207,7 @@ impl Peers {
         }
         self.admit(&theirs).await?;
         self.refuse_duplicates(&ours, &theirs)?;
+        self.refuse_early_build(&theirs)?;
 
         self.meet(theirs.broker, &theirs.process.address, true);
         self.make_incumbent(theirs.broker, theirs.process);

@@ -1,0 +1,119 @@
+//! Builds that founded clusters at a version which was not finished yet (docs/upgrades.md).
+//!
+//! They apply some commands as the version before does. A broker registers its commit, so the catalog
+//! shows who applied it. Invariant: while all brokers are of builds that lack a rule, it is not applied.
+
+use weir_types::{BrokerId, ClusterVersion};
+
+use crate::{BrokerInfo, Catalog};
+
+/// What joined a cluster version after its first builds.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum LateRule {
+    /// Each round of shards goes on other copysets.
+    Copysets,
+    /// The rest of Kafka's topic settings.
+    Settings,
+    /// A partition that skips offsets skips leader epochs too.
+    SkippedEpochs,
+}
+
+struct Builds {
+    version: ClusterVersion,
+    lack: &'static [LateRule],
+    commits: &'static str,
+}
+
+/// Git abbreviates a commit to no less.
+const COMMIT_DIGITS: usize = 7;
+
+impl Catalog {
+    /// The build that this broker last ran, if that is from before the cluster's version was finished.
+    /// It cannot read all that a later one writes.
+    pub fn early_build(&self, broker: BrokerId) -> Option<&str> {
+        let info = self.brokers.get(&broker)?;
+        self.early(info).map(|_| &*info.build)
+    }
+
+    /// The cluster version, as far as this rule goes.
+    pub(crate) fn version_for(&self, rule: LateRule) -> ClusterVersion {
+        let lacks = |info| self.early(info).is_some_and(|builds| builds.lack.contains(&rule));
+        let is_lacking = !self.brokers.is_empty() && self.brokers.values().all(lacks);
+        ClusterVersion(self.cluster_version.0 - u32::from(is_lacking))
+    }
+
+    fn early(&self, info: &BrokerInfo) -> Option<&'static Builds> {
+        let commit = info.build.split_once('(')?.1.get(..COMMIT_DIGITS)?;
+        EARLY.iter().find(|builds| {
+            (builds.version, builds.version) == (self.cluster_version, info.knows)
+                && builds.commits.split_whitespace().any(|it| it.starts_with(commit))
+        })
+    }
+}
+
+const EARLY: &[Builds] = &[
+    // From 2f2f24e6, up to 69e95948.
+    Builds {
+        version: ClusterVersion::SECOND,
+        lack: &[LateRule::Copysets, LateRule::Settings],
+        commits: "
+        2f2f24e6 4409aa8a 91c33158 8b848f20 9739e43d 0e7430c5 3c7434e9 41f65f6b d697b133 c572f6ab
+        c77f8d5a 3bfc9898 4f376613 3a8402ce 91c2cc3f 6bc833b2 ae04c109 abb35f9b be0d845a 051e9374
+        a85c7fd6 de913adb 6babebde add36e0e 82509a72 32987a0f 2a780eba 8557813d ba13998a a1482e71
+        502828aa 8314a196 3283967a 1cbc60c6 fc75320c 5224c134 b34dbe0d 5a90ebab 0bb08878 5d918dda
+        398b73eb 7fe11e24 7c9c91a3 b7e932d6
+        ",
+    },
+    // From 69e95948, up to 84adf0cc.
+    Builds {
+        version: ClusterVersion::SECOND,
+        lack: &[LateRule::Settings],
+        commits: "
+        69e95948 007da47e 6663f43a 49ac3eb8 25a6aa42 4bb9bc01 052c87be dbde347b 98f46440 1ec61c69
+        f1263aee 5648a889 5420a18f aef1ae48 be47e5a7
+        ",
+    },
+    // From 84adf0cc, up to 6bf905bd.
+    Builds {
+        version: ClusterVersion::SECOND,
+        lack: &[],
+        commits: "
+        84adf0cc 11b77cb5 996ee4a4 948c8863 49eab80a 887ceb44 8637b321 285f00e2 656c5b97 dacf2d50
+        f7c408ef 4219f3ee 09a86db1 103162b8 4bba1428 66c2ac67 b20126cd 0954c820 9ab8ab23 0cb644e8
+        32c25ecf ed109bd0 d7b3e7e9 9b19855e a7bc4889 59939e20 ea54a40a 1789d4fd 22e4a8cd 6f472c9c
+        90d79a00 a82b60ef fbe9562c a408e5fb 2a1552d1 fc5a27ab 7cb57638 f8347248 65bc3490 98299807
+        00333f52 9788d131 1aafaa65 586f2976 9b21fee7 4105f151 8fda1a8b 304502f2 cafd7699 6524d2c5
+        54697736 0d3cfb06 36517e8e 2473affa 4edf5bd8
+        ",
+    },
+    // From c71a9324, up to 60a8fc09.
+    Builds {
+        version: ClusterVersion::THIRD,
+        lack: &[LateRule::SkippedEpochs],
+        commits: "
+        c71a9324 a2d40630 6518239b 9e0618e1 9d8d9a4f 9dee4447 e0867115 6ff97d6f f99a8b96 1bda7cde
+        33f5733d 756e8d71 ecb403a8 6fd134ae a1dfc3d5
+        ",
+    },
+    // From 60a8fc09, up to b6f095de.
+    Builds {
+        version: ClusterVersion::THIRD,
+        lack: &[],
+        commits: "
+        60a8fc09 ab8d1b22 fa1b6727 70708996 0b84caa6 3edc846c 5de34c9b 308a750b b6bdfa35 9e559a44
+        7a27d493 daf1b254 440c5b54 df1b1daa 7f918516 272f59eb 785d22f8 0c211ecf a468f074 a77e86c9
+        13b4f08b b4005d9b 7ff0b1c3 7bbff712 d86676a4 da8340fd 77524bed 8967e83d fa73ad51 96f013e7
+        92f09254 2bec3079 8bf3b1bd ad89f9ec fe3d507e 1f62c48c ca742435 5e8d411d 8d243621 8def0a5e
+        e3e6ffd4 fbd02068 6206bd4b 27945af3 7cc59067 e8dd142d a660b2e2 b4793092 06b02e2f 1b9c8f52
+        c70941ab 8741aae1 963f97cc 51f18b07 298e9462 6b730f75 6d5bfa59 cf3aa990 9f781164 f6beb1b7
+        eb87c904 f79fdb37 665c0c88 dee4b216 b091ea49 abc5c5c6 6797851b de414933 f205663b ec6fee18
+        20737ac7 fb73d93f 1ea20d99 b1eb91e2 7e4ce8b8 7ba67036 6e27b0ef cc8f4f51 46fc73c0 86c36e9a
+        4aac64b4 0d322d3e ca223b33 1e645f22 f77a695c 4cd0df34 785d0a9e ac1f54b8 5cbbed1b 3e2cd994
+        cf033615 61c8149d 62f54b7e 1963bcce 975e310d aece860e cf8918c1 62075149 cef9203e 0f4cb8ef
+        f691c268 20245122 ab8d220c 5abf8fc4 c694db40 64c81cd9 36b22458 68dc1b70 480d9fd9 78d3200f
+        d2cc6fd2 28752bc4 7f5df5fa 95eb909b af46c692 57bf71c9 f7bc0de0 fd41751f baf8d1c1 3257fa16
+        864e372f a71e057e fedbca03 205c198d 82be245b 33940505 67affd20 62dd2e28 1f3546d7 708cc518
+        e936dddc 7a61790c 35334fbc
+        ",
+    },
+];

@@ -1,0 +1,19 @@
+# Commits between two cluster versions diverged in silence
+
+**How it showed.** One broker of a cluster of b7e932d6 was upgraded. It had other replicas for half of the shards than its peers, and said that all was well. `weir verify` and `weir restore` could not read that cluster's archive.
+
+**Cause.** Versions 2 and 3 were filled commit by commit, and each of those builds founded clusters at the unfinished version. Three later commits changed what a command does under the same number:
+where shards are placed, which topic settings are taken, and the epochs of a partition that skips offsets.
+
+**Fix.** Every broker registers its commit in the catalog, so the log says who applied it. `catalog/early_builds.rs` lists those commits, and leaves each of the three rules out for as long as *all* brokers are of builds that lack it.
+"Any" would be wrong: a dead broker's registration would make this build differ from the finished ones that run beside it.
+
+That reads their logs and archives, but they still cannot read ours: compressed entries, for one. So a rolling upgrade from them is refused by name, at the greeting (`broker/peers/early_builds.rs`), and all brokers are upgraded at once.
+The greeting now names its build, since the catalog still has the old one just after such a restart.
+
+**What is left.** A build without git's history says "unknown commit", and is taken for a finished one. Two things that early builds of version 2 took are refused, and not read:
+entries compressed with LZ4, which five commits could write, and over 2 KiB of settings for one topic.
+
+**Cost.** One field in the greeting, which older builds ignore. A cluster of an early build is down for its upgrade.
+
+**Test.** `tests/upgrading/test_commits_between_versions.py`.
