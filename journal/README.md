@@ -144,6 +144,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Wide fetches that waited starved their user's other consumers](wide-fetches-at-the-share.md).
 - [Answers that were built after a wait took memory without bound](answers-built-after-a-wait.md).
 - [One user took every fetch session](one-user-took-every-session.md).
+- [Expired records stayed beside a neighbour whose retention was lengthened](erasure-beside-a-lengthened-neighbour.md).
 - [Commits between two cluster versions diverged in silence](commits-between-two-versions.md).
 - [KafkaJS reported resets that were refused](resets-that-kafkajs-took-for-done.md).
 - [KafkaJS's seek was lost with its connection](a-seek-over-a-broken-connection.md).

@@ -12,11 +12,6 @@ from traffic import Topic
 QUICK = {"log.capacity": "128MiB", "seal.interval": "500ms", "tuning.chore_interval": "200ms"}
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=AssertionError,
-    reason="an object stays for as long as any of its records; the test must have two topics share one",
-)
 @pytest.mark.parametrize("neighbour_keeps", ["-1"])
 def test_records_leave_the_bucket_by_their_own_retention(start_cluster, neighbour_keeps):
     cluster = start_cluster(brokers=1, shards=1, settings=QUICK)

@@ -200,7 +200,7 @@ impl Catalog {
 
     /// Only topics of one class share an object.
     pub fn retention_class(&self, topic: TopicId) -> u64 {
-        self.topics.get(topic).map_or(0, |topic| topic.settings.retention_class())
+        self.topics.get(topic).map_or(0, |it| it.settings.retention_class(topic))
     }
 
     /// `None` if the topic is gone.

@@ -12,7 +12,7 @@ mod inert;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_types::{BatchRules, ClusterVersion, crc32c};
+use weir_types::{BatchRules, ClusterVersion, TopicId, crc32c};
 
 /// Kafka has no such setting, so it is never described or altered. It is kept among the others, and
 /// goes wherever they do.
@@ -211,12 +211,14 @@ impl TopicSettings {
         }
     }
 
-    /// Equal for topics with equal retention. Only those share objects, so that a topic that is
-    /// kept for long does not pin the bytes of one that is not.
-    pub(crate) fn retention_class(&self) -> u64 {
-        let time = self.retention.map_or(u64::MAX, |age| age.as_millis() as u64);
+    /// Only topics of one class share objects. One whose records expire by date is a class by itself,
+    /// since any neighbour's retention may be lengthened later, and would then pin its bytes.
+    pub(crate) fn retention_class(&self, topic: TopicId) -> u64 {
+        if self.retention.is_some() {
+            return topic.0.into();
+        }
         let size = self.retention_bytes.map_or(0, |bytes| crc32c(&bytes.to_be_bytes()));
-        time ^ (u64::from(size) << 32)
+        u64::MAX ^ (u64::from(size) << 32)
     }
 }
 
