@@ -5,8 +5,6 @@
 **Cause.** [Any batch of KafkaJS's was stored](other-records-under-the-same-sequence.md), even one that skipped ahead. But it sends one request at a time to each *broker*, so a send to the new leader can overtake one that the old leader has.
 When that one fails, KafkaJS takes back its numbers, and the next batch has the sequence of the stored one. With the same records too, it was taken for a retry.
 
-**Fix.** While the leader is new, a known producer's batch that skips ahead is asked to retry, until the earlier send has failed and the gap has closed. The hundredth attempt is stored, since a late copy can leave a gap that never closes.
+**Fix.** At first, while the leader was new, a batch that skipped ahead was asked to retry, up to 99 times. [A simpler rule](kafkajs-reuses-acknowledged-numbers.md) has replaced that.
 
 **Test.** `test_kafkajs_loses_no_record_to_a_like_one_that_overtook_it`, in `tests/clients/test_kafkajs_retries.py`.
-
-**Cost.** KafkaJS's later sends wait for the one that the old leader has, as other clients' do. If that leader hangs, they may run out of retries first.

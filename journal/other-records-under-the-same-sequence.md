@@ -15,13 +15,7 @@ whole request. Its next batch to a partition had the sequence and the count of a
 
 **Cost.** Cluster version 4. Each idempotent batch is hashed once, and takes four more bytes in the log and in a checkpoint. With [the times](the-time-of-a-duplicate.md), a row in memory grows from 64 to 104 bytes.
 
-**What is left.** KafkaJS's sequence numbers do not name its batches, so two cases cannot be told from their twins. Their tests are in `tests/clients/test_kafkajs_retries.py`.
-
-- *A record is stored twice.* An answer is lost, and the retry goes to another partition, or under a later sequence. A producer that got the answer, and sends a like record anew, sends the same requests.
-  No broker knows which answers arrived. To drop the batch would lose that second producer's record, so it is stored.
-- *A batch is lost.* Send A is stored by the old leader, and its answer is lost. Send B is acknowledged by the new one. A then fails, so the next send, C, gets B's sequence. If C has B's very keys and values, it is the request that
-  B's retry would be, had B's answer been lost. To store it would make every retry of KafkaJS's a duplicate. The connection is no witness, since KafkaJS can give up on a request and keep the connection.
-  The same befalls a send that overtakes another where the partition does not know its producer.
+**What is left.** KafkaJS's sequence numbers do not name its batches, so [some cases cannot be told from their twins](kafkajs-reuses-acknowledged-numbers.md#what-no-broker-can-fix).
 
 A KafkaJS producer that has its id from before cluster version 4 is not known as one. Its other records get 45 until it is restarted, where they were lost before. Every client's old id otherwise carries on:
 `tests/clients/test_producers_through_an_upgrade.py`.

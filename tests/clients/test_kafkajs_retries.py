@@ -57,13 +57,18 @@ class Scene:
         weir("move", f"--dir={cluster.dir}", f"--topic={TOPIC}", "--partition=0", f"--to={other}")
         cluster.wait_for_all(lambda status: not status["moves"], "the move to end")
 
+    def break_connections(self):
+        """Those to the present leader."""
+        with self.proxies[self.leader()].closed():
+            pass
+
     def stored(self, partitions=1):
         return stored_values(dict.fromkeys(range(partitions), self.leader().kafka), TOPIC)
 
 
 @pytest.fixture
 def start_scene(start_cluster):
-    def start(brokers=1, partitions=1, first_retry_ms=300):
+    def start(brokers=1, partitions=1, first_retry_ms=300, retries=100):
         cluster = start_cluster(brokers=brokers, shards=brokers, settings=SMALL_LOG | {"seal.interval": "1s"})
         proxies = put_proxies_before(cluster)
         cluster.wait_for_all(
@@ -71,7 +76,7 @@ def start_scene(start_cluster):
         )
         wire.create_topic(cluster.bootstrap, TOPIC, partitions)
         program = ROOT / "tests/clients/programs/node/overlapping_sends.js"
-        command = ["node", program, ",".join(it.address for it in proxies.values()), TOPIC, str(first_retry_ms)]
+        command = ["node", program, ",".join(it.address for it in proxies.values()), TOPIC, str(first_retry_ms), str(retries)]
         environment = os.environ | {"NODE_PATH": str(MODULES), "KAFKAJS_NO_PARTITIONER_WARNING": "1"}
         producer = stack.enter_context(
             subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=environment)
@@ -107,22 +112,50 @@ def test_kafkajs_loses_no_record_to_a_like_one_that_overtook_it(start_scene):
     assert scene.stored() == {"tick": 3}
 
 
-@pytest.mark.xfail(
+def test_kafkajs_does_not_run_out_of_retries_while_the_old_leader_has_a_send(start_scene):
+    scene = start_scene(brokers=3, retries=5)
+    old = scene.begin_and_lose("request", TICK)
+    scene.move_to_another_leader()
+    scene.send(TICK)
+    scene.send(TICK)
+    # No connection is left to remember what was acknowledged.
+    scene.break_connections()
+    old.hang_up()
+    scene.await_acknowledgements()
+    assert scene.stored() == {"tick": 4}
+
+
+LIKE_A_RETRY = pytest.mark.xfail(
     strict=False,
     raises=pytest.RaisesExc(AssertionError, match="is not stored"),
     reason="it is the very request that a retry after a lost answer would be",
 )
-def test_kafkajs_loses_no_record_that_it_sends_under_the_sequence_of_a_like_one(start_scene):
+
+
+@pytest.mark.parametrize("connection", ["kept", pytest.param("broken", marks=LIKE_A_RETRY)])
+def test_kafkajs_loses_no_record_that_it_sends_under_the_sequence_of_a_like_one(start_scene, connection):
     scene = start_scene(brokers=3, first_retry_ms=5000)
     old = scene.begin_and_lose("answer", [{"value": "tock", "partition": 0}])
     scene.move_to_another_leader()
     scene.send(TICK)
+    if connection == "broken":
+        scene.break_connections()
     old.hang_up()
     # It takes back one sequence number, and gives that to a new send before it retries the old one.
     time.sleep(1)
     scene.begin(TICK)
     scene.await_acknowledgements(2)
     assert scene.stored()["tick"] == 3, "an acknowledged record is not stored"
+
+
+def test_a_retry_of_kafkajs_is_stored_once_at_a_new_leader(start_scene):
+    """Its requests at that leader are just those of the send that is lost above, once its connection is broken."""
+    scene = start_scene(brokers=3)
+    scene.send([{"value": "tock", "partition": 0}])
+    scene.move_to_another_leader()
+    scene.begin_and_lose("answer", TICK).hang_up()
+    scene.await_acknowledgements()
+    assert scene.stored() == {"tick": 2, "tock": 1}
 
 
 @pytest.mark.xfail(

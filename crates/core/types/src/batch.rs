@@ -57,16 +57,11 @@ impl Batch {
         self.1
     }
 
-    /// Notes whether the request bore out its id's claim that its producer reuses sequences. The
-    /// bytes stay as they are, and so does a batch whose id makes no such claim.
+    /// Notes that its producer reuses sequences. The bytes stay as they are.
     #[must_use]
     #[inline]
-    pub fn confirming_reuse(self, is_confirmed: bool) -> Self {
-        let claim = self.view().sequence().map(|it| it.producer.pipelining());
-        if claim != Some(Pipelining::ReusesSequences) {
-            return self;
-        }
-        Self(self.0, self.1.map(|it| it.confirming_reuse(is_confirmed)))
+    pub fn noting(self, reuse: Option<Reuse>) -> Self {
+        Self(self.0, self.1.map(|it| it.noting(reuse)))
     }
 
     /// The batch as it is judged and stored when this user sends it. A producer id that is another's
@@ -92,29 +87,52 @@ impl Batch {
 /// broker write anew for each attempt, and compressed bytes, which may differ when they are made again.
 /// The records' own times are left out too, since a client may date a record when it builds the attempt.
 ///
-/// Under an id that says [`Pipelining::ReusesSequences`], the last bit tells whether that is believed.
+/// The last two bits are no part of the hash. They take the batch's [`Reuse`] to every replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Fingerprint(pub NonZeroU32);
 
+/// What a broker knows of a batch whose producer gives a failed batch's sequence numbers to the next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reuse {
+    Possible = 0b01,
+    /// A batch with these numbers has been acknowledged on the same connection.
+    OfAcknowledged = 0b11,
+}
+
 impl Fingerprint {
+    const REUSE: u32 = 0b11;
+
     pub fn of<'a>(records: impl IntoIterator<Item = &'a [u8]>) -> Self {
         // Not a CRC, which is the same for all values of one length that end in their own.
         let hash = records.into_iter().fold(0, XxHash32::oneshot);
-        Self(NonZeroU32::new(hash).unwrap_or(NonZeroU32::MIN))
+        Self(NonZeroU32::new((hash & !Self::REUSE).max(Self::REUSE + 1)).expect("it is at least 4"))
+    }
+
+    #[inline]
+    pub fn has_same_records_as(self, other: Self) -> bool {
+        (self.0.get() ^ other.0.get()) & !Self::REUSE == 0
     }
 
     #[must_use]
-    pub fn confirming_reuse(self, is_confirmed: bool) -> Self {
-        let number = self.0.get() & !1 | u32::from(is_confirmed);
-        Self(NonZeroU32::new(number).unwrap_or(NonZeroU32::MIN.saturating_add(1)))
+    #[inline]
+    pub fn noting(self, reuse: Option<Reuse>) -> Self {
+        Self(self.0 | reuse.map_or(0, |it| it as u32))
+    }
+
+    #[inline]
+    pub fn reuse(self) -> Option<Reuse> {
+        [Reuse::Possible, Reuse::OfAcknowledged]
+            .into_iter()
+            .find(|&it| it as u32 == self.0.get() & Self::REUSE)
     }
 
     /// What a batch with this fingerprint and this id is judged by.
     #[inline]
     pub fn pipelining(self, id: ProducerId) -> Pipelining {
-        match id.pipelining() {
-            Pipelining::ReusesSequences if self.0.get() & 1 == 0 => Pipelining::Several,
-            claimed => claimed,
+        match (self.reuse(), id.pipelining()) {
+            (Some(_), _) => Pipelining::ReusesSequences,
+            (None, Pipelining::ReusesSequences) => Pipelining::Several,
+            (None, claimed) => claimed,
         }
     }
 }

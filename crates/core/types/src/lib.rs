@@ -26,7 +26,9 @@ pub mod varint;
 mod version;
 
 pub use bad_batch::BadBatch;
-pub use batch::{Batch, BatchView, Fingerprint, Sequence, batches, empty_batch_before, stamp};
+pub use batch::{
+    Batch, BatchView, Fingerprint, Reuse, Sequence, batches, empty_batch_before, stamp,
+};
 pub use builder::BatchBuilder;
 pub use compression::{Compression, Effort};
 pub use histogram::Histogram;

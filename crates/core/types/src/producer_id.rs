@@ -29,7 +29,8 @@ pub enum Pipelining {
     Several = 0,
     /// It sends a batch only once the one before has had its last answer.
     OneAtATime = 1,
-    /// Likewise, but after an error it gives that batch's sequence numbers to whatever it sends next.
+    /// It has one in flight to each broker, and after an error gives that batch's sequence numbers to
+    /// whatever it sends next.
     ReusesSequences = 2,
 }
 

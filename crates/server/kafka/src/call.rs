@@ -21,7 +21,7 @@ use crate::frame::Frame;
 use crate::names::NamedTopic;
 use crate::pass::Pass;
 use crate::quirks::kafkajs::{AdminMoves, Presence, Rewinds};
-use crate::quirks::pipelining::Software;
+use crate::quirks::pipelining::{Acknowledged, Software};
 use crate::received::Received;
 use crate::response::Response;
 use crate::unsent::Unsent;
@@ -48,6 +48,7 @@ pub struct Client {
     pub admin_moves: AdminMoves,
     /// What it has called itself in ApiVersions.
     pub software: Cell<Software>,
+    pub acknowledged: Acknowledged,
     pub unsent: Unsent,
     /// `None` where nobody logs in.
     pub pass: Option<Box<Pass>>,
@@ -86,6 +87,7 @@ impl Client {
             presence: Presence::new(),
             admin_moves: AdminMoves::default(),
             software: Cell::default(),
+            acknowledged: Acknowledged::default(),
             unsent: Unsent::default(),
             pass: None,
             paced_until: Cell::new(None),

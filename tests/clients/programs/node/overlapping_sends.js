@@ -4,11 +4,11 @@
 const readline = require("node:readline");
 const { Kafka, logLevel } = require("kafkajs");
 
-const [bootstrap, topic, firstRetryMs] = process.argv.slice(2);
+const [bootstrap, topic, firstRetryMs, retries] = process.argv.slice(2);
 const kafka = new Kafka({ brokers: bootstrap.split(","), logLevel: logLevel.NOTHING, requestTimeout: 300_000 });
 
 async function main() {
-  const retry = { retries: 100, initialRetryTime: Number(firstRetryMs), multiplier: 1 };
+  const retry = { retries: Number(retries), initialRetryTime: Number(firstRetryMs), multiplier: 1 };
   const producer = kafka.producer({ idempotent: true, metadataMaxAge: 1, retry });
   await producer.connect();
   for await (const line of readline.createInterface({ input: process.stdin })) {

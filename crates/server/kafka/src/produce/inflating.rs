@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
-use weir_types::{BadBatch, Batch, BatchRules, Effort, Timestamp};
+use weir_types::{BadBatch, Batch, BatchRules, Effort, Reuse, Timestamp};
 
 use crate::Fairness;
 use crate::call::Client;
@@ -74,14 +74,14 @@ pub fn in_name_of(owner: Option<&str>, batch: Batch) -> Batch {
 pub fn validate_elsewhere(
     fairness: Arc<Fairness>,
     client: &Client,
-    is_like_kafkajs: bool,
+    reuse: Option<Reuse>,
     bytes: Bytes,
     rules: BatchRules,
     wall: Timestamp,
 ) -> Validating {
     let (user, owner) = (client.user(), client.owner().map(String::from));
     let validate = move || match Batch::validate(bytes.clone(), rules, wall) {
-        Ok(batch) => Ok(in_name_of(owner.as_deref(), batch).confirming_reuse(is_like_kafkajs)),
+        Ok(batch) => Ok(in_name_of(owner.as_deref(), batch).noting(reuse)),
         Err(why) => Err(Refused::new(why, &bytes, rules, wall)),
     };
     async move { fairness.inflate(&user, validate).await }.boxed_local()

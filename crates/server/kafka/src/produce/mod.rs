@@ -28,7 +28,7 @@ use crate::codec::Malformed;
 use crate::codes::Unfit;
 use crate::frame::Frame;
 use crate::names::{locate, topic_by_uuid};
-use crate::quirks::pipelining::is_like_kafkajs;
+use crate::quirks::pipelining;
 use crate::{Backend, Closed, Wire};
 
 /// What one partition of a request costs in flight, here and in the node, besides its batch.
@@ -84,6 +84,7 @@ struct Valid {
     topic: TopicId,
     records: u32,
     timestamp_type: TimestampType,
+    is_from_kafkajs: bool,
 }
 
 impl Checking {
@@ -190,23 +191,24 @@ impl Checking {
         let rules = topic.settings.batch_rules();
         let wall = *wall.get_or_insert_with(|| wire.backend.wall());
         let bytes = || frame.bytes.slice(part.batch.clone());
-        let is_kafkajs = is_like_kafkajs(frame.version, &frame.bytes[part.batch.clone()]);
+        let sent = &frame.bytes[part.batch.clone()];
+        let reuse = pipelining::reuse(client, frame.version, partition, sent);
         match validate_here(bytes(), rules, wall) {
             Some(Ok(batch)) => {
-                let batch = in_name_of(client.owner(), batch).confirming_reuse(is_kafkajs);
+                let batch = in_name_of(client.owner(), batch).noting(reuse);
                 self.valid.push((partition, batch));
             }
             Some(Err(refused)) => return Err(self.request.blame(place, refused)),
             None => {
                 let fairness = wire.config.fairness.clone();
-                let validity =
-                    validate_elsewhere(fairness, client, is_kafkajs, bytes(), rules, wall);
+                let validity = validate_elsewhere(fairness, client, reuse, bytes(), rules, wall);
                 self.elsewhere = Some((partition, validity));
             }
         }
         let records = BatchView::first_of(&frame.bytes[part.batch.clone()]);
         let records = records.map_or(0, BatchView::record_count);
-        Ok(Valid { topic: topic.id, records, timestamp_type: topic.settings.timestamp_type })
+        let (timestamp_type, is_from_kafkajs) = (topic.settings.timestamp_type, reuse.is_some());
+        Ok(Valid { topic: topic.id, records, timestamp_type, is_from_kafkajs })
     }
 
     pub fn submit<B: Backend>(self, backend: &B) -> Producing<B> {

@@ -2,9 +2,9 @@
 
 use weir_catalog::TimestampType;
 use weir_node::{Appended, Refusal};
-use weir_types::{BatchView, Offset, Timestamp};
+use weir_types::{BatchView, Offset, PartitionId, Timestamp};
 
-use super::{Part, Produce, TOPIC_IDS_FROM};
+use super::{Part, Produce, TOPIC_IDS_FROM, Valid};
 use crate::api::Api;
 use crate::call::Client;
 use crate::codec::{Writer, put_size};
@@ -26,6 +26,7 @@ impl Produce {
         client: &Client,
         out: &mut Vec<u8>,
     ) {
+        self.note_acknowledgements(&results, client);
         let start = out.len();
         let version = self.frame.version;
         let mut results = results.into_iter();
@@ -85,6 +86,18 @@ impl Produce {
                 }
                 Ok((_, &Err(refusal))) => tally.failed(Api::Produce, codes::produce(refusal).0),
                 Err(unfit) => tally.failed(Api::Produce, codes::unfit(unfit).0),
+            }
+        }
+    }
+
+    fn note_acknowledgements(&self, results: &[Result<Appended, Refusal>], client: &Client) {
+        if results.len() < self.parts.len() || results.iter().any(Result::is_err) {
+            return;
+        }
+        for part in &self.parts {
+            if let Ok(Valid { topic, is_from_kafkajs: true, .. }) = part.validity {
+                let to = PartitionId::new(topic, part.index.cast_unsigned());
+                client.acknowledged.note(to, &self.frame.bytes[part.batch.clone()]);
             }
         }
     }

@@ -13,17 +13,55 @@
 //!
 //! Invariant: librdkafka is never taken for either. It reports a batch that was overtaken as delivered.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
 use kafka_protocol::messages::{ApiVersionsRequest, InitProducerIdRequest};
-use weir_types::Pipelining;
+use weir_types::{BatchView, PartitionId, Pipelining, Reuse};
+
+use crate::call::Client;
 
 /// KafkaJS stops at this version of Produce.
 const KAFKAJS_PRODUCE: i16 = 7;
 /// Where a batch has its leader's epoch. KafkaJS puts 0 there, and Kafka's own clients -1.
 const LEADER_EPOCH: std::ops::Range<usize> = 12..16;
+/// A connection remembers its acknowledgements for so many partitions, which is about 100 KB.
+const MOST_PARTITIONS: usize = 4096;
+
+/// `None` unless the batch is taken for KafkaJS's.
+#[inline]
+pub fn reuse(client: &Client, version: i16, to: PartitionId, batch: &[u8]) -> Option<Reuse> {
+    if !is_like_kafkajs(version, batch) {
+        return None;
+    }
+    let sequence = BatchView::first_of(batch)?.sequence()?;
+    if sequence.producer.pipelining() != Pipelining::ReusesSequences {
+        return None;
+    }
+    let is_acknowledged = client.acknowledged.0.borrow().get(&to) > Some(&sequence.first);
+    Some(if is_acknowledged { Reuse::OfAcknowledged } else { Reuse::Possible })
+}
+
+/// For each partition, the sequence number after the last that KafkaJS was told is stored. Each of its
+/// producers has connections of its own.
+#[derive(Default)]
+pub struct Acknowledged(RefCell<BTreeMap<PartitionId, i32>>);
+
+impl Acknowledged {
+    /// Only for a request that has succeeded as a whole. KafkaJS sends all of any other again.
+    pub fn note(&self, to: PartitionId, batch: &[u8]) {
+        let Some(batch) = BatchView::first_of(batch) else { return };
+        let Some(sequence) = batch.sequence() else { return };
+        let mut ends = self.0.borrow_mut();
+        if ends.len() < MOST_PARTITIONS || ends.contains_key(&to) {
+            ends.insert(to, sequence.first.saturating_add_unsigned(batch.record_count()));
+        }
+    }
+}
 
 /// Whether KafkaJS could have sent this batch, in this version of Produce.
 #[inline]
-pub fn is_like_kafkajs(version: i16, batch: &[u8]) -> bool {
+fn is_like_kafkajs(version: i16, batch: &[u8]) -> bool {
     version == KAFKAJS_PRODUCE && batch.get(LEADER_EPOCH) == Some(&[0; 4])
 }
 

@@ -3,17 +3,20 @@
 //! Invariant (I2): a batch is a duplicate only if it has the sequence and the records of one of the
 //! last five that its producer wrote under some leader. It is new only if it continues the producer's
 //! last one, or has sequence 0, or can have overtaken none: because it is the lowest that a producer
-//! which is not known keeps sending, or because its producer sends one at a time.
+//! which is not known keeps sending, or because its producer sends one at a time. A producer that
+//! reuses sequences has its own rule.
 //!
 //! | module | holds |
 //! |---|---|
 //! | `producer` | a producer's last five batches |
 //! | `earlier` | those that it had written when the leader changed |
 //! | `gaps` | its attempts at a batch that seems to skip ahead |
+//! | `reuse` | the rule for one that reuses sequences |
 
 pub(crate) mod earlier;
 pub(crate) mod gaps;
 pub(crate) mod producer;
+mod reuse;
 #[cfg(test)]
 mod tests;
 
@@ -39,9 +42,6 @@ const ATTEMPTS: u8 = 2;
 /// Except that librdkafka, when an old leader's refusal reaches it, can send the next batch once
 /// more before the refused one is back in its queue.
 const ATTEMPTS_AT_A_NEW_LEADER: u8 = 3;
-/// KafkaJS does not go back until the old leader's request has failed, which may take half a minute.
-/// All its other sends try the same sequence meanwhile.
-const ATTEMPTS_AT_REUSED_SEQUENCES: u8 = 100;
 
 /// The seconds for which a shard has been taking writes, summed from its cuts. Unlike a wall
 /// clock it cannot jump, and so cannot make a shard forget a producer that is still retrying.
@@ -124,24 +124,19 @@ impl Producers {
             producer.remember(content, base, now);
             return SequenceCheck::New;
         }
-        let known = self.known.get(&id);
-        let first_copy = known.and_then(|producer| producer.find(batch, content));
-        if let Some((base, earlier_by)) = first_copy.or_else(|| self.earlier.find(batch, content)) {
-            return SequenceCheck::Duplicate(base, earlier_by);
-        }
         // Before cluster version 4 an id said nothing of its producer, and a batch had no fingerprint.
         let pipelining = content.fingerprint.map_or(Pipelining::Several, |it| it.pipelining(id));
+        let known = self.known.get(&id);
+        if pipelining == Pipelining::ReusesSequences
+            && known.is_none_or(|it| it.epoch <= batch.epoch)
+        {
+            return self.admit_with_reuse(batch, content, base, now);
+        }
+        if let Some(duplicate) = self.find(batch, content) {
+            return duplicate;
+        }
         let refusal = match known {
             Some(producer) if producer.epoch > batch.epoch => Some(Refusal::StaleProducerEpoch),
-            Some(producer)
-                if pipelining == Pipelining::ReusesSequences
-                    && producer.epoch == batch.epoch
-                    && precedes(producer.next, batch.first) =>
-            {
-                self.may_overtake(batch, base, now).then_some(Refusal::Overtaking)
-            }
-            // It has no other way to send these records, and would be refused for good.
-            _ if pipelining == Pipelining::ReusesSequences => None,
             Some(producer) if producer.epoch == batch.epoch => {
                 let is_stale = precedes(batch.first, producer.next);
                 Some(if is_stale {
@@ -164,6 +159,12 @@ impl Producers {
         self.gaps.remove(id);
         Arc::make_mut(&mut self.known).insert(id, Producer::new(batch, content, base, now));
         SequenceCheck::New
+    }
+
+    fn find(&self, batch: Sequence, content: Content) -> Option<SequenceCheck> {
+        let recent = self.known.get(&batch.producer).and_then(|it| it.find(batch, content));
+        let (base, earlier_by) = recent.or_else(|| self.earlier.find(batch, content))?;
+        Some(SequenceCheck::Duplicate(base, earlier_by))
     }
 
     /// Whether a producer that is not known has shown that it will send nothing before this batch.
@@ -190,16 +191,6 @@ impl Producers {
             return Refusal::Overtaking;
         }
         Refusal::OutOfOrder
-    }
-
-    /// Whether a producer that reuses sequences, and skips ahead, may have a batch at an old leader.
-    ///
-    /// When that one fails, this one's sequence goes to the next. Were this one stored by then, and
-    /// the next had the same records, that would be taken for its retry, and lost.
-    fn may_overtake(&mut self, batch: Sequence, end: Offset, now: Uptime) -> bool {
-        let last_write = Some(self.known[&batch.producer].base);
-        self.earlier.is_leader_new()
-            && self.gaps.attempt(batch, last_write, end, now) < ATTEMPTS_AT_REUSED_SEQUENCES
     }
 
     /// One of its batches was stored, or refused unjudged, so no other has shown itself to be the oldest.

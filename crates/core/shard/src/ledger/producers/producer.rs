@@ -54,7 +54,8 @@ impl Content {
 
     fn is_same_as(self, other: Self) -> bool {
         let fingerprints = self.fingerprint.zip(other.fingerprint);
-        self.count == other.count && fingerprints.is_none_or(|(one, other)| one == other)
+        self.count == other.count
+            && fingerprints.is_none_or(|(one, other)| one.has_same_records_as(other))
     }
 
     fn millis_before(self, retry: Self) -> i32 {
@@ -67,6 +68,8 @@ impl Content {
 #[derive(Clone, Debug)]
 pub(crate) struct Producer {
     pub epoch: i16,
+    /// It reuses sequences, and has been seen to have batches in flight to two brokers at once.
+    pub overlaps: bool,
     pub last_seen: Uptime,
     /// The sequence number at which its next batch must begin.
     pub next: i32,
@@ -90,6 +93,7 @@ impl Producer {
         let (batches, steps_back) = Default::default();
         let mut producer = Self {
             epoch: batch.epoch,
+            overlaps: false,
             last_seen: now,
             next: batch.first,
             batches,

@@ -1,6 +1,6 @@
 //! What a batch's records and its producer's id change about its fate.
 
-use weir_types::Timestamp;
+use weir_types::{Reuse, Timestamp};
 
 use super::*;
 
@@ -10,7 +10,12 @@ impl Partition {
     }
 
     fn says(&mut self, first: i32, word: &str) -> SequenceCheck {
-        let fingerprint = Fingerprint::of([word.as_bytes()]).confirming_reuse(true);
+        let reuses = ProducerId(self.id).pipelining() == Pipelining::ReusesSequences;
+        self.says_with(reuses.then_some(Reuse::Possible), first, word)
+    }
+
+    fn says_with(&mut self, reuse: Option<Reuse>, first: i32, word: &str) -> SequenceCheck {
+        let fingerprint = Fingerprint::of([word.as_bytes()]).noting(reuse);
         self.offer(first, Content::new(1, Some(fingerprint), None))
     }
 
@@ -39,15 +44,31 @@ fn a_producer_that_reuses_sequences_has_its_other_records_stored() {
 }
 
 #[test]
-fn a_producer_that_reuses_sequences_waits_for_what_the_old_leader_has_but_not_for_good() {
+fn a_producer_that_reuses_sequences_and_has_skipped_ahead_has_no_batch_taken_for_a_retry() {
+    for changes_leader in [false, true] {
+        let mut partition = Partition::of(Pipelining::ReusesSequences);
+        assert_eq!(partition.says(0, "a"), New);
+        if changes_leader {
+            partition.change_leader();
+        }
+        // Batch 1 is at another broker. When it fails, the next has the numbers of the last.
+        assert_eq!([2, 3].map(|first| partition.says(first, "a")), [New; 2]);
+        partition.change_leader();
+        partition.wait(RETRIES_LAST + 1);
+        partition.producers =
+            weir_types::format::decode(&weir_types::format::encode(&partition.producers)).unwrap();
+        assert_eq!([3, 3, 4, 4].map(|first| partition.says(first, "a")), [New; 4]);
+    }
+}
+
+#[test]
+fn acknowledged_numbers_that_come_again_are_a_retry_only_if_no_other_leader_can_have_a_batch() {
     let mut partition = Partition::of(Pipelining::ReusesSequences);
-    partition.write(0..1);
+    let again = |it: &mut Partition, first| it.says_with(Some(Reuse::OfAcknowledged), first, "a");
+    assert_eq!([partition.says(0, "a"), again(&mut partition, 0)], [New, duplicate(Offset(0))]);
     partition.change_leader();
-    assert_eq!(partition.hears([2, 2, 2, 1, 2]), [OVERTAKING, OVERTAKING, OVERTAKING, New, New]);
-    (1..ATTEMPTS_AT_REUSED_SEQUENCES).for_each(|_| assert_eq!(partition.send(4, 1), OVERTAKING));
-    assert_eq!(partition.send(4, 1), New);
-    partition.wait(RETRIES_LAST + 1);
-    assert_eq!(partition.send(9, 1), New, "no earlier leader has anything any more");
+    assert_eq!([partition.says(1, "a"), again(&mut partition, 1)], [New; 2]);
+    assert_eq!(partition.says(1, "a"), duplicate(Offset(2)), "a retry on another connection");
 }
 
 #[test]
@@ -84,7 +105,7 @@ fn a_duplicate_is_told_how_much_earlier_its_first_copy_was_dated() {
 fn an_id_that_claims_to_reuse_sequences_is_judged_strictly_unless_its_batch_confirms_that() {
     let mut partition = Partition::of(Pipelining::ReusesSequences);
     let mut says = |first, word: &str| {
-        let fingerprint = Fingerprint::of([word.as_bytes()]).confirming_reuse(false);
+        let fingerprint = Fingerprint::of([word.as_bytes()]);
         partition.offer(first, Content::new(1, Some(fingerprint), None))
     };
     assert_eq!(says(0, "a"), New);

@@ -1,0 +1,45 @@
+//! Judges the batches of a producer that takes a failed batch's sequence numbers back, as KafkaJS does.
+//!
+//! It cannot recover from "out of order", so its batch is either stored or a duplicate. But if it has
+//! batches in flight to two brokers, and the earlier one fails, it takes back the numbers of the later
+//! one, though that was acknowledged. Like records under those numbers then look just like a retry.
+//!
+//! Invariant: where there is a sign of that, the batch is stored. A record that is stored twice does
+//! less harm than one that is lost.
+
+use std::sync::Arc;
+
+use weir_types::{Fingerprint, Offset, Reuse, Sequence};
+
+use super::producer::{Content, Producer, precedes};
+use super::{Producers, SequenceCheck, Uptime};
+
+impl Producers {
+    /// For a batch that does not continue its producer's last.
+    pub(super) fn admit_with_reuse(
+        &mut self,
+        batch: Sequence,
+        content: Content,
+        base: Offset,
+        now: Uptime,
+    ) -> SequenceCheck {
+        let id = batch.producer;
+        let known = self.known.get(&id).filter(|it| it.epoch == batch.epoch);
+        // Nothing tells when the batch that it has skipped will fail, so this holds from now on.
+        let overlaps = known.is_some_and(|it| it.overlaps || precedes(it.next, batch.first));
+        // The earlier batch may also have been stored by the old leader, and then nothing is skipped.
+        // Without an old leader, the acknowledgement can only have come too late for the producer.
+        let was_acknowledged = self.earlier.is_leader_new()
+            && content.fingerprint.and_then(Fingerprint::reuse) == Some(Reuse::OfAcknowledged);
+        if !overlaps
+            && !was_acknowledged
+            && let Some(duplicate) = self.find(batch, content)
+        {
+            return duplicate;
+        }
+        self.gaps.remove(id);
+        let producer = Producer { overlaps, ..Producer::new(batch, content, base, now) };
+        Arc::make_mut(&mut self.known).insert(id, producer);
+        SequenceCheck::New
+    }
+}
