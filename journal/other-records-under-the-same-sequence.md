@@ -17,5 +17,5 @@ whole request. Its next batch to a partition had the sequence and the count of a
 
 **What is left.** KafkaJS's sequence numbers do not name its batches, so [some cases cannot be told from their twins](kafkajs-reuses-acknowledged-numbers.md#what-no-broker-can-fix).
 
-A KafkaJS producer that has its id from before cluster version 4 is not known as one. Its other records get 45 until it is restarted, where they were lost before. Every client's old id otherwise carries on:
+Every client's id from before cluster version 4 carries on, and [so does KafkaJS's](kafkajs-with-an-old-id.md):
 `tests/clients/test_producers_through_an_upgrade.py`.

@@ -13,7 +13,7 @@ from kits import record_requests as wire
 from proxy import put_proxies_before
 from stock import each_client
 from test_idempotence import check_acknowledged, ends, evict_everybody, send_rounds
-from test_kafkajs_sequences import MODULES
+from test_kafkajs_sequences import MODULES, stored_values
 from topic import Topic
 
 pytestmark = pytest.mark.weir_only
@@ -60,14 +60,9 @@ def test_a_producer_carries_on_with_its_old_id(start_cluster, client):
         assert ends(cluster, topic) == len(topic.given) + 400, "some were stored twice"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="out of order"),
-    reason="its id does not say that it reuses sequences",
-)
 def test_kafkajs_with_an_old_id_goes_on_after_one_partition_of_a_request_is_refused(start_cluster):
     cluster = start_at_version_3(start_cluster)
-    wire.create_topic(cluster.bootstrap, "scans", 2, max_message_bytes="1000")
+    leaders = wire.create_topic(cluster.bootstrap, "scans", 2, max_message_bytes="1000")
     command = ["node", ROOT / "tests/clients/programs/node/idempotent_sends.js", cluster.bootstrap, "scans", "one"]
     environment = os.environ | {"NODE_PATH": str(MODULES), "KAFKAJS_NO_PARTITIONER_WARNING": "1"}
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=environment) as producer:
@@ -81,3 +76,4 @@ def test_kafkajs_with_an_old_id_goes_on_after_one_partition_of_a_request_is_refu
         finish(cluster)
         assert failures("scan 1", "too large" * 200)
         assert not (failed := failures("scan 2")), failed
+        assert stored_values(leaders, "scans") == {f"scan {it}": 1 for it in range(3)}

@@ -55,6 +55,8 @@ pub struct Catalog {
     /// Where the next leader goes on with the search for orphans.
     pub(crate) orphan_search: Option<String>,
     pub(crate) next_producer: ProducerId,
+    /// The lower ids were reserved before cluster version 4.
+    pub(crate) old_producers_end: ProducerId,
     /// When something last changed that is in every shard's assignment.
     pub(crate) assignments_version: CatalogVersion,
     pub(crate) writes: Writes,
@@ -126,6 +128,7 @@ impl Catalog {
             history: Arc::default(),
             orphan_search: None,
             next_producer: ProducerId(0),
+            old_producers_end: ProducerId(0),
             assignments_version: CatalogVersion(0),
             writes: Writes::Allowed(CatalogVersion(0)),
             archive: ArchiveEnd::default(),

@@ -2,7 +2,7 @@
 //!
 //! Invariant: it only rises, and never beyond what a registered broker's build knows.
 
-use weir_types::{CatalogVersion, ClusterVersion};
+use weir_types::{CatalogVersion, ClusterVersion, ProducerId};
 
 use crate::command::Accepted;
 use crate::{Catalog, Rejection};
@@ -12,6 +12,11 @@ impl Catalog {
     /// rises, brokers of an older build apply the same commands.
     pub fn cluster_version(&self) -> ClusterVersion {
         self.cluster_version
+    }
+
+    /// Whether the id may have been given out before ids said anything of their producers.
+    pub fn is_old_producer(&self, id: ProducerId) -> bool {
+        id < self.old_producers_end
     }
 
     pub(crate) fn upgrade(
@@ -25,6 +30,9 @@ impl Catalog {
         // One that is down counts too. It would not be let back in.
         if let Some((&broker, info)) = self.brokers.iter().find(|(_, info)| info.knows < to) {
             return Err(Rejection::BrokerTooOld { broker, knows: info.knows, needed: to });
+        }
+        if self.cluster_version < ClusterVersion::FOURTH && to >= ClusterVersion::FOURTH {
+            self.old_producers_end = self.next_producer;
         }
         self.cluster_version = to;
         self.forget_changes(version);

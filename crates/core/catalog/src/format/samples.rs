@@ -170,6 +170,7 @@ fn catalog() -> Catalog {
         history: Arc::default(),
         orphan_search: Some("objects/7/".into()),
         next_producer: ProducerId(8192),
+        old_producers_end: ProducerId(0),
         assignments_version: CatalogVersion(46),
         writes: Writes::Allowed(CatalogVersion(22)),
         archive: ArchiveEnd {
@@ -279,7 +280,11 @@ fn recent_changes_keep_their_encoding() {
     for (version, subject) in (41..).zip(named.map(|of| of("a")).into_iter().chain(others)) {
         recent.push(CatalogVersion(version), subject);
     }
-    let catalog = Catalog { recent_changes: Arc::new(recent), ..Catalog::found(FOUNDING) };
+    let catalog = Catalog {
+        recent_changes: Arc::new(recent),
+        old_producers_end: ProducerId(4096),
+        ..Catalog::found(FOUNDING)
+    };
     check_sample("catalog/recent-changes", &catalog);
 }
 

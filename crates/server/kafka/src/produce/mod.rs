@@ -192,7 +192,7 @@ impl Checking {
         let wall = *wall.get_or_insert_with(|| wire.backend.wall());
         let bytes = || frame.bytes.slice(part.batch.clone());
         let sent = &frame.bytes[part.batch.clone()];
-        let reuse = pipelining::reuse(client, frame.version, partition, sent);
+        let reuse = pipelining::reuse(&view.catalog, client, frame.version, partition, sent);
         match validate_here(bytes(), rules, wall) {
             Some(Ok(batch)) => {
                 let batch = in_name_of(client.owner(), batch).noting(reuse);

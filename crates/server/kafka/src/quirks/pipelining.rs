@@ -9,7 +9,8 @@
 //!
 //! sarama names itself. KafkaJS does not, and on most connections sends no ApiVersions at all. Whatever
 //! is taken for it loses the checks of its sequence numbers, so it must look like KafkaJS both when it
-//! asks for its id and in each batch. In doubt the strict rule holds.
+//! asks for its id and in each batch. In doubt the strict rule holds. Only an id from before cluster
+//! version 4, which cannot say how it was asked for, goes by its batches alone.
 //!
 //! Invariant: librdkafka is never taken for either. It reports a batch that was overtaken as delivered.
 
@@ -17,6 +18,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use kafka_protocol::messages::{ApiVersionsRequest, InitProducerIdRequest};
+use weir_catalog::Catalog;
 use weir_types::{BatchView, PartitionId, Pipelining, Reuse};
 
 use crate::call::Client;
@@ -30,12 +32,19 @@ const MOST_PARTITIONS: usize = 4096;
 
 /// `None` unless the batch is taken for KafkaJS's.
 #[inline]
-pub fn reuse(client: &Client, version: i16, to: PartitionId, batch: &[u8]) -> Option<Reuse> {
-    if !is_like_kafkajs(version, batch) {
+pub fn reuse(
+    catalog: &Catalog,
+    client: &Client,
+    version: i16,
+    to: PartitionId,
+    batch: &[u8],
+) -> Option<Reuse> {
+    if client.software.get() != Software::Unnamed || !is_like_kafkajs(version, batch) {
         return None;
     }
     let sequence = BatchView::first_of(batch)?.sequence()?;
-    if sequence.producer.pipelining() != Pipelining::ReusesSequences {
+    let id = sequence.producer;
+    if id.pipelining() != Pipelining::ReusesSequences && !catalog.is_old_producer(id) {
         return None;
     }
     let is_acknowledged = client.acknowledged.0.borrow().get(&to) > Some(&sequence.first);
