@@ -26,8 +26,11 @@ pub enum ShardCommand {
     /// Brings the catalog's facts into the log, so that all replicas learn them at the same index.
     Adopt(ShardAssignment),
     Group(GroupChange),
-    /// Stops the partitions that are leaving, and ends the open range.
-    Freeze,
+    /// Stops the partitions that are leaving and can take their producers along, and ends the open range.
+    Freeze {
+        /// How many each may have, if that is more than any move can carry. Since cluster version 4.
+        most_producers: Option<u32>,
+    },
     /// Lets those go on that are not yet sealed.
     Thaw,
     /// Each of these partitions evicts rows about its producers, until so many are left.

@@ -153,8 +153,8 @@ impl Shard {
                 self.open.dirty = true;
                 Applied::Group(self.ledger.groups.apply(&change))
             }
-            Decoded::Command(ShardCommand::Freeze) => {
-                self.ledger.freeze(entry.position.index);
+            Decoded::Command(ShardCommand::Freeze { most_producers }) => {
+                self.ledger.freeze(entry.position.index, most_producers);
                 self.cut(entry.position, Duration::ZERO)
             }
             Decoded::Command(ShardCommand::Thaw) => {
@@ -277,8 +277,8 @@ impl Shard {
     }
 
     /// False if it has too many producers to carry along.
-    pub fn can_move(&self, partition: PartitionId) -> bool {
-        self.ledger.can_move(partition)
+    pub fn can_move(&self, partition: PartitionId, most_producers: Option<u32>) -> bool {
+        self.ledger.can_move(partition, most_producers)
     }
 
     /// What a partition takes to another shard: its next offset and its producers.

@@ -98,14 +98,14 @@ fn shard() -> Shard {
         adopt(40, 0, 1).encode(),
         batches(0, &[(5, 0, 0, 1), (1 << 40, 1, 0, 3)]),
         batches(0, &Vec::from_iter(steady(9).chain(steady(8)))),
-        ShardCommand::Freeze.encode(),
+        ShardCommand::Freeze { most_producers: None }.encode(),
         cut(61_250).encode(),
         adopt(41, 4, 2).encode(),
         Bytes::new(),
         batches(0, &[(9, 3, 12, 1), (1 << 40, 1, 3, 1)]),
         evict(3, 9).encode(),
         tick().encode(),
-        ShardCommand::Freeze.encode(),
+        ShardCommand::Freeze { most_producers: None }.encode(),
         adopt(42, 4, 3).encode(),
     ];
     let mut shard = empty_shard();
@@ -136,7 +136,7 @@ fn entries_and_checkpoints_are_read_as_they_were_written() {
         ("cut", cut(61_250)),
         ("adopt", adopt(40, 4, 3)),
         ("group", tick()),
-        ("freeze", ShardCommand::Freeze),
+        ("freeze", ShardCommand::Freeze { most_producers: None }),
         ("thaw", ShardCommand::Thaw),
         ("evict-producers", evict(3, 0)),
     ];
@@ -160,6 +160,14 @@ fn entries_and_checkpoints_are_read_as_they_were_written() {
     check_sample_bytes("shard/checkpoint", &checkpoint);
     let (_, producers) = shard.to_hand_over(partition(0)).unwrap();
     check_sample("shard/producers", &format::decode::<Producers>(&producers).unwrap());
+}
+
+#[test]
+fn a_freeze_for_many_producers_keeps_its_encoding() {
+    let entry = ShardCommand::Freeze { most_producers: Some(40_000) }.encode();
+    for stored in check_sample_bytes("shard/freeze-for-many-producers", &entry) {
+        apply(&mut empty_shard(), 1, stored.into());
+    }
 }
 
 #[test]

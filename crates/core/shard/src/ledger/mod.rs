@@ -32,7 +32,8 @@ use crate::{AppendOutcome, Appended, Bounds, OutgoingMoves, Refusal};
 
 /// A range counts for no more uptime than this, so that no one pause makes a shard forget.
 const LONGEST_AGE: Duration = Duration::from_secs(3600);
-/// A partition's producers move with it, through the catalog. This many are under 1 MB.
+/// A partition's producers move with it, through the catalog. Any move can carry this many, which
+/// are under 1 MB. The leader allows more known ones where the logs have room.
 const PRODUCERS_MOVED: Rows = Rows { known: 8192, temporary: 8192 };
 /// How many batches [`Ledger::warm_up`] takes at a time.
 pub(crate) const LOOKED_UP_TOGETHER: usize = 32;
@@ -159,22 +160,22 @@ impl Ledger {
         self.partitions.get(&id)?.producers.next_past(batch)
     }
 
-    pub fn can_move(&self, id: PartitionId) -> bool {
-        self.partitions
-            .get(&id)
-            .is_some_and(|it| it.producers.rows().known <= PRODUCERS_MOVED.known)
+    pub fn can_move(&self, id: PartitionId, most_producers: Option<u32>) -> bool {
+        let most = PRODUCERS_MOVED.known.max(most_producers.unwrap_or(0) as usize);
+        self.partitions.get(&id).is_some_and(|it| it.producers.rows().known <= most)
     }
 
     pub fn to_hand_over(&self, id: PartitionId) -> Option<(Offset, Bytes)> {
         let partition = self.partitions.get(&id)?;
         let mut producers = partition.producers.clone();
-        producers.keep_only(PRODUCERS_MOVED);
+        // It was frozen only because all that it knows can go along.
+        producers.keep_only(Rows { known: eviction::NO_LIMIT, ..PRODUCERS_MOVED });
         Some((partition.open.end, format::encode(&producers)))
     }
 
-    pub fn freeze(&mut self, cut: LogIndex) {
+    pub fn freeze(&mut self, cut: LogIndex, most_producers: Option<u32>) {
         let mut outgoing_moves = std::mem::take(&mut self.outgoing_moves);
-        outgoing_moves.freeze(cut, |id| self.can_move(id));
+        outgoing_moves.freeze(cut, |id| self.can_move(id, most_producers));
         self.outgoing_moves = outgoing_moves;
     }
 

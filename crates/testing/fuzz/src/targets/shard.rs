@@ -67,7 +67,7 @@ pub fn start(_: u64) -> Box<dyn Target> {
         ),
         change(consumer_joins(&sealed.past[4].0)),
         change(GroupChange::KeepDeletedTopics),
-        ShardCommand::Freeze.encode().to_vec(),
+        ShardCommand::Freeze { most_producers: Some(9000) }.encode().to_vec(),
         ShardCommand::Thaw.encode().to_vec(),
         ShardCommand::EvictProducers(vec![(SCANS, weir_shard::Rows { known: 1, temporary: 0 })])
             .encode()

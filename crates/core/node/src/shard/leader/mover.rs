@@ -12,11 +12,11 @@ use weir_raft::Replica;
 use weir_shard::{MoveStage, Room, Shard, ShardCommand};
 use weir_types::{ClusterVersion, LogIndex, Moment, PartitionId, ShardId, Term};
 
-use crate::Refusal;
 use crate::interface::outbox::ReplySlot;
 use crate::interface::shard_event::Purpose;
 use crate::shard::reads::Reads;
 use crate::shard::turn::Turn;
+use crate::{Refusal, quotas};
 
 /// If sealing takes longer than this, the producers get their partition back for a while.
 const LONGEST_FREEZE: Duration = Duration::from_secs(2);
@@ -25,6 +25,11 @@ const FREEZE_AGAIN_AFTER: Duration = Duration::from_secs(10);
 /// with few retries does not spend them all on one pause.
 const HOLD_REFUSALS_FOR: Duration = Duration::from_millis(700);
 const TELL_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// A producer's row takes about 60 bytes, and 128 at worst. So those that are on their way may take a
+/// 16th of a log.
+const QUOTA_PER_PRODUCER: u64 = 2048;
+/// A hand-over is one command, which must fit in the 8 MiB that may wait for the archive.
+const MOST_PRODUCERS: u64 = 50_000;
 
 pub(crate) struct Mover {
     here: ShardId,
@@ -94,7 +99,7 @@ impl Mover {
         replica: &mut Replica,
         reads: &mut Reads,
     ) {
-        self.advance(turn.now, shard, replica);
+        self.advance(turn, shard, replica);
         self.cut_after_arrivals(turn, shard, replica);
         self.tell_the_catalog(turn, shard, reads);
         self.send_held_refusals(turn, shard);
@@ -111,7 +116,8 @@ impl Mover {
         turn.out.refuse(slots, Refusal::NotLeader);
     }
 
-    fn advance(&mut self, now: Moment, shard: &Shard, replica: &mut Replica) {
+    fn advance(&mut self, turn: &Turn, shard: &Shard, replica: &mut Replica) {
+        let now = turn.now;
         // A log that is filling has a slow bucket, and no room for cuts that it does not need.
         let may_go = shard.outgoing_moves().stages().any(|stage| stage == MoveStage::Open)
             && replica.fullness() < Room::SLOW_FROM;
@@ -124,8 +130,10 @@ impl Mover {
                 propose(ShardCommand::Cut { age: Duration::ZERO })
                     .map(|cut| Stage::Clearing { cut })
             }
-            Stage::Cleared if may_go => propose(ShardCommand::Freeze)
-                .map(|cut| Stage::Frozen { cut, thaw_at: now + LONGEST_FREEZE }),
+            Stage::Cleared if may_go => {
+                propose(ShardCommand::Freeze { most_producers: most_producers(turn) })
+                    .map(|cut| Stage::Frozen { cut, thaw_at: now + LONGEST_FREEZE })
+            }
             Stage::Cleared => Some(Stage::Idle { until: now }),
             // Only an assignment ends a freeze, and it may come well after the range was dropped.
             Stage::Frozen { cut, .. } if shard.last_cut() >= cut && !is_any_frozen => {
@@ -196,7 +204,10 @@ impl Mover {
                         CatalogCommand::HandOver(HandOver { partition, id, end, term, producers })
                     })
                 }
-                Some((_, MoveStage::Open)) if !shard.can_move(partition) => {
+                Some((_, MoveStage::Open))
+                    if !shard.can_move(partition, None)
+                        && !shard.can_move(partition, most_producers(turn)) =>
+                {
                     tracing::warn!(%partition, "cannot move a partition with so many producers");
                     Some(CatalogCommand::CancelMove { partition, id })
                 }
@@ -214,4 +225,15 @@ impl Mover {
             }
         }
     }
+}
+
+/// How many producers each moving partition may take along. They pass through the catalog's log and
+/// the target's.
+fn most_producers(turn: &Turn) -> Option<u32> {
+    let catalog = turn.catalog;
+    let capacities = catalog.brokers().values().map(|it| it.log_capacity).filter(|&it| it > 0);
+    let of_shards = quotas::for_shard_by_broker(catalog).into_values();
+    let quota = capacities.map(quotas::for_catalog).chain(of_shards).min()?;
+    let share = quota / QUOTA_PER_PRODUCER / catalog.moves().len().max(1) as u64;
+    (turn.out.version >= ClusterVersion::FOURTH).then_some(share.min(MOST_PRODUCERS) as u32)
 }

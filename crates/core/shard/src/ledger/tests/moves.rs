@@ -20,12 +20,12 @@ fn tell_to_leave(ledger: &mut Ledger, version: u64, sealed: u64) {
 fn a_thaw_opens_a_frozen_partition_but_never_one_that_may_have_been_handed_over() {
     let mut ledger = with_scans();
     tell_to_leave(&mut ledger, 2, 0);
-    ledger.freeze(LogIndex(5));
+    ledger.freeze(LogIndex(5), None);
     assert!(!takes(&mut ledger, 7, 0));
     ledger.outgoing_moves.thaw();
     assert!(takes(&mut ledger, 7, 0));
 
-    ledger.freeze(LogIndex(9));
+    ledger.freeze(LogIndex(9), None);
     tell_to_leave(&mut ledger, 3, 9);
     ledger.outgoing_moves.thaw();
     assert!(ledger.outgoing_moves.stages().eq([MoveStage::Final]));
@@ -37,10 +37,14 @@ fn a_partition_stays_while_it_has_more_producers_than_a_move_can_carry() {
     let mut ledger = with_scans();
     tell_to_leave(&mut ledger, 2, 0);
     assert!((0..PRODUCERS_MOVED.known as u64).all(|producer| takes(&mut ledger, producer, 0)));
-    assert!(ledger.can_move(SCANS));
+    assert!(ledger.can_move(SCANS, None));
     assert!(takes(&mut ledger, 1 << 40, 0));
-    ledger.freeze(LogIndex(5));
+    ledger.freeze(LogIndex(5), None);
     assert!(ledger.outgoing_moves.stages().eq([MoveStage::Open]));
+
+    ledger.freeze(LogIndex(6), Some(PRODUCERS_MOVED.known as u32 + 1));
+    assert!(ledger.outgoing_moves.stages().eq([MoveStage::Frozen(LogIndex(6))]));
+    assert_eq!(moved(&ledger, Ledger::default()).producer_rows.known, PRODUCERS_MOVED.known + 1);
 }
 
 #[test]
