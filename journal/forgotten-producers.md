@@ -76,7 +76,7 @@ can remember must either make some producers wait, or take some retries for new.
 | Refuse an unknown producer's batch that is dated before the partition's last eviction. | A van that was out of reach sends old records all the time, and would be stopped for good. |
 | Search the partition for the batch. | To be unknown is a van's usual state, so nearly every batch would cost a search, perhaps in the bucket. |
 
-So it stays, and [P3](../docs/promises.md#p3-offsets-are-dense-increasing-and-never-reused) says when it can happen.
+So it stays, and [P3](../docs/promises.md#p3-offsets-are-dense-increasing-and-never-reused) says when it can happen. [The bound has since been moved](retries-of-evicted-producers.md) beyond what the fleet needs.
 
 ## What is left
 

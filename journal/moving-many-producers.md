@@ -4,7 +4,7 @@
 
 **Cause.** A partition's producers travel in one command of the catalog, and then in one entry of the target's log. The bound on them was a constant, made for the smallest log and 32 moves at once.
 
-**Fix.** The source's leader works the bound out, and puts it in its `Freeze`. The moves that are under way share a 16th of the smallest quota, and none may carry more than 50,000 producers.
+**Fix.** The source's leader works the bound out, and puts it in its `Freeze`. The moves that are under way share a 16th of the smallest quota, and none may carry more than 45,000 producers.
 So with the default log a partition can move though every van of the fleet writes to it. No producer is left behind, since its retry would be stored twice.
 
 **Test.** `tests/reshaping/test_moving_many_producers.py`.

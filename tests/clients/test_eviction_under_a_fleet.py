@@ -21,7 +21,6 @@ VANS, PARTITIONS, PAIRS_PER_S, BOUND = 40_000, 444, 8_900, 500_000
 
 
 @pytest.mark.weir_only
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the producer is evicted before it retries, if the machine keeps the fleet's pace")
 def test_a_retry_after_one_lost_answer_is_stored_once_at_the_fleets_scale(start_cluster):
     # The smallest log that leaves `tuning.max_producers` at its default.
     cluster = start_cluster(brokers=1, shards=1, settings={"log.capacity": "2GiB"})

@@ -32,7 +32,8 @@ fn main() {
             checkpoint(&mut shard)
         );
         let (most, began) = (shard.producer_rows().known - 1, Instant::now());
-        let eviction = ShardCommand::EvictProducers(shard.plan_eviction(most));
+        let eviction =
+            ShardCommand::EvictProducers { plan: shard.plan_eviction(most), evicted_per_known: 5 };
         apply(&mut shard, eviction.encode());
         let evicted = most + 1 - shard.producer_rows().known;
         println!("        one eviction, of {evicted} pairs: {:.1?}", began.elapsed());

@@ -34,7 +34,12 @@ pub enum ShardCommand {
     /// Lets those go on that are not yet sealed.
     Thaw,
     /// Each of these partitions evicts rows about its producers, until so many are left.
-    EvictProducers(Vec<(PartitionId, Rows)>),
+    EvictProducers {
+        plan: Vec<(PartitionId, Rows)>,
+        /// For each known producer that is left, so many evicted ones are kept for their retries.
+        /// Zero before cluster version 4.
+        evicted_per_known: u8,
+    },
 }
 
 impl ShardCommand {

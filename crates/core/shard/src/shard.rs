@@ -161,8 +161,8 @@ impl Shard {
                 self.ledger.outgoing_moves.thaw();
                 Applied::Nothing
             }
-            Decoded::Command(ShardCommand::EvictProducers(plan)) => {
-                self.ledger.evict_producers(&plan);
+            Decoded::Command(ShardCommand::EvictProducers { plan, evicted_per_known }) => {
+                self.ledger.evict_producers(&plan, evicted_per_known);
                 Applied::Evicted
             }
         })

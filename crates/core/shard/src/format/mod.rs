@@ -32,9 +32,12 @@ impl Format for ShardCommand {
             Self::Group(change) => Kind::GroupChange(change.to_proto()),
             &Self::Freeze { most_producers } => Kind::Freeze(Freeze { most_producers }),
             Self::Thaw => Kind::Thaw(Unit {}),
-            Self::EvictProducers(plan) => {
+            Self::EvictProducers { plan, evicted_per_known } => {
                 let limits = plan.iter().map(pack_limit).collect();
-                Kind::EvictProducers(EvictProducers { limits })
+                Kind::EvictProducers(EvictProducers {
+                    limits,
+                    evicted_per_known: (*evicted_per_known).into(),
+                })
             }
         };
         proto::Command { kind: Some(kind) }
@@ -47,8 +50,11 @@ impl Format for ShardCommand {
             Kind::GroupChange(change) => Self::Group(live(change)?),
             Kind::Freeze(Freeze { most_producers }) => Self::Freeze { most_producers },
             Kind::Thaw(Unit {}) => Self::Thaw,
-            Kind::EvictProducers(EvictProducers { limits }) => {
-                Self::EvictProducers(limits.into_iter().map(unpack_limit).collect::<Decoded<_>>()?)
+            Kind::EvictProducers(EvictProducers { limits, evicted_per_known }) => {
+                Self::EvictProducers {
+                    plan: limits.into_iter().map(unpack_limit).collect::<Decoded<_>>()?,
+                    evicted_per_known: evicted_per_known.try_into().map_err(|_| Malformed)?,
+                }
             }
         })
     }

@@ -12,7 +12,8 @@ use weir_types::varint::{put, put_signed, take, take_signed};
 use weir_types::{Fingerprint, KeyedMap, Offset, ProducerId};
 
 use super::require;
-use crate::ledger::producers::earlier::{EarlierLeaders, ProducerChange};
+use crate::ledger::producers::earlier::{EarlierLeaders, Snapshot};
+use crate::ledger::producers::evicted::Evicted;
 use crate::ledger::producers::gaps::{Gap, Gaps};
 use crate::ledger::producers::producer::{Content, Producer, REMEMBERED, Table};
 use crate::ledger::producers::{Producers, Uptime};
@@ -26,11 +27,12 @@ impl Format for Producers {
     type Proto = proto::Producers;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { known, all_seen_since: _, leader_began, earlier, gaps } = self;
+        let Self { known, all_seen_since: _, leader_began, earlier, evicted, gaps } = self;
         proto::Producers {
             known: pack_table(known),
             leader_start_offset: leader_began.to_proto(),
             leader_changes: earlier.0.to_proto(),
+            evicted: evicted.0.to_proto(),
             gaps: pack_table(&gaps.0),
         }
     }
@@ -41,12 +43,13 @@ impl Format for Producers {
             all_seen_since: Uptime::default(),
             leader_began: live(proto.leader_start_offset)?,
             earlier: EarlierLeaders(live(proto.leader_changes)?),
+            evicted: Evicted(live(proto.evicted)?),
             gaps: Gaps(unpack_table(proto.gaps)?),
         })
     }
 }
 
-impl Format for ProducerChange {
+impl Format for Snapshot {
     type Proto = proto::LeaderChange;
 
     fn to_proto(&self) -> Self::Proto {

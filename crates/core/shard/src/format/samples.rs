@@ -70,11 +70,13 @@ fn cut(millis: u64) -> ShardCommand {
 }
 
 fn evict(known: usize, temporary: usize) -> ShardCommand {
+    evict_keeping(known, temporary, 0)
+}
+
+fn evict_keeping(known: usize, temporary: usize, evicted_per_known: u8) -> ShardCommand {
     let all = Rows { known: NO_LIMIT, temporary: NO_LIMIT };
-    ShardCommand::EvictProducers(vec![
-        (partition(0), Rows { known, temporary }),
-        (partition(1), all),
-    ])
+    let plan = vec![(partition(0), Rows { known, temporary }), (partition(1), all)];
+    ShardCommand::EvictProducers { plan, evicted_per_known }
 }
 
 fn tick() -> ShardCommand {
@@ -163,6 +165,17 @@ fn entries_and_checkpoints_are_read_as_they_were_written() {
 }
 
 #[test]
+fn evicted_producers_keep_their_encoding() {
+    let (mut shard, entry) = (shard(), evict_keeping(1, 9, 5).encode());
+    check_sample_bytes("shard/evict-and-keep-producers", &entry);
+    apply(&mut shard, 15, entry);
+    let (_, producers) = shard.to_hand_over(partition(0)).unwrap();
+    let producers = format::decode::<Producers>(&producers).unwrap();
+    assert_eq!(producers.evicted.0.len(), 1);
+    check_sample("shard/evicted-producers", &producers);
+}
+
+#[test]
 fn a_freeze_for_many_producers_keeps_its_encoding() {
     let entry = ShardCommand::Freeze { most_producers: Some(40_000) }.encode();
     for stored in check_sample_bytes("shard/freeze-for-many-producers", &entry) {
@@ -197,7 +210,10 @@ fn a_replica_that_starts_from_each_checkpoint_judges_every_batch_as_one_that_nev
         let entry = match dice.random_range(0..100) {
             _ if index == 1 => adopt(1, 0, 0).encode(),
             0..2 => Bytes::new(),
-            2 => evict(dice.random_range(0..12), dice.random_range(0..12)).encode(),
+            2 => {
+                evict_keeping(dice.random_range(0..12), dice.random_range(0..12), (index % 3) as u8)
+                    .encode()
+            }
             3..10 => cut(dice.random_range(0..300_000)).encode(),
             _ => {
                 let producer = dice.random_range(0..next.len());

@@ -170,6 +170,7 @@ impl Ledger {
         let mut producers = partition.producers.clone();
         // It was frozen only because all that it knows can go along.
         producers.keep_only(Rows { known: eviction::NO_LIMIT, ..PRODUCERS_MOVED });
+        producers.evicted.keep_only(PRODUCERS_MOVED.temporary);
         Some((partition.open.end, format::encode(&producers)))
     }
 
@@ -200,10 +201,10 @@ impl Ledger {
         eviction::plan(&held, most)
     }
 
-    pub fn evict_producers(&mut self, plan: &[(PartitionId, Rows)]) {
+    pub fn evict_producers(&mut self, plan: &[(PartitionId, Rows)], evicted_per_known: u8) {
         for &(id, most) in plan {
             if let Some(partition) = self.partitions.get_mut(&id) {
-                partition.producers.keep_only(most);
+                partition.producers.evict(most, evicted_per_known, self.uptime);
             }
         }
         self.count_producers();

@@ -74,7 +74,7 @@ fn the_producers_that_were_seen_longest_ago_are_forgotten_first() {
     let mut ledger = with_scans();
     assert!((1..=4).all(|producer| takes(&mut ledger, producer, 0)));
     assert!(takes(&mut ledger, 1, 1));
-    ledger.evict_producers(&ledger.plan_eviction(2));
+    ledger.evict_producers(&ledger.plan_eviction(2), 0);
     let known = [(1, 2), (2, 1), (3, 1), (4, 1)].map(|(id, next)| takes(&mut ledger, id, next));
     assert_eq!(known, [true, false, false, true]);
 }
@@ -180,7 +180,7 @@ fn evicting_one_kind_of_row_spares_those_of_the_other_that_came_since_it_was_pla
     ledger.leader_changed();
     let plan = ledger.plan_eviction(16);
     assert!((1..=5).all(|first| takes(&mut ledger, 7, first)));
-    ledger.evict_producers(&plan);
+    ledger.evict_producers(&plan, 0);
     assert_eq!(ledger.producer_rows, Rows { known: 15, temporary: 1 });
     assert_eq!(duplicate_of(&mut ledger, 0), Some(Offset(6)));
 }

@@ -5,13 +5,16 @@
 
 use weir_raft::Replica;
 use weir_shard::{Shard, ShardCommand};
+use weir_types::ClusterVersion;
 
-use crate::NodeConfig;
+use crate::shard::turn::Turn;
 
 const LEAST_PRODUCERS: u64 = 10_000;
 /// A checkpoint takes 15 to 65 bytes for each, and twice that just after a change of leader. That
 /// is a 16th of the quota at worst.
 const QUOTA_PER_PRODUCER: u64 = 2048;
+/// With the default bound, a retry is then known for five minutes at 9,000 new pairs a second.
+const EVICTED_PER_KNOWN: u64 = 5;
 
 #[derive(Default)]
 pub(super) struct Eviction {
@@ -20,12 +23,21 @@ pub(super) struct Eviction {
 }
 
 impl Eviction {
-    pub fn poll(&mut self, config: &NodeConfig, shard: &Shard, replica: &mut Replica) {
+    pub fn poll(&mut self, turn: &Turn, shard: &Shard, replica: &mut Replica) {
         let room = replica.smallest_wanted_quota() / QUOTA_PER_PRODUCER;
-        let most = (room.max(LEAST_PRODUCERS) as usize).min(config.max_producers);
+        let most = (room.max(LEAST_PRODUCERS) as usize).min(turn.config.max_producers);
         let rows = shard.producer_rows();
         if rows.known.max(rows.temporary) > most && !self.is_proposed && replica.takes_proposals() {
-            let command = ShardCommand::EvictProducers(shard.plan_eviction(most));
+            // The room is for two rows a producer. Evicted ones get what the bound leaves of that,
+            // rounded up.
+            let spare = (2 * room).div_ceil(most as u64).saturating_sub(2);
+            let evicted_per_known = if turn.out.version >= ClusterVersion::FOURTH {
+                spare.min(EVICTED_PER_KNOWN) as u8
+            } else {
+                0
+            };
+            let plan = shard.plan_eviction(most);
+            let command = ShardCommand::EvictProducers { plan, evicted_per_known };
             self.is_proposed = replica.propose(command.encode()).is_ok();
         }
     }

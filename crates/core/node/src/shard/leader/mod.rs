@@ -157,7 +157,7 @@ impl ShardLeader {
             && !self.assignment_proposer.is_giving_back()
             && !turn.view.own.given_up.catalog;
         self.coordination.poll(turn, is_assigned, shard, replica);
-        self.eviction.poll(turn.config, shard, replica);
+        self.eviction.poll(turn, shard, replica);
         if self.tail.is_open_range_full() {
             self.sealing.sealer.cut_soon();
         }

@@ -29,7 +29,7 @@ const TELL_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// 16th of a log.
 const QUOTA_PER_PRODUCER: u64 = 2048;
 /// A hand-over is one command, which must fit in the 8 MiB that may wait for the archive.
-const MOST_PRODUCERS: u64 = 50_000;
+const MOST_PRODUCERS: u64 = 45_000;
 
 pub(crate) struct Mover {
     here: ShardId,

@@ -18,20 +18,21 @@ const MOST_LEADERS: usize = 32;
 
 /// One for each recent change of leader, oldest first.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct EarlierLeaders(pub Vec<ProducerChange>);
+pub(crate) struct EarlierLeaders(pub Vec<Snapshot>);
 
-#[derive(Clone, Debug)]
-pub(crate) struct ProducerChange {
+/// Producers' rows as they were at a change of leader, or when they were evicted.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Snapshot {
     /// The uptime at the first cut after it. An earlier one could be a whole range too early.
     pub at: Option<Uptime>,
-    /// The producers that have written since, as they were then.
+    /// At a change of leader, only the producers that have written since.
     pub before: Table<Producer>,
     /// For each revival since, the offset from which it moved their batches past its hole.
     pub moved_from: Vec<Offset>,
 }
 
-impl ProducerChange {
-    fn find(&self, batch: Sequence, content: Content) -> Option<(Offset, i32)> {
+impl Snapshot {
+    pub fn find(&self, batch: Sequence, content: Content) -> Option<(Offset, i32)> {
         let (base, earlier_by) = self.before.get(&batch.producer)?.find(batch, content)?;
         let moved =
             |base: Offset, &from| if base >= from { base + UNSEALED_OFFSET_LIMIT } else { base };
@@ -43,7 +44,7 @@ impl EarlierLeaders {
     /// `before` has the rows that are to be kept whether or not their producers write again.
     pub fn leader_changed(&mut self, before: Table<Producer>) {
         self.0.retain(|change| !change.before.is_empty());
-        self.0.push(ProducerChange { at: None, before, moved_from: Vec::new() });
+        self.0.push(Snapshot { at: None, before, moved_from: Vec::new() });
         self.0.drain(..self.0.len().saturating_sub(MOST_LEADERS));
     }
 

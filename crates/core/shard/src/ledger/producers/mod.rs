@@ -10,10 +10,12 @@
 //! |---|---|
 //! | `producer` | a producer's last five batches |
 //! | `earlier` | those that it had written when the leader changed |
+//! | `evicted` | those that it had written when it was evicted |
 //! | `gaps` | its attempts at a batch that seems to skip ahead |
 //! | `reuse` | the rule for one that reuses sequences |
 
 pub(crate) mod earlier;
+pub(crate) mod evicted;
 pub(crate) mod gaps;
 pub(crate) mod producer;
 mod reuse;
@@ -25,9 +27,10 @@ use std::sync::Arc;
 use weir_types::{Offset, Pipelining, ProducerId, Sequence};
 
 use self::earlier::EarlierLeaders;
+use self::evicted::Evicted;
 use self::gaps::Gaps;
 pub(crate) use self::producer::precedes;
-use self::producer::{Content, Producer, Table, newest_to_evict, retain};
+use self::producer::{Age, Content, Producer, Table, newest_to_evict, retain};
 use super::LONGEST_AGE;
 use super::eviction::Rows;
 use crate::Refusal;
@@ -67,6 +70,7 @@ pub(crate) struct Producers {
     /// The partition's end when its present leader took over, unless that is its first.
     pub leader_began: Option<Offset>,
     pub earlier: EarlierLeaders,
+    pub evicted: Evicted,
     pub gaps: Gaps,
 }
 
@@ -163,7 +167,9 @@ impl Producers {
 
     fn find(&self, batch: Sequence, content: Content) -> Option<SequenceCheck> {
         let recent = self.known.get(&batch.producer).and_then(|it| it.find(batch, content));
-        let (base, earlier_by) = recent.or_else(|| self.earlier.find(batch, content))?;
+        let (base, earlier_by) = recent
+            .or_else(|| self.earlier.find(batch, content))
+            .or_else(|| self.evicted.find(batch, content))?;
         Some(SequenceCheck::Duplicate(base, earlier_by))
     }
 
@@ -222,6 +228,7 @@ impl Producers {
         Arc::make_mut(&mut self.known).values_mut().for_each(|producer| producer.last_seen = now);
         self.all_seen_since = now;
         self.earlier.restart_clocks();
+        self.evicted.restart_clocks();
         self.leader_changed(end);
     }
 
@@ -236,6 +243,7 @@ impl Producers {
     pub fn records_moved(&mut self, from: Offset, end: Offset) {
         self.records_lost(end);
         self.earlier.records_moved(from);
+        self.evicted.records_moved(from);
     }
 
     fn begin_again(&mut self, end: Offset, before: Table<Producer>) {
@@ -250,6 +258,7 @@ impl Producers {
 
     pub fn expire(&mut self, now: Uptime) {
         self.earlier.expire(now);
+        self.evicted.expire(now);
         self.gaps.expire(now);
         let oldest_kept = Uptime(now.0.saturating_sub(PRODUCER_LIFETIME));
         if self.all_seen_since < oldest_kept {
@@ -258,9 +267,26 @@ impl Producers {
         }
     }
 
-    pub fn keep_only(&mut self, most: Rows) {
+    /// Of the known producers that must go, those that may yet retry are set aside for that:
+    /// up to `evicted_per_known` for each that may stay.
+    pub fn evict(&mut self, most: Rows, evicted_per_known: u8, now: Uptime) {
+        if let Some(age) = self.newest_to_evict(most.known) {
+            let may_retry = self.known.iter().filter(|&(&id, producer)| {
+                (producer.base, id) <= age && producer.last_seen.may_be_recent(now)
+            });
+            let rows = may_retry.map(|(&id, producer)| (id, producer.clone())).collect();
+            self.evicted.add(rows, now, most.known * usize::from(evicted_per_known));
+        }
+        self.keep_only(most);
+    }
+
+    fn newest_to_evict(&self, most: usize) -> Option<Age> {
         let ages = self.known.iter().map(|(&id, producer)| (producer.base, id));
-        if let Some(age) = newest_to_evict(ages, self.known.len(), most.known) {
+        newest_to_evict(ages, self.known.len(), most)
+    }
+
+    pub fn keep_only(&mut self, most: Rows) {
+        if let Some(age) = self.newest_to_evict(most.known) {
             retain(&mut self.known, |id, producer| (producer.base, id) > age);
         }
         self.gaps.keep_only(most.temporary);

@@ -120,10 +120,11 @@ impl Producer {
     }
 
     /// Where this very batch went, if it is one of the last five, and how many milliseconds earlier
-    /// the broker dated it then.
+    /// the broker dated it then. No batch of a producer whose sends overlap is known to be the same.
     pub fn find(&self, batch: Sequence, content: Content) -> Option<(Offset, i32)> {
         let is_same = |it: &Written| it.first == batch.first && it.content.is_same_as(content);
-        let copy = self.recent().find(is_same).filter(|_| self.epoch == batch.epoch)?;
+        let copy =
+            self.recent().find(is_same).filter(|_| self.epoch == batch.epoch && !self.overlaps)?;
         Some((copy.base, copy.content.millis_before(content)))
     }
 

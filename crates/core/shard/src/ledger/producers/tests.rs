@@ -1,5 +1,6 @@
 mod attempts;
 mod contents;
+mod evicted;
 
 use weir_types::Fingerprint;
 

@@ -1,0 +1,44 @@
+//! The retries of producers that have been evicted.
+
+use weir_types::UNSEALED_OFFSET_LIMIT;
+
+use super::*;
+
+const MOST: Rows = Rows { known: 120, temporary: 120 };
+
+impl Partition {
+    /// So many new producers write a batch each.
+    fn is_flooded_by(&mut self, count: u64) {
+        let own = self.id;
+        for _ in 0..count {
+            self.id = 1000 + self.end.0;
+            self.write(0..1);
+            self.producers.evict(MOST, 5, self.now);
+        }
+        self.id = own;
+    }
+}
+
+#[test]
+fn a_retry_is_a_duplicate_until_five_times_the_bound_have_been_evicted_since() {
+    let mut partition = Partition::default();
+    partition.write(0..2);
+    partition.is_flooded_by(700);
+    assert!(!partition.producers.known.contains_key(&ProducerId(0)));
+    assert_eq!(partition.hears([0, 1, 2]), [duplicate(Offset(0)), duplicate(Offset(1)), UNKNOWN]);
+    partition.is_flooded_by(21);
+    assert_eq!(partition.send(0, 1), New);
+}
+
+#[test]
+fn an_evicted_row_lasts_for_as_long_as_retries_do_and_follows_its_batch_past_a_hole() {
+    let mut partition = Partition::default();
+    partition.write(0..1);
+    partition.is_flooded_by(120);
+    partition.wait(0);
+    partition.producers.records_moved(Offset(0), partition.end + UNSEALED_OFFSET_LIMIT);
+    partition.wait(RETRIES_LAST);
+    assert_eq!(partition.send(0, 1), duplicate(Offset(UNSEALED_OFFSET_LIMIT)));
+    partition.wait(RETRIES_LAST);
+    assert!(partition.producers.evicted.0.is_empty());
+}
