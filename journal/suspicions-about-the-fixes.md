@@ -8,6 +8,3 @@ Each fix was attacked by somebody who had not written it. What was reproduced is
 | a broker that is cut off | It takes a proxy that accepts connections for a dead peer as proof that the peer runs, and it probes only the main listener. |
 | a drain | One that is accepted before the planner's first step may never end. |
 
-**A seed that fails.** `weir-sim replay 77003103 --slow-uplinks`, at ffb6ab57, says that a batch was always refused and a later one acknowledged.
-Added shards had shrunk the quota, so the batch was too large. The simulated librdkafka keeps such a batch, where the real one should report it as failed.
-That has not been tried on the real one, so the simulator is unchanged.

@@ -24,9 +24,9 @@ SETTINGS = {"log.capacity": "64MiB", "seal.interval": "1s"}
 class Van:
     """A stock producer, with idempotence and otherwise its defaults."""
 
-    def __init__(self, topic, number=0):
+    def __init__(self, topic, number=0, **settings):
         self.topic, self.number, self.sent = topic, number, 0
-        self.producer = topic.producer(**{"message.timeout.ms": 300_000})
+        self.producer = topic.producer(**{"message.timeout.ms": 300_000} | settings)
         self.producer.list_topics(topic.name, timeout=30)
         self.delivered, self.failed = {}, []
 
@@ -127,3 +127,14 @@ def test_a_batch_that_was_refused_with_a_copy_of_a_stored_one_still_holds_the_ne
     cluster.wait_sealed()
     assert within(20, lambda: send(second) == 0)
     assert send(third) == 0
+
+
+def test_librdkafka_fails_a_batch_that_is_too_large_for_the_log_though_the_next_is_stored(start_cluster):
+    cluster = start_cluster(brokers=1, shards=8, settings=SETTINGS)
+    topic = Topic(cluster, partitions=1, config={"max.message.bytes": str(8 << 20)})
+    van = Van(topic, **{"message.max.bytes": 8 << 20, "batch.num.messages": 1})
+    for size in [8_000_000, 100, 100]:
+        van.send(size)
+    assert within(60, van.is_done)
+    assert [it.code() for it in van.failed] == [KafkaError.MSG_SIZE_TOO_LARGE]
+    assert stored_keys(topic) == list(van.delivered) == [b"0/1", b"0/2"]
