@@ -31,3 +31,6 @@ So in each row one of two histories breaks a promise, whatever the broker does. 
 
 Only there can the choice lose a record. It takes overlapping sends, two like batches in a row, a change of leader, and faults on both connections. The other choice was reasoned about and rejected:
 to be sure, every repeat within ten minutes of a change of leader would have to be stored. KafkaJS repeats a whole request when one partition of it has a new leader, so rolling restarts would give duplicates to producers that await each send.
+
+**Kafka, as a control,** on one broker. The real KafkaJS had its record stored twice, as in the second row. Of batches that were made by hand, one under a stored batch's numbers was acknowledged and dropped,
+even on the same connection and even with other records. A gap got 45.
