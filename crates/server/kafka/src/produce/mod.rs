@@ -192,7 +192,15 @@ impl Checking {
         let wall = *wall.get_or_insert_with(|| wire.backend.wall());
         let bytes = || frame.bytes.slice(part.batch.clone());
         let sent = &frame.bytes[part.batch.clone()];
-        let reuse = pipelining::reuse(&view.catalog, client, frame.version, partition, sent);
+        let (software, acknowledged) = (client.software.get(), &client.acknowledged);
+        let reuse = pipelining::reuse(
+            &view.catalog,
+            software,
+            acknowledged,
+            frame.version,
+            partition,
+            sent,
+        );
         match validate_here(bytes(), rules, wall) {
             Some(Ok(batch)) => {
                 let batch = in_name_of(client.owner(), batch).noting(reuse);

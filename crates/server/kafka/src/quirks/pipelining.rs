@@ -21,8 +21,6 @@ use kafka_protocol::messages::{ApiVersionsRequest, InitProducerIdRequest};
 use weir_catalog::Catalog;
 use weir_types::{BatchView, PartitionId, Pipelining, Reuse};
 
-use crate::call::Client;
-
 /// KafkaJS stops at this version of Produce.
 const KAFKAJS_PRODUCE: i16 = 7;
 /// Where a batch has its leader's epoch. KafkaJS puts 0 there, and Kafka's own clients -1.
@@ -34,12 +32,13 @@ const MOST_PARTITIONS: usize = 4096;
 #[inline]
 pub fn reuse(
     catalog: &Catalog,
-    client: &Client,
+    software: Software,
+    acknowledged: &Acknowledged,
     version: i16,
     to: PartitionId,
     batch: &[u8],
 ) -> Option<Reuse> {
-    if client.software.get() != Software::Unnamed || !is_like_kafkajs(version, batch) {
+    if software != Software::Unnamed || !is_like_kafkajs(version, batch) {
         return None;
     }
     let sequence = BatchView::first_of(batch)?.sequence()?;
@@ -47,7 +46,7 @@ pub fn reuse(
     if id.pipelining() != Pipelining::ReusesSequences && !catalog.is_old_producer(id) {
         return None;
     }
-    let is_acknowledged = client.acknowledged.0.borrow().get(&to) > Some(&sequence.first);
+    let is_acknowledged = acknowledged.0.borrow().get(&to) > Some(&sequence.first);
     Some(if is_acknowledged { Reuse::OfAcknowledged } else { Reuse::Possible })
 }
 
