@@ -116,7 +116,8 @@ def check_acknowledgements(calls):
     sent = [call for call in calls if call.name in ("sendto", "writev")]
     answers = [call for call in sent if head in b"".join(call.strings)]
     assert len(answers) == RECORDS
-    writes = [call for call in calls if call.name == "pwrite64"]
+    # A mark that lies on a disk has a witness, which is written on either side of it.
+    writes = [it for it in calls if it.name == "pwrite64" and not it.path.name.startswith("weir-witness-")]
     for number, answer in enumerate(answers):
         durable = set()
         for write in writes:
