@@ -141,6 +141,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 
 One entry for each: how it showed, what caused it, how it was fixed, and which test shows it.
 
+- [A deleted user read the status page of a broker that lagged](the-status-page-by-old-rules.md).
 - [Wide fetches that waited starved their user's other consumers](wide-fetches-at-the-share.md).
 - [Answers that were built after a wait took memory without bound](answers-built-after-a-wait.md).
 - [One user took every fetch session](one-user-took-every-session.md).

@@ -9,11 +9,12 @@ import pytest
 
 import raw_groups
 import raw_kafka as kafka
-from cluster import wait_until
+from cluster import basic_login, http, wait_until
 from kits.hostile_user import SETTINGS, Secured, ask
 from kits.single_links import between, catalog_leader, relays_between, take_the_catalog_from, within
 
 ALTER_CREDENTIALS = 51
+LOOK = ("DESCRIBE", "BROKER", "kafka-cluster")
 
 
 def delete(as_admin, leaver):
@@ -26,7 +27,7 @@ def delete(as_admin, leaver):
 def deleted(tmp_path, ports):
     with Secured(tmp_path, shards=1, **SETTINGS) as cluster, contextlib.ExitStack() as stack:
         topic = cluster.start().create_topic(1)
-        leaver = cluster.add_user(("ALL", "TOPIC", topic), ("ALL", "GROUP", "billing"))
+        leaver = cluster.add_user(("ALL", "TOPIC", topic), ("ALL", "GROUP", "billing"), LOOK)
         network = stack.enter_context(relays_between(cluster, ports))
         lagging = cluster.leader()
         take_the_catalog_from(cluster, lagging)
@@ -40,7 +41,7 @@ def deleted(tmp_path, ports):
         delete(as_admin, leaver)
         # By then the third broker's heartbeats have told of it.
         time.sleep(1.5)
-        yield SimpleNamespace(link=link, topic=topic)
+        yield SimpleNamespace(link=link, topic=topic, broker=lagging, login=leaver)
 
 
 def answer_to(link, request):
@@ -59,6 +60,12 @@ def test_it_writes_nothing_once_its_broker_has_heard_of_newer_rules(deleted):
     answer = answer_to(deleted.link, kafka.produce_frame(deleted.topic, 0, kafka.batch(kafka.record(b"late"))))
     error = struct.unpack_from(">h", answer, 16 + len(kafka.string(deleted.topic)))[0] if answer else None
     assert error != 0, "a deleted user's record was acknowledged"
+
+
+def test_nor_does_it_read_the_status_page(deleted):
+    with pytest.raises(OSError, match="401"):
+        http(f"{deleted.broker.admin}/", headers=basic_login(deleted.login["user"], deleted.login["password"]))
+    assert deleted.broker.status()
 
 
 def test_while_the_catalog_has_no_leader_it_alone_is_turned_away(tmp_path, ports):

@@ -19,8 +19,9 @@ use axum::response::{AppendHeaders, IntoResponse, Response};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use subtle::ConstantTimeEq;
-use weir_access::{Purpose, Secret};
+use weir_access::{ADMIN, Purpose, Secret};
 use weir_kafka::Security;
+use weir_node::AccessRules;
 
 use super::{HEALTH, LARGEST_BODY};
 use crate::connection_counts::ConnectionCounts;
@@ -166,7 +167,12 @@ impl Logins {
         let basic = given.strip_prefix(b"Basic ").and_then(|it| BASE64.decode(it).ok());
         let basic = basic.and_then(|it| String::from_utf8(it).ok()).unwrap_or_default();
         let Some((user, password)) = basic.split_once(':') else { return false };
-        let catalog = self.node.view().catalog.clone();
+        let view = self.node.view();
+        // As on the Kafka port, nobody logs in by users and ACLs that are known to be old.
+        if user != ADMIN && !(view.caught_up && view.access_rules() == AccessRules::Current) {
+            return false;
+        }
+        let catalog = view.catalog.clone();
         let is_right = self.passwords.lets_look(&catalog, user, password, from.ip()).await;
         if !is_right {
             self.counts.wrong_password();
