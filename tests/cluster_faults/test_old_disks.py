@@ -216,8 +216,8 @@ def test_a_sole_brokers_old_disk_that_never_ran_alone_catches_up_by_itself(start
     reboot(cluster, first)
     put_back(first, image)
     first.restart()
-    wait_until(lambda: is_whole(first) or "old disk" in troubles_of(first), "it to rejoin or to stop")
-    assert "old disk" not in troubles_of(first), "it asks to be wiped"
+    wait_until(lambda: is_whole(first) or "old disk:" in troubles_of(first), "it to rejoin or to stop")
+    assert "old disk:" not in troubles_of(first), "it asks to be wiped"
 
 
 def test_so_does_one_that_was_rebooted_while_it_really_was_alone(start_cluster, tmp_path):
@@ -237,8 +237,8 @@ def test_so_does_one_that_was_rebooted_while_it_really_was_alone(start_cluster, 
     reboot(cluster, first)
     put_back(first, image)
     first.restart()
-    wait_until(lambda: is_whole(first) or "old disk" in troubles_of(first), "it to rejoin or to stop")
-    assert "old disk" not in troubles_of(first), "it asks to be wiped"
+    wait_until(lambda: is_whole(first) or "old disk:" in troubles_of(first), "it to rejoin or to stop")
+    assert "old disk:" not in troubles_of(first), "it asks to be wiped"
 
 
 def fork_the_first_broker(start_cluster, tmp_path, starts=4):
@@ -279,7 +279,7 @@ def test_an_old_disk_that_has_run_alone_stops_and_harms_nobody_once_it_hears_the
     first, *others = cluster.brokers
     for broker in others:
         broker.restart()
-    wait_until(lambda: "old disk" in troubles_of(first), "it to say that its disk is old")
+    wait_until(lambda: "old disk:" in troubles_of(first), "it to say that its disk is old")
     assert first_acknowledgement([first, *others], probed.name, 0, b"another record", seconds=60) >= 50
     assert_it_can_be_replaced(cluster, topic)
 
@@ -292,7 +292,7 @@ def test_nor_does_it_harm_them_if_it_is_rebooted_before_it_hears_them(start_clus
     reboot(cluster, first, *(others if rebooted == "all" else []))
     for broker in [*others, first]:
         broker.restart()
-    holds_within(20, lambda: "old disk" in troubles_of(first))
+    holds_within(20, lambda: "old disk:" in troubles_of(first))
     offset = first_acknowledgement([first], probed.name, 0, b"another record", seconds=2)
     assert offset is None, f"it still takes records, at {offset}: {troubles_of(first)}"
     assert_it_can_be_replaced(cluster, topic)
@@ -303,7 +303,7 @@ def test_an_old_disk_that_has_been_told_so_takes_no_record_after_a_restart(start
     first, *others = cluster.brokers
     for broker in others:
         broker.restart()
-    wait_until(lambda: "old disk" in troubles_of(first), "it to say that its disk is old")
+    wait_until(lambda: "old disk:" in troubles_of(first), "it to say that its disk is old")
     kill_at_once(first, *others)
     first.restart()
     assert first_acknowledgement([first], probed.name, 0, b"lost", seconds=30) is None, "it has forgotten"
