@@ -272,6 +272,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A lead swung between a short disk and an old copy of the catalog](a-lead-between-a-short-disk-and-an-old-catalog.md).
 - [A sole voter's good disk called itself old](a-good-disk-that-called-itself-old.md).
 - [An earlier build that led a superseded catalog kept it from being revived](an-old-build-that-led-a-superseded-catalog.md).
+- [A founder's old disk that was rejoining as a learner called itself a fork](a-learner-that-called-itself-a-fork.md).
 - [A start misread a log whose entries a repair had moved](a-repair-that-moved-entries.md).
 
 ## Old words for Raft and the disk

@@ -157,3 +157,17 @@ fn a_voter_catches_up_with_a_catalog_that_is_truncated_more_often_than_a_downloa
         ..quiet(seed, &[], &acts)
     });
 }
+
+/// The founder has lost its vote in a drain, so its old disk rejoins before its log says so.
+#[test]
+fn a_sole_brokers_old_disk_that_rejoins_as_a_learner_is_no_fork() {
+    passes(48, |seed| Plan {
+        founded_with: Some(1),
+        brokers: 3,
+        latecomers: 2,
+        fault_gap_ms: 600,
+        network_latency: ms(20),
+        planner: Plan::reshaping(seed).planner,
+        ..quiet(seed, &[Drain], &[Act::GrowAndRollBack])
+    });
+}

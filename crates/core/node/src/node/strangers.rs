@@ -54,9 +54,10 @@ impl Node {
         self.copy.replica.latest_membership().voters.iter().eq([&self.config.me])
     }
 
-    /// Call in the turn in which the catalog's replica gets its voice.
+    /// Call in the turn in which the catalog's replica gets its voice. One that others have told to be
+    /// a learner is on probation until its log shows that.
     pub(super) fn note_running_alone(&mut self) {
-        if !self.copy.replica.is_mute()
+        if self.copy.replica.has_rejoined()
             && std::mem::take(&mut self.solitude.may_begin_a_fork)
             && self.is_sole_voter()
             && !self.is_forked()

@@ -109,6 +109,11 @@ impl Replica {
         matches!(self.role, Role::Mute(_))
     }
 
+    /// It is neither mute nor on probation, so it may campaign if its log says that it is a voter.
+    pub fn has_rejoined(&self) -> bool {
+        matches!(self.role, Role::Follower | Role::Leader(_))
+    }
+
     /// The voters without whose answers this replica cannot rejoin, or whose votes a log that has
     /// long had no leader may need.
     pub fn awaited(&self) -> Vec<BrokerId> {
