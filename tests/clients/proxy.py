@@ -6,6 +6,7 @@ import socket
 import struct
 import threading
 
+from cluster import wait_until
 from raw_kafka import METADATA, PRODUCE, connect, receive, sized
 
 
@@ -97,4 +98,11 @@ def put_proxies_before(cluster):
         broker.command.append(f"--set=kafka.advertise={proxy.address}")
         broker.restart()
     cluster.wait_in_sync()
+    # A broker can be in sync a moment before it opens its port.
+    wait_until(lambda: all(map(takes_connections, cluster.brokers)), "every broker's port for clients")
     return proxies
+
+
+def takes_connections(broker):
+    with contextlib.suppress(ConnectionRefusedError), connect(broker.kafka):
+        return True
