@@ -81,6 +81,9 @@ pub async fn found(FoundArgs { config, brokers, shards, if_unused }: FoundArgs) 
 pub async fn restore(args: RestoreArgs) -> Result<()> {
     let RestoreArgs { config, brokers, dry_run, accept_data_loss, skip_missing, json } = args;
     let settings = config.settings()?;
+    if !dry_run {
+        settings.check()?;
+    }
     let bucket = S3Bucket::new(&settings.bucket)?;
     let arrived = if skip_missing {
         ensure!(
