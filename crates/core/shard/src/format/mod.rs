@@ -14,7 +14,7 @@ mod samples;
 
 use weir_proto::records::Unit;
 use weir_proto::shard as proto;
-use weir_proto::shard::command::{Cut, EvictProducers, Freeze, Kind, Limit};
+use weir_proto::shard::command::{Cut, EvictProducers, Kind, Limit};
 use weir_types::PartitionId;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
@@ -30,7 +30,8 @@ impl Format for ShardCommand {
             Self::Cut { age } => Kind::Cut(Cut { age_micros: age.to_proto() }),
             Self::Adopt(assignment) => Kind::Adopt(assignment.to_proto()),
             Self::Group(change) => Kind::GroupChange(change.to_proto()),
-            &Self::Freeze { most_producers } => Kind::Freeze(Freeze { most_producers }),
+            Self::Freeze { most_producers: None } => Kind::Freeze(Unit {}),
+            &Self::Freeze { most_producers: Some(most) } => Kind::FreezeWithProducers(most),
             Self::Thaw => Kind::Thaw(Unit {}),
             Self::EvictProducers { plan, evicted_per_known } => {
                 let limits = plan.iter().map(pack_limit).collect();
@@ -48,7 +49,8 @@ impl Format for ShardCommand {
             Kind::Cut(Cut { age_micros }) => Self::Cut { age: live(age_micros)? },
             Kind::Adopt(assignment) => Self::Adopt(live(assignment)?),
             Kind::GroupChange(change) => Self::Group(live(change)?),
-            Kind::Freeze(Freeze { most_producers }) => Self::Freeze { most_producers },
+            Kind::Freeze(Unit {}) => Self::Freeze { most_producers: None },
+            Kind::FreezeWithProducers(most) => Self::Freeze { most_producers: Some(most) },
             Kind::Thaw(Unit {}) => Self::Thaw,
             Kind::EvictProducers(EvictProducers { limits, evicted_per_known }) => {
                 Self::EvictProducers {
