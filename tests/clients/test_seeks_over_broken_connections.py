@@ -30,7 +30,7 @@ async function eachBatch({ batch: { partition, messages } }) {
       hasFailed = true;
       return consumer.seek({ topic, partition, offset });
     }
-    if (handled.push(Number(offset)) === 15) finish();
+    if (handled.push(Number(offset)) === 15 || offset === "15") finish();
   }
 }
 consumer.on(consumer.events.CRASH, ({ payload }) => payload.restart || (errors.push(String(payload.error)), finish()));
@@ -39,7 +39,7 @@ setTimeout(finish, 40000);
 """
 
 
-def proxy(listener, address, has_cut):
+def proxy(listener, address, has_cut, meanwhile):
     """Cuts a connection once: at the first OffsetFetch that follows a commit."""
 
     def answers(broker, client):
@@ -57,6 +57,7 @@ def proxy(listener, address, has_cut):
                 has_committed |= api == COMMIT
                 if api == FETCH_OFFSETS and has_committed and not has_cut.is_set():
                     has_cut.set()
+                    meanwhile()
                     break
                 broker.sendall(sized(request))
             broker.shutdown(socket.SHUT_RDWR)
@@ -69,12 +70,29 @@ def proxy(listener, address, has_cut):
 
 @pytest.mark.weir_only
 def test_a_seek_back_is_done_or_fails_though_the_connection_breaks(start_cluster, ports):
-    address = start_cluster(brokers=1, settings=SMALL_LOG).bootstrap
+    seek_back(start_cluster(brokers=1, settings=SMALL_LOG).bootstrap, ports)
+
+
+@pytest.mark.weir_only
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="skipped in silence"), reason="only the coordinator's memory has the seek")
+def test_a_seek_back_is_done_or_fails_though_the_coordinator_dies(start_cluster, ports):
+    cluster = start_cluster(brokers=1, settings=SMALL_LOG)
+
+    def restart(topic):
+        cluster.brokers[0].kill()
+        cluster.brokers[0].restart()
+        cluster.wait_in_sync()
+        weir("produce", topic, f"--bootstrap={cluster.bootstrap}", input="the end\n")
+
+    seek_back(cluster.bootstrap, ports, restart)
+
+
+def seek_back(address, ports, meanwhile=lambda topic: None):
     topic, port, has_cut = f"scans-{os.urandom(4).hex()}", next(ports), threading.Event()
     weir("topic", "create", topic, "--partitions=1", f"--bootstrap={address}")
     weir("produce", topic, f"--bootstrap={address}", input="scan\n" * 15)
     with socket.create_server(("127.0.0.1", port)) as listener:
-        threading.Thread(target=proxy, args=[listener, address, has_cut], daemon=True).start()
+        threading.Thread(target=proxy, args=[listener, address, has_cut, lambda: meanwhile(topic)], daemon=True).start()
         command = ["node", "-e", CONSUMER, str(port), topic]
         outcome = json.loads(subprocess.check_output(command, cwd=ROOT / "tests/clients/programs/node"))
     assert outcome["errors"] or set(outcome["handled"]) == set(range(15)), f"skipped in silence: {outcome}"

@@ -58,6 +58,9 @@ async fn commit_each<B: Backend>(
     let is_kafkajs = is_member && call.version() == kafkajs::COMMIT_VERSION;
 
     call.client.presence.speak();
+    if is_kafkajs {
+        call.client.admin_moves.commits(&head.group);
+    }
     let client = is_kafkajs.then(|| same_client(call, &head.group));
 
     let (mut codes, parts) = split(call, &request, is_kafkajs);

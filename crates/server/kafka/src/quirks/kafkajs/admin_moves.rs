@@ -4,17 +4,24 @@
 //! own partitions and then asks for the offsets of all. The call resolves when *any* fetcher gets its
 //! answer, and one with nothing to commit asks first. So nobody is answered in the first generation:
 //! told to rebalance, KafkaJS lets every fetcher finish and joins again. By then all commits are known.
+//!
+//! An ordinary consumer may describe its group too, and a join would lose its seeks if it does not
+//! commit them. So until a commit comes it is only told to ask again, which also ends the round.
 
 use std::collections::HashMap;
 use std::hash::BuildHasher;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
+use tokio::time::Instant;
 use weir_group::GroupRefusal;
 
 /// KafkaJS stops at these. Kafka had DescribeGroups v3 by the time it had JoinGroup v5.
 const DESCRIBE_VERSION: i16 = 2;
 const JOIN_VERSION: i16 = 5;
 const KEPT: usize = 1024;
+/// The call sends its first commit together with its first question. KafkaJS asks again for ten seconds.
+const COMMITS_WITHIN: Duration = Duration::from_secs(1);
 
 /// The calls that are under way on one connection, by a hash of their group. Clones share them,
 /// since another thread answers DescribeGroups.
@@ -30,6 +37,8 @@ struct Move {
 #[derive(Clone, Copy)]
 enum Stage {
     Described,
+    /// With the time of its first question.
+    Joined(Option<Instant>),
     Committing,
     ToldToRejoin,
     Rejoined,
@@ -54,9 +63,17 @@ impl AdminMoves {
 
     pub fn joins(&self, group: &str, version: i16) {
         self.with(group, |it| match it.stage {
-            Stage::Described if version == JOIN_VERSION => it.stage = Stage::Committing,
+            Stage::Described if version == JOIN_VERSION => it.stage = Stage::Joined(None),
             Stage::ToldToRejoin => it.stage = Stage::Rejoined,
-            Stage::Described | Stage::Committing | Stage::Rejoined => {}
+            Stage::Described | Stage::Joined(_) | Stage::Committing | Stage::Rejoined => {}
+        });
+    }
+
+    pub fn commits(&self, group: &str) {
+        self.with(group, |it| {
+            if let Stage::Joined(_) = it.stage {
+                it.stage = Stage::Committing;
+            }
         });
     }
 
@@ -71,6 +88,12 @@ impl AdminMoves {
     pub fn refusal(&self, group: &str) -> Option<GroupRefusal> {
         self.with(group, |it| match it.stage {
             Stage::Described => None,
+            Stage::Joined(first) => {
+                let first = first.unwrap_or_else(Instant::now);
+                let may_commit = first.elapsed() < COMMITS_WITHIN;
+                it.stage = if may_commit { Stage::Joined(Some(first)) } else { Stage::Rejoined };
+                may_commit.then_some(GroupRefusal::Busy)
+            }
             Stage::Committing | Stage::ToldToRejoin => {
                 it.stage = Stage::ToldToRejoin;
                 Some(GroupRefusal::RebalanceInProgress)
