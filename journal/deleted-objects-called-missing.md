@@ -9,7 +9,8 @@ The object is missing only if it holds or indexes a record that has not been rel
 Cold reads keep their last 64 failures, so that one which was overtaken does not hide a real one.
 
 A broker that gets no answer still raises an alarm, at once if it knows of no leader. It says that the object was not found, and that it cannot tell why.
+So does a replica that does not find its checkpoint or seed, which a later seal may have replaced.
 
 **Cost.** One entry in the catalog's log for each such object, and a GET for each level of the index above it. The cold reader is looked at every 250 ms and no longer every 500, which makes up for that.
 
-**Test.** `tests/observing/test_alarms_for_deleted_objects.py`, and `an_object_is_called_missing_only_while_a_current_catalog_needs_it`.
+**Test.** `tests/observing/test_alarms_for_deleted_objects.py`, `a_replica_does_not_call_a_checkpoint_lost_that_it_does_not_find`, and `an_object_is_called_missing_only_while_a_current_catalog_needs_it`.

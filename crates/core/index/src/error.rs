@@ -62,6 +62,17 @@ impl ReadFailure {
         Self::Unreadable(key, Undecodable::Malformed)
     }
 
+    /// In the words of a reader that has not asked a current catalog whether the object is needed.
+    pub fn unconfirmed(&self) -> String {
+        match self {
+            Self::Missing(key) => format!(
+                "{key} was not found in the bucket, and this broker cannot tell yet whether it was \
+                 deleted on purpose; `weir verify` can"
+            ),
+            failure => failure.to_string(),
+        }
+    }
+
     pub fn of(key: ObjectKey, error: BucketError) -> Self {
         match error {
             BucketError::NotFound => Self::Missing(key),

@@ -150,7 +150,9 @@ impl Seeds {
 
     pub fn troubles(&self) -> impl Iterator<Item = String> {
         self.steps.iter().filter_map(|(log, step)| match step {
-            Step::DownloadFailed(why, _) => Some(format!("{log} cannot start: {why}")),
+            Step::DownloadFailed(why, _) => {
+                Some(format!("{log} cannot start: {}", why.unconfirmed()))
+            }
             _ => None,
         })
     }

@@ -9,7 +9,7 @@ use weir_log::Change;
 use weir_node::ShardMemory;
 use weir_types::{BatchBuilder, BootId, LogId, Offset, PartitionId, Timestamp, TopicId, crc32c};
 
-use crate::broker::{Broker, CAPACITY, SCANS, founded_disk, open};
+use crate::broker::{Broker, CAPACITY, ME, SCANS, founded_disk, open};
 
 fn truncates_the_shard((log, change): &(LogId, Change)) -> bool {
     matches!((log, change), (LogId::Shard(..), Change::Truncate(_)))
@@ -87,4 +87,25 @@ async fn a_leader_seals_a_damaged_range_of_a_backlog_that_it_still_has_in_memory
         let sealed = broker.view.unwrap().catalog.history().sealed_end(SCANS);
         assert_eq!(sealed, Offset(RANGES), "with damage in range {damaged}");
     }
+}
+
+/// A later seal may have replaced it, of which this broker has yet to hear.
+#[tokio::test(start_paused = true)]
+async fn a_replica_does_not_call_a_checkpoint_lost_that_it_does_not_find() {
+    let mut broker = Broker::found().await;
+    broker.produce().await.unwrap();
+    broker.run_and_archive().await;
+    let truncation = broker.written.iter().rfind(|it| truncates_the_shard(it));
+    let Some((log, Change::Truncate(mut checkpoint))) = truncation.cloned() else { unreachable!() };
+    checkpoint.state = "to be damaged".into();
+    broker.log.write(&[(log, Change::Reset(checkpoint))]).unwrap();
+    let (file, at) = broker.disk.find(b"to be damaged").unwrap();
+    broker.disk.flip_bit(&file, at);
+
+    let mut broker = Broker::new(broker.disk, BootId(3));
+    broker.bucket = Some(Arc::new(MemoryBucket::new(1)));
+    broker.run().await;
+    let troubles = broker.view.unwrap().brokers[&ME].troubles.concat();
+    assert!(troubles.contains("waits for the bucket's copy: objects/"), "{troubles}");
+    assert!(!troubles.contains("put it back"), "{troubles}");
 }

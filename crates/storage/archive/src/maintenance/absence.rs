@@ -49,11 +49,7 @@ impl fmt::Display for Absence {
         match *self {
             Self::Deleted => f.write_str("its records have been deleted"),
             Self::Missing(key) => ReadFailure::Missing(key).fmt(f),
-            Self::Unexplained(key) => write!(
-                f,
-                "{key} was not found in the bucket, and this broker cannot tell yet whether it was \
-                 deleted on purpose; `weir verify` can"
-            ),
+            Self::Unexplained(key) => f.write_str(&ReadFailure::Missing(key).unconfirmed()),
         }
     }
 }

@@ -238,7 +238,8 @@ impl ShardReplica {
         }
         match self.raft.trouble() {
             Some(Trouble::NoGoodCopy { part: part @ DamagedPart::Checkpoint(_), .. }) => {
-                let why = self.download.failure.as_ref().map(|failure| format!(": {failure}"));
+                let why =
+                    self.download.failure.as_ref().map(|it| format!(": {}", it.unconfirmed()));
                 let why = why.unwrap_or_default();
                 Some(format!(
                     "its log is damaged in {part}, and it waits for the bucket's copy{why}"
