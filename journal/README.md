@@ -147,6 +147,9 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [One user took every fetch session](one-user-took-every-session.md).
 - [Expired records stayed beside a neighbour whose retention was lengthened](erasure-beside-a-lengthened-neighbour.md).
 - [Commits between two cluster versions diverged in silence](commits-between-two-versions.md).
+- [Healthy brokers exited beside builds that they took for early ones](finished-builds-taken-for-early-ones.md).
+- [A PUT for every topic filled the log](a-put-for-every-topic.md).
+- [A KafkaJS consumer that had described its group lost its seek](a-seek-after-describing-the-group.md).
 - [KafkaJS reported resets that were refused](resets-that-kafkajs-took-for-done.md).
 - [KafkaJS's seek was lost with its connection](a-seek-over-a-broken-connection.md).
 - [Commands believed a broker that had no catalog](commands-that-believed-an-empty-broker.md).

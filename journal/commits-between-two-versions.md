@@ -5,14 +5,14 @@
 **Cause.** Versions 2 and 3 were filled commit by commit, and each of those builds founded clusters at the unfinished version. Three later commits changed what a command does under the same number:
 where shards are placed, which topic settings are taken, and the epochs of a partition that skips offsets.
 
-**Fix.** Every broker registers its commit in the catalog, so the log says who applied it. `catalog/early_builds.rs` lists those commits, and leaves each of the three rules out for as long as *all* brokers are of builds that lack it.
+**Fix.** Every broker registers its commit in the catalog, so the log says who applied it. `catalog/early_builds.rs` lists those commits, and leaves each of the three rules out for as long as *most* brokers are of builds that lack it.
 "Any" would be wrong: a dead broker's registration would make this build differ from the finished ones that run beside it.
 
 That reads their logs and archives, but they still cannot read ours: compressed entries, for one. So a rolling upgrade from them is refused by name, at the greeting (`broker/peers/early_builds.rs`), and all brokers are upgraded at once.
 The greeting now names its build, since the catalog still has the old one just after such a restart.
 
-**What is left.** A build without git's history says "unknown commit", and is taken for a finished one. Two things that early builds of version 2 took are refused, and not read:
-entries compressed with LZ4, which five commits could write, and over 2 KiB of settings for one topic.
+**What is left.** A build without git's history says "unknown commit", and is taken for a finished one, since it says nothing else of itself: `test_an_early_build_that_does_not_know_its_commit_is_refused_too` is expected to fail.
+Five commits could be set to compress entries with LZ4. Those are not read, which is why nothing may be unsealed at the upgrade.
 
 **Cost.** One field in the greeting, which older builds ignore. A cluster of an early build is down for its upgrade.
 

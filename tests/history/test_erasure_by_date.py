@@ -14,8 +14,12 @@ QUICK = {"log.capacity": "128MiB", "seal.interval": "500ms", "tuning.chore_inter
 
 @pytest.mark.parametrize("neighbour_keeps", ["-1"])
 def test_records_leave_the_bucket_by_their_own_retention(start_cluster, neighbour_keeps):
+    erase_beside_a_neighbour(start_cluster, neighbour_keeps)
+
+
+def erase_beside_a_neighbour(start_cluster, neighbour_keeps, larger=8):
     cluster = start_cluster(brokers=1, shards=1, settings=QUICK)
-    names = [*(f"large-{number}" for number in range(8)), "neighbour", "private"]
+    names = [*(f"large-{number}" for number in range(larger)), "neighbour", "private"]
     *large, neighbour, private = (Topic(cluster, it, 1, config={"retention.ms": "8000"}) for it in names)
     producer = private.producer()
     for topic in [*large, neighbour, private]:
@@ -37,3 +41,12 @@ def test_records_leave_the_bucket_by_their_own_retention(start_cluster, neighbou
     wait_until(lambda: private.bounds(0) == (1, 1), "the record to expire")
     time.sleep(10)
     assert not holders(), "this topic's retention was never changed"
+
+
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="never changed"),
+    reason="beyond the largest, topics share; the test must have them all in one range",
+)
+def test_so_they_do_among_a_hundred_topics(start_cluster):
+    erase_beside_a_neighbour(start_cluster, "-1", larger=100)

@@ -10,11 +10,13 @@ from pathlib import Path
 
 import pytest
 
-from cluster import WEIR, weir
+from cluster import WEIR, wait_until, weir
+from kits.founding_by_hand import answer
 from traffic import Topic
 
 COMMIT, LATER = "b7e932d6", os.environ.get("WEIR_LATER_BIN")
 pytestmark = pytest.mark.skipif(not LATER, reason=f"it needs a build of {COMMIT}")
+PREVIOUS = os.environ.get("WEIR_PREVIOUS_BIN")
 SETTINGS = {"log.capacity": "128MiB", "seal.interval": "1s"}
 
 
@@ -61,3 +63,84 @@ def test_it_is_upgraded_all_at_once_and_not_broker_by_broker(old_cluster):
     cluster.wait_sealed()
     topic.check()
     assert cluster.verify()["problems"] == []
+
+
+def replace(broker, binary, wipes=False):
+    if broker.pid:
+        broker.kill(signal.SIGTERM)
+    if wipes:
+        broker.wipe()
+    broker.command[0] = binary
+    broker.restart()
+
+
+def assert_is_refused(broker, words="not supported"):
+    wait_until(lambda: broker.child.poll() is not None, "the broker to exit", seconds=30)
+    broker.pid = None
+    assert words in Path(broker.log).read_text().splitlines()[-1]
+
+
+def test_a_refused_broker_that_has_registered_does_not_change_how_the_log_is_read(old_cluster):
+    cluster, _ = old_cluster
+    first, refused = cluster.brokers[0], cluster.brokers[5]
+    replace(refused, WEIR, wipes=True)
+    assert_is_refused(refused)
+    wait_until(lambda: COMMIT not in first.status()["brokers"][5]["version"], "its registration")
+    # This build would place them elsewhere.
+    subprocess.run([LATER, "add-shards", "--total=24", "--no-wait", f"--admin={first.admin}"], check=True, timeout=60)
+    placement = lambda: [sorted(shard["replicas"]) for shard in first.status()["shards"]]
+    wait_until(lambda: len(placement()) == 24, "the new shards")
+    wait_until(lambda: all(it["leader"] is not None for it in first.status()["shards"]), "their leaders")
+    assert cluster.verify()["problems"] == []
+
+
+@pytest.mark.skipif(not PREVIOUS, reason="it needs a build of the previous version")
+def test_a_cluster_that_has_left_its_early_build_is_upgraded_broker_by_broker(start_cluster):
+    cluster = start_cluster(binary=LATER, settings=SETTINGS)
+    cluster.wait_in_sync()
+    for broker in cluster.brokers:
+        broker.kill()
+    for broker in cluster.brokers:
+        broker.command[0] = PREVIOUS
+        broker.restart()
+    cluster.wait_in_sync()
+    replace(cluster.brokers[0], WEIR)
+    wait_until(lambda: cluster.brokers[0].child.poll() or answer(f"{cluster.brokers[0].admin}/readyz"), "its start")
+    assert cluster.brokers[0].child.poll() is None
+    cluster.wait_in_sync()
+
+
+@pytest.mark.skipif(not PREVIOUS, reason="it needs a build of the previous version")
+def test_a_broker_that_comes_back_with_the_previous_build_exits_and_no_other_does(start_cluster):
+    cluster = start_cluster(settings=SETTINGS)
+    cluster.wait_in_sync()
+    replace(cluster.brokers[2], PREVIOUS, wipes=True)
+    assert_is_refused(cluster.brokers[2], "start this broker on a newer build")
+    replace(cluster.brokers[2], WEIR)
+    cluster.wait_in_sync()
+
+
+def test_a_refused_broker_goes_back_to_its_early_build(start_cluster):
+    cluster = start_cluster(binary=LATER, settings=SETTINGS)
+    topic, first = Topic(cluster), cluster.brokers[0]
+    with topic.writing(per_second=200):
+        replace(first, WEIR)
+        assert_is_refused(first)
+        replace(first, LATER)
+        cluster.wait_in_sync()
+    topic.check()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="runs beside"), reason="only its commit tells an early build")
+def test_an_early_build_that_does_not_know_its_commit_is_refused_too(start_cluster, tmp_path):
+    nameless = tmp_path / "weir-without-a-commit"
+    nameless.write_bytes(Path(LATER).read_bytes().replace(COMMIT.encode(), b"unknown "))
+    nameless.chmod(0o755)
+    cluster = start_cluster(binary=str(nameless), settings=SETTINGS)
+    cluster.wait_in_sync()
+    first = cluster.brokers[0]
+    replace(first, WEIR)
+    wait_until(lambda: first.child.poll() or answer(f"{first.admin}/readyz"), "its start")
+    Topic(cluster).write(10)
+    assert first.child.poll(), "it runs beside an early build"
+    first.pid = None

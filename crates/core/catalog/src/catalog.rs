@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use weir_access::Access;
 use weir_group::Split;
-use weir_index::History;
+use weir_index::{History, RetentionClass};
 use weir_types::format::{self, Decoded};
 use weir_types::{
     BootId, BrokerId, CatalogVersion, ClusterId, ClusterVersion, Generation, Incarnation, LogIndex,
@@ -201,9 +201,8 @@ impl Catalog {
         self.topics.get(partition.topic)?.shards.get(partition.index as usize).copied()
     }
 
-    /// Only topics of one class share an object.
-    pub fn retention_class(&self, topic: TopicId) -> u64 {
-        self.topics.get(topic).map_or(0, |it| it.settings.retention_class(topic))
+    pub fn retention_class(&self, topic: TopicId) -> RetentionClass {
+        self.topics.get(topic).map(|it| it.settings.retention_class()).unwrap_or_default()
     }
 
     /// `None` if the topic is gone.

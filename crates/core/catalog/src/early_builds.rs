@@ -1,7 +1,7 @@
 //! Builds that founded clusters at a version which was not finished yet (docs/upgrades.md).
 //!
 //! They apply some commands as the version before does. A broker registers its commit, so the catalog
-//! shows who applied it. Invariant: while all brokers are of builds that lack a rule, it is not applied.
+//! shows who applied it. Invariant: while most brokers are of builds that lack a rule, it is not applied.
 
 use weir_types::{BrokerId, ClusterVersion};
 
@@ -14,6 +14,8 @@ pub(crate) enum LateRule {
     Copysets,
     /// The rest of Kafka's topic settings.
     Settings,
+    /// Their bound in all.
+    BoundOnSettings,
     /// A partition that skips offsets skips leader epochs too.
     SkippedEpochs,
 }
@@ -37,9 +39,16 @@ impl Catalog {
 
     /// The cluster version, as far as this rule goes.
     pub(crate) fn version_for(&self, rule: LateRule) -> ClusterVersion {
-        let lacks = |info| self.early(info).is_some_and(|builds| builds.lack.contains(&rule));
-        let is_lacking = !self.brokers.is_empty() && self.brokers.values().all(lacks);
+        let lacks = |info: &&_| self.early(info).is_some_and(|builds| builds.lack.contains(&rule));
+        // One registration says little. It may be a dead broker's, or that of one which was refused.
+        let is_lacking = 2 * self.brokers.values().filter(lacks).count() > self.brokers.len();
         ClusterVersion(self.cluster_version.0 - u32::from(is_lacking))
+    }
+
+    /// The version whose topic settings are known, and whether they are bounded in all.
+    pub(crate) fn rules_for_settings(&self) -> (ClusterVersion, bool) {
+        let is_bounded = self.version_for(LateRule::BoundOnSettings) == self.cluster_version;
+        (self.version_for(LateRule::Settings), is_bounded)
     }
 
     fn early(&self, info: &BrokerInfo) -> Option<&'static Builds> {
@@ -76,7 +85,7 @@ const EARLY: &[Builds] = &[
     // From 84adf0cc, up to 6bf905bd.
     Builds {
         version: ClusterVersion::SECOND,
-        lack: &[],
+        lack: &[LateRule::BoundOnSettings],
         commits: "
         84adf0cc 11b77cb5 996ee4a4 948c8863 49eab80a 887ceb44 8637b321 285f00e2 656c5b97 dacf2d50
         f7c408ef 4219f3ee 09a86db1 103162b8 4bba1428 66c2ac67 b20126cd 0954c820 9ab8ab23 0cb644e8
@@ -114,6 +123,32 @@ const EARLY: &[Builds] = &[
         d2cc6fd2 28752bc4 7f5df5fa 95eb909b af46c692 57bf71c9 f7bc0de0 fd41751f baf8d1c1 3257fa16
         864e372f a71e057e fedbca03 205c198d 82be245b 33940505 67affd20 62dd2e28 1f3546d7 708cc518
         e936dddc 7a61790c 35334fbc
+        ",
+    },
+    // From 320837c7, up to 0ae04c99. What these lack has not been told apart.
+    Builds {
+        version: ClusterVersion::FOURTH,
+        lack: &[],
+        commits: "
+        320837c7 b736c7c3 63269b6b adebdee1 36699377 9eede902 8875a6dc bb84a331 7169d071 795cee5d
+        ffc5193d 3a9bc05f 25e7c562 975078f0 eb98b0d8 d4e3fe0b d57d5e6a 1a01437c 056a0642 ed0d48b6
+        4a805f07 bb029f42 a7ede7c4 ac6e0f8e 97dc286b d0feb98e cfe55262 9423c57e 2ae99ad7 cf62e3fc
+        cde2627f 66587bea 9e0af439 d896fa35 ec08e1c1 d4942201 3314ff6e db24f2e8 cf85413f ba8fc6f1
+        613aa879 002d7189 cd951615 c920c50a ecf665d6 fb8ef55a fcdfd12f f8bd731e 434bdc43 b6a8293c
+        23c7b3b1 d5f92e39 c0d67578 9f77070b f18b1313 d1dee444 852b9b7c 08e2f603 b09730ed 8d91b01d
+        6bb96bfe ccc11779 4ed38c5e fe1ca33b 0f04d35c c3204630 01d64a71 79c56943 11008dc6 79e17885
+        15c9dafe 534e298c 62e837bb b92d0cc5 f9231351 bffdfae3 522a40ad d51783da 394c3261 308867ff
+        248215fb c401190b 4d7c4bf0 47a82e53 011eb85b c94a83eb 8f2ebcc6 3d7f898e 8fba5b35 0f76ce6b
+        ab187193 e8420326 6da8afc9 9f1ec1b7 38b70dd5 430c2748 d183c41b 30cbe12d 79f246a9 e043c99a
+        004cda1d ca41a7de 898ba913 02f5235d 6e6391d2 90016a7e 2c28e0a9 19a40239 d352faa2 9ee04579
+        a05fc389 c2a3d03c bfb52fdc 76404d24 972c7556 ffb6ab57 a70a72b1 d29b4e79 01760fc1 de71853c
+        8781d46e a5ce657d 52aed48e 1a303595 e6fa5857 27cdb474 44c33d32 a54da4aa 045bc445 43f7d26c
+        f9502467 763f4d82 459e2318 9a87b64f 4fea5e60 a6ad0fa9 44d04233 9563c4ae 11ff0fc5 76cc96a7
+        89d4d085 23505bcf 403665b2 03bf7ab1 6c4e0a1f 5acef6d3 c8b4090b 50784b4e 6c9333e8 9f02e0ca
+        b89e455a 0e85d579 301e787d ed814bba 67b71d59 25d26cc2 5dc64eb8 2eae1365 ab496525 afeb3bd8
+        659a893c 3a640d5c f94b31df 81f17e87 bda5d5e7 69836a25 bd9f7c32 4613e54e 2379c43e 231d952b
+        cc4febdd 6baecd59 8e6eb95c e64c7cc2 9e7529b5 24676ea6 b7b3b960 52c05373 207ef8dd c4a47a30
+        a997dbf5 8cad135a 4fe9ec3f 0597de1b e39dabb4
         ",
     },
 ];

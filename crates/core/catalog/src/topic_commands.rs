@@ -20,7 +20,8 @@ impl Catalog {
     ) -> Result<Accepted, Rejection> {
         self.topics.check_new(name, partitions)?;
         let given = settings.iter().map(|(name, value)| (name.as_str(), value.as_str()));
-        let settings = TopicSettings::parse(given, self.version_for(LateRule::Settings))?;
+        let (known, is_bounded) = self.rules_for_settings();
+        let settings = TopicSettings::parse_as(given, known, is_bounded)?;
         self.check_placed()?;
         self.check_name_is_free(name)?;
         if validate_only {
@@ -78,7 +79,8 @@ impl Catalog {
         let topic = self.topics.existing(name)?;
         let id = topic.id;
         let base = if replace { &topic.settings.reset() } else { &topic.settings };
-        let settings = base.altered(changes, self.version_for(LateRule::Settings))?;
+        let (known, is_bounded) = self.rules_for_settings();
+        let settings = base.altered_as(changes, known, is_bounded)?;
         if validate_only || settings == topic.settings {
             return Ok(Accepted::Unchanged);
         }

@@ -4,8 +4,8 @@
 //! therefore share one only if they will be released together. But each object costs a PUT, and
 //! only neighbours can be replayed with one GET, so the small ones share all the same.
 //!
-//! Invariants: runs of different retention classes never share an object. A topic shares one only
-//! if the range has too many larger topics for each to have a PUT.
+//! Invariants: the number of objects is bounded, however many topics there are. A topic shares one only
+//! if the range has too many larger topics for each to have a PUT, and likewise a retention class.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +25,9 @@ const OBJECT_BYTES: usize = 32 << 20;
 /// So many of a range's largest topics get objects of their own. A topic can be deleted, or have
 /// its retention shortened, long after it was sealed.
 const TOPICS_APART: RangeInclusive<usize> = 4..=64;
+/// And so many of the largest whose records expire by date, since a neighbour's retention may be
+/// lengthened. With a PUT for every one, thousands of small topics would fill the log.
+const EXPIRING_APART: RangeInclusive<usize> = 64..=512;
 /// Within those bounds, this many for each second that the range took to fill. A small log is cut
 /// every second or two at peak, and forty PUTs each time would cost more than they save.
 const TOPICS_APART_PER_S: f64 = 7.0;
@@ -38,9 +41,15 @@ const LEAST_PARTITION_APART: usize = 256 << 10;
 #[derive(Clone, Debug)]
 pub struct FinishedRun {
     pub partition: PartitionId,
-    /// Runs of different classes never share an object, so that none keeps another alive.
-    pub retention_class: u64,
+    pub retention_class: RetentionClass,
     pub chunks: Vec<Chunk>,
+}
+
+/// A topic's limits. Unlike ones are kept apart, so that no topic keeps another's records alive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RetentionClass {
+    pub time: Option<Duration>,
+    pub bytes: Option<u64>,
 }
 
 /// Whole batches, with what an extent must know of them, so that none is looked at again.
@@ -57,7 +66,9 @@ pub struct Chunk {
 enum Owner {
     Partition(PartitionId),
     Topic(TopicId),
-    RetentionClass(u64),
+    RetentionClass(RetentionClass),
+    /// Times of retention that are within a factor of two, by their logarithm.
+    SimilarTime(Option<u32>),
 }
 
 /// Where each of a range's records goes.
@@ -82,10 +93,9 @@ pub struct ExtentDraft {
 impl Layout {
     /// `age` is how long the range took to fill, if that is known.
     pub fn new(runs: Vec<FinishedRun>, age: Option<Duration>) -> Self {
-        let (fewest, most) = TOPICS_APART.into_inner();
-        let affordable = age.map_or(most, |age| (age.as_secs_f64() * TOPICS_APART_PER_S) as usize);
+        let affordable = age.map(|age| (age.as_secs_f64() * TOPICS_APART_PER_S) as usize);
         let mut objects = Vec::new();
-        for mut runs in by_owner(runs, affordable.clamp(fewest, most)).into_values() {
+        for mut runs in by_owner(runs, affordable.unwrap_or(*TOPICS_APART.end())).into_values() {
             runs.sort_by_key(|run| run.partition);
             let extents = runs.into_iter().flat_map(split_into_extents);
             objects.extend(group(extents, OBJECT_BYTES, |it| it.batch_bytes, |_, _| true));
@@ -147,32 +157,46 @@ impl ExtentDraft {
     }
 }
 
-fn by_owner(runs: Vec<FinishedRun>, topics_apart: usize) -> BTreeMap<Owner, Vec<FinishedRun>> {
+fn by_owner(runs: Vec<FinishedRun>, affordable: usize) -> BTreeMap<Owner, Vec<FinishedRun>> {
     let range_bytes: usize = runs.iter().map(size).sum();
     let large = (range_bytes / PARTITIONS_APART).max(LEAST_PARTITION_APART);
-    let topics_apart = largest_topics(&runs, topics_apart);
+    let [few, many] =
+        [TOPICS_APART, EXPIRING_APART].map(|it| affordable.clamp(*it.start(), *it.end()));
+    let mut topics_apart = largest(&runs, few, |run| Some(run.partition.topic));
+    topics_apart
+        .extend(largest(&runs, many, |run| run.retention_class.time.map(|_| run.partition.topic)));
+    let classes_apart = largest(&runs, many, |run| {
+        (!topics_apart.contains(&run.partition.topic)).then_some(run.retention_class)
+    });
     let mut owned: BTreeMap<Owner, Vec<FinishedRun>> = BTreeMap::new();
     for run in runs {
         let owner = if size(&run) >= large {
             Owner::Partition(run.partition)
         } else if topics_apart.contains(&run.partition.topic) {
             Owner::Topic(run.partition.topic)
-        } else {
+        } else if classes_apart.contains(&run.retention_class) {
             Owner::RetentionClass(run.retention_class)
+        } else {
+            Owner::SimilarTime(run.retention_class.time.map(|it| it.as_millis().max(1).ilog2()))
         };
         owned.entry(owner).or_default().push(run);
     }
     owned
 }
 
-fn largest_topics(runs: &[FinishedRun], count: usize) -> BTreeSet<TopicId> {
-    let mut sizes: BTreeMap<TopicId, usize> = BTreeMap::new();
-    for run in runs {
-        *sizes.entry(run.partition.topic).or_default() += size(run);
+/// The keys whose runs have the most bytes.
+fn largest<K: Ord>(
+    runs: &[FinishedRun],
+    count: usize,
+    key: impl Fn(&FinishedRun) -> Option<K>,
+) -> BTreeSet<K> {
+    let mut sizes: BTreeMap<K, usize> = BTreeMap::new();
+    for (key, run) in runs.iter().filter_map(|run| Some((key(run)?, run))) {
+        *sizes.entry(key).or_default() += size(run);
     }
-    let mut topics = Vec::from_iter(sizes);
-    topics.sort_by_key(|&(_, bytes)| Reverse(bytes));
-    topics.into_iter().take(count).map(|(topic, _)| topic).collect()
+    let mut sizes = Vec::from_iter(sizes);
+    sizes.sort_by_key(|&(_, bytes)| Reverse(bytes));
+    sizes.into_iter().take(count).map(|(key, _)| key).collect()
 }
 
 fn split_into_extents(run: FinishedRun) -> impl Iterator<Item = ExtentDraft> {
@@ -214,11 +238,10 @@ fn group<T>(
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_range_that_filled_quickly_is_few_objects() {
+    fn objects(topics: u32, age_ms: u64, time: impl Fn(u32) -> Option<Duration>) -> usize {
         let run = |topic| FinishedRun {
             partition: PartitionId::new(TopicId(topic), 0),
-            retention_class: 0,
+            retention_class: RetentionClass { time: time(topic), bytes: None },
             chunks: vec![Chunk {
                 bytes: vec![0; 1000].into(),
                 base: Offset(0),
@@ -226,9 +249,24 @@ mod tests {
                 max_timestamp: Timestamp(0),
             }],
         };
-        for (millis, objects) in [(100, 4 + 1), (1500, 10 + 1), (6000, 40)] {
-            let age = Some(Duration::from_millis(millis));
-            assert_eq!(Layout::new((0..40).map(run).collect(), age).objects.len(), objects);
+        let age = Some(Duration::from_millis(age_ms));
+        Layout::new((0..topics).map(run).collect(), age).objects.len()
+    }
+
+    #[test]
+    fn a_range_that_filled_quickly_is_few_objects() {
+        for (millis, expected) in [(100, 4 + 1), (1500, 10 + 1), (6000, 40)] {
+            assert_eq!(objects(40, millis, |_| None), expected);
         }
+    }
+
+    #[test]
+    fn topics_that_expire_lie_apart_as_far_as_the_puts_can_be_afforded() {
+        let week = Duration::from_secs(7 * 86_400);
+        assert_eq!(objects(64, 100, |_| Some(week)), 64);
+        assert_eq!(objects(10_000, 100, |_| Some(week)), 64 + 1);
+        assert_eq!(objects(10_000, 60_000, |_| Some(week)), 420 + 1);
+        // From one to 10,000 weeks. What is left over spans seven powers of two.
+        assert_eq!(objects(10_000, 100, |topic| Some(week * (1 + topic))), 64 + 64 + 7);
     }
 }

@@ -21,7 +21,7 @@ fn full_range() -> Vec<FinishedRun> {
     };
     let run = |index| FinishedRun {
         partition: PartitionId::new(TopicId(1), index),
-        retention_class: 0,
+        retention_class: Default::default(),
         chunks: (0..3).map(chunk).collect(),
     };
     (0..400).map(run).collect()

@@ -217,7 +217,11 @@ mod tests {
         let upload = BucketJob::Upload {
             term: Term(1),
             upload: Upload::new(range, Term(1), Attempt(1)),
-            runs: vec![FinishedRun { partition, retention_class: 0, chunks: vec![chunk] }],
+            runs: vec![FinishedRun {
+                partition,
+                retention_class: Default::default(),
+                chunks: vec![chunk],
+            }],
             version: ClusterVersion::FIRST,
             age: None,
             since_cut: None,

@@ -97,8 +97,11 @@ impl FakeBroker {
             stamp(&mut bytes, base, LeaderEpoch(1));
             let chunk =
                 Chunk { bytes: bytes.into(), base, end: base + 2, max_timestamp: Timestamp(20) };
-            let runs =
-                vec![FinishedRun { partition: SCANS, retention_class: 0, chunks: vec![chunk] }];
+            let runs = vec![FinishedRun {
+                partition: SCANS,
+                retention_class: Default::default(),
+                chunks: vec![chunk],
+            }];
             let (generation, incarnation) = Default::default();
             let range = RangeName {
                 cluster: ClusterId(1),

@@ -90,7 +90,7 @@ impl Format for TopicSettings {
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         let given = proto.given.iter().map(|(name, value)| (name.as_str(), value.as_str()));
-        Self::parse(given, ClusterVersion::NEWEST).map_err(|_| Malformed)
+        Self::parse_as(given, ClusterVersion::NEWEST, false).map_err(|_| Malformed)
     }
 }
 

@@ -12,7 +12,8 @@ mod inert;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_types::{BatchRules, ClusterVersion, TopicId, crc32c};
+use weir_index::RetentionClass;
+use weir_types::{BatchRules, ClusterVersion};
 
 /// Kafka has no such setting, so it is never described or altered. It is kept among the others, and
 /// goes wherever they do.
@@ -116,6 +117,15 @@ impl TopicSettings {
         given: impl IntoIterator<Item = (&'a str, &'a str)>,
         version: ClusterVersion,
     ) -> Result<Self, BadSetting> {
+        Self::parse_as(given, version, true)
+    }
+
+    /// Early builds of cluster version 2 had no bound on all of a topic's settings.
+    pub(crate) fn parse_as<'a>(
+        given: impl IntoIterator<Item = (&'a str, &'a str)>,
+        version: ClusterVersion,
+        is_bounded: bool,
+    ) -> Result<Self, BadSetting> {
         let (mut settings, mut total) = (Self::default(), 0);
         for (name, value) in given {
             let (rule, value) = (rule(name, version)?, value.trim());
@@ -127,7 +137,7 @@ impl TopicSettings {
             let replaced = settings.given.insert(name.to_owned(), value.to_owned());
             total += name.len() + value.len();
             total -= replaced.map_or(0, |it| name.len() + it.len());
-            if total > MAX_TOTAL_LENGTH {
+            if is_bounded && total > MAX_TOTAL_LENGTH {
                 let allowed = format!("shorter: a topic's settings have {MAX_TOTAL_LENGTH} bytes");
                 return Err(BadSetting::Value { name: name.into(), value: value.into(), allowed });
             }
@@ -149,6 +159,15 @@ impl TopicSettings {
         changes: &[(String, Option<String>)],
         version: ClusterVersion,
     ) -> Result<Self, BadSetting> {
+        self.altered_as(changes, version, true)
+    }
+
+    pub(crate) fn altered_as(
+        &self,
+        changes: &[(String, Option<String>)],
+        version: ClusterVersion,
+        is_bounded: bool,
+    ) -> Result<Self, BadSetting> {
         let mut given: BTreeMap<&str, &str> =
             self.given.iter().map(|(name, value)| (name.as_str(), value.as_str())).collect();
         for (name, value) in changes {
@@ -164,7 +183,7 @@ impl TopicSettings {
                 None => given.remove(name.as_str()),
             };
         }
-        Self::parse(given, version)
+        Self::parse_as(given, version, is_bounded)
     }
 
     /// With every setting that can be altered back at its default.
@@ -211,14 +230,8 @@ impl TopicSettings {
         }
     }
 
-    /// Only topics of one class share objects. One whose records expire by date is a class by itself,
-    /// since any neighbour's retention may be lengthened later, and would then pin its bytes.
-    pub(crate) fn retention_class(&self, topic: TopicId) -> u64 {
-        if self.retention.is_some() {
-            return topic.0.into();
-        }
-        let size = self.retention_bytes.map_or(0, |bytes| crc32c(&bytes.to_be_bytes()));
-        u64::MAX ^ (u64::from(size) << 32)
+    pub(crate) fn retention_class(&self) -> RetentionClass {
+        RetentionClass { time: self.retention, bytes: self.retention_bytes }
     }
 }
 

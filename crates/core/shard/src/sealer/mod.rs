@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_index::{FinishedRun, Pace, Seal};
+use weir_index::{FinishedRun, Pace, RetentionClass, Seal};
 use weir_types::{LogIndex, Moment, Position, TopicId};
 
 use crate::{Range, Shard, ShardCommand, Tail};
@@ -239,7 +239,7 @@ impl Sealer {
         shard: &'a Shard,
         tail: &mut Tail,
         recorded: LogIndex,
-        retention_class: impl Fn(TopicId) -> u64,
+        retention_class: impl Fn(TopicId) -> RetentionClass,
     ) -> Option<SealStep<'a>> {
         self.awaited_checkpoint = None;
         if std::mem::take(&mut self.must_hurry) {

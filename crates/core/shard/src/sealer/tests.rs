@@ -44,7 +44,7 @@ fn an_upload_is_hastened_once_when_the_log_is_to_be_short() {
     assert_eq!(sealer.pace_of(Moment::START, &inherited, 1).unwrap().over.as_secs(), 6);
     let tail = &mut Tail::new(0, 0, crate::RecentEntries::default());
     let half_way = Moment::START + Duration::from_secs(3);
-    let mut poll = || sealer.poll(half_way, &shard, tail, LogIndex(0), |_| 0);
+    let mut poll = || sealer.poll(half_way, &shard, tail, LogIndex(0), |_| Default::default());
     assert!(matches!((poll(), poll()), (Some(SealStep::Hurry(it)), None) if it.as_secs() == 1));
 }
 
@@ -70,6 +70,6 @@ fn any_later_cut_hurries_an_upload() {
     assert!(sealer.take_pace().is_some());
     sealer.cut_applied(Moment::START, &shard, LogIndex(1));
     let tail = &mut Tail::new(0, 0, crate::RecentEntries::default());
-    let mut poll = || sealer.poll(Moment::START, &shard, tail, LogIndex(0), |_| 0);
+    let mut poll = || sealer.poll(Moment::START, &shard, tail, LogIndex(0), |_| Default::default());
     assert!(matches!((poll(), poll()), (Some(SealStep::Hurry(Duration::ZERO)), None)));
 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use weir_index::FinishedRun;
+use weir_index::{FinishedRun, RetentionClass};
 use weir_types::{Offset, PartitionId, Stripped, Term, TopicId};
 
 use super::run::Run;
@@ -74,7 +74,7 @@ impl Contents {
     }
 
     /// A finished range, as the tier uploads it. The records are shared, not copied.
-    pub fn runs(&self, retention_class: impl Fn(TopicId) -> u64) -> Vec<FinishedRun> {
+    pub fn runs(&self, retention_class: impl Fn(TopicId) -> RetentionClass) -> Vec<FinishedRun> {
         let run = |(&partition, run): (&PartitionId, &Run)| FinishedRun {
             partition,
             retention_class: retention_class(partition.topic),

@@ -90,7 +90,10 @@ impl Leader {
         }
         loop {
             let recorded = self.shard.sealed_through();
-            match self.sealer.poll(now, &self.shard, &mut self.tail, recorded, |_| 0) {
+            match self
+                .sealer
+                .poll(now, &self.shard, &mut self.tail, recorded, |_| Default::default())
+            {
                 Some(SealStep::Upload { range, .. }) => {
                     self.uploads.push_back((now, range.clone()))
                 }

@@ -1,11 +1,10 @@
 //! Keeps apart from builds that date from before the cluster's version was finished (docs/upgrades.md).
 //!
-//! They may apply the same log differently. A broker that meets one as it starts exits, which stops
+//! They may apply the same log differently. A broker that finds one as it catches up exits, which stops
 //! a rolling upgrade at its first step. One that already serves hangs up on it, and says why.
 
 use std::io;
 
-use weir_catalog::Catalog;
 use weir_node::View;
 use weir_types::{BrokerId, ClusterVersion};
 
@@ -19,7 +18,7 @@ impl Peers {
             self.shared.unnamed_builds.borrow_mut().remove(&theirs.broker);
             return Ok(());
         }
-        self.check_build(&self.shared.node.view().catalog, theirs.broker)?;
+        self.check_build(&self.shared.node.view(), theirs.broker)?;
         self.shared.unnamed_builds.borrow_mut().insert(theirs.broker);
         Ok(())
     }
@@ -27,7 +26,7 @@ impl Peers {
     /// For those that were let in before this broker's catalog said what they run.
     pub(super) fn drop_early_builds(&self, view: &View) {
         self.shared.unnamed_builds.borrow_mut().retain(|&broker| {
-            let is_early = self.check_build(&view.catalog, broker).is_err();
+            let is_early = self.check_build(view, broker).is_err();
             if let Some(peer) = self.shared.known.borrow().get(&broker).filter(|_| is_early) {
                 peer.process.send_replace(None);
             }
@@ -36,15 +35,16 @@ impl Peers {
         self.shared.has_served.update(|has_served| has_served || view.caught_up);
     }
 
-    fn check_build(&self, catalog: &Catalog, broker: BrokerId) -> io::Result<()> {
-        let version = catalog.cluster_version();
-        let (build, advice) = match (catalog.early_build(broker), catalog.brokers().get(&broker)) {
-            (Some(build), _) => (build, "stop every broker, and then start all on this build"),
-            // Every build of the finished version 4 names itself.
-            (None, Some(info)) if version == ClusterVersion::FOURTH && info.knows == version => {
-                (&*info.build, "run one build on all, or copy the records to a new cluster")
-            }
-            _ => return Ok(()),
+    fn check_build(&self, view: &View, broker: BrokerId) -> io::Result<()> {
+        // An old catalog may name a build that the peer has long left behind.
+        let Some(build) = view.catalog.early_build(broker).filter(|_| view.caught_up) else {
+            return Ok(());
+        };
+        let version = view.catalog.cluster_version();
+        let advice = if version < ClusterVersion::FOURTH {
+            "stop every broker, and then start all on this build"
+        } else {
+            "run one build on all, or copy the records to a new cluster"
         };
         let trouble = format!(
             "broker {broker} runs {build}, from before cluster version {version} was finished, and \

@@ -125,7 +125,7 @@ async fn an_upload_outlasts_errors_and_lost_replies() {
     let chunk = |topic| chunk(partition(topic), Offset(0), 0);
     let run = |topic: u32| FinishedRun {
         partition: partition(topic),
-        retention_class: topic.into(),
+        retention_class: weir_index::RetentionClass { time: None, bytes: Some(topic.into()) },
         chunks: vec![chunk(topic)],
     };
     let (range, runs) = (World::new(0).next_range(SHARD), Vec::from_iter((0..60).map(run)));

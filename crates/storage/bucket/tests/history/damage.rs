@@ -71,7 +71,11 @@ async fn a_lost_shortened_or_swapped_object_is_an_error_and_not_an_absence() {
 async fn an_audit_does_not_take_the_writers_word() {
     let mut world = World::new(0);
     let lie = Chunk { end: Offset(3), ..chunk(partition(1), Offset(0), 0) };
-    let run = FinishedRun { partition: partition(1), retention_class: 0, chunks: vec![lie] };
+    let run = FinishedRun {
+        partition: partition(1),
+        retention_class: Default::default(),
+        chunks: vec![lie],
+    };
     let seal = upload(
         &world.bucket,
         world.next_range(SHARD),

@@ -35,7 +35,11 @@ async fn fill(world: &mut World, rng: &mut StdRng, disorder: i64) -> Vec<Sent> {
             let max_timestamp = times.into_iter().max().unwrap();
             chunks.push(Chunk { bytes: bytes.into(), base, end: base + 3, max_timestamp });
         }
-        let runs = vec![FinishedRun { partition: partition(1), retention_class: 0, chunks }];
+        let runs = vec![FinishedRun {
+            partition: partition(1),
+            retention_class: Default::default(),
+            chunks,
+        }];
         let (range, attempt) = (world.next_range(SHARD), world.attempt());
         let seal =
             upload(&world.bucket, range, attempt, Layout::new(runs, None), Bytes::new()).await;
@@ -91,7 +95,8 @@ async fn a_record_with_no_timestamp_is_kept_for_as_long_as_one_of_the_time_that_
     let batch = Batch::validate(sent.bytes().clone(), rules, arrived).unwrap();
     let (bytes, max_timestamp) = (batch.bytes().clone(), batch.view().max_timestamp());
     let chunks = vec![Chunk { bytes, base: Offset(0), end: Offset(1), max_timestamp }];
-    let runs = vec![FinishedRun { partition: partition(1), retention_class: 0, chunks }];
+    let runs =
+        vec![FinishedRun { partition: partition(1), retention_class: Default::default(), chunks }];
     let seal = upload(
         &world.bucket,
         world.next_range(SHARD),

@@ -22,7 +22,7 @@ fn large_run(topic: u32, chunks: u64) -> FinishedRun {
     };
     FinishedRun {
         partition: partition(topic),
-        retention_class: 0,
+        retention_class: Default::default(),
         chunks: (0..chunks).map(chunk).collect(),
     }
 }
@@ -68,7 +68,11 @@ async fn extents_of(world: &World, runs: Vec<FinishedRun>) -> Vec<Extent> {
 fn small_run(topic: u32, index: u32) -> FinishedRun {
     let partition = PartitionId::new(TopicId(topic), index);
     let chunks = vec![chunk(partition, Offset(0), 0)];
-    FinishedRun { partition, retention_class: (topic % 2).into(), chunks }
+    FinishedRun {
+        partition,
+        retention_class: weir_index::RetentionClass { time: None, bytes: Some((topic % 2).into()) },
+        chunks,
+    }
 }
 
 #[tokio::test]
@@ -127,7 +131,7 @@ async fn offsets_are_dense_but_for_a_declared_hole() {
     let (scans, resumed) = (partition(1), Offset(1 << 32));
     let run = FinishedRun {
         partition: scans,
-        retention_class: 0,
+        retention_class: Default::default(),
         chunks: vec![chunk(scans, resumed, 0)],
     };
     let range = world.next_range(SHARD);

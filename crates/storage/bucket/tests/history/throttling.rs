@@ -56,7 +56,11 @@ impl Bucket for NoRepeats {
 async fn seal(bucket: &dyn Bucket, window: &UploadWindow, shard: u16, number: u64) -> Seal {
     let run = |topic| {
         let partition = PartitionId::new(TopicId(topic), 0);
-        FinishedRun { partition, retention_class: 0, chunks: vec![chunk(partition, Offset(0), 0)] }
+        FinishedRun {
+            partition,
+            retention_class: Default::default(),
+            chunks: vec![chunk(partition, Offset(0), 0)],
+        }
     };
     let range = World::new(0).next_range(ShardId(shard));
     let upload = &mut Upload::new(range, Default::default(), Attempt(number));

@@ -85,7 +85,10 @@ impl World {
     pub async fn upload(&mut self, shard: ShardId, records: &[(u32, i64)]) -> Seal {
         let run = |&(topic, time): &(u32, i64)| FinishedRun {
             partition: partition(topic),
-            retention_class: (topic % 2).into(),
+            retention_class: weir_index::RetentionClass {
+                time: None,
+                bytes: Some((topic % 2).into()),
+            },
             chunks: vec![chunk(partition(topic), self.end(partition(topic)), time)],
         };
         let runs: Vec<FinishedRun> = records.iter().map(run).collect();

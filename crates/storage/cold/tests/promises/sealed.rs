@@ -33,7 +33,7 @@ impl Sealed {
             let bases: Vec<_> =
                 (0..bytes.div_ceil(BATCH_BYTES)).map(|n| first + n * RECORDS_A_BATCH).collect();
             let chunks = bases.chunks(BATCHES_A_CHUNK).map(|bases| chunk(partition, bases));
-            FinishedRun { partition, retention_class: 0, chunks: chunks.collect() }
+            FinishedRun { partition, retention_class: Default::default(), chunks: chunks.collect() }
         });
         let from = history.recorded_end(shard);
         let (generation, incarnation, attempt) = (Generation(0), Incarnation(0), Attempt(from.0));
