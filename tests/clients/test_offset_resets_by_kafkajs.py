@@ -109,7 +109,11 @@ def test_a_consumer_that_has_described_its_group_keeps_its_seek(start_cluster):
 
 
 @pytest.mark.weir_only
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="never settled"), reason="KafkaJS only logs its consumer's errors")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="never settled"),
+    reason="KafkaJS only logs its consumer's errors",
+)
 def test_a_reset_that_is_refused_rejects_its_promise(start_cluster):
     program = """
     prepare().then(() => {
@@ -122,7 +126,11 @@ def test_a_reset_that_is_refused_rejects_its_promise(start_cluster):
     assert ran.stdout.split() == ["rejected"], "it was never settled"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="the monitor was refused"), reason="it is taken for that member's next connection")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="the monitor was refused"),
+    reason="it is taken for that member's next connection",
+)
 def test_a_monitor_is_answered_just_after_a_member_that_replayed_was_killed(start_cluster):
     cluster = start_cluster(brokers=1, settings=SMALL_LOG)
     member = """

@@ -74,7 +74,11 @@ def test_a_seek_back_is_done_or_fails_though_the_connection_breaks(start_cluster
 
 
 @pytest.mark.weir_only
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="skipped in silence"), reason="only the coordinator's memory has the seek")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="skipped in silence"),
+    reason="only the coordinator's memory has the seek",
+)
 def test_a_seek_back_is_done_or_fails_though_the_coordinator_dies(start_cluster, ports):
     cluster = start_cluster(brokers=1, settings=SMALL_LOG)
 

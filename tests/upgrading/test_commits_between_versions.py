@@ -131,7 +131,11 @@ def test_a_refused_broker_goes_back_to_its_early_build(start_cluster):
     topic.check()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="runs beside"), reason="only its commit tells an early build")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="runs beside"),
+    reason="only its commit tells an early build",
+)
 def test_an_early_build_that_does_not_know_its_commit_is_refused_too(start_cluster, tmp_path):
     nameless = tmp_path / "weir-without-a-commit"
     nameless.write_bytes(Path(LATER).read_bytes().replace(COMMIT.encode(), b"unknown "))
