@@ -10,4 +10,4 @@ An answer's room is judged without what its own request is about to give back. T
 
 **Test.** `wide_fetches_that_wait_beyond_their_users_share_starve_none_that_has_records`.
 
-**Cost.** Beyond about 190 such fetches on a thread, the others poll four times a second. If hundreds arrive in one instant the share is still reached for a moment, and a few that wait for over 3 s can be cut off.
+**Cost.** Beyond about 190 such fetches on a thread, the others poll four times a second. If hundreds arrive in one instant the share is still reached for a moment, which [used to cut off a few that waited](honest-waits-were-cut-off.md).

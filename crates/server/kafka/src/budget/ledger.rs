@@ -30,7 +30,18 @@ pub(super) struct Ledger {
     held: HashMap<Arc<str>, usize>,
     by_size: BTreeSet<(usize, Arc<str>)>,
     overdrafts: BTreeMap<Need, ConnectionId>,
-    waiting: BTreeMap<Arc<str>, BTreeMap<(ConnectionId, Need), Waker>>,
+    waiting: BTreeMap<Arc<str>, Waiters>,
+    last_ticket: Ticket,
+}
+
+/// A place in the queue for room. Were it by connection, the youngest would wait until it is cut off.
+pub(super) type Ticket = u64;
+type Waiters = BTreeMap<(ConnectionId, Need), (Ticket, Waker)>;
+
+fn wake_in_turn(waiters: impl Iterator<Item = Waiters>) {
+    let mut queue = Vec::from_iter(waiters.flat_map(Waiters::into_values));
+    queue.sort_unstable_by_key(|&(ticket, _)| ticket);
+    queue.into_iter().for_each(|(_, waker)| waker.wake());
 }
 
 impl Ledger {
@@ -56,9 +67,18 @@ impl Ledger {
     }
 
     /// Of a connection that has sat on memory for long.
-    pub fn must_give_back(&self, user: &str, connection: ConnectionId) -> bool {
+    ///
+    /// A fetch that was let wait has left room for its user's other requests. So it gives way only to
+    /// another user, and not whenever those requests fill that room for a moment.
+    pub fn must_give_back(&self, user: &str, connection: ConnectionId, was_let_wait: bool) -> bool {
         let is_overdrawing = self.overdrafts.values().any(|&it| it == connection);
-        self.holds_too_much(user) || (is_overdrawing && !self.waiting.is_empty())
+        (self.holds_too_much(user) && (!was_let_wait || self.another_lacks_room(user)))
+            || (is_overdrawing && !self.waiting.is_empty())
+    }
+
+    fn another_lacks_room(&self, user: &str) -> bool {
+        let largest_other = self.by_size.iter().rev().find(|(_, it)| **it != *user);
+        largest_other.is_some_and(|(_, other)| !self.has_room(other))
     }
 
     /// Those who hold nearly as much as the largest count too, or they would be dealt with one by one.
@@ -84,8 +104,7 @@ impl Ledger {
         if after < before && self.left() > 0 {
             let (share, held) = (SHARE * self.left(), &self.held);
             let has_room = |user: &Arc<str>, _: &mut _| held.get(user).is_none_or(|&it| it < share);
-            let woken = self.waiting.extract_if(.., has_room);
-            woken.flat_map(|(_, wakers)| wakers.into_values()).for_each(Waker::wake);
+            wake_in_turn(self.waiting.extract_if(.., has_room).map(|(_, waiters)| waiters));
         }
     }
 
@@ -94,8 +113,17 @@ impl Ledger {
         *self.overdrafts.entry(need).or_insert(connection) == connection
     }
 
-    pub fn wait(&mut self, user: &Arc<str>, connection: ConnectionId, need: Need, waker: &Waker) {
-        self.waiting.entry(user.clone()).or_default().insert((connection, need), waker.clone());
+    /// Whoever is woken in vain comes back with its ticket, and keeps its place.
+    pub fn wait(
+        &mut self,
+        user: &Arc<str>,
+        waiter: (ConnectionId, Need),
+        ticket: &mut Option<Ticket>,
+        waker: &Waker,
+    ) {
+        self.last_ticket += 1;
+        let ticket = *ticket.get_or_insert(self.last_ticket);
+        self.waiting.entry(user.clone()).or_default().insert(waiter, (ticket, waker.clone()));
     }
 
     /// The connection no longer waits or overdraws for this.
@@ -108,8 +136,7 @@ impl Ledger {
         }
         if self.overdrafts.get(&need) == Some(&connection) {
             self.overdrafts.remove(&need);
-            let everybody = std::mem::take(&mut self.waiting).into_values();
-            everybody.flat_map(BTreeMap::into_values).for_each(Waker::wake);
+            wake_in_turn(std::mem::take(&mut self.waiting).into_values());
         }
     }
 
@@ -136,6 +163,7 @@ mod tests {
         assert!(ledger.has_room(&hub) && !ledger.has_room(&thief));
         ledger.change(&hub, 87, 100);
         assert!(ledger.holds_too_much(&thief) && !ledger.holds_too_much(&hub));
+        assert!(ledger.another_lacks_room(&thief));
 
         ledger.change(&thief, 5000, 0);
         ledger.change(&hub, 100, 0);

@@ -17,8 +17,8 @@ mod ledger;
 mod share;
 
 use std::future::poll_fn;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::Poll;
 
@@ -44,8 +44,8 @@ impl Budget {
 
     pub fn account(&self, user: &str, connection: ConnectionId) -> Account {
         let (ledger, user) = (self.0.clone(), user.into());
-        let (work, waker) = Default::default();
-        let tab = Arc::new(Tab { ledger, user, connection, work, waker });
+        let (work, was_let_wait, waker) = Default::default();
+        let tab = Arc::new(Tab { ledger, user, connection, work, was_let_wait, waker });
         Account { tab, is_forwarded: false }
     }
 }
@@ -63,6 +63,8 @@ struct Tab {
     connection: ConnectionId,
     /// What the request that is being answered has taken, besides its frame.
     work: AtomicUsize,
+    /// That request is a fetch which had room to wait.
+    was_let_wait: AtomicBool,
     /// Of the connection, which must notice what another thread charges to it.
     waker: AtomicWaker,
 }
@@ -83,8 +85,15 @@ impl Account {
     }
 
     /// Whether its user is far enough from its share to hold memory for a request that waits.
-    pub fn has_room_to_wait(&self) -> bool {
-        self.tab.ledger().has_room_to_wait(&self.tab.user)
+    pub fn ask_to_wait(&self) -> bool {
+        let (mut ledger, Tab { user, connection, .. }) = (self.tab.ledger(), &*self.tab);
+        let has_room = ledger.has_room_to_wait(user);
+        if has_room {
+            // If its frame overdrew, it no longer does, and the next must not wait for its answer.
+            ledger.withdraw(user, *connection, Need::Frame);
+        }
+        self.tab.was_let_wait.store(has_room, Relaxed);
+        has_room
     }
 
     /// The most that one response should take now. Responses shrink long before the share is used up,
@@ -98,12 +107,13 @@ impl Account {
     /// Waits until its user has room, or its request may overdraw.
     pub async fn room(&self) {
         let Tab { user, connection, .. } = &*self.tab;
+        let mut ticket = None;
         poll_fn(|cx| {
             let mut ledger = self.tab.ledger();
             if ledger.has_room(user) || ledger.overdraw(*connection, Need::Work) {
                 return Poll::Ready(());
             }
-            ledger.wait(user, *connection, Need::Work, cx.waker());
+            ledger.wait(user, (*connection, Need::Work), &mut ticket, cx.waker());
             Poll::Pending
         })
         .await;
@@ -135,6 +145,7 @@ impl Tab {
     }
 
     fn end_work(&self) {
+        self.was_let_wait.store(false, Relaxed);
         let mut ledger = self.ledger();
         ledger.change(&self.user, self.work.swap(0, Relaxed), 0);
         ledger.withdraw(&self.user, self.connection, Need::Work);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, Sleep, sleep};
 
-use super::ledger::Need;
+use super::ledger::{Need, Ticket};
 use super::{ALLOWANCE, Account, Tab};
 
 pub struct Share {
@@ -16,6 +16,8 @@ pub struct Share {
     held: usize,
     in_flight: usize,
     overdraft: Overdraft,
+    /// Of the frame that has had to wait for room.
+    ticket: Option<Ticket>,
     /// Runs while the client sits on memory.
     timer: Option<Pin<Box<Sleep>>>,
 }
@@ -30,7 +32,15 @@ enum Overdraft {
 
 impl Share {
     pub fn new(account: Account, patience: Duration) -> Self {
-        Self { account, patience, held: 0, in_flight: 0, overdraft: Overdraft::None, timer: None }
+        Self {
+            account,
+            patience,
+            held: 0,
+            in_flight: 0,
+            overdraft: Overdraft::None,
+            ticket: None,
+            timer: None,
+        }
     }
 
     /// Reports the bytes of requests that have not yet begun, and of those that have.
@@ -53,6 +63,7 @@ impl Share {
     }
 
     pub fn frame_is_whole(&mut self) {
+        self.ticket = None;
         if self.overdraft == Overdraft::Reading {
             self.overdraft = Overdraft::Answering;
         }
@@ -77,7 +88,7 @@ impl Share {
             self.overdraft = Overdraft::Reading;
             Poll::Ready(missing.max(1))
         } else {
-            ledger.wait(user, *connection, Need::Frame, cx.waker());
+            ledger.wait(user, (*connection, Need::Frame), &mut self.ticket, cx.waker());
             Poll::Pending
         }
     }
@@ -101,7 +112,10 @@ impl Share {
         let timer = self.timer.get_or_insert_with(|| Box::pin(sleep(self.patience)));
         loop {
             ready!(timer.as_mut().poll(cx));
-            if tab.ledger().must_give_back(&tab.user, tab.connection) {
+            // Not if its frame is padded, or much else waits behind it.
+            let was_let_wait =
+                tab.was_let_wait.load(Relaxed) && self.held <= tab.work.load(Relaxed);
+            if tab.ledger().must_give_back(&tab.user, tab.connection, was_let_wait) {
                 return Poll::Ready(());
             }
             timer.as_mut().reset(Instant::now() + self.patience);

@@ -30,7 +30,7 @@ pub(super) async fn decode<B: Backend>(call: &Call<'_, B>) -> Result<FetchReques
     let followed = call.client.session.borrow().as_ref().map_or(0, Session::partitions);
     // Most of those that a busy consumer names are in its session already.
     let bytes = ITEM_BYTES * followed.max(request.wanted.len() + request.forgotten.len());
-    if bytes > ALLOWANCE && !call.account.has_room_to_wait() {
+    if bytes > ALLOWANCE && !call.account.ask_to_wait() {
         let pause = request.max_wait.min(LOOK_AFTER);
         drop(request);
         // At the share, others wait for the room that its frame takes.
@@ -39,7 +39,7 @@ pub(super) async fn decode<B: Backend>(call: &Call<'_, B>) -> Result<FetchReques
         }
         call.account.room().await;
         request = decode()?;
-        if !call.account.has_room_to_wait() {
+        if !call.account.ask_to_wait() {
             request.max_wait = Duration::ZERO;
         }
     }

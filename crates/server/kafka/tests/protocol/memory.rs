@@ -210,32 +210,42 @@ async fn wide_fetches_that_together_exceed_the_share_are_all_answered() {
     join_all((0..50).map(async |_| Client::on(&wire).call(&wide, 12).await)).await;
 }
 
-#[tokio::test(flavor = "local", start_paused = true)]
-async fn wide_fetches_that_wait_beyond_their_users_share_starve_none_that_has_records() {
-    let fake = Fake::by_hand();
+/// A thread with room for 24 fetches of all 2,000 partitions to wait.
+fn for_wide_fetches(fake: &Fake) -> Rc<Wire<Fake>> {
     let (name, partitions) = ("scans".to_owned(), 2000);
     fake.apply(weir_catalog::Command::GrowTopic { name, partitions, validate_only: false })
         .unwrap();
-    let config = WireConfig { thread_bytes: 16 * MIB, ..WireConfig::default() };
-    let wire = Wire::new(fake.clone(), config);
-    let wide = |offset| fetch(&Vec::from_iter((0..2000).map(|index| (index, offset))));
-    let node = async {
-        loop {
-            sleep(Duration::from_millis(5)).await;
-            for (request, sender) in fake.asked.take() {
-                let weir_node::Request::Fetch(asked) = request else { unreachable!() };
-                let mut fetched = Vec::from_iter(asked.partitions.iter().map(|_| tail(&[])));
-                let mut wait = asked.max_wait;
-                if asked.partitions[0].offset.0 == 60 {
-                    (fetched[0], wait) = (tail(&[batch(100_000)]), Duration::ZERO);
-                }
-                tokio::task::spawn_local(async move {
-                    sleep(wait).await;
-                    drop(sender.send(Reply::Fetched(fetched)));
-                });
+    Wire::new(fake.clone(), WireConfig { thread_bytes: 16 * MIB, ..WireConfig::default() })
+}
+
+fn wide(offset: i64) -> FetchRequest {
+    fetch(&Vec::from_iter((0..2000).map(|index| (index, offset))))
+}
+
+/// Only offset 60 has records. Looking takes as long as given.
+async fn answer_wide_fetches(fake: &Fake, looking_takes: Duration) {
+    loop {
+        sleep(looking_takes).await;
+        for (request, sender) in fake.asked.take() {
+            let weir_node::Request::Fetch(asked) = request else { unreachable!() };
+            let mut fetched = Vec::from_iter(asked.partitions.iter().map(|_| tail(&[])));
+            let mut wait = asked.max_wait;
+            if asked.partitions[0].offset.0 == 60 {
+                (fetched[0], wait) = (tail(&[batch(100_000)]), Duration::ZERO);
             }
+            tokio::task::spawn_local(async move {
+                sleep(wait).await;
+                drop(sender.send(Reply::Fetched(fetched)));
+            });
         }
-    };
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn wide_fetches_that_wait_beyond_their_users_share_starve_none_that_has_records() {
+    let fake = Fake::by_hand();
+    let (wire, node) =
+        (for_wide_fetches(&fake), answer_wide_fetches(&fake, Duration::from_millis(5)));
     let idle = join_all((0..40).map(async |_| {
         let (mut client, request) = (Client::on(&wire), wide(90).with_max_wait_ms(10_000));
         loop {
@@ -267,4 +277,21 @@ async fn one_users_sessions_leave_room_for_those_of_another() {
         client.call(&request, 12).await;
     }
     assert_ne!(from(2, &wire).call(&request, 12).await.session_id, 0);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn none_that_was_let_wait_is_cut_off_because_the_others_look() {
+    let fake = Fake::by_hand();
+    let wire = for_wide_fetches(&fake);
+    let idle = join_all((0..40).map(async |_| {
+        let (mut client, request) = (Client::on(&wire), wide(90).with_max_wait_ms(5000));
+        loop {
+            client.call(&request, 12).await;
+        }
+    }));
+    tokio::select! {
+        () = sleep(Duration::from_secs(20)) => {}
+        () = answer_wide_fetches(&fake, Duration::from_millis(110)) => {}
+        _ = idle => {}
+    }
 }
