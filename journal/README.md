@@ -142,6 +142,11 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 One entry for each: how it showed, what caused it, how it was fixed, and which test shows it.
 
 - [A deleted user read the status page of a broker that lagged](the-status-page-by-old-rules.md).
+- [New passwords took the room that lets producers start](revocations-took-the-producers-room.md).
+- [Revoking in bulk stopped every user at a broker that lagged](revoking-in-bulk-at-a-lagging-broker.md).
+- [A user with Alter on the cluster could put off the ACL that stops it](putting-off-a-lockout.md).
+- [One user's changes outgrew small logs](changes-that-outgrew-small-logs.md).
+- [Honest wide fetches were still cut off](honest-waits-were-cut-off.md).
 - [Wide fetches that waited starved their user's other consumers](wide-fetches-at-the-share.md).
 - [Answers that were built after a wait took memory without bound](answers-built-after-a-wait.md).
 - [One user took every fetch session](one-user-took-every-session.md).

@@ -16,4 +16,5 @@ Any 4,096 changes outdated a revocation that `weir` had asked a question about. 
 
 **Cost.** Two fields in the catalog. In an outage, one user who is no super user gets an eighth fewer changes. Revocations can leave the commands of a recovery 2 MiB, where they had 4.
 
-A user with Alter on the cluster can still make other users faster than they are deleted, as on Kafka. Deny that operation to `User:*` first.
+A user with Alter on the cluster can still make other users faster than they are deleted, as on Kafka. [Deny that operation to `User:*`](putting-off-a-lockout.md) first.
+The limits of 13 and 14 MiB [were later made to leave room for producers](revocations-took-the-producers-room.md).

@@ -10,4 +10,4 @@ That is decided before every turn of a connection, so it covers requests that we
 
 **Tests.** `test_it_writes_nothing_once_its_broker_has_heard_of_newer_rules`, `test_while_the_catalog_has_no_leader_it_alone_is_turned_away`, `a_broker_that_lags_is_told_whose_rights_it_must_doubt`.
 
-**Cost.** Up to 800 bytes in each broker heartbeat. A broker that has missed over 64 revocations, or one for `User:*`, serves only `admin` until it has them, even while the catalog has no leader.
+**Cost.** Up to 800 bytes in each broker heartbeat. A broker that has missed over 64 revocations, or one for `User:*`, serves only `admin` until it has them, even while the catalog has no leader. [That was too few](revoking-in-bulk-at-a-lagging-broker.md).

@@ -13,7 +13,7 @@ from cluster import basic_login, http, wait_until
 from kits.hostile_user import SETTINGS, Secured, ask
 from kits.single_links import between, catalog_leader, relays_between, take_the_catalog_from, within
 
-ALTER_CREDENTIALS = 51
+CREATE_ACLS, ALTER_CREDENTIALS = 30, 51
 LOOK = ("DESCRIBE", "BROKER", "kafka-cluster")
 
 
@@ -68,7 +68,15 @@ def test_nor_does_it_read_the_status_page(deleted):
     assert deleted.broker.status()
 
 
-def test_while_the_catalog_has_no_leader_it_alone_is_turned_away(tmp_path, ports):
+def deny_reading(as_admin, users):
+    any_topic, from_anywhere_to_read = b"\2" + kafka.string("*") + b"\3", kafka.string("*") + b"\3\2"
+    acls = [any_topic + kafka.string(f"User:{it}") + from_anywhere_to_read for it in users]
+    answer = ask(as_admin, kafka.frame(CREATE_ACLS, 1, raw_groups.array(acls)))
+    assert [answer[at : at + 2] for at in range(12, len(answer), 4)] == [bytes(2)] * len(acls)
+
+
+@pytest.mark.parametrize("others", [0, 1000], ids=["by_itself", "in_bulk"])
+def test_while_the_catalog_has_no_leader_it_alone_is_turned_away(tmp_path, ports, others):
     with Secured(tmp_path, brokers=5, shards=1, **SETTINGS) as cluster, contextlib.ExitStack() as stack:
         topic = cluster.start().create_topic(1)
         leaver, stayer = [cluster.add_user(("WRITE", "TOPIC", topic)) for _ in range(2)]
@@ -81,6 +89,7 @@ def test_while_the_catalog_has_no_leader_it_alone_is_turned_away(tmp_path, ports
 
         stack.enter_context(network.cut(between(lagging, voters)))
         delete(as_admin, leaver)
+        deny_reading(as_admin, [f"van-{number}" for number in range(others)])
         for voter in voters[1:]:
             voter.kill()
         wait_until(lambda: informed.status()["catalog"]["leader"] is None, "the catalog to lose its leader")

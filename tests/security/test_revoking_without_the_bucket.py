@@ -58,3 +58,26 @@ def test_a_user_cannot_put_off_its_own_deletion_while_the_bucket_is_down(tmp_pat
             answer = ask(link, kafka.produce_frame("t", 0, kafka.batch(kafka.record(b"still here"))))
             writes = kafka.produce_error("t", answer) == 0
         assert code == 0 and not writes, f"its deletion got {code}, {message}; it still logs in and writes: {writes}"
+
+
+def test_on_small_logs_its_changes_stop_neither_producers_nor_another_users_changes(tmp_path):
+    with Secured(tmp_path, shards=1, **{"log.capacity": "16MiB"}) as cluster:
+        topic = cluster.start().create_topic(1)
+        thief, ops = [cluster.add_user(("ALL", "TOPIC", topic)) for _ in range(2)]
+        cluster.wait_in_sync()
+        cluster.bucket.set_faults(down=True)
+
+        changes = 0
+        with cluster.logged_in(cluster.leader().kafka, thief) as link, contextlib.suppress(TimeoutError):
+            link.settimeout(4)
+            while ask(link, alter(topic, str(changes % 2) + " " * 3900))[12:14] == b"\0\0":
+                changes += 1
+        troubles = str(cluster.status()["troubles"])
+        assert "checkpoints take" not in troubles, f"after {changes} changes"
+
+        leader = cluster.leader()
+        with cluster.logged_in(leader.kafka, ops) as link:
+            answer = ask(link, kafka.produce_frame(topic, 0, kafka.batch(kafka.record(b"a scan"))))
+            assert kafka.produce_error(topic, answer) == 0
+            assert ask(link, alter(topic, "2"))[12:14] == b"\0\0"
+        assert delete_user(cluster, leader, thief)[0] == 0

@@ -16,6 +16,7 @@ mod by_user;
 mod decoy;
 mod format;
 mod gate;
+mod lockout;
 mod relocking;
 mod scram;
 mod secret;

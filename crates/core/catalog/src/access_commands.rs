@@ -21,7 +21,13 @@ impl Catalog {
     ) -> Result<Accepted, Rejection> {
         let revoked = change.revoked_user().map(Subject::user);
         let is_removal = matches!(change, AccessChange::RemoveAcls(_));
-        let removed = Arc::make_mut(&mut self.access).apply(change)?;
+        let removed = match change {
+            AccessChange::AddAcl(acl) if acl.is_lockout() && self.checks_requests() => {
+                Arc::make_mut(&mut self.access).lock_out(acl);
+                Vec::new()
+            }
+            change => Arc::make_mut(&mut self.access).apply(change)?,
+        };
         let took_nothing = is_removal && removed.is_empty();
         if let Some(user) = revoked.filter(|_| self.checks_requests() && !took_nothing) {
             self.revocations.push(version, user);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use weir_access::AccessChange;
 use weir_types::{CatalogVersion, format};
 
-use crate::backlog::{Applied, Reveals, Share, Urgency, charge};
+use crate::backlog::{Applied, ORDINARY_BYTES, PRODUCERS, Reveals, Share, Urgency, charge};
 use crate::catalog::Writes;
 use crate::command::{Accepted, PRODUCER_ID_BLOCK};
 use crate::{ArchiveSegmentNumber, Catalog, Command, Outcome, Rejection, TopicOutline};
@@ -33,6 +33,9 @@ impl Catalog {
         if is_kept && !self.backlog.has_room(&encoded, self.urgency(&command), user.as_deref()) {
             return Err(Rejection::BacklogFull);
         }
+        let is_for_producers =
+            matches!(command.urgency(), Urgency::StartsProducers) && self.checks_requests();
+        let user = if is_for_producers { Some(PRODUCERS.to_owned()) } else { user };
         let topic = command.outlined_topic().map(str::to_owned);
         let version = self.version.next();
         let Accepted::Changed(outcome, reveals) = self.execute(command, version)? else {
@@ -49,6 +52,16 @@ impl Catalog {
             Arc::make_mut(&mut self.backlog).push(applied, reveals, share);
         }
         Ok(outcome)
+    }
+
+    /// Whether a user's change must wait, in a log that can hold only `room` bytes of those that wait
+    /// for the archive. The rules are those of `apply`, which cannot know how large the logs are.
+    pub fn outgrows(&self, room: usize, command: &Command) -> bool {
+        let Some(user) = command.limited_user() else { return false };
+        room < ORDINARY_BYTES
+            && matches!(self.urgency(command), Urgency::Ordinary)
+            && !matches!(command.bare(), Command::FreeNames { .. })
+            && !self.backlog.has_room_within(room, 0, Some(user))
     }
 
     fn urgency(&self, command: &Command) -> Urgency {

@@ -13,12 +13,16 @@ use weir_access::ByUser;
 use weir_types::{CatalogVersion, LogIndex, ShardId, TopicId};
 
 const MAX_BYTES: usize = 16 << 20;
+pub(crate) const ORDINARY_BYTES: usize = MAX_BYTES / 2;
 /// What a command is charged besides its encoding.
 const OVERHEAD_BYTES: usize = 128;
 pub(crate) const MAX_UNARCHIVED_COMMANDS: u32 = (MAX_BYTES / OVERHEAD_BYTES) as u32;
 
 /// A user may have this many times what is left. So one alone gets seven eighths.
 const SHARE: usize = 7;
+
+/// Blocks of producer ids are counted as the share of this user, whom nobody can be.
+pub(crate) const PRODUCERS: &str = "";
 
 /// Every command is applied to a copy of the catalog. In pieces, a backlog is not copied whole.
 const PIECE_COMMANDS: usize = 256;
@@ -34,7 +38,7 @@ pub(crate) struct Backlog {
 pub(crate) struct Unarchived {
     pub applied: Applied,
     pub reveals: Reveals,
-    /// `None` unless a user who is no super user asked for it.
+    /// `None` unless it is for [`PRODUCERS`], or a user who is no super user asked for it.
     pub share: Option<Share>,
 }
 
@@ -71,7 +75,7 @@ pub(crate) enum Reveals {
 /// How full a backlog a command may still join.
 pub(crate) enum Urgency {
     Ordinary,
-    /// Without it no new producer could start (I3). The extra room is for 130 million of them.
+    /// Without it no new producer could start (I3). The extra room is for 60 million of them at least.
     StartsProducers,
     /// It takes rights or a password away. The extra room is for some thousands of those.
     Revokes,
@@ -83,14 +87,20 @@ pub(crate) enum Urgency {
 
 impl Backlog {
     pub fn has_room(&self, command: &Bytes, urgency: Urgency, user: Option<&str>) -> bool {
+        // Revocations go on top of what producers have taken, and not into what those have left.
+        let for_producers = self.shares.get(PRODUCERS).map_or(0, |&it| it.min(MAX_BYTES / 4));
         let limit = match urgency {
-            Urgency::Ordinary => MAX_BYTES / 2,
+            Urgency::Ordinary => ORDINARY_BYTES,
             Urgency::StartsProducers => MAX_BYTES / 4 * 3,
-            Urgency::Revokes => MAX_BYTES / 16 * 13,
-            Urgency::RevokesAsSuperUser => MAX_BYTES / 16 * 14,
+            Urgency::Revokes => MAX_BYTES / 16 * 9 + for_producers,
+            Urgency::RevokesAsSuperUser => MAX_BYTES / 16 * 10 + for_producers,
             Urgency::DigsOut => MAX_BYTES,
         };
-        let Some(left) = limit.checked_sub(self.bytes + charge(command)) else { return false };
+        self.has_room_within(limit, charge(command), user)
+    }
+
+    pub fn has_room_within(&self, limit: usize, bytes: usize, user: Option<&str>) -> bool {
+        let Some(left) = limit.checked_sub(self.bytes + bytes) else { return false };
         let held = user.and_then(|user| self.shares.get(user));
         held.is_none_or(|&held| held < SHARE * left.min(limit / (SHARE + 1)))
     }

@@ -51,6 +51,11 @@ impl Subject {
         Self::of(8, user.as_bytes())
     }
 
+    /// A super user's removal of ACLs for `User:*`. Nobody else can remove a lockout.
+    pub(crate) fn lockout_removed() -> Self {
+        Self::of(9, &[])
+    }
+
     /// One client's deletions of the topics that have this name.
     pub fn deletion(topic: &str, user: &str, client_id: &str) -> Self {
         Self::of(10, [topic, user, client_id].join("\0").as_bytes())
@@ -62,7 +67,7 @@ impl Subject {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct RecentChanges {
     /// Anything may have changed up to here.
     pub forgotten_through: CatalogVersion,
@@ -90,11 +95,7 @@ impl RecentChanges {
 
     pub fn push(&mut self, version: CatalogVersion, subject: Subject) {
         self.changes.push_back((version, subject));
-        self.keep_only(REMEMBERED);
-    }
-
-    pub fn keep_only(&mut self, latest: usize) {
-        while self.changes.len() > latest
+        if self.changes.len() > REMEMBERED
             && let Some((oldest, _)) = self.changes.pop_front()
         {
             self.forgotten_through = oldest;

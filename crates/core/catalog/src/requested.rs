@@ -9,7 +9,7 @@
 
 use std::sync::Arc;
 
-use weir_access::{AccessChange, Operation, Requester, Resource};
+use weir_access::{AccessChange, EVERY, Operation, Requester, Resource};
 use weir_types::{CatalogVersion, ClusterVersion};
 
 use crate::command::Accepted;
@@ -164,6 +164,14 @@ impl Catalog {
             }
             if is_own || change.revoked_user().is_none() {
                 assumed.push(Subject::own_password(user));
+            }
+        }
+        // Or a user could keep a lockout outdated, by removing ACLs for `User:*` without end.
+        if by.is_none_or(|by| by.principal.is_super) {
+            if matches!(&command, Command::Access(AccessChange::AddAcl(acl)) if acl.is_lockout()) {
+                assumed = vec![Subject::lockout_removed()];
+            } else if subjects == [Subject::acls_removed(EVERY)] {
+                subjects.push(Subject::lockout_removed());
             }
         }
         let is_access = matches!(command, Command::Access(_));

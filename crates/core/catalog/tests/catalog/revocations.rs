@@ -56,6 +56,11 @@ impl Stage {
         }
     }
 
+    /// Returns how many blocks there was room for.
+    fn reserve_all_producer_ids(&mut self) -> usize {
+        (0..).take_while(|_| self.catalog.apply(Command::ReserveProducerIds).is_ok()).count()
+    }
+
     fn set_password(&self, user: &str) -> Command {
         let credentials = [(Mechanism::Sha256, Some(self.password.clone()))].into();
         Command::Access(AccessChange::Passwords { user: user.into(), credentials })
@@ -167,6 +172,80 @@ fn a_broker_that_lags_is_told_whose_rights_it_must_doubt() {
     assert_eq!(doubted(&stage), [true, true]);
     stage.catalog = before;
     vans().for_each(|van| drop(stage.ask("admin", delete(&van)).unwrap()));
-    assert_eq!(doubted(&stage), [true, true]);
+    assert_eq!(doubted(&stage), [true, false]);
+    let told = |stage: &Stage, heard_at| {
+        let told = stage.catalog.revocations().for_a_broker_at(heard_at);
+        ["thief", "van-0", "van-99", "ops"].map(|user| told.may_touch(user, had))
+    };
+    assert_eq!(told(&stage, Some(had)), [true, true, true, false]);
+    for wrongly in [None, Some(stage.catalog.version())] {
+        assert_eq!(told(&stage, wrongly), [true; 4]);
+    }
+
+    let denial = |number| add(&format!("u{number}"), ResourceKind::Topic, Permission::Deny);
+    (0..4096).for_each(|number| drop(stage.ask("admin", denial(number)).unwrap()));
+    assert_eq!((doubted(&stage), told(&stage, Some(had))), ([true; 2], [true; 4]));
     assert!(!stage.catalog.revocations().may_touch("thief", stage.catalog.version()));
+}
+
+#[test]
+fn new_passwords_for_a_whole_fleet_leave_room_for_producers_to_start() {
+    let mut stage = Stage::new();
+    stage.fill("admin");
+    let new_password = stage.set_password("ops");
+    stage.flood("admin", |_| new_password.clone());
+    stage.catalog = Catalog::decode(&stage.catalog.encode()).unwrap();
+    assert!(stage.reserve_all_producer_ids() > 15_000);
+}
+
+#[test]
+fn nor_do_producers_take_the_room_for_revocations() {
+    let mut stage = Stage::new();
+    stage.reserve_all_producer_ids();
+    stage.ask("ops", delete("thief")).unwrap();
+}
+
+/// Denies Alter on the cluster to everybody, which leaves it to the super users.
+fn lockout() -> Command {
+    let Command::Access(AccessChange::AddAcl(acl)) =
+        add("*", ResourceKind::Cluster, Permission::Deny)
+    else {
+        unreachable!()
+    };
+    let name = "kafka-cluster".into();
+    Command::Access(AccessChange::AddAcl(Acl { name, operation: Operation::Alter, ..acl }))
+}
+
+#[test]
+fn only_a_super_users_removal_outdates_a_super_users_lockout() {
+    let mut stage = Stage::new();
+    let [by_admin, by_ops] = ["admin", "ops"].map(|user| stage.decided_by(user, lockout()));
+    let other = stage.decided_by("admin", add("*", ResourceKind::Topic, Permission::Deny));
+    stage.ask("thief", remove_acls("*")).unwrap();
+    for late in [by_ops, other] {
+        assert_eq!(stage.catalog.apply(late), Err(Rejection::Outdated));
+    }
+    stage.catalog.apply(by_admin.clone()).unwrap();
+    assert_eq!(stage.ask("thief", stage.set_password("accomplice")), Err(Rejection::Outdated));
+
+    stage.ask("admin", remove_acls("*")).unwrap();
+    assert_eq!(stage.catalog.apply(by_admin), Err(Rejection::Outdated));
+}
+
+#[test]
+fn a_lockout_needs_no_room_among_the_acls() {
+    let mut stage = Stage::new();
+    let Command::Access(AccessChange::AddAcl(acl)) =
+        add("*", ResourceKind::Group, Permission::Allow)
+    else {
+        unreachable!()
+    };
+    let named = |name| Command::Access(AccessChange::AddAcl(Acl { name, ..acl.clone() }));
+    let made = (0..).take_while(|it| stage.ask("thief", named(format!("g{it}"))).is_ok()).count();
+    assert_eq!(made, 4096);
+    let rules = stage.catalog.access().version();
+    stage.ask("admin", lockout()).unwrap();
+    stage.catalog = Catalog::decode(&stage.catalog.encode()).unwrap();
+    assert!(stage.catalog.access().version() > rules);
+    assert_eq!(stage.ask("thief", stage.set_password("accomplice")), Err(Rejection::Outdated));
 }

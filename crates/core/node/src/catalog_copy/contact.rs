@@ -57,7 +57,9 @@ impl Contact {
     pub fn hear(&mut self, now: Moment, peer: &BrokerReport, leads: bool) {
         self.first_heard_at.get_or_insert(now);
         let heard = (peer.catalog_version, peer.access_version);
-        if heard > self.newest && (peer.access_version.is_some() || (leads && !self.is_informed)) {
+        let says_more = heard > self.newest
+            || (heard == self.newest && peer.revocations.go_further_back_than(&self.revocations));
+        if says_more && (peer.access_version.is_some() || (leads && !self.is_informed)) {
             (self.newest, self.revocations) = (heard, peer.revocations.clone());
         }
     }

@@ -49,6 +49,8 @@ const TAKES_COMMANDS_BELOW: f64 = 0.9;
 /// frees nothing until it is archived, and a backlog of them could take the last room on a voter's
 /// disk, which `Archived` needs (I11).
 const UNARCHIVED_PARTS: u64 = 16;
+/// Likewise for users' changes. Every checkpoint holds them, and takes its room from all the logs.
+const UNARCHIVED_PARTS_FOR_USERS: u64 = 4;
 
 /// Why a proposal was made, and what came of it: the catalog's answer, or why there is none.
 pub(crate) type Settled = (Purpose, Result<Result<Outcome, Rejection>, Refusal>);
@@ -269,7 +271,10 @@ impl CatalogCopy {
         let is_welcome = match &command {
             Command::Seal(_) => self.has_room_for_a_seal(),
             any if self.holds_changes && any.can_wait() => false,
-            Command::Requested { .. } => true,
+            Command::Requested { .. } => {
+                let room = self.replica.quota_for_ranges() / UNARCHIVED_PARTS_FOR_USERS;
+                !self.catalog.outgrows(room as usize, &command)
+            }
             // Before cluster version 4, only this stands between a late command and the catalog.
             bare => !self.taken.has_overtaken(absent_through, &self.catalog.assumes(bare)),
         };

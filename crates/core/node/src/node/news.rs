@@ -101,7 +101,10 @@ impl Node {
         }
         for &peer in &self.peers {
             if !self.is_unheard_stranger(peer) {
-                self.out.send(peer, Body::Heartbeat(heartbeat.clone()));
+                let serving = self.peer_table.brokers.get(&peer).filter(|it| it.ready);
+                let (mut told, all) = (heartbeat.clone(), &heartbeat.broker.revocations);
+                told.broker.revocations = all.for_a_broker_at(serving.map(|it| it.catalog_version));
+                self.out.send(peer, Body::Heartbeat(told));
             }
         }
         self.peer_table.hear(now, self.config.me, heartbeat);
