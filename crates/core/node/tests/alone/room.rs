@@ -12,10 +12,12 @@ use crate::broker::*;
 
 const WIDE: TopicId = TopicId(1);
 
-/// The bucket is down, and each assignment takes between 5% and 6% of the shard's quota. That needs
-/// cluster version 3, since later only a leader's first assignment is whole.
-async fn with_large_assignments_and_no_bucket() -> Broker {
-    let (disk, version) = (weir_wal::MemoryDisk::new(1), ClusterVersion::THIRD);
+/// Before cluster version 4 every assignment is whole, and later only a leader's first.
+const VERSIONS: [ClusterVersion; 2] = [ClusterVersion::THIRD, ClusterVersion::NEWEST];
+
+/// The bucket is down, and a whole assignment takes between 5% and 6% of the shard's quota.
+async fn with_large_assignments_and_no_bucket(version: ClusterVersion) -> Broker {
+    let disk = weir_wal::MemoryDisk::new(1);
     let founding = Founding { cluster: ClusterId(1), brokers: 1, shards: 1, replicas: 1, version };
     open(&disk, BootId(1)).0.write(&first_changes(ME, &Catalog::found(founding))).unwrap();
     let mut broker = Broker::start(disk, BootId(2)).await;
@@ -47,7 +49,7 @@ async fn assert_that_it_drains(mut broker: Broker) {
 
 #[tokio::test(start_paused = true)]
 async fn topics_that_are_created_while_the_bucket_is_down_do_not_fill_the_log_for_good() {
-    let mut broker = with_large_assignments_and_no_bucket().await;
+    let mut broker = with_large_assignments_and_no_bucket(ClusterVersion::THIRD).await;
     for topic in 0..20 {
         broker.create(&format!("more-{topic}"), 1).await;
     }
@@ -75,8 +77,9 @@ async fn nor_do_they_where_assignments_are_amended() {
 #[tokio::test(start_paused = true)]
 async fn assignments_that_free_less_than_they_take_do_not_fill_the_log_for_good() {
     // The smaller entries leave just room for the first checkpoint, which is not the largest.
-    for large in [batch(50_000), batch(3000), batch_of(&[0; 50_000])] {
-        let mut broker = with_large_assignments_and_no_bucket().await;
+    let batches = [batch(50_000), batch(3000), batch_of(&[0; 50_000])];
+    for (large, version) in batches.iter().flat_map(|it| VERSIONS.map(|at| (it.clone(), at))) {
+        let mut broker = with_large_assignments_and_no_bucket(version).await;
         // Each new leader cuts a small range.
         for boot_id in 3..8 {
             broker.produce().await.unwrap();
@@ -91,12 +94,14 @@ async fn assignments_that_free_less_than_they_take_do_not_fill_the_log_for_good(
 
 #[tokio::test(start_paused = true)]
 async fn one_large_commit_does_not_fill_the_log_for_good() {
-    let mut broker = with_large_assignments_and_no_bucket().await;
-    fill_with(&mut broker, batch(50_000)).await;
-    let partitions: Vec<_> = (0..12).map(|index| PartitionId::new(WIDE, index)).collect();
-    broker.commit(&partitions, 4000).await;
-    assert!(broker.commit(&partitions[..1], 0).await, "a small one still has room");
-    assert_that_it_drains(broker).await;
+    for version in VERSIONS {
+        let mut broker = with_large_assignments_and_no_bucket(version).await;
+        fill_with(&mut broker, batch(50_000)).await;
+        let partitions: Vec<_> = (0..12).map(|index| PartitionId::new(WIDE, index)).collect();
+        broker.commit(&partitions, 4000).await;
+        assert!(broker.commit(&partitions[..1], 0).await, "a small one still has room");
+        assert_that_it_drains(broker).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
