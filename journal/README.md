@@ -269,6 +269,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A restored log that began at the wrong index](a-restored-log-at-the-wrong-index.md).
 - [The times of a second restore](the-times-of-a-second-restore.md).
 - [A copy of the bucket that lacked one object](a-copy-that-lacked-one-object.md).
+- [What a restore from a copy gave up](what-a-restore-from-a-copy-gave-up.md).
 - [A catalog that no disk could read](a-catalog-that-no-disk-could-read.md).
 - [A broker acknowledged records into deleted files](deleted-log-files.md).
 - [Reads that failed for a while destroyed records](reads-that-failed-for-a-while.md).

@@ -7,7 +7,7 @@
 **Fix.** A plain restore now refuses if a checkpoint is missing, and names `--skip-missing`. That goes back to the last segment before a gap, or before a seal or fold whose objects are missing and were not released.
 
 - The later segments are not deleted, since an old cluster that wakes must find the claim where it would write. The claim takes the segment after them, and a snapshot after that hides them from every replay. No format changes.
-- Ids skip what those segments can have used. It refuses to give up a resumption or a revival, whose holes would be used again, or more than 1,024 segments.
+- Ids skip what those segments can have used. So do offsets, [if those tell of a disaster](what-a-restore-from-a-copy-gave-up.md). It refuses to give up more than 1,024 segments.
 - Going back to where every shard's checkpoint is there would seldom work: each is deleted seconds after the next, and deletions are replicated too. So a missing one gets a *stand-in*.
   That has the partitions' ends from the catalog, and the groups from the newest checkpoint of the shard that a listing finds, since its seal may be what is missing. It has no producers.
 

@@ -188,7 +188,11 @@ impl Catalog {
         }
     }
 
-    fn make_holes(&mut self, lost: impl Fn(PartitionId, ShardId) -> bool, version: CatalogVersion) {
+    pub(crate) fn make_holes(
+        &mut self,
+        lost: impl Fn(PartitionId, ShardId) -> bool,
+        version: CatalogVersion,
+    ) {
         let ends: Vec<_> = self
             .topics()
             .flat_map(|topic| topic.partitions().zip(&topic.shards))

@@ -33,7 +33,7 @@ use crate::{Catalog, Command, Outcome, Rejection, placement};
 use crate::{TopicOutline, UnarchivedTopics};
 
 /// Far more than the lost catalog can have gone beyond the archive, since its backlog is bounded.
-const VERSIONS_SKIPPED: u64 = 1 << 32;
+pub(crate) const VERSIONS_SKIPPED: u64 = 1 << 32;
 
 impl Catalog {
     /// How many times the catalog's log has been started anew from a survivor.

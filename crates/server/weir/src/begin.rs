@@ -131,6 +131,7 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
             "cluster": cluster, "generation": generation, "topics": topics, "shards": shards,
             "lately_running": old.ran_lately, "unsealed_bytes": old.unsealed_bytes,
             "segments_given_up": arrived.as_ref().map_or(0, |it| it.segments_given_up),
+            "shortened_partitions": arrived.as_ref().map_or(0, |it| it.shortened.len()),
             "lost_checkpoints": Vec::from_iter(arrived.iter().flat_map(|it| it.stand_ins.keys())),
             "dry_run": dry_run,
         });
@@ -162,10 +163,16 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     Ok(())
 }
 
-fn print_what_is_skipped(Arrived { segments_given_up, stand_ins, .. }: &Arrived) {
+fn print_what_is_skipped(Arrived { segments_given_up, shortened, stand_ins, .. }: &Arrived) {
     println!(
         "That is without the archive's last {segments_given_up} segments, and any changes to topics and users in them."
     );
+    if !shortened.is_empty() {
+        println!(
+            "  {} partitions lack their oldest records, which seem to have been deleted; see `weir verify`",
+            shortened.len()
+        );
+    }
     for (shard, donor) in stand_ins {
         let groups = match donor {
             Some(donor) => format!("takes its groups' offsets from {}", donor.key),

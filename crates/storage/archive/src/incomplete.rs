@@ -4,17 +4,17 @@
 //! there. The claim still takes the segment after the very last, so it fences as any other does.
 //! A snapshot then follows the claim, and no replay ever reads the segments that were given up.
 //!
-//! Invariant (P3): nothing is given up that is known to have made a hole or begun an incarnation, and
-//! ids skip all that the later segments can have used.
+//! Invariant (P3): offsets, epochs and ids skip all that the later segments show to have been used.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use weir_bucket::{Bucket, probe, retry};
+use weir_bucket::{Bucket, probe};
 use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Catalog};
-use weir_index::{Attempt, BucketError, ObjectKey, ObjectRef, RootName};
-use weir_types::{BootId, ShardId};
+use weir_index::{Attempt, ObjectRef};
+use weir_types::{BootId, PartitionId, ShardId};
 
+use crate::late_objects::LateObjects;
 use crate::replay::starting_point;
 use crate::stand_ins::{find_donors, is_absence, write_stand_in};
 use crate::store::Archive;
@@ -31,6 +31,8 @@ pub struct Arrived {
     /// The segment that it stopped at, if that is there and names an object that is not.
     lacks_records_at: Option<ArchiveSegmentNumber>,
     pub segments_given_up: u64,
+    /// They lack objects that seem to have been deleted on purpose, so nothing is given up for those.
+    pub shortened: BTreeSet<PartitionId>,
     /// The shards whose checkpoint is not there, each with the newest other one that is.
     pub stand_ins: BTreeMap<ShardId, Option<ObjectRef>>,
 }
@@ -40,6 +42,7 @@ struct Stretch {
     start: Catalog,
     segments: BTreeMap<ArchiveSegmentNumber, ArchiveSegment>,
     end: ArchiveSegmentNumber,
+    newest_snapshot: Option<ArchiveSegmentNumber>,
 }
 
 impl Arrived {
@@ -116,13 +119,12 @@ impl Stretch {
         let found: Vec<_> =
             stream::iter(listed).map(read).buffered(PARALLEL_READS).try_collect().await?;
         let segments = found.into_iter().flatten().map(|it| (it.number, it)).collect();
-        Ok(Self { start, segments, end })
+        Ok(Self { start, segments, end, newest_snapshot: newest_snapshot.copied() })
     }
 
     async fn go_back(&self, bucket: &dyn Bucket) -> Result<Arrived, ArchiveError> {
-        let (latest, mut seen) = (self.latest(), BTreeSet::new());
+        let mut late = LateObjects::new(bucket, &self.start, self.latest());
         let mut catalog = self.start.clone();
-        new_objects(&catalog, &latest, &mut seen);
         let mut stopped_by = None;
         while let number = catalog.archive_end().next_segment
             && (number < self.end || !catalog.is_archived())
@@ -131,7 +133,7 @@ impl Stretch {
             let step = async {
                 let segment = self.segments.get(&number).ok_or(Archive::missing(number))?;
                 next.replay(segment.clone())?;
-                check_all_exist(bucket, new_objects(&next, &latest, &mut seen)).await
+                late.check_none(&catalog, &next).await
             };
             match step.await {
                 Ok(()) => catalog = next,
@@ -145,15 +147,28 @@ impl Stretch {
 
         let first_given_up = catalog.archive_end().next_segment;
         let segments_given_up = self.end.0.saturating_sub(first_given_up.0);
-        let lacks_records_at = Some(first_given_up).filter(|it| self.segments.contains_key(it));
+        let later = Vec::from_iter(self.segments.range(first_given_up..).map(|(_, it)| it));
+        // A restore that has written its snapshot has settled what came before, and is not undone.
+        let is_restored_later = later.iter().any(|it| {
+            it.generation > catalog.generation() && Some(it.number) < self.newest_snapshot
+        });
+        let lacks_records_at =
+            Some(first_given_up).filter(|it| self.segments.contains_key(it) && !is_restored_later);
+        catalog.release_as(&late.latest);
         if let Some(error) = stopped_by {
-            let later = Vec::from_iter(self.segments.range(first_given_up..).map(|(_, it)| it));
-            if segments_given_up > MOST_SEGMENTS_GIVEN_UP || !catalog.give_up(&later, self.end) {
+            if segments_given_up > MOST_SEGMENTS_GIVEN_UP || !catalog.is_archived() {
                 return Err(error);
             }
+            catalog.give_up(&later, self.end);
         }
         let stand_ins = find_donors(bucket, &self.start, &catalog).await?;
-        Ok(Arrived { catalog, lacks_records_at, segments_given_up, stand_ins })
+        Ok(Arrived {
+            catalog,
+            lacks_records_at,
+            segments_given_up,
+            shortened: late.shortened,
+            stand_ins,
+        })
     }
 
     /// As near to the lost cluster's last catalog as can be told, to know what it deleted on purpose.
@@ -164,31 +179,4 @@ impl Stretch {
         }
         catalog
     }
-}
-
-/// The objects of the roots that have not been `seen`, but for those that `latest` has released.
-fn new_objects(
-    catalog: &Catalog,
-    latest: &Catalog,
-    seen: &mut BTreeSet<RootName>,
-) -> BTreeSet<ObjectKey> {
-    let history = catalog.history();
-    let roots = history.shards().flat_map(|shard| history.roots(shard));
-    let extents = roots.filter(|root| seen.insert(root.name)).flat_map(|root| root.table.extents());
-    let kept = extents.filter(|it| latest.start(it.partition).is_some_and(|start| start < it.end));
-    kept.map(|extent| extent.object).collect()
-}
-
-async fn check_all_exist(
-    bucket: &dyn Bucket,
-    keys: BTreeSet<ObjectKey>,
-) -> Result<(), ArchiveError> {
-    let check = |key: ObjectKey| async move {
-        let key = key.to_string();
-        match retry(|| bucket.get(&key, Some(0..1))).await {
-            Err(BucketError::NotFound) => Err(ArchiveError::Missing { key }),
-            found => Ok(found.map(drop)?),
-        }
-    };
-    stream::iter(keys).map(check).buffered(PARALLEL_READS).try_collect().await
 }

@@ -15,6 +15,7 @@
 mod claims;
 mod heartbeat;
 mod incomplete;
+mod late_objects;
 mod maintenance;
 mod ownership;
 mod replay;

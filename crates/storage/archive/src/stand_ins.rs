@@ -125,7 +125,7 @@ pub(crate) fn is_absence(error: &ArchiveError) -> bool {
     matches!(error, ArchiveError::Missing { .. } | ArchiveError::Corrupt { .. })
 }
 
-fn archive_error(failure: ReadFailure) -> ArchiveError {
+pub(crate) fn archive_error(failure: ReadFailure) -> ArchiveError {
     match failure {
         ReadFailure::Missing(key) => ArchiveError::Missing { key: key.to_string() },
         ReadFailure::Corrupt(key) => ArchiveError::Corrupt { key: key.to_string() },

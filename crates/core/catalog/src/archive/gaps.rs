@@ -1,50 +1,85 @@
 //! What a restore does to a catalog whose bucket lacks some of the archive, or of what that names.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use weir_index::ObjectRef;
-use weir_types::{BootId, format};
+use weir_types::{BootId, ShardId, format};
 
 use super::segment::MAX_COMMANDS;
 use super::{ArchiveSegment, Body};
 use crate::command::PRODUCER_ID_BLOCK;
+use crate::revival::VERSIONS_SKIPPED;
 use crate::{ArchiveSegmentNumber, Catalog, Command};
 
 impl Catalog {
     /// Passes over the segments up to `end`, of which `later` can be read, so that a claim can follow.
-    /// Returns false if one has made holes or begun an incarnation, which would be used again.
-    pub fn give_up(&mut self, later: &[&ArchiveSegment], end: ArchiveSegmentNumber) -> bool {
+    /// Every disaster that they tell of is skipped once more, since its successor took records.
+    pub fn give_up(&mut self, later: &[&ArchiveSegment], end: ArchiveSegmentNumber) {
+        assert!(self.is_archived(), "a snapshot's own backlog is in the segments that follow it");
         let unread = end.0.saturating_sub(self.archive.next_segment.0) - later.len() as u64;
-        let mut commands = unread as u32 * MAX_COMMANDS as u32;
-        for segment in later {
-            match &segment.body {
-                Body::Revival { .. } => return false,
-                Body::Founding | Body::Claim { .. } => {}
-                Body::Commands(all) | Body::CarriedOver { commands: all, .. } => {
-                    let makes_holes =
-                        |it: Command| matches!(it.bare(), Command::Resume | Command::Revive { .. });
-                    if all.iter().any(|it| format::decode(&it.command).map_or(true, makes_holes)) {
-                        return false;
-                    }
-                    commands += all.len() as u32;
-                }
-            }
-        }
-        // A snapshot's own backlog is in the segments that follow it.
-        if !self.is_archived() {
-            return false;
-        }
+        let commands = Vec::from_iter(later.iter().flat_map(|it| commands_of(it)));
+        let through = later.last().map(|last| last.through()).unwrap_or_default();
+        let through = through.max(self.archive.through);
+
+        let most = unread as u32 * MAX_COMMANDS as u32 + commands.len() as u32;
         let topics = Arc::make_mut(&mut self.topics);
-        topics.next_id = topics.next_id + commands;
-        self.next_producer = self.next_producer + u64::from(commands) * PRODUCER_ID_BLOCK;
+        topics.next_id = topics.next_id + most;
+        self.next_producer = self.next_producer + u64::from(most) * PRODUCER_ID_BLOCK;
+        for _ in 0..(through.0 - self.archive.through.0) / VERSIONS_SKIPPED {
+            self.skip_unarchived_ids();
+        }
+
         // Restores that were never resumed have taken no record.
-        while later.last().is_some_and(|last| last.generation > self.generation) {
+        let may_have_resumed =
+            unread > 0 || commands.iter().any(|it| matches!(it, Command::Resume));
+        loop {
+            if may_have_resumed {
+                self.resume(self.version);
+            }
+            if later.last().is_none_or(|last| last.generation <= self.generation) {
+                break;
+            }
             self.begin_generation(self.founding.brokers, BootId(0));
         }
-        let through = later.last().map(|last| last.through()).unwrap_or_default();
-        (self.archive.next_segment, self.archive.through) =
-            (end, through.max(self.archive.through));
-        true
+
+        // A partition may have moved from one revived shard to the next.
+        for _ in 0..self.revivals_among(&commands) {
+            self.make_holes(|_, _| true, self.version);
+            self.skip_unarchived_ids();
+            for progress in Arc::make_mut(&mut self.progress) {
+                progress.incarnation = progress.incarnation.next();
+            }
+        }
+        (self.archive.next_segment, self.archive.through) = (end, through);
+    }
+
+    /// Of shards. The `Revive` itself may be in a segment that cannot be read.
+    fn revivals_among(&self, commands: &[Command]) -> u32 {
+        let mut highest = BTreeMap::new();
+        for command in commands {
+            let (shard, incarnation) = match command {
+                Command::Revive { shard, incarnation, .. } => (*shard, incarnation.next()),
+                Command::ClaimSeed { shard, incarnation, .. } => (*shard, *incarnation),
+                Command::Seal(seal) => (seal.range.shard, seal.range.incarnation),
+                _ => continue,
+            };
+            let known = highest.entry(shard).or_insert(incarnation);
+            *known = incarnation.max(*known);
+        }
+        let own = |shard: ShardId| match self.progress.get(usize::from(shard.0)) {
+            Some(progress) => progress.incarnation,
+            None => self.progress.iter().map(|it| it.incarnation).min().unwrap_or_default(),
+        };
+        highest.into_iter().map(|(shard, it)| it.0.saturating_sub(own(shard).0)).sum()
+    }
+
+    /// Raises the log starts to those of `latest`, whose deletions may have reached the bucket.
+    pub fn release_as(&mut self, latest: &Self) {
+        let partitions = self.topics().flat_map(|topic| topic.partitions());
+        let start = |id| Some((id, latest.start(id)?.min(self.sealed_end_past_holes(id))));
+        let starts = partitions.filter_map(start).collect();
+        self.raise_starts(starts, self.version).expect("no start is beyond its end");
     }
 
     /// Applies whatever of the segment can be applied. The result is only a guess, fit to tell which
@@ -53,13 +88,8 @@ impl Catalog {
         if segment.number == self.archive.next_segment && self.replay(segment.clone()).is_ok() {
             return;
         }
-        let (Body::Commands(commands) | Body::CarriedOver { commands, .. }) = &segment.body else {
-            return;
-        };
-        for applied in commands {
-            if let Ok(command) = format::decode::<Command>(&applied.command) {
-                let _ = self.execute(command.bare().clone(), applied.version);
-            }
+        for command in commands_of(segment) {
+            let _ = self.execute(command, segment.through());
         }
     }
 
@@ -68,4 +98,14 @@ impl Catalog {
         assert!(self.shards.is_empty(), "a seed would go on naming the lost checkpoint");
         Arc::make_mut(&mut self.history).replace_checkpoint(stand_in);
     }
+}
+
+fn commands_of(segment: &ArchiveSegment) -> impl Iterator<Item = Command> {
+    let all = match &segment.body {
+        Body::Commands(all) | Body::CarriedOver { commands: all, .. } => &all[..],
+        Body::Founding | Body::Claim { .. } | Body::Revival { .. } => &[],
+    };
+    all.iter()
+        .filter_map(|it| format::decode(&it.command).ok())
+        .map(|it: Command| it.bare().clone())
 }

@@ -1,11 +1,15 @@
 //! A restore from a copy of the bucket has what had arrived there.
 
-use weir_archive::{Arrived, check_has_checkpoints, restore_what_has_arrived, verify};
+use weir_archive::{
+    Arrived, LocalBroker, check_has_checkpoints, restore_what_has_arrived, revive, verify,
+};
 use weir_bucket::download_checkpoint;
 use weir_catalog::{ArchiveError, Command};
 use weir_index::ObjectKey;
 use weir_shard::Shard;
-use weir_types::{BootId, Generation, LogIndex, Offset, PartitionId};
+use weir_types::{
+    BootId, BrokerId, Generation, LogIndex, Offset, PartitionId, UNSEALED_OFFSET_LIMIT,
+};
 
 use crate::cluster::{Cluster, SHARD, settle};
 use crate::disaster::sealed;
@@ -104,4 +108,136 @@ async fn a_resumption_is_never_given_up() {
     new.keys("snapshots/").iter().for_each(|key| new.bucket.replace(key, None));
     lose(&new, ".data", 0);
     assert!(matches!(Arrived::find(&new.bucket).await, Err(ArchiveError::Missing { .. })));
+}
+
+async fn archive(cluster: &Cluster) {
+    let _maintenance = cluster.maintenance();
+    settle().await;
+}
+
+/// Each in a segment of its own, with no snapshot after it.
+async fn apply_and_archive(cluster: &Cluster, command: Command) -> String {
+    archive(cluster).await;
+    let segment = cluster.now().archive_end().next_segment;
+    cluster.apply(command).unwrap();
+    archive(cluster).await;
+    format!("slots/{:020}", segment.0)
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_offset_epoch_or_id_is_used_again_whichever_segment_after_a_disaster_is_late() {
+    for disaster in ["restore", "shard", "catalog"] {
+        for is_itself_late in [true, false] {
+            let (mut old, scans) = sealed(2).await;
+            let before = format!("slots/{:020}", old.now().archive_end().next_segment.0);
+            old.config.segments_per_snapshot = 1000;
+            apply_and_archive(&old, Command::ReserveProducerIds).await;
+            let itself = match disaster {
+                "restore" => {
+                    old = old.restored().await;
+                    old.config.segments_per_snapshot = 1000;
+                    apply_and_archive(&old, Command::Resume).await
+                }
+                "shard" => {
+                    let (incarnation, among, salvage) = Default::default();
+                    let revive = Command::Revive { shard: SHARD, incarnation, among, salvage };
+                    apply_and_archive(&old, revive).await
+                }
+                _ => {
+                    let (survivor, up) = (old.now(), [BrokerId(0)].into());
+                    old.follow(revive(&old.bucket, &survivor, up, BootId(1)).await.unwrap());
+                    format!("slots/{:020}", old.now().archive_end().claim.0)
+                }
+            };
+            old.seal(SHARD, 2).await;
+            archive(&old).await;
+            let (end, epoch) = (old.now().history().sealed_end(scans), old.first_epoch(scans));
+            let topic = old.topic("unarchived", 1, &[]);
+            for key in old.keys("").iter().filter(|it| it.contains("snapshots/")) {
+                old.bucket.replace(key, None);
+            }
+            old.keys(".checkpoint").iter().for_each(|key| old.bucket.replace(key, None));
+            lose(&old, if is_itself_late { &itself } else { &before }, 0);
+
+            let new = restored(&old).await;
+            apply_and_archive(&new, Command::Resume).await;
+            let floor = new.now().assignment(SHARD).partitions[0].floor;
+            // The lost log may have been nearly this far beyond its last seal.
+            let used = end + (UNSEALED_OFFSET_LIMIT - 10);
+            assert!(floor >= used, "{disaster}: {floor} is below {used}");
+            assert!(new.first_epoch(scans) > epoch, "{disaster}");
+            assert!(new.topic("next", 1, &[]) > topic + 100, "{disaster}");
+            new.seal(SHARD, 1).await;
+            archive(&new).await;
+            assert_eq!(new.restored().await.read(scans).await.len(), 3, "{disaster}");
+        }
+    }
+}
+
+/// Its objects go some seconds after the segment that releases them is written.
+#[tokio::test(start_paused = true)]
+async fn a_deletion_that_arrives_before_its_segment_costs_no_other_topic_a_record() {
+    for is_whole_topic in [false, true] {
+        let mut old = Cluster::found(1);
+        old.config.segments_per_snapshot = 1000;
+        let scans = PartitionId::new(old.topic("scans", 1, &[("retention.ms", "-1")]), 0);
+        let brief = PartitionId::new(old.topic("brief", 1, &[]), 0);
+        let maintenance = old.maintenance();
+        old.seal(SHARD, 8).await;
+        settle().await;
+        let (arrived, objects) = (old.keys("slots/"), old.keys(".data").len());
+        let deletion = match is_whole_topic {
+            true => Command::DeleteTopic { name: "brief".into() },
+            false => Command::RaiseStart(vec![(brief, Offset(5))]),
+        };
+        old.apply(deletion).unwrap();
+        settle().await;
+        drop(maintenance);
+        assert!(old.keys(".data").len() < objects);
+        for key in old.keys("slots/").iter().filter(|key| !arrived.contains(key)) {
+            old.bucket.replace(key, None);
+        }
+        assert_eq!(restored(&old).await.read(scans).await.len(), 8);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn going_back_does_not_bring_back_records_whose_objects_are_deleted() {
+    let (mut old, scans) = sealed(0).await;
+    old.config.segments_per_snapshot = 1000;
+    old.seal(SHARD, 5).await;
+    let late = apply_and_archive(&old, Command::ReserveProducerIds).await;
+    apply_and_archive(&old, Command::RaiseStart(vec![(scans, Offset(3))])).await;
+    lose(&old, &late, 0);
+    assert_eq!(restored(&old).await.read(scans).await.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_one_that_overtakes_an_earlier_deletion() {
+    let (mut old, scans) = sealed(0).await;
+    old.config.segments_per_snapshot = 1000;
+    let brief = old.topic("brief", 1, &[("retention.ms", "600000")]);
+    let maintenance = old.maintenance();
+    let mut objects = Vec::new();
+    for _ in 0..2 {
+        let mut seal = old.upload(SHARD).await;
+        seal.cut_at = old.wall();
+        objects.extend(seal.extents().filter(|it| it.partition.topic == brief).map(|it| it.object));
+        old.apply(Command::Seal(seal)).unwrap();
+        settle().await;
+    }
+    drop(maintenance);
+    old.bucket.replace(&objects[1].to_string(), None);
+    assert_eq!(restored(&old).await.read(scans).await.len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_restore_does_not_go_back_to_what_the_first_gave_up() {
+    let (old, scans) = sealed_without_checkpoints(25).await;
+    lose(&old, ".data", 0);
+    let new = restored(&old).await;
+    apply_and_archive(&new, Command::Resume).await;
+    new.seal(SHARD, 2).await;
+    archive(&new).await;
+    assert_eq!(restored(&new).await.read(scans).await.len(), 26);
 }

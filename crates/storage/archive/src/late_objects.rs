@@ -1,0 +1,128 @@
+//! Tells an object that never reached a copy of the bucket from one whose deletion did.
+//!
+//! A deletion may arrive before the segment that released its records. To take that object for late
+//! would give up all that every topic has sealed since it was written.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use weir_bucket::{Bucket, Uncached, locate, retry};
+use weir_catalog::{ArchiveError, Catalog, Command};
+use weir_index::{BucketError, Extent, ObjectKey, ReadFailure, RootName};
+use weir_types::PartitionId;
+
+use crate::stand_ins::archive_error;
+
+const PARALLEL_READS: usize = 32;
+/// How much longer the lost cluster may have run than the copy shows.
+const REPLICATION_LAG: Duration = Duration::from_secs(15 * 60);
+
+pub(crate) struct LateObjects<'a> {
+    bucket: &'a dyn Bucket,
+    /// The lost cluster's last catalog, as near as can be told. Only its log starts are used.
+    pub latest: Catalog,
+    pub shortened: BTreeSet<PartitionId>,
+    seen: BTreeSet<RootName>,
+}
+
+impl<'a> LateObjects<'a> {
+    /// Those that `start` names are not looked for.
+    pub fn new(bucket: &'a dyn Bucket, start: &Catalog, latest: Catalog) -> Self {
+        let mut this = Self { bucket, latest, shortened: BTreeSet::new(), seen: BTreeSet::new() };
+        this.new_objects(start);
+        this
+    }
+
+    /// Fails if the step from `before` to `next` names one.
+    pub async fn check_none(
+        &mut self,
+        before: &Catalog,
+        next: &Catalog,
+    ) -> Result<(), ArchiveError> {
+        let (objects, bucket) = (self.new_objects(next), self.bucket);
+        let found: Vec<_> = stream::iter(objects.keys().copied())
+            .map(|key| exists(bucket, key))
+            .buffered(PARALLEL_READS)
+            .try_collect()
+            .await?;
+        let missing = objects.values().zip(found).filter(|(_, found)| !found);
+        let mut extents = Vec::from_iter(missing.flat_map(|(extents, _)| extents));
+        extents.sort_by_key(|it| (it.is_pointer(), it.base));
+        // Nothing is released for a step that is not taken.
+        let (mut latest, mut shortened) = (self.latest.clone(), Vec::new());
+        for extent in extents {
+            // An index object that is missing cannot say what it pointed at.
+            let catalog = if extent.is_pointer() { before } else { next };
+            if !is_deleted(bucket, extent, catalog, &mut latest).await? {
+                return Err(ArchiveError::Missing { key: extent.object.to_string() });
+            }
+            shortened.push(extent.partition);
+        }
+        self.latest = latest;
+        self.shortened.extend(shortened);
+        Ok(())
+    }
+
+    /// Of the roots that have not been seen, each with its extents that have not been released.
+    fn new_objects(&mut self, catalog: &Catalog) -> BTreeMap<ObjectKey, Vec<Extent>> {
+        let (history, mut objects) = (catalog.history(), BTreeMap::<_, Vec<_>>::new());
+        let roots = history.shards().flat_map(|shard| history.roots(shard));
+        for root in roots.filter(|root| self.seen.insert(root.name)) {
+            for extent in root.table.extents().filter(|it| !is_released(it, &self.latest)) {
+                objects.entry(extent.object).or_default().push(extent);
+            }
+        }
+        objects
+    }
+}
+
+/// Records are deleted from a partition's start. So a missing extent was deleted if the first one is
+/// missing too, or, since deletions arrive in any order, if it was about to expire.
+async fn is_deleted(
+    bucket: &dyn Bucket,
+    extent: &Extent,
+    catalog: &Catalog,
+    latest: &mut Catalog,
+) -> Result<bool, ArchiveError> {
+    let partition = extent.partition;
+    let Some(start) = latest.start(partition).filter(|&start| start < extent.end) else {
+        return Ok(true);
+    };
+    let first = match locate(catalog.history(), &Uncached(bucket), partition, start).await {
+        Err(ReadFailure::Missing(_) | ReadFailure::Released(..)) => return Ok(true),
+        found => found.map_err(archive_error)?.first().copied(),
+    };
+    match first {
+        // A reader would wait for it for ever.
+        Some(first) if first == *extent => {
+            let _ = latest.apply(Command::RaiseStart(vec![(partition, extent.end)]));
+            Ok(true)
+        }
+        _ if was_about_to_expire(extent, latest) => Ok(true),
+        Some(first) => Ok(!exists(bucket, first.object).await?),
+        None => Ok(false),
+    }
+}
+
+fn was_about_to_expire(extent: &Extent, latest: &Catalog) -> bool {
+    let now = latest.recorded_until().filter_map(|(_, until)| until).max();
+    let topic = latest.topic_by_id(extent.partition.topic);
+    let kept_for = topic.and_then(|topic| topic.settings.retention);
+    now.zip(kept_for).is_some_and(|(now, kept_for)| {
+        let age = now.0.saturating_sub(extent.max_timestamp.0).try_into().unwrap_or(0);
+        Duration::from_millis(age) + REPLICATION_LAG > kept_for
+    })
+}
+
+fn is_released(extent: &Extent, latest: &Catalog) -> bool {
+    latest.start(extent.partition).is_none_or(|start| extent.end <= start)
+}
+
+async fn exists(bucket: &dyn Bucket, key: ObjectKey) -> Result<bool, ArchiveError> {
+    let key = key.to_string();
+    match retry(|| bucket.get(&key, Some(0..1))).await {
+        Err(BucketError::NotFound) => Ok(false),
+        found => Ok(found.map(|_| true)?),
+    }
+}
