@@ -97,8 +97,8 @@ async fn records_that_were_deleted_on_purpose_are_not_taken_for_late() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_resumption_is_never_given_up() {
-    let (old, _) = sealed(2).await;
+async fn a_resumptions_hole_is_never_given_up() {
+    let (old, scans) = sealed(2).await;
     let new = old.restored().await;
     let maintenance = new.maintenance();
     settle().await;
@@ -107,7 +107,12 @@ async fn a_resumption_is_never_given_up() {
     drop(maintenance);
     new.keys("snapshots/").iter().for_each(|key| new.bucket.replace(key, None));
     lose(&new, ".data", 0);
-    assert!(matches!(Arrived::find(&new.bucket).await, Err(ArchiveError::Missing { .. })));
+    new.keys(".checkpoint").iter().for_each(|key| new.bucket.replace(key, None));
+    let third = restored(&new).await;
+    apply_and_archive(&third, Command::Resume).await;
+    let floor = third.now().assignment(SHARD).partitions[0].floor;
+    assert_eq!(floor, Offset(1) + 2 * UNSEALED_OFFSET_LIMIT);
+    assert_eq!(third.read(scans).await.len(), 1);
 }
 
 async fn archive(cluster: &Cluster) {
