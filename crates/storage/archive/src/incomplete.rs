@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use weir_bucket::{Bucket, probe};
+use weir_bucket::Bucket;
 use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Catalog};
 use weir_index::{Attempt, ObjectRef};
 use weir_types::{BootId, PartitionId, ShardId};
@@ -89,7 +89,7 @@ pub async fn restore_what_has_arrived(
     brokers: u16,
     boot_id: BootId,
 ) -> Result<Catalog, ArchiveError> {
-    probe(bucket).await?;
+    crate::prepare_claim(bucket, &arrived.catalog).await?;
     let mut catalog =
         crate::restore_if_unchanged(bucket, arrived.catalog.clone(), brokers, boot_id).await?;
     for (&shard, &donor) in &arrived.stand_ins {
