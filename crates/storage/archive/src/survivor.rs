@@ -91,8 +91,15 @@ async fn carried_over(
     survivor: &Catalog,
     archived: &Catalog,
 ) -> Result<Option<Catalog>, ArchiveError> {
-    if archived.incarnation() <= survivor.incarnation() || survivor.is_archived() {
+    if archived.incarnation() < survivor.incarnation() || survivor.is_archived() {
         return Ok(None);
+    }
+    // An earlier incarnation's survivor may have written just after this one's claim, and then ended.
+    if archived.incarnation() == survivor.incarnation() {
+        let next = archive.segment(survivor.archive_end().next_segment).await?;
+        if !next.is_some_and(|it| matches!(it.body, Body::CarriedOver { .. })) {
+            return Ok(None);
+        }
     }
     let mut cut_off_at = None;
     for number in survivor.archive_end().next_segment.0..archived.archive_end().next_segment.0 {

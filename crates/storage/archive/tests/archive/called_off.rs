@@ -203,3 +203,27 @@ async fn a_revival_that_tries_again_uses_the_claim_that_it_has() {
         assert_eq!(revived.unwrap().incarnation(), Incarnation(1));
     }
 }
+
+/// The earlier one's try ends between its two segments, so the archive is of the later incarnation.
+#[tokio::test(start_paused = true)]
+async fn survivors_of_two_incarnations_both_have_their_changes_carried_over() {
+    for is_claimed in [true, false] {
+        let old = Cluster::found(1);
+        old.topic("scans", 1, &[]);
+        archive(&old).await;
+        let new = old.succeeded_by(claim(&old, &old.now()).await);
+        for number in 0..5 {
+            old.topic(&format!("older-{number}"), 1, &[]);
+        }
+        old.apply(keep_for("1000")).unwrap();
+        new.apply(keep_for("-1")).unwrap();
+        let second = claim(&old, &old.now()).await.archive_end().claim;
+        if !is_claimed {
+            old.bucket.replace(&old.keys(&format!("slots/{:020}", second.0))[0], None);
+        }
+        archive(&new).await;
+        assert!(new.now().is_superseded() || new.trouble("archive").contains("weir revive"));
+        let revived = claim(&new, &new.now()).await;
+        assert_eq!((retention(&revived), revived.topics().count()), (None, 6));
+    }
+}
