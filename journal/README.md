@@ -271,12 +271,14 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A copy of the bucket that lacked one object](a-copy-that-lacked-one-object.md).
 - [What a restore from a copy gave up](what-a-restore-from-a-copy-gave-up.md).
 - [A catalog that no disk could read](a-catalog-that-no-disk-could-read.md).
+- [A catalog that was borrowed from an old copy of the bucket](a-catalog-from-an-old-copy.md).
 - [A broker acknowledged records into deleted files](deleted-log-files.md).
 - [Reads that failed for a while destroyed records](reads-that-failed-for-a-while.md).
 - [Deleted files were given up while they could not be read](deleted-files-that-could-not-be-read.md).
 - [A full log ended its broker when reads failed for a moment](no-room-while-reads-failed.md).
 - [The tests did not notice a missing sync, or a failed write that was acknowledged](syncs-that-no-test-watched.md).
 - [Changes were lost when a revival of the catalog was called off twice](changes-after-a-second-claim.md).
+- [Survivors of two incarnations](survivors-of-two-incarnations.md).
 - [A revived catalog was not recognised once it had pruned its archive](a-claim-before-pruned-segments.md).
 - [A lead swung between a short disk and an old copy of the catalog](a-lead-between-a-short-disk-and-an-old-catalog.md).
 - [A sole voter's good disk called itself old](a-good-disk-that-called-itself-old.md).

@@ -322,6 +322,10 @@ impl Shard {
         &self.ledger.topics
     }
 
+    pub fn newest_archived_topic(&self) -> Option<weir_types::TopicId> {
+        self.topics().iter().copied().rfind(|id| !self.ledger.unarchived.contains_key(id))
+    }
+
     pub fn is_writable(&self) -> bool {
         self.ledger.writable
     }

@@ -15,6 +15,7 @@ use weir_types::{LogId, Moment};
 use super::revival::TRY_AGAIN_AFTER;
 use super::{CatalogCopy, lineage_of};
 use crate::interface::job::BucketJob;
+use crate::interface::shard_status::ReplicaStatus;
 use crate::output::Output;
 use crate::peer_table::PeerTable;
 
@@ -34,11 +35,12 @@ impl CatalogCopy {
         }
     }
 
-    pub fn borrow(
+    pub fn borrow<'a>(
         &mut self,
         now: Moment,
         archived: Result<Box<Catalog>, ArchiveError>,
         own: Lineage,
+        mut logs: impl Iterator<Item = &'a ReplicaStatus>,
         peer_table: &PeerTable,
     ) {
         self.borrowing.read_at = now + TRY_AGAIN_AFTER;
@@ -49,6 +51,12 @@ impl CatalogCopy {
             Ok(other) if lineage_of(&other) != Some(own) => {
                 let why =
                     "its bucket's archive is of another cluster, or of another generation of it";
+                self.borrowing.failure = Some(why.into());
+            }
+            // A survivor's own catalog would have shown that. Only the shards' logs are left to.
+            Ok(old) if logs.any(|it| knows_more_than(it, &old)) => {
+                let why =
+                    "its bucket is an old copy, which lacks what this disk knows to be archived";
                 self.borrowing.failure = Some(why.into());
             }
             Ok(catalog) => {
@@ -65,4 +73,12 @@ impl CatalogCopy {
             && peer_table.is_anybody_reviving(LogId::Catalog)
             && peer_table.leader(LogId::Catalog).is_none()
     }
+}
+
+fn knows_more_than(replica: &ReplicaStatus, archived: &Catalog) -> bool {
+    let LogId::Shard(id, incarnation) = replica.log else { unreachable!("it is a shard's") };
+    let (sealed, topic) = replica.archived;
+    sealed > archived.recorded_end(id)
+        || topic >= Some(archived.next_topic_id())
+        || archived.shards().get(&id).is_some_and(|it| incarnation > it.incarnation)
 }

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use weir_health::Activity;
-use weir_types::{BrokerId, LogId};
+use weir_types::{BrokerId, LogId, LogIndex, TopicId};
 
 use crate::{Holding, LogReport};
 
@@ -25,6 +25,8 @@ pub(crate) struct ReplicaStatus {
     /// `None` unless this broker leads.
     pub report: Option<LogReport>,
     pub holding: Holding,
+    /// What its log knows to be archived: the seals up to here, and this topic's creation.
+    pub archived: (LogIndex, Option<TopicId>),
     /// The leader that it has caught up with.
     pub follows: Option<BrokerId>,
     /// The brokers whose answers or votes it waits for.

@@ -33,7 +33,8 @@ impl Node {
             }
             Finished::ForRevival(ForRevival::Archived(archived)) => {
                 let own = self.provenance.lineage.expect("a disk never forgets its lineage");
-                self.copy.borrow(now, archived, own, &self.peer_table);
+                let logs = self.shards.values().filter_map(|status| status.replica.as_ref());
+                self.copy.borrow(now, archived, own, logs, &self.peer_table);
             }
             Finished::ForRevival(ForRevival::Catalog(revived)) => {
                 self.housekeeping_at = now;

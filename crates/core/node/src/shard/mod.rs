@@ -109,6 +109,7 @@ impl ShardMachine {
             log: replica.log(),
             report: replica.report(now, turn.config),
             holding: replica.holding(),
+            archived: (replica.shard().sealed_through(), replica.shard().newest_archived_topic()),
             follows: replica.raft.leader().filter(|_| replica.raft.caught_up()),
             awaited: replica.raft.awaited(),
             has_met_a_voter: replica.raft.has_met_a_voter(),
