@@ -5,13 +5,15 @@ import errno
 import fcntl
 import os
 import struct
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import raw_kafka
 from cluster import wait_until
-from kits.file_systems import LOGS_ALONE, Drives, FaultyDisks, cluster_on, forget_if_ended, run, said_by
+from kits.file_systems import LOGS_ALONE, Drives, FaultyDisks, cluster_on, forget_if_ended, holds_within, run, said_by
+from kits.late_commands import sleep_until
 from traffic import Topic
 
 
@@ -88,7 +90,13 @@ def test_drives_that_fail_all_at_once_lose_nothing(tmp_path):
                 wait_until(lambda: acknowledges_a_record(cluster.brokers), "a record")
                 for id in range(3):
                     fail(drives, id)
+                failed_at = time.monotonic()
                 assert not acknowledges_a_record(cluster.brokers), f"acknowledged while {name}"
+                sleep_until(failed_at + 1)
+                acknowledged = topic.count()
+                # Brokers that have ended acknowledge nothing more.
+                holds_within(4, lambda: not any(it.running() for it in cluster.brokers))
+                assert topic.count() == acknowledged, f"records were acknowledged while {name}"
                 # A write that lacks space may wait for some. Any other failure ends the broker.
                 if name != "a thin volume is full":
                     wait_until_all_have_ended(cluster)
