@@ -193,6 +193,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A deletion that took the next topic of its name](a-deletion-that-took-the-next-topic.md).
 - [A deletion that its client repeated](a-deletion-that-its-client-repeated.md).
 - [A change that was given up within a second](a-change-given-up-within-a-second.md).
+- [A late retirement that ended the next drain](a-late-retirement.md).
 - [A late change that undid a later one](a-late-change-that-undid-a-later-one.md).
 - [Commands of `weir` that acted on an old view](commands-that-acted-on-an-old-view.md).
 - [Room that added shards took from groups](room-that-added-shards-took.md).

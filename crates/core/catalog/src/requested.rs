@@ -119,6 +119,7 @@ impl Catalog {
             Command::Access(AccessChange::Passwords { .. })
             | Command::Drain(_)
             | Command::Undrain(_) => self.changes(command),
+            Command::Retire(broker) => vec![Subject::role(*broker)],
             // The rest name what they mean by an id, or only ever raise something.
             _ => Vec::new(),
         }

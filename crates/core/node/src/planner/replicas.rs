@@ -210,7 +210,8 @@ impl<'a> Layout<'a> {
                 && every_log_has_a_leader
                 && self.logs.iter().all(|log| does_without(log, &broker))
             {
-                self.steps.push(Command::Retire(broker));
+                // If it comes late, it must not end a later drain.
+                self.steps.push(catalog.requested(Command::Retire(broker), catalog.version()));
             }
         }
     }
