@@ -12,9 +12,14 @@ The kernel says when that was (`TCP_INFO`), and the broker remembers since when 
 
 **Cost.** Such a change gets 41 if the topic's name or settings changed while it was on its way, or just before it came to a broker that had yet to hear of that. It waits for cluster version 4.
 
+**In a long request.** A change was dated anew whenever one before it on its connection went through. So the 33rd topic of a request, which waits for the first, still undid a later change.
+One that deletes now keeps the date of its request: `test_nor_does_one_that_comes_last_in_a_long_request`.
+So it is also refused if its own client's earlier request, which it did not wait for, changes the topic. And so is the rest of a request once the catalog has had 4,096 changes since it came, of which each deletion by Java, franz-go or sarama is two.
+
 **What stays,** as known issues.
 
 - *A request that the network holds.* A client sends A, gives up, and has B made; then A arrives. Or it has B made, and then sends A. Every broker gets the same bytes at the same times in both.
   In the second A must be made, or no setting could ever be changed twice. So no fix exists for a client that sends neither a time nor a version.
-- *A hold of under 30 ms,* since the kernel's clock is that coarse. It matters only if the broker also learns of the later change first.
+- *A hold of under 30 ms,* since the kernel's clock is that coarse. It matters only if the broker also learns of the later change first. The case that first showed this bug is one: `test_nor_does_one_that_was_given_up_at_once`.
+  `SO_TIMESTAMP` has a fine clock, but needs every read of a socket to go through `recvmsg`. That has not been tried.
 - *A change that deletes nothing.* The same rule would cure it. But two clients that ask at once look just like one that gave up, so it would refuse APPENDs to one list, or a tool that grants and revokes a user's ACLs side by side. Many such tools do not ask again.

@@ -17,12 +17,20 @@
 **Cause.** The second request has only a name, and is byte for byte what somebody would send who means the new topic.
 
 **Fix.** The catalog keeps a hash of the name, the user and the client id with each deletion by those clients, and rejects another with that hash. The broker takes it out once the answer has arrived:
-when the connection brings another request, or ends within 2 s as a tool's does, or after two minutes. A broker that dies takes nothing out. The refusal is 7, and is an answer too, so whoever asks again is obeyed.
+when the connection creates or deletes that name again, or ends within 2 s as a tool's does, or after two minutes. A broker that dies takes nothing out. The refusal is 7, and is an answer too, so whoever asks again is obeyed.
 
 **Tests.** `test_a_deletion_that_java_repeats_after_a_lost_connection_spares_the_next_topic` and those after it, and `a_client_deletes_a_name_again_only_once_it_has_had_its_answer`.
 
-**Cost.** Two commands, from cluster version 4, and so one more entry for each such request. An honest deletion can fail once: within two minutes of the last one of that name and client id, if that one's connection went idle,
-or at any later time if its broker stopped meanwhile.
+**Cost.** Two commands, from cluster version 4, and so one more entry for each such request. An honest deletion can fail once: within two minutes of the last one of that name and client id, if that one's connection stayed for over 2 s and did not use the name again,
+or at any later time if its broker stopped meanwhile or did not learn its fate.
+
+**Two things that were taken for an answer that had arrived.** One was any further request on the connection, but franz-go and sarama send those without waiting.
+The other was that somebody with the same client id was told that the topic was gone, and each of Kafka's tools calls itself `adminclient-1`. Neither counts now:
+`test_so_it_is_if_the_client_has_sent_more_without_waiting_for_the_answer` and `test_so_it_is_if_a_namesake_of_the_client_has_found_the_topic_gone`.
 
 **Still open.** A connection that ends just after the answer, and loses it, looks like a tool that has exited. To doubt that too would fail every second run of a script that deletes and creates one name.
 The client then asks again at once, so the new topic is only moments old. It is a known issue. A client that goes on asking for over two minutes is not recognised either.
+Nor is one whose namesake has deleted the name again meanwhile, since the two send the same bytes.
+
+Two more are known issues, whose fixes have not been tried. The hash is among the catalog's last 4,096 changes, so any user can push it out; a list for each user would cure that.
+And a deletion of a group is repeated too. Its coordinator would have to keep such a hash in the shard's log.

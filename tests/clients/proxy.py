@@ -16,6 +16,7 @@ class Proxy:
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
         self.mutes = False
+        self.muted_api = PRODUCE
         self.swallows = False
         # What follows a lost request or answer on its connection still gets through.
         self.passes_the_rest = False
@@ -63,7 +64,7 @@ class Proxy:
             answers = broker.makefile("rb")
             while answer := receive(answers):
                 api, client_id = asked.pop(answer[:4])
-                if api == PRODUCE and self.mutes:
+                if api == self.muted_api and self.mutes:
                     self.muted.append(client)
                     if self.passes_the_rest:
                         continue

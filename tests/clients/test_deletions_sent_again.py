@@ -8,6 +8,7 @@ import time
 import pytest
 
 from cluster import wait_until
+from kits import any_request as wire
 from kits.late_commands import QUICK, Operator, catalog_leader, relays_between
 from proxy import put_proxies_before
 from raw_kafka import connect, frame, receive, sized, string
@@ -16,7 +17,7 @@ from topic import Topic
 
 pytestmark = pytest.mark.weir_only
 
-DELETE_TOPICS = 20
+DELETE_TOPICS, DELETE_GROUPS = 20, 42
 
 
 @contextlib.contextmanager
@@ -66,19 +67,29 @@ def test_a_deletion_that_java_repeats_after_a_lost_connection_spares_the_next_to
 class LikeJava:
     """A connection that calls itself Java's."""
 
+    SOFTWARE = b"apache-kafka-java"
+
     def __init__(self, broker):
         self.socket = connect(broker.kafka)
         self.answers = self.socket.makefile("rb")
-        self.socket.sendall(sized(struct.pack(">hhi", 18, 3, 1) + string("raw") + b"\0\x12apache-kafka-java\x021\0"))
+        software = bytes([len(self.SOFTWARE) + 1]) + self.SOFTWARE + b"\x021"
+        self.socket.sendall(sized(struct.pack(">hhi", 18, 3, 1) + string("raw") + b"\0" + software + b"\0"))
         receive(self.answers)
 
+    def begin_to_delete(self, topic="scans"):
+        self.socket.sendall(frame(DELETE_TOPICS, 1, struct.pack(">i", 1) + string(topic) + struct.pack(">i", 20_000)))
+
     def delete(self):
-        self.socket.sendall(frame(DELETE_TOPICS, 1, struct.pack(">i", 1) + string("scans") + struct.pack(">i", 20_000)))
+        self.begin_to_delete()
         return int.from_bytes(receive(self.answers)[-2:], "big")
 
     def close(self):
         self.answers.close()
         self.socket.close()
+
+
+class LikeFranzGo(LikeJava):
+    SOFTWARE = b"kgo"
 
 
 @pytest.fixture
@@ -103,6 +114,44 @@ def test_a_deletion_is_refused_once_if_the_last_answer_may_not_have_arrived(oper
     repeat_after_a_silence(operator, 2.5)
 
 
+def assert_that_a_repeat_is_refused(operator):
+    operator.run("topic create scans")
+    with contextlib.closing(LikeJava(operator.broker)) as again:
+        assert again.delete() == 7 and "scans" in operator.topics()
+
+
+def test_so_it_is_if_the_client_has_sent_more_without_waiting_for_the_answer(operator):
+    """As franz-go does with the calls of two goroutines. It hears neither answer."""
+    operator.run("topic create routes")
+    with contextlib.closing(LikeFranzGo(operator.broker)) as unheard:
+        for topic in "scans", "routes":
+            unheard.begin_to_delete(topic)
+            wait_until(lambda: topic not in operator.topics(), "the deletion")
+        assert_that_a_repeat_is_refused(operator)
+
+
+def test_so_it_is_if_a_namesake_of_the_client_has_found_the_topic_gone(operator):
+    """Each of Kafka's tools calls itself adminclient-1. One hangs, and its operator begins again with another."""
+    with contextlib.closing(LikeJava(operator.broker)) as unheard:
+        assert unheard.delete() == 0
+        with contextlib.closing(LikeJava(operator.broker)) as namesake:
+            assert namesake.delete() == 3
+        assert_that_a_repeat_is_refused(operator)
+
+
+@pytest.mark.xfail(strict=True, reason="the catalog remembers only the last 4,096 changes")
+def test_so_it_is_after_thousands_of_other_changes(operator):
+    operator.run("topic create routes")
+    setting = struct.pack(">i", 1) + string("retention.ms") + b"\0" + string("-1")
+    change = frame(44, 0, struct.pack(">i", 1) + b"\2" + string("routes") + setting + b"\0")
+    with contextlib.closing(LikeJava(operator.broker)) as unheard, contextlib.closing(LikeJava(operator.broker)) as other:
+        assert unheard.delete() == 0
+        for _ in range(4200):
+            other.socket.sendall(change)
+            receive(other.answers)
+        assert_that_a_repeat_is_refused(operator)
+
+
 @pytest.mark.xfail(reason="a connection that ends just after the answer looks like a tool that has exited")
 def test_so_it_is_if_the_connection_ends_just_after_that_answer(operator):
     repeat_after_a_silence(operator, 0)
@@ -118,3 +167,23 @@ def test_clients_that_hear_their_answers_delete_one_name_again_and_again(operato
             operator.run(f"topic create {topic.name}")
             assert topic.start(program, "delete").exit_code() == 0
             assert topic.name not in operator.topics()
+
+
+@pytest.mark.xfail(strict=True, reason="a coordinator does not remember who has deleted a group")
+def test_a_deletion_of_a_group_that_java_repeats_spares_later_commits(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=QUICK)
+    ((broker, proxy),) = put_proxies_before(cluster).items()
+    operator = Operator(broker)
+    with Topic(proxy.address) as topic:
+        operator.run(f"topic create {topic.name}")
+        operator.write(topic.name, 100)
+        commit = lambda offset: wire.commit(broker.kafka, topic.group, topic.name, 0, offset)
+        committed = lambda: wire.committed(broker.kafka, topic.group, topic.name, 0)
+        assert commit(100) == 0
+        proxy.muted_api, proxy.mutes = DELETE_GROUPS, True
+        java = topic.start(JAVA_CLIENT, "delete-group")
+        wait_until(lambda: proxy.muted, "the answer to be lost")
+        assert committed() == -1 and commit(40) == 0
+        proxy.hang_up()
+        java.exit_code()
+        assert committed() == 40

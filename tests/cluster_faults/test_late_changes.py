@@ -129,18 +129,20 @@ def test_a_client_that_connects_after_a_pause_is_not_taken_for_a_late_one(start_
         assert answer[12:14] == b"\0\0", answer
 
 
-def retention_change(value):
+def retention_change(value, topics=("scans",)):
     setting = struct.pack(">i", 1) + string("retention.ms") + b"\0" + string(value)
-    return frame(44, 0, struct.pack(">i", 1) + b"\2" + string("scans") + setting + b"\0")
+    return frame(44, 0, struct.pack(">i", len(topics)) + b"".join(b"\2" + string(it) + setting for it in topics) + b"\0")
 
 
-def retention_after_a_change_was_given_up(start_cluster, last_word, held_by, rounds=1):
-    """A client asks for 2000000, waits a tenth of a second, and asks elsewhere. It stays connected."""
+def retention_after_a_change_was_given_up(start_cluster, last_word, held_by, rounds=1, patience=0.1, before=()):
+    """A client asks for 2000000, waits a moment, and asks elsewhere. It stays connected."""
     cluster = start_cluster(shards=1, settings=QUICK)
     settle(cluster)
     head, broker = head_and_bystander(cluster)
     operator = Operator(head)
     operator.run("topic create scans")
+    for topic in before:
+        operator.run(f"topic create {topic} --partitions=1")
     for _ in range(rounds):
         with connect(broker.kafka) as connection:
             answers = connection.makefile("rb")
@@ -148,8 +150,8 @@ def retention_after_a_change_was_given_up(start_cluster, last_word, held_by, rou
             receive(answers)
             if held_by == "a pause":
                 pause(broker)
-                connection.sendall(retention_change("2000000"))
-            time.sleep(0.1)
+                connection.sendall(retention_change("2000000", [*before, "scans"]))
+            time.sleep(patience)
             for value in "2000000", str(last_word):
                 assert exchange(head.kafka, retention_change(value))[12:14] == b"\0\0"
             if held_by == "a pause":
@@ -166,6 +168,16 @@ def retention_after_a_change_was_given_up(start_cluster, last_word, held_by, rou
 def test_a_change_that_was_given_up_within_a_second_does_not_undo_a_later_one(start_cluster):
     # Now and then a broker that wakes learns of the later change before it reads the request.
     assert retention_after_a_change_was_given_up(start_cluster, 3000000, "a pause", rounds=10) == 3000000
+
+
+def test_nor_does_one_that_comes_last_in_a_long_request(start_cluster):
+    others = [f"other-{number}" for number in range(40)]
+    assert retention_after_a_change_was_given_up(start_cluster, 3000000, "a pause", before=others) == 3000000
+
+
+@pytest.mark.xfail(reason="the kernel's clock is too coarse to date a request within 30 ms; it fails now and then")
+def test_nor_does_one_that_was_given_up_at_once(start_cluster):
+    assert retention_after_a_change_was_given_up(start_cluster, 3000000, "a pause", rounds=30, patience=0) == 3000000
 
 
 @pytest.mark.xfail(reason="only a change that would delete records is refused so soon; on a busy machine the pause is longer")

@@ -9,7 +9,7 @@ use kafka_protocol::protocol::{Decodable, Encodable, StrBytes};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::Instant;
 use weir_access::{Operation, Resource};
-use weir_catalog::{Command, Outcome, Rejection};
+use weir_catalog::{Command, Outcome, Rejection, Subject};
 use weir_group::{GroupCall, GroupReply, GroupRequest};
 use weir_node::{Fetch, Fetched, Found, Lookup, Refusal, Reply, Request, View};
 use weir_types::{CatalogVersion, PartitionId, ProducerId, ShardId};
@@ -60,17 +60,18 @@ pub struct Client {
     pub last_bytes: Option<Box<dyn Fn() -> Option<Received> + Send>>,
     /// When a change of its was last made promptly.
     pub progress: Cell<Received>,
-    pub deletions: Cell<Option<Answered>>,
+    pub deletions: RefCell<Answered>,
     /// What other threads know of it. This goes with each request that is forwarded, and comes back.
     pub elsewhere: Cell<Option<Box<Client>>>,
 }
 
 /// What a connection has to show about its last deletions.
-pub enum Answered {
-    /// The answer is about to leave. It is `in_time` if its client can still be waiting for it.
-    Leaving { command: Command, in_time: bool },
-    /// Its next request is to be told of, which shows that the answer has arrived.
-    Left(oneshot::Sender<()>),
+#[derive(Default)]
+pub struct Answered {
+    /// Those whose answer is about to leave, and whether their client can still be waiting for it.
+    pub leaving: Option<(Vec<Subject>, CatalogVersion, bool)>,
+    /// Those of each answer that has left, and the task that waits to tell the catalog of it.
+    pub left: Vec<(Vec<Subject>, CatalogVersion, oneshot::Sender<()>)>,
 }
 
 impl Client {
@@ -94,7 +95,7 @@ impl Client {
             connected_after: None,
             last_bytes: None,
             progress: Cell::default(),
-            deletions: Cell::new(None),
+            deletions: RefCell::default(),
             elsewhere: Cell::new(None),
         }
     }
@@ -307,9 +308,10 @@ impl<'a, B: Backend> Call<'a, B> {
         self.present().unwrap_or(self.received()).seen
     }
 
-    /// The version that its client can have known of.
+    /// The version that its client can have known of. That other changes have gone through since does
+    /// not show that the client still waits.
     pub fn seen_on_arrival(&self) -> CatalogVersion {
-        self.received().seen
+        self.frame.received.seen
     }
 
     /// One of its changes is settled, so those behind it on the connection do not wait in vain.

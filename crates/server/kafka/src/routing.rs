@@ -128,7 +128,6 @@ impl Forwarded {
     /// Gives up if the connection ends.
     pub async fn answer<B: Backend>(self, wire: Rc<Wire<B>>) {
         let Self { frame, account, client, mut reply } = self;
-        repeated_deletions::before_a_request(&client);
         let response = {
             let call = Call::new(&wire, &client, account, frame);
             let answering = async {

@@ -35,6 +35,10 @@ public class JavaClient {
             case "delete" -> {
                 try (var admin = Admin.create(settings)) { admin.deleteTopics(List.of(topic)).all().get(); }
             }
+            case "delete-group" -> {
+                var groups = List.of(job.get("group").asText());
+                try (var admin = Admin.create(settings)) { admin.deleteConsumerGroups(groups).all().get(); }
+            }
             case "transact" -> {
                 settings.put("transactional.id", topic);
                 try (var producer = producer()) { producer.initTransactions(); }

@@ -5,6 +5,7 @@
 //! until the broker that answered says that the answer has arrived. A broker that dies says nothing.
 //! A refusal is an answer too, so whoever does mean the new topic has only to ask again.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -13,8 +14,9 @@ use tokio::sync::oneshot;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use weir_catalog::{Command, Subject};
-use weir_node::Request;
+use weir_node::{Reply, Request};
 
+use super::each;
 use crate::call::{Answered, Call, Client};
 use crate::quirks::pipelining::Software;
 use crate::{Backend, Wire};
@@ -37,7 +39,7 @@ fn subject<B: Backend>(call: &Call<'_, B>, name: &str) -> Option<Subject> {
         .then(|| Subject::deletion(name, call.client.login(), &call.frame.client_id()))
 }
 
-/// The client is about to be told what became of these, and will then not repeat them.
+/// The client is about to be told that these were made or may be repeats, and will not repeat them.
 pub fn note_answer<'a, B: Backend>(
     call: &Call<'_, B>,
     names: impl Iterator<Item = &'a TopicName>,
@@ -47,29 +49,48 @@ pub fn note_answer<'a, B: Backend>(
     let subjects = names.filter_map(|name| subject(call, name));
     let deletions = Vec::from_iter(subjects.filter(|&it| catalog.is_unanswered(it)));
     if !deletions.is_empty() {
-        let command = Command::DeletionsAnswered { deletions, through: catalog.version() };
         let in_time = Instant::now() < deadline && call.wire.backend.received(None).is_recent();
-        call.client.deletions.set(Some(Answered::Leaving { command, in_time }));
+        call.client.deletions.borrow_mut().leaving = Some((deletions, catalog.version(), in_time));
     }
 }
 
-pub fn before_a_request(client: &Client) {
-    if let Some(Answered::Left(next_request)) = client.deletions.take() {
-        let _ = next_request.send(());
+/// A client that creates or deletes a name has heard of its last deletion on this connection. No other
+/// request shows that, since franz-go and sarama send them without waiting for earlier answers.
+pub async fn note_request<'a, B: Backend>(
+    call: &Call<'_, B>,
+    names: impl Iterator<Item = &'a TopicName>,
+    deadline: Instant,
+) {
+    if call.client.deletions.borrow().left.is_empty() {
+        return;
     }
+    let named = BTreeSet::from_iter(names.filter_map(|name| subject(call, name)));
+    let is_heard = |(made, ..): &mut (Vec<Subject>, _, _)| made.iter().any(|it| named.contains(it));
+    let heard = Vec::from_iter(call.client.deletions.borrow_mut().left.extract_if(.., is_heard));
+    each(heard.into_iter().map(async |(deletions, through, is_told)| {
+        let command = Command::DeletionsAnswered { deletions, through };
+        let told = call.wire.backend.ask(Request::Change(command, deadline - Instant::now()));
+        if let Ok(Reply::Catalog(Ok(Ok(_)))) = timeout_at(deadline, told).await {
+            let _ = is_told.send(());
+        }
+    }))
+    .await;
 }
 
 pub fn after_a_request<B: Backend>(wire: &Rc<Wire<B>>, client: &Client) {
-    let Some(Answered::Leaving { command, in_time }) = client.deletions.take() else { return };
-    let (wire, left_at, (sender, next_request)) =
-        (wire.clone(), Instant::now(), oneshot::channel());
-    client.deletions.set(Some(Answered::Left(sender)));
+    let Answered { leaving, left } = &mut *client.deletions.borrow_mut();
+    let Some((deletions, through, in_time)) = leaving.take() else { return };
+    let (wire, left_at, (sender, is_told)) = (wire.clone(), Instant::now(), oneshot::channel());
+    left.retain(|(.., sender)| !sender.is_closed());
+    left.push((deletions.clone(), through, sender));
     spawn_local(async move {
-        let is_closed =
-            timeout_at(left_at + REPEATS_WITHIN, next_request).await.is_ok_and(|it| it.is_err());
-        if is_closed && !(in_time && left_at.elapsed() < EXITS_WITHIN) {
+        if let Ok(Ok(())) = timeout_at(left_at + REPEATS_WITHIN, is_told).await {
+            return;
+        }
+        if !(in_time && left_at.elapsed() < EXITS_WITHIN) {
             sleep_until(left_at + REPEATS_WITHIN).await;
         }
+        let command = Command::DeletionsAnswered { deletions, through };
         wire.backend.ask(Request::Change(command, REPEATS_WITHIN)).await;
     });
 }

@@ -33,6 +33,8 @@ pub async fn create<B: Backend>(
     request: CreateTopicsRequest,
 ) -> CreateTopicsResponse {
     let deadline = deadline(request.timeout_ms);
+    let names = request.topics.iter().map(|topic| &topic.name);
+    repeated_deletions::note_request(call, names, deadline).await;
     let mut mentions = BTreeMap::<_, usize>::new();
     request.topics.iter().for_each(|topic| *mentions.entry(topic.name.clone()).or_default() += 1);
     let results = distinct(request.topics, |it| it.name.clone()).into_iter().map(async |topic| {
@@ -188,13 +190,17 @@ pub async fn delete<B: Backend>(
     // From v6 on, a topic is given by its name or by its id.
     let early = request.topic_names.into_iter().map(|name| (Some(name), Uuid::nil()));
     let asked = early.chain(request.topics.into_iter().map(|topic| (topic.name, topic.topic_id)));
-    let results = distinct(asked.collect(), Clone::clone).into_iter().map(async |(name, id)| {
+    let asked = distinct(asked.collect(), Clone::clone);
+    let names = asked.iter().filter_map(|(name, _)| name.as_ref());
+    repeated_deletions::note_request(call, names, deadline).await;
+    let results = asked.into_iter().map(async |(name, id)| {
         let deleted = submit(call, deadline, || deletion(call, name.as_ref(), id)).await;
         (name, id, deleted)
     });
     let results = each_and_spread(call, results).await;
+    // Whoever finds the topic gone may only share its client id with one that has yet to hear so.
     let is_settled = |deleted: &Result<_, Failure>| {
-        deleted.as_ref().err().is_none_or(|failure| failure.code != codes::CATALOG_DOWN)
+        deleted.as_ref().err().is_none_or(|failure| failure.code == Code::RequestTimedOut)
     };
     let settled = results.iter().filter(|(.., deleted)| is_settled(deleted));
     repeated_deletions::note_answer(call, settled.filter_map(|(name, ..)| name.as_ref()), deadline);
