@@ -20,8 +20,8 @@ use crate::ledger::producers::{Producers, Uptime};
 
 const LEAST_ROW_BYTES: usize = 7;
 const USUAL_ROW_BYTES: usize = 32;
-/// A bit beside the count of a producer's earlier batches.
-const OVERLAPS: usize = 8;
+/// The count of a producer's earlier batches shares a number with `overlaps_for`, which counts this much.
+const OVERLAP: usize = 8;
 
 impl Format for Producers {
     type Proto = proto::Producers;
@@ -88,14 +88,15 @@ trait Row: Sized {
 
 impl Row for Producer {
     fn pack(&self, before: &mut Before, out: &mut Vec<u8>) {
-        let &Self { epoch, overlaps, last_seen, next, ref batches, base, ref steps_back } = self;
+        let &Self { epoch, overlaps_for, last_seen, next, ref batches, base, ref steps_back } =
+            self;
         let counts = batches.map(|it| it.count);
         put_signed(out, epoch.into());
         put(out, next.cast_unsigned().into());
         before.put(last_seen, base, out);
         put(out, counts[0].into());
         let earlier = counts[1..].iter().take_while(|&&count| count > 0).count();
-        put(out, (earlier + if overlaps { OVERLAPS } else { 0 }) as u64);
+        put(out, (earlier + usize::from(overlaps_for) * OVERLAP) as u64);
         for at in 0..earlier {
             put(out, counts[at + 1].into());
             put(out, steps_back[at].into());
@@ -108,13 +109,13 @@ impl Row for Producer {
         let (mut counts, mut steps_back) = ([0; REMEMBERED], [0; REMEMBERED - 1]);
         let record_count = |bytes: &mut &[u8]| unsigned(bytes).filter(|&count| count > 0);
         counts[0] = record_count(bytes)?;
-        let earlier = unsigned(bytes).filter(|it: &usize| it & !OVERLAPS < REMEMBERED)?;
-        let overlaps = earlier & OVERLAPS != 0;
-        for at in 0..earlier & !OVERLAPS {
+        let both = unsigned(bytes).filter(|it: &usize| it % OVERLAP < REMEMBERED)?;
+        let overlaps_for = (both / OVERLAP).try_into().ok()?;
+        for at in 0..both % OVERLAP {
             (counts[at + 1], steps_back[at]) = (record_count(bytes)?, unsigned(bytes)?);
         }
         let batches = counts.map(|count| Content { count, ..Content::default() });
-        Some(Self { epoch, overlaps, last_seen, next, batches, base, steps_back })
+        Some(Self { epoch, overlaps_for, last_seen, next, batches, base, steps_back })
     }
 
     fn batches(&self) -> &[Content] {

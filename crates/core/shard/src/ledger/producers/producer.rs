@@ -68,8 +68,9 @@ impl Content {
 #[derive(Clone, Debug)]
 pub(crate) struct Producer {
     pub epoch: i16,
-    /// It reuses sequences, and has been seen to have batches in flight to two brokers at once.
-    pub overlaps: bool,
+    /// It reuses sequences, and has skipped a batch. That may be in flight to another broker until so many
+    /// seconds after `last_seen`.
+    pub overlaps_for: u16,
     pub last_seen: Uptime,
     /// The sequence number at which its next batch must begin.
     pub next: i32,
@@ -93,7 +94,7 @@ impl Producer {
         let (batches, steps_back) = Default::default();
         let mut producer = Self {
             epoch: batch.epoch,
-            overlaps: false,
+            overlaps_for: 0,
             last_seen: now,
             next: batch.first,
             batches,
@@ -116,15 +117,23 @@ impl Producer {
             Err(_) => ([content, none, none, none, none], [0; REMEMBERED - 1]),
         };
         self.next = wrapped(self.next.wrapping_add_unsigned(content.count));
+        self.overlaps_for = self.overlap_left(now);
         (self.base, self.last_seen) = (base, now);
+    }
+
+    #[inline]
+    pub fn overlap_left(&self, now: Uptime) -> u16 {
+        u32::from(self.overlaps_for).saturating_sub(now.0.saturating_sub(self.last_seen.0)) as u16
     }
 
     /// Where this very batch went, if it is one of the last five, and how many milliseconds earlier
     /// the broker dated it then. No batch of a producer whose sends overlap is known to be the same.
     pub fn find(&self, batch: Sequence, content: Content) -> Option<(Offset, i32)> {
         let is_same = |it: &Written| it.first == batch.first && it.content.is_same_as(content);
-        let copy =
-            self.recent().find(is_same).filter(|_| self.epoch == batch.epoch && !self.overlaps)?;
+        let copy = self
+            .recent()
+            .find(is_same)
+            .filter(|_| self.epoch == batch.epoch && self.overlaps_for == 0)?;
         Some((copy.base, copy.content.millis_before(content)))
     }
 

@@ -12,7 +12,11 @@ use std::sync::Arc;
 use weir_types::{Fingerprint, Offset, Reuse, Sequence};
 
 use super::producer::{Content, Producer, precedes};
-use super::{Producers, SequenceCheck, Uptime};
+use super::{LONGEST_AGE, Producers, RETRIES_LAST, SequenceCheck, Uptime};
+
+/// Nothing tells when a batch that was skipped fails, so it gets as long as any request. The skip is
+/// dated by the start of its range, though it may have come at the very end.
+const OVERLAP_LASTS: u16 = RETRIES_LAST as u16 + LONGEST_AGE.as_secs() as u16;
 
 impl Producers {
     /// For a batch that does not continue its producer's last.
@@ -25,20 +29,23 @@ impl Producers {
     ) -> SequenceCheck {
         let id = batch.producer;
         let known = self.known.get(&id).filter(|it| it.epoch == batch.epoch);
-        // Nothing tells when the batch that it has skipped will fail, so this holds from now on.
-        let overlaps = known.is_some_and(|it| it.overlaps || precedes(it.next, batch.first));
+        let overlaps_for = match known {
+            Some(it) if precedes(it.next, batch.first) => OVERLAP_LASTS,
+            Some(it) => it.overlap_left(now),
+            None => 0,
+        };
         // The earlier batch may also have been stored by the old leader, and then nothing is skipped.
         // Without an old leader, the acknowledgement can only have come too late for the producer.
         let was_acknowledged = self.earlier.is_leader_new()
             && content.fingerprint.and_then(Fingerprint::reuse) == Some(Reuse::OfAcknowledged);
-        if !overlaps
+        if overlaps_for == 0
             && !was_acknowledged
             && let Some(duplicate) = self.find(batch, content)
         {
             return duplicate;
         }
         self.gaps.remove(id);
-        let producer = Producer { overlaps, ..Producer::new(batch, content, base, now) };
+        let producer = Producer { overlaps_for, ..Producer::new(batch, content, base, now) };
         Arc::make_mut(&mut self.known).insert(id, producer);
         SequenceCheck::New
     }

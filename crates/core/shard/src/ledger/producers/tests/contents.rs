@@ -62,6 +62,21 @@ fn a_producer_that_reuses_sequences_and_has_skipped_ahead_has_no_batch_taken_for
 }
 
 #[test]
+fn a_producer_that_skipped_ahead_long_ago_has_its_retries_known_again() {
+    let mut partition = Partition::of(Pipelining::ReusesSequences);
+    assert_eq!([0, 2].map(|first| partition.says(first, "a")), [New; 2]);
+    for first in 3..10 {
+        assert_eq!([first - 1, first].map(|first| partition.says(first, "a")), [New; 2]);
+        partition.wait(RETRIES_LAST);
+    }
+    partition.wait(1);
+    let end = partition.end;
+    assert_eq!([10, 10].map(|first| partition.says(first, "a")), [New, duplicate(end)]);
+
+    assert_eq!([12, 12].map(|first| partition.says(first, "a")), [New; 2], "it has skipped again");
+}
+
+#[test]
 fn acknowledged_numbers_that_come_again_are_a_retry_only_if_no_other_leader_can_have_a_batch() {
     let mut partition = Partition::of(Pipelining::ReusesSequences);
     let again = |it: &mut Partition, first| it.says_with(Some(Reuse::OfAcknowledged), first, "a");
