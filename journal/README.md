@@ -232,6 +232,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [KafkaJS with an id from before the upgrade was refused for good](kafkajs-with-an-old-id.md).
 - [A partition with over 8,192 producers could not be moved](moving-many-producers.md).
 - [At the fleet's rate, one lost answer made a duplicate](retries-of-evicted-producers.md).
+- [Evicted producers took three times a broker's `memory`](evicted-producers-and-memory.md).
 - [The simulated librdkafka kept a batch that had failed](a-simulated-client-that-kept-a-failed-batch.md).
 - [Plain clients were taken for KafkaJS, and lost idempotence](clients-mistaken-for-kafkajs.md).
 - [KafkaJS's consumer never returned from `disconnect`](kafkajs-spins-in-disconnect.md).

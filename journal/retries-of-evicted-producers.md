@@ -5,7 +5,7 @@
 **Cause.** At that rate a row lasted 53 s, and an eviction forgot it altogether.
 
 **Fix.** An evicted row is set aside, only to recognise retries. A partition keeps five such rows for each that it may know, for ten minutes at most (`shard/ledger/producers/evicted.rs`). At that rate a retry has about five minutes,
-which is as long as librdkafka tries. The leader puts the factor in the log, and lowers it where the quota has no room. So small logs gain nothing.
+which is as long as librdkafka tries. The leader puts the factor in the log, and lowers it where the quota has no room. So small logs gain nothing. [Memory bounds it too.](evicted-producers-and-memory.md)
 
 **The wrong guess** was to raise the bound. With two million, the leader stood still while the tables filled, and was deposed. Every table of known producers is copied after every cut.
 Rows that are set aside never change, so they lie in generations, and only the newest is copied.

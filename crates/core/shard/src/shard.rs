@@ -304,6 +304,10 @@ impl Shard {
         self.ledger.producer_rows
     }
 
+    pub fn evicted_rows(&self) -> usize {
+        self.ledger.evicted_rows
+    }
+
     /// The next step toward holding at most so many of each kind of row.
     pub fn plan_eviction(&self, most: usize) -> Vec<(PartitionId, Rows)> {
         self.ledger.plan_eviction(most)

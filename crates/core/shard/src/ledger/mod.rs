@@ -46,6 +46,8 @@ pub(crate) struct Ledger {
     pub groups: Groups,
     /// Summed over the partitions.
     pub producer_rows: Rows,
+    /// Likewise. These are kept only for retries, and have a bound of their own.
+    pub evicted_rows: usize,
     pub outgoing_moves: OutgoingMoves,
     /// The whole cluster's, sorted.
     pub topics: Vec<TopicId>,
@@ -212,6 +214,7 @@ impl Ledger {
 
     pub fn count_producers(&mut self) {
         self.producer_rows = self.partitions.values().map(|p| p.producers.rows()).sum();
+        self.evicted_rows = self.partitions.values().map(|p| p.producers.evicted.len()).sum();
     }
 
     /// Ignores an older assignment than the last, which a leader whose catalog lags may propose.

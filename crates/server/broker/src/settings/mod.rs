@@ -199,7 +199,7 @@ pub struct Tuning {
     pub tolerated_delay: Duration,
     /// The most idempotent producers that a shard remembers, each counted once for every partition
     /// that it writes to. Each takes about 160 bytes of memory, and up to five times as many are
-    /// kept for ten minutes after they were evicted. A small log lowers it.
+    /// kept for ten minutes after they were evicted, as far as `memory` has room. A small log lowers it.
     pub max_producers: u32,
     /// How often retention, deletion, index folds and the expiry of groups look for work.
     #[serde(with = "humantime_serde")]

@@ -7,6 +7,7 @@ use weir_raft::Replica;
 use weir_shard::{Shard, ShardCommand};
 use weir_types::ClusterVersion;
 
+use crate::memory;
 use crate::shard::turn::Turn;
 
 const LEAST_PRODUCERS: u64 = 10_000;
@@ -31,8 +32,9 @@ impl Eviction {
             // The room is for two rows a producer. Evicted ones get what the bound leaves of that,
             // rounded up.
             let spare = (2 * room).div_ceil(most as u64).saturating_sub(2);
+            let affordable = memory::most_evicted_rows(replica.memory()) / most as u64;
             let evicted_per_known = if turn.out.version >= ClusterVersion::FOURTH {
-                spare.min(EVICTED_PER_KNOWN) as u8
+                spare.min(affordable).min(EVICTED_PER_KNOWN) as u8
             } else {
                 0
             };

@@ -138,7 +138,8 @@ impl ShardLeader {
 
     pub fn poll(&mut self, turn: &mut Turn, shard: &Shard, replica: &mut Replica) {
         let checkpoints = shard.checkpoints.memory().min(memory::for_checkpoints(replica.memory()));
-        self.tail.budget = replica.memory().applied - checkpoints;
+        let evicted = memory::for_evicted_rows(replica.memory(), shard.evicted_rows());
+        self.tail.budget = replica.memory().applied - checkpoints - evicted;
         self.admit_confirmed_readers(turn, shard, replica);
         self.mover.poll(turn, shard, replica, &mut self.reads);
         self.gauge.poll(turn.now, shard);

@@ -46,8 +46,12 @@ impl Evicted {
         self.0.iter_mut().for_each(|generation| generation.moved_from.push(from));
     }
 
+    pub fn len(&self) -> usize {
+        self.0.iter().map(|it| it.before.len()).sum()
+    }
+
     pub fn keep_only(&mut self, most: usize) {
-        while self.0.iter().map(|it| it.before.len()).sum::<usize>() > most {
+        while self.len() > most {
             self.0.remove(0);
         }
     }
