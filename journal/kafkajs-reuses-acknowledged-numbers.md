@@ -29,7 +29,7 @@ In each row, the brokers get the same requests on the same connections, and writ
 
 So in each row one of two histories breaks a promise, whatever the broker does. The first row's are `test_a_retry_of_kafkajs_is_stored_once_at_a_new_leader` and the `[broken]` case of the test above.
 
-Only there can the choice lose a record. It takes overlapping sends, two like batches in a row, a change of leader, and faults on both connections. The other choice was reasoned about and rejected:
+Only there can the choice lose a record. It takes overlapping sends, two like batches in a row, a change of leader, a lost answer, and then a fault on the other connection or a second change of leader (the case `[left]`). A third leader cannot know that B's answer arrived either. The other choice was reasoned about and rejected:
 to be sure, every repeat within ten minutes of a change of leader would have to be stored. KafkaJS repeats a whole request when one partition of it has a new leader, so rolling restarts would give duplicates to producers that await each send.
 
 **Kafka, as a control,** on one broker. The real KafkaJS had its record stored twice, as in the second row. Of batches that were made by hand, one under a stored batch's numbers was acknowledged and dropped,

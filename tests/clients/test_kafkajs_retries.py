@@ -51,9 +51,10 @@ class Scene:
         wait_until(lambda: proxy.muted, f"the {what} to be lost")
         return proxy
 
-    def move_to_another_leader(self):
-        cluster, leader = self.cluster, self.leader().id
-        other = next(shard["id"] for shard in cluster.status()["shards"] if shard["leader"] != leader)
+    def move_to_another_leader(self, not_behind=None):
+        cluster = self.cluster
+        unfit = {self.leader().id} | {broker.id for broker, proxy in self.proxies.items() if proxy is not_behind}
+        other = next(shard["id"] for shard in cluster.status()["shards"] if shard["leader"] not in unfit)
         weir("move", f"--dir={cluster.dir}", f"--topic={TOPIC}", "--partition=0", f"--to={other}")
         cluster.wait_for_all(lambda status: not status["moves"], "the move to end")
 
@@ -132,7 +133,7 @@ LIKE_A_RETRY = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("connection", ["kept", pytest.param("broken", marks=LIKE_A_RETRY)])
+@pytest.mark.parametrize("connection", ["kept", *(pytest.param(it, marks=LIKE_A_RETRY) for it in ["broken", "left"])])
 def test_kafkajs_loses_no_record_that_it_sends_under_the_sequence_of_a_like_one(start_scene, connection):
     scene = start_scene(brokers=3, first_retry_ms=5000)
     old = scene.begin_and_lose("answer", [{"value": "tock", "partition": 0}])
@@ -140,6 +141,8 @@ def test_kafkajs_loses_no_record_that_it_sends_under_the_sequence_of_a_like_one(
     scene.send(TICK)
     if connection == "broken":
         scene.break_connections()
+    if connection == "left":
+        scene.move_to_another_leader(not_behind=old)
     old.hang_up()
     # It takes back one sequence number, and gives that to a new send before it retries the old one.
     time.sleep(1)
