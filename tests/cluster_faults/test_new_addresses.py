@@ -6,14 +6,12 @@
 import json
 import time
 
-import pytest
 from confluent_kafka.admin import NewTopic
 
 from kits.old_disks import holds_within, kill_at_once, reboot, status_of, troubles_of
 from traffic import Topic
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the catalog's old addresses overwrite those that a peer passes on, which is a race")
 def test_brokers_that_return_at_new_addresses_find_each_other_through_a_third(start_cluster, ports):
     cluster = start_cluster(shards=1, settings={"log.capacity": "32MiB", "seal.interval": "1h"})
     admin = Topic(cluster).admin()

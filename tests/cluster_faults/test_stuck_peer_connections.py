@@ -4,8 +4,6 @@ service mesh, and the connections that exist get stuck beyond the proxy. A new o
 import asyncio
 import contextlib
 
-import pytest
-
 from chaos.network import Network
 from kits.single_links import SMALL, relays_between, within
 from traffic import Topic
@@ -27,11 +25,6 @@ class Proxies(Network):
         writer.close()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="no broker has dialled"),
-    reason="only an error of the socket ends a peer connection",
-)
 def test_a_connection_on_which_nothing_arrives_is_replaced(start_cluster, ports):
     cluster = start_cluster(shards=3, settings=SMALL)
     with relays_between(cluster, ports, Proxies) as proxies:

@@ -7,8 +7,10 @@ use std::io;
 
 use bytes::{Buf, Bytes, BytesMut};
 use crc_fast::{CrcAlgorithm, Digest};
-use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use weir_types::crc32c;
+
+use super::receipts::Receipts;
 
 const HEADER: usize = 8;
 /// The largest message is the catalog's checkpoint.
@@ -22,16 +24,27 @@ pub(super) fn header(parts: &[Bytes]) -> Bytes {
     [size.to_le_bytes(), (digest.finalize() as u32).to_le_bytes()].concat().into()
 }
 
-#[derive(Default)]
 pub(super) struct FrameReader {
     buffer: BytesMut,
     last_size: usize,
+    receipts: Option<Receipts>,
 }
 
 impl FrameReader {
-    pub async fn next(&mut self, stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Bytes> {
-        self.fill(stream, HEADER).await?;
-        let (size, checksum) = (self.buffer.get_u32_le() as usize, self.buffer.get_u32_le());
+    pub fn new(gives_receipts: bool) -> Self {
+        Self { buffer: BytesMut::new(), last_size: 0, receipts: gives_receipts.then(Receipts::new) }
+    }
+
+    pub async fn next(
+        &mut self,
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    ) -> io::Result<Bytes> {
+        let (mut size, mut checksum) = (0, 0);
+        // An empty frame only asks for a receipt.
+        while (size, checksum) == (0, 0) {
+            self.fill(stream, HEADER).await?;
+            (size, checksum) = (self.buffer.get_u32_le() as usize, self.buffer.get_u32_le());
+        }
         if size > LARGEST {
             return Err(io::ErrorKind::InvalidData.into());
         }
@@ -45,7 +58,11 @@ impl FrameReader {
         Ok(frame)
     }
 
-    async fn fill(&mut self, stream: &mut (impl AsyncRead + Unpin), size: usize) -> io::Result<()> {
+    async fn fill(
+        &mut self,
+        stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+        size: usize,
+    ) -> io::Result<()> {
         while self.buffer.len() < size {
             // Room for a frame like the last lets most arrive in one read, and never be moved.
             let likely = (2 * self.last_size).clamp(*READ_SIZES.start(), *READ_SIZES.end());
@@ -57,6 +74,9 @@ impl FrameReader {
             }
             if stream.read_buf(&mut self.buffer).await? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            if let Some(receipts) = &mut self.receipts {
+                receipts.note_bytes(stream).await;
             }
         }
         Ok(())

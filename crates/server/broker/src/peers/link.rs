@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use weir_node::{Event, Lane, PeerMessage};
 use weir_types::BrokerId;
 
-use super::{Peers, Socket, frame};
+use super::{Peers, Socket, frame, receipts};
 use crate::mailbox::Mailbox;
 
 const QUEUE_BYTES: usize = 128 << 20;
@@ -70,18 +70,20 @@ impl Links {
 
 impl Link {
     async fn keep_connected(self: Arc<Self>, peers: Peers, to: BrokerId, lane: Lane) {
-        loop {
+        // The first connection that is made gives the peer's own address, so every dial before it failed.
+        for dials in 0.. {
             // Most pairs of brokers share no shard, and never need their other lanes.
             if lane != Lane::Control {
                 self.queue.arrival().await;
             }
-            let address = peers.shared.known.borrow()[&to].address.clone();
+            let address = peers.shared.known.borrow()[&to].addresses.to_dial(dials);
             if !peers.is_switched_off(to)
                 && let Ok((answered, stream)) = peers.dial(&address).await
-                && answered == to
+                && answered.broker == to
             {
                 peers.shared.node.tell(Event::PeerUp(to));
-                let why = peers.carry(to, self.clone().carry(stream)).await;
+                let why =
+                    peers.carry(to, self.clone().carry(stream, answered.knows_receipts)).await;
                 tracing::debug!(peer = %to, ?lane, "lost a connection: {why}");
                 peers.shared.node.tell(Event::PeerClosed(to));
             }
@@ -94,14 +96,20 @@ impl Link {
     }
 
     /// Writes the queue to `stream` until that breaks, and returns why it did.
-    async fn carry(self: Arc<Self>, stream: Socket) -> io::Error {
+    async fn carry(self: Arc<Self>, stream: Socket, gets_receipts: bool) -> io::Error {
         let (mut reader, writer) = tokio::io::split(stream);
-        // The peer never writes here, so a read ends only when the socket does. That is how a
+        // The peer writes only receipts here, so a read waits until the socket ends. That is how a
         // follower learns within a millisecond that its leader's process has died.
+        let reading = async {
+            match gets_receipts {
+                true => receipts::watch(reader, || self.queue.post([Vec::new()])).await,
+                false => reader.read_u8().await.err().unwrap_or(io::ErrorKind::InvalidData.into()),
+            }
+        };
         tokio::select! {
             biased;
             Err(error) = self.write_queue(writer) => error,
-            read = reader.read_u8() => read.err().unwrap_or(io::ErrorKind::InvalidData.into()),
+            error = reading => error,
         }
     }
 

@@ -6,8 +6,10 @@
 //! node expects that, and sends again.
 //!
 //! A connection opens with `trust`, which is `encryption` if there is a secret. Then a `greeting` shows
-//! the peer's `lineage`, and any `duplicates` of an id. After that the dialler's `link` writes `frame`s to it.
+//! the peer's `lineage`, and any `duplicates` of an id. After that the dialler's `link` writes `frame`s to it,
+//! and gets `receipts` for them.
 
+mod addresses;
 mod duplicates;
 mod early_builds;
 mod encryption;
@@ -16,6 +18,7 @@ mod frame;
 mod greeting;
 mod lineage;
 mod link;
+mod receipts;
 mod trust;
 
 use std::cell::{Cell, RefCell};
@@ -39,6 +42,7 @@ use weir_types::{BootId, BrokerId, CatalogVersion};
 pub(crate) use self::link::Links;
 pub(crate) use self::trust::Trust;
 
+use self::addresses::{Addresses, Source};
 use self::duplicates::{Process, Refusals};
 use self::frame::FrameReader;
 use self::greeting::Greeting;
@@ -80,10 +84,9 @@ struct Shared {
     threads: Arc<ShardThreads>,
 }
 
+#[derive(Default)]
 struct Peer {
-    address: String,
-    /// The peer has given its address itself, which counts for more than hearsay.
-    is_first_hand: bool,
+    addresses: Addresses,
     /// Each connection that the peer has dialled holds a clone.
     callers: Rc<()>,
     /// The process that was last let in under its id, and since when.
@@ -145,25 +148,21 @@ impl Peers {
         self.shared.lineage.update(|met| lineage.or(met));
         if self.shared.catalog_seen.replace(catalog.version()) != catalog.version() {
             for (&broker, info) in catalog.brokers() {
-                self.meet(broker, &info.peer, false);
+                self.meet(broker, &info.peer, Source::Catalog);
             }
         }
     }
 
-    fn meet(&self, broker: BrokerId, address: &str, is_first_hand: bool) {
+    fn meet(&self, broker: BrokerId, address: &str, source: Source) {
         if broker == self.shared.node.me {
             return;
         }
         let mut known = self.shared.known.borrow_mut();
         let peer = known.entry(broker).or_insert_with(|| {
             self.shared.links.open(self, broker);
-            let (callers, process) = Default::default();
-            Peer { address: address.into(), is_first_hand, callers, process }
+            Peer::default()
         });
-        if (is_first_hand || !peer.is_first_hand) && peer.address != address {
-            peer.address = address.into();
-        }
-        peer.is_first_hand |= is_first_hand;
+        peer.addresses.note(source, address);
     }
 
     /// A retired broker is dialled only while it dials us. It may be back, and our catalog too old
@@ -182,15 +181,16 @@ impl Peers {
         }
     }
 
-    async fn dial(&self, address: &str) -> io::Result<(BrokerId, Socket)> {
+    async fn dial(&self, address: &str) -> io::Result<(Greeting, Socket)> {
         let stream = greeting::connect(address).await?;
         let mut stream = self.shared.trust.dialled(stream).await?;
         Ok((self.greet(&mut stream, Side::Dialling).await?, stream))
     }
 
-    async fn greet(&self, stream: &mut Socket, side: Side) -> io::Result<BrokerId> {
+    async fn greet(&self, stream: &mut Socket, side: Side) -> io::Result<Greeting> {
         let Shared { address, boot_id, lineage, known, node, .. } = &*self.shared;
-        let others = known.borrow().iter().map(|(&id, peer)| (id, peer.address.clone())).collect();
+        let others =
+            known.borrow().iter().map(|(&id, peer)| (id, peer.addresses.to_dial(0))).collect();
         let is_ready = node.view().brokers.get(&node.me).is_some_and(|report| report.ready);
         let ours = Greeting {
             lineage: lineage.get(),
@@ -199,6 +199,7 @@ impl Peers {
             others,
             incumbents: self.incumbents(),
             build: Some(self.shared.build.clone()),
+            knows_receipts: true,
         };
         let theirs = greeting::exchange(stream, side, &ours).await?;
         if ours.process.boot_id == theirs.process.boot_id {
@@ -209,16 +210,16 @@ impl Peers {
         self.refuse_duplicates(&ours, &theirs)?;
         self.refuse_early_build(&theirs)?;
 
-        self.meet(theirs.broker, &theirs.process.address, true);
-        self.make_incumbent(theirs.broker, theirs.process);
+        self.meet(theirs.broker, &theirs.process.address, Source::Itself);
+        self.make_incumbent(theirs.broker, theirs.process.clone());
         for (broker, address) in &theirs.others {
-            self.meet(*broker, address, false);
+            self.meet(*broker, address, Source::Broker(theirs.broker));
         }
         if ours.lineage.is_none() && theirs.lineage.is_none() {
             // Each could yet take another lineage, and this connection would then join the two.
             return Err(io::Error::other("neither broker belongs to a cluster yet"));
         }
-        Ok(theirs.broker)
+        Ok(theirs)
     }
 
     /// Turns away a broker of another lineage, or one that has this broker's id.
@@ -271,13 +272,14 @@ impl Peers {
     /// Once it is known to be a peer's, the connection gets a task that no unauthenticated caller
     /// can push out.
     async fn answer(self, mut stream: Socket) -> io::Result<()> {
-        let from = self.greet(&mut stream, Side::Answering).await?;
+        let Greeting { broker: from, knows_receipts, .. } =
+            self.greet(&mut stream, Side::Answering).await?;
         let calling = self.shared.known.borrow()[&from].callers.clone();
         // It is evidently back, so there is no need to wait before dialling it.
         self.shared.links.hurry(from);
         let node = self.shared.node.clone();
         let receiving = self.carry(from, async move {
-            let Err(why) = receive(from, stream, node).await;
+            let Err(why) = receive(from, stream, FrameReader::new(knows_receipts), node).await;
             why
         });
         spawn_local(async move {
@@ -306,8 +308,12 @@ impl Peers {
     }
 }
 
-async fn receive(from: BrokerId, mut stream: Socket, node: NodeHandle) -> io::Result<Infallible> {
-    let mut frames = FrameReader::default();
+async fn receive(
+    from: BrokerId,
+    mut stream: Socket,
+    mut frames: FrameReader,
+    node: NodeHandle,
+) -> io::Result<Infallible> {
     loop {
         let message = PeerMessage::decode(frames.next(&mut stream).await?);
         let message = message.inspect_err(|why| tracing::warn!(%from, "a message is {why}"));
