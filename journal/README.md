@@ -157,6 +157,13 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A KafkaJS consumer that had described its group lost its seek](a-seek-after-describing-the-group.md).
 - [KafkaJS reported resets that were refused](resets-that-kafkajs-took-for-done.md).
 - [KafkaJS's seek was lost with its connection](a-seek-over-a-broken-connection.md).
+- [One cut link stopped most groups' commits](commits-across-a-cut-link.md).
+- [Admin clients were sent to a broker that could not reach the catalog](a-controller-without-the-catalog.md).
+- [A shard that was cut off from the catalog's leader alone filled its log](cut-from-the-catalogs-leader.md).
+- [One cut link kept a lost replica from being rebuilt](repair-across-a-cut-link.md).
+- [A lead swung while one link lost large packets](a-link-that-loses-large-packets.md).
+- [Brokers that returned at new addresses never found each other](brokers-at-new-addresses.md).
+- [A connection that was stuck behind a proxy was never replaced](stuck-behind-a-proxy.md).
 - [Commands believed a broker that had no catalog](commands-that-believed-an-empty-broker.md).
 
 - [Objects that were deleted on purpose were called missing](deleted-objects-called-missing.md).

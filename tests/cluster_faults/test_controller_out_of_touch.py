@@ -30,8 +30,7 @@ def check_that_topics_can_be_created(cluster, witness):
     )
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="Metadata names a controller that does not reach the catalog")
-@pytest.mark.parametrize("fault", ["one link"])
+@pytest.mark.parametrize("fault", ["one link", "hears nobody"])
 def test_topics_can_be_created_while_one_broker_is_out_of_touch(start_cluster, ports, fault):
     cluster = start_cluster(shards=3, settings=SMALL)
     with relays_between(cluster, ports) as network:

@@ -28,7 +28,6 @@ class SmallPackets(Network):
         writer.close()
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="other brokers' seals make a broker believe that it reaches the catalog")
 @pytest.mark.parametrize("is_ill", [True])
 def test_leads_come_to_rest_while_one_link_loses_large_packets(start_cluster, ports, is_ill):
     cluster = start_cluster(shards=3, settings=SMALL)

@@ -11,7 +11,6 @@ from traffic import Topic
 RECORDS = 100_000
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the catalog's lead does not go to a voter that reaches more brokers, but by chance")
 @pytest.mark.parametrize("fault", ["leader"])
 def test_a_shard_drains_though_the_catalogs_leader_cannot_reach_it(start_cluster, ports, fault):
     cluster = start_cluster(brokers=6, shards=2, settings=SMALL)

@@ -11,7 +11,6 @@ from traffic import Topic
 GROUPS = [f"group-{number}" for number in range(12)]
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a coordinator asks only the partition's leader, unless a lead happens to move")
 @pytest.mark.parametrize("is_cut", [True])
 def test_every_group_commits_while_one_link_is_cut(start_cluster, ports, is_cut):
     cluster = start_cluster(shards=3, settings=SMALL)

@@ -9,7 +9,6 @@ from kits.single_links import SMALL, between, catalog_leader, relays_between, ta
 from traffic import Topic
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="only the leader feeds a new replica, and the lead moves only by chance")
 @pytest.mark.parametrize("is_cut", [True])
 def test_a_replica_is_rebuilt_while_one_link_is_cut(start_cluster, ports, is_cut):
     cluster = start_cluster(brokers=4, shards=1, settings=SMALL | {"repair.after": "5s"})

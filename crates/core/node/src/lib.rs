@@ -36,6 +36,7 @@ mod clocks;
 mod format;
 mod health;
 mod interface;
+mod links;
 mod lockstep;
 mod memory;
 mod metrics;

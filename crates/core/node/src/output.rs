@@ -11,7 +11,7 @@ use weir_log::{Change, Checkpoint, Entry};
 use weir_raft::{DamageNews, Effect, Replica, WriteId};
 use weir_types::{BrokerId, ClusterVersion, Incarnation, LogId, Moment, ShardId, Ticket};
 
-use crate::interface::message::Body;
+use crate::interface::message::{Body, Relayed};
 use crate::interface::outbox::ReplySlot;
 use crate::interface::shard_event::Purpose;
 use crate::{
@@ -123,6 +123,13 @@ impl Output {
         } else {
             self.outbox.messages.push((to, message));
         }
+    }
+
+    /// Through a third broker, if one is given. A broker only names others that it reaches from
+    /// cluster version 4 on.
+    pub fn send_via(&mut self, via: Option<BrokerId>, to: BrokerId, body: Body) {
+        let Some(via) = via else { return self.send(to, body) };
+        self.send(via, Body::Relayed(Relayed { from: self.me, to, body: Box::new(body) }));
     }
 
     pub fn tell_shard(&mut self, shard: ShardId, event: ShardEvent) {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use weir_types::{BrokerId, CatalogVersion, Incarnation, LogId, Moment, ShardId};
 
 use crate::interface::message::BrokerHeartbeat;
+use crate::links::{Cuts, Links};
 use crate::{BrokerReport, BucketStanding, Health, Leader, LogReport};
 
 pub(crate) const BROKER_HEARTBEAT_EVERY: Duration = Duration::from_millis(200);
@@ -26,6 +27,7 @@ pub(crate) struct PeerTable {
     /// See [`View::hearsay`](crate::View::hearsay).
     pub hearsay: BTreeMap<LogId, Leader>,
     pub health: Health,
+    pub cuts: Cuts,
     /// Something changed, so a new view should be published at once.
     pub has_news: bool,
     /// What the latest catalog that any broker has spoken of says of the shards' incarnations.
@@ -109,6 +111,14 @@ impl PeerTable {
             }
         }
         self.hearsay = hearsay;
+    }
+
+    pub fn links(&self) -> Links<'_> {
+        Links(&self.brokers)
+    }
+
+    pub fn observe_cuts(&mut self, now: Moment, me: BrokerId) {
+        self.cuts.observe(now, me, Links(&self.brokers));
     }
 
     pub fn leaders_other_than(&self, me: BrokerId) -> BTreeMap<LogId, Leader> {

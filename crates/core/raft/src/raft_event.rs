@@ -76,6 +76,8 @@ pub enum TransferReason {
     /// Its broker could neither seal nor serve history.
     WrongBucket,
     DiskShort,
+    /// It cannot reach a member that the transferee can.
+    CutLink,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -201,6 +203,7 @@ impl Display for TransferReason {
         f.write_str(match self {
             Self::Preferred => "that is the preferred leader",
             Self::Stopping => "this broker is stopping",
+            Self::CutLink => "this broker is cut off from a member that the other reaches",
             Self::Unfit => "this broker cannot serve clients",
             Self::Removed => "this replica is to be removed",
             Self::Limping => "the other voters find this broker clearly slower than each other",

@@ -11,6 +11,8 @@ use crate::codec::Writer;
 use crate::codes::Code;
 use crate::listener::{Endpoint, Listener};
 use crate::names::{epoch, locate};
+use crate::quirks::stranded::may_serve_the_catalog;
+use crate::{Backend, Wire};
 
 /// The tagged field of a response to Produce or Fetch that holds the hinted brokers' addresses.
 const ADDRESSES_TAG: usize = 0;
@@ -39,10 +41,17 @@ pub fn listed_replicas(view: &View, shard: ShardId, at_most: Option<u8>) -> Vec<
     replicas
 }
 
-/// Any broker serves admin calls. This choice only has to be up, and to change rarely.
-pub fn controller(view: &View, me: BrokerId, listener: &Listener) -> BrokerId {
+/// Any broker that reaches the catalog serves admin calls, and the choice should change rarely. One that is
+/// cut off names a peer that is seen to run, since an admin client would otherwise never ask another.
+pub fn controller<B: Backend>(wire: &Wire<B>, view: &View, listener: &Listener) -> BrokerId {
     let is_ready = |id: &BrokerId| view.brokers.get(id).is_some_and(|broker| broker.ready);
-    listener.endpoints(view).map(|it| it.id).find(is_ready).unwrap_or(me)
+    let listed = || listener.endpoints(view).map(|it| it.id);
+    let in_touch = listed().filter(is_ready).find(|&id| view.reaches_catalog(id));
+    let elsewhere = || {
+        let others = may_serve_the_catalog(wire, view);
+        listed().find(|id| others.contains(id))
+    };
+    in_touch.or_else(elsewhere).or_else(|| listed().find(is_ready)).unwrap_or(wire.config.me)
 }
 
 /// Where a refused client should go (KIP-951). Without it some clients wait seconds for their next

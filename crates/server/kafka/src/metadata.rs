@@ -79,7 +79,7 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
         another_to_try: &|shard| guess.filter(|_| !may_lead(call.wire, &view, shard).is_empty()),
         shards: BTreeMap::new(),
     };
-    answer.cluster(me);
+    answer.cluster(me, leaders::controller(call.wire, &view, &call.client.listener));
     match asked {
         None => {
             let can_see = |name| call.client.can(&view, Operation::Describe, Resource::Topic(name));
@@ -200,7 +200,7 @@ struct EncodedShard {
 }
 
 impl Answer<'_> {
-    fn cluster(&mut self, me: BrokerId) {
+    fn cluster(&mut self, me: BrokerId, controller: BrokerId) {
         let Self { writer, version, view, listener, .. } = self;
         if *version >= 3 {
             writer.i32(0); // Throttle time.
@@ -219,7 +219,7 @@ impl Answer<'_> {
             writer.string(names::cluster_id(view));
         }
         if *version >= 1 {
-            writer.i32(leaders::controller(view, me, listener).0.into());
+            writer.i32(controller.0.into());
         }
     }
 

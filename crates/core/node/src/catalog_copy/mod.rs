@@ -35,7 +35,8 @@ use crate::interface::message::Forwarded;
 use crate::interface::message::Proposal;
 use crate::interface::shard_event::Purpose;
 use crate::output::Output;
-use crate::{LogReport, NodeConfig, Refusal, quotas};
+use crate::peer_table::PeerTable;
+use crate::{NodeConfig, Refusal, quotas};
 
 /// The catalog's log is dropped behind a checkpoint as often as this much has been added.
 const CHECKPOINT_EVERY: u64 = 16 << 20;
@@ -243,7 +244,8 @@ impl CatalogCopy {
     }
 
     /// Sends the proposals that are due. Returns whether this broker's own replica took any.
-    pub fn forward(&mut self, now: Moment, report: &LogReport, out: &mut Output) -> bool {
+    pub fn forward(&mut self, now: Moment, peers: &PeerTable, out: &mut Output) -> bool {
+        let Some(report) = peers.logs.get(&LogId::Catalog) else { return false };
         let Some(leader) = report.leader else { return false };
         let reported = Position { term: report.term, index: report.applied };
         let due: Vec<_> = self.proposals.due(now, reported).collect();
@@ -251,9 +253,17 @@ impl CatalogCopy {
         for forwarded in due {
             if leader == self.me {
                 self.take(forwarded);
-            } else {
-                out.send(leader, Body::Propose(forwarded));
+                continue;
             }
+            // A link that carries heartbeats may still lose all that is large. One that does not
+            // carry them brings no entries either, so a detour would be of no use.
+            if self.proposals.needs_a_detour(now, forwarded.id)
+                && peers.links().reaches(self.me, leader)
+                && let via @ Some(_) = peers.links().detour(now, self.me, leader)
+            {
+                out.send_via(via, leader, Body::Propose(forwarded.clone()));
+            }
+            out.send(leader, Body::Propose(forwarded));
         }
         taken_here
     }

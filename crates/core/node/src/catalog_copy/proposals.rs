@@ -19,6 +19,9 @@ use crate::interface::shard_event::Purpose;
 
 pub(super) const RESEND_AFTER: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(3);
+/// Every copy of a client's change is one more that could come late. So it takes no second way until
+/// a cut link would have shown as one.
+const CLIENTS_DETOUR_AFTER: Duration = Duration::from_millis(2500);
 const MOST_PENDING: usize = 1024;
 
 pub(crate) struct Proposals {
@@ -35,6 +38,8 @@ struct Pending {
     /// The term, and how far its log had got beforehand.
     offered_to: Option<Position>,
     send_at: Moment,
+    /// From then on, each copy also goes through a third broker.
+    detour_at: Moment,
     deadline: Moment,
     /// When the lack of an outcome becomes a sign of trouble, until that has been noted.
     overdue_at: Option<Moment>,
@@ -72,11 +77,13 @@ impl Proposals {
         self.last_number += 1;
         let id = ProposalId { origin: self.boot_id, number: self.last_number };
         let entry = format::encode(&Proposal { id, command });
+        let is_clients = matches!(purpose, Purpose::Client(_));
         let pending = Pending {
             entry,
             purpose,
             offered_to: None,
             send_at: now,
+            detour_at: now + if is_clients { CLIENTS_DETOUR_AFTER } else { RESEND_AFTER },
             deadline,
             overdue_at: (deadline != Moment::NEVER).then(|| now + PATIENCE),
             is_lost_track_of: false,
@@ -121,6 +128,10 @@ impl Proposals {
                 entry: pending.entry.clone(),
             })
         })
+    }
+
+    pub fn needs_a_detour(&self, now: Moment, id: ProposalId) -> bool {
+        self.pending.get(&id.number).is_some_and(|pending| now >= pending.detour_at)
     }
 
     /// This entry was applied, so nothing more of any earlier term will be.

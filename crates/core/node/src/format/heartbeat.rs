@@ -176,6 +176,8 @@ impl Format for BrokerReport {
             holdings,
             reviving,
             suspects,
+            hears,
+            reaches,
         } = self;
         let holdings =
             holdings.iter().map(|(log, Holding { remains, unsealed_bytes })| proto::Holding {
@@ -199,6 +201,8 @@ impl Format for BrokerReport {
             holdings: holdings.collect(),
             reviving: reviving.collect(),
             suspects: suspects_to_proto(suspects),
+            hears: hears.to_proto(),
+            reaches: reaches.to_proto(),
         }
     }
 
@@ -215,6 +219,8 @@ impl Format for BrokerReport {
             holdings: each(proto.holdings, |it| Ok((required(it.log)?, holding_from_proto(it)?)))?,
             reviving: each(proto.reviving, |it| Ok((required(it.log)?, it.obstacle)))?,
             suspects: suspects_from_proto(proto.suspects)?,
+            hears: live(proto.hears)?,
+            reaches: live(proto.reaches)?,
         })
     }
 }

@@ -9,6 +9,7 @@ use bytes::{Buf, BufMut, Bytes};
 use prost::Message as _;
 use weir_proto::node as proto;
 use weir_proto::node::peer_message::Body as Kind;
+use weir_proto::node::relayed::Body as RelayedKind;
 use weir_raft::Message;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
@@ -21,6 +22,7 @@ use crate::interface::message::EndsResponse;
 use crate::interface::message::Forwarded;
 use crate::interface::message::Proposal;
 use crate::interface::message::ProposalId;
+use crate::interface::message::Relayed;
 use crate::interface::message::RequestId;
 
 impl PeerMessage {
@@ -61,12 +63,10 @@ impl PeerMessage {
                 };
                 Body::Replica(log, incarnation, Message::decode(bytes)?)
             }
-            Some(Kind::Heartbeat(heartbeat)) => Body::Heartbeat(live(heartbeat)?),
+            Some(Kind::Heartbeat(heartbeat)) => Body::Heartbeat(Box::new(live(heartbeat)?)),
             Some(Kind::Proposal(forwarded)) => Body::Propose(live(forwarded)?),
-            Some(Kind::BoundsRequest(proto::BoundsRequest { log, id, partitions })) => {
-                let request = EndsRequest { id: required(id)?, partitions: live(partitions)? };
-                Body::AskEnds(required(log)?, request)
-            }
+            Some(Kind::BoundsRequest(request)) => ask_ends(request)?,
+            Some(Kind::Relayed(relayed)) => relayed_from_proto(relayed)?,
             Some(Kind::BoundsResponse(response)) => Body::Ends(live(response)?),
             Some(Kind::Probe(it)) => Body::Probe(probe::probe_from_proto(it)),
             Some(Kind::ProbeAnswer(it)) => Body::ProbeAnswer(probe::answer_from_proto(it)),
@@ -74,6 +74,31 @@ impl PeerMessage {
         };
         Ok(Self { version, body })
     }
+}
+
+fn ask_ends(proto::BoundsRequest { log, id, partitions }: proto::BoundsRequest) -> Decoded<Body> {
+    let request = EndsRequest { id: required(id)?, partitions: live(partitions)?, via: None };
+    Ok(Body::AskEnds(required(log)?, request))
+}
+
+fn relayed_from_proto(proto::Relayed { from, to, body }: proto::Relayed) -> Decoded<Body> {
+    let body = match body {
+        Some(RelayedKind::Proposal(forwarded)) => Body::Propose(live(forwarded)?),
+        Some(RelayedKind::BoundsRequest(request)) => ask_ends(request)?,
+        Some(RelayedKind::BoundsResponse(response)) => Body::Ends(live(response)?),
+        None => return Ok(Body::Unread),
+    };
+    Ok(Body::Relayed(Relayed { from: live(from)?, to: live(to)?, body: Box::new(body) }))
+}
+
+fn relayed_to_proto(Relayed { from, to, body }: &Relayed) -> proto::Relayed {
+    let body = match head_of(body) {
+        Kind::Proposal(forwarded) => RelayedKind::Proposal(forwarded),
+        Kind::BoundsRequest(request) => RelayedKind::BoundsRequest(request),
+        Kind::BoundsResponse(response) => RelayedKind::BoundsResponse(response),
+        _ => unreachable!("nothing else is relayed"),
+    };
+    proto::Relayed { from: from.to_proto(), to: to.to_proto(), body: Some(body) }
 }
 
 fn head_of(body: &Body) -> Kind {
@@ -84,7 +109,7 @@ fn head_of(body: &Body) -> Kind {
         }),
         Body::Heartbeat(heartbeat) => Kind::Heartbeat(heartbeat.to_proto()),
         Body::Propose(forwarded) => Kind::Proposal(forwarded.to_proto()),
-        Body::AskEnds(log, EndsRequest { id, partitions }) => {
+        Body::AskEnds(log, EndsRequest { id, partitions, via: _ }) => {
             Kind::BoundsRequest(proto::BoundsRequest {
                 log: Some(log.to_proto()),
                 id: Some(id.to_proto()),
@@ -94,6 +119,7 @@ fn head_of(body: &Body) -> Kind {
         Body::Ends(response) => Kind::BoundsResponse(response.to_proto()),
         Body::Probe(it) => Kind::Probe(probe::probe_to_proto(*it)),
         Body::ProbeAnswer(it) => Kind::ProbeAnswer(probe::answer_to_proto(*it)),
+        Body::Relayed(relayed) => Kind::Relayed(relayed_to_proto(relayed)),
         Body::Unread => unreachable!("it is only ever received"),
     }
 }

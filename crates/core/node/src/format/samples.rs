@@ -23,6 +23,7 @@ use crate::interface::message::EndsResponse;
 use crate::interface::message::Forwarded;
 use crate::interface::message::Proposal;
 use crate::interface::message::ProposalId;
+use crate::interface::message::Relayed;
 use crate::interface::message::RequestId;
 use crate::{BrokerReport, BucketStanding, Holding, Leader, LogReport, PeerMessage};
 
@@ -68,6 +69,8 @@ fn heartbeat(standing: BucketStanding) -> BrokerHeartbeat {
         holdings: [(LOG, Holding { remains, unsealed_bytes: 5000 })].into(),
         reviving: [(LogId::Catalog, None), (LOG, Some("the bucket is down".into()))].into(),
         suspects: [(BrokerId(2), Symptom::SlowDisk)].into(),
+        hears: [BrokerId(0), BrokerId(1), BrokerId(2)].into(),
+        reaches: [BrokerId(0), BrokerId(1)].into(),
     };
     let report = LogReport {
         leader: Some(BrokerId(1)),
@@ -150,11 +153,13 @@ fn every_message_encodes_as_its_sample_does() {
     let id = RequestId { boot_id: BootId(9), asker: ShardId(0), serial: 6, shard: ShardId(3) };
     check_frame(
         "bounds-request",
-        Body::AskEnds(LOG, EndsRequest { id, partitions: vec![PARTITION] }),
+        Body::AskEnds(LOG, EndsRequest { id, partitions: vec![PARTITION], via: None }),
     );
     let bounds = vec![(PARTITION, Offset(10), Offset(2000))];
     let response = EndsResponse { id, bounds, is_complete: true, is_read_only: true };
-    check_frame("bounds-response", Body::Ends(response));
+    check_frame("bounds-response", Body::Ends(response.clone()));
+    let (from, to, body) = (BrokerId(1), BrokerId(2), Box::new(Body::Ends(response)));
+    check_frame("relayed", Body::Relayed(Relayed { from, to, body }));
 
     check_frame("probe", Body::Probe(Probe { size: ProbeSize::Small, number: 7 }));
     let probe = Probe { size: ProbeSize::Large, number: 8 };
@@ -162,7 +167,7 @@ fn every_message_encodes_as_its_sample_does() {
     let vitals = Vitals { write, pause, surge: 60_000_000, is_strained: true };
     check_frame("probe-answer", Body::ProbeAnswer(ProbeAnswer { probe, vitals }));
 
-    check_frame("broker-heartbeat", Body::Heartbeat(heartbeat(BucketStanding::Confirmed)));
+    check_frame("broker-heartbeat", Body::Heartbeat(heartbeat(BucketStanding::Confirmed).into()));
 }
 
 /// A frame whose head has a field that this build does not know, after whatever it does know.

@@ -28,10 +28,11 @@ pub(crate) enum Body {
     Replica(LogId, Incarnation, Message),
     AskEnds(LogId, EndsRequest),
     Ends(EndsResponse),
-    Heartbeat(BrokerHeartbeat),
+    Heartbeat(Box<BrokerHeartbeat>),
     Propose(Forwarded),
     Probe(Probe),
     ProbeAnswer(ProbeAnswer),
+    Relayed(Relayed),
     /// It is of a version or a kind that this build does not know.
     Unread,
 }
@@ -39,7 +40,10 @@ pub(crate) enum Body {
 impl PeerMessage {
     /// It forwards a command to the catalog's leader.
     pub fn is_proposal(&self) -> bool {
-        matches!(self.body, Body::Propose(_))
+        match &self.body {
+            Body::Relayed(relayed) => matches!(*relayed.body, Body::Propose(_)),
+            body => matches!(body, Body::Propose(_)),
+        }
     }
 
     pub fn lane(&self) -> Lane {
@@ -47,13 +51,21 @@ impl PeerMessage {
             Body::Replica(_, _, message) => message.lane(),
             Body::Heartbeat(_) | Body::Unread => Lane::Control,
             Body::AskEnds(..) | Body::Ends(_) => Lane::Data,
-            Body::Propose(_) => Lane::Data,
+            Body::Propose(_) | Body::Relayed(_) => Lane::Data,
             Body::Probe(probe) | Body::ProbeAnswer(ProbeAnswer { probe, .. }) => match probe.size {
                 ProbeSize::Small => Lane::Control,
                 ProbeSize::Large => Lane::Data,
             },
         }
     }
+}
+
+/// A proposal, a request for ends or its answer, on its way through a third broker.
+#[derive(Clone, Debug)]
+pub(crate) struct Relayed {
+    pub from: BrokerId,
+    pub to: BrokerId,
+    pub body: Box<Body>,
 }
 
 #[derive(Clone, Debug)]
@@ -84,6 +96,8 @@ pub(crate) struct ClockReading {
 pub struct EndsRequest {
     pub(crate) id: RequestId,
     pub(crate) partitions: Vec<PartitionId>,
+    /// The third broker that it came through, as its answer will. This is not sent.
+    pub(crate) via: Option<BrokerId>,
 }
 
 #[derive(Clone, Debug)]

@@ -84,6 +84,8 @@ pub struct OwnState {
     /// The logs in which another broker's replica waits for this one's answer or vote.
     pub(crate) awaited_in: BTreeSet<LogId>,
     pub(crate) given_up: GivenUp,
+    /// The brokers that it has long not reached, though a peer does.
+    pub(crate) cut_from: BTreeSet<BrokerId>,
 }
 
 /// What this broker knows to have been given up, by a revival or a restore.
@@ -192,6 +194,10 @@ pub struct BrokerReport {
     /// The logs that it is reviving, each with what holds that up, if anything does.
     pub reviving: BTreeMap<LogId, Option<String>>,
     pub suspects: Suspects,
+    /// The brokers whose heartbeats it hears. Empty before cluster version 4.
+    pub hears: BTreeSet<BrokerId>,
+    /// Those of them that hear its own.
+    pub reaches: BTreeSet<BrokerId>,
 }
 
 impl LogReport {
@@ -263,7 +269,7 @@ impl View {
         Strain::of(&self.logs, broker)
     }
 
-    pub(crate) fn reaches_catalog(&self, broker: BrokerId) -> bool {
+    pub fn reaches_catalog(&self, broker: BrokerId) -> bool {
         self.brokers.get(&broker).is_some_and(|report| report.reaches_catalog)
     }
 

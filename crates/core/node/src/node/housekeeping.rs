@@ -7,9 +7,10 @@ use std::time::Duration;
 use weir_catalog::Command;
 use weir_log::Change;
 use weir_raft::TransferReason;
-use weir_types::{ClusterVersion, Incarnation, LogId, Moment};
+use weir_types::{BrokerId, ClusterVersion, Incarnation, LogId, Moment};
 
 use super::Node;
+use crate::BucketStanding;
 use crate::interface::machine::next_housekeeping;
 use crate::interface::shard_event::Purpose;
 use crate::interface::view::Stopping;
@@ -126,7 +127,7 @@ impl Node {
         }
     }
 
-    /// A broker that is stopping, or could not archive, should not lead the catalog.
+    /// A broker that is stopping, could not archive, or is cut off from some others should not lead the catalog.
     fn transfer_leadership_if_unfit(&mut self, now: Moment) {
         let has_wrong_bucket = self.own_state(now).alone_has_wrong_bucket;
         let replica = &mut self.copy.replica;
@@ -138,5 +139,25 @@ impl Node {
             replica.leave();
             replica.transfer_leadership(None, TransferReason::Stopping);
         }
+        if let Some(voter) = self.better_connected_voter(now) {
+            self.copy.replica.transfer_leadership(Some(voter), TransferReason::CutLink);
+        }
+    }
+
+    /// Only the leader takes proposals and sends entries, so a broker that it cannot reach seals nothing
+    /// and learns nothing. The voter is one that no other rule would take the lead from again.
+    fn better_connected_voter(&self, now: Moment) -> Option<BrokerId> {
+        let (peers, replica) = (&self.peer_table, &self.copy.replica);
+        let cut_from = self.copy.leading.map(|_| peers.cuts.lasting(now))?;
+        let brokers = Vec::from_iter(peers.brokers.keys().chain(&cut_from).copied());
+        self.copy.catalog.voters().into_iter().find(|&voter| {
+            cut_from.iter().any(|&it| peers.links().reaches(voter, it))
+                && peers.links().is_better_connected(voter, self.config.me, &brokers)
+                && peers.is_ready(voter)
+                && peers.health.is_fit_to_lead(voter)
+                && peers.bucket_standing(voter) == BucketStanding::Confirmed
+                && replica.is_fit_to_lead(voter, now)
+                && !replica.has_a_shorter_disk(voter)
+        })
     }
 }

@@ -7,6 +7,7 @@ mod jobs;
 mod news;
 mod provenance;
 mod readiness;
+mod relaying;
 mod revivals;
 mod shards;
 mod strangers;
@@ -251,9 +252,7 @@ impl Machine for Node {
         if !self.bucket_check.may_write(&self.peer_table) {
             self.copy.proposals.withdraw(now, Purpose::Seal);
         }
-        if let Some(report) = self.peer_table.logs.get(&LogId::Catalog)
-            && self.copy.forward(now, report, &mut self.out)
-        {
+        if self.copy.forward(now, &self.peer_table, &mut self.out) {
             self.poll_catalog(now);
         }
         self.spread_news(now);
@@ -289,7 +288,7 @@ impl Node {
 
     fn receive(&mut self, now: Moment, from: BrokerId, body: Body) {
         match body {
-            Body::Replica(..) | Body::Propose(_)
+            Body::Replica(..) | Body::Propose(_) | Body::Relayed(_)
                 if self.is_forked() || self.is_unheard_stranger(from) => {}
             Body::Replica(LogId::Catalog, incarnation, message) => {
                 self.follow_catalog(now, incarnation);
@@ -305,11 +304,12 @@ impl Node {
                 self.copy.contact.hear(now, &heartbeat.broker, leads);
                 let lacked_topics = self.lacks_our_topics(from);
                 self.clocks.hear(now, from, heartbeat.clock);
-                self.peer_table.hear(now, from, heartbeat);
+                self.peer_table.hear(now, from, *heartbeat);
                 self.copy.holds_changes = self.peer_table.is_anybody_reviving(LogId::Catalog);
                 self.peer_table.has_news |= lacked_topics && !self.lacks_our_topics(from);
             }
             Body::Propose(forwarded) => self.copy.take(forwarded),
+            Body::Relayed(relayed) => self.relay(from, relayed),
             Body::Probe(probe) => {
                 self.out.send(from, Body::ProbeAnswer(self.health.detector.answer(probe)));
             }

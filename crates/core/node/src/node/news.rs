@@ -63,6 +63,10 @@ impl Node {
 
     fn announce(&mut self, now: Moment) {
         let ready = self.serves_clients() && self.stopping != Stopping::Now;
+        let (hears, reaches) = match self.out.version >= ClusterVersion::FOURTH {
+            true => self.peer_table.links().of_this_broker(self.config.me),
+            false => Default::default(),
+        };
         let mut heartbeat = BrokerHeartbeat {
             broker: BrokerReport {
                 ready,
@@ -77,6 +81,8 @@ impl Node {
                 holdings: self.holdings(),
                 reviving: self.revivals(),
                 suspects: self.health.detector.suspects(),
+                hears,
+                reaches,
             },
             incarnation: self.copy.durable_incarnation(),
             leading: self.reports(now),
@@ -104,11 +110,12 @@ impl Node {
                 let serving = self.peer_table.brokers.get(&peer).filter(|it| it.ready);
                 let (mut told, all) = (heartbeat.clone(), &heartbeat.broker.revocations);
                 told.broker.revocations = all.for_a_broker_at(serving.map(|it| it.catalog_version));
-                self.out.send(peer, Body::Heartbeat(told));
+                self.out.send(peer, Body::Heartbeat(Box::new(told)));
             }
         }
         self.peer_table.hear(now, self.config.me, heartbeat);
         self.peer_table.gather_hearsay(now, self.config.me);
+        self.peer_table.observe_cuts(now, self.config.me);
         self.peer_table.has_news = true;
         self.announced_leading = self.copy.leading;
         self.announce_at = now + BROKER_HEARTBEAT_EVERY;

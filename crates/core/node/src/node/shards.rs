@@ -134,6 +134,7 @@ impl Node {
                 && reports().any(|it| it.reaches_catalog),
             awaited_in: self.peer_table.logs_that_await(self.config.me),
             given_up: self.given_up(),
+            cut_from: self.peer_table.cuts.lasting(now),
         }
     }
 }

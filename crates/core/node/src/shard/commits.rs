@@ -28,6 +28,8 @@ use crate::interface::message::RequestId;
 /// Long enough for a change of leader. The member's heartbeats wait behind its commit.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
+/// A leader that is well answers sooner.
+const OVERDUE_AFTER: Duration = Duration::from_millis(200);
 /// With more partitions than this in doubt, a large commit is told at once to try again.
 const MOST_IN_DOUBT: usize = 8 * limits::PARTITIONS_AT_ONCE;
 const SMALL_COMMIT: usize = 16;
@@ -160,6 +162,10 @@ impl Commits {
         self.due = now;
     }
 
+    pub fn is_overdue(&self, now: Moment, shard: ShardId) -> bool {
+        self.silent_since.get(&shard).is_some_and(|&since| now - since >= OVERDUE_AFTER)
+    }
+
     pub fn next_wake(&self) -> Moment {
         self.due
     }
@@ -212,7 +218,7 @@ impl Commits {
                 serial: self.last_serial,
                 shard,
             };
-            EndsRequest { id, partitions: Vec::from_iter(partitions) }
+            EndsRequest { id, partitions: Vec::from_iter(partitions), via: None }
         };
         wanted.into_iter().map(request).collect()
     }

@@ -9,6 +9,7 @@ use super::ShardMachine;
 use super::commits::Waiting;
 use crate::interface::message::Body;
 use crate::interface::message::EndsRequest;
+use crate::links::Links;
 use crate::{Refusal, Reply, ShardEvent};
 
 impl ShardMachine {
@@ -46,20 +47,30 @@ impl ShardMachine {
         for Waiting { ticket, commit, .. } in ready {
             self.coordinate(now, ticket, GroupRequest::Commit(commit).into());
         }
-        requests.into_iter().for_each(|request| self.ask_for_ends(request));
+        requests.into_iter().for_each(|request| self.ask_for_ends(now, request));
     }
 
     /// A request that finds no leader is dropped, and made again later. A replica on this broker is
     /// asked too, since what it has applied is often enough, also while its shard has no leader.
-    fn ask_for_ends(&mut self, request: EndsRequest) {
+    fn ask_for_ends(&mut self, now: Moment, request: EndsRequest) {
         let (view, out, shard) = (&self.around.view, &mut self.around.out, request.id.shard);
         let Some(info) = view.catalog.shards().get(&shard) else { return };
         if shard != self.id && info.replicas.contains(&self.around.config.me) {
             out.tell_shard(shard, ShardEvent::AskApplied(request.clone()));
         }
-        if let Some(leader) = view.leader(shard) {
-            out.send(leader.broker, Body::AskEnds(LogId::Shard(shard, info.incarnation), request));
+        let Some(leader) = view.leader(shard).or_else(|| view.leader_by_hearsay(shard)) else {
+            return;
+        };
+        let (me, leader, links) = (self.around.config.me, leader.broker, Links(&view.brokers));
+        let question = Body::AskEnds(LogId::Shard(shard, info.incarnation), request);
+        // The fault may be the link's, and the leader well.
+        if leader != me
+            && (!links.reaches(me, leader) || self.commits.is_overdue(now, shard))
+            && let via @ Some(_) = links.detour(now, me, leader)
+        {
+            out.send_via(via, leader, question.clone());
         }
+        out.send(leader, question);
     }
 
     fn coordinate(&mut self, now: Moment, ticket: Ticket, call: GroupCall) {

@@ -19,6 +19,7 @@ use super::tombstones::Tombstones;
 use super::turn::Turn;
 use crate::interface::traffic::Strain;
 use crate::interface::view::Stopping;
+use crate::links::Links;
 use crate::{AccessRules, BucketStanding, Refusal, quotas};
 
 /// A stand-in leads for this long before it hands back, so that a sick broker cannot cause a flap.
@@ -108,7 +109,10 @@ impl Placement {
         let replica = self.replica.as_ref().filter(|_| turn.view.own.has_caught_up)?;
         turn.catalog.shards().get(&self.id).filter(|it| it.incarnation == replica.incarnation)?;
         replica.leading_since().filter(|&since| turn.now - since >= LEAD_AT_LEAST)?;
+        // It would leave a replica without entries, and might have to hand the lead on again.
+        let (links, replicas) = (Links(&turn.view.brokers), turn.view.replicas(self.id));
         ready_preferred_leader(turn, replica)
+            .filter(|&preferred| !links.is_better_connected(turn.config.me, preferred, replicas))
     }
 
     pub fn transfer_to_preferred(&mut self, turn: &Turn) {
@@ -236,7 +240,23 @@ fn transfer_leadership_if_unfit(turn: &Turn, replica: &mut ShardReplica) {
         }
     } else if own.has_lost_catalog {
         transfer_to_better_informed(turn, replica);
+    } else if let Some(voter) = feeder_of_a_newcomer(turn, replica) {
+        replica.raft.transfer_leadership(Some(voter), TransferReason::CutLink);
     }
+}
+
+/// Only the leader feeds a new replica. So if it has long been cut off from one, a voter that reaches
+/// that one, and every other that it does, should lead.
+fn feeder_of_a_newcomer(turn: &Turn, replica: &ShardReplica) -> Option<BrokerId> {
+    let (links, wanted) = (Links(&turn.view.brokers), turn.view.replicas(replica.id));
+    let is_new = |it| wanted.contains(it) && !replica.raft.membership().voters.contains(it);
+    let &newcomer = turn.view.own.cut_from.iter().find(|&it| is_new(it))?;
+    replica.leading_since().filter(|&since| turn.now - since >= LEAD_AT_LEAST)?;
+    wanted.iter().copied().find(|&voter| {
+        links.reaches(voter, newcomer)
+            && links.is_better_connected(voter, turn.config.me, wanted)
+            && would_keep_the_lead(turn, replica, voter)
+    })
 }
 
 /// While the catalog is down for all. A leader whose copy is older than its own log could serve no
@@ -277,17 +297,21 @@ fn transfer_to_better_connected(turn: &Turn, raft: &mut Replica) {
 
 /// The broker that the catalog wants to lead the shard, if that is another, and it could do so now.
 fn ready_preferred_leader(turn: &Turn, replica: &ShardReplica) -> Option<BrokerId> {
+    let preferred = *turn.view.replicas(replica.id).first()?;
+    would_keep_the_lead(turn, replica, preferred).then_some(preferred)
+}
+
+/// Another voter that could lead now, and has no reason to give that up again.
+fn would_keep_the_lead(turn: &Turn, replica: &ShardReplica, voter: BrokerId) -> bool {
     let (me, view) = (turn.config.me, turn.view);
-    let preferred = *view.replicas(replica.id).first()?;
-    let is_as_informed = view.catalog_version(preferred) >= turn.catalog.version();
-    let is_ready = preferred != me
-        && view.is_ready(preferred)
-        && view.health.is_fit_to_lead(preferred)
-        && (view.reaches_catalog(preferred) || (!view.reaches_catalog(me) && is_as_informed))
-        && view.bucket_standing(preferred) != BucketStanding::Checking
-        && replica.raft.is_fit_to_lead(preferred, turn.now)
-        && !replica.raft.has_a_shorter_disk(preferred);
-    is_ready.then_some(preferred)
+    let is_as_informed = view.catalog_version(voter) >= turn.catalog.version();
+    voter != me
+        && view.is_ready(voter)
+        && view.health.is_fit_to_lead(voter)
+        && (view.reaches_catalog(voter) || (!view.reaches_catalog(me) && is_as_informed))
+        && view.bucket_standing(voter) != BucketStanding::Checking
+        && replica.raft.is_fit_to_lead(voter, turn.now)
+        && !replica.raft.has_a_shorter_disk(voter)
 }
 
 /// The preferred leaders of the shards that this broker leads, but for this shard's.

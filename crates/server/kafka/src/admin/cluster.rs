@@ -54,7 +54,7 @@ pub async fn describe<B: Backend>(
     let is_asked = request.include_cluster_authorized_operations;
     response
         .with_cluster_id(text(names::cluster_id(&view)))
-        .with_controller_id(i32::from(leaders::controller(&view, me, listener).0).into())
+        .with_controller_id(i32::from(leaders::controller(call.wire, &view, listener).0).into())
         .with_brokers(brokers.collect())
         .with_cluster_authorized_operations(authorized(call, is_asked, Resource::Cluster))
 }

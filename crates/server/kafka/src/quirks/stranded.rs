@@ -58,7 +58,11 @@ pub fn should_leave<B: Backend>(wire: &Wire<B>, software: Software) -> bool {
     };
     let view = wire.backend.view();
     view.is_cut_off(wire.config.me)
-        && view.catalog.shards().keys().any(|&it| !elsewhere(wire, &view, it, at_least).is_empty())
+        && view
+            .catalog
+            .shards()
+            .keys()
+            .any(|&it| !elsewhere(wire, &view, view.replicas(it), at_least).is_empty())
 }
 
 /// Whom to name as a group's coordinator, if this broker knows none. It is chosen anew each time, since
@@ -90,16 +94,20 @@ pub fn leader_to_try<B: Backend>(wire: &Wire<B>, frame: &Frame, view: &View) -> 
 /// The replicas that this broker is cut off from, if enough of them run to elect a leader. Without
 /// those, a client is owed the answer that nobody leads (P8).
 pub fn may_lead<B: Backend>(wire: &Wire<B>, view: &View, shard: ShardId) -> Vec<BrokerId> {
-    elsewhere(wire, view, shard, Probed::Running)
+    elsewhere(wire, view, view.replicas(shard), Probed::Running)
+}
+
+/// Likewise of the catalog's voters.
+pub fn may_serve_the_catalog<B: Backend>(wire: &Wire<B>, view: &View) -> Vec<BrokerId> {
+    elsewhere(wire, view, &Vec::from_iter(view.catalog.voters()), Probed::Running)
 }
 
 fn elsewhere<B: Backend>(
     wire: &Wire<B>,
     view: &View,
-    shard: ShardId,
+    replicas: &[BrokerId],
     at_least: Probed,
 ) -> Vec<BrokerId> {
-    let replicas = view.replicas(shard);
     let counts = |&it: &BrokerId| !view.is_up(it) && wire.backend.probed(it) >= at_least;
     let found = Vec::from_iter(replicas.iter().copied().filter(counts));
     let may_elect = view.is_cut_off(wire.config.me) && found.len() * 2 > replicas.len();

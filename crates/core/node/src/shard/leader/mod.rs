@@ -243,7 +243,11 @@ impl ShardLeader {
             match reader {
                 Reader::Records(ticket) => self.reads.confirmed(turn.now, ticket),
                 Reader::Ends(requester, request) => {
-                    turn.out.send(requester, Body::Ends(request.answer(shard, turn.catalog)));
+                    turn.out.send_via(
+                        request.via,
+                        requester,
+                        Body::Ends(request.answer(shard, turn.catalog)),
+                    );
                 }
                 // Without the names of its newest topics, their offsets would read as "none".
                 Reader::Group(ticket, _) if turn.catalog.version() < shard.adopted() => {
