@@ -34,7 +34,7 @@ mod scenarios;
 mod transcripts;
 mod world;
 
-pub use plan::{Act, Fate, Fault, Illness, Limp, Plan, Twist};
+pub use plan::{Act, Fate, Fault, Illness, Limp, Links, Plan, Twist};
 pub use run::{Run, run, run_many};
 pub use transcripts::Transcriber;
 pub use world::Counts;

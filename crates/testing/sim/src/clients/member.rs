@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use tokio::time::Instant;
 use weir_group::{
     Caller, Commit, Committed, GroupRefusal, GroupReply, GroupRequest, Heartbeat, Join, Leave,
@@ -15,6 +16,7 @@ use weir_types::{Offset, PartitionId};
 
 use super::admin::is_kept;
 use super::consumer::look_up;
+use super::producer::write_one;
 use super::{leader, next_turn, patiently};
 use crate::plan::{OUTSIDERS, groups};
 use crate::world::{Process, World};
@@ -77,6 +79,26 @@ pub async fn check_every_group(world: &Rc<World>) {
             }
         }
     }
+}
+
+/// A group of each shard commits what has just been written, which its coordinator has to ask about.
+pub async fn commit_in_every_partition(world: &Rc<World>) {
+    let catalog = world.eventually("a broker serves", async || world.cluster().catalog()).await;
+    let by_shard =
+        BTreeMap::from_iter(OUTSIDERS.iter().map(|&it| (catalog.shard_of_group(it), it)));
+    let partitions = catalog.topics().filter(|topic| is_kept(topic)).flat_map(|t| t.partitions());
+    let commits = partitions.flat_map(|id| by_shard.values().map(move |&group| (group, id)));
+    join_all(commits.map(async |(group, id)| {
+        let is_taken = async || {
+            write_one(world, id).await.then_some(())?;
+            let offset = world.oracle.borrow().records.reached(id);
+            let broker = coordinator(world, group)?;
+            let reply = commit_offset(world, &broker, group, None, id, offset);
+            matches!(reply.await?, GroupReply::Each(results) if results[0].is_ok()).then_some(())
+        };
+        world.eventually(&format!("{group} commits in {id}"), is_taken).await;
+    }))
+    .await;
 }
 
 async fn join(
@@ -145,6 +167,18 @@ pub(super) async fn commit_at(
         8 => reached.0 + world.dice.within(1..4),
         _ => reached.0 + 1_000_000,
     });
+    commit_offset(world, broker, group, caller, partition, offset).await
+}
+
+async fn commit_offset(
+    world: &Rc<World>,
+    broker: &Process,
+    group: &'static str,
+    caller: Option<Caller>,
+    partition: PartitionId,
+    offset: Offset,
+) -> Option<GroupReply> {
+    let reached = world.oracle.borrow().records.reached(partition);
     let serial = world.oracle.borrow_mut().offsets.commit(group, partition, offset);
 
     let committed = Committed { offset, leader_epoch: Some(serial), ..Committed::default() };
