@@ -14,7 +14,6 @@ from traffic import Topic
 MARKER = "Qz7-kV2_xJ9.mW4-hB8_tN5"
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a draining follower reads entries that its disk does not have yet, which is a race")
 @pytest.mark.parametrize("tail", ["is replaced"])
 def test_a_follower_that_drains_behind_a_stalled_disk_stays_up(start_cluster, tmp_path, monkeypatch, tail):
     disks = FaultyDisks(tmp_path, monkeypatch)

@@ -139,7 +139,9 @@ impl Tail {
     }
 
     /// Keeps within the budget, and names the next range to read back.
-    pub fn poll(&mut self, now: Moment, shard: &Shard) -> Option<ReadBack> {
+    ///
+    /// The disk holds the log through `persisted`. Beyond that it may still have replaced entries.
+    pub fn poll(&mut self, now: Moment, shard: &Shard, persisted: LogIndex) -> Option<ReadBack> {
         if matches!(self.inherited, Inherited::Ready { until, .. } if now >= until) {
             self.inherited = Inherited::Gone;
         }
@@ -154,7 +156,7 @@ impl Tail {
             return None;
         }
         let read_back =
-            self.unpack_inherited().or_else(|| self.next_read_back(now, shard, room))?;
+            self.unpack_inherited().or_else(|| self.next_read_back(now, shard, room, persisted))?;
         self.read_back_at = Moment::NEVER;
         Some(read_back)
     }
@@ -304,13 +306,20 @@ impl Tail {
     }
 
     /// The closed ranges may take `room`.
-    fn next_read_back(&mut self, now: Moment, shard: &Shard, room: u64) -> Option<ReadBack> {
+    fn next_read_back(
+        &mut self,
+        now: Moment,
+        shard: &Shard,
+        room: u64,
+        persisted: LogIndex,
+    ) -> Option<ReadBack> {
         let Self { wanted, closed, .. } = self;
         wanted.retain(now, |to| shard.range(to).is_some() && closed.get(to).is_none());
         let size = |to| shard.range(to).map_or(0, |range| range.record_bytes);
         let to = wanted
             .take_turn(|to| closed.shrink_to(now, room.saturating_sub(size(to)), Need::Reader))?;
-        let read_back = ReadBack::of(shard, shard.range(to)?, &self.alive)?;
+        let read_back =
+            ReadBack::of(shard, shard.range(to).filter(|_| to <= persisted)?, &self.alive)?;
         self.reserved = size(to);
         Some(read_back)
     }

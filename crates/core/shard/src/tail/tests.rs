@@ -32,6 +32,8 @@ struct Leader {
     disk_speed: f64,
     bucket_speed: f64,
     entries_read: u64,
+    /// How far the disk holds the log.
+    persisted: LogIndex,
 }
 
 impl Leader {
@@ -49,6 +51,7 @@ impl Leader {
             disk_speed,
             bucket_speed: 0.0,
             entries_read: 0,
+            persisted: LogIndex(u64::MAX),
         };
         leader.apply(assignment(1, Offset(0)));
         leader
@@ -116,7 +119,7 @@ impl Leader {
             let contents = range.run(read).unwrap();
             self.tail.read_back(self.now, to, contents);
         }
-        if let Some(range) = self.tail.poll(self.now, &self.shard) {
+        if let Some(range) = self.tail.poll(self.now, &self.shard, self.persisted) {
             self.reading = Some((self.now + TICK.mul_f64(RANGE as f64 / self.disk_speed), range));
         }
     }
@@ -165,6 +168,22 @@ fn seal_of(range: &Range) -> Seal {
     let checkpoint = ObjectRef { key, contents: Place { position: 0, length: 0, checksum: 0 } };
     let table = Table::new(Vec::new(), Vec::new()).unwrap().into();
     Seal { range, last_term: Term(1), checkpoint, cut_at: None, table }
+}
+
+#[test]
+fn a_range_is_read_back_only_once_the_disk_holds_all_of_it() {
+    let mut leader = Leader::new(100.0);
+    leader.run(10 * RANGE);
+    // As a replica that drains, which has nothing in memory.
+    leader.tail = Tail::new(BUDGET, u64::MAX, RecentEntries::default());
+    let first =
+        leader.log.iter().map(|it| it.position.index).find(|&it| leader.shard.range(it).is_some());
+    let first = first.expect("nothing was sealed");
+    leader.tail.hold(std::iter::empty(), Some(first));
+    let mut poll =
+        |persisted| leader.tail.poll(leader.now, &leader.shard, persisted).map(|it| it.to);
+    assert_eq!(poll(LogIndex(first.0 - 1)), None);
+    assert_eq!(poll(first), Some(first), "later ranges need not be on the disk");
 }
 
 #[test]
@@ -249,7 +268,7 @@ fn a_new_leader_serves_the_last_records_without_the_log_and_steps_over_no_hole()
     }
 
     let (now, mut tail) = (Moment::START, Tail::new(BUDGET, u64::MAX, recent));
-    let unpacking = tail.poll(now, &shard).unwrap();
+    let unpacking = tail.poll(now, &shard, LogIndex(0)).unwrap();
     tail.read_back(now, unpacking.to, unpacking.run(|_| Err(Undecodable::Malformed)).unwrap());
     let mut read = |offset| tail.read(now, &shard, SCANS, Offset(offset), EVERYTHING);
     let Ok(Records::Tail(slices)) = read(100) else { panic!("it is not in memory") };

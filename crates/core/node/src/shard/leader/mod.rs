@@ -168,7 +168,7 @@ impl ShardLeader {
             shard,
             replica,
         );
-        self.supply_the_tail(turn, shard);
+        self.supply_the_tail(turn, shard, replica);
     }
 
     /// Looks at the fetches and lookups that are due.
@@ -270,9 +270,9 @@ impl ShardLeader {
     }
 
     /// Starts the jobs that bring it a range from the log, and fresh memory.
-    fn supply_the_tail(&mut self, turn: &mut Turn, shard: &Shard) {
+    fn supply_the_tail(&mut self, turn: &mut Turn, shard: &Shard, replica: &Replica) {
         let (log, owner) = (LogId::Shard(self.id, self.incarnation), TailOwner::Leader(self.term));
-        if let Some(range) = self.tail.poll(turn.now, shard) {
+        if let Some(range) = self.tail.poll(turn.now, shard, replica.persisted()) {
             turn.out.start(BlockingJob::ReadBack { log, owner, range });
         }
         if let Some(order) = self.tail.order_slab() {

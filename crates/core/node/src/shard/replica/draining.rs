@@ -75,7 +75,7 @@ impl ShardReplica {
             Draining::UnderWay(drain) => {
                 let Drain { term, tail, sealing } = &mut **drain;
                 sealing.upload_and_record(turn, self.id, self.incarnation, shard, tail);
-                if let Some(range) = tail.poll(turn.now, shard) {
+                if let Some(range) = tail.poll(turn.now, shard, self.raft.persisted()) {
                     turn.out.start(BlockingJob::ReadBack {
                         log,
                         owner: TailOwner::Leader(*term),
