@@ -28,7 +28,6 @@ def check_that_a_majority_is_enough(cluster, topic):
     assert takes_a_record(up, topic.name, 20), f"it said {said}\nand now {troubles_of(stopped)}"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stop erases the mark before its last write")
 @pytest.mark.parametrize("how", [signal.SIGTERM])
 def test_a_stop_whose_last_write_is_slow_keeps_the_mark_or_leaves_a_proof(
     start_cluster, tmp_path, monkeypatch, how

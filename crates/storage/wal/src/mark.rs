@@ -9,11 +9,15 @@
 //!
 //! An old copy that is started by mistake takes the mark over. It hands on what that said of the logs
 //! that it lacks, so the right disk still agrees with the mark when it is put back.
+//!
+//! From a clean stop on, the mark proves nothing by itself, and names the stop's proof instead. Only
+//! one copy of the disk can claim that, whether or not it has the stop's last write.
 
 use std::collections::BTreeMap;
 use std::io;
 
 use bytes::Bytes;
+use weir_log::CleanStop;
 use weir_types::{BrokerId, ClusterVersion, LogId};
 
 use crate::format::envelope;
@@ -32,6 +36,7 @@ pub fn advance(
     write: WriteName,
     manifest: &Manifest,
     encoded: Bytes,
+    stop: Option<CleanStop>,
 ) -> Result<(), LogError> {
     let marked = |(&log, metadata): (&LogId, &ReplicaMetadata)| {
         let ReplicaMetadata { proven, vote, own_disk, .. } = *metadata;
@@ -42,6 +47,7 @@ pub fn advance(
             last: metadata.last(),
             since: own_disk.since,
             is_handed_on: false,
+            is_stopped: stop.is_some() && metadata.clean_stop == stop,
         })
     };
     let complete = manifest
@@ -50,14 +56,40 @@ pub fn advance(
         .filter_map(marked)
         .chain(manifest.lacked.values().copied())
         .collect();
-    let mut mark = Mark { disk: identity.secret, write, complete, manifest: encoded };
-    let wrap = |mark: &Mark| envelope::wrap(manifest.cluster_version, mark);
+    let mark = Mark { disk: identity.secret, write, complete, manifest: encoded, clean_stop: None };
+    store(disk, identity.broker, manifest.cluster_version, mark, stop)
+}
+
+/// Has the mark give way to the proof of a clean stop. That takes no write to the disk, which may
+/// be slow. So a stop that is given up leaves the one or the other.
+pub fn give_way(
+    disk: &dyn Disk,
+    broker: BrokerId,
+    version: ClusterVersion,
+    stop: CleanStop,
+) -> Result<(), LogError> {
+    Mark::load(disk, broker)?.map_or(Ok(()), |mark| store(disk, broker, version, mark, Some(stop)))
+}
+
+fn store(
+    disk: &dyn Disk,
+    broker: BrokerId,
+    version: ClusterVersion,
+    mut mark: Mark,
+    stop: Option<CleanStop>,
+) -> Result<(), LogError> {
+    mark.clean_stop = stop.filter(|_| version >= ClusterVersion::FOURTH);
+    for marked in mark.complete.iter_mut().filter(|_| stop.is_some()) {
+        let was_proven = std::mem::take(&mut marked.proven) || marked.is_stopped;
+        marked.is_stopped = was_proven && mark.clean_stop.is_some();
+    }
+    let wrap = |mark: &Mark| envelope::wrap(version, mark);
     let whole = (mark.manifest.len() < PAGE).then(|| wrap(&mark)).filter(|it| it.len() <= PAGE);
     let bytes = whole.unwrap_or_else(|| {
         mark.manifest.clear();
         wrap(&mark)
     });
-    disk.store_mark(identity.broker, &bytes).map_err(|source| LogError::Io {
+    disk.store_mark(broker, &bytes).map_err(|source| LogError::Io {
         action: "store the mark of the log",
         dir: disk.location().to_owned(),
         source,
@@ -97,6 +129,10 @@ impl Mark {
         self.complete.iter().any(|marked| marked.log == log && marked.proven)
     }
 
+    pub fn has_stopped(&self, log: LogId) -> bool {
+        self.complete.iter().any(|marked| marked.log == log && marked.is_stopped)
+    }
+
     /// On a disk that is behind the mark: did the writes that it lacks leave this replica alone?
     pub fn agrees_with(&self, log: LogId, metadata: &ReplicaMetadata) -> bool {
         let (vote, last) = (metadata.vote, metadata.last());
@@ -114,7 +150,9 @@ impl Mark {
         let is_lacked = |it: &&Marked| !manifest.is_complete(it.log);
         let lacked = self.complete.iter().filter(is_lacked);
         let is_handed_on = manifest.cluster_version >= ClusterVersion::FOURTH;
-        lacked.map(|it| (it.log, Marked { proven: false, is_handed_on, ..*it })).collect()
+        lacked
+            .map(|it| (it.log, Marked { proven: false, is_stopped: false, is_handed_on, ..*it }))
+            .collect()
     }
 }
 

@@ -1,7 +1,7 @@
 //! What the mark holds. `crate::mark` says what it proves.
 
 use bytes::Bytes;
-use weir_log::{Registration, Vote};
+use weir_log::{CleanStop, Registration, Vote};
 use weir_types::{LogId, Position};
 
 use crate::format::manifest::WriteName;
@@ -14,6 +14,8 @@ pub struct Mark {
     pub complete: Vec<Marked>,
     /// That write's manifest, encoded, in case it is damaged on the disk. Empty if it is too large.
     pub manifest: Bytes,
+    /// The broker was stopping, and had put this proof in the bucket. Since cluster version 4.
+    pub clean_stop: Option<CleanStop>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -25,4 +27,6 @@ pub struct Marked {
     pub since: Registration,
     /// This is what an earlier mark said, of a newer copy of the disk. Since cluster version 4.
     pub is_handed_on: bool,
+    /// It is proven on whichever copy of the disk claims the mark's clean stop.
+    pub is_stopped: bool,
 }

@@ -227,18 +227,25 @@ impl Format for Mark {
     type Proto = proto::Mark;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { disk, write, complete, manifest } = self;
+        let Self { disk, write, complete, manifest, clean_stop } = self;
         proto::Mark {
             secret: *disk,
             write: Some(write.to_proto()),
             replicas: complete.to_proto(),
             manifest: manifest.clone(),
+            clean_stop: clean_stop.to_proto(),
         }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
-        let proto::Mark { secret, write, replicas, manifest } = proto;
-        Ok(Self { disk: secret, write: required(write)?, complete: live(replicas)?, manifest })
+        let proto::Mark { secret, write, replicas, manifest, clean_stop } = proto;
+        Ok(Self {
+            disk: secret,
+            write: required(write)?,
+            complete: live(replicas)?,
+            manifest,
+            clean_stop: live(clean_stop)?,
+        })
     }
 }
 
@@ -246,13 +253,14 @@ impl Format for Marked {
     type Proto = proto::MarkedReplica;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { log, proven, vote, last, since, is_handed_on } = self;
+        let Self { log, proven, vote, last, since, is_handed_on, is_stopped } = self;
         proto::MarkedReplica {
             log: Some(log.to_proto()),
             is_current: *proven,
             vote: Some(vote.to_proto()),
             last: Some(last.to_proto()),
             is_handed_on: *is_handed_on,
+            is_stopped: *is_stopped,
             disk_id_since: unless_default(since),
         }
     }
@@ -264,6 +272,7 @@ impl Format for Marked {
             vote: required(proto.vote)?,
             last: required(proto.last)?,
             is_handed_on: proto.is_handed_on,
+            is_stopped: proto.is_stopped,
             since: live(proto.disk_id_since.unwrap_or_default())?,
         })
     }

@@ -95,12 +95,27 @@ fn what_has_tagged_fields_encodes_as_it_did() {
     }
     let disk = MemoryDisk::new(0);
     let (log, vote, since) = (LogId::Catalog, Vote::default(), Registration::default());
-    let lacked = Marked { log, proven: false, vote, last: at(3, 4), since, is_handed_on: true };
+    let lacked = Marked {
+        log,
+        proven: false,
+        vote,
+        last: at(3, 4),
+        since,
+        is_handed_on: true,
+        is_stopped: false,
+    };
     manifest.lacked.insert(log, lacked);
-    mark::advance(&disk, &IDENTITY, WRITE, &manifest, manifest.encode()).unwrap();
+    mark::advance(&disk, &IDENTITY, WRITE, &manifest, manifest.encode(), None).unwrap();
     for stored in check_sample_bytes("log/mark", &disk.load_mark(IDENTITY.broker).unwrap()) {
         let mark: Mark = envelope::unwrap(&stored).unwrap();
         assert!(mark.proves(LogId::Shard(ShardId(1), Incarnation(2))) && mark.manifest().is_some());
+    }
+    let stop = Some(CleanStop { number: 4, boot_id: WRITE.boot_id });
+    mark::advance(&disk, &IDENTITY, WRITE, &manifest, manifest.encode(), stop).unwrap();
+    for stored in check_sample_bytes("log/stopped-mark", &disk.load_mark(IDENTITY.broker).unwrap())
+    {
+        let mark: Mark = envelope::unwrap(&stored).unwrap();
+        assert!(mark.complete.iter().all(|it| !it.proven));
     }
 
     manifest.lacked.clear();

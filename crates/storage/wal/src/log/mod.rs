@@ -131,7 +131,7 @@ impl Log {
     /// if the mark still did, this disk could go on while a copy of it claimed the proof.
     pub fn close(mut self, stop: CleanStop) -> Result<(), LogError> {
         self.unless_failed(|log| {
-            for id in log.writer.give_up_mark()? {
+            for id in log.writer.give_up_mark(stop)? {
                 log.relocation.make_room(&mut log.writer)?;
                 log.writer.prepare()?;
                 log.writer.metadata(id).clean_stop = Some(stop);

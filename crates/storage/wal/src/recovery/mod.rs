@@ -101,14 +101,17 @@ fn hold_against(
     // The disk is level with the mark, or one write ahead of it: the process merely ended.
     let is_current = [newest.name, newest.manifest.previous].contains(&mark.write);
     if is_current {
+        // The stop's last write may never have landed. A later boot's write says for itself.
+        let stop = mark.clean_stop.filter(|stop| stop.boot_id == newest.name.boot_id);
         for (&log, metadata) in &mut newest.manifest.replicas {
             metadata.proven = mark.proves(log);
+            metadata.clean_stop = stop.filter(|_| mark.has_stopped(log)).or(metadata.clean_stop);
         }
         // One that the mark proves was given up by the last write, and not by a rollback.
         newest.manifest.lacked = mark.lacked_by(&newest.manifest);
         newest.manifest.lacked.retain(|&log, _| !mark.proves(log));
         // Or one more crash could leave the disk two writes ahead of the mark.
-        mark::advance(disk, identity, newest.name, &newest.manifest, newest.manifest.encode())
+        mark::advance(disk, identity, newest.name, &newest.manifest, newest.manifest.encode(), stop)
     } else {
         tracing::warn!(dir = disk.location(), "the log is not as this machine last left it");
         for (&log, metadata) in &mut newest.manifest.replicas {

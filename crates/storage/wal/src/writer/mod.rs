@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use weir_log::Provenance;
+use weir_log::{CleanStop, Provenance};
 use weir_types::{ClusterVersion, LogId};
 
 use self::draft::{FRAME_OVERHEAD, WriteDraft};
@@ -76,6 +76,8 @@ pub struct SegmentWriter {
     is_disk_full: bool,
     /// A write that finds no space waits for some. At start it is better to say so and stop.
     pub waits_for_space: bool,
+    /// Once the log is being closed.
+    stop: Option<CleanStop>,
 }
 
 impl SegmentWriter {
@@ -109,6 +111,7 @@ impl SegmentWriter {
             last_looked_at: 0,
             is_disk_full: false,
             waits_for_space: false,
+            stop: None,
         };
         writer.measure(writer.manifest.encode().len());
         // What recovery found must be durable before the files that show it are mended.
@@ -156,14 +159,12 @@ impl SegmentWriter {
         self.manifest.replicas.get_mut(&log)
     }
 
-    /// Returns the logs that it proved. No later mark proves them either.
-    pub fn give_up_mark(&mut self) -> Result<Vec<LogId>, LogError> {
-        mark::erase(&*self.disk, self.volume.identity.broker)
-            .map_err(|source| self.io_error("erase the mark of the log", source))?;
-        let replicas = self.manifest.replicas.iter_mut();
-        Ok(replicas
-            .filter_map(|(&log, metadata)| std::mem::take(&mut metadata.proven).then_some(log))
-            .collect())
+    /// Returns the logs that it proved. This mark and every later one name the proof for them instead.
+    pub fn give_up_mark(&mut self, stop: CleanStop) -> Result<Vec<LogId>, LogError> {
+        let (broker, version) = (self.volume.identity.broker, self.manifest.cluster_version);
+        self.stop = Some(stop);
+        mark::give_way(&*self.disk, broker, version, stop)?;
+        Ok(self.manifest.replicas.iter().filter(|(_, it)| it.proven).map(|(&log, _)| log).collect())
     }
 
     pub fn upgrade(&mut self, version: ClusterVersion) {
@@ -263,7 +264,14 @@ impl SegmentWriter {
         self.measure(manifest.len());
         let Manifest { lacked, replicas, .. } = &mut self.manifest;
         lacked.retain(|log, _| !replicas.get(log).is_some_and(|it| it.complete));
-        mark::advance(&*self.disk, &self.volume.identity, name, &self.manifest, manifest)?;
+        mark::advance(
+            &*self.disk,
+            &self.volume.identity,
+            name,
+            &self.manifest,
+            manifest,
+            self.stop,
+        )?;
         self.manifest.previous = name;
         self.number = self.number.next();
         self.changed = false;

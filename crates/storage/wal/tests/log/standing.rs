@@ -210,6 +210,39 @@ fn a_clean_stop_gives_up_the_mark_wherever_it_is_cut_short() {
 }
 
 #[test]
+fn a_stop_whose_last_write_never_lands_leaves_its_proof_to_be_claimed() {
+    for changes in 1..5 {
+        let (disk, config) = (MemoryDisk::new(changes), config(CAPACITY));
+        let stop = CleanStop { number: 1, boot_id: config.boot_id };
+        let mut log = Log::open(Arc::new(disk.clone()), config).unwrap().0;
+        seed(&mut log);
+        log.write(&[(A, Change::Upgrade(ClusterVersion::FOURTH)), (B, Change::Doubt)]).unwrap();
+        let before = disk.image();
+        disk.crash_after(changes);
+        let is_whole = log.close(stop).is_ok();
+        disk.restart();
+        let mut copies = vec![disk.duplicate()];
+        if !is_whole {
+            // A copy from before the stop must claim the same proof, so only one of the two can.
+            disk.roll_back(&before);
+            copies.push(disk);
+        }
+        for copy in copies {
+            // Also after a start that is cut short in turn.
+            copy.crash_after(1);
+            drop(Log::open(Arc::new(copy.clone()), super::config(CAPACITY)));
+            copy.restart();
+            let (mut log, found) = open(&copy);
+            assert_eq!((found[&A].standing, found[&A].clean_stop), (Unproven, Some(stop)));
+            assert_eq!((found[&B].standing, found[&B].clean_stop), (Incomplete, None));
+            log.write(&[(A, Change::Prove)]).unwrap();
+            let found = open(&copy).1;
+            assert_eq!((found[&A].standing, found[&A].clean_stop), (Current, None));
+        }
+    }
+}
+
+#[test]
 fn a_failed_sync_erases_the_mark_and_ends_the_log() {
     let (disk, mut log) = seeded();
     disk.fail_next_sync();
