@@ -6,7 +6,6 @@ from kits.file_systems import LOGS_ALONE, FileSystem, cluster_on, forget_if_ende
 from traffic import Topic
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a start takes a lack of space for a failed sync, if Btrfs has none in reserve")
 @pytest.mark.parametrize("kind", ["btrfs"])
 def test_a_start_on_a_full_file_system_does_not_cost_the_mark(tmp_path, kind):
     """The broker crashes, is started while its disk is full, and again once there is room."""

@@ -74,7 +74,7 @@ pub struct SegmentWriter {
     disk_free: u64,
     /// The disk refused the last segment, whatever it says is free. A quota on its user may do that.
     is_disk_full: bool,
-    /// A write that finds no space waits for some. At start it is better to say so and stop.
+    /// A log that cannot have a segment waits for one. At start it is better to say so and stop.
     pub waits_for_space: bool,
     /// Once the log is being closed.
     stop: Option<CleanStop>,
@@ -250,11 +250,22 @@ impl SegmentWriter {
         self.manifest_bytes = self.manifest_bytes.max(manifest.len());
         let (blocks, checksum) = self.draft.close(framing, self.at, self.number, &manifest);
         assert!(self.at + blocks.len() <= self.volume.segment_size(), "a write fits its segment");
+        let mut has_waited = false;
         while let Err(source) = file.write_at(self.at as u64, blocks) {
-            // A file system that copies on write needs free space even within a file. Nothing
-            // counts on this write yet, so it is safe to make the whole of it again.
-            if !(is_out_of_space(&source) && self.waits_for_space && self.disk.wait_for_space()) {
+            if !is_out_of_space(&source) {
                 return Err(mark::sync_failed(&*self.disk, broker, source));
+            }
+            // A file system that copies on write needs free space even within a file. Nothing
+            // counts on this write yet, so it is safe to make the whole of it again, or to leave it torn.
+            let dir = self.disk.location();
+            if !std::mem::replace(&mut has_waited, true) {
+                tracing::warn!(
+                    dir,
+                    "a write waits for space; free some, but delete no file of the log"
+                );
+            }
+            if !self.disk.wait_for_space() {
+                return Err(LogError::DiskFull { dir: dir.to_owned() });
             }
         }
         self.at += blocks.len();
