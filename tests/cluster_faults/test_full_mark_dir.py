@@ -6,11 +6,6 @@ from cluster import weir
 from kits.file_systems import FileSystem, forget_if_ended, holds_within, last_words, said_by
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=pytest.fail.Exception,
-    reason="a mark that outgrows its first page ends the broker, if the replicas start in time",
-)
 @pytest.mark.parametrize("folder", ["full"])
 def test_a_full_mark_dir_ends_no_broker(start_cluster, tmp_path, folder):
     with FileSystem(tmp_path / "shm", "tmpfs", 1) as shm:

@@ -6,6 +6,7 @@ use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -14,13 +15,14 @@ use rustix::fs::OFlags;
 use rustix::io::Errno;
 use weir_types::{BrokerId, crc32c};
 
+#[cfg(target_os = "linux")]
+use super::mark_file::erase_if_of_another_boot;
+use super::mark_file::open_own_file;
 use super::mark_witness::MarkWitness;
 use super::read_queue::{QueuedFile, ReadQueue};
+use super::reserving::{BLOCK, reserve};
 use crate::{Disk, DiskFile, Inode, LogError};
 
-/// Many disks that offer 512-byte sectors rewrite 4 KiB to change one, and a power cut could then
-/// take acknowledged neighbours with it.
-const BLOCK: usize = 4096;
 const LARGEST_MARK: u64 = 1 << 20;
 
 pub struct FileDisk {
@@ -31,6 +33,8 @@ pub struct FileDisk {
     /// Tells its mark from that of a broker with the same id and path in another container.
     cluster: String,
     mark: OnceLock<Option<File>>,
+    /// The last one could not be stored.
+    lacks_mark: AtomicBool,
     /// Only for a mark that could be rolled back with the log.
     witness: OnceLock<MarkWitness>,
     reads: Arc<ReadQueue>,
@@ -72,8 +76,8 @@ impl FileDisk {
         }
         let mark_dir = mark_dir.unwrap_or(Path::new("/dev/shm")).to_owned();
         let folder = DataDir { path, directory: directory.into() };
-        let (foreseen, cluster, mark, witness, reads) = Default::default();
-        Ok(Self { folder, location, foreseen, mark_dir, cluster, mark, witness, reads })
+        let (foreseen, cluster, mark, lacks_mark, witness, reads) = Default::default();
+        Ok(Self { folder, location, foreseen, mark_dir, cluster, mark, lacks_mark, witness, reads })
     }
 
     /// `cluster` is any text that no other cluster on this machine has.
@@ -174,39 +178,6 @@ impl DataDir {
     }
 }
 
-/// Anyone can make files where marks are kept. One that another user planted proves nothing.
-fn open_own_file(path: &Path) -> io::Result<File> {
-    let mut options = OpenOptions::new();
-    options.read(true).write(true).create(true).mode(0o600);
-    let file = options.custom_flags(OFlags::NOFOLLOW.bits() as i32).open(path)?;
-    if file.metadata()?.uid() != rustix::process::geteuid().as_raw() {
-        return Err(io::Error::other("it belongs to another user"));
-    }
-    file.try_lock().map_err(|_| io::Error::other("another broker is using it"))?;
-    // Claims its page now, so that storing a mark cannot fail later for want of one.
-    reserve(&file, BLOCK as u64)?;
-    Ok(file)
-}
-
-/// A mark that was put on a disk outlives the machine, and may have been rolled back with the log.
-/// So a file beside it names the kernel's boot. That leaves the mark as an older build reads it.
-#[cfg(target_os = "linux")]
-fn erase_if_of_another_boot(mark: &File, note: &Path) -> io::Result<()> {
-    let Ok(boot) = fs::read("/proc/sys/kernel/random/boot_id") else { return Ok(()) };
-    let (note, mut noted) = (open_own_file(note)?, vec![0; boot.len()]);
-    note.read_exact_at(&mut noted, 0)?;
-    if noted != boot {
-        // An older build keeps no note.
-        if noted.iter().any(|&byte| byte != 0) {
-            mark.write_all_at(&[0; BLOCK], 0)?;
-            mark.sync_data()?;
-        }
-        note.write_all_at(&boot, 0)?;
-        note.sync_data()?;
-    }
-    Ok(())
-}
-
 #[cfg(target_os = "linux")]
 const DIRECT: OFlags = OFlags::DIRECT;
 #[cfg(not(target_os = "linux"))]
@@ -217,13 +188,6 @@ const DIRECT: OFlags = OFlags::empty();
 const DURABLE: OFlags = OFlags::DSYNC;
 #[cfg(not(target_os = "linux"))]
 const DURABLE: OFlags = OFlags::empty();
-
-fn reserve(file: &File, size: u64) -> io::Result<()> {
-    match rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, size) {
-        Err(Errno::OPNOTSUPP) => file.set_len(size.max(file.metadata()?.len())),
-        outcome => Ok(outcome?),
-    }
-}
 
 impl Disk for FileDisk {
     fn location(&self) -> &str {
@@ -304,10 +268,20 @@ impl Disk for FileDisk {
         // A signal does not interrupt the copy into one page, which holds about 100 replicas. A
         // longer mark that is torn fails its checksum, and the start that follows is a rejoin.
         let Some(file) = self.mark_file(broker) else { return Ok(()) };
-        match self.witness.get() {
-            Some(witness) => witness.store(file, mark),
-            None => file.write_all_at(mark, 0),
-        }
+        let store = |bytes: &[u8]| match self.witness.get() {
+            Some(witness) => witness.store(file, bytes),
+            None => file.write_all_at(bytes, 0),
+        };
+        let stored = store(mark);
+        let has_failed_before = self.lacks_mark.swap(stored.is_err(), Ordering::Relaxed);
+        // Only its first page is reserved. No mark is safe, but an old one would vouch for an old disk.
+        stored.or_else(|error| {
+            let path = self.mark_path(broker).display().to_string();
+            if !has_failed_before {
+                tracing::warn!(path, %error, "the mark cannot be stored: until it can, a start will rejoin");
+            }
+            store(&[0; 8]).map_err(|error| io::Error::other(format!("{path}: {error}")))
+        })
     }
 }
 

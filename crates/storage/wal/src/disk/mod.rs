@@ -1,10 +1,12 @@
 //! All that the log needs of a disk, so that it runs unchanged on a simulated one.
 
 mod file;
+mod mark_file;
 mod mark_witness;
 mod memory;
 mod read_limit;
 mod read_queue;
+mod reserving;
 
 use std::io;
 use std::ops::Range;
