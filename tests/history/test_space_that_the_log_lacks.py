@@ -34,7 +34,6 @@ def test_a_start_on_a_full_file_system_does_not_cost_the_mark(tmp_path, kind):
         assert takes_a_record(up, topic.name, 20), f"it said {said}\nand now {troubles_of(victim)}"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="waited for 30 s"), reason="without fallocate, segments are sparse")
 @pytest.mark.parametrize("kind", ["ext3"])
 def test_a_log_goes_on_in_its_own_space_where_there_is_no_fallocate(tmp_path, kind):
     """Ext3 has none, like NFS before 4.2. It does not copy on write."""
