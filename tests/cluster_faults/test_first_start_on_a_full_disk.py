@@ -7,11 +7,6 @@ from kits.file_systems import FileSystem, cluster_on, holds_within, last_words, 
 from traffic import Topic
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="with segments of 64 KiB"),
-    reason="the size of segments is fixed by the first start's free space",
-)
 @pytest.mark.parametrize("disk_was", ["full"])
 def test_a_first_start_on_a_full_disk_leaves_no_lasting_harm(tmp_path, disk_was):
     settings = {"log.capacity": "1GiB", "seal.interval": "1s"}

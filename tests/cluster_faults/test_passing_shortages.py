@@ -1,7 +1,5 @@
 """promises.md: no broker ends by itself, but on a failed sync or a version that is too new."""
 
-import pytest
-
 from kits.single_links import preload_faults
 from traffic import Topic
 
@@ -17,7 +15,6 @@ def check_that_it_lives(broker):
         raise AssertionError(f"broker {broker.id} has ended: {last_words(broker)}")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="has ended"), reason="a segment that cannot be opened ends the broker")
 def test_a_broker_outlives_a_time_in_which_it_can_open_no_file(start_cluster, tmp_path):
     """As when the machine's table of files is full, while the log grows."""
     cluster = start_cluster(shards=3, settings={"log.capacity": "512MiB"})

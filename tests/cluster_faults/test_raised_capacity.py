@@ -7,8 +7,6 @@ import contextlib
 import signal
 import time
 
-import pytest
-
 import raw_kafka
 from cluster import Cluster, wait_until
 from kits.old_disks import forget_if_ended
@@ -18,7 +16,6 @@ from traffic import Topic
 OPEN_FILES = 1024
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a log that grows far enough in time runs out of files")
 def test_a_log_whose_capacity_was_raised_fills_without_ending_a_broker(tmp_path):
     settings = {"log.capacity": "32MiB", "seal.interval": "1s"}
     with Cluster(tmp_path / "weir", shards=1, settings=settings) as cluster:

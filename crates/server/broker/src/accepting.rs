@@ -72,8 +72,8 @@ impl Acceptor {
         security: Option<Arc<Security>>,
         counts: ConnectionCounts,
         threads: Arc<Dealer>,
+        files: usize,
     ) -> Self {
-        let files = descriptors::for_clients();
         let unauthenticated = (files / 16).clamp(1, MOST_UNAUTHENTICATED);
         let grace = (GRACE_PER_SLOT * unauthenticated as u32).max(LEAST_GRACE);
         let clients = ConnectionSlots::new(files - unauthenticated, Duration::ZERO);

@@ -7,7 +7,6 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use axum::Router;
 use tokio::net::{TcpListener, TcpSocket};
-use tokio::runtime::Runtime;
 use tokio::sync::{oneshot, watch};
 use tokio::time::sleep;
 use weir_archive::MaintenanceConfig;
@@ -23,19 +22,16 @@ use crate::admin_port::{self, Hosts, Logins};
 use crate::client_threads::ClientThreads;
 use crate::clock::Clock;
 use crate::connection_counts::ConnectionCounts;
-use crate::descriptors::threads_within_limit;
+use crate::descriptors::{for_clients, threads_within_limit};
 use crate::driver::{Driver, Outlets};
 use crate::node_handle::NodeHandle;
 use crate::peers::{Links, Peers, PeersConfig, Trust};
+use crate::pools::Pools;
 use crate::security::{ClientTls, Expiries, hold_readiness, keep_passwords_open};
 use crate::settings::KafkaListener;
 use crate::shard_threads::ShardThreads;
 use crate::status::troubles;
 use crate::{Settings, admin, founding, log_thread, maintenance, observe, stopping, threads};
-
-const POOL_WORKERS: usize = 2;
-const A_LITTLE_NICER: i32 = 3;
-const MUCH_NICER: i32 = 10;
 
 /// Huge pages add some 25 MB to a replay, whatever its size: the allocator has part-used pages for
 /// each size of block and each thread. A smaller `cold.memory` than this has no room for that.
@@ -74,11 +70,12 @@ pub fn run(settings: &Settings, build: &str) -> Result<()> {
     let broker = Broker::new(settings, &pools, config, handle)?;
 
     let routes = broker.admin_routes(log.reader())?;
+    let files = for_clients(log.most_files());
     let (hand_back, idle_log) = oneshot::channel();
     broker.security.iter().for_each(|security| hold_readiness(&broker.node, security));
     let outlets = broker.start_machines(node, views, log, hand_back)?;
     broker.start_peers(&outlets, ports.peer)?;
-    let (acceptor, kafka) = (broker.start_client_threads()?, broker.kafka_ports(ports.kafka)?);
+    let (acceptor, kafka) = (broker.start_client_threads(files)?, broker.kafka_ports(ports.kafka)?);
     broker.start_background();
     broker.start_admin_port(ports.admin, routes)?;
     tracing::info!(broker = %broker.config.me, build, "started");
@@ -89,31 +86,6 @@ pub fn run(settings: &Settings, build: &str) -> Result<()> {
     // The other threads still use the pools, and end with the process.
     std::mem::forget(pools);
     outcome
-}
-
-/// The threads that are not on the way to an acknowledgement.
-struct Pools {
-    background: Runtime,
-    cold: Runtime,
-    logins: Runtime,
-    /// Apart from the clients', so that no storm of theirs keeps two brokers from meeting.
-    peer_logins: Runtime,
-    admin: Runtime,
-    /// Its worker searches the bucket by time, and its blocking threads open large batches.
-    inflating: Runtime,
-}
-
-impl Pools {
-    fn start(settings: &Settings) -> Result<Self> {
-        Ok(Self {
-            background: threads::pool("background", POOL_WORKERS, A_LITTLE_NICER)?,
-            cold: threads::seldom_busy_pool("cold", settings.cold_threads(), MUCH_NICER)?,
-            logins: threads::pool("logins", POOL_WORKERS, A_LITTLE_NICER)?,
-            peer_logins: threads::pool("peer-logins", 1, A_LITTLE_NICER)?,
-            admin: threads::pool("admin-port", POOL_WORKERS, A_LITTLE_NICER)?,
-            inflating: threads::pool("inflating", 1, MUCH_NICER)?,
-        })
-    }
 }
 
 struct Ports {
@@ -181,7 +153,7 @@ impl<'a> Broker<'a> {
         })
     }
 
-    fn start_client_threads(&self) -> Result<Acceptor> {
+    fn start_client_threads(&self, files: usize) -> Result<Acceptor> {
         let Self { settings, pools, node, security, .. } = self;
         let fairness = Fairness::new(Some(pools.inflating.handle().clone()));
         let threads = ClientThreads {
@@ -198,7 +170,7 @@ impl<'a> Broker<'a> {
         };
         let threads = threads.spawn(threads_within_limit(settings.tuning.client_threads))?;
         pools.background.spawn(threads.clone().follow_the_load());
-        Ok(Acceptor::new(node.clone(), security.clone(), self.connections.clone(), threads))
+        Ok(Acceptor::new(node.clone(), security.clone(), self.connections.clone(), threads, files))
     }
 
     /// Listeners that have the same certificate share the task that follows its files.

@@ -1,7 +1,7 @@
 //! Shares out the process's file descriptors.
 //!
-//! Invariant (I5): nobody who can reach a port can take those that the log and the bucket need. A
-//! log that cannot open its next segment ends the broker.
+//! Invariant (I5): nobody who can reach a port can take those that the log and the bucket need. Nor
+//! can the log take those of the bucket, without which it would never empty.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
-/// From Kafka's clients, unless that is over half of all.
+/// From Kafka's clients, unless that is over half of all. Half of them are for the log's segments.
 const KEPT: u64 = 2048;
 /// The unauthenticated clients on one port may have this fraction of what is kept.
 const UNAUTHENTICATED_SHARE: u64 = 8;
@@ -22,8 +22,16 @@ const KEPT_FOR_EACH_THREAD: u64 = 48;
 /// After a failure to accept, which would otherwise repeat at once.
 pub(crate) const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(10);
 
-pub(crate) fn for_clients() -> usize {
-    (weir_process::allow_many_files() - kept()) as usize
+/// `for_log` is how many the log may come to hold. The clients always have half of all.
+pub(crate) fn for_clients(for_log: usize) -> usize {
+    let all = weir_process::allow_many_files();
+    let kept = kept().max(kept() / 2 + for_log as u64).min(all / 2);
+    (all - kept) as usize
+}
+
+/// The most segments that a log may have, whatever its capacity. A small one has 64.
+pub(crate) fn most_for_log() -> usize {
+    (weir_process::allow_many_files() / 2 - kept() / 2).max(64) as usize
 }
 
 /// As many threads of one kind as are wanted, or as a low limit on open files allows.

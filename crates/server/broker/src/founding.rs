@@ -194,6 +194,7 @@ pub(crate) fn open_log(
     }
     // The cluster's id is not known before the log is read.
     let disk = disk.of_cluster(settings.bucket.place());
+    let disk = disk.with_most_segments(crate::descriptors::most_for_log());
     let config = LogConfig {
         broker: BrokerId(settings.id),
         capacity: settings.log.capacity.0,

@@ -45,6 +45,7 @@ mod orders;
 mod pauses;
 mod peers;
 mod poll_coalescing;
+mod pools;
 mod security;
 mod settings;
 mod shard_threads;

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use rustix::io::Errno;
 use weir_types::{BrokerId, ClusterVersion, LogId, LogIndex};
 
 /// Each of these ends the process. None leaves the disk in a state that a restart would misread.
@@ -64,4 +65,8 @@ impl LogError {
 
 pub(crate) fn is_out_of_space(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+pub(crate) fn is_out_of_files(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE))
 }

@@ -13,7 +13,7 @@
 
 use weir_log::Space;
 
-use crate::LogError;
+use crate::{Disk, LogError};
 
 /// What the log holds, with the checkpoints that it has yet to write.
 #[derive(Clone, Copy, Default)]
@@ -118,14 +118,20 @@ pub const MOST_SEGMENTS: u64 = 1 << 16;
 pub const LARGEST_SEGMENT: u64 = 1 << 30;
 
 /// The size of a new log's segments. It is kept for good, whatever the capacity and the disk become.
-pub fn segment_size(capacity: u64, disk_free: u64, block: usize) -> Result<u32, LogError> {
+pub fn segment_size(capacity: u64, disk: &dyn Disk) -> Result<u32, LogError> {
+    let (block, free) = (disk.block_size(), disk.free_bytes());
     let least = FEWEST_SEGMENTS * FEWEST_BLOCKS_IN_A_SEGMENT * block as u64;
     if capacity < least {
         return Err(LogError::TooSmall { capacity, least });
     }
-    let capacity = capacity.min(disk_free.max(least));
+    let (for_now, at_most) = (capacity.min(free.max(least)), capacity.min(disk.size_bytes()));
     // Each segment is an open file, so very large logs get larger segments and not more of them.
-    let size = (capacity / FEWEST_SEGMENTS).min(64 << 20).max(capacity / 1024).min(LARGEST_SEGMENT);
+    // That goes by the whole disk, since one that is short now may have room later.
+    let size = (for_now / FEWEST_SEGMENTS).min(64 << 20).max(at_most / 1024).min(LARGEST_SEGMENT);
+    // A start that is bound to fail must not settle the size for the one that succeeds.
+    if free < (WORKING_SEGMENTS as u64 + 1) * size + 2 * block as u64 {
+        return Err(LogError::DiskFull { dir: disk.location().to_owned() });
+    }
     Ok((size - size % block as u64) as u32)
 }
 

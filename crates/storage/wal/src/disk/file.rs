@@ -38,6 +38,7 @@ pub struct FileDisk {
     /// Only for a mark that could be rolled back with the log.
     witness: OnceLock<MarkWitness>,
     reads: Arc<ReadQueue>,
+    most_segments: Option<usize>,
 }
 
 #[derive(Clone)]
@@ -76,13 +77,31 @@ impl FileDisk {
         }
         let mark_dir = mark_dir.unwrap_or(Path::new("/dev/shm")).to_owned();
         let folder = DataDir { path, directory: directory.into() };
-        let (foreseen, cluster, mark, lacks_mark, witness, reads) = Default::default();
-        Ok(Self { folder, location, foreseen, mark_dir, cluster, mark, lacks_mark, witness, reads })
+        let (foreseen, cluster, mark, lacks_mark, witness, reads, most_segments) =
+            Default::default();
+        Ok(Self {
+            folder,
+            location,
+            foreseen,
+            mark_dir,
+            cluster,
+            mark,
+            lacks_mark,
+            witness,
+            reads,
+            most_segments,
+        })
     }
 
     /// `cluster` is any text that no other cluster on this machine has.
     pub fn of_cluster(mut self, cluster: String) -> Self {
         self.cluster = cluster;
+        self
+    }
+
+    /// Each segment is an open file.
+    pub fn with_most_segments(mut self, most: usize) -> Self {
+        self.most_segments = Some(most);
         self
     }
 
@@ -240,6 +259,15 @@ impl Disk for FileDisk {
         // Where it cannot say, the log finds out when an allocation fails.
         let told = rustix::fs::fstatvfs(&*self.folder.directory).ok().filter(|it| it.f_blocks > 0);
         told.map_or(u64::MAX, |told| told.f_bavail.saturating_mul(told.f_frsize))
+    }
+
+    fn size_bytes(&self) -> u64 {
+        let told = rustix::fs::fstatvfs(&*self.folder.directory).ok().filter(|it| it.f_blocks > 0);
+        told.map_or(u64::MAX, |told| told.f_blocks.saturating_mul(told.f_frsize))
+    }
+
+    fn most_segments(&self) -> usize {
+        self.most_segments.unwrap_or(usize::MAX)
     }
 
     fn wait_for_space(&self) -> bool {

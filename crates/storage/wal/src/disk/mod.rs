@@ -36,6 +36,14 @@ pub trait Disk: Send + Sync {
     fn foresee(&self, _name: &str, _size: u64) {}
     /// What the file system says that `allocate` could still get.
     fn free_bytes(&self) -> u64;
+    /// The most that it could hold, if others gave up what they have.
+    fn size_bytes(&self) -> u64 {
+        self.free_bytes()
+    }
+    /// How many segments may be open, so that files are left for the sockets that empty the log.
+    fn most_segments(&self) -> usize {
+        usize::MAX
+    }
     /// Lets a moment pass in which space may be freed, or reads recover. False if time does not pass here.
     fn wait_for_space(&self) -> bool {
         false

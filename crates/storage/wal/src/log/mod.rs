@@ -71,6 +71,17 @@ impl Log {
     ) -> Result<(Self, BTreeMap<LogId, Recovered>), LogError> {
         let Recovery { volume, resume, replicas } = recovery::recover(&*disk, &config)?;
         let segment_limit = space::segment_limit(config.capacity, volume.identity.segment_size)?;
+        // What it has open already may be full, and must stay usable.
+        let files = disk.most_segments().max(volume.segment_map().segment_count());
+        if files < segment_limit {
+            let bytes = files as u64 * u64::from(volume.identity.segment_size);
+            tracing::warn!(
+                bytes,
+                "the limit on open files keeps the log below log.capacity; raise it to {}",
+                2 * segment_limit + 2048
+            );
+        }
+        let segment_limit = segment_limit.min(files);
         let mut log = Self {
             writer: SegmentWriter::new(disk, volume, segment_limit, resume)?,
             relocation: Relocation::default(),
@@ -151,6 +162,12 @@ impl Log {
             log.relocation.make_room(&mut log.writer)?;
             log.writer.repeat_manifest()
         })
+    }
+
+    /// How many files it may come to hold open.
+    pub fn most_files(&self) -> usize {
+        let segments = self.writer.segments();
+        segments.limit.max(segments.owned)
     }
 
     pub fn reader(&self) -> LogReader {

@@ -48,12 +48,11 @@ impl DiskIdentity {
             }
             Some(identity) => identity,
             None => {
-                let (capacity, free) = (config.capacity, disk.free_bytes());
-                let segment_size = space::segment_size(capacity, free, disk.block_size())?;
                 for name in names.iter().filter(|name| SegmentId::from_file_name(name).is_some()) {
                     tracing::warn!(name, "removing a segment that is unreadable with no identity");
                     disk.remove(name).map_err(failed)?;
                 }
+                let segment_size = space::segment_size(config.capacity, disk)?;
                 Self { broker: config.broker, segment_size, secret: config.boot_id.0 }
             }
         };

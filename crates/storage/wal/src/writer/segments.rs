@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use super::SegmentWriter;
-use crate::error::is_out_of_space;
+use crate::error::{is_out_of_files, is_out_of_space};
 use crate::format::frame::SegmentId;
 use crate::space::Segments;
 use crate::{DiskFile, LogError};
@@ -134,7 +134,10 @@ impl SegmentWriter {
         if let Some(file) = file.filter(|file| file.size().is_ok_and(|found| found >= size)) {
             return Ok(file);
         }
-        let file = self.disk.allocate(&id.file_name(), size);
+        let mut file = self.disk.allocate(&id.file_name(), size);
+        while file.as_ref().is_err_and(is_out_of_files) && self.disk.wait_for_space() {
+            file = self.disk.allocate(&id.file_name(), size);
+        }
         let file = file.map_err(|source| self.io_error("allocate a segment", source))?;
         self.volume.segment_map().set_file(id, file.clone());
         Ok(file)
@@ -163,6 +166,11 @@ impl SegmentWriter {
             Err(error) if is_out_of_space(&error) => {
                 // There may be no such file, and an empty one does no harm.
                 let _ = self.disk.remove(&name);
+                self.is_disk_full = true;
+            }
+            // Nothing was written, so it is asked for again as a disk that was full is.
+            Err(error) if is_out_of_files(&error) => {
+                tracing::warn!(%error, "the log cannot grow until more files can be opened");
                 self.is_disk_full = true;
             }
             Err(source) => return Err(self.io_error("allocate a segment", source)),

@@ -1,0 +1,35 @@
+//! The pools of threads that a broker starts.
+
+use anyhow::Result;
+use tokio::runtime::Runtime;
+
+use crate::{Settings, threads};
+
+const POOL_WORKERS: usize = 2;
+const A_LITTLE_NICER: i32 = 3;
+const MUCH_NICER: i32 = 10;
+
+/// The threads that are not on the way to an acknowledgement.
+pub(crate) struct Pools {
+    pub background: Runtime,
+    pub cold: Runtime,
+    pub logins: Runtime,
+    /// Apart from the clients', so that no storm of theirs keeps two brokers from meeting.
+    pub peer_logins: Runtime,
+    pub admin: Runtime,
+    /// Its worker searches the bucket by time, and its blocking threads open large batches.
+    pub inflating: Runtime,
+}
+
+impl Pools {
+    pub fn start(settings: &Settings) -> Result<Self> {
+        Ok(Self {
+            background: threads::pool("background", POOL_WORKERS, A_LITTLE_NICER)?,
+            cold: threads::seldom_busy_pool("cold", settings.cold_threads(), MUCH_NICER)?,
+            logins: threads::pool("logins", POOL_WORKERS, A_LITTLE_NICER)?,
+            peer_logins: threads::pool("peer-logins", 1, A_LITTLE_NICER)?,
+            admin: threads::pool("admin-port", POOL_WORKERS, A_LITTLE_NICER)?,
+            inflating: threads::pool("inflating", 1, MUCH_NICER)?,
+        })
+    }
+}
