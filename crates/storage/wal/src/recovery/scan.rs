@@ -102,6 +102,9 @@ fn read_whole(volume: &Volume, id: SegmentId, file: &dyn DiskFile) -> io::Result
             disk::read_and_list_bad_blocks(file, volume.block, 0..volume.segment_size())?;
         if bad.is_empty() {
             return Ok(bytes);
+        } else if bad.len() * volume.block == volume.segment_size() {
+            // A read fails by itself only if a whole MiB does, and a segment may be smaller.
+            return Err(io::Error::other("a whole segment cannot be read"));
         } else if bad == bad_before {
             volume.segment_map().hold(id);
             return Ok(bytes);

@@ -117,3 +117,14 @@ fn reads_that_fail_for_a_moment_of_a_start_do_not_hide_the_end_of_the_log() {
         }
     }
 }
+
+#[test]
+fn a_start_does_not_take_small_segments_that_cannot_be_read_for_empty() {
+    let (disk, _) = sparse();
+    // The two files of the identity are read, and then the disk goes away.
+    let copy = disk.duplicate();
+    copy.fail_reads(2..u64::MAX);
+    assert!(Log::open(Arc::new(copy.clone()), config(CAPACITY)).is_err());
+    copy.fail_reads(0..0);
+    assert_eq!(read_all(&open(&copy).0, A, 1..=40), entries(A, 1, 1..=40, 20));
+}
