@@ -1,6 +1,8 @@
 """promises.md: no broker ends by itself, but on a failed sync or a version that is too new."""
 
-from kits.single_links import preload_faults
+import time
+
+from kits.single_links import SMALL, preload_faults
 from traffic import Topic
 
 
@@ -25,4 +27,18 @@ def test_a_broker_outlives_a_time_in_which_it_can_open_no_file(start_cluster, tm
     topic.write(200_000)
     switch.unlink()
     cluster.bucket.resume()
+    check_that_it_lives(cluster.brokers[1])
+
+
+def test_a_broker_outlives_a_time_in_which_it_can_start_no_thread(start_cluster, tmp_path):
+    """As at a container's limit of tasks. A pool's idle threads end after 10 s."""
+    settings = SMALL | {"log.scrub_rate": "0"}
+    cluster = start_cluster(shards=3, settings=settings)
+    switch = preload_faults(cluster, tmp_path)[1] / "no_threads"
+    topic = Topic(cluster, partitions=6)
+    switch.touch()
+    time.sleep(13)
+    topic.write(30_000)
+    cluster.wait_sealed()
+    switch.unlink()
     check_that_it_lives(cluster.brokers[1])

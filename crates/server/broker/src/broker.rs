@@ -54,7 +54,7 @@ pub fn run(settings: &Settings, build: &str) -> Result<()> {
         weir_process::use_small_pages();
     }
     let pools = Pools::start(settings)?;
-    let entered = pools.background.enter();
+    let _entered = pools.background.enter();
 
     let boot_id = BootId(rand::random());
     let (log, recovered) = founding::open_log(settings, boot_id)?;
@@ -81,11 +81,7 @@ pub fn run(settings: &Settings, build: &str) -> Result<()> {
     tracing::info!(broker = %broker.config.me, build, "started");
 
     let serving = broker.serve_clients(kafka, acceptor, idle_log);
-    let outcome = pools.background.block_on(serving);
-    drop(entered);
-    // The other threads still use the pools, and end with the process.
-    std::mem::forget(pools);
-    outcome
+    pools.background.block_on(serving)
 }
 
 struct Ports {
@@ -266,6 +262,8 @@ impl<'a> Broker<'a> {
             threads: outlets.threads.clone(),
         };
         threads::dedicated("peers".into(), None, move || async move {
+            // They look up the peers' names.
+            threads::keep_blocking_threads(&tokio::runtime::Handle::current());
             let listener = TcpListener::from_std(listener).expect("this thread has a reactor");
             Peers::run(config, listener).await;
         })?;

@@ -11,14 +11,14 @@ const MUCH_NICER: i32 = 10;
 
 /// The threads that are not on the way to an acknowledgement.
 pub(crate) struct Pools {
-    pub background: Runtime,
-    pub cold: Runtime,
-    pub logins: Runtime,
+    pub background: &'static Runtime,
+    pub cold: &'static Runtime,
+    pub logins: &'static Runtime,
     /// Apart from the clients', so that no storm of theirs keeps two brokers from meeting.
-    pub peer_logins: Runtime,
-    pub admin: Runtime,
+    pub peer_logins: &'static Runtime,
+    pub admin: &'static Runtime,
     /// Its worker searches the bucket by time, and its blocking threads open large batches.
-    pub inflating: Runtime,
+    pub inflating: &'static Runtime,
 }
 
 impl Pools {

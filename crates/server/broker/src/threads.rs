@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::LocalSet;
@@ -40,13 +41,38 @@ pub(crate) fn for_machines(name: String, awake: Arc<AwakeTime>) -> io::Result<Ha
 }
 
 /// Threads that yield the processor to the acknowledgement path (I10), the more the `nicer`.
-pub(crate) fn pool(name: &str, workers: usize, nicer: i32) -> io::Result<Runtime> {
-    pool_builder(name, workers, nicer).build()
+pub(crate) fn pool(name: &str, workers: usize, nicer: i32) -> io::Result<&'static Runtime> {
+    start(&mut pool_builder(name, workers, nicer))
 }
 
 /// Likewise, for threads that take much memory for a while, and may then sleep for days.
-pub(crate) fn seldom_busy_pool(name: &str, workers: usize, nicer: i32) -> io::Result<Runtime> {
-    pool_builder(name, workers, nicer).on_thread_park(weir_process::collect_own_memory).build()
+pub(crate) fn seldom_busy_pool(
+    name: &str,
+    workers: usize,
+    nicer: i32,
+) -> io::Result<&'static Runtime> {
+    start(pool_builder(name, workers, nicer).on_thread_park(weir_process::collect_own_memory))
+}
+
+/// Lets a runtime's blocking work outlast a time in which the system starts no thread.
+///
+/// Its blocking threads end when they have been idle for 10 s, and tokio panics if it has none and
+/// can start none. So one stays for good, and keeps another busy enough to stay too.
+pub(crate) fn keep_blocking_threads(runtime: &Handle) {
+    let its = runtime.clone();
+    runtime.spawn_blocking(move || {
+        loop {
+            its.spawn_blocking(weir_process::collect_own_memory);
+            std::thread::sleep(Duration::from_secs(6));
+        }
+    });
+}
+
+/// A pool ends with the process. To drop it would wait for its threads.
+fn start(builder: &mut Builder) -> io::Result<&'static Runtime> {
+    let runtime = Box::leak(Box::new(builder.build()?));
+    keep_blocking_threads(runtime.handle());
+    Ok(runtime)
 }
 
 fn pool_builder(name: &str, workers: usize, nicer: i32) -> Builder {
@@ -54,7 +80,8 @@ fn pool_builder(name: &str, workers: usize, nicer: i32) -> Builder {
     builder
         .thread_name(name)
         .worker_threads(workers)
-        .max_blocking_threads(8)
+        // One of them only keeps the others.
+        .max_blocking_threads(9)
         .on_thread_start(move || weir_process::lower_thread_priority(nicer))
         .enable_all();
     builder
