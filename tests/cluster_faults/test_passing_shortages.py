@@ -1,8 +1,13 @@
 """promises.md: no broker ends by itself, but on a failed sync or a version that is too new."""
 
+import contextlib
+import os
+import signal
+import subprocess
 import time
 
 from kits.single_links import SMALL, preload_faults
+from kits.slow_links import within
 from traffic import Topic
 
 
@@ -42,3 +47,27 @@ def test_a_broker_outlives_a_time_in_which_it_can_start_no_thread(start_cluster,
     cluster.wait_sealed()
     switch.unlink()
     check_that_it_lives(cluster.brokers[1])
+
+
+def test_sigterm_ends_a_broker_whose_messages_nobody_reads(start_cluster):
+    """As when the collector of logs has stalled."""
+    cluster = start_cluster(shards=3, settings=SMALL)
+    broker = cluster.brokers[1]
+    broker.kill()
+    unread, pipe = os.pipe()
+    broker.child = subprocess.Popen(broker.command, stdout=pipe, stderr=pipe)
+    broker.pid = broker.child.pid
+    cluster.wait_in_sync()
+    # Through an opening of its own, so that the broker's still blocks.
+    filler = os.open(f"/proc/self/fd/{pipe}", os.O_WRONLY | os.O_NONBLOCK)
+    with contextlib.suppress(BlockingIOError):
+        while True:
+            os.write(filler, b"x")
+
+    os.kill(broker.pid, signal.SIGTERM)
+    has_ended = within(40, lambda: broker.child.poll() is not None)
+    if has_ended:
+        broker.pid = None
+    for descriptor in unread, pipe, filler:
+        os.close(descriptor)
+    assert has_ended, "it still runs, 40 s after SIGTERM"

@@ -1,18 +1,49 @@
 //! What the process says on standard error. `WEIR_LOG=debug` makes it say more.
 
-use std::io::{IsTerminal, stderr};
+use std::backtrace::{Backtrace, BacktraceStatus};
+use std::io::{self, IsTerminal, stderr};
+use std::sync::{Arc, OnceLock};
 
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::writer::BoxMakeWriter;
+
+use crate::standard_error::StandardError;
 
 pub const VARIABLE: &str = "WEIR_LOG";
 
+static QUEUED: OnceLock<Arc<StandardError>> = OnceLock::new();
+
+/// For a broker, before [`start`]. It must serve, stop and crash even if nobody reads what it says.
+pub fn never_block() -> io::Result<()> {
+    let errors = StandardError::start(stderr())?;
+    let errors = QUEUED.get_or_init(|| errors);
+    std::panic::set_hook(Box::new(|panic| {
+        let (thread, trace) = (std::thread::current(), Backtrace::capture());
+        let name = thread.name().unwrap_or("<unnamed>");
+        errors.last_words(&match trace.status() {
+            BacktraceStatus::Captured => format!("thread '{name}' {panic}\n{trace}"),
+            _ => format!("thread '{name}' {panic}\n"),
+        });
+    }));
+    Ok(())
+}
+
 pub fn start(json: bool) {
     let filter = EnvFilter::try_from_env(VARIABLE).unwrap_or_else(|_| "warn,weir=info".into());
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+    let writer = QUEUED.get().cloned().map_or(BoxMakeWriter::new(stderr), BoxMakeWriter::new);
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
     // It would report a closed standard error there, and panic.
     let logs = logs.log_internal_errors(false);
     match json {
         true => logs.json().flatten_event(true).init(),
         false => logs.with_ansi(stderr().is_terminal()).with_target(false).init(),
+    }
+}
+
+/// Says why the process ends.
+pub fn last_words(message: &str) {
+    match QUEUED.get() {
+        Some(errors) => errors.last_words(&format!("{message}\n")),
+        None => anstream::eprintln!("{message}"),
     }
 }

@@ -26,6 +26,7 @@ mod progress;
 mod recover;
 mod reshape;
 mod revive;
+mod standard_error;
 mod status;
 mod table;
 mod time;
@@ -35,7 +36,7 @@ mod verify;
 
 use std::process::ExitCode;
 
-use anstream::{eprintln, print};
+use anstream::print;
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser};
 use weir_broker::settings_reference;
@@ -140,7 +141,7 @@ fn main() -> ExitCode {
     match run(command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("weir: {error:#}");
+            logging::last_words(&format!("weir: {error:#}"));
             ExitCode::FAILURE
         }
     }
@@ -157,6 +158,7 @@ fn run(command: Command) -> Result<()> {
         Command::Acl(args) => block_on(kafka::acl::run(args)),
         Command::Broker(args) => {
             let settings = args.settings()?;
+            logging::never_block()?;
             start_logging(settings.logging.json);
             weir_broker::run(&settings, BUILD)
         }
