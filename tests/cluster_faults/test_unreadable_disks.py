@@ -12,7 +12,6 @@ from traffic import Topic
 SETTINGS = {"log.capacity": "512MiB", "memory": "256MiB", "seal.interval": "1s"}
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="between two repairs such a broker looks fit, and is usually given its lead back")
 @pytest.mark.parametrize("is_ill", [True])
 def test_sealing_goes_on_though_a_leaders_disk_cannot_be_read(start_cluster, tmp_path, is_ill):
     cluster = start_cluster(shards=3, settings=SETTINGS)

@@ -78,6 +78,7 @@ pub enum TransferReason {
     DiskShort,
     /// It cannot reach a member that the transferee can.
     CutLink,
+    DiskUnreadable,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -208,6 +209,7 @@ impl Display for TransferReason {
             Self::Removed => "this replica is to be removed",
             Self::Limping => "the other voters find this broker clearly slower than each other",
             Self::DiskStalled => "this broker's disk has stalled",
+            Self::DiskUnreadable => "this broker's disk cannot read what has just been repaired",
             Self::LogFull => "this replica's log is full",
             Self::WrongBucket => "this broker has the wrong bucket",
             Self::DiskShort => "this broker's disk has less space than the others",

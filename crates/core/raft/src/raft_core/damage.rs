@@ -17,11 +17,14 @@ impl RaftCore {
         }
         let store = self.raft_rs.store_mut();
         let before = store.damage.entry_count();
-        for run in found.entries {
-            let (first, last) = run.into_inner();
+        for run in &found.entries {
+            let (first, last) = (*run.start(), *run.end());
             store.damage.add(first.max(store.base().next()), last.min(store.last.index));
         }
         let mut parts = store.damage.entry_count() - before;
+        if parts > 0 {
+            self.relapses.found(self.now, &found.entries);
+        }
         // The one in memory is good.
         if found.checkpoint && !store.damage.checkpoint {
             let checkpoint = store.checkpoint.clone();
@@ -36,7 +39,13 @@ impl RaftCore {
         let (Some(first), Some(last)) = (entries.first(), entries.last()) else { return };
         assert!(self.store().holds(last.position), "a repair puts back only what the log holds");
         self.raft_rs.store_mut().damage.remove(first.position.index, last.position.index);
+        self.relapses.repaired(first.position.index, last.position.index);
         self.write(Change::Repair(entries));
+    }
+
+    /// Lately, damage has come back after each repair.
+    pub fn is_disk_unreadable(&self) -> bool {
+        self.relapses.is_unreadable(self.now)
     }
 
     /// The disk has yet to take a repair, so a read could still find the damage.

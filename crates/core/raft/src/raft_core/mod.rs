@@ -15,6 +15,7 @@ mod peers;
 mod raft_rs;
 mod read_index;
 mod reads;
+mod relapses;
 mod room;
 mod space;
 mod store;
@@ -44,6 +45,7 @@ use self::offers::Offers;
 use self::raft_rs::RaftRs;
 use self::read_index::ReadIndex;
 use self::reads::DiskReads;
+use self::relapses::Relapses;
 use self::translation::RaftOutput;
 use self::writes::DiskWrites;
 use crate::config::NodeOrders;
@@ -80,6 +82,7 @@ pub(crate) struct RaftCore {
     /// The checkpoint of which the disk has been given parts, and how many bytes.
     parts: Option<(Position, u64)>,
     reads: DiskReads,
+    relapses: Relapses,
     hint: CommitHint,
     applied: LogIndex,
     applied_membership: Membership,
@@ -115,6 +118,7 @@ impl RaftCore {
             offers: Offers::default(),
             parts: None,
             reads: DiskReads::default(),
+            relapses: Relapses::default(),
             hint: CommitHint::new(commit),
             applied: LogIndex(0),
             applied_membership: Membership::default(),
@@ -139,7 +143,9 @@ impl RaftCore {
     }
 
     pub fn avoids_leading(&self) -> bool {
-        self.orders.avoids_leading || self.orders.limping.contains(&self.config.me)
+        self.orders.avoids_leading
+            || self.is_disk_unreadable()
+            || self.orders.limping.contains(&self.config.me)
     }
 
     pub fn is_voter(&self) -> bool {

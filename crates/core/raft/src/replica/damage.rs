@@ -8,7 +8,7 @@ use weir_types::{LogIndex, Moment, Position};
 
 use super::{Replica, Role};
 use crate::RaftEvent;
-use crate::raft_event::{MuteReason, StepDownReason};
+use crate::raft_event::{MuteReason, StepDownReason, TransferReason};
 use crate::rejoin::{Copiers, Rejoin};
 
 /// An entry counts as one part, and so does a checkpoint.
@@ -37,6 +37,10 @@ impl Replica {
     pub fn report_damage(&mut self, now: Moment, damage: Damage) {
         self.stir(now);
         self.damage_count.found += self.raft.note_damage(damage);
+        if self.raft.is_disk_unreadable() {
+            // If no other voter will have it, it keeps the lead, and asks again at the next failed read.
+            self.transfer_leadership(None, TransferReason::DiskUnreadable);
+        }
     }
 
     /// What is known to be damaged, and has not been repaired.

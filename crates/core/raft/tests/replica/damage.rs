@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use weir_log::{Change, Damage, Entry, EntryKind, Vote};
-use weir_raft::{DamagedPart, Trouble};
+use weir_raft::{DamagedPart, TransferReason, Trouble};
 use weir_types::{LogIndex, Position, Term};
 
 use crate::cluster::{A, B, C, Cluster, D, id, membership};
@@ -49,6 +49,45 @@ fn damage_found_by_a_read_is_repaired_from_a_peer() {
     cluster.start(C);
     assert_recovers(&mut cluster, &ALL, entries[99]);
     assert_eq!(cluster.replica(A).leading(), Some(term), "a repair costs no election");
+}
+
+/// As if each read of the entry failed, however often it is written.
+fn fail_reads(cluster: &mut Cluster, brokers: &[usize], index: LogIndex, times: usize) {
+    for _ in 0..times {
+        for &broker in brokers {
+            let now = cluster.now();
+            cluster.replica(broker).report_damage(now, Damage::of_entries(index, index));
+            cluster.run(250);
+        }
+    }
+}
+
+#[test]
+fn a_leader_whose_damage_comes_back_gives_up_the_lead_for_longer_each_time() {
+    let mut cluster = Cluster::of_three();
+    let index = fill(&mut cluster)[5].index;
+    for spell in [30_000, 60_000] {
+        assert_eq!(cluster.leader(), Some(A));
+        fail_reads(&mut cluster, &[A], index, 5);
+        let stand_in = cluster.leader().filter(|&it| it != A).expect("another leads");
+        for (wait, leader) in [(spell - 3000, stand_in), (3000, A)] {
+            cluster.run(wait);
+            cluster.replica(stand_in).transfer_leadership(Some(id(A)), TransferReason::Preferred);
+            cluster.run(1000);
+            assert_eq!(cluster.leader(), Some(leader));
+        }
+    }
+}
+
+#[test]
+fn the_lead_rests_though_damage_comes_back_on_every_replica() {
+    let mut cluster = Cluster::of_three();
+    let index = fill(&mut cluster)[5].index;
+    fail_reads(&mut cluster, &ALL, index, 6);
+    let leaders = cluster.leaders();
+    fail_reads(&mut cluster, &ALL, index, 100);
+    assert_eq!(cluster.leaders(), leaders);
+    cluster.commit(10);
 }
 
 #[test]
