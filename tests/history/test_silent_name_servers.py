@@ -13,7 +13,6 @@ from traffic import Topic
 SETTINGS = {"log.capacity": "512MiB", "memory": "128MiB", "seal.interval": "1s"}
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="look-ups can take all the threads that read the log")
 @pytest.mark.parametrize("fault", ["dns_is_silent"])
 def test_unsealed_records_are_read_while_the_buckets_name_cannot_be_looked_up(start_cluster, tmp_path, fault):
     cluster = start_cluster(shards=9, settings=SETTINGS)

@@ -4,6 +4,7 @@ mod backoff;
 mod memory;
 mod pace;
 mod paced_http;
+mod resolver;
 mod s3;
 mod silence;
 mod window;

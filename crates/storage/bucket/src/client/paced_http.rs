@@ -5,6 +5,7 @@
 //! That also shows whether the body is getting on, so it has no limit on the whole request.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -17,6 +18,7 @@ use object_store::client::{
 use object_store::{ClientConfigKey, ClientOptions};
 
 use super::Pacer;
+use super::resolver::Resolver;
 use super::silence::SentAt;
 
 /// The same as the library's. Left to itself the system waits up to a minute between tries to
@@ -36,12 +38,14 @@ pub(super) struct PacingConnector;
 
 impl HttpConnector for PacingConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let usual = ReqwestConnector::default().connect(options)?;
+        let resolver = Arc::new(Resolver::default());
+        let usual = ReqwestConnector::default()
+            .connect(&options.clone().with_dns_resolver(resolver.clone()))?;
         let option = |key| options.get_config_value(&key);
         // Our client follows `HTTPS_PROXY`, but none of the library's own ways to reach a bucket.
         let is_special = option(ClientConfigKey::ProxyUrl).is_some()
             || option(ClientConfigKey::AllowInvalidCertificates).is_some_and(|is| is != "false");
-        let ours = reqwest::Client::builder().http1_only();
+        let ours = reqwest::Client::builder().http1_only().dns_resolver(resolver);
         let ours = ours.connect_timeout(CONNECT_TIMEOUT);
         Ok(match ours.build() {
             Ok(ours) if !is_special => HttpClient::new(Pacing { usual, ours }),
