@@ -7,7 +7,6 @@ from kits.file_systems import LOGS_ALONE, Drives, family_of, run
 from traffic import Topic
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="`weir dev` leaves its settings to the kernel's write-back")
 @pytest.mark.parametrize("folder", ["as it left it"])
 def test_weir_dev_starts_after_a_power_cut(tmp_path, folder):
     with Drives(tmp_path, "ext4", 1) as drives:

@@ -86,7 +86,8 @@ impl Layout {
         racks: Option<u16>,
     ) -> Result<Vec<Settings>> {
         let racks = racks.or_else(|| self.racks_so_far());
-        let mut shared = match self.config(0).exists() {
+        // An earlier release could leave the file empty.
+        let mut shared = match self.config(0).metadata().is_ok_and(|it| it.len() > 0) {
             true => Overrides::read(&self.config(0))?,
             false => self.defaults()?,
         };
@@ -120,7 +121,7 @@ impl Layout {
             own.set("admin.listen", self.address(Block::Admin, id).to_string())?;
             let settings = own.settings()?;
             settings.check()?;
-            std::fs::write(self.config(id), own.to_toml())?;
+            write_durably(&self.config(id), &own.to_toml())?;
             Ok(settings)
         };
         (0..self.brokers).map(write).collect()
@@ -195,4 +196,13 @@ fn weir(arguments: &[&str]) -> Result<Vec<String>> {
 
 fn text(path: &Path) -> Result<String> {
     path.to_str().map(String::from).with_context(|| format!("{} is not UTF-8", path.display()))
+}
+
+/// After a power cut the file is the old one or the new, and never an empty one.
+fn write_durably(path: &Path, text: &str) -> std::io::Result<()> {
+    let draft = path.with_extension("draft");
+    std::fs::write(&draft, text)?;
+    File::open(&draft)?.sync_all()?;
+    std::fs::rename(draft, path)?;
+    File::open(path.parent().expect("it lies in the cluster's folder"))?.sync_all()
 }
