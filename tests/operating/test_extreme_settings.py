@@ -4,11 +4,11 @@ import re
 
 import pytest
 
+from cluster import weir
 from kits.slow_links import within
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="panicked"), reason="a sum of durations overflows")
-@pytest.mark.parametrize("interval", ["584000000000y"])
+@pytest.mark.parametrize("interval", ["584000000000y", "100y"])
 def test_a_long_seal_interval_is_refused_or_works(start_cluster, interval):
     cluster = start_cluster(brokers=1, settings={"log.capacity": "64MiB"})
     (broker,) = cluster.brokers
@@ -18,3 +18,21 @@ def test_a_long_seal_interval_is_refused_or_works(start_cluster, interval):
     if within(5, lambda: not broker.running()):
         code, broker.pid = broker.child.wait(), None
         assert code == 1, f"it ended with {code}: " + re.search("panicked.*\n.*", broker.log.read_text())[0]
+
+
+@pytest.mark.parametrize(
+    "name, value",
+    [
+        ("cold.bandwidth", "0"),
+        ("kafka.advertise", "h" * 40_000 + ":9092"),
+        ("rack", "r" * 40_000),
+        ("repair.after", "584000000000y"),
+        ("tuning.fetch_pace", "584000000000y"),
+    ],
+    ids=lambda it: it[:20],
+)
+def test_a_setting_that_cannot_work_is_refused_by_name(tmp_path, name, value):
+    # No broker gets as far as its log, since that is given a file for its folder.
+    (tmp_path / "file").touch()
+    said = weir("broker", f"--set=data_dir={tmp_path / 'file'}", f"--set={name}={value}", succeeds=False)
+    assert f"set {name} to" in said

@@ -151,6 +151,9 @@ fn advertised(section: &str, bound: SocketAddr, advertise: Option<&str>) -> Resu
         );
         return Ok(Address { host: bound.ip().to_string(), port: bound.port() });
     };
+    // It goes into the catalog, and into every client's metadata.
+    let host = advertise.rsplit_once(':').map_or(advertise, |(host, _)| host);
+    ensure!(host.len() <= 255, "set {section}.advertise to a host of 255 bytes at most");
     let address = advertise.rsplit_once(':').and_then(|(host, port)| {
         Some(Address { host: host.trim_matches(['[', ']']).into(), port: port.parse().ok()? })
     });

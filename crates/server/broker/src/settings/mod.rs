@@ -294,10 +294,40 @@ impl Settings {
             (1..=1800).contains(&self.groups.session_timeout.as_secs()),
             "set groups.session_timeout between 1s and 30m"
         );
+        ensure!(
+            self.cold.bandwidth.is_none_or(|it| it >= ByteSize::kb(1)),
+            "set cold.bandwidth to 1KB or more, or leave it out for no limit"
+        );
+        ensure!(
+            self.rack.as_ref().is_none_or(|it| it.len() <= 255),
+            "set rack to 255 bytes at most"
+        );
+        self.check_durations()?;
         self.check_listeners()?;
         self.check_memory()?;
         self.check_security()?;
         self.info().map(drop)
+    }
+
+    /// They are multiplied and added to the time, which must not overflow.
+    fn check_durations(&self) -> Result<()> {
+        const YEAR: Duration = Duration::from_secs(31_557_600);
+        let Tuning { client_nap, entry_pace, fetch_pace, tolerated_delay, chore_interval, .. } =
+            self.tuning;
+        for (name, duration, most) in [
+            ("seal.interval", self.seal.interval, 100 * YEAR),
+            ("repair.after", self.repair.after, 100 * YEAR),
+            ("balance.after", self.balance.after, 100 * YEAR),
+            ("groups.retention", self.groups.retention.unwrap_or_default(), 100 * YEAR),
+            ("tuning.client_nap", client_nap, YEAR),
+            ("tuning.entry_pace", entry_pace, YEAR),
+            ("tuning.fetch_pace", fetch_pace, YEAR),
+            ("tuning.tolerated_delay", tolerated_delay, YEAR),
+            ("tuning.chore_interval", chore_interval, YEAR),
+        ] {
+            ensure!(duration <= most, "set {name} to {}y or less", most.as_secs() / YEAR.as_secs());
+        }
+        Ok(())
     }
 
     pub(crate) fn newest_version(&self) -> ClusterVersion {
