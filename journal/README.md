@@ -294,6 +294,20 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A sole voter's good disk called itself old](a-good-disk-that-called-itself-old.md).
 - [An earlier build that led a superseded catalog kept it from being revived](an-old-build-that-led-a-superseded-catalog.md).
 - [A founder's old disk that was rejoining as a learner called itself a fork](a-learner-that-called-itself-a-fork.md).
+- [A draining follower read replaced entries](a-drain-that-read-replaced-entries.md).
+- [A stop whose last write was slow left neither mark nor proof](a-stop-whose-last-write-is-slow.md).
+- [A start on a full Btrfs erased the mark](a-start-on-a-full-btrfs.md).
+- [A full `log.mark_dir` ended a broker of 200 replicas](a-full-mark-dir.md).
+- [A growing log ended its broker for want of files](a-log-that-ran-out-of-files.md).
+- [A first start on a full disk fixed tiny segments for good](a-first-start-on-a-full-disk.md).
+- [A start took small segments that it could not read for empty](small-segments-that-cannot-be-read.md).
+- [A passing lack of threads ended a broker](a-passing-lack-of-threads.md).
+- [An unread standard error froze a broker](a-standard-error-that-nobody-reads.md).
+- [A leader that could not read its disk kept its lead](a-leader-that-cannot-read-its-disk.md).
+- [Silent name servers stalled reads of the log](silent-name-servers.md).
+- [Without `fallocate` the log owned no space](a-file-system-without-fallocate.md).
+- [`weir dev` did not start after an early power cut](weir-dev-after-a-power-cut.md).
+- [Settings that cannot work were accepted](settings-that-cannot-work.md).
 - [A start misread a log whose entries a repair had moved](a-repair-that-moved-entries.md).
 
 ## Old words for Raft and the disk
