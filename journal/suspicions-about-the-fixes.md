@@ -6,7 +6,6 @@ Each fix was attacked by somebody who had not written it. What was reproduced is
 | where | what might happen |
 |---|---|
 | a broker that is cut off | It takes a proxy that accepts connections for a dead peer as proof that the peer runs, and it probes only the main listener. |
-| a drain | One that is accepted before the planner's first step may never end. |
 
 
 **A seed that failed, where the simulator seems wrong.** `weir-sim replay 91402029 --reshaping --wild meanwhile,wrecks,snipe`, just after 89d4d085, said that a partition had forgotten a producer.

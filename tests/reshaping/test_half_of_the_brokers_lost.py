@@ -1,18 +1,11 @@
 """A broker that is gone has its replicas rebuilt elsewhere, and a dead one can be drained."""
 
-import pytest
-
 from kits.operating import add_broker, comes_true, operate
 from traffic import Topic
 
 SETTINGS = {"log.capacity": "128MiB", "repair.after": "3s"}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="nothing is ever rebuilt"),
-    reason="the planner takes itself for cut off",
-)
 def test_a_cluster_that_lost_half_of_its_brokers_is_repaired_onto_new_ones(start_cluster):
     cluster = start_cluster(brokers=4, settings=SETTINGS)
     first = cluster.brokers[0]

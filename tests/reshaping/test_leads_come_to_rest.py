@@ -1,6 +1,6 @@
 """Under steady traffic the leaders come to rest, also while a stand-in leads for a broker that will not.
 
-The rule for load goes by who really leads, and the rule for even counts by the preferred leaders. So each undoes the other.
+The rule for load goes by who really leads, and the rule for even counts by the preferred leaders. So each could undo the other.
 """
 
 import time
@@ -12,7 +12,6 @@ from traffic import Topic
 SETTINGS = {"log.capacity": "128MiB", "balance.above": "10kB", "repair.after": "3s", "balance.partitions": "false"}
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the rules for load and for even counts undo each other, if the traffic is steady")
 @pytest.mark.parametrize("illness", ["down"])
 def test_leads_come_to_rest_beside_a_broker_that_leads_nothing(start_cluster, illness):
     cluster = start_cluster(settings=SETTINGS)

@@ -3,15 +3,12 @@
 import subprocess
 import time
 
-import pytest
-
 from cluster import WEIR, wait_until
 from kits.operating import add_broker, comes_true, operate
 
 SMALL = {"log.capacity": "64MiB"}
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="one zone of three"), reason="the catalog keeps a fourth voter")
 def test_a_cluster_that_has_shrunk_still_survives_the_loss_of_a_zone(start_cluster):
     """promises.md: the catalog "has three voters, or five from seven brokers"."""
     cluster = start_cluster("--racks=3", brokers=7, shards=4, settings=SMALL)
@@ -34,11 +31,6 @@ def test_a_cluster_that_has_shrunk_still_survives_the_loss_of_a_zone(start_clust
     )
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="the drains never end"),
-    reason="a draining voter waits for a spare that there is not",
-)
 def test_the_dead_brokers_of_a_lost_zone_can_be_drained(start_cluster):
     """operations.md: "To remove one for good, even a dead one, drain it"."""
     cluster = start_cluster("--racks=3", brokers=7, settings=SMALL | {"repair.after": "3s"})

@@ -18,9 +18,12 @@ impl Catalog {
         self.roles.voters.clone()
     }
 
-    /// How many voters suit these brokers and their racks.
+    /// How many voters suit the brokers that stay, and their racks. Were those that drain counted,
+    /// a draining voter could wait for a spare that there is not.
     pub fn voters_wanted(&self) -> usize {
-        placement::voters_for(&self.brokers)
+        let mut staying = (*self.brokers).clone();
+        staying.retain(|&broker, _| !self.is_draining(broker));
+        placement::voters_for(&staying).min(staying.len())
     }
 
     pub fn is_draining(&self, broker: BrokerId) -> bool {

@@ -10,6 +10,13 @@ use weir_types::{BrokerId, ShardId};
 
 use crate::View;
 
+/// Then the counts are left alone. They go by the preferred leaders, and the rule for load by the
+/// real ones, so each would undo what the other has done.
+pub(super) fn has_a_stand_in(view: &View) -> bool {
+    let mut shards = view.catalog.shards().iter();
+    shards.any(|(&id, info)| view.leader(id).is_some_and(|it| it.broker != info.replicas[0]))
+}
+
 /// One chain, if any that is allowed makes the counts more even.
 pub(super) fn even_out(
     view: &View,

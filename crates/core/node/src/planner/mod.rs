@@ -99,7 +99,7 @@ impl Planner {
         let is_sealing = self.is_sealing(now, view);
         let leads = view.caught_up && view.catalog_leader() == Some(self.me);
         self.leading_since = leads.then(|| self.leading_since.unwrap_or(now));
-        if self.leading_since.is_none_or(|since| now - since < LISTEN_FIRST) || is_cut_off(view) {
+        if self.leading_since.is_none_or(|since| now - since < LISTEN_FIRST) || view.misses_half() {
             self.balancer = Balancer::default();
             return Vec::new();
         }
@@ -114,7 +114,7 @@ impl Planner {
             return layout.steps;
         }
         let is_allowed = |steps: &[_]| !self.balancer.would_overload(view, &self.rules, steps);
-        let chain = match health.is_unsteady {
+        let chain = match health.is_unsteady || leaders::has_a_stand_in(view) {
             true => Vec::new(),
             false => leaders::even_out(view, &health.fit, is_allowed),
         };
@@ -168,11 +168,17 @@ impl Planner {
     }
 }
 
-/// Two of three voters can keep a leader in a corner of a large cluster. If it misses half of the
-/// brokers that matter, the fault is more likely here than there.
-fn is_cut_off(view: &View) -> bool {
-    let catalog = &view.catalog;
-    let relied_on = catalog.brokers().keys().filter(|&&broker| catalog.relies_on(broker));
-    let (up, down): (Vec<BrokerId>, Vec<_>) = relied_on.partition(|&&broker| view.is_up(broker));
-    up.len() <= down.len()
+impl View {
+    /// Two of three voters can keep a leader in a corner of a large cluster. If it misses as many
+    /// brokers as it hears, the fault is more likely here than there, and it plans nothing.
+    ///
+    /// One that is draining or holds nothing is not missed. A new one is heard before it holds
+    /// anything, since only a plan gives it something.
+    pub fn misses_half(&self) -> bool {
+        let catalog = &self.catalog;
+        let (up, down): (Vec<BrokerId>, _) =
+            catalog.brokers().keys().partition(|&&it| self.is_up(it));
+        let is_missed = |&&it: &&BrokerId| catalog.relies_on(it) && !catalog.is_draining(it);
+        up.len() <= down.iter().filter(is_missed).count()
+    }
 }

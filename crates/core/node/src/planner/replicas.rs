@@ -76,7 +76,7 @@ impl<'a> Layout<'a> {
             if self.copies_under_way() >= REPAIRS_AT_ONCE && !self.is_copying(log) {
                 continue;
             }
-            let out = self.must_leave(log);
+            let out = self.must_leave(log).or_else(|| self.surplus_voter(log));
             if out.is_some() && log.wanted.len() > log.size {
                 self.replace(at, out, None);
             } else if (out.is_some() || log.wanted.len() < log.size)
@@ -120,6 +120,18 @@ impl<'a> Layout<'a> {
         let is_draining = |it: &BrokerId| self.view.catalog.is_draining(*it);
         let members = || log.wanted.iter().copied();
         members().find(is_lost).or_else(|| members().find(is_draining))
+    }
+
+    /// A catalog that has a voter too many gives up one of the most crowded rack. With four voters
+    /// in three racks, one rack would be half of them.
+    fn surplus_voter(&self, log: &PlannedLog) -> Option<BrokerId> {
+        if log.id != LogId::Catalog || log.wanted.len() <= log.size || !log.is_whole() {
+            return None;
+        }
+        log.wanted.iter().copied().max_by_key(|&voter| {
+            let is_unfit = !self.health.fit.contains(&voter);
+            (self.rack_mates(log, None, voter), is_unfit, log.report.leader != Some(voter))
+        })
     }
 
     /// How much less crowded the racks get, and then how much more even the brokers.

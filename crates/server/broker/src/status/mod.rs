@@ -211,6 +211,13 @@ impl Status {
         for broker in self.brokers.iter().filter(|broker| !broker.up) {
             troubles.push(format!("broker {} is down or cut off", broker.id));
         }
+        if self.catalog.leader.is_some() && !self.shards.is_empty() && view.misses_half() {
+            troubles.push(
+                "no replica is rebuilt while half of the brokers are missing: bring one back, add \
+                 one, or `weir drain` one that is gone for good"
+                    .into(),
+            );
+        }
         for (broker, condition) in &view.health.unfit {
             troubles.extend(condition.symptom.map(|it| format!("broker {broker} limps: {it}")));
         }
