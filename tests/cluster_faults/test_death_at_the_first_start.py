@@ -7,7 +7,6 @@ from kits.founding_by_hand import Site, comes_true
 from traffic import Topic
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="shards wait for a voter that dies as it joins, which is a race")
 @pytest.mark.parametrize("dies", ["as it joins"])
 @pytest.mark.parametrize("verb", ["found"])
 def test_a_cluster_starts_though_its_last_broker_dies(tmp_path, verb, dies):

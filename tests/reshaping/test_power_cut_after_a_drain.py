@@ -28,7 +28,6 @@ def drain_and_cut_the_power(directory, seconds):
             return weir("status", site.admin())
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a broker is retired before the voters have its removal on disk, which is a race")
 @pytest.mark.parametrize("seconds", [0])
 def test_a_power_cut_after_a_drain_does_not_need_the_retired_broker(tmp_path, seconds):
     """It is a race, so there are several tries."""

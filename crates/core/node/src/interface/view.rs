@@ -154,7 +154,7 @@ pub struct LogReport {
     pub applied: LogIndex,
     /// The version of the last assignment that it applied. Zero for the catalog.
     pub adopted: CatalogVersion,
-    /// Voters and learners.
+    /// Voters and learners, and a former voter until its removal is known to the leader's disk.
     pub members: Vec<BrokerId>,
     pub in_sync: Vec<BrokerId>,
     pub unsealed_bytes: u64,
@@ -207,7 +207,7 @@ impl LogReport {
             leader: Some(me),
             term,
             applied: replica.applied(),
-            members: voters.union(learners).copied().collect(),
+            members: Vec::from_iter(&(voters | learners) | replica.voters_on_disk()),
             in_sync: replica.in_sync(now),
             fullness: replica.fullness() as f32,
             ..Self::default()

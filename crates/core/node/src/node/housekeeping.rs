@@ -95,10 +95,19 @@ impl Node {
     /// Steers the catalog's log to where the catalog wants it. Each shard does the same for its own.
     fn follow_placement(&mut self) {
         let wanted = self.copy.wanted_members();
-        // A revived catalog does not wait for a voter that has died since it was chosen.
-        let is_new = self.copy.incarnation() == Incarnation(0);
-        let awaited = wanted.voters.iter().filter(|it| is_new || self.peer_table.is_ready(**it));
-        self.is_catalog_replicated = self.copy.replica.membership().voters.len() >= awaited.count();
+        let voters = self.copy.replica.membership().voters.len();
+        let count = |is_awaited: &dyn Fn(BrokerId) -> bool| {
+            wanted.voters.iter().filter(|&&it| is_awaited(it)).count()
+        };
+        self.is_catalog_replicated = match self.copy.incarnation() == Incarnation(0) {
+            // It does not wait for one that died as it joined, but is never its founder's alone.
+            true => {
+                let up = count(&|it| self.peer_table.brokers.contains_key(&it));
+                voters >= up.max(wanted.voters.len() / 2 + 1).min(wanted.voters.len())
+            }
+            // A revived catalog does not wait for any voter that has died since it was chosen.
+            false => voters >= count(&|it| self.peer_table.is_ready(it)),
+        };
         if !wanted.voters.is_empty() && !self.copy.is_old_copy() {
             self.copy.replica.set_wanted(wanted);
         }
@@ -121,6 +130,12 @@ impl Node {
     fn plan(&mut self, now: Moment) {
         if self.planner.is_due(now) && !self.copy.proposals.has(Purpose::Plan) {
             for step in self.planner.plan(now, &self.view()) {
+                // Until its removal is on disk, the others would wait for it after a power cut.
+                if let Command::Retire(broker) = step
+                    && self.copy.replica.voters_on_disk().contains(&broker)
+                {
+                    continue;
+                }
                 tracing::info!(?step, "planned");
                 self.copy.proposals.propose(now, step, Purpose::Plan);
             }

@@ -24,7 +24,7 @@ mod tests;
 mod translation;
 mod writes;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -296,9 +296,21 @@ impl RaftCore {
         self.raft_rs.realign(self.writes.persisted());
     }
 
-    /// Writes the commit hint of a log that has gone quiet. Returns when to look again.
-    pub fn hint_if_idle(&mut self) -> Moment {
-        let due = self.hint.due_alone(&self.config.timing, self.store().commit);
+    /// The voters that the disk knows to be committed.
+    pub fn voters_on_disk(&self) -> &BTreeSet<BrokerId> {
+        &self.store().membership_at(self.hint.durable).voters
+    }
+
+    /// Writes the commit hint of a log that has gone quiet, or whose voters have changed. Returns when
+    /// to look again.
+    pub fn hint_if_due(&mut self) -> Moment {
+        let commit = self.store().commit;
+        let voters = &self.store().membership_at(commit).voters;
+        if self.hint.awaited.is_none() && voters != self.voters_on_disk() {
+            self.write_hint();
+            self.hint.awaited = Some((self.writes.latest(), commit));
+        }
+        let due = self.hint.due_alone(&self.config.timing, commit);
         if self.now < due {
             return due;
         }
@@ -309,6 +321,7 @@ impl RaftCore {
     /// If the vote was among these writes, returns how long it took.
     pub fn written(&mut self, now: Moment, through: WriteId) -> Option<Duration> {
         let vote_took = self.writes.finish(now, through);
+        self.hint.finish(through);
         self.writes.send_held(&mut self.effects);
         let index = self.writes.persisted();
         if let Some(term) = self.store().term_at(index) {

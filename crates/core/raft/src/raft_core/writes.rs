@@ -61,6 +61,10 @@ impl DiskWrites {
         self.persisted
     }
 
+    pub(super) fn latest(&self) -> WriteId {
+        self.latest
+    }
+
     /// The footprint of the entries that are not durable yet.
     pub fn backlog(&self) -> u64 {
         self.backlog

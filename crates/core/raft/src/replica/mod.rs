@@ -161,7 +161,7 @@ impl Replica {
         if !self.has_put_off_applying {
             self.raft.apply_committed();
         }
-        wake = wake.min(self.run_leader()).min(self.raft.hint_if_idle());
+        wake = wake.min(self.run_leader()).min(self.raft.hint_if_due());
         let is_follower = matches!(self.role, Role::Follower);
         wake = wake.min(self.follower_reads.run(&mut self.raft, is_follower));
         let replicated = self.as_leader().and_then(|it| it.replicated_everywhere(&self.raft));

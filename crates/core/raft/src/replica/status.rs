@@ -1,5 +1,7 @@
 //! What the node can ask a replica. None of it changes anything.
 
+use std::collections::BTreeSet;
+
 use weir_log::Membership;
 use weir_types::{BrokerId, LogIndex, Moment, Position, Term};
 
@@ -86,6 +88,11 @@ impl Replica {
     /// The membership as of the last entry applied.
     pub fn membership(&self) -> &Membership {
         self.raft.applied_membership()
+    }
+
+    /// Those that it would ask after a power cut. They follow a change within one write.
+    pub fn voters_on_disk(&self) -> &BTreeSet<BrokerId> {
+        self.raft.voters_on_disk()
     }
 
     /// The last one in its log, committed or not.
