@@ -141,6 +141,13 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 
 One entry for each: how it showed, what caused it, how it was fixed, and which test shows it.
 
+- [After half of the brokers were lost, nothing was rebuilt](repairs-after-half-were-lost.md).
+- [A cluster that shrank kept a fourth voter](a-fourth-voter.md).
+- [Drains that were accepted never ended](drains-that-never-ended.md).
+- [A lead swung every 7 s while a broker was down](counts-against-load.md).
+- [The last broker died as it joined, and no shard started](the-last-broker-died-as-it-joined.md).
+- [After a power cut, shards waited for a retired broker](a-power-cut-after-a-drain.md).
+- [Shards that could not start took room from those that served](shards-that-could-not-start-took-room.md).
 - [A deleted user read the status page of a broker that lagged](the-status-page-by-old-rules.md).
 - [New passwords took the room that lets producers start](revocations-took-the-producers-room.md).
 - [Revoking in bulk stopped every user at a broker that lagged](revoking-in-bulk-at-a-lagging-broker.md).

@@ -12,11 +12,6 @@ from kits.founding_by_hand import Site
 from traffic import Topic
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="; from "),
-    reason="a shard takes its share of the log before it can start",
-)
 @pytest.mark.parametrize("total", [6])
 def test_shards_that_cannot_start_yet_take_nothing_from_those_that_serve(tmp_path, total):
     with Site(tmp_path) as site:

@@ -24,6 +24,12 @@ impl Catalog {
         staying.min(REPLICAS).max(self.founding.replicas.into())
     }
 
+    /// It has no state yet, and cannot start until the archive knows of it. Meanwhile it is given no
+    /// share of the brokers' logs, which the others need most while the bucket is down.
+    pub fn awaits_bucket(&self, shard: ShardId) -> bool {
+        !self.is_incarnation_archived(shard) && self.history.checkpoint(shard).is_none()
+    }
+
     /// The most that a new log begins with. The planner adds any that it then lacks.
     pub(crate) fn first_replicas(&self) -> usize {
         match self.cluster_version >= ClusterVersion::FOURTH {

@@ -48,7 +48,8 @@ pub(crate) fn for_shard(log_capacity: u64, replicas: usize) -> u64 {
 /// What each broker gives one of its shard replicas, as far as the catalog can tell.
 pub(crate) fn for_shard_by_broker(catalog: &Catalog) -> BTreeMap<BrokerId, u64> {
     let mut replicas = BTreeMap::new();
-    for broker in catalog.shards().values().flat_map(|info| &info.replicas) {
+    let shards = catalog.shards().iter().filter(|&(&id, _)| !catalog.awaits_bucket(id));
+    for broker in shards.flat_map(|(_, info)| &info.replicas) {
         *replicas.entry(broker).or_insert(0) += 1;
     }
     let known = catalog.brokers().iter().filter(|(_, info)| info.log_capacity > 0);

@@ -99,9 +99,10 @@ impl Node {
 
     /// The replicas that run here, and those that are about to.
     pub(super) fn count_shares(&mut self) {
-        let (me, shards) = (self.config.me, self.copy.catalog.shards());
+        let (me, catalog) = (self.config.me, &self.copy.catalog);
+        let shards = catalog.shards();
         let is_here = |&(id, status): &(&ShardId, &ShardStatus)| {
-            let info = shards.get(id).filter(|_| self.caught_up);
+            let info = shards.get(id).filter(|_| self.caught_up && !catalog.awaits_bucket(*id));
             status.replica.is_some()
                 || info.is_some_and(|it| it.replicas.contains(&me) || it.unseeded.contains(&me))
         };
