@@ -184,6 +184,10 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A damaged disk of another cluster was let in](a-damaged-disk-of-another-cluster.md).
 - [An empty broker joined a survivor from before a restore](an-empty-broker-that-joined-a-survivor.md).
 - [A sole broker's old disk did not remember whether it had run alone](a-disk-that-remembers-running-alone.md).
+- [The archive ruled out a fork that it could not know of](a-fork-that-the-archive-ruled-out.md).
+- [A fork overwrote the logs of a cluster whose catalog had been revived](a-fork-after-a-revival.md).
+- [A fork with a damaged catalog was not stopped](a-damaged-fork.md).
+- [An old disk advised a revival before it had listened](an-old-disks-hasty-advice.md).
 - [A mark beside the data was rolled back with it](a-mark-beside-the-data.md).
 - [Putting the right disks back failed for good](the-right-disks-put-back.md).
 - [A catalog took its own snapshot for a stranger's](a-snapshot-taken-for-a-strangers.md).

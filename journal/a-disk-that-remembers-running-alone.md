@@ -10,7 +10,7 @@ every disk from the time with one broker asked to be wiped, also one that had ne
 | a fork is | from when | on hearing that the cluster has grown, it |
 |---|---|---|
 | possible | a sole voter gets its voice, at any start but its first | stops |
-| ruled out | its founding, or when its own bucket's archive then has nothing newer | rejoins, as any old disk does |
+| ruled out | its founding, or when its catalog has other voters | rejoins, as any old disk does |
 | found | it has stopped | stays stopped, also after a restart |
 
 The status says "old disk" only once that is durable. If the other brokers are lost for good, `weir vouch` takes it back, and the broker stops again if it hears them.
@@ -18,6 +18,6 @@ The simulator's operator no longer wipes such a disk.
 
 We tried keeping a sole broker the only voter until its peers' registration was archived, so that the archive always knows of the growth. That leaves the catalog on one disk for a whole outage of the bucket, which is the greater risk.
 
-**Tests.** `test_an_old_disk_that_has_been_told_so_takes_no_record_after_a_restart`, `test_a_sole_brokers_old_disk_that_never_ran_alone_catches_up_by_itself`, `test_so_does_one_that_was_rebooted_while_it_really_was_alone`, `weir-sim run --growing`.
+**Tests.** `test_an_old_disk_that_has_been_told_so_takes_no_record_after_a_restart`, `test_a_sole_brokers_old_disk_that_never_ran_alone_catches_up_by_itself`, `weir-sim run --growing`.
 
-**Cost.** A single broker makes one LIST at each start, for which nothing waits. A copy of its disk that was made before the answer still has to be wiped. So does one from before cluster version 4, unless its term shows that it has run only once.
+**Cost.** A copy of a single broker's disk that was made after a restart still has to be wiped, since [the archive cannot rule a fork out](a-fork-that-the-archive-ruled-out.md). So does one from before cluster version 4, unless its term shows that it has run only once.

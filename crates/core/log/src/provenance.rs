@@ -24,7 +24,7 @@ pub struct Lineage {
 pub enum Fork {
     #[default]
     Possible,
-    /// The archive has had nothing newer since the disk last began to run alone.
+    /// It has not begun to run alone since its founding, or since its catalog had other voters.
     RuledOut,
     /// It may have run alone, and has heard that the cluster had grown.
     Found,

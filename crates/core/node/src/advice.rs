@@ -82,7 +82,9 @@ impl View {
             return None;
         }
         let (copies, from) = (self.remains_of(log), self.best_survivor(log));
-        if log == LogId::Catalog && from.is_none() {
+        // A whole copy has no version either, while only its founding is known to be committed.
+        let is_none_whole = copies.values().all(|it| it.standing == Standing::Incomplete);
+        if log == LogId::Catalog && from.is_none() && is_none_whole {
             return self.advise_without_a_catalog();
         }
         let newest = copies.values().filter(|it| it.last.is_some()).max_by_key(|it| it.last);

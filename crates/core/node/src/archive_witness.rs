@@ -20,8 +20,6 @@ const WAITS_FOR_THE_BUCKET: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
 pub(crate) enum ArchiveWitness {
-    /// The disk has a proof.
-    Unasked,
     Unheard {
         ask_at: Moment,
         /// `None` until it has first been asked.
@@ -35,15 +33,8 @@ pub(crate) enum ArchiveWitness {
 impl ArchiveWitness {
     pub fn new(has_proof: bool) -> Self {
         match has_proof {
-            true => Self::Unasked,
+            true => Self::Satisfied,
             false => Self::Unheard { ask_at: Moment::START, awaited_until: None },
-        }
-    }
-
-    /// Asks in spite of a proof. Nothing waits for the answer.
-    pub fn ask_anyway(&mut self) {
-        if matches!(self, Self::Unasked) {
-            *self = Self::Unheard { ask_at: Moment::START, awaited_until: Some(Moment::START) };
         }
     }
 

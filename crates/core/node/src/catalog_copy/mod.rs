@@ -98,7 +98,6 @@ pub fn first_changes(me: BrokerId, catalog: &Catalog) -> Vec<(LogId, Change)> {
     let vote = Vote { term: position.term, voted_for: None };
     let mut changes = vec![Change::Upgrade(catalog.cluster_version())];
     if catalog.cluster_version() >= ClusterVersion::FOURTH {
-        // It has just claimed the archive.
         let provenance = Provenance { lineage: lineage_of(catalog), fork: Fork::RuledOut };
         changes.push(Change::Provenance(provenance));
     }

@@ -25,13 +25,25 @@ impl Node {
 
     /// Asks the archive, and keeps a sole voter of the catalog mute while anybody may yet tell it better.
     pub(super) fn hear_witnesses(&mut self, now: Moment) {
-        self.rule_out_a_fork();
         self.copy.witness.poll(now, &self.copy.catalog, &mut self.out);
         let doubts = now - self.started_at < LISTENS_FOR_STRANGERS
             || self.copy.witness.is_awaited(now)
             || self.copy.is_old_copy()
             || self.is_forked();
         self.copy.replica.doubt_being_alone(doubts);
+    }
+
+    /// Whether no voter of the catalog has a disk that is as new as the archive. A sole voter's old disk
+    /// speaks only for itself if the catalog has had other voters since, so it listens for those first.
+    pub(super) fn are_all_voters_old(&self, now: Moment) -> bool {
+        let has_grown = self.peer_table.brokers.values().any(|peer| {
+            let copy = peer.holdings.get(&LogId::Catalog);
+            peer.catalog_version > self.copy.catalog.version()
+                && copy.is_some_and(|it| it.remains.voters.iter().any(|&id| id != self.config.me))
+        });
+        let has_listened = now - self.started_at >= LISTENS_FOR_STRANGERS;
+        self.copy.is_old_copy()
+            && (self.copy.elected_in().is_some() || (has_listened && !has_grown))
     }
 
     /// A broker that is drained while it is away gets no entry that says so.

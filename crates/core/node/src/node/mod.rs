@@ -70,7 +70,8 @@ pub struct Node {
     provenance: Provenance,
     /// What the disk has of that, once this flush is over.
     stored_provenance: (Provenance, FlushId),
-    solitude: strangers::Solitude,
+    /// Its catalog has yet to get its voice, and may then be beginning a fork. See [`strangers`].
+    may_begin_a_fork: bool,
     /// See [`Event::Duplicate`].
     duplicate: bool,
     readiness: BTreeMap<LogId, readiness::Seen>,
@@ -101,7 +102,7 @@ impl Node {
         let (stored, provenance) = provenance::recover(&recovered);
         let copy = CatalogCopy::open(now, &config, recovered.remove(&LogId::Catalog));
         let mut node = Self {
-            solitude: strangers::Solitude::of(&copy.replica, config.me),
+            may_begin_a_fork: !strangers::was_just_founded(&copy.replica),
             copy,
             shards: BTreeMap::new(),
             own_state: OwnState::default(),
@@ -295,11 +296,11 @@ impl Node {
                 self.copy.receive(now, from, incarnation, message);
             }
             // The rest of its own log may yet show that those voters came and went.
-            Body::Heartbeat(it) if self.copy.is_replaying() && self.shows_a_fork(&it) => {}
+            Body::Heartbeat(it) if self.copy.is_replaying() && self.shows_a_fork(from, &it) => {}
             Body::Heartbeat(mut heartbeat) => {
+                self.look_for_a_fork(now, from, &heartbeat);
                 self.follow_catalog(now, heartbeat.incarnation);
                 self.doubt_a_superseded_leader(&mut heartbeat);
-                self.look_for_a_fork(now, &heartbeat);
                 let leads = heartbeat.leading.contains_key(&LogId::Catalog);
                 self.copy.contact.hear(now, &heartbeat.broker, leads);
                 let lacked_topics = self.lacks_our_topics(from);
@@ -320,7 +321,7 @@ impl Node {
     }
 
     fn follow_catalog(&mut self, now: Moment, heard_of: Incarnation) {
-        if heard_of > self.copy.incarnation() {
+        if heard_of > self.copy.incarnation() && !self.is_forked() {
             self.copy.follow(now, &self.config, heard_of, &mut self.out);
             self.copy.replica.set_contacts(self.peers.clone());
         }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use weir_log::Standing;
 use weir_types::{BrokerId, ClusterVersion, LogId, Moment};
 
 use super::Node;
@@ -78,7 +79,7 @@ impl Node {
                 reaches_catalog: self.copy.contact.is_good(now),
                 bucket: self.bucket_check.report(now, &self.peer_table),
                 troubles: self.troubles(now),
-                holdings: self.holdings(),
+                holdings: self.holdings(now),
                 reviving: self.revivals(),
                 suspects: self.health.detector.suspects(),
                 hears,
@@ -136,9 +137,14 @@ impl Node {
         reports
     }
 
-    fn holdings(&self) -> BTreeMap<LogId, Holding> {
+    fn holdings(&self, now: Moment) -> BTreeMap<LogId, Holding> {
         let mut catalog = Holding { remains: self.copy.replica.remains(), unsealed_bytes: 0 };
-        catalog.remains.is_beyond_repair |= self.copy.is_old_copy();
+        if self.are_all_voters_old(now) {
+            catalog.remains.is_beyond_repair = true;
+        } else if self.copy.is_old_copy() {
+            // Nobody is to vouch for it.
+            catalog.remains.standing = Standing::Incomplete;
+        }
         let shards = self.shard_replicas().map(|it| (it.log, it.holding.clone()));
         shards.chain([(LogId::Catalog, catalog)]).collect()
     }
@@ -157,10 +163,15 @@ impl Node {
 
     fn troubles(&self, now: Moment) -> Vec<String> {
         let mut troubles = Vec::from_iter(self.identity_troubles(now));
-        if self.copy.is_old_copy() {
+        if self.are_all_voters_old(now) {
             troubles.push(
                 "catalog: the archive has gone on without it, so its voters' disks are old copies; \
                  put the newer ones back, or start the brokers that have them, or else revive it"
+                    .into(),
+            );
+        } else if self.copy.is_old_copy() {
+            troubles.push(
+                "catalog: the archive has gone on without this disk; start the other brokers"
                     .into(),
             );
         } else if let Some(trouble) = self.copy.replica.trouble() {

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use weir_log::{Change, Fork, OwnDisk, Provenance, Recovered};
+use weir_log::{Change, Fork, OwnDisk, Provenance, Recovered, Standing};
 use weir_types::{ClusterVersion, LogId, Term};
 
 use super::Node;
@@ -17,10 +17,14 @@ const FIRST_LEADERSHIP: Term = Term(2);
 pub(super) fn recover(logs: &BTreeMap<LogId, Recovered>) -> (Provenance, Provenance) {
     let stored = logs.values().next().map(|log| log.provenance).unwrap_or_default();
     // A disk of an earlier version stores nothing. But a fork would have rejoined, or been elected again.
-    let has_run_only_once = |catalog: &Recovered| {
-        catalog.vote.term <= FIRST_LEADERSHIP && catalog.own_disk == OwnDisk::default()
+    // An incomplete log may be the start of a copy, and so have the voters of long ago. And only the
+    // checkpoint says that the cluster was founded with one broker.
+    let is_no_fork = |catalog: &Recovered| {
+        (catalog.vote.term <= FIRST_LEADERSHIP && catalog.own_disk == OwnDisk::default())
+            || catalog.standing == Standing::Incomplete
+            || catalog.damage.checkpoint
     };
-    match stored.lineage.is_none() && logs.get(&LogId::Catalog).is_some_and(has_run_only_once) {
+    match stored.lineage.is_none() && logs.get(&LogId::Catalog).is_some_and(is_no_fork) {
         true => (stored, Provenance { fork: Fork::RuledOut, ..stored }),
         false => (stored, stored),
     }

@@ -2,39 +2,27 @@
 //!
 //! Its disk may be from before the cluster grew, and have started while it heard neither them nor the
 //! bucket. Its logs have then gone another way than theirs, perhaps in higher terms. So whenever it
-//! begins to run alone, it stores that a fork is possible, until the archive has ruled that out.
+//! begins to run alone, it stores that a fork is possible, until its own log has other voters. The
+//! archive cannot rule that out, since the cluster may have grown while the bucket was down.
 //!
 //! Invariant (P9): it neither tells a stranger what it leads nor lets it near a log, until the
 //! stranger's heartbeat shows a newcomer. If that shows voters that it does not know, it stops.
 
-use weir_log::{Fork, Standing};
+use std::cmp::Ordering;
+
+use weir_log::Fork;
 use weir_raft::Replica;
-use weir_types::{BrokerId, ClusterVersion, LogId, Moment, Term};
+use weir_types::{BrokerId, LogId, Moment, Term};
 
 use super::Node;
-use crate::archive_witness::ArchiveWitness;
 use crate::interface::message::BrokerHeartbeat;
 
 pub(super) const FORKED: &str = "old disk: it is from before the other brokers joined, and may have run \
     without them, so it serves nobody; stop this broker, and start it on its newer disk or an empty one";
 
-/// What this process knows of its broker's time as the catalog's only voter.
-pub(super) struct Solitude {
-    started_as_sole_voter: bool,
-    /// It has yet to get its voice, and may then be beginning a fork.
-    may_begin_a_fork: bool,
-}
-
-impl Solitude {
-    pub fn of(catalog: &Replica, me: BrokerId) -> Self {
-        let remains = catalog.remains();
-        // An incomplete log may be the start of a copy, and so have the voters of long ago.
-        let started_as_sole_voter =
-            remains.standing != Standing::Incomplete && remains.voters.iter().eq([&me]);
-        let was_just_founded =
-            !catalog.is_mute() && remains.last.is_some_and(|last| last.term == Term(1));
-        Self { started_as_sole_voter, may_begin_a_fork: !was_just_founded }
-    }
+/// Whether this is the first start of the broker that founded the cluster, which can be no fork.
+pub(super) fn was_just_founded(catalog: &Replica) -> bool {
+    !catalog.is_mute() && catalog.remains().last.is_some_and(|last| last.term == Term(1))
 }
 
 impl Node {
@@ -43,11 +31,8 @@ impl Node {
         self.provenance.fork == Fork::Found
     }
 
-    /// The founder of a larger cluster waits for the others instead, and rejoins by their answers.
     fn may_have_run_alone(&self) -> bool {
-        self.solitude.started_as_sole_voter
-            && self.copy.catalog.founding().brokers == 1
-            && self.provenance.fork != Fork::RuledOut
+        self.provenance.fork != Fork::RuledOut
     }
 
     fn is_sole_voter(&self) -> bool {
@@ -57,30 +42,18 @@ impl Node {
     /// Call in the turn in which the catalog's replica gets its voice. One that others have told to be
     /// a learner is on probation until its log shows that.
     pub(super) fn note_running_alone(&mut self) {
-        if self.copy.replica.has_rejoined()
-            && std::mem::take(&mut self.solitude.may_begin_a_fork)
-            && self.is_sole_voter()
-            && !self.is_forked()
-        {
-            self.provenance.fork = Fork::Possible;
-        }
-    }
-
-    pub(super) fn rule_out_a_fork(&mut self) {
-        if self.copy.leading.is_some()
-            && self.may_have_run_alone()
-            && self.is_sole_voter()
-            && !self.is_forked()
-            && self.out.version >= ClusterVersion::FOURTH
-        {
-            self.copy.witness.ask_anyway();
-            // Another bucket has nothing newer either.
-            if matches!(self.copy.witness, ArchiveWitness::Satisfied)
-                && self.bucket_check.may_write(&self.peer_table)
-            {
-                self.provenance.fork = Fork::RuledOut;
-            }
-        }
+        // Nothing runs on a catalog that cannot be read, which has no founders.
+        let founders = self.copy.catalog.founding().brokers;
+        let can_run = self.copy.replica.has_rejoined() && founders > 0;
+        let begins = can_run && std::mem::take(&mut self.may_begin_a_fork);
+        self.provenance.fork = match self.provenance.fork {
+            Fork::Found => Fork::Found,
+            _ if !self.is_sole_voter() => Fork::RuledOut,
+            // The founder of a larger cluster waits for the others instead, and rejoins by their answers.
+            _ if founders > 1 => Fork::RuledOut,
+            _ if begins => Fork::Possible,
+            unchanged => unchanged,
+        };
     }
 
     /// The others may be lost for good. If it hears them again, it stops again.
@@ -108,16 +81,26 @@ impl Node {
             && !self.peer_table.brokers.contains_key(&broker)
     }
 
-    pub(super) fn shows_a_fork(&self, heartbeat: &BrokerHeartbeat) -> bool {
-        let Some(theirs) = heartbeat.broker.holdings.get(&LogId::Catalog) else { return false };
+    pub(super) fn shows_a_fork(&self, from: BrokerId, heartbeat: &BrokerHeartbeat) -> bool {
+        let theirs = heartbeat.broker.holdings.get(&LogId::Catalog);
+        let mut voters = theirs.into_iter().flat_map(|it| &it.remains.voters);
         self.goes_alone()
             && (self.may_have_run_alone() || self.copy.elected_in().is_some())
-            && heartbeat.incarnation == self.copy.incarnation()
-            && theirs.remains.voters.iter().any(|&it| self.is_stranger(it))
+            && match heartbeat.incarnation.cmp(&self.copy.incarnation()) {
+                Ordering::Less => false,
+                Ordering::Equal => voters.any(|&it| self.is_stranger(it)),
+                // Strangers have revived the catalog. To follow it would drop that log, but no shard's.
+                Ordering::Greater => self.is_stranger(from),
+            }
     }
 
-    pub(super) fn look_for_a_fork(&mut self, now: Moment, heartbeat: &BrokerHeartbeat) {
-        if self.shows_a_fork(heartbeat) {
+    pub(super) fn look_for_a_fork(
+        &mut self,
+        now: Moment,
+        from: BrokerId,
+        heartbeat: &BrokerHeartbeat,
+    ) {
+        if self.shows_a_fork(from, heartbeat) {
             (self.provenance.fork, self.copy.has_news, self.announce_at) = (Fork::Found, true, now);
         }
     }

@@ -1,0 +1,15 @@
+# The archive ruled out a fork that it could not know of
+
+**How it showed.** A single broker's cluster grew while the bucket was down. Its first broker then ran alone on its old disk, with the bucket up, and was rebooted. It led the catalog, and the two others dropped their copies for it.
+
+**Cause.** [A disk took itself for no fork](a-disk-that-remembers-running-alone.md) once the archive had nothing newer. The archive may never have heard that the cluster grew.
+
+**Fix.** That question to the archive is gone. A fork is possible from a sole voter's restart until its own catalog has other voters.
+
+**Test.** `test_a_fork_that_the_archive_could_not_know_of_harms_no_other_log`.
+
+**Cost.** A copy of a single broker's disk that was made after a restart has to be wiped again, if it is put back after the cluster has grown: `test_so_does_one_that_was_rebooted_while_it_really_was_alone` is expected to fail.
+To tell such a disk from a fork, the catalog would have to name each of that broker's starts.
+
+**Still open.** The fork has by then sealed its own records, so the revival that follows gives up what the others had not sealed: `test_a_fork_that_the_archive_could_not_know_of_costs_the_others_no_record`.
+Nothing that the fork can see differs from an honest restart. The cure that is left is to let a single broker's logs take no second voter until the archive knows of it, which keeps them on one disk for the whole outage.

@@ -1,0 +1,121 @@
+"""A sole broker's old disk harms nobody, and gives no bad advice, whatever else has happened (P1, P9)."""
+
+import time
+
+import pytest
+
+from cluster import wait_until, weir
+from kits.old_disks import LOGS_ALONE, QUICK_SEALS, first_acknowledgement, holds_within, image_of, join, kill_at_once
+from kits.old_disks import put_back, reboot, spoil_the_catalogs_checkpoint, status_of, troubles_of
+from survivors import follow_the_advice
+from traffic import Topic
+
+
+def is_whole(broker):
+    status = status_of(broker)
+    logs = [status["catalog"], *status["shards"]] if status and status["caught_up"] else []
+    return logs and all(len(log["in_sync"]) == 3 for log in logs)
+
+
+def fork(start_cluster, tmp_path, bucket_is_down_while_it):
+    """The first broker runs alone on its old disk. Then every machine is rebooted."""
+    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
+    (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
+    cluster_id = first.status()["cluster"]
+    topic.write(100)
+    image = image_of(first, tmp_path / "image")
+    cluster.bucket.set_faults(down=bucket_is_down_while_it == "grows")
+    others = [join(cluster), join(cluster)]
+    wait_until(lambda: all(map(is_whole, cluster.brokers)), "every log to have three voters")
+    topic.write(900)
+
+    kill_at_once(first, *others)
+    cluster.bucket.set_faults(down=bucket_is_down_while_it == "runs alone")
+    reboot(cluster, first)
+    put_back(first, image)
+    # Each start takes it to a higher term.
+    for _ in range(4):
+        first.restart()
+        assert first_acknowledgement([first], topic.name, 0, b"on a fork", seconds=60) is not None
+        time.sleep(1)
+        first.kill()
+    reboot(cluster, *cluster.brokers)
+    cluster.bucket.set_faults(down=False)
+    return cluster, cluster_id, topic
+
+
+def assert_it_stops_and_is_replaced(cluster):
+    first = cluster.brokers[0]
+    for broker in cluster.brokers:
+        if not broker.pid:
+            broker.restart()
+    assert holds_within(30, lambda: "old disk:" in troubles_of(first)), f"it goes on: {troubles_of(first)}"
+    first.kill()
+    first.wipe()
+    first.restart()
+
+
+def assert_nothing_is_lost(cluster, topic):
+    wait_until(lambda: all(map(is_whole, cluster.brokers)), "the cluster to be whole")
+    assert sum(map(len, topic.read().values())) == topic.count()
+
+
+def test_a_fork_that_the_archive_could_not_know_of_harms_no_other_log(start_cluster, tmp_path):
+    cluster, _, _ = fork(start_cluster, tmp_path, "grows")
+    assert_it_stops_and_is_replaced(cluster)
+    # The fork has written to the archive, so the operator has to choose, and still can.
+    wait_until(lambda: "the archive has gone on" in troubles_of(cluster.brokers[1]), "the others to elect a leader")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fork has sealed its own records in their place")
+def test_a_fork_that_the_archive_could_not_know_of_costs_the_others_no_record(start_cluster, tmp_path):
+    cluster, _, topic = fork(start_cluster, tmp_path, "grows")
+    assert_it_stops_and_is_replaced(cluster)
+    wait_until(lambda: "weir revive --catalog" in troubles_of(cluster.brokers[1]), "the advice")
+    follow_the_advice(cluster.brokers[1])
+    assert_nothing_is_lost(cluster, topic)
+
+
+def test_a_fork_whose_checkpoint_is_damaged_harms_nobody(start_cluster, tmp_path):
+    cluster, cluster_id, topic = fork(start_cluster, tmp_path, "runs alone")
+    spoil_the_catalogs_checkpoint(cluster.brokers[0].data_dir, cluster_id)
+    assert_it_stops_and_is_replaced(cluster)
+    assert_nothing_is_lost(cluster, topic)
+
+
+def test_nor_does_one_that_comes_back_after_the_catalog_was_revived(start_cluster, tmp_path):
+    cluster, _, topic = fork(start_cluster, tmp_path, "runs alone")
+    survivor = cluster.brokers[1]
+    survivor.restart()
+    wait_until(lambda: "weir revive --catalog" in troubles_of(survivor), "the advice")
+    weir("revive", "--catalog", "--accept-data-loss", f"--admin={survivor.admin}")
+    wait_until(lambda: survivor.status()["catalog"]["leader"] == survivor.id, "the revival")
+    assert_it_stops_and_is_replaced(cluster)
+    assert_nothing_is_lost(cluster, topic)
+
+
+def test_an_old_disk_advises_no_revival_while_the_others_can_mend_it(start_cluster, tmp_path):
+    cluster = start_cluster(brokers=1, shards=1, settings=QUICK_SEALS)
+    (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
+    image = image_of(first, tmp_path / "image")
+    others = [join(cluster), join(cluster)]
+    wait_until(lambda: all(map(is_whole, cluster.brokers)), "every log to have three voters")
+    for _ in range(10):
+        topic.write(10)
+        cluster.wait_sealed()
+
+    kill_at_once(first, *others)
+    reboot(cluster, first)
+    put_back(first, image)
+    listens_until = time.monotonic() + 2
+    first.restart()
+    while (troubles := troubles_of(first)) is not None and time.monotonic() < listens_until:
+        assert "revive" not in troubles, "it has not listened for the others"
+        time.sleep(0.02)
+    wait_until(lambda: "voters' disks are old" in troubles_of(first), "it to give up on them")
+
+    others[0].restart()
+    wait_until(lambda: "the catalog needs broker 2" in troubles_of(first), "it to hear of the third")
+    wait_until(lambda: "voters' disks are old" not in troubles_of(first), "it to blame only its own disk")
+    others[1].restart()
+    wait_until(lambda: all(map(is_whole, cluster.brokers)), "it to rejoin")
