@@ -220,6 +220,11 @@ def test_a_sole_brokers_old_disk_that_never_ran_alone_catches_up_by_itself(start
     assert "old disk:" not in troubles_of(first), "it asks to be wiped"
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="it asks to be wiped"),
+    reason="nothing tells a sole broker's restart before the cluster grew from one after",
+)
 def test_so_does_one_that_was_rebooted_while_it_really_was_alone(start_cluster, tmp_path):
     cluster = start_cluster(brokers=1, shards=1, settings=QUICK_SEALS)
     (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
