@@ -5,7 +5,7 @@
 **Cause.** Every thread wrote its messages itself.
 
 **Fix.** One thread writes them. Whoever says something waits for that, so no exit or crash loses a message. But it waits for 100 ms at most, and after that nobody does until the queue is empty.
-Beyond 1 MiB messages are dropped, and counted. Panics and the last error go the same way, and wait a second.
+Beyond 1 MiB messages are dropped, and counted. Errors and panics wait for 2 s, once, since an exit may follow and a busy machine alone can take 100 ms.
 
 **Cost.** Each message crosses to another thread and back.
 

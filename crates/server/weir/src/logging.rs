@@ -20,17 +20,18 @@ pub fn never_block() -> io::Result<()> {
     std::panic::set_hook(Box::new(|panic| {
         let (thread, trace) = (std::thread::current(), Backtrace::capture());
         let name = thread.name().unwrap_or("<unnamed>");
-        errors.last_words(&match trace.status() {
+        let message = match trace.status() {
             BacktraceStatus::Captured => format!("thread '{name}' {panic}\n{trace}"),
             _ => format!("thread '{name}' {panic}\n"),
-        });
+        };
+        errors.last_words(message.as_bytes());
     }));
     Ok(())
 }
 
 pub fn start(json: bool) {
     let filter = EnvFilter::try_from_env(VARIABLE).unwrap_or_else(|_| "warn,weir=info".into());
-    let writer = QUEUED.get().cloned().map_or(BoxMakeWriter::new(stderr), BoxMakeWriter::new);
+    let writer = QUEUED.get().map_or(BoxMakeWriter::new(stderr), |it| BoxMakeWriter::new(&**it));
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
     // It would report a closed standard error there, and panic.
     let logs = logs.log_internal_errors(false);
@@ -43,7 +44,7 @@ pub fn start(json: bool) {
 /// Says why the process ends.
 pub fn last_words(message: &str) {
     match QUEUED.get() {
-        Some(errors) => errors.last_words(&format!("{message}\n")),
+        Some(errors) => errors.last_words(format!("{message}\n").as_bytes()),
         None => anstream::eprintln!("{message}"),
     }
 }

@@ -1,15 +1,19 @@
 //! Writes to standard error without ever waiting long for whoever reads it.
 //!
-//! Invariant: while it is being read, a message is out before its writer goes on. So none is lost
-//! to an exit or a crash, and nothing needs flushing.
+//! Invariant: while it is being read, an error and all before it are out before its writer goes on.
+//! So none is lost to the exit that follows, and nothing needs flushing.
 
 use std::collections::VecDeque;
 use std::io::{self, Write};
-use std::sync::{Arc, Condvar, Mutex};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
+
+use tracing::{Level, Metadata};
+use tracing_subscriber::fmt::MakeWriter;
 
 /// For the first message that is held up. Those that queue behind it do not wait at all.
 const PATIENCE: Duration = Duration::from_millis(100);
+const LAST_PATIENCE: Duration = Duration::from_secs(2);
 /// Beyond this, messages are dropped.
 const MOST_BYTES: usize = 1 << 20;
 const NO_PANIC: &str = "nothing panics under it";
@@ -29,6 +33,8 @@ struct Queue {
     dropped: u64,
     /// From when a writer has given up waiting until the queue is empty.
     is_stuck: bool,
+    /// What `written` was when even last words gave up. Until it moves, no others wait.
+    blocked_at: Option<u64>,
 }
 
 impl StandardError {
@@ -44,27 +50,38 @@ impl StandardError {
         Ok(this)
     }
 
-    /// As [`Write`], but it waits for the messages before it too, since the process ends next.
-    pub fn last_words(&self, message: &str) {
-        self.queue.lock().expect(NO_PANIC).is_stuck = false;
-        self.put(message.as_bytes(), 10 * PATIENCE);
+    /// Waits longer, since the process may end next, and a busy machine alone can use up `PATIENCE`.
+    pub fn last_words(&self, message: &[u8]) {
+        let (queue, ours) = self.enqueue(message);
+        let is_awaited = |it: &mut Queue| it.written < ours && it.blocked_at != Some(it.written);
+        let waited = self.changed.wait_timeout_while(queue, LAST_PATIENCE, is_awaited);
+        let mut queue = waited.expect(NO_PANIC).0;
+        if queue.written < ours {
+            queue.blocked_at = Some(queue.written);
+        }
     }
 
-    fn put(&self, message: &[u8], patience: Duration) {
+    pub fn say(&self, message: &[u8]) {
+        let (queue, ours) = self.enqueue(message);
+        let is_awaited = |it: &mut Queue| it.written < ours && !it.is_stuck;
+        let waited = self.changed.wait_timeout_while(queue, PATIENCE, is_awaited);
+        let mut queue = waited.expect(NO_PANIC).0;
+        queue.is_stuck |= queue.written < ours;
+    }
+
+    /// Returns how many messages must have been written for this one to be out.
+    fn enqueue(&self, message: &[u8]) -> (MutexGuard<'_, Queue>, u64) {
         let mut queue = self.queue.lock().expect(NO_PANIC);
         if queue.bytes > MOST_BYTES {
             queue.dropped += 1;
-            return;
+            return (queue, 0);
         }
         queue.messages.push_back(message.to_vec());
         queue.bytes += message.len();
         queue.taken += 1;
         self.changed.notify_all();
         let ours = queue.taken;
-        let is_awaited = |queue: &mut Queue| queue.written < ours && !queue.is_stuck;
-        let mut queue =
-            self.changed.wait_timeout_while(queue, patience, is_awaited).expect(NO_PANIC).0;
-        queue.is_stuck |= queue.written < ours;
+        (queue, ours)
     }
 
     fn write_next(&self, out: &mut impl Write) {
@@ -91,10 +108,31 @@ impl StandardError {
     }
 }
 
-/// Each call is one whole message.
-impl Write for &StandardError {
+/// Each write is one whole message.
+pub struct Message {
+    errors: &'static StandardError,
+    is_error: bool,
+}
+
+impl MakeWriter<'_> for &'static StandardError {
+    type Writer = Message;
+
+    fn make_writer(&self) -> Message {
+        Message { errors: self, is_error: false }
+    }
+
+    fn make_writer_for(&self, about: &Metadata<'_>) -> Message {
+        Message { errors: self, is_error: *about.level() == Level::ERROR }
+    }
+}
+
+impl Write for Message {
     fn write(&mut self, message: &[u8]) -> io::Result<usize> {
-        self.put(message, PATIENCE);
+        if self.is_error {
+            self.errors.last_words(message)
+        } else {
+            self.errors.say(message)
+        }
         Ok(message.len())
     }
 
@@ -113,11 +151,23 @@ mod tests {
     fn messages_that_nobody_reads_hold_up_no_writer_and_take_little_memory() {
         let (mut reader, writer) = io::pipe().unwrap();
         let errors = StandardError::start(writer).unwrap();
-        (0..=255).cycle().take(10_000).for_each(|it| (&*errors).write_all(&[it; 1000]).unwrap());
+        (0..=255).cycle().take(10_000).for_each(|it| errors.say(&[it; 1000]));
         assert!(errors.queue.lock().unwrap().bytes <= MOST_BYTES + 1000);
 
         let mut read = vec![0; 200_000];
         reader.read_exact(&mut read).unwrap();
         assert!(read.chunks(1000).zip(0..).all(|(message, it)| message == [it; 1000]));
+    }
+
+    #[test]
+    fn last_words_are_waited_for_though_the_messages_before_them_were_slow() {
+        let (mut reader, writer) = io::pipe().unwrap();
+        let errors = StandardError::start(writer).unwrap();
+        errors.say(&[0; 500_000]);
+        assert!(errors.queue.lock().unwrap().is_stuck);
+        std::thread::spawn(move || io::copy(&mut reader, &mut io::sink()));
+        errors.last_words(b"the end");
+        let queue = errors.queue.lock().unwrap();
+        assert!(queue.written == 2 || queue.blocked_at.is_some(), "it did not wait");
     }
 }
