@@ -7,7 +7,4 @@ Each fix was attacked by somebody who had not written it. What was reproduced is
 |---|---|
 | a broker that is cut off | It takes a proxy that accepts connections for a dead peer as proof that the peer runs, and it probes only the main listener. |
 
-
-**A seed that failed, where the simulator seems wrong.** `weir-sim replay 91402029 --reshaping --wild meanwhile,wrecks,snipe`, just after 89d4d085, said that a partition had forgotten a producer.
-A hole does that by design, and the refusal is retriable. The oracle allows it only to producers that began before the revival was first asked for. Here the revival took five seconds, and the partition seems to have moved to the lost shard meanwhile.
-The seed runs another way by now, so the oracle is unchanged.
+**A seed that failed, and is not explained.** At 0204a09d, in `weir-sim replay 31 --reshaping --survivors`, a move never ended, some seconds after a revival of the catalog. No broker had a trouble. The seed passes by now, but may only run another way.

@@ -110,6 +110,12 @@ async fn session(world: &Rc<World>) -> Option<()> {
                 )) => {
                     panic!("I2: the oldest batch of producer {producer} to {partition} is {why:?}")
                 }
+                // A revival that was asked for before this producer began may make its hole only now.
+                Some(Err(Refusal::UnknownProducer))
+                    if last_base.is_some_and(|it| it < floor(&leader, partition)) =>
+                {
+                    return None;
+                }
                 Some(Err(Refusal::UnknownProducer)) => {
                     panic!("I2: {partition} has forgotten producer {producer}")
                 }
@@ -118,6 +124,14 @@ async fn session(world: &Rc<World>) -> Option<()> {
         }
     }
     Some(())
+}
+
+/// Where the partition's last hole ends, by that broker's catalog.
+fn floor(broker: &Process, partition: PartitionId) -> Offset {
+    let catalog = &broker.node_client.view().catalog;
+    let assignment = catalog.shard_of(partition).map(|shard| catalog.assignment(shard));
+    let mut all = assignment.into_iter().flat_map(|it| it.partitions);
+    all.find(|it| it.id == partition).map_or(Offset(0), |it| it.floor)
 }
 
 pub(super) async fn producer_id(world: &Rc<World>, cluster: &Cluster) -> Option<ProducerId> {
