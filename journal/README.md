@@ -300,6 +300,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [The tests did not notice a missing sync, or a failed write that was acknowledged](syncs-that-no-test-watched.md).
 - [Changes were lost when a revival of the catalog was called off twice](changes-after-a-second-claim.md).
 - [Survivors of two incarnations](survivors-of-two-incarnations.md).
+- [A move that waited for a cut](a-move-that-waited-for-a-cut.md).
 - [A hole that came after the simulator's oracle expected it](a-hole-that-came-after-its-era.md).
 - [A revived catalog was not recognised once it had pruned its archive](a-claim-before-pruned-segments.md).
 - [A lead swung between a short disk and an old copy of the catalog](a-lead-between-a-short-disk-and-an-old-catalog.md).

@@ -6,5 +6,3 @@ Each fix was attacked by somebody who had not written it. What was reproduced is
 | where | what might happen |
 |---|---|
 | a broker that is cut off | It takes a proxy that accepts connections for a dead peer as proof that the peer runs, and it probes only the main listener. |
-
-**A seed that failed, and is not explained.** At 0204a09d, in `weir-sim replay 31 --reshaping --survivors`, a move never ended, some seconds after a revival of the catalog. No broker had a trouble. The seed passes by now, but may only run another way.

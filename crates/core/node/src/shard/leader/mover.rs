@@ -167,9 +167,9 @@ impl Mover {
         if new.is_empty() {
             return;
         }
-        // A log that is filling has no room for cuts that it does not need, and will soon make one.
+        // A log that is filling has no room for cuts that it does not need, so this one waits.
         let cut = ShardCommand::Cut { age: Duration::ZERO };
-        if replica.fullness() >= Room::SLOW_FROM || replica.propose(cut.encode()).is_ok() {
+        if replica.fullness() < Room::SLOW_FROM && replica.propose(cut.encode()).is_ok() {
             self.arrivals.extend(new.into_iter().map(|it| (it, shard.last_cut().next())));
         }
     }
