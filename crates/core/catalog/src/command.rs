@@ -200,7 +200,7 @@ impl Command {
     }
 
     /// Who asked for it, unless that is an operator or a super user.
-    pub(crate) fn limited_user(&self) -> Option<&str> {
+    pub fn limited_user(&self) -> Option<&str> {
         let Self::Requested { by: Some(by), .. } = self else { return None };
         (!by.principal.is_super).then_some(&by.principal.user)
     }

@@ -23,6 +23,9 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// a cut link would have shown as one.
 const CLIENTS_DETOUR_AFTER: Duration = Duration::from_millis(2500);
 const MOST_PENDING: usize = 1024;
+/// Users' changes may wait for the archive, so they must leave room for the command that says that it
+/// has caught up, and for a super user to stop them.
+const KEPT_FROM_USERS: usize = 128;
 
 pub(crate) struct Proposals {
     boot_id: BootId,
@@ -52,8 +55,9 @@ impl Proposals {
         Self { boot_id, last_number: 0, reached: Position::default(), pending: BTreeMap::new() }
     }
 
-    pub fn is_full(&self) -> bool {
-        self.pending.len() >= MOST_PENDING
+    pub fn is_full_for(&self, command: &Command) -> bool {
+        let kept = if command.limited_user().is_some() { KEPT_FROM_USERS } else { 0 };
+        self.pending.len() + kept >= MOST_PENDING
     }
 
     pub fn has(&self, purpose: Purpose) -> bool {

@@ -276,7 +276,7 @@ impl Node {
     fn command(&mut self, now: Moment, ticket: Ticket, command: Command, until: Option<Moment>) {
         let adds_partitions =
             matches!(command.bare(), Command::CreateTopic { .. } | Command::GrowTopic { .. });
-        if self.copy.proposals.is_full() {
+        if self.copy.proposals.is_full_for(&command) {
             self.out.reply(ticket, Reply::Catalog(Err(Refusal::QueueFull)));
         } else if adds_partitions && self.quotas.is_crowded_by_checkpoints() {
             self.out.reply(ticket, Reply::Catalog(Err(Refusal::LogFull)));

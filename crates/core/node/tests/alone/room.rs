@@ -1,7 +1,9 @@
 //! Whatever fills a log, there is room for the entries that empty it (I11).
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
+use weir_access::{Gate, Mechanism, Requester, Secret};
 use weir_catalog::{Catalog, Command, Founding};
 use weir_log::Space;
 use weir_node::*;
@@ -160,4 +162,32 @@ async fn no_partition_is_added_while_checkpoints_crowd_the_log() {
         broker.run().await;
         assert!(matches!(broker.ask(Request::Catalog(command)).await, Reply::Catalog(Ok(Ok(_)))));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn users_changes_that_wait_for_the_archive_do_not_keep_it_from_catching_up() {
+    let mut broker = Broker::found().await;
+    let alter = |number: usize| Command::AlterTopic {
+        name: "scans".into(),
+        changes: vec![("flush.ms".into(), Some(format!("{number:3900}")))],
+        replace: false,
+        validate_only: false,
+    };
+    for number in 0..10 {
+        broker.ask(Request::Catalog(alter(number))).await;
+    }
+    let (catalog, gate) = (
+        broker.view.as_ref().unwrap().catalog.clone(),
+        Gate::new(Secret::new(&"s".repeat(32)).unwrap(), None, &[]),
+    );
+    // A user has 32 on their way at most.
+    for user in (0..1024).map(|number| format!("accomplice-{}", number / 32)) {
+        let (principal, _) = gate.claim(catalog.access(), &user, &Mechanism::ALL);
+        let by = Requester { principal, host: [127, 0, 0, 1].into() };
+        let change = catalog.requested_by(Some(by), alter(0), catalog.version());
+        broker.tell(Request::Change(change, Duration::from_secs(25)));
+    }
+    broker.archive().await;
+    let left = broker.view.unwrap().catalog.unarchived_bytes();
+    assert!(left < 3900, "{left} bytes still wait for the archive");
 }
