@@ -153,6 +153,8 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Revoking in bulk stopped every user at a broker that lagged](revoking-in-bulk-at-a-lagging-broker.md).
 - [A user with Alter on the cluster could put off the ACL that stops it](putting-off-a-lockout.md).
 - [One user's changes outgrew small logs](changes-that-outgrew-small-logs.md).
+- [Users' changes that waited kept the archive from catching up](waiting-changes-took-every-place.md).
+- [Early builds that name themselves were not refused](early-builds-that-name-themselves.md).
 - [Honest wide fetches were still cut off](honest-waits-were-cut-off.md).
 - [Wide fetches that waited starved their user's other consumers](wide-fetches-at-the-share.md).
 - [Answers that were built after a wait took memory without bound](answers-built-after-a-wait.md).

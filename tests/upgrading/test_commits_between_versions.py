@@ -4,6 +4,7 @@ b7e932d6 is such a commit of version 2. scripts/test builds it.
 """
 
 import os
+import re
 import signal
 import subprocess
 from pathlib import Path
@@ -129,6 +130,20 @@ def test_a_refused_broker_goes_back_to_its_early_build(start_cluster):
         replace(first, LATER)
         cluster.wait_in_sync()
     topic.check()
+
+
+def test_an_early_build_that_names_itself_is_refused_too(start_cluster, tmp_path):
+    """This build plays the first that did, under that one's commit."""
+    (own,) = re.findall(rb"\((\w+)\)", subprocess.check_output([WEIR, "--version"]))
+    early = tmp_path / "weir-of-an-early-commit"
+    early.write_bytes(Path(WEIR).read_bytes().replace(own, b"0ae04c99".ljust(len(own), b"0")[: len(own)]))
+    early.chmod(0o755)
+    cluster = start_cluster(binary=str(early), settings=SETTINGS)
+    cluster.wait_in_sync()
+    replace(cluster.brokers[0], WEIR)
+    assert_is_refused(cluster.brokers[0])
+    replace(cluster.brokers[0], str(early))
+    cluster.wait_in_sync()
 
 
 @pytest.mark.xfail(

@@ -37,6 +37,11 @@ impl Catalog {
         self.early(info).map(|_| &*info.build)
     }
 
+    /// Likewise for a build that a peer has named itself.
+    pub fn is_early_build(&self, build: &str) -> bool {
+        self.listed(build).is_some()
+    }
+
     /// The cluster version, as far as this rule goes.
     pub(crate) fn version_for(&self, rule: LateRule) -> ClusterVersion {
         let lacks = |info: &&_| self.early(info).is_some_and(|builds| builds.lack.contains(&rule));
@@ -52,9 +57,13 @@ impl Catalog {
     }
 
     fn early(&self, info: &BrokerInfo) -> Option<&'static Builds> {
-        let commit = info.build.split_once('(')?.1.get(..COMMIT_DIGITS)?;
+        self.listed(&info.build).filter(|builds| builds.version == info.knows)
+    }
+
+    fn listed(&self, build: &str) -> Option<&'static Builds> {
+        let commit = build.split_once('(')?.1.get(..COMMIT_DIGITS)?;
         EARLY.iter().find(|builds| {
-            (builds.version, builds.version) == (self.cluster_version, info.knows)
+            builds.version == self.cluster_version
                 && builds.commits.split_whitespace().any(|it| it.starts_with(commit))
         })
     }
@@ -125,7 +134,7 @@ const EARLY: &[Builds] = &[
         e936dddc 7a61790c 35334fbc
         ",
     },
-    // From 320837c7, up to 0ae04c99. What these lack has not been told apart.
+    // From 320837c7 through 561575aa. What these lack has not been told apart.
     Builds {
         version: ClusterVersion::FOURTH,
         lack: &[],
@@ -148,7 +157,13 @@ const EARLY: &[Builds] = &[
         b89e455a 0e85d579 301e787d ed814bba 67b71d59 25d26cc2 5dc64eb8 2eae1365 ab496525 afeb3bd8
         659a893c 3a640d5c f94b31df 81f17e87 bda5d5e7 69836a25 bd9f7c32 4613e54e 2379c43e 231d952b
         cc4febdd 6baecd59 8e6eb95c e64c7cc2 9e7529b5 24676ea6 b7b3b960 52c05373 207ef8dd c4a47a30
-        a997dbf5 8cad135a 4fe9ec3f 0597de1b e39dabb4
+        a997dbf5 8cad135a 4fe9ec3f 0597de1b e39dabb4 0ae04c99 7b5f8286 1dcf4996 08b47ffe 2025d71d
+        ac1ad6e1 bc5663ef cb554ffa 19e22539 bb6ba1af c3e47d30 20fd6b7b 2b98b520 a341c26f f5c73aff
+        26286829 69557447 e7e47194 4e053ebe 50fa37ce 4a036e2e 3acf549a efcb0ce1 fb64958e 0b272d37
+        4df1e33e 3f4046d9 45810d9c 7f55ce45 cc5e788b 0a3f78be 8ac1b3b6 0204a09d 3dcc2812 d4734649
+        2cfd3b99 8e4f155f 8bb2c254 5de26ea3 32d65faa a54b77b1 2439e744 defab327 d9394ec2 e584b940
+        6f6c7420 dd81589f 5a16a829 92e44354 daa4e521 b97be9f1 e3c7d0ac 70347396 52bc4317 4081dfd1
+        2a3c932c a78973ff e11af91a b2d09822 0006dbad cc692fcc 561575aa
         ",
     },
 ];

@@ -12,21 +12,16 @@ use super::Peers;
 use super::greeting::Greeting;
 
 impl Peers {
-    /// The catalog has the build that a peer last ran. One that names its build has left that behind.
     pub(super) fn refuse_early_build(&self, theirs: &Greeting) -> io::Result<()> {
-        if theirs.build.is_some() {
-            self.shared.unnamed_builds.borrow_mut().remove(&theirs.broker);
-            return Ok(());
-        }
-        self.check_build(&self.shared.node.view(), theirs.broker)?;
-        self.shared.unnamed_builds.borrow_mut().insert(theirs.broker);
+        self.check_build(&self.shared.node.view(), theirs.broker, theirs.build.as_deref())?;
+        self.shared.builds.borrow_mut().insert(theirs.broker, theirs.build.clone());
         Ok(())
     }
 
     /// For those that were let in before this broker's catalog said what they run.
     pub(super) fn drop_early_builds(&self, view: &View) {
-        self.shared.unnamed_builds.borrow_mut().retain(|&broker| {
-            let is_early = self.check_build(view, broker).is_err();
+        self.shared.builds.borrow_mut().retain(|&broker, named| {
+            let is_early = self.check_build(view, broker, named.as_deref()).is_err();
             if let Some(peer) = self.shared.known.borrow().get(&broker).filter(|_| is_early) {
                 peer.process.send_replace(None);
             }
@@ -35,11 +30,15 @@ impl Peers {
         self.shared.has_served.update(|has_served| has_served || view.caught_up);
     }
 
-    fn check_build(&self, view: &View, broker: BrokerId) -> io::Result<()> {
-        // An old catalog may name a build that the peer has long left behind.
-        let Some(build) = view.catalog.early_build(broker).filter(|_| view.caught_up) else {
-            return Ok(());
+    /// For a peer that has named no build, the catalog has the one that it last ran.
+    fn check_build(&self, view: &View, broker: BrokerId, named: Option<&str>) -> io::Result<()> {
+        let early = match named {
+            Some(build) if build == self.shared.build => None,
+            Some(build) => view.catalog.is_early_build(build).then_some(build),
+            None => view.catalog.early_build(broker),
         };
+        // An old catalog may name a build that the peer has long left behind.
+        let Some(build) = early.filter(|_| view.caught_up) else { return Ok(()) };
         let version = view.catalog.cluster_version();
         let advice = if version < ClusterVersion::FOURTH {
             "stop every broker, and then start all on this build"

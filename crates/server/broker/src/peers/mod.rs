@@ -22,7 +22,7 @@ mod receipts;
 mod trust;
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::rc::Rc;
@@ -65,8 +65,8 @@ pub(crate) struct Peers {
 struct Shared {
     address: String,
     build: String,
-    /// The peers that were let in with a greeting that named no build.
-    unnamed_builds: RefCell<BTreeSet<BrokerId>>,
+    /// The peers that were let in, each with the build that its greeting named.
+    builds: RefCell<BTreeMap<BrokerId, Option<String>>>,
     has_served: Cell<bool>,
     boot_id: BootId,
     /// A broker with an empty disk takes that of the first peer that the referee allows.
@@ -116,7 +116,7 @@ impl Peers {
         let shared = Shared {
             address,
             build,
-            unnamed_builds: RefCell::default(),
+            builds: RefCell::default(),
             has_served: Cell::default(),
             boot_id,
             lineage: Cell::default(),
