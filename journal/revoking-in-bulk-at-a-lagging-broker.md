@@ -10,3 +10,6 @@
 
 **Cost.** Up to 50 KB in the catalog, and in each heartbeat to a broker that lags. One that has missed even more, or a revocation for `User:*`, cannot know who may still write, and serves only `admin`.
 It hands its leads to any replica that knows more. If there is none and the catalog has no majority, those shards wait for it, since to go on would let revoked users write.
+
+**What is left.** That breaks P8, by which produces, reads and groups carry on without the catalog's majority. It is the lesser harm, and stays a known issue:
+`test_a_missed_denial_to_everybody_stops_no_producer_that_it_does_not_concern` is expected to fail. A cure would have a peer that is no leader hand over its users and ACLs, and has not been tried.

@@ -77,6 +77,19 @@ def deny_reading(as_admin, users):
 
 @pytest.mark.parametrize("others", [0, 1000], ids=["by_itself", "in_bulk"])
 def test_while_the_catalog_has_no_leader_it_alone_is_turned_away(tmp_path, ports, others):
+    miss_revocations(tmp_path, ports, [f"van-{number}" for number in range(others)])
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="another user was hung up on"),
+    reason="its broker cannot tell what was denied",
+)
+def test_a_missed_denial_to_everybody_stops_no_producer_that_it_does_not_concern(tmp_path, ports):
+    miss_revocations(tmp_path, ports, ["*"])
+
+
+def miss_revocations(tmp_path, ports, denied):
     with Secured(tmp_path, brokers=5, shards=1, **SETTINGS) as cluster, contextlib.ExitStack() as stack:
         topic = cluster.start().create_topic(1)
         leaver, stayer = [cluster.add_user(("WRITE", "TOPIC", topic)) for _ in range(2)]
@@ -89,7 +102,7 @@ def test_while_the_catalog_has_no_leader_it_alone_is_turned_away(tmp_path, ports
 
         stack.enter_context(network.cut(between(lagging, voters)))
         delete(as_admin, leaver)
-        deny_reading(as_admin, [f"van-{number}" for number in range(others)])
+        deny_reading(as_admin, denied)
         for voter in voters[1:]:
             voter.kill()
         wait_until(lambda: informed.status()["catalog"]["leader"] is None, "the catalog to lose its leader")
