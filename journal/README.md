@@ -155,6 +155,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [One user's changes outgrew small logs](changes-that-outgrew-small-logs.md).
 - [Users' changes that waited kept the archive from catching up](waiting-changes-took-every-place.md).
 - [Early builds that name themselves were not refused](early-builds-that-name-themselves.md).
+- [The reason for an exit was not the last line](the-last-line-of-a-log.md).
 - [Honest wide fetches were still cut off](honest-waits-were-cut-off.md).
 - [Wide fetches that waited starved their user's other consumers](wide-fetches-at-the-share.md).
 - [Answers that were built after a wait took memory without bound](answers-built-after-a-wait.md).

@@ -44,7 +44,7 @@ pub fn start(json: bool) {
 /// Says why the process ends.
 pub fn last_words(message: &str) {
     match QUEUED.get() {
-        Some(errors) => errors.last_words(format!("{message}\n").as_bytes()),
+        Some(errors) => errors.close_with(format!("{message}\n").as_bytes()),
         None => anstream::eprintln!("{message}"),
     }
 }

@@ -35,6 +35,7 @@ struct Queue {
     is_stuck: bool,
     /// What `written` was when even last words gave up. Until it moves, no others wait.
     blocked_at: Option<u64>,
+    is_closed: bool,
 }
 
 impl StandardError {
@@ -52,7 +53,17 @@ impl StandardError {
 
     /// Waits longer, since the process may end next, and a busy machine alone can use up `PATIENCE`.
     pub fn last_words(&self, message: &[u8]) {
-        let (queue, ours) = self.enqueue(message);
+        self.wait_long(self.enqueue(message));
+    }
+
+    /// Likewise, and drops whatever other threads say until the exit, so that this is the last line.
+    pub fn close_with(&self, message: &[u8]) {
+        let (mut queue, ours) = self.enqueue(message);
+        queue.is_closed = true;
+        self.wait_long((queue, ours));
+    }
+
+    fn wait_long(&self, (queue, ours): (MutexGuard<'_, Queue>, u64)) {
         let is_awaited = |it: &mut Queue| it.written < ours && it.blocked_at != Some(it.written);
         let waited = self.changed.wait_timeout_while(queue, LAST_PATIENCE, is_awaited);
         let mut queue = waited.expect(NO_PANIC).0;
@@ -72,7 +83,7 @@ impl StandardError {
     /// Returns how many messages must have been written for this one to be out.
     fn enqueue(&self, message: &[u8]) -> (MutexGuard<'_, Queue>, u64) {
         let mut queue = self.queue.lock().expect(NO_PANIC);
-        if queue.bytes > MOST_BYTES {
+        if queue.is_closed || queue.bytes > MOST_BYTES {
             queue.dropped += 1;
             return (queue, 0);
         }
@@ -169,5 +180,13 @@ mod tests {
         errors.last_words(b"the end");
         let queue = errors.queue.lock().unwrap();
         assert!(queue.written == 2 || queue.blocked_at.is_some(), "it did not wait");
+    }
+
+    #[test]
+    fn nothing_follows_the_reason_for_an_exit() {
+        let errors = StandardError::start(io::sink()).unwrap();
+        errors.close_with(b"the end");
+        errors.say(b"another thread goes on");
+        assert_eq!(errors.queue.lock().unwrap().taken, 1);
     }
 }
