@@ -12,13 +12,18 @@ from kits import any_request as wire
 from kits.single_links import SMALL, between, relays_between, take_the_catalog_from
 from traffic import Topic
 
-
-@pytest.mark.xfail(
+HUNG_UP_ON = pytest.mark.xfail(
     strict=False,
     raises=AssertionError,
-    reason="such a coordinator answers OffsetFetch with 14, which librdkafka reports if its assignment changes meanwhile",
+    reason="librdkafka gives up offsets that it waits for if it loses its coordinator after its assignment has changed",
 )
-def test_librdkafka_outlasts_a_coordinator_whose_catalog_is_behind(start_cluster, ports):
+
+
+@pytest.mark.parametrize(
+    ("reads", "isolation"),
+    [("older", "read_committed"), ("older", "read_uncommitted"), pytest.param("newer", "read_committed", marks=HUNG_UP_ON)],
+)
+def test_librdkafka_outlasts_a_coordinator_whose_catalog_is_behind(start_cluster, ports, reads, isolation):
     cluster = start_cluster(brokers=5, shards=5, settings=SMALL)
     with relays_between(cluster, ports) as network:
         status = cluster.status()
@@ -32,11 +37,12 @@ def test_librdkafka_outlasts_a_coordinator_whose_catalog_is_behind(start_cluster
         names = (f"billing-{number}" for number in itertools.count())
         group = next(it for it in names if wire.coordinator(leader.kafka, it) == leader.kafka)
         settings = {"bootstrap.servers": heirs[0].kafka, "group.id": group, "auto.offset.reset": "earliest", "log_level": 0}
+        settings["isolation.level"] = isolation
         errors, read = [], set()
 
         def poll(seconds):
             deadline = time.monotonic() + seconds
-            while time.monotonic() < deadline and len(read) < topic.count():
+            while time.monotonic() < deadline and not 0 < topic.count() <= len(read):
                 for message in consumer.consume(100, 0.1):
                     if message.error():
                         errors.append(message.error().str())
@@ -46,7 +52,8 @@ def test_librdkafka_outlasts_a_coordinator_whose_catalog_is_behind(start_cluster
         with contextlib.ExitStack() as members:
             # The leader notes a newer catalog in the shard's log, and then one of those that cannot hear of it must lead.
             with network.cut([link for heir in heirs for link in between(heir, outsiders)]):
-                Topic(cluster, partitions=10, name="newer")
+                newer = Topic(cluster, partitions=10, name="newer")
+                topic = newer if reads == "newer" else topic
                 time.sleep(2)
                 with network.cut(between(leader, heirs)):
                     leads = lambda: heirs[0].status()["shards"][shard["id"]]["leader"] in [it.id for it in heirs]
@@ -56,6 +63,8 @@ def test_librdkafka_outlasts_a_coordinator_whose_catalog_is_behind(start_cluster
                     for partition in topic.partitions:
                         consumer.incremental_assign([TopicPartition(topic.name, partition)])
                         poll(0.6)
+            if reads == "newer":
+                topic.write(100)
             poll(10)
         assert not errors, f"the application saw {errors[0]}, and has read {len(read)} of {topic.count()} records"
         assert len(read) == topic.count(), "ten seconds after the links were mended"

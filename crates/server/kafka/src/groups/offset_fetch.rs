@@ -21,7 +21,8 @@ use super::{ResponseSize, authorize, each_group, make_room};
 use crate::call::{Call, distinct, mismatched, text};
 use crate::codes::{self, Code};
 use crate::names::locate;
-use crate::quirks::kafkajs;
+use crate::quirks::pipelining::Software;
+use crate::quirks::{kafkajs, unstable_offsets};
 use crate::response::Response;
 use crate::{Backend, Closed};
 
@@ -32,7 +33,12 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let request: OffsetFetchRequest = call.decode().await?;
     // Before v8 a request names one group, and its code is that of the whole response.
     let only_group = request.group_id.clone();
-    let response = fetch_groups(call, request).await;
+    let knows_unstable =
+        request.require_stable && call.client.software.get() == Software::Librdkafka;
+    let mut response = fetch_groups(call, request).await;
+    if knows_unstable {
+        unstable_offsets::instead_of_loading(&mut response);
+    }
     let groups = response.groups.iter().map(|group| (&group.group_id, group.error_code));
     let hangs_up = groups.chain([(&only_group, response.error_code)]).any(|(group, code)| {
         code == Code::NotCoordinator.code()

@@ -7,9 +7,11 @@
 //! | `kafkajs` | KafkaJS | skip records after it seeks back, or report a reset that was refused |
 //! | `stranded` | most | ask a broker that is cut off who leads, and never another |
 //! | `pipelining` | sarama, KafkaJS | fail sends or write duplicates, if refused by a partition that does not know it |
+//! | `unstable_offsets` | librdkafka | leave partitions unread, if told that its coordinator is loading |
 
 pub mod gaps;
 pub mod hang_ups;
 pub mod kafkajs;
 pub mod pipelining;
 pub mod stranded;
+pub mod unstable_offsets;

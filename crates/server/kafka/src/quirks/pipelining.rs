@@ -81,6 +81,7 @@ pub enum Software {
     Sarama,
     KafkaPython,
     JavaOrFranzGo,
+    Librdkafka,
     Other,
 }
 
@@ -91,6 +92,8 @@ impl Software {
             (_, "sarama") => Self::Sarama,
             (_, "kafka-python") => Self::KafkaPython,
             (_, "apache-kafka-java" | "kgo") => Self::JavaOrFranzGo,
+            (_, "librdkafka") => Self::Librdkafka,
+            (_, name) if name.starts_with("confluent-kafka-") => Self::Librdkafka,
             _ => Self::Other,
         }
     }
@@ -103,9 +106,11 @@ impl Software {
         match self {
             Self::Sarama => Pipelining::OneAtATime,
             Self::Unnamed if is_kafkajs => Pipelining::ReusesSequences,
-            Self::Unnamed | Self::KafkaPython | Self::JavaOrFranzGo | Self::Other => {
-                Pipelining::Several
-            }
+            Self::Unnamed
+            | Self::KafkaPython
+            | Self::JavaOrFranzGo
+            | Self::Librdkafka
+            | Self::Other => Pipelining::Several,
         }
     }
 }

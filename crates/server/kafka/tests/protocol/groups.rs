@@ -260,3 +260,24 @@ async fn a_user_who_leaves_large_answers_unread_gets_no_more_until_it_reads_them
     assert_eq!(unread[0].receive::<OffsetFetchResponse>().await.error_code, 0);
     assert_eq!(code(ask().await).await, 0);
 }
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn librdkafka_is_told_to_wait_for_offsets_in_the_way_that_it_always_repeats() {
+    let stable = offset_fetch("scans").with_require_stable(true);
+    for (software, request, expected) in [
+        ("confluent-kafka-python", stable.clone(), (0, vec![88])),
+        ("librdkafka", stable.clone().with_topics(None), (14, vec![])),
+        ("librdkafka", offset_fetch("scans"), (14, vec![14])),
+        ("apache-kafka-java", stable, (14, vec![14])),
+    ] {
+        let fake = Fake::by_hand();
+        let mut client = Client::of(&fake);
+        let greeting = ApiVersionsRequest::default().with_client_software_name(software.into());
+        client.call(&greeting, 3).await;
+        client.send(&request, 7).await;
+        fake.answer(Reply::Group(Err(Refusal::CatchingUp))).await;
+        let response = client.receive::<OffsetFetchResponse>().await;
+        let partitions = response.topics.iter().flat_map(|topic| &topic.partitions);
+        assert_eq!((response.error_code, partitions.map(|it| it.error_code).collect()), expected);
+    }
+}

@@ -211,3 +211,11 @@ impl Coordination {
         }
     }
 }
+
+/// A copy of the catalog that is older than the log lacks the names of the newest topics, whose offsets
+/// would read as "none". But a topic that both know has the same name in both.
+pub(super) fn can_read(request: &GroupRequest, catalog: &Catalog, shard: &Shard) -> bool {
+    catalog.version() >= shard.adopted()
+        || matches!(request, GroupRequest::FetchOffsets { partitions: Some(asked), .. }
+            if asked.iter().all(|it| shard.topics().binary_search(&it.topic).is_ok()))
+}

@@ -29,7 +29,7 @@ use weir_shard::{Applied, Room, Shard, Tail};
 use weir_types::{Incarnation, LogId, Moment, Position, ShardId, Term, Ticket};
 
 use self::assignment_proposer::AssignmentProposer;
-use self::coordination::Coordination;
+use self::coordination::{Coordination, can_read};
 use self::eviction::Eviction;
 use self::mover::Mover;
 use self::read_index::ReadIndexQueue;
@@ -249,8 +249,7 @@ impl ShardLeader {
                         Body::Ends(request.answer(shard, turn.catalog)),
                     );
                 }
-                // Without the names of its newest topics, their offsets would read as "none".
-                Reader::Group(ticket, _) if turn.catalog.version() < shard.adopted() => {
+                Reader::Group(ticket, call) if !can_read(&call.request, turn.catalog, shard) => {
                     turn.out.reply(ticket, Reply::Group(Err(Refusal::CatchingUp)));
                 }
                 Reader::Group(ticket, call) => {

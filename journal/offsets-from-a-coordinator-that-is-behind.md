@@ -1,0 +1,13 @@
+# librdkafka left partitions unread at a coordinator that was behind
+
+**How it showed.** While a coordinator was cut off from the catalog, a librdkafka consumer reported "Failed to fetch committed offsets", and never read those partitions.
+
+**Cause.** A coordinator whose copy of the catalog is older than its log answered every OffsetFetch with 14. librdkafka repeats that only while its assignment stays the same.
+
+**Fix.** Offsets of topics that both the copy and the log know are given at once: such a name means the same topic in both. For any other the client must still wait,
+and librdkafka is told so by UNSTABLE_OFFSET_COMMIT on each partition, after which it asks again. Other clients still get 14, since Java's admin client would leave such a partition out of its result.
+
+**Tests.** `test_librdkafka_outlasts_a_coordinator_whose_catalog_is_behind`, `librdkafka_is_told_to_wait_for_offsets_in_the_way_that_it_always_repeats`.
+
+**What is left.** The first test still fails for a topic that the copy lacks, and is marked so. The coordinator there is cut off from most brokers, and hangs up on clients that ask it who leads (`quirks/stranded.rs`).
+librdkafka then starts over, drops its coordinator, and fails the request that was waiting with "Broker transport failure". With `isolation.level=read_uncommitted` librdkafka's request is like its admin client's, so for a topic that the copy lacks it still gets 14.
