@@ -37,6 +37,8 @@ pub(crate) enum Awaited {
         group: String,
     },
     Nobody,
+    /// Members that have left. That holds even if the log refuses, and then the roll call tries again.
+    Farewells(Vec<(Ticket, GroupReply)>),
     Whole(Ticket),
     /// The change begins with the items that are still `Ok` in `screened`.
     Items {
@@ -75,6 +77,9 @@ impl Outbox {
     pub fn conclude(&mut self, awaited: Awaited, outcome: GroupOutcome) {
         match (awaited, outcome) {
             (Awaited::Members { .. } | Awaited::Nobody, _) => {}
+            (Awaited::Farewells(farewells), _) => {
+                farewells.into_iter().for_each(|(ticket, reply)| self.reply(ticket, reply));
+            }
             (
                 Awaited::Whole(ticket) | Awaited::Items { ticket, .. },
                 GroupOutcome::Refused(refusal),
@@ -92,10 +97,11 @@ impl Outbox {
 }
 
 impl Awaited {
-    pub fn ticket(&self) -> Option<Ticket> {
+    pub fn tickets(&self) -> Vec<Ticket> {
         match self {
-            Self::Members { .. } | Self::Nobody => None,
-            Self::Whole(ticket) | Self::Items { ticket, .. } => Some(*ticket),
+            Self::Members { .. } | Self::Nobody => Vec::new(),
+            Self::Farewells(farewells) => farewells.iter().map(|(ticket, _)| *ticket).collect(),
+            Self::Whole(ticket) | Self::Items { ticket, .. } => vec![*ticket],
         }
     }
 }

@@ -68,6 +68,7 @@ impl Coordinator {
         ticket: Ticket,
         leave: &Leave,
     ) -> Result<Option<GroupReply>, GroupRefusal> {
+        let (members_before, _) = self.live.size(&leave.group);
         let left = self.with_classic(now, groups, &leave.group, "", |group, this| {
             let results = leave.members.iter().map(|leaver| match &leaver.member {
                 // It was offered an id, and leaves without ever having joined.
@@ -79,7 +80,13 @@ impl Coordinator {
         if let Some(LiveGroup::Consumer(group)) = self.live.get_mut(&leave.group) {
             group.dismiss(ticket, &leave.members, &mut self.outbox)?;
         }
-        Ok(left)
+        match left {
+            Some(reply) if self.live.size(&leave.group).0 < members_before => {
+                self.bid_farewell(now, groups, &leave.group, (ticket, reply));
+                Ok(None)
+            }
+            left => Ok(left),
+        }
     }
 
     pub(super) fn consumer_heartbeat(

@@ -196,8 +196,9 @@ impl Coordinator {
 
     /// Every ticket that is still unanswered, for a leader that gives up.
     pub fn unanswered(&self) -> Vec<Ticket> {
-        let awaiting_the_log = self.outbox.awaited.values().filter_map(Awaited::ticket);
-        self.live.held().into_iter().chain(self.queue.tickets()).chain(awaiting_the_log).collect()
+        let awaiting_the_log = self.outbox.awaited.values().flat_map(Awaited::tickets);
+        let held = self.live.held().into_iter().chain(self.roll_calls.held());
+        held.chain(self.queue.tickets()).chain(awaiting_the_log).collect()
     }
 
     /// Whether dropping it would take long enough to be worth a job.

@@ -1,7 +1,8 @@
 //! Notes in the log which members have not come to this coordinator, and what is left of their sessions.
 //!
 //! Its successor goes on from there. Otherwise a dead member would keep its partitions, and hold up
-//! every rebalance, for as long as each coordinator is replaced within a session.
+//! every rebalance, for as long as each coordinator is replaced within a session. A classic member that
+//! leaves is noted likewise, with nothing left, since the group metadata has it until the rebalance ends.
 //!
 //! Invariant: only time in which some coordinator was there to hear it counts against a member. A
 //! group whose members all come within `GRACE` costs one look, and nothing in the log.
@@ -10,13 +11,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_types::{ClusterVersion, Moment};
+use weir_types::{ClusterVersion, Moment, Ticket};
 
 use super::Coordinator;
 use crate::live::LiveGroup;
 use crate::outbox::Awaited;
 use crate::stored_group::Group;
-use crate::{Absences, ChangeId, GroupChange, Groups, limits};
+use crate::{Absences, ChangeId, GroupChange, GroupReply, Groups, limits};
 
 /// A live member has come by then, with the usual heartbeats. No coordinator gives a member less.
 const GRACE: Duration = limits::HEARTBEAT_INTERVAL.saturating_add(Duration::from_secs(1));
@@ -37,9 +38,22 @@ struct RollCall {
     /// The times are logged at ever longer intervals. Who has come or gone is logged at once.
     log_times_at: Moment,
     proposal: Option<ChangeId>,
+    /// The answers to members that have left since that proposal. They wait for the next.
+    farewells: Vec<(Ticket, GroupReply)>,
+}
+
+impl RollCall {
+    fn new(now: Moment, log_times_at: Moment) -> Self {
+        let at = log_times_at;
+        Self { at, loaded_at: now, log_times_at, proposal: None, farewells: Vec::new() }
+    }
 }
 
 impl RollCalls {
+    pub fn held(&self) -> impl Iterator<Item = Ticket> {
+        self.calls.values().flat_map(|call| &call.farewells).map(|(ticket, _)| *ticket)
+    }
+
     /// For a group that has just been loaded.
     pub fn begin(&mut self, now: Moment, name: &str, stored: &Group, live: &mut LiveGroup) {
         for (id, left) in &stored.absences {
@@ -47,8 +61,8 @@ impl RollCalls {
             live.end_session_by(id, if left.is_zero() { now } else { now + GRACE.max(*left) });
         }
         let at = now + if stored.absences.len() == 0 { GRACE } else { BETWEEN_CALLS };
-        self.take(name);
-        self.put(name, RollCall { at, loaded_at: now, log_times_at: at, proposal: None });
+        let farewells = self.take(name).map(|call| call.farewells).unwrap_or_default();
+        self.put(name, RollCall { farewells, ..RollCall::new(now, at) });
     }
 
     /// A request may be from a member that the log calls absent, which the next coordinator must
@@ -92,13 +106,42 @@ impl Coordinator {
             && let Some((_, name)) =
                 self.roll_calls.timers.first().filter(|it| it.0 <= now).cloned()
         {
-            let mut call = self.roll_calls.take(&name).expect("a timer has its call");
-            if call.proposal.is_some_and(|it| self.outbox.awaited.contains_key(&it)) {
-                self.roll_calls.put(&name, RollCall { at: now + AFTER_A_REQUEST, ..call });
-            } else if self.call_roll(now, groups, &name, &mut call) {
-                let at = call.log_times_at.min(now + BETWEEN_CALLS);
-                self.roll_calls.put(&name, RollCall { at, ..call });
-            }
+            let call = self.roll_calls.take(&name).expect("a timer has its call");
+            self.call_in_turn(now, groups, &name, call);
+        }
+    }
+
+    /// Answers a classic member that has left, once the log says that it has.
+    pub(super) fn bid_farewell(
+        &mut self,
+        now: Moment,
+        groups: &Groups,
+        name: &str,
+        farewell: (Ticket, GroupReply),
+    ) {
+        // Without a call under way, nobody is absent whose time would have to be logged.
+        let call = self.roll_calls.take(name);
+        let mut call = call.unwrap_or_else(|| RollCall::new(now, Moment::NEVER));
+        call.farewells.push(farewell);
+        self.call_in_turn(now, groups, name, call);
+    }
+
+    /// A group has one proposal under way at most, so members that leave together share an entry.
+    fn call_in_turn(&mut self, now: Moment, groups: &Groups, name: &str, mut call: RollCall) {
+        if call.proposal.is_some_and(|it| self.outbox.awaited.contains_key(&it)) {
+            let at = if call.at > now { call.at } else { Moment::NEVER };
+            return self
+                .roll_calls
+                .put(name, RollCall { at: at.min(now + AFTER_A_REQUEST), ..call });
+        }
+        // Metadata that names a leaver may still be on its way through the log.
+        let has_leavers = !call.farewells.is_empty();
+        let needs_another = self.call_roll(now, groups, name, &mut call) || has_leavers;
+        // If these are left, the log has nothing to learn from them.
+        call.farewells.drain(..).for_each(|(ticket, reply)| self.outbox.reply(ticket, reply));
+        if needs_another {
+            let at = call.log_times_at.min(now + BETWEEN_CALLS);
+            self.roll_calls.put(name, RollCall { at, ..call });
         }
     }
 
@@ -128,7 +171,8 @@ impl Coordinator {
         if has_changed {
             self.queue.charge_for_logging(now, weight);
             let change = GroupChange::Absences { group: name.into(), absences };
-            call.proposal = Some(self.outbox.propose(change, Awaited::Nobody));
+            let awaited = Awaited::Farewells(std::mem::take(&mut call.farewells));
+            call.proposal = Some(self.outbox.propose(change, awaited));
         }
         has_changed || !absent.is_empty()
     }

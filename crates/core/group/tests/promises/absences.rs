@@ -109,3 +109,25 @@ fn nothing_is_logged_of_a_healthy_group_or_before_the_cluster_version_allows_it(
         assert_eq!(stage.log, []);
     }
 }
+
+#[test]
+fn members_that_leave_are_answered_once_the_next_coordinator_would_know_it() {
+    let mut stage = Stage::new();
+    stage.coordinator.set_version(ClusterVersion::THIRD);
+    let [ann, leavers @ ..] = stage.settle([(); 4].map(|()| newcomer()));
+    stage.is_slow = true;
+    let tickets = leavers.each_ref().map(|it| stage.send(leave(it)));
+    let answered = |stage: &Stage| tickets.map(|it| stage.replies.get(&it) == Some(&accepted()));
+    assert_eq!((answered(&stage), stage.coordinator.unanswered().len()), ([false; 3], 3));
+    stage.decide(true);
+    stage.wait(SECOND / 5);
+    assert_eq!(answered(&stage), [true, false, false]);
+    stage.decide(true);
+    assert_eq!((answered(&stage), stage.log.len()), ([true; 3], 0));
+
+    stage.is_slow = false;
+    stage.fail_over();
+    assert_eq!(stage.heartbeat(&ann), refused(GroupRefusal::RebalanceInProgress));
+    let [ann] = stage.settle([again(&ann)]);
+    assert_eq!(stage.ask(commit(Some(&ann), &[(SCANS, 1)])), accepted());
+}
