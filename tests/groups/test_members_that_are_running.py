@@ -39,7 +39,6 @@ def answer_848(answer):
     return 0, struct.unpack_from(">i", answer, at)[0], answer[at + 8] == 1 and answer[at + 9] > 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new match counts as a subscription that does not fit")
 @pytest.mark.parametrize("members", [64])
 def test_one_new_topic_ends_no_running_member_of_a_pattern_group(start_cluster, members):
     """2,000 topics match. Four members are librdkafka's, and the others only take their places."""

@@ -3,8 +3,9 @@
 //! Invariant: every proposal has one entry here until it is applied or refused.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use weir_types::Ticket;
+use weir_types::{Moment, Ticket};
 
 use crate::metadata_pace::MetadataPace;
 use crate::{AssignmentJob, ChangeId, Charge, GroupChange, GroupOutcome, GroupRefusal, GroupReply};
@@ -27,6 +28,8 @@ pub(crate) struct Outbox {
     /// The weight of the metadata writes among `effects`.
     pub group_metadata_bytes: usize,
     pub metadata_pace: MetadataPace,
+    /// The last group that had no room for new topics or partitions, and until when that is news.
+    pub short_of_room: Option<(Arc<str>, Moment)>,
     proposals: u64,
 }
 

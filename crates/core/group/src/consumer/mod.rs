@@ -10,6 +10,7 @@
 mod admission;
 mod reconciliation;
 mod saving;
+mod shortage;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use std::time::Duration;
 use weir_types::{CatalogVersion, Moment, PartitionId, Ticket};
 
 use self::saving::Proposal;
+use self::shortage::Shortage;
 use crate::assignor::{Basis, Origin};
 use crate::outbox::Outbox;
 use crate::stored_consumers::{Consumer, Consumers, Progress};
@@ -54,6 +56,7 @@ pub(crate) struct ConsumerGroup {
     targets: Option<Origin>,
     /// Nobody is overdue before then.
     look_at: Moment,
+    shortage: Shortage,
 }
 
 struct Member {
@@ -98,6 +101,7 @@ impl ConsumerGroup {
             last_change: ChangeId::default(),
             targets: None,
             look_at: Moment::NEVER,
+            shortage: Shortage::default(),
         };
         for (id, consumer) in &stored.members {
             group.insert(now, id.clone(), consumer.clone(), None);

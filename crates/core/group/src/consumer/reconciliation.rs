@@ -17,6 +17,7 @@ use weir_types::{Moment, Ticket};
 
 use super::ConsumerGroup;
 use super::saving::Step;
+use super::shortage::Cause;
 use crate::outbox::Outbox;
 use crate::topic_id_fence::TopicIdFence;
 use crate::{
@@ -108,8 +109,16 @@ impl ConsumerGroup {
         step.changes_the_log = step.is_new
             || consumer.rack != saved.rack
             || consumer.rebalance_timeout != saved.rebalance_timeout;
+        let (old, new) = (&saved.subscription, &consumer.subscription);
+        step.cause = match step.is_new {
+            false if consumer.rack == saved.rack => Cause::Partitions,
+            true if (&old.topics, &old.pattern.text) == (&new.topics, &new.pattern.text) => {
+                Cause::Matches
+            }
+            _ => Cause::Request,
+        };
         if heartbeat.epoch == saved.epoch {
-            self.reconcile(heartbeat, &mut step);
+            self.reconcile(now, heartbeat, &mut step);
         }
         // A client says everything again after an error, and may have dropped an answer.
         let says_everything = heartbeat.rebalance_timeout.is_some();
@@ -125,15 +134,18 @@ impl ConsumerGroup {
         // A catalog that lags would take topics away that another has matched.
         let lags = heartbeat.seen.topics < self.progress.topics_version;
         heartbeat.pattern.take_if(|given| lags && given.text == pattern.text);
-        match &heartbeat.pattern {
-            Some(given) => member.matched = (given == pattern).then_some(heartbeat.seen),
+        match &mut heartbeat.pattern {
+            Some(given) => {
+                let is_whole = !self.shortage.narrow(now, given, pattern);
+                member.matched = (is_whole && given == pattern).then_some(heartbeat.seen);
+            }
             None if lags || pattern.text.is_empty() || member.matched == Some(heartbeat.seen) => {}
             None => return Err(GroupRefusal::MatchAgain(pattern.text.clone())),
         }
         Ok(())
     }
 
-    fn reconcile(&mut self, heartbeat: &ConsumerHeartbeat, step: &mut Step) {
+    fn reconcile(&mut self, now: Moment, heartbeat: &ConsumerHeartbeat, step: &mut Step) {
         let (member, consumer) = (&self.members[heartbeat.member.as_str()], &mut step.consumer);
         if !consumer.revoking.is_empty() {
             if heartbeat.owned.as_ref().is_none_or(|owned| consumer.revoking.intersects(owned)) {
@@ -146,7 +158,7 @@ impl ConsumerGroup {
 
         consumer.revoking = consumer.assigned.minus(target);
         if consumer.revoking.is_empty() {
-            step.granted = target.minus(&self.taken);
+            step.granted = self.shortage.ration(now, target.minus(&self.taken));
             if step.granted.is_empty() {
                 return;
             }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use weir_types::{Moment, Ticket};
 
+use super::shortage::Cause;
 use super::{ConsumerGroup, owned_by};
 use crate::outbox::{Awaited, Outbox};
 use crate::{
@@ -21,6 +22,7 @@ pub(super) struct Step {
     pub changes_the_log: bool,
     /// It joins, or its subscription changes, so it needs a new target.
     pub is_new: bool,
+    pub cause: Cause,
     /// The static member whose place it takes.
     pub replaces: Option<Arc<str>>,
     /// What it is given that was nobody's.
@@ -33,6 +35,7 @@ pub(super) struct Step {
 pub(super) struct Proposal {
     change: ConsumersChange,
     is_new: bool,
+    cause: Cause,
     granted: PartitionSet,
     growth: usize,
     /// Sent once it is applied.
@@ -45,6 +48,7 @@ impl Step {
             consumer,
             changes_the_log: true,
             is_new: false,
+            cause: Cause::Request,
             replaces: None,
             granted: PartitionSet::default(),
             tells_assignment: false,
@@ -72,7 +76,7 @@ impl ConsumerGroup {
         &mut self,
         now: Moment,
         heartbeat: &ConsumerHeartbeat,
-        Step { consumer, is_new, replaces, granted, .. }: Step,
+        Step { consumer, is_new, cause, replaces, granted, .. }: Step,
         reply: (Ticket, GroupReply),
         room: usize,
         out: &mut Outbox,
@@ -80,10 +84,8 @@ impl ConsumerGroup {
         let id = Arc::<str>::from(heartbeat.member.as_str());
         let before = self.members.get(replaces.as_ref().unwrap_or(&id)).map_or(0, |it| it.weight);
         let growth = consumer.weight(&id).saturating_sub(before);
-        // A refusal ends a client, so newcomers leave room for the partitions that members will be given.
-        let room = if is_new { room / 4 * 3 } else { room };
-        if growth > room.saturating_sub(self.weight()) {
-            return Err(GroupRefusal::Full);
+        if growth > cause.share_of(room, is_new).saturating_sub(self.weight()) {
+            return Err(self.lacks_room(now, cause, &granted, out));
         }
         let excess = consumer.bytes(&id).saturating_sub(heartbeat.string_bytes());
         if excess > limits::UNPACED_BYTES && !out.metadata_pace.take(now, &self.owner, excess) {
@@ -91,7 +93,7 @@ impl ConsumerGroup {
         }
         let (removed, saved) = (Vec::from_iter(replaces), Some((id, consumer.into())));
         let change = ConsumersChange { progress: self.progress, removed, saved };
-        self.propose(Proposal { change, is_new, granted, growth, reply: Some(reply) }, out);
+        self.propose(Proposal { change, is_new, cause, granted, growth, reply: Some(reply) }, out);
         Ok(())
     }
 
@@ -115,9 +117,12 @@ impl ConsumerGroup {
         }
         proposal.instance().map(|instance| self.busy_instances.remove(instance));
         self.members_weight -= proposal.growth;
-        let Proposal { change, is_new, granted, reply, .. } = proposal;
+        let Proposal { change, is_new, cause, granted, reply, .. } = proposal;
         if let GroupOutcome::Refused(refusal) = outcome {
             self.taken = self.taken.minus(&granted);
+            let is_full = refusal == GroupRefusal::Full;
+            let refusal =
+                if is_full { self.lacks_room(now, cause, &granted, out) } else { refusal };
             reply.into_iter().for_each(|(ticket, _)| out.refuse(ticket, refusal.clone()));
             return;
         }

@@ -160,6 +160,7 @@ impl Coordinator {
 
     pub fn next_wake(&self) -> Moment {
         let waiting = self.queue.next_wake().min(self.schedule.next_wake()).min(self.next_load());
+        let waiting = self.outbox.short_of_room.as_ref().map_or(waiting, |it| it.1.min(waiting));
         waiting.min(self.live.next_wake()).min(self.next_roll_call()).min(self.expiry.next_wake())
     }
 
@@ -176,6 +177,12 @@ impl Coordinator {
 
     /// Says so if some user's groups are near a limit.
     pub fn trouble(&self, groups: &Groups) -> Option<String> {
+        if let Some((name, _)) = &self.outbox.short_of_room {
+            return Some(format!(
+                "group {name:?} has no room for new topics or partitions, which may go unread; \
+                 stop some of its members, split it, or raise log.capacity"
+            ));
+        }
         let stored = groups.fullest_owner(self.outbox.limit).map(|fullest| {
             let advice =
                 "delete those that are unused, set groups.retention, or raise log.capacity";
@@ -207,6 +214,7 @@ impl Coordinator {
     }
 
     fn flush(&mut self, now: Moment, out: &mut Vec<GroupEffect>) {
+        self.outbox.short_of_room.take_if(|(_, until)| *until <= now);
         self.queue.charge_for_logging(now, std::mem::take(&mut self.outbox.group_metadata_bytes));
         out.append(&mut self.outbox.effects);
     }

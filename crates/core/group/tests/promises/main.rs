@@ -10,6 +10,7 @@ mod consumer_groups;
 mod ends;
 mod expiry;
 mod offsets;
+mod patterns;
 mod rebalances;
 mod recreated_topics;
 mod room;
