@@ -55,7 +55,6 @@ def writing(address):
 
 
 @pytest.mark.weir_only
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="KafkaJS usually keeps to a follower that refuses it")
 @pytest.mark.parametrize("client", ["kafkajs"])
 def test_a_consumer_leaves_a_follower_that_is_cut_off(stage, client):  # noqa: F811
     follower, bootstrap = a_follower(stage), ",".join(stage.target.addresses)

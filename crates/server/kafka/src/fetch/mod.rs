@@ -25,6 +25,7 @@ use crate::call::Call;
 use crate::codes::{self, Code};
 use crate::fetcher::{Part, Served, TopicKey, Wanted};
 use crate::names::{locate_at, unless_in_doubt};
+use crate::quirks::kafkajs;
 use crate::response::Response;
 use crate::{Backend, Closed};
 
@@ -44,6 +45,9 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let min_bytes = request.min_bytes.min(max_bytes);
     let limits = Limits { min_bytes, max_bytes, deadline, may_follow };
 
+    let is_like_kafkajs =
+        kafkajs::is_its_fetch(call.client.software.get(), call.version(), request.session_epoch);
+
     let (sessions, user) = (&call.wire.sessions, || call.client.user());
     let wanted = match sessions.expand(&mut call.client.session.borrow_mut(), request, user) {
         Ok(wanted) => wanted,
@@ -51,7 +55,9 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     };
     let mut parts = resolve(call, &call.view(), wanted);
     // Boxed, or every fetch would carry room for their state.
-    if let Some(rack) = rack.as_deref().filter(|_| reader_rack != ReaderRack::Same) {
+    if let Some(rack) = rack.as_deref().filter(|_| reader_rack != ReaderRack::Same)
+        && !is_like_kafkajs
+    {
         Box::pin(racks::send_to_followers(call, &mut parts, rack)).await;
     }
     fill(call, &mut parts, limits).await;

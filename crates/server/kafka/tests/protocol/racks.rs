@@ -38,10 +38,20 @@ async fn a_leader_sends_a_reader_to_its_rack_with_a_true_high_watermark_unless_i
     let fake = in_racks(Fake::new());
     for version in 11..=17 {
         for (rack, follower) in [("rack-2", 2), ("rack-0", -1), ("elsewhere", -1), ("", -1)] {
-            let response = Client::of(&fake).call(&from(rack, &[(0, 60), (1, 91)]), version).await;
+            // Without a name or a session, version 11 is KafkaJS's.
+            let epoch = if version == 11 { 0 } else { -1 };
+            let request = from(rack, &[(0, 60), (1, 91)]).with_session_epoch(epoch);
+            let response = Client::of(&fake).call(&request, version).await;
             assert_eq!(said(response), [(0, 90, follower), (0, 90, -1)]);
         }
     }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn kafkajs_is_not_sent_to_a_follower() {
+    let fake = in_racks(Fake::new());
+    let response = Client::of(&fake).call(&from("rack-2", &[(0, 60)]), 11).await;
+    assert_eq!(said(response), [(0, 90, -1)]);
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]

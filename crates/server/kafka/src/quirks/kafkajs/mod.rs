@@ -7,6 +7,7 @@
 //! its consumer. Other clients keep their own position, and may ask what they like.
 
 mod admin_moves;
+mod followers;
 mod reconnects;
 
 use std::cell::RefCell;
@@ -17,6 +18,7 @@ use weir_group::{Reset, limits};
 use weir_types::PartitionId;
 
 pub use self::admin_moves::AdminMoves;
+pub use self::followers::is_its_fetch;
 pub use self::reconnects::{Presence, RecentRewinds};
 
 /// KafkaJS stops at this version of OffsetCommit. No release of Kafka did, so neither does any client
