@@ -202,6 +202,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A leave was answered, but not logged](a-leave-that-was-not-logged.md).
 - [One new topic ended a large pattern group](a-new-topic-that-ended-a-group.md).
 - [KafkaJS kept to a follower that refused it](kafkajs-and-its-follower.md).
+- [A slow consumer got none of a backlog in the log](a-backlog-that-was-passed-over.md).
 - [A revival took the count of access changes back](access-rules-after-a-revival.md).
 - [A retired or stalled broker served by its old rules for ever](a-retired-broker-that-serves.md).
 - [A restarted broker obeyed users who had been deleted](old-access-rules-at-a-start.md).

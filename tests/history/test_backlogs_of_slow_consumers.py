@@ -53,7 +53,6 @@ def read(address, offsets):
     return counts
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a range that was read back is usually gone before the consumer asks again")
 @pytest.mark.parametrize("busy", [True])
 def test_a_slow_consumer_gets_a_backlog_that_is_read_back(start_cluster, busy):
     cluster = start_cluster(brokers=1, shards=1, settings={"log.capacity": "1GiB", "memory": "128MiB"})

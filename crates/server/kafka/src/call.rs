@@ -16,7 +16,7 @@ use weir_types::{CatalogVersion, PartitionId, ProducerId, ShardId};
 
 use crate::budget::{ALLOWANCE, Account};
 use crate::codes::{self, Code};
-use crate::fetcher::{Redirects, Session};
+use crate::fetcher::{PassedOver, Redirects, Session};
 use crate::frame::Frame;
 use crate::names::NamedTopic;
 use crate::pass::Pass;
@@ -40,6 +40,7 @@ pub struct Client {
     /// The sum of the partitions' ends in its last fetch. If the next asks for offsets with the same
     /// sum, the client keeps up.
     pub ends_told: Cell<Option<u64>>,
+    pub passed_over: Cell<Option<PassedOver>>,
     pub redirects: RefCell<Redirects>,
     /// A member has been given its partitions on this connection.
     pub is_assigned: Cell<bool>,
@@ -82,6 +83,7 @@ impl Client {
             listener,
             session: RefCell::default(),
             ends_told: Cell::new(None),
+            passed_over: Cell::new(None),
             redirects: RefCell::default(),
             is_assigned: Cell::new(false),
             rewinds: Rewinds::default(),

@@ -7,6 +7,7 @@
 mod cold;
 mod memory;
 mod min_bytes;
+mod passed_over;
 mod racks;
 mod response;
 
@@ -23,7 +24,7 @@ pub use racks::{BytesByRack, ReaderRack};
 
 use crate::call::Call;
 use crate::codes::{self, Code};
-use crate::fetcher::{Part, Served, TopicKey, Wanted};
+use crate::fetcher::{Part, PassedOver, Served, TopicKey, Wanted};
 use crate::names::{locate_at, unless_in_doubt};
 use crate::quirks::kafkajs;
 use crate::response::Response;
@@ -60,7 +61,12 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     {
         Box::pin(racks::send_to_followers(call, &mut parts, rack)).await;
     }
+    let passed_over = call.client.passed_over.get();
+    if let Some(passed_over) = passed_over {
+        Box::pin(passed_over.wait(call, &parts, limits)).await;
+    }
     fill(call, &mut parts, limits).await;
+    call.client.passed_over.set(PassedOver::find(passed_over, &parts, limits));
     if min_bytes::falls_short(&parts, limits) {
         Box::pin(min_bytes::read_on(call, &mut parts, limits)).await;
     }

@@ -6,7 +6,7 @@ mod redirects;
 mod request;
 mod session;
 
-pub use part::{Part, Served};
+pub use part::{Part, PassedOver, Served};
 pub use redirects::Redirects;
 pub use request::{FetchRequest, TopicKey, Wanted};
 pub use session::{Session, Sessions};
