@@ -20,6 +20,8 @@ pub enum Change {
     Vote(Vote),
     /// A hint, so that a restart can apply this far without a leader. It may be lost.
     Commit(LogIndex),
+    /// Changes nothing, but the hints before it are durable once it is. Only for a log that exists.
+    Flush,
     /// Drops the entries that the checkpoint covers, and keeps the later ones.
     Truncate(Checkpoint),
     /// The next bytes of a checkpoint's state, ahead of the `Reset` or `Truncate` that brings all of

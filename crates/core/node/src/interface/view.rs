@@ -58,8 +58,10 @@ pub struct OwnState {
     pub(crate) version: ClusterVersion,
     /// The catalog has been up to date in this boot, so replicas may be started and dropped by it.
     pub(crate) has_caught_up: bool,
-    /// The catalog has all its voters, so that a grant is not lost with one disk.
+    /// The catalog has its voters, or most of them, so that a grant is not lost with one disk.
     pub(crate) may_claim_seeds: bool,
+    /// Those that this broker's replica of the catalog would ask after a power cut.
+    pub(crate) catalog_voters_on_disk: BTreeSet<BrokerId>,
     pub(crate) stopping: Stopping,
     /// Some peer hears another process under this broker's id.
     pub(crate) is_duplicate: bool,

@@ -130,12 +130,6 @@ impl Node {
     fn plan(&mut self, now: Moment) {
         if self.planner.is_due(now) && !self.copy.proposals.has(Purpose::Plan) {
             for step in self.planner.plan(now, &self.view()) {
-                // Until its removal is on disk, the others would wait for it after a power cut.
-                if let Command::Retire(broker) = step
-                    && self.copy.replica.voters_on_disk().contains(&broker)
-                {
-                    continue;
-                }
                 tracing::info!(?step, "planned");
                 self.copy.proposals.propose(now, step, Purpose::Plan);
             }

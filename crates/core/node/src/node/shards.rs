@@ -118,6 +118,7 @@ impl Node {
             version: self.out.version,
             has_caught_up: self.caught_up,
             may_claim_seeds: self.is_catalog_replicated,
+            catalog_voters_on_disk: self.copy.replica.voters_on_disk().clone(),
             stopping: self.stopping,
             is_duplicate: self.duplicate,
             is_bucket_confirmed: self.bucket_check.may_write(&self.peer_table),

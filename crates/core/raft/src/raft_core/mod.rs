@@ -308,6 +308,7 @@ impl RaftCore {
         let voters = &self.store().membership_at(commit).voters;
         if self.hint.awaited.is_none() && voters != self.voters_on_disk() {
             self.write_hint();
+            self.write(Change::Flush);
             self.hint.awaited = Some((self.writes.latest(), commit));
         }
         let due = self.hint.due_alone(&self.config.timing, commit);

@@ -214,3 +214,21 @@ fn a_round_is_confirmed_only_by_a_quorum_of_the_present_term() {
     read_index.end_heartbeat_round(true);
     assert_eq!(read_index.confirmed(), by_heartbeat);
 }
+
+/// A disk says that a hint is written, and yet keeps it for its next real write.
+#[test]
+fn a_removal_is_on_disk_only_after_a_write_that_is_no_mere_hint() {
+    for has_gone_with_an_append in [false, true] {
+        let mut raft = follower(vec![change(1, 2, &[0, 1])], 2);
+        if has_gone_with_an_append {
+            raft.write_hint();
+            finish_writes(&mut raft);
+        }
+        raft.hint_if_due();
+        let is_real = |it: &Effect| matches!(it, Effect::Write(_, change) if !change.is_hint());
+        assert!(raft.effects.last().is_some_and(is_real));
+        assert_eq!(raft.voters_on_disk().len(), 3);
+        finish_writes(&mut raft);
+        assert_eq!(raft.voters_on_disk().len(), 2);
+    }
+}

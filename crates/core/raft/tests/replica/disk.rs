@@ -78,7 +78,7 @@ impl Disk {
             }
             Change::Identify(own) => (self.own_disk, self.clean_stop) = (own, None),
             Change::Reserve(_) | Change::KeepRoom(_) | Change::CheckpointPart { .. } => {}
-            Change::Upgrade(_) | Change::Provenance(_) => {}
+            Change::Upgrade(_) | Change::Provenance(_) | Change::Flush => {}
             Change::Remove => *self = Self::default(),
         }
     }

@@ -200,6 +200,7 @@ impl Log {
                 );
                 metadata.commit = metadata.commit.max(*index);
             }
+            Change::Flush => _ = self.writer.metadata(log),
             Change::Truncate(checkpoint) => self.truncate(log, checkpoint),
             Change::CheckpointPart { position, offset, bytes } => {
                 self.put_part(log, *position, *offset, bytes)?;

@@ -295,6 +295,7 @@ impl Run {
         };
         match change {
             Change::Reserve(_) | Change::KeepRoom(_) | Change::CheckpointPart { .. } => {}
+            Change::Flush => {}
             Change::Append(entries) => {
                 for entry in Held::all(id, entries) {
                     let index = entry.position.index;

@@ -103,6 +103,15 @@ fn a_commit_alone_costs_no_write() {
 }
 
 #[test]
+fn a_commit_is_durable_once_it_is_flushed() {
+    let (disk, mut log) = seeded();
+    append(&mut log, A, 1, 1..=5, 100);
+    log.write(&[(A, Change::Commit(LogIndex(5)))]).unwrap();
+    log.write(&[(A, Change::Flush)]).unwrap();
+    assert_eq!(open(&disk).1[&A].commit, LogIndex(5));
+}
+
+#[test]
 fn an_append_that_leaves_a_gap_is_refused() {
     let (_, mut log) = seeded();
     let refused = log.write(&[(A, Change::Append(entries(A, 1, 2..=2, 10)))]);
