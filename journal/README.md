@@ -142,6 +142,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 One entry for each: how it showed, what caused it, how it was fixed, and which test shows it.
 
 - [The removal of a voter was taken to be on disk, and was not](a-hint-that-was-never-written.md).
+- [A drain left the catalog with a dead voter, or without a zone](voters-dropped-one-by-one.md).
 - [After half of the brokers were lost, nothing was rebuilt](repairs-after-half-were-lost.md).
 - [A cluster that shrank kept a fourth voter](a-fourth-voter.md).
 - [Drains that were accepted never ended](drains-that-never-ended.md).

@@ -4,7 +4,7 @@
 
 **Cause.** The planner dropped a surplus voter only if it was gone or draining.
 
-**Fix.** While the catalog has too many voters and all are in sync, it gives up one of the most crowded rack.
+**Fix.** While the catalog has too many voters and all are in sync, it gives up one of the most crowded rack. [Later](voters-dropped-one-by-one.md) it came to choose them all at once.
 
 **Cost.** None.
 

@@ -76,8 +76,12 @@ impl<'a> Layout<'a> {
             if self.copies_under_way() >= REPAIRS_AT_ONCE && !self.is_copying(log) {
                 continue;
             }
-            let out = self.must_leave(log).or_else(|| self.surplus_voter(log));
-            if out.is_some() && log.wanted.len() > log.size {
+            let out = self.must_leave(log);
+            if log.id == LogId::Catalog && log.wanted.len() > log.size {
+                let voters = self.fewer_voters(log);
+                self.logs[at].wanted = voters.iter().copied().collect();
+                self.steps.push(Command::ChooseVoters(voters));
+            } else if out.is_some() && log.wanted.len() > log.size {
                 self.replace(at, out, None);
             } else if (out.is_some() || log.wanted.len() < log.size)
                 && let Some(spare) = self.best_spare(log, out)
@@ -91,8 +95,10 @@ impl<'a> Layout<'a> {
 
     pub fn spread(&mut self) {
         let is_roomy = self.logs.iter().all(|log| log.report.fullness < SPREAD_BELOW_FULLNESS);
-        while is_roomy && self.copies_under_way() < SPREADS_AT_ONCE {
-            let whole = self.logs.iter().enumerate().filter(|(_, log)| log.is_whole());
+        // Every broker has the catalog already, so a vote takes no room.
+        let may_move = |log: &PlannedLog| log.is_whole() && (is_roomy || log.id == LogId::Catalog);
+        while self.copies_under_way() < SPREADS_AT_ONCE {
+            let whole = self.logs.iter().enumerate().filter(|(_, log)| may_move(log));
             let swaps = whole.flat_map(|(at, log)| log.wanted.iter().map(move |&out| (at, out)));
             let best = swaps.filter_map(|(at, out)| {
                 let spare = self.best_spare(&self.logs[at], Some(out))?;
@@ -122,16 +128,22 @@ impl<'a> Layout<'a> {
         members().find(is_lost).or_else(|| members().find(is_draining))
     }
 
-    /// A catalog that has a voter too many gives up one of the most crowded rack. With four voters
-    /// in three racks, one rack would be half of them.
-    fn surplus_voter(&self, log: &PlannedLog) -> Option<BrokerId> {
-        if log.id != LogId::Catalog || log.wanted.len() <= log.size || !log.is_whole() {
-            return None;
+    /// For a catalog that has too many. They are chosen all at once, also among the spares: to drop
+    /// them one by one could leave it with a dead voter, or with half of them in one rack.
+    fn fewer_voters(&self, log: &PlannedLog) -> BTreeSet<BrokerId> {
+        let rack = |id| self.view.catalog.brokers().get(&id).map(|info| &info.rack);
+        let mut chosen = BTreeSet::new();
+        for _ in 0..log.size {
+            let candidates = log.wanted.iter().chain(&self.health.fit).copied();
+            let best = candidates.filter(|it| !chosen.contains(it)).min_by_key(|&it| {
+                let (votes, is_fit) = (log.wanted.contains(&it), self.health.fit.contains(&it));
+                let is_missed = votes && !log.report.in_sync.contains(&it);
+                let rack_mates = chosen.iter().filter(|&&mate| rack(mate) == rack(it)).count();
+                (is_missed, !is_fit, rack_mates, !votes, log.report.leader != Some(it))
+            });
+            chosen.extend(best);
         }
-        log.wanted.iter().copied().max_by_key(|&voter| {
-            let is_unfit = !self.health.fit.contains(&voter);
-            (self.rack_mates(log, None, voter), is_unfit, log.report.leader != Some(voter))
-        })
+        chosen
     }
 
     /// How much less crowded the racks get, and then how much more even the brokers.
@@ -212,7 +224,10 @@ impl<'a> Layout<'a> {
     fn retire_the_drained(&mut self) {
         let catalog = &self.view.catalog;
         let does_without = |log: &PlannedLog, broker: &BrokerId| match log.id {
-            LogId::Catalog => log.is_whole(),
+            // Until its removal is on disk, the others would wait for it after a power cut.
+            LogId::Catalog => {
+                log.is_whole() && !self.view.own.catalog_voters_on_disk.contains(broker)
+            }
             LogId::Shard(..) => !log.report.members.contains(broker),
         };
         let every_log_has_a_leader = self.logs.len() > catalog.shards().len();
