@@ -12,11 +12,6 @@ from kits.slow_links import fill_log, is_whole, settle
 from traffic import Topic
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="it is safe to go on"),
-    reason="any trouble holds up `weir status --wait`",
-)
 @pytest.mark.parametrize("is_down", [True])
 def test_the_runbook_for_a_full_log_buys_time(start_cluster, is_down):
     """docs/operations.md: raise `log.capacity`, and restart the brokers one at a time, with `weir status --wait` between."""

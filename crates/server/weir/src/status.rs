@@ -19,7 +19,8 @@ pub struct Args {
     admin: AdminArgs,
     #[arg(long)]
     json: bool,
-    /// First wait until all is well, as between the restarts of an upgrade
+    /// First wait until it is safe to restart another broker: all is well, or only the bucket is
+    /// down or slow, for every broker alike
     #[arg(long)]
     wait: bool,
     /// Wait no longer than this, and then exit with an error
@@ -32,8 +33,9 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
+    let is_enough = if args.check { is_well } else { may_go_on };
     let status = if args.wait {
-        until_well(&args.admin, args.timeout).await?
+        until(is_enough, &args.admin, args.timeout).await?
     } else {
         args.admin.reach().await?.1
     };
@@ -45,7 +47,7 @@ pub async fn run(args: Args) -> Result<()> {
         print_troubles(&status);
     }
     let waited = humantime::format_duration(args.timeout);
-    ensure!(!args.wait || is_well(&status), "not all is well after {waited}; see the status");
+    ensure!(!args.wait || is_enough(&status), "not all is well after {waited}; see the status");
     ensure!(!args.check || is_well(&status), "not all is well; see what the status says");
     if !args.json && !is_well(&status) {
         eprintln!("Not all is well. For a script, `weir status --check` exits with 1 until it is.");
@@ -57,12 +59,39 @@ fn is_well(status: &Status) -> bool {
     status.is_whole() && status.troubles.is_empty()
 }
 
+/// A bucket that fails everybody may be the very reason for a rolling restart. One that fails only
+/// some brokers is their fault, perhaps of the settings that are being rolled out.
+fn may_go_on(status: &Status) -> bool {
+    let reached_by = status.brokers.iter().filter(|it| it.reaches_bucket).count();
+    let is_the_buckets = |trouble: &String| match reached_by {
+        0 => is_of_an_outage(trouble),
+        _ => reached_by == status.brokers.len() && is_of_a_slow_bucket(trouble),
+    };
+    status.is_whole() && status.troubles.iter().all(is_the_buckets)
+}
+
+/// Troubles come from the other brokers as sentences. One that is not known here holds the restart up.
+fn is_of_an_outage(trouble: &str) -> bool {
+    let says = |phrases: &[&str]| phrases.iter().any(|it| trouble.contains(it));
+    says(&["the bucket is unavailable", "the bucket is throttling", "sealing is behind"])
+        && !says(&["leads nothing that another can", "others reached it"])
+}
+
+fn is_of_a_slow_bucket(trouble: &str) -> bool {
+    trouble.contains("producers are held back")
+        && (trouble.contains("sealing is behind") || trouble.contains("the bucket is throttling"))
+}
+
 /// When the time is up, it returns what it last saw.
-async fn until_well(admin: &AdminArgs, timeout: Duration) -> Result<Status> {
+async fn until(
+    is_enough: fn(&Status) -> bool,
+    admin: &AdminArgs,
+    timeout: Duration,
+) -> Result<Status> {
     let (began, mut progress) = (Instant::now(), Progress::new());
     loop {
         let state = match admin.reach().await.map(|(_, status)| status) {
-            Ok(status) if is_well(&status) => return Ok(status),
+            Ok(status) if is_enough(&status) => return Ok(status),
             Err(error) if error.is::<NotAdmitted>() => return Err(error),
             last if began.elapsed() >= timeout => return last,
             Ok(status) => {
