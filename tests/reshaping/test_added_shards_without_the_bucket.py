@@ -8,7 +8,7 @@ import pytest
 import raw_groups as groups
 import raw_kafka as kafka
 from cluster import WEIR, weir
-from kits.founding_by_hand import Site
+from kits.founding_by_hand import Site, comes_true
 from traffic import Topic
 
 
@@ -38,3 +38,28 @@ def test_shards_that_cannot_start_yet_take_nothing_from_those_that_serve(tmp_pat
         site.wait_sealed()
         weir("add-shards", f"--total={total}", site.admin())
         assert len(first.status()["shards"]) == total
+
+
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="; from "),
+    reason="new shards take their shares before the old logs have drained",
+)
+def test_new_shards_wait_for_the_old_logs_to_drain(tmp_path):
+    with Site(tmp_path) as site:
+        first, topic = site.brokers[0], Topic(site.found(), partitions=3)
+        topic.write(3)
+        fullness = lambda: [round(shard["fullness"], 2) for shard in first.status()["shards"][:3]]
+        site.bucket.set_faults(down=True)
+        while min(fullness()) < 0.47:
+            topic.write(1500)
+        before = fullness()
+        subprocess.run([WEIR, "add-shards", "--total=6", "--no-wait", site.admin()], timeout=300)
+
+        # For a moment it takes enough for the catalog's archive, and too little for a range.
+        site.bucket.set_faults(put_mb_per_s=0.5)
+        comes_true(lambda: all(shard["leader"] is not None for shard in first.status()["shards"]), 20)
+        site.bucket.set_faults(down=True)
+        time.sleep(3)
+        produced = [kafka.probe(broker, topic) for broker in site.brokers]
+        assert 0 in produced, f"{produced}; from {before} to {fullness()}"
