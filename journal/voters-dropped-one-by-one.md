@@ -1,6 +1,6 @@
 # A drain left the catalog with a dead voter, or without a zone
 
-**How it showed.** In the planner's model, after [the catalog was sized by the brokers that stay](drains-that-never-ended.md). One of seven brokers was drained while another was down. The catalog kept four voters, one of them down, or three in two zones, until that broker was back or replaced. Beside logs that were half full, a zone never got its vote back.
+**How it showed.** In the planner's model, after [the catalog was sized by the brokers that stay](drains-that-never-ended.md). One of seven brokers was drained while another was down. The catalog kept four voters, one of them down, or three in two zones, until that broker was back or replaced.
 
 **Cause.** The draining voter was dropped with no successor. The other surplus one went only while all were in sync, and racks were evened only while every broker was steady and every log roomy.
 
