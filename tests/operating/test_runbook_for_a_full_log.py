@@ -12,8 +12,8 @@ from kits.slow_links import fill_log, is_whole, settle
 from traffic import Topic
 
 
-@pytest.mark.parametrize("is_down", [True])
-def test_the_runbook_for_a_full_log_buys_time(start_cluster, is_down):
+@pytest.mark.parametrize("faults", [{"down": True}, {"put_mb_per_s": 0.05}], ids=["down", "slow"])
+def test_the_runbook_for_a_full_log_buys_time(start_cluster, faults):
     """docs/operations.md: raise `log.capacity`, and restart the brokers one at a time, with `weir status --wait` between."""
     cluster = start_cluster(shards=1, settings={"log.capacity": "64MiB", "seal.interval": "1s"})
     topic = Topic(cluster, partitions=1)
@@ -21,7 +21,7 @@ def test_the_runbook_for_a_full_log_buys_time(start_cluster, is_down):
     cluster.bucket.set_faults(down=True)
     fill_log(cluster, topic.name, leaving=100_000)
     cluster.wait_for_trouble("producers are held back")
-    cluster.bucket.set_faults(down=is_down)
+    cluster.bucket.set_faults(**faults)
 
     for broker in cluster.brokers:
         broker.kill(signal.SIGTERM)
