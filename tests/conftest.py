@@ -1,11 +1,25 @@
 """Fixtures for every folder of system tests."""
 
 import contextlib
+import gc
 import itertools
+import sys
 
 import pytest
 
 from cluster import SMALL_LOG, Cluster, claim_ports
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_teardown():
+    """Ends the test's clients before its ports are given up.
+
+    A failure, even an expected one, keeps the test's variables alive. A producer among them would go
+    on calling those ports, and create its topic in the next cluster that has them.
+    """
+    for name in "last_exc", "last_type", "last_value", "last_traceback":
+        vars(sys).pop(name, None)
+    gc.collect()
 
 
 @pytest.fixture
