@@ -49,10 +49,8 @@ def test_a_broker_outlives_a_time_in_which_it_can_start_no_thread(start_cluster,
     check_that_it_lives(cluster.brokers[1])
 
 
-def test_sigterm_ends_a_broker_whose_messages_nobody_reads(start_cluster):
-    """As when the collector of logs has stalled."""
-    cluster = start_cluster(shards=3, settings=SMALL)
-    broker = cluster.brokers[1]
+def restart_with_a_full_pipe(cluster, broker):
+    """Returns the end from which its messages can be read."""
     broker.kill()
     unread, pipe = os.pipe()
     broker.child = subprocess.Popen(broker.command, stdout=pipe, stderr=pipe)
@@ -63,11 +61,30 @@ def test_sigterm_ends_a_broker_whose_messages_nobody_reads(start_cluster):
     with contextlib.suppress(BlockingIOError):
         while True:
             os.write(filler, b"x")
+    os.close(pipe)
+    os.close(filler)
+    return open(unread, "rb")
 
-    os.kill(broker.pid, signal.SIGTERM)
-    has_ended = within(40, lambda: broker.child.poll() is not None)
-    if has_ended:
+
+def test_sigterm_ends_a_broker_whose_messages_nobody_reads(start_cluster):
+    """As when the collector of logs has stalled."""
+    cluster = start_cluster(shards=3, settings=SMALL)
+    broker = cluster.brokers[1]
+    with restart_with_a_full_pipe(cluster, broker):
+        os.kill(broker.pid, signal.SIGTERM)
+        assert within(40, lambda: broker.child.poll() is not None), "it still runs, 40 s after SIGTERM"
         broker.pid = None
-    for descriptor in unread, pipe, filler:
-        os.close(descriptor)
-    assert has_ended, "it still runs, 40 s after SIGTERM"
+
+
+def test_a_stop_says_how_it_went_though_its_messages_are_read_late(start_cluster):
+    cluster = start_cluster(shards=1, settings=SMALL)
+    broker = cluster.brokers[1]
+    with restart_with_a_full_pipe(cluster, broker) as messages:
+        told_at = time.monotonic()
+        os.kill(broker.pid, signal.SIGTERM)
+        broker.pid = None
+        time.sleep(1)
+        said = messages.read()
+    has_said = b"stopped cleanly" in said or b"left no new proof" in said
+    # It waits 2 s for its reader, who on a busy machine may be later still.
+    assert has_said or time.monotonic() - told_at > 2

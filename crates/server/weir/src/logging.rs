@@ -41,6 +41,13 @@ pub fn start(json: bool) {
     }
 }
 
+/// Before the process ends. The last thing that a stop says is whether it has left its proof.
+pub fn flush() {
+    if let Some(errors) = QUEUED.get() {
+        errors.close_with(b"");
+    }
+}
+
 /// Says why the process ends.
 pub fn last_words(message: &str) {
     match QUEUED.get() {

@@ -1,7 +1,7 @@
 //! Writes to standard error without ever waiting long for whoever reads it.
 //!
 //! Invariant: while it is being read, an error and all before it are out before its writer goes on.
-//! So none is lost to the exit that follows, and nothing needs flushing.
+//! So none is lost to the exit that follows.
 
 use std::collections::VecDeque;
 use std::io::{self, Write};
@@ -14,7 +14,7 @@ use tracing_subscriber::fmt::MakeWriter;
 /// For the first message that is held up. Those that queue behind it do not wait at all.
 const PATIENCE: Duration = Duration::from_millis(100);
 const LAST_PATIENCE: Duration = Duration::from_secs(2);
-/// Beyond this, messages are dropped.
+/// Beyond this, messages are dropped. Errors have as much again.
 const MOST_BYTES: usize = 1 << 20;
 const NO_PANIC: &str = "nothing panics under it";
 
@@ -53,12 +53,12 @@ impl StandardError {
 
     /// Waits longer, since the process may end next, and a busy machine alone can use up `PATIENCE`.
     pub fn last_words(&self, message: &[u8]) {
-        self.wait_long(self.enqueue(message));
+        self.wait_long(self.enqueue(message, 2 * MOST_BYTES));
     }
 
     /// Likewise, and drops whatever other threads say until the exit, so that this is the last line.
     pub fn close_with(&self, message: &[u8]) {
-        let (mut queue, ours) = self.enqueue(message);
+        let (mut queue, ours) = self.enqueue(message, 2 * MOST_BYTES);
         queue.is_closed = true;
         self.wait_long((queue, ours));
     }
@@ -73,7 +73,7 @@ impl StandardError {
     }
 
     pub fn say(&self, message: &[u8]) {
-        let (queue, ours) = self.enqueue(message);
+        let (queue, ours) = self.enqueue(message, MOST_BYTES);
         let is_awaited = |it: &mut Queue| it.written < ours && !it.is_stuck;
         let waited = self.changed.wait_timeout_while(queue, PATIENCE, is_awaited);
         let mut queue = waited.expect(NO_PANIC).0;
@@ -81,9 +81,9 @@ impl StandardError {
     }
 
     /// Returns how many messages must have been written for this one to be out.
-    fn enqueue(&self, message: &[u8]) -> (MutexGuard<'_, Queue>, u64) {
+    fn enqueue(&self, message: &[u8], most: usize) -> (MutexGuard<'_, Queue>, u64) {
         let mut queue = self.queue.lock().expect(NO_PANIC);
-        if queue.is_closed || queue.bytes > MOST_BYTES {
+        if queue.is_closed || queue.bytes > most {
             queue.dropped += 1;
             return (queue, 0);
         }
@@ -188,5 +188,19 @@ mod tests {
         errors.close_with(b"the end");
         errors.say(b"another thread goes on");
         assert_eq!(errors.queue.lock().unwrap().taken, 1);
+    }
+
+    #[test]
+    fn last_words_are_kept_though_other_messages_are_being_dropped() {
+        let (mut reader, writer) = io::pipe().unwrap();
+        let errors = StandardError::start(writer).unwrap();
+        errors.say(&vec![0; MOST_BYTES + 1]);
+        errors.say(b"dropped");
+        errors.last_words(b"the end");
+        assert_eq!(errors.queue.lock().unwrap().dropped, 1);
+
+        let mut read = vec![0; MOST_BYTES + 8];
+        reader.read_exact(&mut read).unwrap();
+        assert!(read.ends_with(b"the end"));
     }
 }
