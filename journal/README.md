@@ -332,6 +332,9 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Without `fallocate` the log owned no space](a-file-system-without-fallocate.md).
 - [`weir dev` did not start after an early power cut](weir-dev-after-a-power-cut.md).
 - [Settings that cannot work were accepted](settings-that-cannot-work.md).
+- [A duration that meant "never" stopped an upgrade](durations-that-mean-never.md).
+- [A stop lost its last message](a-stop-that-lost-its-last-message.md).
+- [A producer outlived its test, and created a topic in another](a-producer-that-outlived-its-test.md).
 - [A start misread a log whose entries a repair had moved](a-repair-that-moved-entries.md).
 
 ## Old words for Raft and the disk

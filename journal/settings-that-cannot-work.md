@@ -4,7 +4,7 @@
 
 **Cause.** Nothing bounded them, and a sum of durations overflowed.
 
-**Fix.** Every duration is at most 100 years, and those under `tuning` one. `cold.bandwidth` is at least 1KB. An advertised host and a rack have 255 bytes at most.
+**Fix.** Every duration is at most [a billion years](durations-that-mean-never.md), and those under `tuning` one year. `cold.bandwidth` is at least 1KB. An advertised host and a rack have 255 bytes at most.
 
 **Cost.** A broker with such a setting no longer starts, and says which it is.
 

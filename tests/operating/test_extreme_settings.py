@@ -6,6 +6,7 @@ import pytest
 
 from cluster import weir
 from kits.slow_links import within
+from traffic import Topic
 
 
 @pytest.mark.parametrize("interval", ["584000000000y", "100y"])
@@ -18,6 +19,20 @@ def test_a_long_seal_interval_is_refused_or_works(start_cluster, interval):
     if within(5, lambda: not broker.running()):
         code, broker.pid = broker.child.wait(), None
         assert code == 1, f"it ended with {code}: " + re.search("panicked.*\n.*", broker.log.read_text())[0]
+
+
+@pytest.mark.parametrize("never", ["999y", "1000000000y"])
+def test_a_duration_that_is_meant_as_never_works(start_cluster, never):
+    """Earlier builds ran with these, so to refuse them would stop an upgrade."""
+    names = ["seal.interval", "repair.after", "balance.after", "groups.retention"]
+    cluster = start_cluster(shards=2, settings={"log.capacity": "32MiB"} | dict.fromkeys(names, never))
+    topic = Topic(cluster)
+    # More than the logs hold, so ranges are sealed for their size.
+    topic.write(40_000)
+    topic.commit("billing", 7)
+    cluster.brokers[0].kill()
+    topic.write(100)
+    assert topic.committed("billing") == 7
 
 
 @pytest.mark.parametrize(

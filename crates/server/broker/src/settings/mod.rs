@@ -312,13 +312,15 @@ impl Settings {
     /// They are multiplied and added to the time, which must not overflow.
     fn check_durations(&self) -> Result<()> {
         const YEAR: Duration = Duration::from_secs(31_557_600);
+        // Operators write thousands of years to mean this, and earlier builds ran with that.
+        const NEVER: Duration = YEAR.saturating_mul(1_000_000_000);
         let Tuning { client_nap, entry_pace, fetch_pace, tolerated_delay, chore_interval, .. } =
             self.tuning;
         for (name, duration, most) in [
-            ("seal.interval", self.seal.interval, 100 * YEAR),
-            ("repair.after", self.repair.after, 100 * YEAR),
-            ("balance.after", self.balance.after, 100 * YEAR),
-            ("groups.retention", self.groups.retention.unwrap_or_default(), 100 * YEAR),
+            ("seal.interval", self.seal.interval, NEVER),
+            ("repair.after", self.repair.after, NEVER),
+            ("balance.after", self.balance.after, NEVER),
+            ("groups.retention", self.groups.retention.unwrap_or_default(), NEVER),
             ("tuning.client_nap", client_nap, YEAR),
             ("tuning.entry_pace", entry_pace, YEAR),
             ("tuning.fetch_pace", fetch_pace, YEAR),
