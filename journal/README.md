@@ -206,6 +206,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [One new topic ended a large pattern group](a-new-topic-that-ended-a-group.md).
 - [KafkaJS kept to a follower that refused it](kafkajs-and-its-follower.md).
 - [A slow consumer got none of a backlog in the log](a-backlog-that-was-passed-over.md).
+- [A stuck member held up its group while coordinators changed](a-stuck-member-and-changing-coordinators.md).
 - [A revival took the count of access changes back](access-rules-after-a-revival.md).
 - [A retired or stalled broker served by its old rules for ever](a-retired-broker-that-serves.md).
 - [A restarted broker obeyed users who had been deleted](old-access-rules-at-a-start.md).

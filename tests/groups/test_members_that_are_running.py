@@ -121,7 +121,6 @@ class Member(threading.Thread):
             self.epoch, self.has_partitions = epoch, self.has_partitions or is_given
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="each coordinator begins the timeout afresh, and these must change within it")
 @pytest.mark.parametrize("changes", [True])
 @pytest.mark.parametrize("protocol", ["classic"])
 def test_a_stuck_member_is_put_out_after_its_rebalance_timeout(start_cluster, protocol, changes):

@@ -58,7 +58,15 @@ pub enum GroupChange {
         group: String,
         absences: Absences,
     },
+    /// Likewise.
+    Delays {
+        group: String,
+        delays: Delays,
+    },
 }
+
+/// The members that have been told to join again or to give up partitions, and for how long in all.
+pub type Delays = PersistentMap<Arc<str>, Duration>;
 
 /// The members that have not been heard since a change of coordinator, and what is left of their
 /// sessions.

@@ -79,7 +79,11 @@ impl Groups {
                 Ok(GroupOutcome::Done)
             }
             GroupChange::Absences { group, absences } => self.edit(group, |group| {
-                group.set_absences(absences);
+                group.absences = group.of_members(absences);
+                GroupOutcome::Done
+            }),
+            GroupChange::Delays { group, delays } => self.edit(group, |group| {
+                group.delays = group.of_members(delays);
                 GroupOutcome::Done
             }),
         };

@@ -22,6 +22,7 @@ mod commit;
 mod consumer;
 mod consumer_heartbeat;
 mod coordinator;
+mod delay;
 mod expiry;
 mod format;
 mod group_metadata;
@@ -44,7 +45,7 @@ mod subscription;
 mod topic_id_fence;
 
 pub use assignor::{AssignmentJob, Targets};
-pub use change::{Absences, ChangeCount, ChangeId, Charge, GroupChange, GroupOutcome};
+pub use change::{Absences, ChangeCount, ChangeId, Charge, Delays, GroupChange, GroupOutcome};
 pub use commit::{Commit, End, Reset};
 pub use consumer_heartbeat::*;
 pub use coordinator::Coordinator;

@@ -5,11 +5,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
+use std::time::Duration;
 
 use weir_types::{Moment, Ticket};
 
 use crate::classic::ClassicGroup;
 use crate::consumer::ConsumerGroup;
+use crate::delay::Delay;
 use crate::outbox::Outbox;
 use crate::shares::Shares;
 use crate::{ChangeId, GroupOutcome, limits};
@@ -65,6 +67,14 @@ impl LiveGroup {
 
     pub fn end_session_by(&mut self, id: &str, end: Moment) {
         either!(self, group => group.end_session_by(id, end))
+    }
+
+    pub fn delay(&self, id: &str) -> Option<Delay> {
+        either!(self, group => group.delay(id))
+    }
+
+    pub fn resume_delay(&mut self, id: &str, earlier: Duration) {
+        either!(self, group => group.resume_delay(id, earlier))
     }
 
     /// A consumer group counts, from its first member's request on.

@@ -11,8 +11,8 @@ use weir_types::{PartitionId, TopicId};
 
 use crate::stored_consumers::Consumers;
 use crate::{
-    Absences, ChangeCount, Committed, ConsumersChange, GroupMetadata, GroupRefusal, PersistentMap,
-    limits,
+    Absences, ChangeCount, Committed, ConsumersChange, Delays, GroupMetadata, GroupRefusal,
+    PersistentMap, limits,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -29,6 +29,8 @@ pub(crate) struct Group {
     pub consumers: Option<Consumers>,
     /// Of members only. A member's own weight covers the few bytes that this takes in a checkpoint.
     pub absences: Absences,
+    /// Likewise.
+    pub delays: Delays,
     pub weight: usize,
 }
 
@@ -48,13 +50,16 @@ impl Group {
     }
 
     /// Passes over those who are no longer members.
-    pub fn set_absences(&mut self, absences: &Absences) {
+    pub fn of_members(
+        &self,
+        times: &PersistentMap<Arc<str>, Duration>,
+    ) -> PersistentMap<Arc<str>, Duration> {
         let is_member = |id: &str| match &self.consumers {
             Some(consumers) => consumers.members.get(id).is_some(),
             None => self.group_metadata.members.contains_key(id),
         };
-        let kept = absences.into_iter().filter(|(id, _)| is_member(id));
-        self.absences = kept.map(|(id, left)| (id.clone(), *left)).collect();
+        let kept = times.into_iter().filter(|(id, _)| is_member(id));
+        kept.map(|(id, time)| (id.clone(), *time)).collect()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -111,7 +116,7 @@ impl Group {
             Err(_) if group_metadata.members.is_empty() && self.member_count() == 0 => {}
             Err(refusal) => return Err(refusal),
         }
-        self.set_absences(&self.absences.clone());
+        (self.absences, self.delays) = (self.of_members(&self.absences), Delays::default());
         Ok(())
     }
 
@@ -131,6 +136,7 @@ impl Group {
         self.reweigh(old, saved.as_ref().map_or(0, |(id, it)| it.weight(id)), most)?;
         for id in replaced {
             self.absences.remove_cow(id);
+            self.delays.remove_cow(id);
         }
         if self.consumers.is_none() {
             self.group_metadata = Arc::default();

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use weir_types::{Moment, Ticket};
 
+use crate::delay::Delay;
 use crate::group_metadata::Profile;
 use crate::outbox::Outbox;
 use crate::topic_id_fence::TopicIdFence;
@@ -21,6 +22,7 @@ pub(crate) struct Member {
     /// It was loaded from the log, and has not been heard since.
     pub is_absent: bool,
     pub session_ends: Moment,
+    pub delay: Delay,
     /// Its join while the group gathers joins, and its sync at any other time.
     held: Option<Ticket>,
 }
@@ -28,7 +30,15 @@ pub(crate) struct Member {
 impl Member {
     pub fn new(profile: Arc<Profile>, fence: TopicIdFence, now: Moment) -> Self {
         let (weight, session_ends) = (profile.weight(), now + profile.session_timeout);
-        Self { weight, profile, fence, is_absent: false, session_ends, held: None }
+        Self {
+            weight,
+            profile,
+            fence,
+            is_absent: false,
+            session_ends,
+            delay: Delay::default(),
+            held: None,
+        }
     }
 
     pub fn assign(&mut self, assignment: Bytes) {

@@ -18,11 +18,13 @@ mod rebalance;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use weir_types::{Moment, Ticket};
 
 use self::member::Member;
 use self::member_id::birth;
+use crate::delay::Delay;
 use crate::group_metadata::Agreement;
 use crate::outbox::Outbox;
 use crate::topic_id_fence::TopicIdFence;
@@ -40,6 +42,7 @@ pub(crate) struct ClassicGroup {
     holders: BTreeMap<String, String>,
     phase: Phase,
     save: Save,
+    loaded_at: Moment,
     /// The weight of the subscriptions and assignments that have arrived since the last metadata
     /// write.
     received: usize,
@@ -102,6 +105,7 @@ impl ClassicGroup {
             holders,
             phase,
             save: Save::Done,
+            loaded_at: now,
             received: 0,
             expelled: None,
         }
@@ -110,6 +114,27 @@ impl ClassicGroup {
     pub fn heartbeat(&mut self, now: Moment, caller: &Caller) -> Result<(), GroupRefusal> {
         self.hear(now, caller)?;
         if self.awaits_joins() { Err(GroupRefusal::RebalanceInProgress) } else { Ok(()) }
+    }
+
+    /// Notes what a member's heartbeat was answered. Returns whether a timer may have become earlier.
+    pub fn note_answer(&mut self, now: Moment, id: &str) -> bool {
+        let awaits_joins = self.awaits_joins();
+        let member = self.members.get_mut(id).expect("its heartbeat was heard");
+        if !awaits_joins && self.loaded_at + member.profile.session_timeout <= now {
+            // Whoever wanted the rebalance that it held up has given up.
+            member.delay = Delay::default();
+        }
+        awaits_joins && member.held().is_none() && member.delay.tell(now)
+    }
+
+    pub fn delay(&self, id: &str) -> Option<Delay> {
+        self.members.get(id).map(|member| member.delay)
+    }
+
+    pub fn resume_delay(&mut self, id: &str, earlier: Duration) {
+        if let Some(member) = self.members.get_mut(id) {
+            member.delay.earlier = earlier;
+        }
     }
 
     /// Members commit what they have read just before they rejoin, so the old generation counts

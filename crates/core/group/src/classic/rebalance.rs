@@ -14,6 +14,7 @@ use weir_types::{Moment, Ticket};
 
 use super::member::Member;
 use super::{ClassicGroup, Phase, Save};
+use crate::delay::Delay;
 use crate::outbox::{Awaited, Outbox};
 use crate::subscription;
 use crate::topic_id_fence::TopicIdFence;
@@ -58,6 +59,9 @@ impl ClassicGroup {
             && deadline <= now
         {
             self.evict(now, |member| member.held().is_none(), out);
+        }
+        if let Phase::Joining { deadline } = self.phase {
+            self.phase = Phase::Joining { deadline: deadline.min(self.end_of_delays()) };
         }
         if let Phase::Joining { deadline } = self.phase
             && deadline <= now
@@ -177,6 +181,7 @@ impl ClassicGroup {
 
     fn start_generation(&mut self, now: Moment, out: &mut Outbox) {
         let deadline = now + self.rebalance_timeout();
+        self.members.values_mut().for_each(|member| member.delay = Delay::default());
         let joined = self.members.iter().filter(|(_, member)| member.held().is_some());
         let joined: Vec<String> = joined.map(|(id, _)| id.clone()).collect();
         let Some(first) = joined.first() else {
@@ -269,6 +274,13 @@ impl ClassicGroup {
         for member in self.members.values_mut() {
             member.answer(now, GroupReply::Refused(refusal.clone()), out);
         }
+    }
+
+    /// When all who have yet to join will have had the whole timeout, if they began under earlier coordinators.
+    fn end_of_delays(&self) -> Moment {
+        let (timeout, awaited) =
+            (self.rebalance_timeout(), self.members.values().filter(|it| it.held().is_none()));
+        awaited.map(|member| member.delay.deadline(timeout)).max().unwrap_or(Moment::NEVER)
     }
 
     fn rebalance_timeout(&self) -> Duration {

@@ -21,6 +21,7 @@ use weir_types::{CatalogVersion, Moment, PartitionId, Ticket};
 use self::saving::Proposal;
 use self::shortage::Shortage;
 use crate::assignor::{Basis, Origin};
+use crate::delay::Delay;
 use crate::outbox::Outbox;
 use crate::stored_consumers::{Consumer, Consumers, Progress};
 use crate::topic_id_fence::TopicIdFence;
@@ -75,6 +76,7 @@ struct Member {
     session_ends: Moment,
     /// `NEVER` unless it is revoking.
     revoke_by: Moment,
+    delay: Delay,
 }
 
 impl ConsumerGroup {
@@ -170,6 +172,17 @@ impl ConsumerGroup {
         if let Some(member) = self.members.get_mut(id) {
             member.session_ends = member.session_ends.min(end);
             self.look_at = self.look_at.min(end);
+        }
+    }
+
+    /// None while a change is under way, after which it may be over.
+    pub fn delay(&self, id: &str) -> Option<Delay> {
+        self.members.get(id).filter(|_| !self.busy.contains(id)).map(|member| member.delay)
+    }
+
+    pub fn resume_delay(&mut self, id: &str, earlier: Duration) {
+        if let Some(member) = self.members.get_mut(id).filter(|it| !it.saved.revoking.is_empty()) {
+            member.delay.earlier = earlier;
         }
     }
 
@@ -275,6 +288,8 @@ impl ConsumerGroup {
             }
             _ => now + saved.rebalance_timeout,
         };
+        let goes_on = |it: &&Member| it.saved.epoch == saved.epoch && !saved.revoking.is_empty();
+        let delay = earlier.as_ref().filter(goes_on).map_or_else(Delay::default, |it| it.delay);
         let (subscribed_by, target, matched) = earlier
             .map_or((self.last_change, None, None), |it| (it.subscribed_by, it.target, it.matched));
         self.holders.extend(saved.instance.clone().map(|instance| (instance, id.clone())));
@@ -288,6 +303,7 @@ impl ConsumerGroup {
             is_absent: false,
             session_ends: now + self.session_timeout,
             revoke_by,
+            delay,
         };
         member.settle();
         self.members_weight += member.weight;

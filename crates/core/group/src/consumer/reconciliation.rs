@@ -130,6 +130,11 @@ impl ConsumerGroup {
     fn hear(&mut self, now: Moment, heartbeat: &mut ConsumerHeartbeat) -> Result<(), GroupRefusal> {
         let member = self.members.get_mut(heartbeat.member.as_str()).expect("it was identified");
         (member.is_absent, member.session_ends) = (false, now + self.session_timeout);
+        if !member.saved.revoking.is_empty() && member.delay.tell(now) {
+            let deadline = member.delay.deadline(member.saved.rebalance_timeout);
+            member.revoke_by = member.revoke_by.min(deadline);
+            self.look_at = self.look_at.min(deadline);
+        }
         let pattern = &member.saved.subscription.pattern;
         // A catalog that lags would take topics away that another has matched.
         let lags = heartbeat.seen.topics < self.progress.topics_version;

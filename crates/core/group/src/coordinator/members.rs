@@ -55,10 +55,18 @@ impl Coordinator {
         now: Moment,
         Heartbeat { group, caller }: &Heartbeat,
     ) -> Result<GroupReply, GroupRefusal> {
-        let Some(LiveGroup::Classic(group)) = self.live.get_mut(group) else {
+        let Some(LiveGroup::Classic(live)) = self.live.get_mut(group) else {
             return Err(GroupRefusal::UnknownMember);
         };
-        group.heartbeat(now, caller).map(|()| GroupReply::Done)
+        let result = live.heartbeat(now, caller);
+        let must_join = result == Err(GroupRefusal::RebalanceInProgress);
+        if (must_join || result.is_ok()) && live.note_answer(now, &caller.member) {
+            self.with_live(now, group, |_, _| ());
+        }
+        if must_join {
+            self.roll_calls.watch_delays(now, group);
+        }
+        result.map(|()| GroupReply::Done)
     }
 
     pub(super) fn leave(
@@ -111,7 +119,11 @@ impl Coordinator {
             _ => self.consumer_group(now, groups, name, user),
         };
         let room = self.live.room_for(&group.owner);
+        let member = heartbeat.member.clone();
         let result = group.heartbeat(now, ticket, heartbeat, topics, room, &mut self.outbox);
+        if group.delay(&member).is_some_and(|it| it.told_at.is_some()) {
+            self.roll_calls.watch_delays(now, &group.name);
+        }
         self.file(now, LiveGroup::Consumer(group));
         result
     }

@@ -3,6 +3,7 @@
 //! Its successor goes on from there. Otherwise a dead member would keep its partitions, and hold up
 //! every rebalance, for as long as each coordinator is replaced within a session. A classic member that
 //! leaves is noted likewise, with nothing left, since the group metadata has it until the rebalance ends.
+//! So is the `delay` of a member that holds up a rebalance.
 //!
 //! Invariant: only time in which some coordinator was there to hear it counts against a member. A
 //! group whose members all come within `GRACE` costs one look, and nothing in the log.
@@ -14,10 +15,11 @@ use std::time::Duration;
 use weir_types::{ClusterVersion, Moment, Ticket};
 
 use super::Coordinator;
+use crate::delay::LEAST_DELAY;
 use crate::live::LiveGroup;
 use crate::outbox::Awaited;
 use crate::stored_group::Group;
-use crate::{Absences, ChangeId, GroupChange, GroupReply, Groups, limits};
+use crate::{Absences, ChangeId, Delays, GroupChange, GroupReply, Groups, limits};
 
 /// A live member has come by then, with the usual heartbeats. No coordinator gives a member less.
 const GRACE: Duration = limits::HEARTBEAT_INTERVAL.saturating_add(Duration::from_secs(1));
@@ -60,9 +62,20 @@ impl RollCalls {
             // Nothing is left to one that has been put out already.
             live.end_session_by(id, if left.is_zero() { now } else { now + GRACE.max(*left) });
         }
-        let at = now + if stored.absences.len() == 0 { GRACE } else { BETWEEN_CALLS };
+        stored.delays.into_iter().for_each(|(id, earlier)| live.resume_delay(id, *earlier));
+        let at = now
+            + if stored.absences.len() + stored.delays.len() == 0 { GRACE } else { BETWEEN_CALLS };
         let farewells = self.take(name).map(|call| call.farewells).unwrap_or_default();
         self.put(name, RollCall { farewells, ..RollCall::new(now, at) });
+    }
+
+    /// A member has been told to act.
+    pub fn watch_delays(&mut self, now: Moment, name: &str) {
+        let at = now + LEAST_DELAY;
+        if self.calls.get(name).is_none_or(|call| at < call.at) {
+            let call = self.take(name).unwrap_or_else(|| RollCall::new(now, Moment::NEVER));
+            self.put(name, RollCall { at, ..call });
+        }
     }
 
     /// A request may be from a member that the log calls absent, which the next coordinator must
@@ -174,6 +187,26 @@ impl Coordinator {
             let awaited = Awaited::Farewells(std::mem::take(&mut call.farewells));
             call.proposal = Some(self.outbox.propose(change, awaited));
         }
-        has_changed || !absent.is_empty()
+        let has_delays = self.log_delays(now, stored, name, call);
+        has_changed || !absent.is_empty() || has_delays
+    }
+
+    /// Returns whether the group needs another call for them.
+    fn log_delays(&mut self, now: Moment, stored: &Group, name: &str, call: &mut RollCall) -> bool {
+        let Some(live) = self.live.get(name).filter(|_| self.version >= ClusterVersion::FOURTH)
+        else {
+            return false;
+        };
+        let all = stored.member_ids().filter_map(|id| Some((id, live.delay(id)?.to_log(now)?)));
+        let all = Vec::from_iter(all);
+        let long = all.iter().filter(|(_, delay)| !delay.is_zero());
+        let delays = Delays::from_iter(long.map(|&(id, delay)| (id.into(), delay)));
+        let has_changed = delays != stored.delays;
+        if has_changed {
+            self.queue.charge_for_logging(now, self.live.size(name).1);
+            let change = GroupChange::Delays { group: name.into(), delays };
+            call.proposal = Some(self.outbox.propose(change, Awaited::Nobody));
+        }
+        has_changed || !all.is_empty()
     }
 }

@@ -47,10 +47,14 @@ impl Format for Groups {
                 group_metadata,
                 consumers,
                 absences,
+                delays,
                 weight: _,
             } = &**group;
-            let places = (0..).zip(group.member_ids());
-            let absent = places.filter_map(|(at, id)| Some((at, absences.get(id)?.to_proto())));
+            let by_place = |times: &Absences| {
+                let places = (0..).zip(group.member_ids());
+                let found = places.filter_map(|(at, id)| Some((at, times.get(id)?.to_proto())));
+                found.take(times.len()).collect()
+            };
             proto::Group {
                 id: name.to_string(),
                 owner: owner.to_string(),
@@ -59,7 +63,8 @@ impl Format for Groups {
                 last_change: last_change.to_proto(),
                 last_change_micros: last_change_at.to_proto(),
                 consumers: consumers.to_proto(),
-                absences: absent.take(absences.len()).collect(),
+                absences: by_place(absences),
+                delays: by_place(delays),
             }
         });
         proto::Groups {
@@ -95,13 +100,19 @@ impl Format for Groups {
                 group_metadata: decode(&stored.group_metadata)?,
                 consumers: live(stored.consumers)?,
                 absences: Absences::default(),
+                delays: Absences::default(),
                 weight: 0,
             };
-            let absent = (0..).zip(group.member_ids()).filter_map(|(at, id)| {
-                Some((id.into(), Duration::from_micros(*stored.absences.get(&at)?)))
+            [group.absences, group.delays] = [&stored.absences, &stored.delays].map(|times| {
+                let places = (0..).zip(group.member_ids());
+                places
+                    .filter_map(|(at, id)| {
+                        Some((id.into(), Duration::from_micros(*times.get(&at)?)))
+                    })
+                    .collect()
             });
-            group.absences = absent.collect();
             require(group.absences.len() == stored.absences.len())?;
+            require(group.delays.len() == stored.delays.len())?;
             require(!group.is_empty())?;
             require(
                 group.consumers.is_none() || *group.group_metadata == GroupMetadata::default(),
@@ -164,6 +175,11 @@ impl Format for GroupChange {
                 let left = absences.into_iter().map(|(id, left)| (id.to_string(), left.to_proto()));
                 Kind::SetAbsences(SetAbsences { group: group.clone(), left_micros: left.collect() })
             }
+            Self::Delays { group, delays } => {
+                let micros =
+                    delays.into_iter().map(|(id, it)| (id.to_string(), it.to_proto())).collect();
+                Kind::SetDelays(proto::group_change::SetDelays { group: group.clone(), micros })
+            }
         };
         proto::GroupChange { kind: Some(kind) }
     }
@@ -207,6 +223,10 @@ impl Format for GroupChange {
                 let absence = |(id, left): (String, _)| (id.into(), Duration::from_micros(left));
                 let absences = it.left_micros.into_iter().map(absence).collect();
                 Self::Absences { group: it.group, absences }
+            }
+            Kind::SetDelays(it) => {
+                let delay = |(id, micros): (String, _)| (id.into(), Duration::from_micros(micros));
+                Self::Delays { group: it.group, delays: it.micros.into_iter().map(delay).collect() }
             }
         })
     }

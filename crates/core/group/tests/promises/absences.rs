@@ -131,3 +131,62 @@ fn members_that_leave_are_answered_once_the_next_coordinator_would_know_it() {
     let [ann] = stage.settle([again(&ann)]);
     assert_eq!(stage.ask(commit(Some(&ann), &[(SCANS, 1)])), accepted());
 }
+
+/// Has coordinators reign for 6 s each. Returns the first second at which `is_over`.
+fn reigns(stage: &mut Stage, mut is_over: impl FnMut(&mut Stage, u32) -> bool) -> Option<u32> {
+    (0..1000).find(|&second| {
+        if second % 6 == 0 {
+            stage.fail_over();
+            stage.coordinator.set_version(ClusterVersion::FOURTH);
+        }
+        let is_over = is_over(stage, second);
+        stage.wait(SECOND);
+        is_over
+    })
+}
+
+#[test]
+fn a_classic_member_that_never_joins_again_has_its_timeout_only_once() {
+    let (mut stage, [ann, bob]) = a_pair();
+    let eager = Join { protocols: offering(&["range"], "routes"), ..again(&ann) };
+    let end = reigns(&mut stage, |stage, second| {
+        if second % 6 == 0 {
+            stage.send(GroupRequest::Join(eager.clone()));
+        }
+        stage.heartbeat(&bob) == refused(GroupRefusal::UnknownMember)
+    });
+    assert!(matches!(end, Some(300..600)), "{end:?}");
+}
+
+#[test]
+fn a_rebalance_that_was_given_up_does_not_count_against_a_member_in_the_next() {
+    let (mut stage, pair) = a_pair();
+    let ask = |stage: &mut Stage| pair.each_ref().map(|it| stage.heartbeat(it));
+    stage.coordinator.set_version(ClusterVersion::FOURTH);
+    for (seconds, is_wanted) in [(280, true), (60, false), (280, true)] {
+        stage.fail_over();
+        stage.coordinator.set_version(ClusterVersion::FOURTH);
+        if is_wanted {
+            stage.send(GroupRequest::Join(newcomer()));
+        }
+        for _ in 0..seconds {
+            assert!(!ask(&mut stage).contains(&refused(GroupRefusal::UnknownMember)));
+            stage.wait(SECOND);
+        }
+    }
+}
+
+#[test]
+fn a_consumer_that_never_gives_up_a_partition_has_its_timeout_only_once() {
+    let mut stage = with_scans(4);
+    let patient = |it: &mut ConsumerHeartbeat| it.rebalance_timeout = Some(60 * SECOND);
+    let [mut ann, mut bob] = ["ann", "bob"].map(|id| Client::new(id, &["scans"]).with(patient));
+    converge(&mut stage, [&mut ann]);
+    let end = reigns(&mut stage, |stage, _| {
+        bob.ask(stage).unwrap();
+        ann.ask(stage) == Err(GroupRefusal::UnknownMember)
+    });
+    assert!(matches!(end, Some(60..120)), "{end:?}");
+    converge(&mut stage, [&mut bob]);
+    assert_eq!(bob.owned.count(), 4);
+}
