@@ -159,6 +159,7 @@ class Stage(contextlib.AbstractContextManager):
         """Waits until all brokers see all replicas in sync, no change going on, and little unsealed.
 
         If after `seconds` only a quarantine is left, that may take as long as the documents allow.
+        Whatever else comes up meanwhile has `seconds` too.
         """
 
         def whole(log):
@@ -177,12 +178,12 @@ class Stage(contextlib.AbstractContextManager):
                 and all(shard["unsealed_bytes"] <= unsealed_bytes for shard in status["shards"])
             )
 
-        start, is_extended = self.recorder.now(), False
+        start, limit = self.recorder.now(), seconds
         while not all(map(settled, seen := [broker.status() for broker in brokers or self.brokers])):
             waited = self.recorder.now() - start
-            if waited > seconds and not is_extended and all(settled(it, but_for_quarantine=True) for it in seen):
-                seconds, is_extended = LONGEST_QUARANTINE_SECONDS + seconds, True
-            if waited > seconds:
+            if waited > seconds and all(settled(it, but_for_quarantine=True) for it in seen):
+                limit = min(waited, LONGEST_QUARANTINE_SECONDS) + seconds
+            if waited > limit:
                 self.recorder.record("settle", start, settled=False, statuses=seen)
                 return False
             time.sleep(0.2)
