@@ -27,8 +27,7 @@ def scene(start_cluster, tmp_path, ports, monkeypatch):
         yield network, *head_and_bystander(cluster)
 
 
-@pytest.mark.parametrize("outcome", LATE)
-@pytest.mark.parametrize("name", ["retention"])
+@pytest.mark.parametrize("name, outcome", [*(("retention", it) for it in LATE), ("grant", "after_3s")])
 def test_a_change_is_not_made_again_after_it_was_undone(scene, name, outcome):
     (network, head, broker), change = scene, CHANGES[name]
     operator = Operator(head)

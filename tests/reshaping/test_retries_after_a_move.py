@@ -1,9 +1,14 @@
 """P3: "After a disaster, a retry of a batch that was kept gets its offset." Also if its partition had just moved."""
 
+import contextlib
+import json
+import struct
+
 import pytest
 
 import raw_kafka
-from cluster import wait_until, weir
+from cluster import http, wait_until, weir
+from survivors import replace_disks
 from traffic import Topic, value_of
 
 
@@ -37,3 +42,51 @@ def test_a_sealed_batch_that_is_retried_after_a_restore_is_stored_once(start_clu
 
     send(batches[1])
     assert topic.read(seconds=30) == {0: {0: 0, 1: 1}}, "the retry was stored again"
+
+
+def offset_of(cluster, topic, batch):
+    """Retries at every broker until one acknowledges the batch."""
+
+    def acknowledgement():
+        for broker in cluster.brokers:
+            with contextlib.suppress(OSError):
+                if answer := raw_kafka.exchange(broker.kafka, raw_kafka.produce_frame(topic.name, 0, batch)):
+                    error, offset = struct.unpack_from(">hq", answer, 16 + len(raw_kafka.string(topic.name)))
+                    if error == 0:
+                        return [offset]
+
+    return wait_until(acknowledgement, "an acknowledgement", seconds=60)[0]
+
+
+def test_so_is_one_whose_new_shard_is_revived_during_the_move(start_cluster):
+    settings = {"log.capacity": "96MiB", "seal.interval": "5s", "balance.partitions": "false"}
+    cluster = start_cluster(brokers=6, shards=2, settings=settings)
+    cluster.wait_in_sync()
+    status = cluster.status()
+    voters = set(status["catalog"]["replicas"])
+    target, source = sorted(status["shards"], key=lambda shard: len(voters & set(shard["replicas"])))
+    lost = sorted(set(target["replicas"]) - set(source["replicas"]), key=lambda id: id in voters)[:2]
+    assert len(lost) == 2 and len(voters - set(lost)) >= 2, status
+    asked, topic = next(it for it in cluster.brokers if it.id not in lost), Topic(cluster, partitions=1)
+    move = ["move", f"--topic={topic.name}", "--partition=0", f"--admin={asked.admin}"]
+
+    def shard():
+        with contextlib.suppress(OSError):
+            return json.loads(http(f"{asked.admin}/v1/topics/{topic.name}/shards"))[0]
+
+    wait_until(lambda: shard() is not None, "that broker to know the topic")
+    if shard() != source["id"]:
+        weir(*move, f"--to={source['id']}")
+    batches = [raw_kafka.batch(raw_kafka.record(b"scan %d" % n), sequence=(7, 0, n)) for n in range(2)]
+    assert [offset_of(cluster, topic, batch) for batch in batches] == [0, 1]
+
+    # The move is under way when its target loses two disks.
+    cluster.bucket.set_faults(down=True)
+    weir(*move, f"--to={target['id']}", "--no-wait")
+    replace_disks(*(cluster.brokers[id] for id in lost))
+    cluster.bucket.set_faults()
+    with contextlib.suppress(AssertionError):
+        wait_until(lambda: shard() == target["id"], "the hand-over", seconds=20)
+    wait_until(lambda: f"revive --shard {target['id']}" in str(asked.status()["troubles"]), "the advice")
+    weir("revive", f"--shard={target['id']}", "--accept-data-loss", f"--admin={asked.admin}")
+    assert offset_of(cluster, topic, batches[1]) == 1, "the retry was stored again"
