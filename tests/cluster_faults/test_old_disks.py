@@ -316,3 +316,16 @@ def test_an_old_disk_that_has_been_told_so_takes_no_record_after_a_restart(start
     # If the others are gone for good, it is all that is left.
     weir("vouch", f"--broker={first.id}", f"--admin={first.admin}")
     assert first_acknowledgement([first], probed.name, 0, b"kept", seconds=60) is not None
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="is lost"),
+    reason="it cannot be told from a single broker that starts without the bucket",
+)
+def test_an_old_disk_that_hears_nobody_acknowledges_no_record_that_is_then_lost(start_cluster, tmp_path):
+    cluster, topic, probed = fork_the_first_broker(start_cluster, tmp_path, starts=1)
+    for broker in cluster.brokers[1:]:
+        broker.restart()
+    assert_it_can_be_replaced(cluster, topic)
+    assert probed.bounds(0)[1] > probed.count(), "the record that it acknowledged alone is lost"
