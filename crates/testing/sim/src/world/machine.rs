@@ -37,6 +37,8 @@ pub struct Machine {
     pub is_losing_power: Cell<bool>,
     /// Or has yet to have any. Only such a log may fail for want of space.
     pub has_lost_files: Cell<bool>,
+    /// All of them, for a while. A few bad sectors are no reason to stop.
+    pub has_failed_reads: Cell<bool>,
     pub wall_skew_ms: Cell<i64>,
     /// What its settings lead to, if that is not the cluster's bucket.
     pub wrong_bucket: RefCell<Option<Arc<WatchedBucket>>>,
@@ -60,6 +62,7 @@ impl Machine {
             followers_reads_hang: Cell::new(false),
             limping: Cell::default(),
             is_losing_power: Cell::new(false),
+            has_failed_reads: Cell::new(false),
             wall_skew_ms: Cell::default(),
             wrong_bucket: RefCell::default(),
             obstacle_to_the_bucket: Arc::default(),
@@ -168,7 +171,8 @@ impl Machine {
     pub fn fail(self: &Rc<Self>, world: &Rc<World>, cluster: &Rc<Cluster>, error: &LogError) {
         world.note(format_args!("{} fails: {error}", self.id));
         let is_the_disk = self.disk.has_crashed()
-            || matches!(error, LogError::SyncFailed { .. } | LogError::Unreadable { .. })
+            || matches!(error, LogError::SyncFailed { .. })
+            || (matches!(error, LogError::Unreadable { .. }) && self.has_failed_reads.get())
             || (matches!(error, LogError::Io { .. }) && self.disk.reads_fail())
             || (matches!(error, LogError::DiskFull { .. }) && self.has_lost_files.get());
         assert!(is_the_disk, "I11: broker {} stops on a sound disk: {error}", self.id);
