@@ -10,4 +10,4 @@ Each connection is watched by itself, so one stuck lane is found too. Any byte e
 **Test.** `test_a_connection_on_which_nothing_arrives_is_replaced`, and `a_connection_is_given_up_when_it_is_stuck_and_not_while_it_crawls`.
 
 **Cost.** A few bytes a second on each connection. Connections to a broker that is paused for over 11 s are made anew.
-Receipts are used only if both greetings offer them. The cluster version cannot decide that, since brokers connect before they know it.
+It waits for cluster version 4. Brokers connect before they know the version, so each end begins in mid-connection, once it has heard of it.

@@ -259,6 +259,11 @@ impl View {
         self.shard(shard).map_or(&[], |report| &report.in_sync)
     }
 
+    /// It rises with the first message of a newer version, before the catalog's does.
+    pub fn version_heard_of(&self) -> ClusterVersion {
+        self.own.version
+    }
+
     pub fn is_up(&self, broker: BrokerId) -> bool {
         self.brokers.contains_key(&broker)
     }

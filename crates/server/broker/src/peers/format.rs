@@ -26,7 +26,7 @@ impl Format for Greeting {
     type Proto = proto::Greeting;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { lineage, broker, process, others, incumbents, build, knows_receipts } = self;
+        let Self { lineage, broker, process, others, incumbents, build } = self;
         proto::Greeting {
             lineage: lineage.map(lineage_to_proto),
             broker: broker.to_proto(),
@@ -34,7 +34,6 @@ impl Format for Greeting {
             peer_addresses: others.to_proto(),
             heard_processes: incumbents.to_proto(),
             build: build.clone(),
-            knows_receipts: *knows_receipts,
         }
     }
 
@@ -46,7 +45,6 @@ impl Format for Greeting {
             others: live(proto.peer_addresses)?,
             incumbents: live(proto.heard_processes)?,
             build: proto.build,
-            knows_receipts: proto.knows_receipts,
         })
     }
 }
@@ -107,7 +105,6 @@ mod tests {
             others: [(BrokerId(0), "a:9093".into()), (BrokerId(5), "c:9093".into())].into(),
             incumbents: [(BrokerId(5), process(6))].into(),
             build: Some("0.1.0 (0123abcd)".into()),
-            knows_receipts: true,
         };
         let bytes = greeting.encode();
         for stored in check_sample_bytes("broker/greeting", &bytes) {

@@ -24,15 +24,15 @@ pub(super) fn header(parts: &[Bytes]) -> Bytes {
     [size.to_le_bytes(), (digest.finalize() as u32).to_le_bytes()].concat().into()
 }
 
-pub(super) struct FrameReader {
+pub(super) struct FrameReader<F> {
     buffer: BytesMut,
     last_size: usize,
-    receipts: Option<Receipts>,
+    receipts: Receipts<F>,
 }
 
-impl FrameReader {
-    pub fn new(gives_receipts: bool) -> Self {
-        Self { buffer: BytesMut::new(), last_size: 0, receipts: gives_receipts.then(Receipts::new) }
+impl<F: Fn() -> bool> FrameReader<F> {
+    pub fn new(receipts: Receipts<F>) -> Self {
+        Self { buffer: BytesMut::new(), last_size: 0, receipts }
     }
 
     pub async fn next(
@@ -75,9 +75,7 @@ impl FrameReader {
             if stream.read_buf(&mut self.buffer).await? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
-            if let Some(receipts) = &mut self.receipts {
-                receipts.note_bytes(stream).await;
-            }
+            self.receipts.note_bytes(stream).await;
         }
         Ok(())
     }

@@ -37,8 +37,6 @@ pub(super) struct Greeting {
     pub incumbents: BTreeMap<BrokerId, Process>,
     /// `None` from an earlier build, of which only the catalog says which it is.
     pub build: Option<String>,
-    /// An earlier build would take a receipt for an error, and gives none.
-    pub knows_receipts: bool,
 }
 
 pub(super) async fn connect(address: &str) -> io::Result<TcpStream> {
@@ -136,7 +134,6 @@ mod tests {
             others: BTreeMap::new(),
             incumbents: BTreeMap::new(),
             build: None,
-            knows_receipts: true,
         };
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let stream = connect(&listener.local_addr().unwrap().to_string()).await.unwrap();

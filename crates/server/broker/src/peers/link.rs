@@ -10,7 +10,7 @@ use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 use weir_node::{Event, Lane, PeerMessage};
@@ -18,6 +18,7 @@ use weir_types::BrokerId;
 
 use super::{Peers, Socket, frame, receipts};
 use crate::mailbox::Mailbox;
+use crate::node_handle::NodeHandle;
 
 const QUEUE_BYTES: usize = 128 << 20;
 const REDIAL_AFTER: Duration = Duration::from_millis(250);
@@ -79,11 +80,11 @@ impl Link {
             let address = peers.shared.known.borrow()[&to].addresses.to_dial(dials);
             if !peers.is_switched_off(to)
                 && let Ok((answered, stream)) = peers.dial(&address).await
-                && answered.broker == to
+                && answered == to
             {
                 peers.shared.node.tell(Event::PeerUp(to));
-                let why =
-                    peers.carry(to, self.clone().carry(stream, answered.knows_receipts)).await;
+                let traffic = self.clone().carry(stream, peers.shared.node.clone());
+                let why = peers.carry(to, traffic).await;
                 tracing::debug!(peer = %to, ?lane, "lost a connection: {why}");
                 peers.shared.node.tell(Event::PeerClosed(to));
             }
@@ -96,16 +97,12 @@ impl Link {
     }
 
     /// Writes the queue to `stream` until that breaks, and returns why it did.
-    async fn carry(self: Arc<Self>, stream: Socket, gets_receipts: bool) -> io::Error {
-        let (mut reader, writer) = tokio::io::split(stream);
+    async fn carry(self: Arc<Self>, stream: Socket, node: NodeHandle) -> io::Error {
+        let (reader, writer) = tokio::io::split(stream);
         // The peer writes only receipts here, so a read waits until the socket ends. That is how a
         // follower learns within a millisecond that its leader's process has died.
-        let reading = async {
-            match gets_receipts {
-                true => receipts::watch(reader, || self.queue.post([Vec::new()])).await,
-                false => reader.read_u8().await.err().unwrap_or(io::ErrorKind::InvalidData.into()),
-            }
-        };
+        let ping = || self.queue.post([Vec::new()]);
+        let reading = receipts::watch(reader, || receipts::are_on(&node), ping);
         tokio::select! {
             biased;
             Err(error) = self.write_queue(writer) => error,

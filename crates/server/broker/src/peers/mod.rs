@@ -47,6 +47,7 @@ use self::duplicates::{Process, Refusals};
 use self::frame::FrameReader;
 use self::greeting::Greeting;
 use self::lineage::Referee;
+use self::receipts::Receipts;
 use self::trust::Side;
 use crate::node_handle::NodeHandle;
 use crate::shard_threads::ShardThreads;
@@ -181,13 +182,13 @@ impl Peers {
         }
     }
 
-    async fn dial(&self, address: &str) -> io::Result<(Greeting, Socket)> {
+    async fn dial(&self, address: &str) -> io::Result<(BrokerId, Socket)> {
         let stream = greeting::connect(address).await?;
         let mut stream = self.shared.trust.dialled(stream).await?;
         Ok((self.greet(&mut stream, Side::Dialling).await?, stream))
     }
 
-    async fn greet(&self, stream: &mut Socket, side: Side) -> io::Result<Greeting> {
+    async fn greet(&self, stream: &mut Socket, side: Side) -> io::Result<BrokerId> {
         let Shared { address, boot_id, lineage, known, node, .. } = &*self.shared;
         let others =
             known.borrow().iter().map(|(&id, peer)| (id, peer.addresses.to_dial(0))).collect();
@@ -199,7 +200,6 @@ impl Peers {
             others,
             incumbents: self.incumbents(),
             build: Some(self.shared.build.clone()),
-            knows_receipts: true,
         };
         let theirs = greeting::exchange(stream, side, &ours).await?;
         if ours.process.boot_id == theirs.process.boot_id {
@@ -211,7 +211,7 @@ impl Peers {
         self.refuse_early_build(&theirs)?;
 
         self.meet(theirs.broker, &theirs.process.address, Source::Itself);
-        self.make_incumbent(theirs.broker, theirs.process.clone());
+        self.make_incumbent(theirs.broker, theirs.process);
         for (broker, address) in &theirs.others {
             self.meet(*broker, address, Source::Broker(theirs.broker));
         }
@@ -219,7 +219,7 @@ impl Peers {
             // Each could yet take another lineage, and this connection would then join the two.
             return Err(io::Error::other("neither broker belongs to a cluster yet"));
         }
-        Ok(theirs)
+        Ok(theirs.broker)
     }
 
     /// Turns away a broker of another lineage, or one that has this broker's id.
@@ -272,14 +272,13 @@ impl Peers {
     /// Once it is known to be a peer's, the connection gets a task that no unauthenticated caller
     /// can push out.
     async fn answer(self, mut stream: Socket) -> io::Result<()> {
-        let Greeting { broker: from, knows_receipts, .. } =
-            self.greet(&mut stream, Side::Answering).await?;
+        let from = self.greet(&mut stream, Side::Answering).await?;
         let calling = self.shared.known.borrow()[&from].callers.clone();
         // It is evidently back, so there is no need to wait before dialling it.
         self.shared.links.hurry(from);
         let node = self.shared.node.clone();
         let receiving = self.carry(from, async move {
-            let Err(why) = receive(from, stream, FrameReader::new(knows_receipts), node).await;
+            let Err(why) = receive(from, stream, node).await;
             why
         });
         spawn_local(async move {
@@ -308,12 +307,8 @@ impl Peers {
     }
 }
 
-async fn receive(
-    from: BrokerId,
-    mut stream: Socket,
-    mut frames: FrameReader,
-    node: NodeHandle,
-) -> io::Result<Infallible> {
+async fn receive(from: BrokerId, mut stream: Socket, node: NodeHandle) -> io::Result<Infallible> {
+    let mut frames = FrameReader::new(Receipts::new(|| receipts::are_on(&node)));
     loop {
         let message = PeerMessage::decode(frames.next(&mut stream).await?);
         let message = message.inspect_err(|why| tracing::warn!(%from, "a message is {why}"));
