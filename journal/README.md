@@ -175,6 +175,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A shard that was cut off from the catalog's leader alone filled its log](cut-from-the-catalogs-leader.md).
 - [One cut link kept a lost replica from being rebuilt](repair-across-a-cut-link.md).
 - [A lead swung while one link lost large packets](a-link-that-loses-large-packets.md).
+- [Entries never crossed a link that carried heartbeats](entries-lost-on-a-link-with-heartbeats.md).
 - [Brokers that returned at new addresses never found each other](brokers-at-new-addresses.md).
 - [A connection that was stuck behind a proxy was never replaced](stuck-behind-a-proxy.md).
 - [Commands believed a broker that had no catalog](commands-that-believed-an-empty-broker.md).

@@ -2,11 +2,13 @@
 //!
 //! Two brokers *reach* each other if each hears the other's heartbeats. A question goes round a cut
 //! link, through a third broker. A log's entries do not, so its lead goes to a better connected voter.
+//! A link that loses large packets carries heartbeats, but no entries. Once that shows, it counts as cut for a while.
 //!
 //! Invariant: "better connected" is a strict order on what the brokers say of themselves. So while the
 //! links stay as they are, it never leads back to a broker that has given up the lead.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use weir_types::{BrokerId, Moment};
@@ -17,6 +19,11 @@ use crate::BrokerReport;
 const LASTS: Duration = Duration::from_secs(10);
 /// Then another third broker has its turn, in case this one's links lose large packets.
 const DETOUR_KEPT_FOR: Duration = Duration::from_millis(300);
+/// A lane that is stuck is given up after 3 s, or after 11 s behind a proxy. Lanes that close together are one break.
+const NEXT_BREAK_AFTER: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(30);
+const BREAKS_IN_A_ROW: u32 = 3;
+/// A broker that has given up its leads sends nothing large, so only time can clear its link.
+const LOSSY_FOR: Duration = Duration::from_secs(300);
 
 /// The links as the brokers that are up report them. Before cluster version 4 they report none.
 #[derive(Clone, Copy)]
@@ -25,6 +32,11 @@ pub(crate) struct Links<'a>(pub &'a BTreeMap<BrokerId, BrokerReport>);
 impl Links<'_> {
     pub fn reaches(self, from: BrokerId, to: BrokerId) -> bool {
         self.0.get(&from).is_some_and(|report| report.reaches.contains(&to))
+    }
+
+    pub fn hear_each_other(self, one: BrokerId, other: BrokerId) -> bool {
+        let hears = |a, b| self.0.get(&a).is_some_and(|report| report.hears.contains(&b));
+        hears(one, other) && hears(other, one)
     }
 
     /// What this broker is to report: whom it hears, and whom it reaches. It is among both.
@@ -66,6 +78,42 @@ impl Cuts {
     }
 }
 
+/// The connections that this broker has lost to peers that were serving, and lacked entries.
+#[derive(Default)]
+pub(crate) struct Breaks(BTreeMap<BrokerId, Streak>);
+
+#[derive(Default)]
+struct Streak {
+    length: u32,
+    last_at: Moment,
+    lossy_until: Moment,
+}
+
+impl Breaks {
+    pub fn note(&mut self, now: Moment, peer: BrokerId) {
+        let streak = self.0.entry(peer).or_default();
+        match now - streak.last_at {
+            since if since < NEXT_BREAK_AFTER.start => return,
+            since if since < NEXT_BREAK_AFTER.end => streak.length += 1,
+            _ => streak.length = 1,
+        }
+        streak.last_at = now;
+        if streak.length >= BREAKS_IN_A_ROW {
+            streak.lossy_until = now + LOSSY_FOR;
+        }
+    }
+
+    /// Its process has ended, which says nothing of the link.
+    pub fn forget(&mut self, peer: BrokerId) {
+        self.0.remove(&peer);
+    }
+
+    /// They have lately broken again and again, as they do when large packets are lost.
+    pub fn is_lossy(&self, now: Moment, peer: BrokerId) -> bool {
+        self.0.get(&peer).is_some_and(|streak| now < streak.lossy_until)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -103,6 +151,19 @@ mod tests {
             }
             assert!(leaders.is_empty(), "{open:016b}");
         }
+    }
+
+    #[test]
+    fn a_link_is_lossy_for_a_while_once_it_has_broken_again_and_again() {
+        let at = |seconds| Moment::START + Duration::from_secs(seconds);
+        let after = |times: &[u64]| {
+            let mut breaks = Breaks::default();
+            times.iter().for_each(|&it| breaks.note(at(it), ALL[1]));
+            [200, 800].map(|it| breaks.is_lossy(at(it), ALL[1]))
+        };
+        assert_eq!(after(&[100, 112, 124]), [true, false]);
+        assert_eq!(after(&[100, 100, 100, 112, 112]), [false, false]);
+        assert_eq!(after(&[100, 112, 180]), [false, false]);
     }
 
     #[test]

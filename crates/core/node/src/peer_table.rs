@@ -9,7 +9,7 @@ use std::time::Duration;
 use weir_types::{BrokerId, CatalogVersion, Incarnation, LogId, Moment, ShardId};
 
 use crate::interface::message::BrokerHeartbeat;
-use crate::links::{Cuts, Links};
+use crate::links::{Breaks, Cuts, Links};
 use crate::{BrokerReport, BucketStanding, Health, Leader, LogReport};
 
 pub(crate) const BROKER_HEARTBEAT_EVERY: Duration = Duration::from_millis(200);
@@ -28,6 +28,7 @@ pub(crate) struct PeerTable {
     pub hearsay: BTreeMap<LogId, Leader>,
     pub health: Health,
     pub cuts: Cuts,
+    pub breaks: Breaks,
     /// Something changed, so a new view should be published at once.
     pub has_news: bool,
     /// What the latest catalog that any broker has spoken of says of the shards' incarnations.
@@ -43,6 +44,9 @@ impl PeerTable {
         self.awaited_by.insert(from, heartbeat.awaited);
         self.heard_by.insert(from, heartbeat.heard_leaders);
         self.lingering.remove(&from);
+        if !heartbeat.broker.ready {
+            self.breaks.forget(from);
+        }
         let known = self.brokers.get(&from);
         self.has_news |= known.is_none_or(|known| {
             (known.ready, &known.suspects) != (heartbeat.broker.ready, &heartbeat.broker.suspects)

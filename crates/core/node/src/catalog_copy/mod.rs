@@ -257,7 +257,7 @@ impl CatalogCopy {
             // A link that carries heartbeats may still lose all that is large. One that does not
             // carry them brings no entries either, so a detour would be of no use.
             if self.proposals.needs_a_detour(now, forwarded.id)
-                && peers.links().reaches(self.me, leader)
+                && peers.links().hear_each_other(self.me, leader)
                 && let via @ Some(_) = peers.links().detour(now, self.me, leader)
             {
                 out.send_via(via, leader, Body::Propose(forwarded.clone()));

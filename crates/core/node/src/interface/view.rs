@@ -198,7 +198,7 @@ pub struct BrokerReport {
     pub suspects: Suspects,
     /// The brokers whose heartbeats it hears. Empty before cluster version 4.
     pub hears: BTreeSet<BrokerId>,
-    /// Those of them that hear its own.
+    /// Those of them that hear its own, but for any to which its link seems to lose large packets.
     pub reaches: BTreeSet<BrokerId>,
 }
 

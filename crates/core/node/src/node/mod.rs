@@ -183,6 +183,7 @@ impl Machine for Node {
                 self.announce_at = now;
             }
             Event::PeerClosed(peer) => {
+                self.note_break(now, peer);
                 self.peer_table.socket_closed(peer);
                 self.health.detector.on_peer_closed(peer);
                 self.copy.replica.peer_closed(now, peer);

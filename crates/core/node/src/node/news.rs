@@ -62,12 +62,30 @@ impl Node {
         self.out.version >= ClusterVersion::FOURTH && self.copy.catalog.brokers().len() > 1
     }
 
+    pub(super) fn note_break(&mut self, now: Moment, peer: BrokerId) {
+        if self.peer_table.is_ready(peer) && self.lacks_entries(peer) {
+            self.peer_table.breaks.note(now, peer);
+        }
+    }
+
+    /// That broker is behind in the catalog's log, or in that of a shard which it shares with this one.
+    fn lacks_entries(&self, broker: BrokerId) -> bool {
+        let peers = &self.peer_table;
+        let lacks_a_shard = self.copy.catalog.shards().iter().any(|(&id, info)| {
+            let report = peers.logs.get(&LogId::Shard(id, info.incarnation));
+            [broker, self.config.me].iter().all(|it| info.replicas.contains(it))
+                && report.is_some_and(|it| !it.in_sync.contains(&broker))
+        });
+        lacks_a_shard || peers.brokers.get(&broker).is_some_and(|it| !it.reaches_catalog)
+    }
+
     fn announce(&mut self, now: Moment) {
         let ready = self.serves_clients() && self.stopping != Stopping::Now;
-        let (hears, reaches) = match self.out.version >= ClusterVersion::FOURTH {
+        let (hears, mut reaches) = match self.out.version >= ClusterVersion::FOURTH {
             true => self.peer_table.links().of_this_broker(self.config.me),
             false => Default::default(),
         };
+        reaches.retain(|&it| !self.peer_table.breaks.is_lossy(now, it));
         let mut heartbeat = BrokerHeartbeat {
             broker: BrokerReport {
                 ready,
