@@ -47,28 +47,29 @@ impl SegmentWriter {
         if found { self.put_back_deleted_files() } else { Ok(()) }
     }
 
-    /// The identity goes first, since a start without it removes every segment.
+    /// All that can be read is back before it waits for the rest, which a stop would destroy.
     fn put_back_deleted_files(&self) -> Result<(), LogError> {
         let dir = self.disk.location();
         tracing::warn!(dir, "files of the log have been deleted, and are being put back");
-        for name in identity_files::FILES {
-            if self.is_missing(name)? {
-                self.once_there_is_room(|| self.volume.identity.write(&*self.disk, name))?;
-            }
-        }
-        let mut copies = Vec::new();
-        for id in (0..self.segment_count()).map(|place| SegmentId(place as u16)) {
-            if self.is_deleted(id)? {
-                copies.push(SegmentCopy { id, deleted: self.file(id)?, begun: None });
-            }
-        }
-        self.copy_back(copies)
-    }
-
-    /// All that can be read is back before it waits for the rest, which a stop would destroy.
-    fn copy_back(&self, mut copies: Vec<SegmentCopy>) -> Result<(), LogError> {
         let failed = |source| self.io_error("put back a deleted segment", source);
+        let mut copies = Vec::<SegmentCopy>::new();
+        // Each round looks at every file, since somebody may delete them again while it waits.
         for round in 0.. {
+            // The identity goes first, since a start without it removes every segment.
+            for name in identity_files::FILES {
+                if self.is_missing(name)? {
+                    self.once_there_is_room(|| self.volume.identity.write(&*self.disk, name))?;
+                }
+            }
+            for id in (0..self.segment_count()).map(|place| SegmentId(place as u16)) {
+                if let Some(copy) = copies.iter_mut().find(|it| it.id == id) {
+                    if self.is_missing(&id.file_name())? {
+                        copy.begun = None;
+                    }
+                } else if self.is_deleted(id)? {
+                    copies.push(SegmentCopy { id, deleted: self.file(id)?, begun: None });
+                }
+            }
             for mut copy in std::mem::take(&mut copies) {
                 let go_on = || copy.go_on(&*self.disk, &self.volume).map_err(failed);
                 match self.once_there_is_room(go_on)? {
@@ -76,7 +77,6 @@ impl SegmentWriter {
                     None => copies.push(copy),
                 }
             }
-            let dir = self.disk.location();
             if copies.is_empty() {
                 break;
             } else if round >= ROUNDS_AT_ONCE && !self.disk.wait_for_space() {

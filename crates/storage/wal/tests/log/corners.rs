@@ -224,6 +224,22 @@ fn a_bad_sector_in_a_deleted_file_costs_only_what_lies_in_it() {
 }
 
 #[test]
+fn what_is_deleted_again_while_a_bad_sector_is_waited_for_is_put_back_again() {
+    let (disk, _) = seeded();
+    let (patient, mut log) = open_patiently(&disk);
+    (1..=60).for_each(|index| append(&mut log, A, 1, index..=index, 600));
+    let (file, at) = disk.find(label(A, 1, 2).as_bytes()).unwrap();
+    disk.spoil_sector(&file, at);
+    let delete_all = |disk: &MemoryDisk| disk.files().iter().for_each(|it| disk.remove_file(&it.0));
+    delete_all(&disk);
+    *patient.meanwhile.lock().unwrap() = Some(Box::new(delete_all));
+    drop(log.look_at_disk());
+    assert!(patient.has_waited.load(Ordering::Relaxed));
+    assert!((3..=60).all(|index| disk.find(label(A, 1, index).as_bytes()).is_some()));
+    assert_eq!(read_all(&open(&disk).0, A, 50..=60), entries(A, 1, 50..=60, 600));
+}
+
+#[test]
 fn a_write_does_not_count_if_its_file_is_deleted_while_another_is_put_back() {
     let (disk, _) = seeded();
     let (patient, mut log) = open_patiently(&disk);
