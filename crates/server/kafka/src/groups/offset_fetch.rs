@@ -133,7 +133,8 @@ async fn read<B: Backend>(
     asked: &Asked,
     size: &ResponseSize,
 ) -> Result<(BTreeMap<PartitionId, Committed>, Arc<View>), Code> {
-    if let Some(refusal) = call.client.admin_moves.refusal(group) {
+    let brokers = call.view().catalog.brokers().len();
+    if let Some(refusal) = call.client.admin_moves.refusal(group, brokers) {
         return Err(codes::group(&refusal));
     }
     if follows_a_rewind(call, group, asked).await {

@@ -37,8 +37,12 @@ struct Move {
 #[derive(Clone, Copy)]
 enum Stage {
     Described,
-    /// With the time of its first question.
-    Joined(Option<Instant>),
+    Joined,
+    /// It has asked, and has not committed.
+    Asking {
+        since: Instant,
+        questions: usize,
+    },
     Committing,
     ToldToRejoin,
     Rejoined,
@@ -63,15 +67,15 @@ impl AdminMoves {
 
     pub fn joins(&self, group: &str, version: i16) {
         self.with(group, |it| match it.stage {
-            Stage::Described if version == JOIN_VERSION => it.stage = Stage::Joined(None),
+            Stage::Described if version == JOIN_VERSION => it.stage = Stage::Joined,
             Stage::ToldToRejoin => it.stage = Stage::Rejoined,
-            Stage::Described | Stage::Joined(_) | Stage::Committing | Stage::Rejoined => {}
+            _ => {}
         });
     }
 
     pub fn commits(&self, group: &str) {
         self.with(group, |it| {
-            if let Stage::Joined(_) = it.stage {
+            if let Stage::Joined | Stage::Asking { .. } = it.stage {
                 it.stage = Stage::Committing;
             }
         });
@@ -85,13 +89,19 @@ impl AdminMoves {
     }
 
     /// What an OffsetFetch gets in place of its answer.
-    pub fn refusal(&self, group: &str) -> Option<GroupRefusal> {
+    pub fn refusal(&self, group: &str, brokers: usize) -> Option<GroupRefusal> {
         self.with(group, |it| match it.stage {
             Stage::Described => None,
-            Stage::Joined(first) => {
-                let first = first.unwrap_or_else(Instant::now);
-                let may_commit = first.elapsed() < COMMITS_WITHIN;
-                it.stage = if may_commit { Stage::Joined(Some(first)) } else { Stage::Rejoined };
+            Stage::Joined => {
+                it.stage = Stage::Asking { since: Instant::now(), questions: 1 };
+                Some(GroupRefusal::Busy)
+            }
+            Stage::Asking { since, questions } => {
+                // Time alone shows nothing, since this broker may have stalled. But a round has one
+                // question for each broker, and the next begins only after its commits.
+                let may_commit = questions < brokers || since.elapsed() < COMMITS_WITHIN;
+                let asking = Stage::Asking { since, questions: questions + 1 };
+                it.stage = if may_commit { asking } else { Stage::Rejoined };
                 may_commit.then_some(GroupRefusal::Busy)
             }
             Stage::Committing | Stage::ToldToRejoin => {
