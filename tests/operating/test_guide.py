@@ -69,7 +69,7 @@ class Operator:
         self.records += records
 
     def all_is_well(self):
-        self.first.run("weir status --wait --timeout 4m")
+        self.first.run("weir status --wait --check --timeout 4m")
         self.write(10)
         self.check_records()
 
@@ -147,12 +147,12 @@ class Operator:
     def a_lost_disk(self, replace):
         self.brokers[4].lose_disk()
         self.brokers[4].run(replace)
-        self.brokers[4].run("weir status --wait")
+        self.brokers[4].run("weir status --wait --check")
         self.all_is_well()
 
     def more_or_fewer_brokers(self, grow, drain):
         self.add_machine(9)
-        self.brokers[9].run(f"{self.starting}{self.exports}weir status --wait")
+        self.brokers[9].run(f"{self.starting}{self.exports}weir status --wait --check")
         assert "is on shard 9" in self.first.run(grow)
         assert "retired" in self.first.run(drain)
         self.brokers.pop(8).kill()
@@ -222,7 +222,7 @@ class Operator:
         self.all_is_well()
 
     def an_upgrade(self, install):
-        self.first.run(f"cd kit\n{install}systemctl restart weir; weir status --wait; weir upgrade finish")
+        self.first.run(f"cd kit\n{install}systemctl restart weir; weir status --wait --check; weir upgrade finish")
 
     def another_section(self, *commands):
         for command in commands:

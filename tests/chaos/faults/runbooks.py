@@ -70,7 +70,7 @@ def restart(stage, broker, how=signal.SIGTERM):
     """One step of a rolling restart, with whatever was installed and configured meanwhile."""
     with down([broker], how):
         pass
-    wait = "status", "--wait", f"--timeout={PATIENCE_SECONDS}s"
+    wait = "status", "--wait", "--check", f"--timeout={PATIENCE_SECONDS}s"
     return step(stage, f"see all well after restarting {broker.name}", stage.administer(broker.id, *wait, seconds=2 * PATIENCE_SECONDS))
 
 
