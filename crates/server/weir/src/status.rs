@@ -63,11 +63,21 @@ fn is_well(status: &Status) -> bool {
 /// some brokers is their fault, perhaps of the settings that are being rolled out.
 fn may_go_on(status: &Status) -> bool {
     let reached_by = status.brokers.iter().filter(|it| it.reaches_bucket).count();
+    let is_slow = reached_by == status.brokers.len() && are_most_leaders_troubled(status);
     let is_the_buckets = |trouble: &String| match reached_by {
         0 => is_of_an_outage(trouble),
-        _ => reached_by == status.brokers.len() && is_of_a_slow_bucket(trouble),
+        _ => is_slow && is_of_a_slow_bucket(trouble),
     };
     status.is_whole() && status.troubles.iter().all(is_the_buckets)
+}
+
+/// Only leaders upload. One that alone is slow at it still reaches the bucket.
+fn are_most_leaders_troubled(status: &Status) -> bool {
+    let leaders = BTreeSet::from_iter(status.shards.iter().filter_map(|it| it.log.leader));
+    let troubled = leaders.iter().filter(|leader| {
+        status.troubles.iter().any(|it| it.starts_with(&format!("broker {leader}: ")))
+    });
+    2 * troubled.count() > leaders.len()
 }
 
 /// Troubles come from the other brokers as sentences. One that is not known here holds the restart up.
