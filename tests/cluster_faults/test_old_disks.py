@@ -204,6 +204,19 @@ def test_nor_does_one_whose_mark_dir_lies_beside_its_data_dir(start_cluster, tmp
     assert offset is None or offset > max(topic.acknowledged[0]), "the old disk passes for current"
 
 
+def assert_it_rejoins_unaided(broker):
+    said = set()
+
+    def is_settled():
+        is_over = is_whole(broker)
+        said.update(it for it in troubles_of(broker).split(" | ") if "old disk" in it)
+        return is_over or said
+
+    wait_until(is_settled, "it to rejoin or to stop")
+    assert all("old disk:" in it for it in said), f"it advises a revival: {said}"
+    assert not said, "it asks to be wiped"
+
+
 def test_a_sole_brokers_old_disk_that_never_ran_alone_catches_up_by_itself(start_cluster, tmp_path):
     cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
     (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
@@ -216,8 +229,7 @@ def test_a_sole_brokers_old_disk_that_never_ran_alone_catches_up_by_itself(start
     reboot(cluster, first)
     put_back(first, image)
     first.restart()
-    wait_until(lambda: is_whole(first) or "old disk:" in troubles_of(first), "it to rejoin or to stop")
-    assert "old disk:" not in troubles_of(first), "it asks to be wiped"
+    assert_it_rejoins_unaided(first)
 
 
 @pytest.mark.xfail(
@@ -242,8 +254,7 @@ def test_so_does_one_that_was_rebooted_while_it_really_was_alone(start_cluster, 
     reboot(cluster, first)
     put_back(first, image)
     first.restart()
-    wait_until(lambda: is_whole(first) or "old disk:" in troubles_of(first), "it to rejoin or to stop")
-    assert "old disk:" not in troubles_of(first), "it asks to be wiped"
+    assert_it_rejoins_unaided(first)
 
 
 def fork_the_first_broker(start_cluster, tmp_path, starts=4):
