@@ -10,6 +10,9 @@ from kits.old_disks import put_back, reboot, spoil_the_catalogs_checkpoint, stat
 from survivors import follow_the_advice
 from traffic import Topic
 
+# What a fork takes goes here, so that the other topic shows only what the cluster has lost.
+PROBED = "probed"
+
 
 def is_whole(broker):
     status = status_of(broker)
@@ -17,16 +20,19 @@ def is_whole(broker):
     return logs and all(len(log["in_sync"]) == 3 for log in logs)
 
 
-def fork(start_cluster, tmp_path, bucket_is_down_while_it):
-    """The first broker runs alone on its old disk. Then every machine is rebooted."""
+def run_alone(start_cluster, tmp_path, bucket_is_down_while_it, starts, entries=0):
+    """The first broker runs alone on its old disk, and crashes. The others' log has so many `entries` more."""
     cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
     (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
     cluster_id = first.status()["cluster"]
+    Topic(cluster, PROBED, partitions=1)
     topic.write(100)
     image = image_of(first, tmp_path / "image")
     cluster.bucket.set_faults(down=bucket_is_down_while_it == "grows")
     others = [join(cluster), join(cluster)]
     wait_until(lambda: all(map(is_whole, cluster.brokers)), "every log to have three voters")
+    for _ in range(entries):
+        assert first_acknowledgement(cluster.brokers, PROBED, 0, b"on three disks", seconds=60) is not None
     topic.write(900)
 
     kill_at_once(first, *others)
@@ -34,11 +40,17 @@ def fork(start_cluster, tmp_path, bucket_is_down_while_it):
     reboot(cluster, first)
     put_back(first, image)
     # Each start takes it to a higher term.
-    for _ in range(4):
+    for _ in range(starts):
         first.restart()
-        assert first_acknowledgement([first], topic.name, 0, b"on a fork", seconds=60) is not None
+        assert first_acknowledgement([first], PROBED, 0, b"on a fork", seconds=60) is not None
         time.sleep(1)
         first.kill()
+    return cluster, cluster_id, topic
+
+
+def fork(start_cluster, tmp_path, bucket_is_down_while_it):
+    """Then every machine is rebooted."""
+    cluster, cluster_id, topic = run_alone(start_cluster, tmp_path, bucket_is_down_while_it, starts=4)
     reboot(cluster, *cluster.brokers)
     cluster.bucket.set_faults(down=False)
     return cluster, cluster_id, topic
