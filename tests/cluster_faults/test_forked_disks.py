@@ -106,6 +106,48 @@ def test_nor_does_one_that_comes_back_after_the_catalog_was_revived(start_cluste
     assert_nothing_is_lost(cluster, topic)
 
 
+@pytest.mark.parametrize("disk", ["new", "wiped"])
+def test_nor_does_one_that_first_meets_an_empty_disk(start_cluster, tmp_path, disk):
+    cluster, _, topic = run_alone(start_cluster, tmp_path, "runs alone", starts=3)
+    first, second, third = cluster.brokers
+    first.restart()
+    if disk == "new":
+        join(cluster)
+    else:
+        second.wipe()
+        second.restart()
+    holds_within(8, lambda: (status := status_of(first)) and len(status["shards"][0]["in_sync"]) > 1)
+    assert_it_stops_and_is_replaced(cluster)
+    cluster.bucket.set_faults(down=False)
+    if disk == "wiped":
+        follow_the_advice(third)
+    assert_nothing_is_lost(cluster, topic)
+
+
+def test_a_fork_that_has_crashed_since_still_stops_when_it_hears_the_bucket(start_cluster, tmp_path):
+    cluster, _, topic = run_alone(start_cluster, tmp_path, "runs alone", starts=1)
+    first = cluster.brokers[0]
+    first.restart()
+    assert first_acknowledgement([first], topic.name, 0, b"on a fork", seconds=60) is not None
+    cluster.bucket.set_faults(down=False)
+    holds_within(30, lambda: "the archive has gone on" in troubles_of(first))
+    offset = first_acknowledgement([first], topic.name, 0, b"lost", seconds=2)
+    assert offset is None, f"it still takes records, at {offset}: {troubles_of(first)}"
+
+
+def test_a_single_broker_that_restarted_during_an_outage_grows_once_that_is_over(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
+    (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
+    cluster.bucket.set_faults(down=True)
+    first.kill()
+    first.restart()
+    join(cluster), join(cluster)
+    wait_until(lambda: "takes in no new broker" in troubles_of(first), "it to say why they wait")
+    topic.write(100)
+    cluster.bucket.set_faults(down=False)
+    assert_nothing_is_lost(cluster, topic)
+
+
 def test_an_old_disk_advises_no_revival_while_the_others_can_mend_it(start_cluster, tmp_path):
     cluster = start_cluster(brokers=1, shards=1, settings=QUICK_SEALS)
     (first,), topic = cluster.brokers, Topic(cluster, partitions=1)

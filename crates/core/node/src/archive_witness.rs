@@ -20,6 +20,8 @@ const WAITS_FOR_THE_BUCKET: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 
 pub(crate) enum ArchiveWitness {
+    /// The disk has a proof, so the archive is not asked.
+    Unasked,
     Unheard {
         ask_at: Moment,
         /// `None` until it has first been asked.
@@ -33,8 +35,16 @@ pub(crate) enum ArchiveWitness {
 impl ArchiveWitness {
     pub fn new(has_proof: bool) -> Self {
         match has_proof {
-            true => Self::Satisfied,
+            true => Self::Unasked,
             false => Self::Unheard { ask_at: Moment::START, awaited_until: None },
+        }
+    }
+
+    /// A proof shows only that the disk is as this broker left it, which may be as a fork. Nothing
+    /// waits for this answer.
+    pub fn ask_despite_the_proof(&mut self) {
+        if matches!(self, Self::Unasked) {
+            *self = Self::Unheard { ask_at: Moment::START, awaited_until: Some(Moment::START) };
         }
     }
 
@@ -74,6 +84,10 @@ impl ArchiveWitness {
 
     pub fn is_awaited(&self, now: Moment) -> bool {
         matches!(self, Self::Unheard { awaited_until, .. } if awaited_until.is_none_or(|it| now < it))
+    }
+
+    pub fn is_satisfied(&self) -> bool {
+        matches!(self, Self::Satisfied)
     }
 
     pub fn objects(&self) -> bool {

@@ -291,7 +291,7 @@ impl Node {
     fn receive(&mut self, now: Moment, from: BrokerId, body: Body) {
         match body {
             Body::Replica(..) | Body::Propose(_) | Body::Relayed(_)
-                if self.is_forked() || self.is_unheard_stranger(from) => {}
+                if self.is_forked() || self.keeps_out(from) => {}
             Body::Replica(LogId::Catalog, incarnation, message) => {
                 self.follow_catalog(now, incarnation);
                 self.copy.receive(now, from, incarnation, message);

@@ -125,7 +125,7 @@ impl Node {
             heartbeat.broker = BrokerReport { troubles, ..BrokerReport::default() };
         }
         for &peer in &self.peers {
-            if !self.is_unheard_stranger(peer) {
+            if !self.keeps_out(peer) {
                 let serving = self.peer_table.brokers.get(&peer).filter(|it| it.ready);
                 let (mut told, all) = (heartbeat.clone(), &heartbeat.broker.revocations);
                 told.broker.revocations = all.for_a_broker_at(serving.map(|it| it.catalog_version));
@@ -195,6 +195,7 @@ impl Node {
         } else if let Some(trouble) = self.copy.replica.trouble() {
             troubles.push(format!("catalog: {trouble}"));
         }
+        troubles.extend(self.trouble_with_newcomers());
         let bucket = &self.bucket_check;
         troubles.extend(bucket.trouble().or_else(|| bucket.trouble_with_reach()));
         troubles.extend(self.shards.values().flat_map(|status| status.troubles.clone()));

@@ -7,6 +7,7 @@
 //!
 //! Invariant (P9): it neither tells a stranger what it leads nor lets it near a log, until the
 //! stranger's heartbeat shows a newcomer. If that shows voters that it does not know, it stops.
+//! A fork that grew would pass for the cluster, so newcomers also wait for the archive's word.
 
 use std::cmp::Ordering;
 
@@ -54,6 +55,9 @@ impl Node {
             _ if begins => Fork::Possible,
             unchanged => unchanged,
         };
+        if can_run && self.may_have_run_alone() {
+            self.copy.witness.ask_despite_the_proof();
+        }
     }
 
     /// The others may be lost for good. If it hears them again, it stops again.
@@ -75,10 +79,24 @@ impl Node {
             && !self.copy.replica.latest_membership().learners.contains(&broker)
     }
 
-    pub(super) fn is_unheard_stranger(&self, broker: BrokerId) -> bool {
+    /// A mute replica takes nobody in anyway, and needs the newcomers' answers to get its voice.
+    fn may_not_grow(&self) -> bool {
+        self.may_have_run_alone()
+            && !self.copy.replica.is_mute()
+            && !self.copy.witness.is_satisfied()
+    }
+
+    pub(super) fn keeps_out(&self, broker: BrokerId) -> bool {
         self.goes_alone()
             && self.is_stranger(broker)
-            && !self.peer_table.brokers.contains_key(&broker)
+            && (self.may_not_grow() || !self.peer_table.brokers.contains_key(&broker))
+    }
+
+    pub(super) fn trouble_with_newcomers(&self) -> Option<String> {
+        let waits = self.peer_table.brokers.keys().any(|&it| self.keeps_out(it));
+        let trouble =
+            "catalog: it takes in no new broker until the bucket shows that this disk is current";
+        waits.then(|| trouble.into())
     }
 
     pub(super) fn shows_a_fork(&self, from: BrokerId, heartbeat: &BrokerHeartbeat) -> bool {
