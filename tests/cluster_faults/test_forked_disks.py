@@ -148,6 +148,32 @@ def test_a_single_broker_that_restarted_during_an_outage_grows_once_that_is_over
     assert_nothing_is_lost(cluster, topic)
 
 
+def test_a_disk_from_when_the_others_had_joined_but_did_not_vote_waits_for_them(start_cluster, tmp_path):
+    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
+    (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
+    topic.write(100)
+    # A new leader plans nothing for two seconds, in which they register.
+    first.kill()
+    others = [join(cluster), join(cluster)]
+    first.restart()
+    wait_until(lambda: sum(it["ready"] for it in (status_of(first) or {}).get("brokers", [])) == 3, "them to join")
+    image = image_of(first, tmp_path / "image")
+    wait_until(lambda: all(map(is_whole, cluster.brokers)), "every log to have three voters")
+    topic.write(900)
+
+    kill_at_once(first, *others)
+    cluster.bucket.set_faults(down=True)
+    reboot(cluster, first)
+    put_back(first, image)
+    first.restart()
+    assert first_acknowledgement([first], topic.name, 0, b"on a fork", seconds=10) is None, "it runs alone"
+    assert "the catalog needs broker" in troubles_of(first)
+    for broker in others:
+        broker.restart()
+    cluster.bucket.set_faults(down=False)
+    assert_nothing_is_lost(cluster, topic)
+
+
 def test_an_old_disk_advises_no_revival_while_the_others_can_mend_it(start_cluster, tmp_path):
     cluster = start_cluster(brokers=1, shards=1, settings=QUICK_SEALS)
     (first,), topic = cluster.brokers, Topic(cluster, partitions=1)

@@ -213,10 +213,11 @@ impl Rejoin {
     }
 
     fn lacks_peers(&self, raft: &RaftCore) -> bool {
-        // The log may have grown to the wanted voters since this disk was copied.
+        // Any of the wanted members may have become a voter since this disk was copied.
+        let wanted = &raft.orders.wanted;
         raft.orders.doubts_being_alone
             || self.responses.answers() <= raft.orders.expected_peers
-            || raft.orders.wanted.voters.iter().any(|&it| !self.responses.has_answered(it))
+            || wanted.voters.union(&wanted.learners).any(|&it| !self.responses.has_answered(it))
     }
 
     fn silent_peers(&self, raft: &RaftCore) -> impl Iterator<Item = BrokerId> {
