@@ -88,6 +88,19 @@ def test_a_fork_that_the_archive_could_not_know_of_costs_the_others_no_record(st
     assert_nothing_is_lost(cluster, topic)
 
 
+def test_a_longer_log_that_a_fork_has_sealed_over_is_read_but_takes_no_record(start_cluster, tmp_path):
+    cluster, _, topic = run_alone(start_cluster, tmp_path, "grows", starts=2, entries=40)
+    reboot(cluster, *cluster.brokers)
+    assert_it_stops_and_is_replaced(cluster)
+    survivor = cluster.brokers[1]
+    wait_until(lambda: "weir revive --catalog" in troubles_of(survivor), "the advice")
+    assert follow_the_advice(survivor) == ["revive --catalog"]
+    assert_nothing_is_lost(cluster, topic)
+    offset = first_acknowledgement(cluster.brokers, PROBED, 0, b"never sealed", seconds=3)
+    assert offset is None, f"it takes records that it can never seal, at {offset}"
+    wait_until(lambda: "another log's records" in troubles_of(survivor), "the status to say so")
+
+
 def test_a_fork_whose_checkpoint_is_damaged_harms_nobody(start_cluster, tmp_path):
     cluster, cluster_id, topic = fork(start_cluster, tmp_path, "runs alone")
     spoil_the_catalogs_checkpoint(cluster.brokers[0].data_dir, cluster_id)

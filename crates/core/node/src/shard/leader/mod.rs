@@ -148,7 +148,9 @@ impl ShardLeader {
 
         // The catalog's copy here may be too old to know this incarnation, and then has no say.
         let (id, incarnation) = (self.id, self.incarnation);
-        if turn.catalog.shards().get(&id).is_some_and(|info| info.incarnation == incarnation) {
+        if turn.catalog.shards().get(&id).is_some_and(|info| info.incarnation == incarnation)
+            && !sealing::has_diverged(turn.catalog, id, incarnation, shard)
+        {
             self.follow_the_catalog(turn, shard, replica);
             self.coordination.keep_house(turn, id, incarnation, shard);
             self.sealing.upload_and_record(turn, id, incarnation, shard, &mut self.tail);

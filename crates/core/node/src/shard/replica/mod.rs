@@ -28,6 +28,7 @@ use crate::interface::message::EndsRequest;
 use crate::interface::outbox::ReplySlot;
 use crate::interface::query::Query;
 use crate::shard::follower::ShardFollower;
+use crate::shard::leader::sealing::has_diverged;
 use crate::shard::leader::{Reader, ShardLeader};
 use crate::shard::turn::Turn;
 use crate::{Holding, LogReport, NodeConfig, Refusal, Reply};
@@ -53,6 +54,8 @@ pub(crate) struct ShardReplica {
     stepped_down_at: Moment,
     /// A term that it won with a log that ends before the shard's recorded history.
     outdated_in: Option<Term>,
+    /// See [`has_diverged`]. It takes no records, but goes on serving those that only it has.
+    has_diverged: bool,
     download: CheckpointDownload,
     /// The last cut that is sealed. The log is truncated there once its checkpoint is at hand.
     truncate_at: Position,
@@ -79,6 +82,7 @@ impl ShardReplica {
             in_flight: InFlight::default(),
             stepped_down_at: Moment::START,
             outdated_in: None,
+            has_diverged: false,
             download: CheckpointDownload::default(),
             truncate_at: Position::default(),
             rebuild_at: Moment::START,
@@ -177,7 +181,10 @@ impl ShardReplica {
         self.download_checkpoint_if_it_helps(turn);
         self.apply_committed(turn);
         self.step_down_if_outdated(turn);
-        self.drop_sealed_ranges(turn);
+        self.has_diverged = has_diverged(turn.catalog, self.id, self.incarnation, &self.shard);
+        if !self.has_diverged {
+            self.drop_sealed_ranges(turn);
+        }
         self.seal_if_nobody_leads(turn);
         if let Some(leader) = &mut self.leader {
             // Before any batch, so that a partition exists by the time that its first one applies.
@@ -235,6 +242,11 @@ impl ShardReplica {
         if self.is_outdated() {
             let why = "its log ends before what the bucket holds, so its disks are old copies";
             return Some(format!("{why}; put the newer ones back, or else revive the shard"));
+        }
+        if self.has_diverged {
+            let why =
+                "the bucket holds another log's records, so it can seal nothing and takes none";
+            return Some(format!("{why}; copy out what is unsealed before you revive the shard"));
         }
         match self.raft.trouble() {
             Some(Trouble::NoGoodCopy { part: part @ DamagedPart::Checkpoint(_), .. }) => {

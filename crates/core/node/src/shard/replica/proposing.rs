@@ -127,6 +127,7 @@ impl ShardReplica {
             && self.in_flight.len() < ENTRIES_IN_FLIGHT
             && self.in_flight.bytes() < BYTES_IN_FLIGHT
             && self.shard.is_writable()
+            && !self.has_diverged
             && self.raft.takes_proposals()
     }
 
@@ -144,6 +145,7 @@ impl ShardReplica {
             Some(_) if turn.view.own.has_mistaken_bucket => (WAIT_FOR_A_LEADER, Refusal::NotLeader),
             Some(_) if turn.view.own.given_up.cluster => (WAIT_FOR_ROOM, Refusal::ReadOnly),
             Some(_) if turn.view.own.given_up.catalog => (WAIT_FOR_A_LEADER, Refusal::NoMajority),
+            Some(_) if self.has_diverged => (WAIT_FOR_ROOM, Refusal::NoMajority),
             Some(_) if self.shard.is_writable() => (WAIT_FOR_ROOM, Refusal::LogFull),
             Some(_) => (WAIT_FOR_ROOM, Refusal::ReadOnly),
             None if has_successor => (Duration::ZERO, Refusal::NotLeader),
