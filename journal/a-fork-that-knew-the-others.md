@@ -1,6 +1,6 @@
-# An old disk that knew the others as learners ran alone, and ruined their logs
+# An old disk that knew the others as learners ran alone unnoticed
 
-**How it showed.** A single broker's disk was copied after two more had registered, and before they voted. It was put back while they and the bucket were down, and ran alone. When they came back nothing was reported, and none of 1,000 records could be read.
+**How it showed.** A single broker's disk was copied after two more had registered, and before they voted. It was put back while they and the bucket were down, and ran alone. When they came back it did not stop, nothing was reported, and a client was told that a partition of 1,000 records ended at 103.
 
 **Cause.** A sole voter without a proof waited only for the voters that its catalog wanted. And a fork is known by voters that it has never heard of, of which there were none.
 
