@@ -30,7 +30,7 @@ def test_sealing_goes_on_though_a_leaders_disk_cannot_be_read(start_cluster, tmp
         time.sleep(80)
         status = witness.status()
     ages = [(it["leader"], it["unsealed_ms"] and it["unsealed_ms"] // 1000) for it in status["shards"]]
-    assert all(age is not None and age < 30 for _, age in ages), (
+    assert all(age is not None and age < 15 for _, age in ages), (
         f"broker {ill.id} cannot read its disk; 80 s after the bucket came back, each shard's leader and "
         f"the seconds for which it has sealed nothing: {ages}; {status['troubles']}"
     )
