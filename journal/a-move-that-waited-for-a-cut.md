@@ -6,6 +6,6 @@
 
 **Fix.** The leader proposes that cut once its log has room.
 
-**Test.** That seed, which passes at that commit with this change alone. It runs another way by now, so the check that every move ends is all that guards this.
+**Test.** `a_move_into_a_log_that_is_filling_ends_though_the_shard_is_idle_once_it_has_drained`. That seed passes at that commit with this change alone, and runs another way by now.
 
 **Cost.** A move into a log that is filling counts as under way until that has drained. Its partition is served meanwhile.

@@ -41,6 +41,8 @@ pub struct Broker {
     pub pretended_space: Option<Space>,
     /// While this is `Some`, the bucket is down, and uploads wait here.
     pub held_uploads: Option<VecDeque<(Address, AdmittedJob)>>,
+    /// Its uploads are never held.
+    pub spared: Option<Address>,
 }
 
 pub fn open(disk: &MemoryDisk, boot_id: BootId) -> (Log, BTreeMap<LogId, weir_log::Recovered>) {
@@ -163,6 +165,7 @@ impl Broker {
             has_archived: false,
             pretended_space: None,
             held_uploads: None,
+            spared: None,
         }
     }
 
@@ -206,7 +209,9 @@ impl Broker {
                 continue;
             }
             match &mut self.held_uploads {
-                Some(held) if job.is_upload() => held.push_back((owner, job)),
+                Some(held) if job.is_upload() && self.spared != Some(owner) => {
+                    held.push_back((owner, job));
+                }
                 _ => self.upload(owner, job).await,
             }
         }

@@ -191,3 +191,29 @@ async fn users_changes_that_wait_for_the_archive_do_not_keep_it_from_catching_up
     let left = broker.view.unwrap().catalog.unarchived_bytes();
     assert!(left < 3900, "{left} bytes still wait for the archive");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_move_into_a_log_that_is_filling_ends_though_the_shard_is_idle_once_it_has_drained() {
+    let (mut broker, source) = (Broker::found().await, ShardId(1));
+    broker.ask(Request::Catalog(Command::AddShards { total: 2, among: [ME].into() })).await;
+    broker.create("routes", 1).await;
+    broker.run_and_archive().await;
+    let routes = PartitionId::new(TopicId(1), 0);
+    let move_to = |to| Request::Catalog(Command::Move { partitions: vec![routes], to });
+    broker.ask(move_to(source)).await;
+    broker.run_and_archive().await;
+    let catalog = |broker: &Broker| broker.view.as_ref().unwrap().catalog.clone();
+    assert_eq!(catalog(&broker).shard_of(routes), Some(source));
+
+    (broker.held_uploads, broker.spared) = (Some(VecDeque::new()), Some(Address::Shard(source)));
+    // Each is cut at once, so nothing is left for a later cut.
+    while broker.send(batch(40_000)).await.is_ok() {}
+    broker.ask(move_to(SHARD)).await;
+    broker.run_and_archive().await;
+    assert_eq!(catalog(&broker).shard_of(routes), Some(SHARD));
+    assert!(!catalog(&broker).moves().is_empty(), "its producers are in no sealed checkpoint");
+
+    broker.seal_one_by_one().await;
+    broker.run_and_archive().await;
+    assert!(catalog(&broker).moves().is_empty());
+}
