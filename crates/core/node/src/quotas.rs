@@ -77,6 +77,7 @@ pub(crate) struct Quotas {
     accounts: BTreeMap<ShardId, Account>,
     /// The most that a shard has lacked since the log was last asked for room.
     lacked: u64,
+    catalogs_lack: Lack,
 }
 
 /// What a shard says when it renews its credit.
@@ -139,6 +140,7 @@ impl Quotas {
             shares: 1,
             accounts: BTreeMap::new(),
             lacked: 0,
+            catalogs_lack: Lack::default(),
         }
     }
 
@@ -149,7 +151,8 @@ impl Quotas {
     /// Call when the log reports. The catalog's replica is the node's own, and needs no credit.
     pub fn share_with_catalog(&self, catalog: &mut Replica) {
         let (usage, catalogs) = (catalog.usage(), self.catalogs_share());
-        let room = self.catalogs_room(usage.unwritten + self.totals().unwritten);
+        let totals = self.totals();
+        let room = self.catalogs_room(usage.unwritten + totals.unwritten, totals.credit);
         let quota = Quota {
             configured: for_catalog(self.log_capacity),
             available: catalogs,
@@ -172,8 +175,8 @@ impl Quotas {
 
         let totals = self.totals();
         let unwritten = totals.unwritten + catalog.unwritten;
-        let room =
-            self.space.room_for_entries.saturating_sub(unwritten + self.catalogs_room(unwritten));
+        let taken = unwritten + self.catalogs_room(unwritten, 0);
+        let room = self.space.room_for_entries.saturating_sub(taken);
         // One that is over its share may go on, as its majority may need it. It leaves the last
         // of the room to the catalog, and to those that are not.
         let last_of_it = self.catalogs_share().min(self.space.usable / 3);
@@ -222,12 +225,15 @@ impl Quotas {
 
     /// The catalog comes first, as no log can be emptied unless it records the seal. It may even
     /// take from what is held back for checkpoints to grow by.
-    fn catalogs_room(&self, unwritten: u64) -> u64 {
+    fn catalogs_room(&self, unwritten: u64, credit: u64) -> u64 {
         let space = &self.space;
         let room = space.room_for_entries.saturating_sub(unwritten);
         let last_resort =
             space.room_for_checkpoint.saturating_sub(space.largest_checkpoint + unwritten) / 2;
-        room.max(last_resort).min(self.catalogs_share()).min(space.usable / 16)
+        let usual = room.max(last_resort).min(space.usable / 16);
+        // A hand-over can be larger than that, and its partition is down until it is in the log.
+        let lacked = self.catalogs_lack.bytes.min(room / 4 * 3).min(room.saturating_sub(credit));
+        usual.max(lacked).min(self.catalogs_share())
     }
 
     fn even_share(&self) -> u64 {
@@ -248,8 +254,9 @@ impl Quotas {
 
     /// The room to ask of the log, so that each replica's share of it would cover what it has lacked.
     pub fn take_room_to_ask(&mut self, catalog_lacks: u64) -> Option<u64> {
-        // At least twice, since a quiet shard is granted no more than three quarters of the room.
-        let lacked = (std::mem::take(&mut self.lacked) * self.shares.max(2)).max(catalog_lacks);
+        self.catalogs_lack = self.catalogs_lack.renewed(catalog_lacks);
+        // At least twice, since nobody is granted more than three quarters of the room for a lack.
+        let lacked = (std::mem::take(&mut self.lacked) * self.shares.max(2)).max(catalog_lacks * 2);
         (lacked > 0).then(|| lacked + self.space.usable / 8)
     }
 

@@ -125,6 +125,7 @@ impl Node {
             self.out.write(LogId::Catalog, Change::Reserve(bytes));
             self.copy.replica.forget_lack();
         }
+        self.quotas.share_with_catalog(&mut self.copy.replica);
     }
 
     fn plan(&mut self, now: Moment) {

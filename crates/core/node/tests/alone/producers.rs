@@ -1,9 +1,10 @@
 //! How many producers a shard remembers.
 
+use weir_catalog::Command;
 use weir_node::{Refusal, Reply, Request};
-use weir_types::{BatchBuilder, Offset, PartitionId, ProducerId, Sequence, Timestamp, TopicId};
+use weir_types::*;
 
-use crate::broker::{Broker, SCANS};
+use crate::broker::*;
 
 /// Each writes its first batch.
 async fn arrive(broker: &mut Broker, producers: std::ops::Range<u64>) {
@@ -69,4 +70,21 @@ async fn a_flood_of_producers_on_one_topic_evicts_none_of_anothers() {
     let anywhere = |id| (id, PartitionId::new(TopicId(1), id as u32 % 100));
     arrive_at(&mut broker, (100..12_000).map(anywhere)).await;
     assert_eq!(broker.produce_as(0, 0, 0).await, Ok(Offset(0)), "a retry is still a duplicate");
+}
+
+#[tokio::test(start_paused = true)]
+async fn on_a_short_disk_a_hand_over_of_many_producers_gets_into_the_catalogs_log() {
+    let (disk, target) = (founded_disk(), ShardId(1));
+    disk.set_size(CAPACITY / 2);
+    let mut broker = Broker::start(disk, BootId(2)).await;
+    broker.create("scans", 1).await;
+    broker.ask(Request::Catalog(Command::AddShards { total: 2, among: [ME].into() })).await;
+    for hundred in 0..15 {
+        broker.run_and_archive().await;
+        arrive(&mut broker, hundred * 100..(hundred + 1) * 100).await;
+    }
+    broker.ask(Request::Catalog(Command::Move { partitions: vec![SCANS], to: target })).await;
+    broker.run_and_archive().await;
+    assert_eq!(broker.view.as_ref().unwrap().catalog.shard_of(SCANS), Some(target));
+    assert_eq!(broker.produce_as(0, 0, 1).await, Ok(Offset(1500)));
 }
