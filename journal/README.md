@@ -309,6 +309,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [The times of a second restore](the-times-of-a-second-restore.md).
 - [A copy of the bucket that lacked one object](a-copy-that-lacked-one-object.md).
 - [What a restore from a copy gave up](what-a-restore-from-a-copy-gave-up.md).
+- [Objects that a restore from a copy still named](objects-that-a-restore-still-named.md).
 - [A catalog that no disk could read](a-catalog-that-no-disk-could-read.md).
 - [A catalog that was borrowed from an old copy of the bucket](a-catalog-from-an-old-copy.md).
 - [A broker acknowledged records into deleted files](deleted-log-files.md).
@@ -320,6 +321,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Changes were lost when a revival of the catalog was called off twice](changes-after-a-second-claim.md).
 - [Survivors of two incarnations](survivors-of-two-incarnations.md).
 - [A move that waited for a cut](a-move-that-waited-for-a-cut.md).
+- [A hand-over that the catalog had no room for](a-hand-over-without-room.md).
 - [A hole that came after the simulator's oracle expected it](a-hole-that-came-after-its-era.md).
 - [A revived catalog was not recognised once it had pruned its archive](a-claim-before-pruned-segments.md).
 - [A lead swung between a short disk and an old copy of the catalog](a-lead-between-a-short-disk-and-an-old-catalog.md).

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use weir_bucket::{Bucket, Uncached, locate, retry};
+use weir_bucket::{Bucket, Uncached, find_time, locate, retry};
 use weir_catalog::{ArchiveError, Catalog, Command};
 use weir_index::{BucketError, Extent, ObjectKey, ReadFailure, RootName};
 use weir_types::PartitionId;
@@ -99,20 +99,33 @@ async fn is_deleted(
             let _ = latest.apply(Command::RaiseStart(vec![(partition, extent.end)]));
             Ok(true)
         }
-        _ if was_about_to_expire(extent, latest) => Ok(true),
+        _ if was_about_to_expire(bucket, extent, catalog, latest).await? => Ok(true),
         Some(first) => Ok(!exists(bucket, first.object).await?),
         None => Ok(false),
     }
 }
 
-fn was_about_to_expire(extent: &Extent, latest: &Catalog) -> bool {
+/// Retention removes only from the front, so all before it must have been about to expire too.
+async fn was_about_to_expire(
+    bucket: &dyn Bucket,
+    extent: &Extent,
+    catalog: &Catalog,
+    latest: &Catalog,
+) -> Result<bool, ArchiveError> {
+    let partition = extent.partition;
     let now = latest.recorded_until().filter_map(|(_, until)| until).max();
-    let topic = latest.topic_by_id(extent.partition.topic);
-    let kept_for = topic.and_then(|topic| topic.settings.retention);
-    now.zip(kept_for).is_some_and(|(now, kept_for)| {
-        let age = now.0.saturating_sub(extent.max_timestamp.0).try_into().unwrap_or(0);
-        Duration::from_millis(age) + REPLICATION_LAG > kept_for
-    })
+    let kept_for = latest.topic_by_id(partition.topic).and_then(|topic| topic.settings.retention);
+    let (Some(now), Some(kept_for), Some(start)) = (now, kept_for, latest.start(partition)) else {
+        return Ok(false);
+    };
+    let since = now + REPLICATION_LAG - kept_for;
+    if extent.max_timestamp >= since {
+        return Ok(false);
+    }
+    match find_time(catalog.history(), &Uncached(bucket), partition, start, since).await {
+        Err(ReadFailure::Missing(_) | ReadFailure::Released(..)) => Ok(true),
+        kept => Ok(kept.map_err(archive_error)?.is_none_or(|kept| extent.end <= kept.base)),
+    }
 }
 
 fn is_released(extent: &Extent, latest: &Catalog) -> bool {

@@ -75,10 +75,14 @@ impl Catalog {
     }
 
     /// Raises the log starts to those of `latest`, whose deletions may have reached the bucket.
+    /// A topic that it has deleted comes back empty.
     pub fn release_as(&mut self, latest: &Self) {
         let partitions = self.topics().flat_map(|topic| topic.partitions());
-        let start = |id| Some((id, latest.start(id)?.min(self.sealed_end_past_holes(id))));
-        let starts = partitions.filter_map(start).collect();
+        let start = |id| {
+            let end = self.sealed_end_past_holes(id);
+            (id, latest.start(id).map_or(end, |start| start.min(end)))
+        };
+        let starts = partitions.map(start).collect();
         self.raise_starts(starts, self.version).expect("no start is beyond its end");
     }
 

@@ -1,5 +1,8 @@
 //! A restore from a copy of the bucket has what had arrived there.
 
+use std::time::Duration;
+
+use tokio::time::sleep;
 use weir_archive::{
     Arrived, LocalBroker, check_has_checkpoints, restore_what_has_arrived, revive, verify,
 };
@@ -245,4 +248,53 @@ async fn a_second_restore_does_not_go_back_to_what_the_first_gave_up() {
     new.seal(SHARD, 2).await;
     archive(&new).await;
     assert_eq!(restored(&new).await.read(scans).await.len(), 26);
+}
+
+#[tokio::test(start_paused = true)]
+async fn going_back_to_before_a_topics_deletion_leaves_no_reader_stuck() {
+    let (mut old, scans) = sealed(0).await;
+    old.config.segments_per_snapshot = 1000;
+    old.seal(SHARD, 5).await;
+    let late = apply_and_archive(&old, Command::ReserveProducerIds).await;
+    apply_and_archive(&old, Command::DeleteTopic { name: "scans".into() }).await;
+    assert_eq!(old.keys(".data").len(), 0);
+    lose(&old, &late, 0);
+    assert_eq!(restored(&old).await.read(scans).await.len(), 0);
+}
+
+/// Retention removes only from the front, so they would have stayed for as long as those before them.
+#[tokio::test(start_paused = true)]
+async fn old_records_behind_newer_ones_are_not_taken_for_expired() {
+    let mut old = Cluster::found(1);
+    old.config.segments_per_snapshot = 1000;
+    let scans = PartitionId::new(old.topic("scans", 1, &[("retention.ms", "86400000")]), 0);
+    let maintenance = old.maintenance();
+    for days in [0, 2] {
+        old.records_are_late_by = Duration::from_secs(days * 86_400);
+        let mut seal = old.upload(SHARD).await;
+        seal.cut_at = old.wall();
+        old.apply(Command::Seal(seal)).unwrap();
+        settle().await;
+    }
+    drop(maintenance);
+    lose(&old, ".data", 0);
+    assert_eq!(restored(&old).await.read(scans).await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_that_is_started_again_defeats_a_claim_that_is_still_on_its_way() {
+    let (old, _) = sealed(2).await;
+    let (arrived, before) = (Arrived::find(&old.bucket).await.unwrap(), old.keys("slots/"));
+    let restore = async || restore_what_has_arrived(&old.bucket, &arrived, 3, BootId(1)).await;
+    restore().await.unwrap();
+    // As if it had been interrupted, and its claim had yet to land.
+    let claim = old.keys("slots/").into_iter().find(|key| !before.contains(key)).unwrap();
+    lose(&old, &claim, 0);
+    lose(&old, "snapshots/", 0);
+
+    let _maintenance = old.maintenance();
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(restore().await.err(), Some(ArchiveError::GrewMeanwhile));
+    settle().await;
+    assert!(old.now().is_writable());
 }
