@@ -112,7 +112,8 @@ async fn session(world: &Rc<World>) -> Option<()> {
                 }
                 // A revival that was asked for before this producer began may make its hole only now.
                 Some(Err(Refusal::UnknownProducer))
-                    if last_base.is_some_and(|it| it < floor(&leader, partition)) =>
+                    if era != Era::default()
+                        && last_base.is_some_and(|it| it < floor(&leader, partition)) =>
                 {
                     return None;
                 }
