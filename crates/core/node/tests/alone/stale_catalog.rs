@@ -2,7 +2,7 @@
 //! what it would otherwise get wrong.
 
 use weir_catalog::Command;
-use weir_group::GroupRequest;
+use weir_group::{GroupReply, GroupRequest};
 use weir_log::Change;
 use weir_node::*;
 use weir_types::*;
@@ -65,4 +65,29 @@ async fn a_group_is_not_read_by_a_catalog_that_lacks_one_of_its_topics() {
         GroupRequest::FetchOffsets { group: "readers".into(), partitions: None, caller: None };
     let reply = broker.ask(Request::Group(SHARD, fetch.into())).await;
     assert!(matches!(reply, Reply::Group(Err(Refusal::CatchingUp))), "{reply:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_catalog_from_before_gives_the_offsets_of_a_topic_only_if_the_log_still_has_it() {
+    let mut broker = Broker::found().await;
+    broker.create("routes", 1).await;
+    let routes = broker.view.as_ref().unwrap().catalog.topic("routes").unwrap().id;
+    let routes = PartitionId::new(routes, 0);
+    assert!(broker.commit(&[SCANS, routes], 0).await);
+    let before = catalog_so_far(&broker);
+    broker.ask(Request::Catalog(Command::DeleteTopicById(routes.topic))).await;
+    broker.run_and_archive().await;
+
+    // By now its name may be another topic's, which has offsets.
+    let mut broker = restart_with(broker, &before).await;
+    let mut ask = async |partitions| {
+        let (group, partitions) = ("readers".into(), Some(partitions));
+        let fetch = GroupRequest::FetchOffsets { group, partitions, caller: None };
+        broker.ask(Request::Group(SHARD, fetch.into())).await
+    };
+    let reply = ask(vec![SCANS, routes]).await;
+    assert!(matches!(reply, Reply::Group(Err(Refusal::CatchingUp))), "{reply:?}");
+    let reply = ask(vec![SCANS]).await;
+    let Reply::Group(Ok(GroupReply::Offsets(offsets))) = reply else { panic!("{reply:?}") };
+    assert!(matches!(offsets[..], [(SCANS, Some(_))]), "{offsets:?}");
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kafka_protocol::messages::{FetchRequest, FetchResponse};
+use kafka_protocol::messages::{ApiVersionsRequest, FetchRequest, FetchResponse};
 use tokio::time::sleep;
 use weir_catalog::{BrokerInfo, Command, REPLICATION_FACTOR};
 use weir_kafka::{Backend, ReaderRack, Wire, WireConfig};
@@ -52,6 +52,14 @@ async fn kafkajs_is_not_sent_to_a_follower() {
     let fake = in_racks(Fake::new());
     let response = Client::of(&fake).call(&from("rack-2", &[(0, 60)]), 11).await;
     assert_eq!(said(response), [(0, 90, -1)]);
+
+    // sarama and aiokafka have no sessions either. The first gives a name, the second greets in v0.
+    for (version, software) in [(3, "sarama"), (0, "")] {
+        let mut client = Client::of(&fake);
+        let greeting = ApiVersionsRequest::default().with_client_software_name(software.into());
+        client.call(&greeting, version).await;
+        assert_eq!(said(client.call(&from("rack-2", &[(0, 60)]), 11).await), [(0, 90, 2)]);
+    }
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
