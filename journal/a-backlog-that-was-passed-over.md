@@ -10,3 +10,6 @@
 
 **Cost.** Such a fetch is late by the read-back: at most 2 s, and no longer than that partition has gone without records. That can exceed `fetch.max.wait.ms`.
 A first attempt kept within 500 ms, and failed the test: on a busy machine the queue for the disk alone took nearly that long.
+
+**What is left.** The longer wait breaks P6, and `test_a_fetch_is_not_held_beyond_its_wait_for_a_backlog` shows it: a fetch that would wait 10 ms took 560 ms more. The fix stays, since late records are better than none.
+A cure for both would read the partition while the consumer is away, and keep a copy of its records on the connection's account.

@@ -11,4 +11,5 @@ Only time after an answered heartbeat counts. A delay is forgotten when the memb
 
 **Cost.** A new kind of entry, and a field in checkpoints. A rebalance that waits over 2 s for a member takes a few entries.
 
-**What is left.** A classic leader that joins and then never assigns still has a whole timeout under each coordinator.
+**What is left.** A classic leader that joins and then never assigns still has a whole timeout under each coordinator: `test_a_leader_that_never_assigns_is_put_out_after_its_rebalance_timeout`.
+Its join ends its delay, and a newcomer that leads is not in the log yet.

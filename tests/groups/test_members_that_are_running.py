@@ -18,7 +18,7 @@ from raw_groups import ask, compact
 from raw_kafka import sized, string
 from traffic import Topic
 
-HEARTBEAT, GROUP = 12, "readers"
+HEARTBEAT, UNKNOWN_MEMBER, GROUP = 12, 25, "readers"
 REBALANCE_MS, SESSION_MS = 10_000, 30_000
 
 
@@ -146,3 +146,42 @@ def test_a_stuck_member_is_put_out_after_its_rebalance_timeout(start_cluster, pr
                 wait_until(lambda: is_whole(coordinator), "the broker to be back")
         print(f"{time.monotonic() - began:.0f} s, {restarts} restarts; the newcomer has partitions: {newcomer.has_partitions}")
         assert newcomer.has_partitions, "the stuck member has held up the group for six times its timeout"
+
+
+class Rejoiner(Member):
+    """Joins again whenever it is told to. As a leader it assigns only once."""
+
+    def classic(self, link):
+        if self.has_partitions and super().classic(link)[4:6] == b"\0\0":
+            return
+        body = string(GROUP) + struct.pack(">ii", SESSION_MS, REBALANCE_MS) + string(self.me.member if self.me else "")
+        me = groups.joined(ask(link, kafka.frame(groups.JOIN, 2, body + string("raw") + groups.array([string("range") + sized(b"")]))))
+        if not me.error:
+            self.me = me
+            self.has_partitions = self.has_partitions or ask(link, groups.sync(GROUP, me, b"all"))[4:6] == b"\0\0"
+        elif me.error == UNKNOWN_MEMBER and not self.has_partitions:
+            self.me = None
+
+
+AFRESH = pytest.mark.xfail(strict=False, raises=AssertionError, reason="each coordinator gives a leader a whole timeout in which to assign")
+
+
+@pytest.mark.parametrize("changes", [False, pytest.param(True, marks=AFRESH)])
+def test_a_leader_that_never_assigns_is_put_out_after_its_rebalance_timeout(start_cluster, changes):
+    """Its timeout is 10 s."""
+    cluster = start_cluster(shards=1, settings={"log.capacity": "128MiB"})
+    Topic(cluster, partitions=4)
+    settle(cluster)
+    with contextlib.ExitStack() as stack:
+        stuck = Rejoiner(cluster, "stuck", "classic")
+        stack.callback(setattr, stuck, "is_over", True)
+        wait_until(lambda: stuck.has_partitions, "the first member to have all partitions")
+        newcomer, began = Rejoiner(cluster, "newcomer", "classic"), time.monotonic()
+        stack.callback(setattr, newcomer, "is_over", True)
+        while not within(5, lambda: newcomer.has_partitions) and time.monotonic() - began < 40:
+            if changes:
+                coordinator = cluster.leader()
+                coordinator.kill(signal.SIGTERM)
+                coordinator.restart()
+                wait_until(lambda: is_whole(coordinator), "the broker to be back")
+        assert newcomer.has_partitions, "the leader has held up the group for four times its timeout"

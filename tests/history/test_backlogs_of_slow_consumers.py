@@ -6,6 +6,7 @@ other readers' ranges before it returns.
 
 import contextlib
 import os
+import statistics
 import struct
 import threading
 import time
@@ -14,7 +15,7 @@ import pytest
 from kafka import KafkaConsumer, TopicPartition
 
 import raw_kafka as kafka
-from raw_groups import ask
+from raw_groups import array, ask
 from traffic import Topic
 
 BUSY, LAGGING, OTHERS = range(3)
@@ -53,8 +54,8 @@ def read(address, offsets):
     return counts
 
 
-@pytest.mark.parametrize("busy", [True])
-def test_a_slow_consumer_gets_a_backlog_that_is_read_back(start_cluster, busy):
+@contextlib.contextmanager
+def a_backlog_that_others_read(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings={"log.capacity": "1GiB", "memory": "128MiB"})
     address = cluster.brokers[0].kafka
     Topic(cluster, partitions=3)
@@ -81,7 +82,36 @@ def test_a_slow_consumer_gets_a_backlog_that_is_read_back(start_cluster, busy):
 
     with running(produce, *(replay(ROUNDS * it // 8) for it in range(8))):
         time.sleep(1)
+        yield address
+
+
+@pytest.mark.parametrize("busy", [True])
+def test_a_slow_consumer_gets_a_backlog_that_is_read_back(start_cluster, busy):
+    with a_backlog_that_others_read(start_cluster) as address:
         counts = read(address, ({BUSY: 0} if busy else {}) | {LAGGING: ROUNDS // 3})
     print(f"records from each partition: {counts}")
     assert not busy or counts[BUSY] > 0, "the test itself has not worked"
     assert counts[LAGGING] >= 100, f"it got {counts[LAGGING]} of the backlog's 400 records in {WATCHED_FOR} s"
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="it first waits up to 2 s for the range that the last fetch passed over")
+def test_a_fetch_is_not_held_beyond_its_wait_for_a_backlog(start_cluster):
+    with a_backlog_that_others_read(start_cluster) as address, kafka.connect(address) as alone, kafka.connect(address) as both:
+
+        def seconds_for(link, offsets):
+            wanted = kafka.string("scans") + array([struct.pack(">iqi", *it, 10_000) for it in offsets.items()])
+            began = time.monotonic()
+            ask(link, kafka.frame(kafka.FETCH, 4, struct.pack(">iiiibi", -1, 10, 1, 1 << 20, 0, 1) + wanted))
+            return time.monotonic() - began
+
+        def newest():
+            """The offset of a record that is in memory."""
+            answer = ask(alone, kafka.produce_frame("scans", BUSY, kafka.batch(kafka.record(b"new"))))
+            return {BUSY: struct.unpack_from(">q", answer, 18 + len(kafka.string("scans")))[0]}
+
+        excesses = []
+        for _ in range(9):
+            time.sleep(0.7)
+            excesses.append(seconds_for(both, newest() | {LAGGING: ROUNDS // 3}) - seconds_for(alone, newest()))
+    excess = statistics.median(excesses)
+    assert excess < 0.03, f"a fetch that would wait 10 ms took {excess * 1000:.0f} ms more with the lagging partition than without"
