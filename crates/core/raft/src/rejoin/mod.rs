@@ -213,11 +213,13 @@ impl Rejoin {
     }
 
     fn lacks_peers(&self, raft: &RaftCore) -> bool {
-        // Any of the wanted members may have become a voter since this disk was copied.
-        let wanted = &raft.orders.wanted;
+        // Any of these may have become a voter since this disk was copied. What is wanted follows the
+        // hint of what is committed, and so may be older than the log.
+        let (wanted, logged) = (&raft.orders.wanted, raft.store().membership());
+        let mut members = wanted.voters.iter().chain(&wanted.learners).chain(&logged.learners);
         raft.orders.doubts_being_alone
             || self.responses.answers() <= raft.orders.expected_peers
-            || wanted.voters.union(&wanted.learners).any(|&it| !self.responses.has_answered(it))
+            || members.any(|&it| !self.responses.has_answered(it))
     }
 
     fn silent_peers(&self, raft: &RaftCore) -> impl Iterator<Item = BrokerId> {
