@@ -178,6 +178,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [One cut link kept a lost replica from being rebuilt](repair-across-a-cut-link.md).
 - [A lead swung while one link lost large packets](a-link-that-loses-large-packets.md).
 - [Entries never crossed a link that carried heartbeats](entries-lost-on-a-link-with-heartbeats.md).
+- [Connections that were only reset passed for a lossy link](resets-taken-for-a-lossy-link.md).
 - [Brokers that returned at new addresses never found each other](brokers-at-new-addresses.md).
 - [A connection that was stuck behind a proxy was never replaced](stuck-behind-a-proxy.md).
 - [Commands believed a broker that had no catalog](commands-that-believed-an-empty-broker.md).

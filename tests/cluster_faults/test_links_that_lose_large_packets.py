@@ -7,7 +7,7 @@ import time
 import pytest
 
 from chaos.network import Network
-from kits.single_links import SMALL, catalog_leader, relays_between, take_the_catalog_from, within
+from kits.single_links import SMALL, catalog_leader, relays_between, settle, take_the_catalog_from, within
 from traffic import Topic
 
 
@@ -87,3 +87,13 @@ def test_a_replica_is_rebuilt_though_large_packets_from_its_leader_are_lost(star
             lost.kill()
             is_whole = within(90, lambda: spare.id in witness.status()["shards"][0]["in_sync"])
             assert is_whole, witness.status()["shards"]
+
+
+def test_a_broker_whose_connections_were_all_reset_again_and_again_leads_again(start_cluster, ports):
+    """Nobody lacks entries, so its links must not be taken for lossy."""
+    cluster = start_cluster(shards=3, settings=SMALL)
+    with relays_between(cluster, ports) as network:
+        for _ in range(5):
+            network.reset(1)
+            time.sleep(2)
+        settle(cluster)

@@ -72,9 +72,10 @@ impl Node {
     fn lacks_entries(&self, broker: BrokerId) -> bool {
         let peers = &self.peer_table;
         let lacks_a_shard = self.copy.catalog.shards().iter().any(|(&id, info)| {
+            // With its leader, it forgets who is in sync. That says nothing of the other replica.
             let report = peers.logs.get(&LogId::Shard(id, info.incarnation));
             [broker, self.config.me].iter().all(|it| info.replicas.contains(it))
-                && report.is_some_and(|it| !it.in_sync.contains(&broker))
+                && report.is_some_and(|it| it.leader.is_some() && !it.in_sync.contains(&broker))
         });
         lacks_a_shard || peers.brokers.get(&broker).is_some_and(|it| !it.reaches_catalog)
     }
