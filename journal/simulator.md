@@ -147,7 +147,7 @@ The argument is at `RecoveryResponses::lost_majority`. It holds for commits, but
 
 ## Twenty thousand fresh seeds
 
-`scripts/seeds FIRST COUNT` spreads seeds evenly over ten plans. 20,000 take about eight core-hours. Every run took seeds that had never been used.
+`scripts/seeds FIRST COUNT` spreads seeds evenly over its plans. 20,000 take about eight core-hours. Every run took seeds that had never been used.
 
 | first seed | code | failed of 20,000 |
 |---|---|---|
