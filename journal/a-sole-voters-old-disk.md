@@ -18,3 +18,6 @@ names voters that it has never heard of.
 and `weir-sim run --growing`, which puts a founder's first disk back.
 
 **Cost.** A single broker that was stopped or rebooted starts 2 s later. One that crashed does not.
+
+**Still open.** What it acknowledges while it hears nobody is lost. To wait for the bucket or a vouch would cure that, but no single broker could then be rebooted during an outage of the bucket.
+`test_an_old_disk_that_hears_nobody_acknowledges_no_record_that_is_then_lost` is expected to fail.
