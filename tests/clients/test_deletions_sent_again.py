@@ -106,7 +106,7 @@ def repeat_after_a_silence(operator, seconds):
         time.sleep(seconds)
     operator.run("topic create scans")
     with contextlib.closing(LikeJava(operator.broker)) as second:
-        assert second.delete() == 7 and "scans" in operator.topics()
+        assert second.delete() == 7 and "scans" in operator.topics(), "it is deleted again"
         assert second.delete() == 0, "whoever means the new topic asks again"
 
 
@@ -117,7 +117,7 @@ def test_a_deletion_is_refused_once_if_the_last_answer_may_not_have_arrived(oper
 def assert_that_a_repeat_is_refused(operator):
     operator.run("topic create scans")
     with contextlib.closing(LikeJava(operator.broker)) as again:
-        assert again.delete() == 7 and "scans" in operator.topics()
+        assert again.delete() == 7 and "scans" in operator.topics(), "it is deleted again"
 
 
 def test_so_it_is_if_the_client_has_sent_more_without_waiting_for_the_answer(operator):
@@ -139,7 +139,10 @@ def test_so_it_is_if_a_namesake_of_the_client_has_found_the_topic_gone(operator)
         assert_that_a_repeat_is_refused(operator)
 
 
-@pytest.mark.xfail(strict=True, reason="the catalog remembers only the last 4,096 changes")
+DELETED_AGAIN = pytest.RaisesExc(AssertionError, match="it is deleted again")
+
+
+@pytest.mark.xfail(strict=True, raises=DELETED_AGAIN, reason="the catalog remembers only the last 4,096 changes")
 def test_so_it_is_after_thousands_of_other_changes(operator):
     operator.run("topic create routes")
     setting = struct.pack(">i", 1) + string("retention.ms") + b"\0" + string("-1")
@@ -152,7 +155,7 @@ def test_so_it_is_after_thousands_of_other_changes(operator):
         assert_that_a_repeat_is_refused(operator)
 
 
-@pytest.mark.xfail(reason="a connection that ends just after the answer looks like a tool that has exited")
+@pytest.mark.xfail(raises=DELETED_AGAIN, reason="a connection that ends just after the answer looks like a tool that has exited")
 def test_so_it_is_if_the_connection_ends_just_after_that_answer(operator):
     repeat_after_a_silence(operator, 0)
 
@@ -169,7 +172,7 @@ def test_clients_that_hear_their_answers_delete_one_name_again_and_again(operato
             assert topic.name not in operator.topics()
 
 
-@pytest.mark.xfail(strict=True, reason="a coordinator does not remember who has deleted a group")
+@pytest.mark.xfail(strict=True, raises=DELETED_AGAIN, reason="a coordinator does not remember who has deleted a group")
 def test_a_deletion_of_a_group_that_java_repeats_spares_later_commits(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=QUICK)
     ((broker, proxy),) = put_proxies_before(cluster).items()
@@ -186,4 +189,4 @@ def test_a_deletion_of_a_group_that_java_repeats_spares_later_commits(start_clus
         assert committed() == -1 and commit(40) == 0
         proxy.hang_up()
         java.exit_code()
-        assert committed() == 40
+        assert committed() == 40, "it is deleted again"

@@ -56,7 +56,11 @@ def error_for_a_coordinator(broker):
         return struct.unpack(">iih", stream.read(10))[2]
 
 
-ENDS = pytest.mark.xfail(strict=False, reason="a broker cannot tell machines that are off from a cut, and hangs up")
+ENDS = pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match=r"kcat \(produce\) has failed"),
+    reason="a broker cannot tell machines that are off from a cut, and hangs up",
+)
 
 
 @pytest.mark.parametrize(
