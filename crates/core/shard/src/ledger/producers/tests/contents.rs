@@ -96,6 +96,15 @@ fn an_unknown_producer_that_sends_one_batch_at_a_time_is_taken_at_once() {
 }
 
 #[test]
+fn so_is_one_that_was_evicted_though_the_leader_has_changed_since() {
+    let mut partition = Partition::of(Pipelining::OneAtATime);
+    partition.write(0..3);
+    partition.producers.keep_only(Rows { known: 0, temporary: 0 });
+    partition.change_leader();
+    assert_eq!(partition.hears([3, 4]), [New, New]);
+}
+
+#[test]
 fn before_version_4_neither_ids_nor_records_count() {
     for pipelining in [Pipelining::OneAtATime, Pipelining::ReusesSequences] {
         let mut partition = Partition::of(pipelining);
