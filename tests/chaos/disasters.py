@@ -12,7 +12,7 @@ import time
 
 from chaos import starts, van
 from chaos.faults.catalogue import down
-from chaos.faults.runbooks import follow_the_status
+from chaos.faults.runbooks import follow_the_status, see_all_well
 from chaos.load import PATIENCE_SECONDS, create_topic, sweep
 from chaos.plan import CONSUMER_GROUPS, LEDGERS, PARTITIONS, SCANS, TOPICS, TRIMMED
 from chaos.probe import Router, new_records
@@ -36,7 +36,8 @@ def lose_every_broker(stage, while_read_only):
             probe.produce(SCANS[0], new_records(1, 9), op="too_soon")
     stage.administer(0, "resume", seconds=PATIENCE_SECONDS)
     carry_on(stage, "resumed")
-    stage.settle(unsealed_bytes=0)
+    if stage.settle(unsealed_bytes=0):
+        see_all_well(stage, stage.brokers[0], "the restore")
 
 
 def lose_a_majority(stage, random, interrupted=False):
@@ -113,6 +114,8 @@ def seal_everything(stage):
         time.sleep(2)  # That figure may lag a moment.
         if not stage.settle(unsealed_bytes=0):
             return None
+        # The advice of a false alarm can lose data, and the restore would hide that one stood.
+        see_all_well(stage, stage.brokers[0], "the last fault")
         return latest_offsets(router, PARTITIONS, deadline)
 
 

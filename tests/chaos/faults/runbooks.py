@@ -70,8 +70,12 @@ def restart(stage, broker, how=signal.SIGTERM):
     """One step of a rolling restart, with whatever was installed and configured meanwhile."""
     with down([broker], how):
         pass
+    return see_all_well(stage, broker, f"restarting {broker.name}")
+
+
+def see_all_well(stage, broker, after):
     wait = "status", "--wait", "--check", f"--timeout={PATIENCE_SECONDS}s"
-    return step(stage, f"see all well after restarting {broker.name}", stage.administer(broker.id, *wait, seconds=2 * PATIENCE_SECONDS))
+    return step(stage, f"see all well after {after}", stage.administer(broker.id, *wait, seconds=2 * PATIENCE_SECONDS))
 
 
 def upgrade(nemesis, old):
