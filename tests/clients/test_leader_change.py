@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from confluent_kafka import Consumer, ConsumerGroupTopicPartitions
+from confluent_kafka import Consumer, ConsumerGroupTopicPartitions, TopicPartition
 
 from cluster import SMALL_LOG, http, wait_until, weir
 from observer import Observer
@@ -187,3 +187,30 @@ def test_a_member_reads_though_its_coordinator_moves_just_after_assigning(start_
 
         wait_until(has_read_all, "the member to read")
         member.close()
+
+
+def test_so_does_a_consumer_whose_connection_was_given_no_assignment(start_cluster):
+    """As a member's is, when it returns to a former coordinator that has restarted."""
+    cluster = start_cluster(shards=1, settings=SMALL_LOG)
+    cluster.wait_in_sync()
+    with Topic(cluster.bootstrap).create() as topic:
+        stored, read = topic.produce(LIBRDKAFKA), []
+        group = {"group.id": topic.group, "auto.offset.reset": "earliest"}
+        consumer = Consumer(topic.observer.settings | group)
+        partitions = consumer.list_topics(topic.name, timeout=30).topics[topic.name].partitions
+        partitions = [TopicPartition(topic.name, partition) for partition in partitions]
+        consumer.committed(partitions, timeout=30)
+        old = cluster.leader()
+        old.pause()
+        time.sleep(2)
+        old.resume()
+        time.sleep(0.3)
+        consumer.assign(partitions)
+
+        def has_read_all():
+            read.extend(consumer.consume(len(stored), 0.1))
+            assert not any(message.error() for message in read), read[-1].error()
+            return len(read) == len(stored)
+
+        wait_until(has_read_all, "the consumer to read")
+        consumer.close()

@@ -33,11 +33,13 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let request: OffsetFetchRequest = call.decode().await?;
     // Before v8 a request names one group, and its code is that of the whole response.
     let only_group = request.group_id.clone();
-    let knows_unstable =
-        request.require_stable && call.client.software.get() == Software::Librdkafka;
+    let requires_stable = request.require_stable;
     let mut response = fetch_groups(call, request).await;
-    if knows_unstable {
-        unstable_offsets::instead_of_loading(&mut response);
+    if call.client.software.get() == Software::Librdkafka
+        && call.version() >= unstable_offsets::FIRST_VERSION
+    {
+        unstable_offsets::tell_to_ask_again(&mut response, requires_stable);
+        return call.encode(&response, call.version());
     }
     let groups = response.groups.iter().map(|group| (&group.group_id, group.error_code));
     let hangs_up = groups.chain([(&only_group, response.error_code)]).any(|(group, code)| {

@@ -2,7 +2,8 @@
 //!
 //! Told that the coordinator has moved, a librdkafka member never asks again, and leaves its new
 //! partitions unread until the next rebalance. It does ask again after losing its connection, but
-//! may come back here before it has looked the coordinator up.
+//! may come back here before it has looked the coordinator up. One that names itself, and is recent
+//! enough, is told to ask again instead: see `unstable_offsets`.
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};

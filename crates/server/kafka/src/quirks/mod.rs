@@ -3,11 +3,11 @@
 //! | module | client | what it would do |
 //! |---|---|---|
 //! | `gaps` | librdkafka | write duplicates, if a batch behind a refused one were called out of order |
-//! | `hang_ups` | librdkafka | leave partitions unread, if told that its coordinator has moved |
+//! | `hang_ups` | librdkafka, if old or under another name | leave partitions unread, if told that its coordinator has moved |
 //! | `kafkajs` | KafkaJS | skip records after it seeks back, report a reset that was refused, or keep to a follower that refuses it |
 //! | `stranded` | most | ask a broker that is cut off who leads, and never another |
 //! | `pipelining` | sarama, KafkaJS | fail sends or write duplicates, if refused by a partition that does not know it |
-//! | `unstable_offsets` | librdkafka | leave partitions unread, if told that its coordinator is loading |
+//! | `unstable_offsets` | librdkafka | leave partitions unread, if told that its coordinator is loading or has moved |
 
 pub mod gaps;
 pub mod hang_ups;

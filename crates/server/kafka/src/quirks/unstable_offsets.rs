@@ -1,28 +1,48 @@
-//! librdkafka repeats an OffsetFetch after "load in progress" only while its assignment is the same.
-//! Otherwise it reports the error, and never reads those partitions. A partition whose offset is
-//! "unstable" is asked for again in either case, so that is how it is told to wait.
+//! librdkafka never repeats an OffsetFetch after "not coordinator", and after "load in progress" only
+//! while its assignment is the same. It reports the error, and never reads those partitions. It does
+//! ask again for a partition whose offset is "unstable", so that is how it is told to wait.
 //!
-//! Invariant: an error is taken off a group only if partitions carry it. An answer with neither would
-//! say that the group has no offsets.
+//! Invariant: no such answer can be taken for "no offset". An error is taken off a group only if
+//! partitions carry it, and none of those has the offset -1.
 
 use kafka_protocol::messages::OffsetFetchResponse;
 
 use crate::codes::Code;
 
-/// Only for a request that asks for stable offsets, as a consumer's does unless it reads uncommitted.
-pub fn instead_of_loading(response: &mut OffsetFetchResponse) {
+/// The first version of OffsetFetch whose answer may call an offset unstable.
+pub const FIRST_VERSION: i16 = 7;
+
+/// librdkafka's `RD_KAFKA_OFFSET_STORED`. If its assignment has changed since it asked, it starts an
+/// unstable partition from the offset in the answer. This one means "ask the coordinator", where -1
+/// would mean `auto.offset.reset`.
+const ASK_AGAIN: i64 = -1000;
+
+/// A consumer's request requires stable offsets unless it reads uncommitted. An admin client's does not.
+pub fn tell_to_ask_again(response: &mut OffsetFetchResponse, requires_stable: bool) {
     let partitions = response.topics.iter_mut().flat_map(|topic| &mut topic.partitions);
-    replace(&mut response.error_code, partitions.map(|it| &mut it.error_code));
+    let partitions = partitions.map(|it| (&mut it.error_code, &mut it.committed_offset));
+    replace(&mut response.error_code, partitions, requires_stable);
     for group in &mut response.groups {
         let partitions = group.topics.iter_mut().flat_map(|topic| &mut topic.partitions);
-        replace(&mut group.error_code, partitions.map(|it| &mut it.error_code));
+        let partitions = partitions.map(|it| (&mut it.error_code, &mut it.committed_offset));
+        replace(&mut group.error_code, partitions, requires_stable);
     }
 }
 
-fn replace<'a>(of_the_group: &mut i16, of_partitions: impl Iterator<Item = &'a mut i16>) {
-    if *of_the_group == Code::CoordinatorLoadInProgress.code() {
-        for code in of_partitions {
-            (*of_the_group, *code) = (0, Code::UnstableOffsetCommit.code());
+fn replace<'a>(
+    of_the_group: &mut i16,
+    partitions: impl Iterator<Item = (&'a mut i16, &'a mut i64)>,
+    requires_stable: bool,
+) {
+    let is_loading = *of_the_group == Code::CoordinatorLoadInProgress.code();
+    if !is_loading && *of_the_group != Code::NotCoordinator.code() {
+        return;
+    }
+    for (code, offset) in partitions {
+        (*code, *offset) = (Code::UnstableOffsetCommit.code(), ASK_AGAIN);
+        // "Not coordinator" stays, since it makes the client look for the coordinator.
+        if is_loading && requires_stable {
+            *of_the_group = 0;
         }
     }
 }

@@ -267,7 +267,7 @@ async fn librdkafka_is_told_to_wait_for_offsets_in_the_way_that_it_always_repeat
     for (software, request, expected) in [
         ("confluent-kafka-python", stable.clone(), (0, vec![88])),
         ("librdkafka", stable.clone().with_topics(None), (14, vec![])),
-        ("librdkafka", offset_fetch("scans"), (14, vec![14])),
+        ("librdkafka", offset_fetch("scans"), (14, vec![88])),
         ("apache-kafka-java", stable, (14, vec![14])),
     ] {
         let fake = Fake::by_hand();
@@ -279,5 +279,21 @@ async fn librdkafka_is_told_to_wait_for_offsets_in_the_way_that_it_always_repeat
         let response = client.receive::<OffsetFetchResponse>().await;
         let partitions = response.topics.iter().flat_map(|topic| &topic.partitions);
         assert_eq!((response.error_code, partitions.map(|it| it.error_code).collect()), expected);
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn librdkafka_is_told_to_ask_again_by_an_offset_that_is_not_taken_for_none() {
+    for (refusal, of_the_group) in [(Refusal::CatchingUp, 0), (Refusal::NotLeader, 16)] {
+        let fake = Fake::by_hand();
+        let mut client = Client::of(&fake);
+        let greeting = ApiVersionsRequest::default().with_client_software_name("librdkafka".into());
+        client.call(&greeting, 3).await;
+        client.send(&offset_fetch("scans").with_require_stable(true), 7).await;
+        fake.answer(Reply::Group(Err(refusal))).await;
+        let response = client.receive::<OffsetFetchResponse>().await;
+        let partition = &response.topics[0].partitions[0];
+        assert_eq!(response.error_code, of_the_group);
+        assert_eq!((partition.error_code, partition.committed_offset), (88, -1000));
     }
 }
