@@ -19,7 +19,7 @@ def roll(cluster, topic, broker, binary):
     broker.kill(signal.SIGTERM)
     broker.command[0] = binary
     broker.restart()
-    weir("status", "--wait", f"--admin={broker.admin}")
+    weir("status", "--wait", "--check", f"--admin={broker.admin}")
     build = subprocess.check_output([binary, "--version"], text=True).removeprefix("weir ").strip()
     cluster.wait_for_all(lambda seen: seen["brokers"][broker.id]["version"] == build, build)
 

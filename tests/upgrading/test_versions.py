@@ -23,7 +23,7 @@ def restart(broker, *flags):
     broker.kill(signal.SIGTERM)
     broker.command = [part for part in broker.command if "newest_version" not in part] + [*flags]
     broker.restart()
-    weir("status", "--wait", f"--admin={broker.admin}")
+    weir("status", "--wait", "--check", f"--admin={broker.admin}")
 
 
 def finish(cluster, **options):
