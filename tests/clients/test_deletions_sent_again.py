@@ -10,7 +10,7 @@ import pytest
 from cluster import wait_until
 from kits import any_request as wire
 from kits.late_commands import QUICK, Operator, catalog_leader, relays_between
-from proxy import put_proxies_before
+from proxy import put_proxies_before, takes_connections
 from raw_kafka import connect, frame, receive, sized, string
 from stock import CLIENTS, JAVA_CLIENT
 from topic import Topic
@@ -18,6 +18,7 @@ from topic import Topic
 pytestmark = pytest.mark.weir_only
 
 DELETE_TOPICS, DELETE_GROUPS = 20, 42
+NON_EMPTY_GROUP = 68
 
 
 @contextlib.contextmanager
@@ -139,10 +140,6 @@ def test_so_it_is_if_a_namesake_of_the_client_has_found_the_topic_gone(operator)
         assert_that_a_repeat_is_refused(operator)
 
 
-DELETED_AGAIN = pytest.RaisesExc(AssertionError, match="it is deleted again")
-
-
-@pytest.mark.xfail(strict=True, raises=DELETED_AGAIN, reason="the catalog remembers only the last 4,096 changes")
 def test_so_it_is_after_thousands_of_other_changes(operator):
     operator.run("topic create routes")
     setting = struct.pack(">i", 1) + string("retention.ms") + b"\0" + string("-1")
@@ -172,7 +169,6 @@ def test_clients_that_hear_their_answers_delete_one_name_again_and_again(operato
             assert topic.name not in operator.topics()
 
 
-@pytest.mark.xfail(strict=True, raises=DELETED_AGAIN, reason="a coordinator does not remember who has deleted a group")
 def test_a_deletion_of_a_group_that_java_repeats_spares_later_commits(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=QUICK)
     ((broker, proxy),) = put_proxies_before(cluster).items()
@@ -190,3 +186,35 @@ def test_a_deletion_of_a_group_that_java_repeats_spares_later_commits(start_clus
         proxy.hang_up()
         java.exit_code()
         assert committed() == 40, "it is deleted again"
+        for offset in 50, 60:
+            assert topic.start(JAVA_CLIENT, "delete-group").exit_code() == 0, "whoever means it asks again"
+            assert committed() == -1 and commit(offset) == 0
+
+
+@pytest.mark.parametrize("api", ["DeleteGroups", "OffsetDelete"])
+def test_so_does_one_of_a_group_or_its_offsets_after_a_restart(start_cluster, api):
+    cluster = start_cluster(brokers=1, shards=1, settings=QUICK)
+    broker, operator = cluster.brokers[0], Operator(cluster.brokers[0])
+    operator.run("topic create scans")
+    operator.write("scans", 100)
+    commit = lambda offset: wire.commit(broker.kafka, "billing", "scans", 0, offset)
+    committed = lambda: wire.committed(broker.kafka, "billing", "scans", 0)
+
+    def delete(link):
+        link.ask("ApiVersions", 3, ClientSoftwareName="apache-kafka-java", ClientSoftwareVersion="1")
+        if api == "DeleteGroups":
+            return link.ask(api, 1, GroupsNames=["billing"])["Results"][0]["ErrorCode"]
+        return link.ask(api, 0, GroupId="billing", Topics=[{"Name": "scans", "Partitions": [{"PartitionIndex": 0}]}])["ErrorCode"]
+
+    assert commit(100) == 0
+    with wire.Link(broker.kafka) as unheard:
+        assert delete(unheard) == 0
+        broker.kill()
+    broker.restart()
+    cluster.wait_in_sync()
+    wait_until(lambda: takes_connections(broker), "the broker to listen")
+    assert commit(40) == 0
+    with wire.Link(broker.kafka) as again:
+        assert delete(again) == NON_EMPTY_GROUP and committed() == 40
+        for offset in 50, 60:
+            assert delete(again) == 0 and committed() == -1 and commit(offset) == 0

@@ -6,11 +6,13 @@
 use std::sync::Arc;
 
 use weir_access::AccessChange;
+use weir_group::NotNow;
 use weir_types::{CatalogVersion, format};
 
 use crate::backlog::{Applied, ORDINARY_BYTES, PRODUCERS, Reveals, Share, Urgency, charge};
 use crate::catalog::Writes;
 use crate::command::{Accepted, PRODUCER_ID_BLOCK};
+use crate::limits::MAX_TOPICS;
 use crate::{ArchiveSegmentNumber, Catalog, Command, Outcome, Rejection, TopicOutline};
 
 impl Catalog {
@@ -101,19 +103,17 @@ impl Catalog {
             Command::DeleteTopicById(id) => Ok(self.delete_topic(id, version)),
             Command::DeleteTopicOnce { name, deletion } => {
                 let id = self.topics.existing(&name)?.id;
-                if self.is_unanswered(deletion) {
-                    return Err(Rejection::MayBeRepeated(name));
+                // One user may delete every topic at once.
+                match self.unanswered.admit(deletion, 2 * MAX_TOPICS) {
+                    Ok(()) => Ok(self.delete_topic(id, version)),
+                    Err(NotNow::MayRepeat(_)) => Err(Rejection::MayBeRepeated(name)),
+                    Err(NotNow::NoRoom) => Err(Rejection::TooManyUnanswered),
                 }
-                Ok(self.delete_topic(id, version))
             }
-            Command::DeletionsAnswered { deletions, through } => {
-                let recent = Arc::make_mut(&mut self.recent_changes);
-                Ok(if recent.remove(&deletions, through) {
-                    Accepted::DONE
-                } else {
-                    Accepted::Unchanged
-                })
-            }
+            Command::DeletionsAnswered(deletions) => match self.unanswered.answered(&deletions) {
+                true => Ok(Accepted::DONE),
+                false => Ok(Accepted::Unchanged),
+            },
             Command::FreeNames { through } => Ok(self.free_names(through)),
             Command::GrowTopic { name, partitions, validate_only } => {
                 self.grow_topic(&name, partitions, validate_only, version)

@@ -67,6 +67,7 @@ pub struct Catalog {
     /// Apart, so that no flood of other changes, and no name chosen for its hash, outdates a revocation.
     pub(crate) recent_access_changes: Arc<RecentChanges>,
     pub(crate) revocations: Revocations,
+    pub(crate) unanswered: weir_group::Unanswered,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -137,6 +138,7 @@ impl Catalog {
             recent_changes: Arc::default(),
             recent_access_changes: Arc::default(),
             revocations: Revocations::default(),
+            unanswered: Default::default(),
         }
     }
 

@@ -11,7 +11,7 @@ use weir_types::{
 };
 
 use crate::backlog::{Reveals, Urgency};
-use crate::{ArchiveSegmentNumber, BrokerInfo, HandOver, MoveId, Retention, Subject, TopicOutline};
+use crate::{ArchiveSegmentNumber, BrokerInfo, HandOver, MoveId, Retention, TopicOutline};
 
 /// The archive keeps these for good, so what one does may change only with the cluster version.
 #[derive(Clone, Debug)]
@@ -143,13 +143,10 @@ pub enum Command {
     /// `deletion` is not known to have been answered. Only as `Requested`, so since cluster version 4.
     DeleteTopicOnce {
         name: String,
-        deletion: Subject,
+        deletion: weir_group::Deletion,
     },
-    /// A broker's: their client will not send these again. Later ones than `through` stay.
-    DeletionsAnswered {
-        deletions: Vec<Subject>,
-        through: CatalogVersion,
-    },
+    /// A broker's: their clients will not send these again.
+    DeletionsAnswered(Vec<weir_group::Deletion>),
     /// The leader's: every shard has logged the deletions up to this version, so their names may be
     /// used again.
     FreeNames {

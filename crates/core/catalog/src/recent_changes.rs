@@ -2,7 +2,7 @@
 //!
 //! Invariant: it may call a subject changed that was not, but never the other way round.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use twox_hash::XxHash64;
 use weir_types::{BrokerId, CatalogVersion, PartitionId};
@@ -56,11 +56,6 @@ impl Subject {
         Self::of(9, &[])
     }
 
-    /// One client's deletions of the topics that have this name.
-    pub fn deletion(topic: &str, user: &str, client_id: &str) -> Self {
-        Self::of(10, [topic, user, client_id].join("\0").as_bytes())
-    }
-
     /// The hash is stored, so it is part of the format.
     fn of(kind: u64, name: &[u8]) -> Self {
         Self(XxHash64::oneshot(kind, name))
@@ -84,13 +79,6 @@ impl RecentChanges {
         let mut later = self.changes.iter().rev().take_while(|&&(version, _)| version > seen);
         !subjects.is_empty()
             && (seen < self.forgotten_through || later.any(|(_, it)| subjects.contains(it)))
-    }
-
-    /// False if it had none of them.
-    pub fn remove(&mut self, subjects: &[Subject], through: CatalogVersion) -> bool {
-        let (subjects, before) = (BTreeSet::from_iter(subjects), self.changes.len());
-        self.changes.retain(|(version, it)| *version > through || !subjects.contains(it));
-        self.changes.len() < before
     }
 
     pub fn push(&mut self, version: CatalogVersion, subject: Subject) {

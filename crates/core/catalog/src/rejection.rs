@@ -33,6 +33,11 @@ pub enum Rejection {
     )]
     MayBeRepeated(String),
 
+    #[error(
+        "too many deletions may have gone unanswered; ask again in two minutes, or delete by id"
+    )]
+    TooManyUnanswered,
+
     #[error("topic {0} already exists")]
     TopicExists(String),
     #[error("there is no topic {0}")]
@@ -126,6 +131,7 @@ impl Rejection {
                 | Self::NotArchivedYet
                 | Self::NameHeldBack(_)
                 | Self::TooManyNamesHeldBack
+                | Self::TooManyUnanswered
                 | Self::Superseded
                 | Self::RevivalCalledOff
                 | Self::AwaitsShards

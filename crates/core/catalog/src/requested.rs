@@ -67,9 +67,9 @@ impl Catalog {
         self.cluster_version >= ClusterVersion::FOURTH
     }
 
-    /// Whether such a `DeleteTopicOnce` was made lately, and its client may still send it again.
-    pub fn is_unanswered(&self, deletion: Subject) -> bool {
-        self.recent_changes.changes.iter().any(|&(_, it)| it == deletion)
+    /// The deletions of topics that have been made, and that their clients may still send again.
+    pub fn unanswered(&self) -> &weir_group::Unanswered {
+        &self.unanswered
     }
 
     /// Whether records could go because of the command, if it were applied now.
@@ -129,8 +129,8 @@ impl Catalog {
     pub fn changes(&self, command: &Command) -> Vec<Subject> {
         match command.bare() {
             Command::CreateTopic { name, validate_only: false, .. }
-            | Command::DeleteTopic { name } => vec![Subject::topic(name)],
-            Command::DeleteTopicOnce { name, deletion } => vec![Subject::topic(name), *deletion],
+            | Command::DeleteTopic { name }
+            | Command::DeleteTopicOnce { name, .. } => vec![Subject::topic(name)],
             Command::DeleteTopicById(id) => {
                 self.topics.get(*id).iter().map(|topic| Subject::topic(&topic.name)).collect()
             }

@@ -78,7 +78,7 @@ fn offsets(groups: u32, each: u32) -> Shard {
     drop(checkpoint);
     shard.wait(Duration::from_secs(40));
     shard.note("a search for offsets that have expired");
-    shard.ask(GroupRequest::Delete { group: "0".into() });
+    shard.ask(GroupRequest::Delete { group: "0".into(), once: None });
     shard.note("one group is deleted");
     shard.groups.apply(&GroupChange::KeepDeletedTopics);
     shard.topics.are_deleted = true;
@@ -194,7 +194,7 @@ impl Shard {
         self.ask(GroupRequest::List { after: None });
         let partitions =
             Vec::from_iter((0..4096).map(|it| (it.to_string(), PartitionId::default())));
-        self.ask(GroupRequest::DeleteOffsets { group: "0".into(), partitions });
+        self.ask(GroupRequest::DeleteOffsets { group: "0".into(), partitions, once: None });
         self.note("tools describe, list, and delete offsets");
         self.timed(|it| it.coordinator.unanswered());
         self.coordinator = self.timed(|it| coordinator(&it.groups, it.now));

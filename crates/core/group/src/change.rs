@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use weir_types::{PartitionId, ShardId};
 
-use crate::{Committed, ConsumersChange, GroupMetadata, GroupRefusal, PersistentMap, Split};
+use crate::{
+    Committed, ConsumersChange, Deletion, GroupMetadata, GroupRefusal, PersistentMap, Split,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum GroupChange {
@@ -32,6 +34,16 @@ pub enum GroupChange {
         group: String,
         partitions: Vec<PartitionId>,
     },
+    /// Deletes these offsets, or without a list the group, unless that may be a repeat.
+    DeleteOnce {
+        group: String,
+        partitions: Option<Vec<PartitionId>>,
+        deletion: Deletion,
+        /// How many deletions may be unanswered.
+        most: usize,
+    },
+    /// Their clients will not repeat these.
+    DeletionsAnswered(Vec<Deletion>),
     /// Drops these offsets, or without a list all, unless the group has been used after `as_of`.
     /// Only earlier builds propose a list.
     Expire {

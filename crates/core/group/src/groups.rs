@@ -13,8 +13,8 @@ use weir_types::{PartitionId, TopicId};
 use crate::shares::Shares;
 use crate::stored_group::Group;
 use crate::{
-    ChangeCount, Charge, Committed, ConsumersChange, GroupChange, GroupMetadata, GroupOutcome,
-    GroupRefusal, PersistentMap, Split, limits,
+    ChangeCount, Charge, Committed, ConsumersChange, Deletion, GroupChange, GroupMetadata,
+    GroupOutcome, GroupRefusal, NotNow, PersistentMap, Split, Unanswered, limits,
 };
 
 /// Groups that weigh more than this do not lose a deleted topic's offsets in one step.
@@ -38,6 +38,7 @@ pub struct Groups {
     /// The most room that they have had. Their limit falls when a broker takes on more replicas,
     /// and a member that is refused for that ends with a fatal error.
     pub(crate) kept_room: usize,
+    pub(crate) unanswered: Unanswered,
 }
 
 impl Groups {
@@ -55,6 +56,13 @@ impl Groups {
             GroupChange::Delete { group } => self.delete(group),
             GroupChange::DeleteOffsets { group, partitions } => {
                 self.delete_offsets(group, partitions)
+            }
+            GroupChange::DeleteOnce { group, partitions, deletion, most } => {
+                self.delete_once(group, partitions.as_deref(), *deletion, *most)
+            }
+            GroupChange::DeletionsAnswered(deletions) => {
+                self.unanswered.answered(deletions);
+                Ok(GroupOutcome::Done)
             }
             GroupChange::Expire { group, as_of, partitions } => {
                 self.expire(group, *as_of, partitions.as_deref())
@@ -138,7 +146,7 @@ impl Groups {
 
     /// At least the bytes that they take in a checkpoint, besides a few counters.
     pub fn weight(&self) -> usize {
-        self.weights.total() + self.split.weight()
+        self.weights.total() + self.split.weight() + self.unanswered.weight()
     }
 
     /// How many times a member has committed below a partition's stored offset.
@@ -266,6 +274,27 @@ impl Groups {
             partitions.iter().for_each(|partition| group.delete_offset(*partition));
             GroupOutcome::Done
         })
+    }
+
+    fn delete_once(
+        &mut self,
+        name: &str,
+        partitions: Option<&[PartitionId]>,
+        deletion: Deletion,
+        most: usize,
+    ) -> Result<GroupOutcome, GroupRefusal> {
+        let group = self.get(name).ok_or(GroupRefusal::UnknownGroup)?;
+        // One that finds nothing to delete does no harm, and neither does its repeat: that is the first.
+        if partitions.is_none_or(|all| all.iter().any(|it| group.offsets.get(it).is_some())) {
+            self.unanswered.admit(deletion, most).map_err(|why| match why {
+                NotNow::MayRepeat(earlier) => GroupRefusal::MayBeRepeated(earlier),
+                NotNow::NoRoom => GroupRefusal::Busy,
+            })?;
+        }
+        match partitions {
+            Some(partitions) => self.delete_offsets(name, partitions),
+            None => self.delete(name),
+        }
     }
 
     fn expire(

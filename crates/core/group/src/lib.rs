@@ -11,7 +11,8 @@
 //!
 //! What groups may take is in `limits`, and `shares` divides that among users. A costly request waits
 //! in the `queue`, and a costly metadata write for its `metadata_pace`. `expiry` gives back what
-//! idle groups no longer need, and `split` says which shard holds a group.
+//! idle groups no longer need, and `split` says which shard holds a group. A deletion stays among the
+//! `unanswered` until its client is known not to repeat it.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -43,6 +44,7 @@ mod stored_consumers;
 mod stored_group;
 mod subscription;
 mod topic_id_fence;
+mod unanswered;
 
 pub use assignor::{AssignmentJob, Targets};
 pub use change::{Absences, ChangeCount, ChangeId, Charge, Delays, GroupChange, GroupOutcome};
@@ -59,6 +61,7 @@ pub use request::*;
 pub use split::{Split, shard_of};
 pub use stored_consumers::{Consumer, ConsumersChange, Subscription};
 pub use topic_id_fence::KnownTopics;
+pub use unanswered::{Deleter, Deletion, NotNow, REPEATS_WITHIN, Unanswered};
 
 /// An ordered map whose clone shares all with it. A change copies only the nodes on its way.
 type PersistentMap<K, V> = immutable_chunkmap::map::Map<K, V, 32>;

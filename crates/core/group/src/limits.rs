@@ -23,6 +23,12 @@ pub fn stored_bytes(quota: u64) -> usize {
     (quota / 24).min(64 << 20) as usize
 }
 
+/// The places for unanswered deletions, where the groups may weigh `limit`. One user gets half of
+/// them, which is enough to delete all its groups at once.
+pub fn unanswered(limit: usize) -> usize {
+    (limit / GROUP_OVERHEAD).min(2 * GROUPS)
+}
+
 /// The members of all groups that one coordinator holds.
 pub const LIVE_BYTES: usize = 64 << 20;
 /// What a coordinator's own records of a group take.

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use weir_types::PartitionId;
 
 use crate::{
-    Assignor, Committed, Consumer, GroupGeneration, HeartbeatAnswer, MemberEpoch, PartitionSet,
+    Assignor, Committed, Consumer, Deletion, GroupGeneration, HeartbeatAnswer, MemberEpoch,
+    PartitionSet,
 };
 
 /// The variant with the request's name, or `Refused` for the request as a whole.
@@ -67,6 +68,8 @@ pub enum GroupRefusal {
     UnknownGroup,
     #[error("the group has members; stop them first")]
     NotEmpty,
+    #[error("this client has deleted it before, and may not have heard so; ask again to confirm")]
+    MayBeRepeated(Deletion),
     #[error("a member subscribes to this topic; stop it first")]
     Subscribed,
     #[error("the offset's metadata is longer than 4096 bytes")]

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_types::{Offset, PartitionId};
 
-use crate::{Commit, ConsumerHeartbeat, GroupRefusal, limits};
+use crate::{Commit, ConsumerHeartbeat, Deletion, GroupRefusal, limits};
 
 /// Roughly what an item of a list takes in memory, besides its strings.
 const ITEM_BYTES: usize = 64;
@@ -55,12 +55,17 @@ pub enum GroupRequest {
     },
     Delete {
         group: String,
+        /// For a client that may send it again by itself. Since cluster version 4.
+        once: Option<Deletion>,
     },
     /// Each partition comes with its topic's name, because subscriptions are by name.
     DeleteOffsets {
         group: String,
         partitions: Vec<(String, PartitionId)>,
+        once: Option<Deletion>,
     },
+    /// A broker's: their clients will not send these again.
+    DeletionsAnswered(Vec<Deletion>),
 }
 
 impl GroupRequest {
@@ -74,10 +79,10 @@ impl GroupRequest {
             | Self::FetchOffsets { group, .. }
             | Self::FetchOffsetsAfter { group, .. }
             | Self::Describe { group }
-            | Self::Delete { group }
+            | Self::Delete { group, .. }
             | Self::DeleteOffsets { group, .. } => Some(group),
             Self::ConsumerHeartbeat(heartbeat) => Some(&heartbeat.group),
-            Self::List { .. } => None,
+            Self::List { .. } | Self::DeletionsAnswered(_) => None,
         }
     }
 
@@ -96,6 +101,7 @@ impl GroupRequest {
             | Self::Heartbeat(_)
             | Self::Leave(_)
             | Self::ConsumerHeartbeat(_)
+            | Self::DeletionsAnswered(_)
             | Self::Commit(_) => false,
         }
     }
@@ -132,7 +138,10 @@ impl GroupRequest {
                 let fits = members.len() <= limits::MEMBERS && members.iter().all(fits);
                 require(fits, GroupRefusal::TooLong)
             }
-            Self::Commit(_) | Self::FetchOffsets { .. } | Self::DeleteOffsets { .. } => {
+            Self::Commit(_)
+            | Self::FetchOffsets { .. }
+            | Self::DeleteOffsets { .. }
+            | Self::DeletionsAnswered(_) => {
                 require(self.items() <= limits::PARTITIONS_AT_ONCE, GroupRefusal::TooLong)
             }
             Self::Heartbeat(_)
@@ -162,6 +171,7 @@ impl GroupRequest {
             Self::Commit(commit) => commit.offsets.len() + commit.resets.len(),
             Self::FetchOffsets { partitions, .. } => partitions.as_ref().map_or(0, Vec::len),
             Self::DeleteOffsets { partitions, .. } => partitions.len(),
+            Self::DeletionsAnswered(deletions) => deletions.len(),
             Self::Heartbeat(_)
             | Self::FetchOffsetsAfter { .. }
             | Self::Describe { .. }

@@ -6,14 +6,15 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use kafka_protocol::protocol::{Decodable, Encodable, StrBytes};
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 use weir_access::{Operation, Resource};
-use weir_catalog::{Command, Outcome, Rejection, Subject};
+use weir_catalog::{Command, Outcome, Rejection};
 use weir_group::{GroupCall, GroupReply, GroupRequest};
 use weir_node::{Fetch, Fetched, Found, Lookup, Refusal, Reply, Request, View};
 use weir_types::{CatalogVersion, PartitionId, ProducerId, ShardId};
 
+use crate::answered::Answered;
 use crate::budget::{ALLOWANCE, Account};
 use crate::codes::{self, Code};
 use crate::fetcher::{PassedOver, Redirects, Session};
@@ -64,15 +65,6 @@ pub struct Client {
     pub deletions: RefCell<Answered>,
     /// What other threads know of it. This goes with each request that is forwarded, and comes back.
     pub elsewhere: Cell<Option<Box<Client>>>,
-}
-
-/// What a connection has to show about its last deletions.
-#[derive(Default)]
-pub struct Answered {
-    /// Those whose answer is about to leave, and whether their client can still be waiting for it.
-    pub leaving: Option<(Vec<Subject>, CatalogVersion, bool)>,
-    /// Those of each answer that has left, and the task that waits to tell the catalog of it.
-    pub left: Vec<(Vec<Subject>, CatalogVersion, oneshot::Sender<()>)>,
 }
 
 impl Client {

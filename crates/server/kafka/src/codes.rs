@@ -221,7 +221,8 @@ pub fn group(refusal: &GroupRefusal) -> Code {
         // Kafka's own answer when KIP-848 is switched off. Clients give up, or fall back, at once.
         GroupRefusal::NeedsUpgrade => Code::UnsupportedVersion,
         GroupRefusal::UnknownGroup | GroupRefusal::HasClassicMembers => Code::GroupIdNotFound,
-        GroupRefusal::NotEmpty => Code::NonEmptyGroup,
+        // It is in use again. At REQUEST_TIMED_OUT, franz-go would ask once more by itself.
+        GroupRefusal::NotEmpty | GroupRefusal::MayBeRepeated(_) => Code::NonEmptyGroup,
         GroupRefusal::Subscribed => Code::GroupSubscribedToTopic,
         GroupRefusal::MetadataTooLarge => Code::OffsetMetadataTooLarge,
         GroupRefusal::Backward => Code::PolicyViolation,
@@ -247,6 +248,7 @@ pub fn catalog(rejection: &Rejection) -> Code {
         | Rejection::AwaitsShards
         | Rejection::Outdated
         | Rejection::NameHeldBack(_)
+        | Rejection::TooManyUnanswered
         | Rejection::TooManyNamesHeldBack => CATALOG_DOWN,
         Rejection::MayBeRepeated(_) => Code::RequestTimedOut,
         Rejection::TopicExists(_) => Code::TopicAlreadyExists,

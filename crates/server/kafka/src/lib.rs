@@ -20,6 +20,7 @@
 //! | the rest of the broker | `backend` |
 
 mod admin;
+mod answered;
 mod api;
 mod api_versions;
 mod backend;

@@ -55,6 +55,7 @@ impl Format for Catalog {
             recent_changes,
             recent_access_changes,
             revocations,
+            unanswered,
         } = self;
         let restored = Founding { brokers: founding.brokers, ..*first_founding };
         assert_eq!(*founding, restored, "a restore changes only the number of brokers");
@@ -92,6 +93,7 @@ impl Format for Catalog {
             recent_changes: unless_empty(recent_changes.to_proto()),
             recent_access_changes: unless_empty(recent_access_changes.to_proto()),
             revocations: revocations.to_proto(),
+            unanswered: unanswered.to_proto(),
         }
     }
 
@@ -129,6 +131,7 @@ impl Format for Catalog {
             recent_changes: live(proto.recent_changes.unwrap_or_default())?,
             recent_access_changes: live(proto.recent_access_changes.unwrap_or_default())?,
             revocations: live(proto.revocations)?,
+            unanswered: live(proto.unanswered)?,
         })
     }
 }

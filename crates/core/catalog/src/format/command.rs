@@ -12,7 +12,7 @@ use weir_types::format::{Decoded, Format, live, required};
 
 use super::assignment::{pack_unarchived_topic, unpack_unarchived_topic};
 use super::{require, rows};
-use crate::{Command, FinalSeals, HandOver, Retention, Subject};
+use crate::{Command, FinalSeals, HandOver, Retention};
 
 impl Format for Command {
     type Proto = proto::Command;
@@ -75,12 +75,12 @@ impl Format for Command {
                 Kind::DeleteTopic(DeleteTopic { topic: Some(Topic::Id(id.to_proto())) })
             }
             Self::DeleteTopicOnce { name, deletion } => {
-                Kind::DeleteTopicOnce(DeleteTopicOnce { name: name.clone(), deletion: deletion.0 })
+                let deletion = Some(deletion.to_proto());
+                Kind::DeleteTopicOnce(DeleteTopicOnce { name: name.clone(), deletion })
             }
-            Self::DeletionsAnswered { deletions, through } => {
-                Kind::DeletionsAnswered(DeletionsAnswered {
-                    deletions: deletions.iter().map(|it| it.0).collect(),
-                    through_version: through.to_proto(),
+            Self::DeletionsAnswered(deletions) => {
+                Kind::DeletionsAnswered(weir_proto::group::Deletions {
+                    deletions: deletions.to_proto(),
                 })
             }
             Self::FreeNames { through } => {
@@ -219,12 +219,9 @@ impl Format for Command {
                 Topic::Id(id) => Self::DeleteTopicById(live(id)?),
             },
             Kind::DeleteTopicOnce(it) => {
-                Self::DeleteTopicOnce { name: it.name, deletion: Subject(it.deletion) }
+                Self::DeleteTopicOnce { name: it.name, deletion: required(it.deletion)? }
             }
-            Kind::DeletionsAnswered(it) => Self::DeletionsAnswered {
-                deletions: it.deletions.into_iter().map(Subject).collect(),
-                through: live(it.through_version)?,
-            },
+            Kind::DeletionsAnswered(it) => Self::DeletionsAnswered(live(it.deletions)?),
             Kind::FreeNames(it) => Self::FreeNames { through: live(it.through_version)? },
             Kind::Access(it) => Self::Access(live(it)?),
 

@@ -183,6 +183,7 @@ fn catalog() -> Catalog {
         recent_changes: Arc::default(),
         recent_access_changes: Arc::default(),
         revocations: Default::default(),
+        unanswered: Default::default(),
     }
 }
 
@@ -208,7 +209,7 @@ fn commands() -> Vec<(&'static str, Command)> {
         closed_at: Some(through),
     });
     let (validate_only, other) = (true, PartitionId::new(TopicId(1), 7));
-    let deletion = crate::Subject::deletion("scans", "van", "adminclient-1");
+    let deletion = deletion();
     vec![
         ("seal", Seal(seal(1))),
         ("fold", Fold(live(tier::Fold { inputs: vec![root_name], root }).unwrap())),
@@ -217,7 +218,7 @@ fn commands() -> Vec<(&'static str, Command)> {
         ("raise-start", RaiseStart(vec![(partition, Offset(95)), (other, Offset(5))])),
         ("expire", Expire(vec![(partition, Offset(95), retention)])),
         ("delete-topic-once", DeleteTopicOnce { name: "scans".into(), deletion }),
-        ("deletions-answered", DeletionsAnswered { deletions: vec![deletion], through }),
+        ("deletions-answered", DeletionsAnswered(vec![deletion])),
         ("reserve-producer-ids", ReserveProducerIds),
         ("searched-for-orphans", SearchedForOrphans { position: Some("objects/7/".into()) }),
         (
@@ -298,6 +299,18 @@ fn what_is_kept_of_users_changes_keeps_its_encoding() {
     let catalog =
         Catalog { recent_access_changes, revocations, backlog, ..Catalog::found(FOUNDING) };
     check_sample("catalog/users-changes", &catalog);
+}
+
+fn deletion() -> weir_group::Deletion {
+    let at = weir_types::Timestamp(1_700_000_000_000);
+    weir_group::Deleter { user: "van", client_id: "adminclient-1", at }.of_topic("scans")
+}
+
+#[test]
+fn unanswered_deletions_keep_their_encoding() {
+    let mut catalog = Catalog::found(FOUNDING);
+    catalog.unanswered.admit(deletion(), 2).unwrap();
+    check_sample("catalog/unanswered-deletions", &catalog);
 }
 
 #[test]

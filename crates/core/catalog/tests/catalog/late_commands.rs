@@ -1,8 +1,9 @@
 //! A command that was decided on an old version of the catalog undoes nothing.
 
 use weir_access::{AccessChange, Acl, Filter, Operation, Pattern, Permission, ResourceKind};
-use weir_catalog::{Catalog, Command, Founding, Outcome, Rejection, Subject};
-use weir_types::{BrokerId, ClusterVersion, Offset, PartitionId, ShardId, TopicId};
+use weir_catalog::{Catalog, Command, Founding, Outcome, Rejection};
+use weir_group::Deleter;
+use weir_types::{BrokerId, ClusterVersion, Offset, PartitionId, ShardId, Timestamp, TopicId};
 
 use crate::commands::{create, founding, grow};
 use crate::placement::placed;
@@ -130,21 +131,22 @@ fn only_some_changes_would_delete_records() {
 #[test]
 fn a_client_deletes_a_name_again_only_once_it_has_had_its_answer() {
     let mut catalog = scans();
-    let subject = |client| Subject::deletion("scans", "van", client);
+    let deletion = |client_id, at| Deleter { user: "van", client_id, at }.of_topic("scans");
+    let (before, now) = (Timestamp(1), Timestamp(2));
     let once =
-        |client| Command::DeleteTopicOnce { name: "scans".into(), deletion: subject(client) };
-    let answered = |through| Command::DeletionsAnswered { deletions: vec![subject("a")], through };
+        |client| Command::DeleteTopicOnce { name: "scans".into(), deletion: deletion(client, now) };
+    let answered = |at| Command::DeletionsAnswered(vec![deletion("a", at)]);
     let refusal = Err(Rejection::MayBeRepeated("scans".into()));
-    let before = catalog.version();
     for client in ["a", "b"] {
         ask(&mut catalog, once(client)).unwrap();
         assert_eq!(ask(&mut catalog, once(client)), Err(Rejection::UnknownTopic("scans".into())));
         ask(&mut catalog, create("scans", 1, &[])).unwrap();
         assert_eq!(ask(&mut catalog, once(client)), refusal);
     }
+    let mut catalog = Catalog::decode(&catalog.encode()).unwrap();
     catalog.apply(answered(before)).unwrap();
     assert_eq!(ask(&mut catalog, once("a")), refusal, "that was of an earlier deletion");
-    catalog.apply(answered(catalog.version())).unwrap();
+    catalog.apply(answered(now)).unwrap();
     assert_eq!(ask(&mut catalog, once("b")), refusal);
     assert_eq!(ask(&mut catalog, once("a")), Ok(Outcome::Done));
 }

@@ -286,15 +286,20 @@ impl Coordinator {
             GroupRequest::List { after } => {
                 Some(GroupReply::Listed(inspection::list(groups, &self.live, after.as_deref())))
             }
-            GroupRequest::Delete { group } => {
+            GroupRequest::Delete { group, once } => {
                 if self.live.get(&group).is_some_and(LiveGroup::has_members) {
                     return Err(GroupRefusal::NotEmpty);
                 }
-                self.outbox.propose(GroupChange::Delete { group }, Awaited::Whole(ticket));
+                self.outbox.propose(self.deletion(group, None, once), Awaited::Whole(ticket));
                 None
             }
-            GroupRequest::DeleteOffsets { group, partitions } => {
-                self.delete_offsets(ticket, group, &partitions)?;
+            GroupRequest::DeleteOffsets { group, partitions, once } => {
+                self.delete_offsets(ticket, group, &partitions, once)?;
+                None
+            }
+            GroupRequest::DeletionsAnswered(deletions) => {
+                self.outbox
+                    .propose(GroupChange::DeletionsAnswered(deletions), Awaited::Whole(ticket));
                 None
             }
         })

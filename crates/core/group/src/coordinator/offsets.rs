@@ -7,7 +7,7 @@ use crate::commit::Screened;
 use crate::live::LiveGroup;
 use crate::outbox::Awaited;
 use crate::topic_id_fence::TopicIdFence;
-use crate::{Commit, GroupChange, GroupRefusal, GroupReply, inspection};
+use crate::{Commit, Deletion, GroupChange, GroupRefusal, GroupReply, inspection, limits};
 
 impl Coordinator {
     pub(super) fn commit(
@@ -52,14 +52,32 @@ impl Coordinator {
         ticket: Ticket,
         group: String,
         asked: &[(String, PartitionId)],
+        once: Option<Deletion>,
     ) -> Result<(), GroupRefusal> {
         let subscribed = inspection::subscribed(self.live.get(&group), asked)?;
         let is_free = |partition: &PartitionId| !subscribed.contains(&partition.topic);
         let result = |it| if is_free(it) { Ok(()) } else { Err(GroupRefusal::Subscribed) };
         let screened = asked.iter().map(|(_, partition)| result(partition)).collect();
         let partitions = asked.iter().map(|(_, partition)| *partition).filter(is_free).collect();
-        let change = GroupChange::DeleteOffsets { group, partitions };
+        let change = self.deletion(group, Some(partitions), once);
         self.outbox.propose(change, Awaited::Items { ticket, screened });
         Ok(())
+    }
+
+    /// Of these offsets, or without a list of the group.
+    pub(super) fn deletion(
+        &self,
+        group: String,
+        partitions: Option<Vec<PartitionId>>,
+        once: Option<Deletion>,
+    ) -> GroupChange {
+        let most = limits::unanswered(self.outbox.limit);
+        match (once, partitions) {
+            (Some(deletion), partitions) => {
+                GroupChange::DeleteOnce { group, partitions, deletion, most }
+            }
+            (None, Some(partitions)) => GroupChange::DeleteOffsets { group, partitions },
+            (None, None) => GroupChange::Delete { group },
+        }
     }
 }

@@ -3,6 +3,7 @@
 //! Invariant: nothing takes more bytes in a checkpoint than it weighs.
 
 mod consumers;
+mod deletions;
 mod offsets;
 #[cfg(test)]
 mod samples;
@@ -37,6 +38,7 @@ impl Format for Groups {
             backward_commits,
             keeps_deleted_topics,
             kept_room,
+            unanswered,
         } = self;
         let groups = groups.into_iter().map(|(name, group)| {
             let Group {
@@ -75,6 +77,7 @@ impl Format for Groups {
             backward_commits: *backward_commits,
             keeps_deleted_topics: *keeps_deleted_topics,
             kept_room_bytes: kept_room.to_proto(),
+            unanswered: unanswered.to_proto(),
         }
     }
 
@@ -86,6 +89,7 @@ impl Format for Groups {
             backward_commits: proto.backward_commits,
             keeps_deleted_topics: proto.keeps_deleted_topics,
             kept_room: live(proto.kept_room_bytes)?,
+            unanswered: live(proto.unanswered)?,
             ..Self::default()
         };
         require(proto.groups.is_sorted_by(|a, b| a.id < b.id))?;
@@ -157,6 +161,18 @@ impl Format for GroupChange {
                 group: group.clone(),
                 partitions: partitions.to_proto(),
             }),
+            Self::DeleteOnce { group, partitions, deletion, most } => {
+                Kind::DeleteOnce(DeleteOnce {
+                    group: group.clone(),
+                    whole_group: partitions.is_none(),
+                    partitions: partitions.to_proto().unwrap_or_default(),
+                    deletion: Some(deletion.to_proto()),
+                    most_unanswered: most.to_proto(),
+                })
+            }
+            Self::DeletionsAnswered(deletions) => {
+                Kind::DeletionsAnswered(proto::Deletions { deletions: deletions.to_proto() })
+            }
             Self::Expire { group, as_of, partitions } => Kind::Expire(Expire {
                 group: group.clone(),
                 as_of: as_of.to_proto(),
@@ -207,6 +223,13 @@ impl Format for GroupChange {
             Kind::DeleteOffsets(it) => {
                 Self::DeleteOffsets { group: it.group, partitions: live(it.partitions)? }
             }
+            Kind::DeleteOnce(it) => Self::DeleteOnce {
+                group: it.group,
+                partitions: live((!it.whole_group).then_some(it.partitions))?,
+                deletion: required(it.deletion)?,
+                most: live(it.most_unanswered)?,
+            },
+            Kind::DeletionsAnswered(it) => Self::DeletionsAnswered(live(it.deletions)?),
             Kind::Expire(it) => Self::Expire {
                 group: it.group,
                 as_of: live(it.as_of)?,

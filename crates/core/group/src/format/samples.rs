@@ -185,3 +185,20 @@ fn delays_are_read_as_they_were_written_and_only_those_of_members_are_kept() {
     check_sample("group/delays", &change);
     check_sample("group/groups-with-delays", &groups);
 }
+
+#[test]
+fn unanswered_deletions_are_read_as_they_were_written() {
+    let deleter = Deleter { user: "van", client_id: "admin", at: weir_types::Timestamp(1 << 40) };
+    let (mut groups, group) = (groups(), String::from("billing"));
+    let partitions = Vec::from_iter(groups.offsets(&group).map(|(id, _)| id).take(2));
+    let deletion = deleter.of_offsets(&group, partitions.iter().copied());
+    let once = GroupChange::DeleteOnce { group, partitions: Some(partitions), deletion, most: 8 };
+    assert_eq!(groups.apply(&once), GroupOutcome::Done);
+    assert_eq!(decode(&encode(&groups)).as_ref(), Ok(&groups));
+    check_sample("group/groups-with-unanswered", &groups);
+    let answered = GroupChange::DeletionsAnswered(vec![deleter.of_group("billing")]);
+    for (name, change) in [("delete-once", once), ("deletions-answered", answered)] {
+        check_sample(&format!("group/{name}"), &change);
+        assert_eq!(decode(&encode(&change)), Ok(change));
+    }
+}

@@ -45,7 +45,7 @@ fn every_string_that_is_kept_and_every_list_that_is_walked_has_a_bound() {
             InconsistentProtocol,
         ),
         (Request::Join(instance(&long)), TooLong),
-        (Request::Delete { group: long.repeat(5) }, InvalidGroupId),
+        (Request::Delete { group: long.repeat(5), once: None }, InvalidGroupId),
         (Request::Leave(Leave { members, ..Leave::default() }), TooLong),
         (Request::Sync(SyncGroup { assignments, ..SyncGroup::default() }), TooLong),
         (commit(None, &too_many), TooLong),

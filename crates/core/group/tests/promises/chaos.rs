@@ -36,7 +36,7 @@ fn run(kinds_of_act: u32) {
             stage.replies.values().filter(|r| matches!(r, GroupReply::Synced(_))).count();
         stage.fail_over();
         assert_eq!(stage.describe().members, [], "seed {seed}");
-        stage.ask(GroupRequest::Delete { group: GROUP.into() });
+        stage.ask(GroupRequest::Delete { group: GROUP.into(), once: None });
         assert_eq!(stage.groups.weight(), 0, "seed {seed}");
     }
     assert!(assignments > 200, "only {assignments} assignments: the runs rarely get anywhere");

@@ -218,7 +218,8 @@ fn a_pattern_is_matched_again_whenever_topics_change() {
     assert!(ann.owned.iter().eq([SCANS, sorted]));
 
     let partitions = vec![("sorted".into(), sorted), ("routes".into(), ROUTES)];
-    let deletion = stage.ask(GroupRequest::DeleteOffsets { group: GROUP.into(), partitions });
+    let deletion =
+        stage.ask(GroupRequest::DeleteOffsets { group: GROUP.into(), partitions, once: None });
     assert_eq!(deletion, GroupReply::Each(vec![Err(Subscribed), Ok(())]));
 }
 
@@ -239,7 +240,10 @@ fn only_an_empty_group_changes_protocol_and_it_keeps_its_offsets() {
     stage.fail_over();
     assert_eq!(kind(&mut stage), (GroupType::Consumer, GroupState::Stable));
     assert_eq!(stage.ask(GroupRequest::Join(newcomer())), refused(InconsistentProtocol));
-    assert_eq!(stage.ask(GroupRequest::Delete { group: GROUP.into() }), refused(NotEmpty));
+    assert_eq!(
+        stage.ask(GroupRequest::Delete { group: GROUP.into(), once: None }),
+        refused(NotEmpty)
+    );
     ann.stop(&mut stage, MemberEpoch::LEAVE);
     assert_eq!(kind(&mut stage), (GroupType::Consumer, GroupState::Empty));
 

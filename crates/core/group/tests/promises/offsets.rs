@@ -82,7 +82,8 @@ fn offsets_of_a_subscribed_topic_cannot_be_deleted() {
     let [a] = stage.settle([newcomer()]);
     stage.ask(commit(Some(&a), &[(SCANS, 9), (ROUTES, 9)]));
     let partitions = vec![("scans".into(), SCANS), ("routes".into(), ROUTES)];
-    let reply = stage.ask(GroupRequest::DeleteOffsets { group: GROUP.into(), partitions });
+    let reply =
+        stage.ask(GroupRequest::DeleteOffsets { group: GROUP.into(), partitions, once: None });
     assert_eq!(reply, GroupReply::Each(vec![Err(Subscribed), Ok(())]));
     assert_eq!((stage.committed(SCANS), stage.committed(ROUTES)), (Some(9), None));
 }
@@ -90,7 +91,7 @@ fn offsets_of_a_subscribed_topic_cannot_be_deleted() {
 #[test]
 fn only_an_empty_group_is_deleted_and_then_nothing_of_it_is_left() {
     let mut stage = Stage::new();
-    let delete = || GroupRequest::Delete { group: GROUP.into() };
+    let delete = || GroupRequest::Delete { group: GROUP.into(), once: None };
     let [a] = stage.settle([newcomer()]);
     stage.ask(commit(Some(&a), &[(SCANS, 9)]));
     assert_eq!(stage.ask(delete()), refused(NotEmpty));
@@ -105,6 +106,36 @@ fn only_an_empty_group_is_deleted_and_then_nothing_of_it_is_left() {
     assert_eq!(stage.ask(delete()), GroupReply::Done);
     assert_eq!(stage.ask(delete()), refused(UnknownGroup));
     assert_eq!((stage.describe().state, stage.groups.weight()), (GroupState::Dead, 0));
+}
+
+#[test]
+fn a_deletion_that_is_repeated_spares_later_commits() {
+    let by = |at| Deleter { user: "van", client_id: "admin", at: weir_types::Timestamp(at) };
+    for is_whole in [true, false] {
+        let mut stage = Stage::new();
+        let deletion = |at| match is_whole {
+            true => by(at).of_group(GROUP),
+            false => by(at).of_offsets(GROUP, [SCANS].into_iter()),
+        };
+        let delete = |at| {
+            let (group, once) = (GROUP.into(), Some(deletion(at)));
+            let partitions = vec![("scans".into(), SCANS)];
+            match is_whole {
+                true => GroupRequest::Delete { group, once },
+                false => GroupRequest::DeleteOffsets { group, partitions, once },
+            }
+        };
+        stage.ask(commit(None, &[(SCANS, 100)]));
+        stage.ask(delete(1));
+        assert_eq!(stage.ask(delete(2)), refused(UnknownGroup));
+        stage.ask(commit(None, &[(SCANS, 40)]));
+        stage.ask(GroupRequest::DeletionsAnswered(vec![deletion(0)]));
+        assert_eq!(stage.ask(delete(3)), refused(MayBeRepeated(deletion(1))));
+        assert_eq!(stage.committed(SCANS), Some(40));
+        stage.ask(GroupRequest::DeletionsAnswered(vec![deletion(1)]));
+        stage.ask(delete(4));
+        assert_eq!(stage.committed(SCANS), None);
+    }
 }
 
 #[test]

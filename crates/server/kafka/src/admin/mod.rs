@@ -87,7 +87,7 @@ fn code_and_message<T>(result: &Result<T, Failure>) -> (i16, Option<StrBytes>) {
     }
 }
 
-fn deadline(timeout_ms: i32) -> Instant {
+pub(crate) fn deadline(timeout_ms: i32) -> Instant {
     Instant::now() + if timeout_ms > 0 { millis(timeout_ms).min(LONGEST_WAIT) } else { USUAL_WAIT }
 }
 

@@ -33,8 +33,8 @@ pub async fn create<B: Backend>(
     request: CreateTopicsRequest,
 ) -> CreateTopicsResponse {
     let deadline = deadline(request.timeout_ms);
-    let names = request.topics.iter().map(|topic| &topic.name);
-    repeated_deletions::note_request(call, names, deadline).await;
+    let named = request.topics.iter().filter_map(|it| repeated_deletions::of_topic(call, &it.name));
+    repeated_deletions::note_request(call, named, deadline).await;
     let mut mentions = BTreeMap::<_, usize>::new();
     request.topics.iter().for_each(|topic| *mentions.entry(topic.name.clone()).or_default() += 1);
     let results = distinct(request.topics, |it| it.name.clone()).into_iter().map(async |topic| {
@@ -191,8 +191,8 @@ pub async fn delete<B: Backend>(
     let early = request.topic_names.into_iter().map(|name| (Some(name), Uuid::nil()));
     let asked = early.chain(request.topics.into_iter().map(|topic| (topic.name, topic.topic_id)));
     let asked = distinct(asked.collect(), Clone::clone);
-    let names = asked.iter().filter_map(|(name, _)| name.as_ref());
-    repeated_deletions::note_request(call, names, deadline).await;
+    let named = asked.iter().filter_map(|it| repeated_deletions::of_topic(call, it.0.as_ref()?));
+    repeated_deletions::note_request(call, named, deadline).await;
     let results = asked.into_iter().map(async |(name, id)| {
         let deleted = submit(call, deadline, || deletion(call, name.as_ref(), id)).await;
         (name, id, deleted)
@@ -203,7 +203,11 @@ pub async fn delete<B: Backend>(
         deleted.as_ref().err().is_none_or(|failure| failure.code == Code::RequestTimedOut)
     };
     let settled = results.iter().filter(|(.., deleted)| is_settled(deleted));
-    repeated_deletions::note_answer(call, settled.filter_map(|(name, ..)| name.as_ref()), deadline);
+    repeated_deletions::note_answers(
+        call,
+        settled.filter_map(|(name, ..)| name.as_ref()),
+        deadline,
+    );
     // At one NOT_CONTROLLER stock clients send the whole request again, and a name that this one has
     // freed may be another topic's by then.
     let is_unsafe_to_repeat = results.iter().any(|(name, _, deleted)| {

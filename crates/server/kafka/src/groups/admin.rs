@@ -13,6 +13,7 @@ use weir_types::ShardId;
 
 use super::{ask, each_group, make_room};
 use crate::Backend;
+use crate::admin::{deadline, repeated_deletions};
 use crate::call::{Call, distinct, text};
 use crate::codes::{self, Code};
 
@@ -94,8 +95,12 @@ pub async fn delete<B: Backend>(
     call: &Call<'_, B>,
     request: DeleteGroupsRequest,
 ) -> DeleteGroupsResponse {
-    let results = distinct(request.groups_names, GroupId::clone).into_iter().map(async |group| {
-        let reply = ask(call, GroupRequest::Delete { group: group.to_string() }).await;
+    let groups = distinct(request.groups_names, GroupId::clone);
+    let once = |group: &GroupId| repeated_deletions::once(call, |deleter| deleter.of_group(group));
+    repeated_deletions::note_request(call, groups.iter().filter_map(once), deadline(0)).await;
+    let results = groups.into_iter().map(async |group| {
+        let request = GroupRequest::Delete { group: group.to_string(), once: once(&group) };
+        let reply = ask(call, request).await;
         DeletableGroupResult::default().with_group_id(group).with_error_code(codes::of(reply))
     });
     DeleteGroupsResponse::default().with_results(each_group(results).await)

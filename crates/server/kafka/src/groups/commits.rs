@@ -18,6 +18,7 @@ use weir_types::{Offset, PartitionId};
 
 use super::ask_each;
 use super::membership::{caller, same_client};
+use crate::admin::{deadline, repeated_deletions};
 use crate::call::Call;
 use crate::codes::{self, Code};
 use crate::names::topic_uuid;
@@ -216,7 +217,10 @@ async fn delete_each<B: Backend>(
         let part = part.take(limits::PARTITIONS_AT_ONCE);
         let partitions = part.clone().map(|(_, topic, id)| (topic.to_string(), *id)).collect();
         let group = request.group_id.to_string();
-        match ask_each(call, GroupRequest::DeleteOffsets { group, partitions }).await {
+        let ids = part.clone().map(|&(.., id)| id);
+        let once = repeated_deletions::once(call, |deleter| deleter.of_offsets(&group, ids));
+        repeated_deletions::note_request(call, once.into_iter(), deadline(0)).await;
+        match ask_each(call, GroupRequest::DeleteOffsets { group, partitions, once }).await {
             Ok(answered) => part.zip(answered).for_each(|((place, ..), code)| codes[*place] = code),
             // An earlier part has deleted its last offset, and so the group.
             Err(Code::GroupIdNotFound) if number > 0 => break,

@@ -17,9 +17,11 @@ use std::cell::Cell;
 
 use futures::future::join_all;
 use weir_access::{Operation, Resource};
-use weir_group::{GroupReply, GroupRequest};
+use weir_group::{Deletion, GroupRefusal, GroupReply, GroupRequest};
 
 use crate::Backend;
+use crate::admin::repeated_deletions;
+use crate::answered::Keeper;
 use crate::call::{Call, mismatched};
 use crate::codes::{self, Code};
 
@@ -62,8 +64,8 @@ async fn each_group<T>(groups: impl Iterator<Item = impl Future<Output = T>>) ->
 async fn ask<B: Backend>(call: &Call<'_, B>, request: GroupRequest) -> Result<GroupReply, Code> {
     authorize(call, &request)?;
     let reply = match request {
-        GroupRequest::Delete { .. } | GroupRequest::DeleteOffsets { .. } => {
-            delete(call, request).await
+        GroupRequest::Delete { once, .. } | GroupRequest::DeleteOffsets { once, .. } => {
+            delete(call, request, once).await
         }
         _ => call.ask_group(request).await.map_err(codes::coordinator),
     };
@@ -74,14 +76,27 @@ async fn ask<B: Backend>(call: &Call<'_, B>, request: GroupRequest) -> Result<Gr
 }
 
 /// A group has no version, so a deletion that is late or repeated would take later commits.
-async fn delete<B: Backend>(call: &Call<'_, B>, request: GroupRequest) -> Result<GroupReply, Code> {
+async fn delete<B: Backend>(
+    call: &Call<'_, B>,
+    request: GroupRequest,
+    once: Option<Deletion>,
+) -> Result<GroupReply, Code> {
     // No catalog judges it again, so it must not be allowed by rules that are known to be old.
     let has_old_rules = call.view().access_rules() != weir_node::AccessRules::Current;
     if !call.is_prompt() || (has_old_rules && call.client.pass.is_some()) {
         return Err(Code::CoordinatorNotAvailable);
     }
+    let shard = request.group().and_then(|group| call.view().catalog.shard_of_group(group));
     let reply = call.ask_group(request).await.map_err(codes::group_deletion)?;
     call.note_progress();
+    let answered = match reply {
+        GroupReply::Refused(GroupRefusal::MayBeRepeated(earlier)) => Some(earlier),
+        GroupReply::Refused(_) => None,
+        _ => once,
+    };
+    if let Some((shard, deletion)) = shard.zip(answered) {
+        repeated_deletions::note_answer(call, Keeper::Shard(shard), deletion);
+    }
     Ok(reply)
 }
 
@@ -94,7 +109,7 @@ fn authorize<B: Backend>(call: &Call<B>, request: &GroupRequest) -> Result<(), C
         FetchOffsets { .. } | FetchOffsetsAfter { .. } | Describe { .. } | List { .. } => {
             Operation::Describe
         }
-        Delete { .. } | DeleteOffsets { .. } => Operation::Delete,
+        Delete { .. } | DeleteOffsets { .. } | DeletionsAnswered(_) => Operation::Delete,
     };
     call.may(operation, request.group().map_or(Resource::Cluster, Resource::Group))
 }

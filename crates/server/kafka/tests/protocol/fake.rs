@@ -200,7 +200,9 @@ fn agree_on_group(request: GroupRequest) -> GroupReply {
         GroupRequest::Sync(_) => {
             GroupReply::Synced(Synced { assignment: "yours".into(), ..Default::default() })
         }
-        GroupRequest::Heartbeat(_) | GroupRequest::Delete { .. } => GroupReply::Done,
+        GroupRequest::Heartbeat(_)
+        | GroupRequest::Delete { .. }
+        | GroupRequest::DeletionsAnswered(_) => GroupReply::Done,
         GroupRequest::ConsumerHeartbeat(heartbeat) => {
             let matches = heartbeat.pattern.iter().flat_map(|pattern| pattern.matches.iter());
             let assignment = Some(matches.map(|&topic| PartitionId::new(topic, 0)).collect());
