@@ -231,6 +231,8 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A change that was made twice](a-change-made-twice.md).
 - [A deletion that took the next topic of its name](a-deletion-that-took-the-next-topic.md).
 - [A deletion that its client repeated](a-deletion-that-its-client-repeated.md).
+- [A repeated deletion of a group, and one after thousands of other changes](deletions-that-may-be-repeated.md).
+- [A connection that ended just after a deletion's answer](a-connection-that-ended-after-its-answer.md).
 - [A change that was given up within a second](a-change-given-up-within-a-second.md).
 - [A late retirement that ended the next drain](a-late-retirement.md).
 - [A late change that undid a later one](a-late-change-that-undid-a-later-one.md).

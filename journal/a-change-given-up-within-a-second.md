@@ -16,10 +16,13 @@ The kernel says when that was (`TCP_INFO`), and the broker remembers since when 
 One that deletes now keeps the date of its request: `test_nor_does_one_that_comes_last_in_a_long_request`.
 So it is also refused if its own client's earlier request, which it did not wait for, changes the topic. And so is the rest of a request once the catalog has had 4,096 changes since it came, of which each deletion by Java, franz-go or sarama is two.
 
+**Within 30 ms.** `TCP_INFO` is that coarse, so a client that gave up at once could still be dated after its own later change: `test_nor_does_one_that_was_given_up_at_once`.
+Clients' sockets are now read with `recvmsg`, which says exactly when the bytes came (`SO_TIMESTAMPNS`): `bytes_are_dated_between_two_versions_however_close_those_are`.
+That is a time of day, so it counts only where the coarse clock agrees. It costs a look at the clock for each packet that the machine receives, and was not measured.
+Both clocks date the last bytes, so in a pause of under a second a request still takes the date of whatever its client sent after it on that connection.
+
 **What stays,** as known issues.
 
 - *A request that the network holds.* A client sends A, gives up, and has B made; then A arrives. Or it has B made, and then sends A. Every broker gets the same bytes at the same times in both.
   In the second A must be made, or no setting could ever be changed twice. So no fix exists for a client that sends neither a time nor a version.
-- *A hold of under 30 ms,* since the kernel's clock is that coarse. It matters only if the broker also learns of the later change first. The case that first showed this bug is one: `test_nor_does_one_that_was_given_up_at_once`.
-  `SO_TIMESTAMP` has a fine clock, but needs every read of a socket to go through `recvmsg`. That has not been tried.
 - *A change that deletes nothing.* The same rule would cure it. But two clients that ask at once look just like one that gave up, so it would refuse APPENDs to one list, or a tool that grants and revokes a user's ACLs side by side. Many such tools do not ask again.

@@ -28,9 +28,6 @@ or at any later time if its broker stopped meanwhile or did not learn its fate.
 The other was that somebody with the same client id was told that the topic was gone, and each of Kafka's tools calls itself `adminclient-1`. Neither counts now:
 `test_so_it_is_if_the_client_has_sent_more_without_waiting_for_the_answer` and `test_so_it_is_if_a_namesake_of_the_client_has_found_the_topic_gone`.
 
-**Still open.** A connection that ends just after the answer, and loses it, looks like a tool that has exited. To doubt that too would fail every second run of a script that deletes and creates one name.
-The client then asks again at once, so the new topic is only moments old. It is a known issue. A client that goes on asking for over two minutes is not recognised either.
-Nor is one whose namesake has deleted the name again meanwhile, since the two send the same bytes.
+**Later:** [for groups, and in a table of their own](deletions-that-may-be-repeated.md). And [not every early end of a connection counts](a-connection-that-ended-after-its-answer.md).
 
-Two more are known issues, whose fixes have not been tried. The hash is among the catalog's last 4,096 changes, so any user can push it out; a list for each user would cure that.
-And a deletion of a group is repeated too. Its coordinator would have to keep such a hash in the shard's log.
+A client that goes on asking for over two minutes is not recognised. Nor is one whose namesake has deleted the name again meanwhile, since the two send the same bytes.

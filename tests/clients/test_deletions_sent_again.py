@@ -1,6 +1,7 @@
 """Java sends a deletion again by itself. That must not take the next topic of the name (P1)."""
 
 import contextlib
+import socket
 import struct
 import threading
 import time
@@ -73,9 +74,13 @@ class LikeJava:
     def __init__(self, broker):
         self.socket = connect(broker.kafka)
         self.answers = self.socket.makefile("rb")
-        software = bytes([len(self.SOFTWARE) + 1]) + self.SOFTWARE + b"\x021"
-        self.socket.sendall(sized(struct.pack(">hhi", 18, 3, 1) + string("raw") + b"\0" + software + b"\0"))
+        self.socket.sendall(self.greeting())
         receive(self.answers)
+
+    @classmethod
+    def greeting(cls):
+        software = bytes([len(cls.SOFTWARE) + 1]) + cls.SOFTWARE + b"\x021"
+        return sized(struct.pack(">hhi", 18, 3, 1) + string("raw") + b"\0" + software + b"\0")
 
     def begin_to_delete(self, topic="scans"):
         self.socket.sendall(frame(DELETE_TOPICS, 1, struct.pack(">i", 1) + string(topic) + struct.pack(">i", 20_000)))
@@ -152,7 +157,26 @@ def test_so_it_is_after_thousands_of_other_changes(operator):
         assert_that_a_repeat_is_refused(operator)
 
 
-@pytest.mark.xfail(raises=DELETED_AGAIN, reason="a connection that ends just after the answer looks like a tool that has exited")
+def test_so_it_is_if_the_connection_breaks_with_that_answer_unread(operator):
+    with contextlib.closing(LikeJava(operator.broker)) as unheard:
+        unheard.begin_to_delete()
+        assert unheard.socket.recv(1, socket.MSG_PEEK)
+    assert_that_a_repeat_is_refused(operator)
+
+
+def test_so_it_is_if_the_name_is_in_use_again_when_the_connection_ends(operator):
+    with contextlib.closing(LikeJava(operator.broker)) as unheard:
+        assert unheard.delete() == 0
+        operator.run("topic create scans")
+    time.sleep(0.2)
+    with contextlib.closing(LikeJava(operator.broker)) as again:
+        assert again.delete() == 7 and "scans" in operator.topics()
+
+
+DELETED_AGAIN = pytest.RaisesExc(AssertionError, match="it is deleted again")
+
+
+@pytest.mark.xfail(raises=DELETED_AGAIN, reason="a proxy that reads the answer and closes in order looks like a tool that exits")
 def test_so_it_is_if_the_connection_ends_just_after_that_answer(operator):
     repeat_after_a_silence(operator, 0)
 
@@ -201,7 +225,8 @@ def test_so_does_one_of_a_group_or_its_offsets_after_a_restart(start_cluster, ap
     committed = lambda: wire.committed(broker.kafka, "billing", "scans", 0)
 
     def delete(link):
-        link.ask("ApiVersions", 3, ClientSoftwareName="apache-kafka-java", ClientSoftwareVersion="1")
+        link.socket.sendall(LikeJava.greeting())
+        receive(link.stream)
         if api == "DeleteGroups":
             return link.ask(api, 1, GroupsNames=["billing"])["Results"][0]["ErrorCode"]
         return link.ask(api, 0, GroupId="billing", Topics=[{"Name": "scans", "Partitions": [{"PartitionIndex": 0}]}])["ErrorCode"]

@@ -175,12 +175,11 @@ def test_nor_does_one_that_comes_last_in_a_long_request(start_cluster):
     assert retention_after_a_change_was_given_up(start_cluster, 3000000, "a pause", before=others) == 3000000
 
 
-UNDONE = pytest.RaisesExc(AssertionError, match="assert 2000000 == ")
-
-
-@pytest.mark.xfail(raises=UNDONE, reason="the kernel's clock is too coarse to date a request within 30 ms; it fails now and then")
 def test_nor_does_one_that_was_given_up_at_once(start_cluster):
     assert retention_after_a_change_was_given_up(start_cluster, 3000000, "a pause", rounds=30, patience=0) == 3000000
+
+
+UNDONE = pytest.RaisesExc(AssertionError, match="assert 2000000 == ")
 
 
 @pytest.mark.xfail(raises=UNDONE, reason="only a change that would delete records is refused so soon; on a busy machine the pause is longer")

@@ -162,6 +162,13 @@ impl Groups {
         self.groups.get(name).map(|group| &**group)
     }
 
+    /// Whether it has any of these offsets, or without a list the group.
+    pub(crate) fn has(&self, name: &str, partitions: Option<&[PartitionId]>) -> bool {
+        self.get(name).is_some_and(|group| {
+            partitions.is_none_or(|all| all.iter().any(|it| group.offsets.get(it).is_some()))
+        })
+    }
+
     /// In order of name.
     pub(crate) fn from<'a>(
         &'a self,
@@ -283,9 +290,8 @@ impl Groups {
         deletion: Deletion,
         most: usize,
     ) -> Result<GroupOutcome, GroupRefusal> {
-        let group = self.get(name).ok_or(GroupRefusal::UnknownGroup)?;
-        // One that finds nothing to delete does no harm, and neither does its repeat: that is the first.
-        if partitions.is_none_or(|all| all.iter().any(|it| group.offsets.get(it).is_some())) {
+        // One that finds nothing to delete is not noted. Its repeat is then like a first one that is late.
+        if self.has(name, partitions) {
             self.unanswered.admit(deletion, most).map_err(|why| match why {
                 NotNow::MayRepeat(earlier) => GroupRefusal::MayBeRepeated(earlier),
                 NotNow::NoRoom => GroupRefusal::Busy,

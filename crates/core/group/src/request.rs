@@ -64,6 +64,12 @@ pub enum GroupRequest {
         partitions: Vec<(String, PartitionId)>,
         once: Option<Deletion>,
     },
+    /// A broker's: is refused if such a deletion would find anything. It is answered at once, from what
+    /// has been applied, so it never sees a commit that was sent after it.
+    Peek {
+        group: String,
+        partitions: Option<Vec<PartitionId>>,
+    },
     /// A broker's: their clients will not send these again.
     DeletionsAnswered(Vec<Deletion>),
 }
@@ -80,6 +86,7 @@ impl GroupRequest {
             | Self::FetchOffsetsAfter { group, .. }
             | Self::Describe { group }
             | Self::Delete { group, .. }
+            | Self::Peek { group, .. }
             | Self::DeleteOffsets { group, .. } => Some(group),
             Self::ConsumerHeartbeat(heartbeat) => Some(&heartbeat.group),
             Self::List { .. } | Self::DeletionsAnswered(_) => None,
@@ -102,6 +109,7 @@ impl GroupRequest {
             | Self::Leave(_)
             | Self::ConsumerHeartbeat(_)
             | Self::DeletionsAnswered(_)
+            | Self::Peek { .. }
             | Self::Commit(_) => false,
         }
     }
@@ -141,6 +149,7 @@ impl GroupRequest {
             Self::Commit(_)
             | Self::FetchOffsets { .. }
             | Self::DeleteOffsets { .. }
+            | Self::Peek { .. }
             | Self::DeletionsAnswered(_) => {
                 require(self.items() <= limits::PARTITIONS_AT_ONCE, GroupRefusal::TooLong)
             }
@@ -169,7 +178,9 @@ impl GroupRequest {
             Self::Leave(leave) => leave.members.len(),
             Self::ConsumerHeartbeat(heartbeat) => heartbeat.items(),
             Self::Commit(commit) => commit.offsets.len() + commit.resets.len(),
-            Self::FetchOffsets { partitions, .. } => partitions.as_ref().map_or(0, Vec::len),
+            Self::FetchOffsets { partitions, .. } | Self::Peek { partitions, .. } => {
+                partitions.as_ref().map_or(0, Vec::len)
+            }
             Self::DeleteOffsets { partitions, .. } => partitions.len(),
             Self::DeletionsAnswered(deletions) => deletions.len(),
             Self::Heartbeat(_)

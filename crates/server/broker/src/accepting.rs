@@ -30,6 +30,7 @@ use crate::connection_slots::ConnectionSlots;
 use crate::node_handle::NodeHandle;
 use crate::security::ClientTls;
 use crate::socket::{Socket, Tcp};
+use crate::versions::{ClientSocket, LastRead};
 use crate::{descriptors, silent_peers};
 
 const BACKLOG: u32 = 4096;
@@ -109,6 +110,7 @@ impl Acceptor {
         }
         let advice = || format!("cannot serve Kafka clients; check {section}.listen");
         let socket = socket.listen(BACKLOG).with_context(advice)?;
+        weir_process::sockets::ask_for_timestamps(socket.as_raw_fd());
         tracing::info!(address = %socket.local_addr()?, "serving Kafka clients");
         let mut was_empty_at = Instant::now();
         loop {
@@ -135,12 +137,10 @@ impl Acceptor {
             let mut slot = self.unauthenticated.take(id, from.ip().to_string(), None).await;
             let (acceptor, listener, tls) = (self.clone(), listener.clone(), tls.clone());
             let counted = self.counts.accepted();
-            let (versions, socket) = (self.node.versions.clone(), stream.as_raw_fd());
             tokio::spawn(async move {
                 match slot.during(acceptor.log_in(stream, id, from, listener, tls)).await {
                     Ok(mut arrival) => {
                         arrival.note_connected_after(was_empty_at);
-                        arrival.date_changes_by(move || versions.of_last_bytes(socket));
                         acceptor.admit(arrival, id, from, counted).await
                     }
                     Err(why) => report(from, counted, why),
@@ -172,15 +172,22 @@ impl Acceptor {
         // A van that drives into a tunnel never says goodbye.
         let keepalive = socket2::TcpKeepalive::new().with_time(Duration::from_secs(300));
         socket2::SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
+        let (versions, last_read) = (self.node.versions.clone(), LastRead::default());
+        let kernel = ClientSocket { socket: stream.as_raw_fd(), last_read, versions };
+        let mut tcp = Tcp::new(stream);
+        tcp.last_read = Some(kernel.last_read.clone());
         let socket = match tls {
-            Some(tls) => tls.accept(Tcp::new(stream)).await.map_err(Closed::of_tls)?,
-            None => Socket::Plain(Tcp::new(stream)),
+            Some(tls) => tls.accept(tcp).await.map_err(Closed::of_tls)?,
+            None => Socket::Plain(tcp),
         };
         if self.security.is_some() {
             timeout(WAITS_FOR_RULES, self.wait_for_rules()).await.map_err(|_| Closed::Behind)?;
         }
         let view = || self.node.view();
-        log_in(self.security.as_deref(), view, socket, id, from, listener).await
+        let mut arrival =
+            log_in(self.security.as_deref(), view, socket, id, from, listener).await?;
+        arrival.consult(kernel);
+        Ok(arrival)
     }
 
     /// Only for those that are known of by now, since the rules may never stop changing.

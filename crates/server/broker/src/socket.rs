@@ -6,18 +6,21 @@
 //! Invariant: only the thread that last used a socket watches it, so no other is woken for its bytes.
 
 use std::io::{self, IoSlice};
+use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::{self, Handle};
 use tokio_rustls::TlsStream;
+use weir_process::sockets;
 
 use crate::connection_slots::LastHeard;
+use crate::versions::LastRead;
 
 /// `T` is what lies under TLS: a [`Tcp`], perhaps with a buffer.
 pub(crate) enum Socket<T = Tcp> {
@@ -31,6 +34,7 @@ pub(crate) struct Tcp {
     watcher: runtime::Id,
     pub last_heard: Option<LastHeard>,
     pub must_reset: Option<Arc<AtomicBool>>,
+    pub last_read: Option<LastRead>,
 }
 
 impl Socket {
@@ -45,7 +49,7 @@ impl Socket {
 impl Tcp {
     pub fn new(stream: TcpStream) -> Self {
         let watcher = Handle::current().id();
-        Self { stream: Some(stream), watcher, last_heard: None, must_reset: None }
+        Self { stream: Some(stream), watcher, last_heard: None, must_reset: None, last_read: None }
     }
 
     /// As a stream that the caller's runtime watches.
@@ -57,6 +61,32 @@ impl Tcp {
             self.stream = moved.transpose()?;
         }
         self.stream.as_mut().map(Pin::new).ok_or_else(|| io::ErrorKind::NotConnected.into())
+    }
+
+    fn poll_dated_read(&mut self, cx: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let (stream, buffer) = (self.stream()?, into.initialize_unfilled());
+        let (count, came) = loop {
+            ready!(stream.poll_read_ready(cx))?;
+            let mut received = None;
+            let tried = stream.try_io(Interest::READABLE, || {
+                let (count, _) = *received.insert(sockets::receive(stream.as_raw_fd(), buffer)?);
+                // A short read has emptied the socket. Saying so spares a call that would find nothing.
+                let is_empty = (1..buffer.len()).contains(&count);
+                if is_empty { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
+            });
+            match (received, tried) {
+                (Some(received), _) => break received,
+                (None, Err(it)) if it.kind() != io::ErrorKind::WouldBlock => {
+                    return Poll::Ready(Err(it));
+                }
+                (None, _) => {}
+            }
+        };
+        into.advance(count);
+        if let Some(last_read) = &self.last_read {
+            last_read.came_at(came);
+        }
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -80,7 +110,10 @@ impl AsyncRead for Tcp {
         cx: &mut Context,
         into: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        let read = self.stream()?.poll_read(cx, into);
+        let read = match self.last_read.is_some() {
+            true => self.poll_dated_read(cx, into),
+            false => self.stream()?.poll_read(cx, into),
+        };
         if let (Poll::Ready(_), Some(last_heard)) = (&read, &self.last_heard) {
             last_heard.is_now();
         }

@@ -23,6 +23,15 @@ pub enum Probed {
     Running,
 }
 
+/// What the kernel knows of one client's socket.
+pub trait Kernel: Send {
+    /// When the bytes that were last read had come, at the latest.
+    fn last_bytes(&self) -> Option<Received>;
+
+    /// Whether the client's machine has yet to acknowledge some of what was written.
+    fn has_unacknowledged_bytes(&self) -> bool;
+}
+
 /// The node and the cold reader, as one thread sees them. Nothing here needs to be `Send`.
 ///
 /// A cold search or read that gives `None` has failed, and may be tried again later.

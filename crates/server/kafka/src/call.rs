@@ -3,6 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use futures::{StreamExt, stream};
 use kafka_protocol::protocol::{Decodable, Encodable, StrBytes};
@@ -26,7 +27,7 @@ use crate::quirks::pipelining::{Acknowledged, Software};
 use crate::received::Received;
 use crate::response::Response;
 use crate::unsent::Unsent;
-use crate::{Backend, Closed, ConnectionId, Listener, Wire};
+use crate::{Backend, Closed, ConnectionId, Kernel, Listener, Wire};
 
 /// What one field of a request, or one partition of a fetch, may take until it is answered. A field
 /// can be a single byte, and call for a struct in the request and another in the response.
@@ -58,8 +59,9 @@ pub struct Client {
     pub paced_until: Cell<Option<Instant>>,
     /// It had not connected yet at this time.
     pub connected_after: Option<Instant>,
-    /// When bytes last reached its socket.
-    pub last_bytes: Option<Box<dyn Fn() -> Option<Received> + Send>>,
+    pub kernel: Option<Box<dyn Kernel>>,
+    /// It has closed the connection itself, and had read every answer. Set just before this is dropped.
+    pub has_read_all: Arc<AtomicBool>,
     /// When a change of its was last made promptly.
     pub progress: Cell<Received>,
     pub deletions: RefCell<Answered>,
@@ -87,7 +89,8 @@ impl Client {
             pass: None,
             paced_until: Cell::new(None),
             connected_after: None,
-            last_bytes: None,
+            kernel: None,
+            has_read_all: Arc::default(),
             progress: Cell::default(),
             deletions: RefCell::default(),
             elsewhere: Cell::new(None),

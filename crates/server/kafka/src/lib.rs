@@ -62,7 +62,7 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use weir_types::BrokerId;
 
-pub use backend::{Backend, ConnectionId, Probed};
+pub use backend::{Backend, ConnectionId, Kernel, Probed};
 pub use closed::Closed;
 pub use connection::{AdmissionControl, Arrival, Role};
 pub use fairness::Fairness;

@@ -114,7 +114,8 @@ async fn forward<B: Backend>(
     let copy = client.elsewhere.take().unwrap_or_else(|| {
         let fresh = Client::new(client.connection, client.peer, client.listener.clone());
         let (pass, admin_moves) = (client.pass.clone(), client.admin_moves.clone());
-        Box::new(Client { pass, software: client.software.clone(), admin_moves, ..fresh })
+        let (software, has_read_all) = (client.software.clone(), client.has_read_all.clone());
+        Box::new(Client { pass, software, admin_moves, has_read_all, ..fresh })
     });
     let (reply, answered) = oneshot::channel();
     let _ =

@@ -3,9 +3,7 @@
 //! Invariant: each is a wish that needs no privilege. If it is refused, things stay as they were.
 
 mod memory;
-
-use std::os::fd::RawFd;
-use std::time::Duration;
+pub mod sockets;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -47,26 +45,6 @@ pub fn ask_for_short_turns() {
 
 #[cfg(not(target_os = "linux"))]
 pub fn ask_for_short_turns() {}
-
-/// How long ago bytes last reached this TCP socket, by the kernel's coarse clock. That runs on while
-/// the process is stopped.
-#[cfg(target_os = "linux")]
-#[allow(unsafe_code, reason = "neither std nor rustix wraps TCP_INFO")]
-pub fn since_last_bytes(socket: RawFd) -> Option<Duration> {
-    let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
-    // SAFETY: the struct holds only numbers, and the call writes at most `size` bytes of it.
-    let (failed, info) = unsafe {
-        let mut info: libc::tcp_info = std::mem::zeroed();
-        let into = (&raw mut info).cast();
-        (libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, into, &raw mut size), info)
-    };
-    (failed == 0).then(|| Duration::from_millis(info.tcpi_last_data_recv.into()))
-}
-
-#[cfg(not(target_os = "linux"))]
-pub fn since_last_bytes(_socket: RawFd) -> Option<Duration> {
-    None
-}
 
 /// Makes this thread yield the processor to others, the more the higher `nice` is. Only Linux gives
 /// each thread a priority of its own.

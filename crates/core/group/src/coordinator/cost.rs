@@ -22,9 +22,9 @@ impl Coordinator {
                 let walked = self.live.consumer(name).map_or(0, |group| group.cost_of(heartbeat));
                 unless_small((items + walked / limits::RUN_WEIGHT, bytes + walked))
             }
-            GroupRequest::Commit(_) | GroupRequest::DeletionsAnswered(_) => {
-                unless_small((items, bytes))
-            }
+            GroupRequest::Commit(_)
+            | GroupRequest::Peek { .. }
+            | GroupRequest::DeletionsAnswered(_) => unless_small((items, bytes)),
             GroupRequest::FetchOffsets { partitions: None, .. }
             | GroupRequest::FetchOffsetsAfter { .. } => {
                 unless_small((stored().0.min(limits::PARTITIONS_AT_ONCE), stored().1))

@@ -297,6 +297,12 @@ impl Coordinator {
                 self.delete_offsets(ticket, group, &partitions, once)?;
                 None
             }
+            GroupRequest::Peek { group, partitions } => {
+                if groups.has(&group, partitions.as_deref()) {
+                    return Err(GroupRefusal::NotEmpty);
+                }
+                Some(GroupReply::Done)
+            }
             GroupRequest::DeletionsAnswered(deletions) => {
                 self.outbox
                     .propose(GroupChange::DeletionsAnswered(deletions), Awaited::Whole(ticket));

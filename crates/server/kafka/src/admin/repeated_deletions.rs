@@ -5,8 +5,11 @@
 //! until the broker that answered says that the answer has arrived. A broker that dies says nothing.
 //! A refusal is an answer too, so whoever does mean the new one has only to ask again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::iter::zip;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use kafka_protocol::messages::TopicName;
@@ -18,12 +21,12 @@ use weir_group::{Deleter, Deletion, GroupReply, GroupRequest, REPEATS_WITHIN};
 use weir_node::{Reply, Request};
 
 use super::each;
-use crate::answered::{Answered, Deletions, Keeper};
+use crate::answered::{Answer, Answered, Deleted, Keeper};
 use crate::call::{Call, Client};
 use crate::quirks::pipelining::Software;
 use crate::{Backend, Wire};
 
-/// A tool exits as soon as it has its answer. One that waits in vain stays for longer.
+/// A tool exits as soon as it has its answer. One that waits in vain behind a proxy stays for longer.
 const EXITS_WITHIN: Duration = Duration::from_secs(2);
 const IN_ONE_ENTRY: usize = 1024;
 
@@ -50,22 +53,26 @@ pub fn command<B: Backend>(call: &Call<'_, B>, name: &str) -> Command {
     }
 }
 
-/// The client is about to be told that this was made or that its own may be a repeat of it.
-pub fn note_answer<B: Backend>(call: &Call<'_, B>, keeper: Keeper, deletion: Deletion) {
+pub fn note_answer<B: Backend>(call: &Call<'_, B>, answer: Answer) {
     let mut answered = call.client.deletions.borrow_mut();
-    answered.leaving.entry(keeper).or_default().push(deletion);
+    answered.leaving.push(answer);
     answered.is_late |= !call.wire.backend.received(None).is_recent();
 }
 
-/// Likewise for topics.
+/// Each topic comes with whether it was deleted.
 pub fn note_answers<'a, B: Backend>(
     call: &Call<'_, B>,
-    names: impl Iterator<Item = &'a TopicName>,
+    topics: impl Iterator<Item = (&'a TopicName, bool)>,
     deadline: Instant,
 ) {
     let catalog = call.view().catalog.clone();
-    for made in names.filter_map(|name| catalog.unanswered().get(of_topic(call, name)?.subject)) {
-        note_answer(call, Keeper::Catalog, made);
+    for (name, is_deleted) in topics {
+        if let Some(deletion) =
+            of_topic(call, name).and_then(|it| catalog.unanswered().get(it.subject))
+        {
+            let deleted = is_deleted.then(|| Deleted { name: name.to_string(), partitions: None });
+            note_answer(call, Answer { deletion, keeper: Keeper::Catalog, deleted });
+        }
     }
     call.client.deletions.borrow_mut().is_late |= Instant::now() >= deadline;
 }
@@ -81,12 +88,12 @@ pub async fn note_request<B: Backend>(
         return;
     }
     let named = BTreeSet::from_iter(named.map(|it| it.subject));
-    let is_heard = |(made, _): &mut (Deletions, _)| {
-        made.values().flatten().any(|it| named.contains(&it.subject))
+    let is_heard = |(answers, _): &mut (Arc<[Answer]>, _)| {
+        answers.iter().any(|it| named.contains(&it.deletion.subject))
     };
     let heard = Vec::from_iter(call.client.deletions.borrow_mut().left.extract_if(.., is_heard));
-    each(heard.into_iter().map(async |(deletions, is_told)| {
-        if tell_keepers(&call.wire.backend, &deletions, deadline).await {
+    each(heard.into_iter().map(async |(answers, is_told)| {
+        if tell_keepers(&call.wire.backend, answers.iter(), deadline).await {
             let _ = is_told.send(());
         }
     }))
@@ -95,30 +102,56 @@ pub async fn note_request<B: Backend>(
 
 pub fn after_a_request<B: Backend>(wire: &Rc<Wire<B>>, client: &Client) {
     let Answered { leaving, is_late, left } = &mut *client.deletions.borrow_mut();
-    let (deletions, is_late) = (std::mem::take(leaving), std::mem::take(is_late));
-    if deletions.is_empty() {
+    let is_late = std::mem::take(is_late);
+    if leaving.is_empty() {
         return;
     }
+    let answers: Arc<[Answer]> = std::mem::take(leaving).into();
     let (wire, left_at, (sender, is_told)) = (wire.clone(), Instant::now(), oneshot::channel());
     left.retain(|(_, sender)| !sender.is_closed());
-    left.push((deletions.clone(), sender));
+    left.push((answers.clone(), sender));
+    let has_read_all = client.has_read_all.clone();
     spawn_local(async move {
-        if let Ok(Ok(())) = timeout_at(left_at + REPEATS_WITHIN, is_told).await {
+        let (backend, repeats_until) = (&wire.backend, left_at + REPEATS_WITHIN);
+        if let Ok(Ok(())) = timeout_at(repeats_until, is_told).await {
             return;
         }
-        if is_late || left_at.elapsed() >= EXITS_WITHIN {
-            sleep_until(left_at + REPEATS_WITHIN).await;
+        if !is_late && has_read_all.load(Ordering::Acquire) && left_at.elapsed() < EXITS_WITHIN {
+            // A proxy that has lost the answer ends its connection in the same way. But a tool has
+            // exited before its script goes on to use the name again.
+            let in_use = each(answers.iter().map(|it| is_in_use_again(backend, it))).await;
+            let heard = zip(&*answers, &in_use).filter_map(|(it, in_use)| (!in_use).then_some(it));
+            if tell_keepers(backend, heard, repeats_until).await && !in_use.contains(&true) {
+                return;
+            }
         }
-        tell_keepers(&wire.backend, &deletions, Instant::now() + REPEATS_WITHIN).await;
+        sleep_until(repeats_until).await;
+        tell_keepers(backend, answers.iter(), repeats_until + REPEATS_WITHIN).await;
     });
 }
 
+async fn is_in_use_again(backend: &impl Backend, answer: &Answer) -> bool {
+    let Some(Deleted { name, partitions }) = &answer.deleted else { return false };
+    let Keeper::Shard(shard) = answer.keeper else {
+        return backend.view().catalog.topic(name).is_some();
+    };
+    let peek = GroupRequest::Peek { group: name.clone(), partitions: partitions.clone() };
+    let reply = backend.ask(Request::Group(shard, peek.into())).await;
+    !matches!(reply, Reply::Group(Ok(GroupReply::Done)))
+}
+
 /// True if they have all logged it.
-async fn tell_keepers(backend: &impl Backend, deletions: &Deletions, deadline: Instant) -> bool {
+async fn tell_keepers<'a>(
+    backend: &impl Backend,
+    answers: impl Iterator<Item = &'a Answer>,
+    deadline: Instant,
+) -> bool {
+    let mut by_keeper = BTreeMap::<_, Vec<_>>::new();
+    answers.for_each(|it| by_keeper.entry(it.keeper).or_default().push(it.deletion));
     let mut are_told = true;
-    for (keeper, deletions) in deletions {
+    for (keeper, deletions) in by_keeper {
         for some in deletions.chunks(IN_ONE_ENTRY).map(Vec::from) {
-            let request = match *keeper {
+            let request = match keeper {
                 Keeper::Catalog => {
                     Request::Change(Command::DeletionsAnswered(some), deadline - Instant::now())
                 }

@@ -203,11 +203,8 @@ pub async fn delete<B: Backend>(
         deleted.as_ref().err().is_none_or(|failure| failure.code == Code::RequestTimedOut)
     };
     let settled = results.iter().filter(|(.., deleted)| is_settled(deleted));
-    repeated_deletions::note_answers(
-        call,
-        settled.filter_map(|(name, ..)| name.as_ref()),
-        deadline,
-    );
+    let settled = settled.filter_map(|(name, _, deleted)| Some((name.as_ref()?, deleted.is_ok())));
+    repeated_deletions::note_answers(call, settled, deadline);
     // At one NOT_CONTROLLER stock clients send the whole request again, and a name that this one has
     // freed may be another topic's by then.
     let is_unsafe_to_repeat = results.iter().any(|(name, _, deleted)| {

@@ -18,7 +18,7 @@ use crate::api::Api;
 use crate::call::Client;
 use crate::pass::Pass;
 use crate::quirks::pipelining::Software;
-use crate::{Backend, Closed, ConnectionId, Listener, Received, Wire};
+use crate::{Backend, Closed, ConnectionId, Kernel, Listener, Wire};
 
 /// Nothing of it is in flight. Its next request may be in `inbox`.
 pub struct Arrival<S> {
@@ -103,9 +103,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Arrival<S> {
         self.client.connected_after = Some(time);
     }
 
-    /// The function says when the last bytes reached its socket. It lasts no longer than that.
-    pub fn date_changes_by(&mut self, last_bytes: impl Fn() -> Option<Received> + Send + 'static) {
-        self.client.last_bytes = Some(Box::new(last_bytes));
+    /// It is asked only while the socket is open.
+    pub fn consult(&mut self, kernel: impl Kernel + 'static) {
+        self.client.kernel = Some(Box::new(kernel));
     }
 
     pub fn user(&self) -> String {

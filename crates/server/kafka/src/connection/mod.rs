@@ -14,7 +14,9 @@ mod response_queue;
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
+use std::io::ErrorKind;
 use std::pin::Pin;
+use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
@@ -137,13 +139,30 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
     /// Ends when the client hangs up, or with what another thread needs to carry on.
     async fn run(mut self) -> Result<Option<(S, Inbox, Option<Role>)>, Closed> {
         loop {
-            match poll_fn(|cx| self.poll(cx)).await? {
+            let pause = poll_fn(|cx| self.poll(cx)).await;
+            self.note_how_it_ends(&pause);
+            match pause? {
                 // A task that only woke itself would get dozens of turns before the thread next
                 // looked at its sockets, and so before any other was known to want one.
                 Pause::TurnIsOver => tokio::task::yield_now().await,
                 Pause::IsToMove => return Ok(Some((self.stream, self.inbox, self.role))),
                 Pause::HungUp => return Ok(None),
             }
+        }
+    }
+
+    /// A socket that is closed with bytes unread sends a reset, and acknowledges none that come later.
+    /// So after an orderly end with nothing outstanding, whoever is at the other end has read all.
+    fn note_how_it_ends(&self, pause: &Result<Pause, Closed>) {
+        let is_orderly = match pause {
+            Ok(pause) => matches!(pause, Pause::HungUp),
+            // A program that just exits ends TCP in order, but not TLS.
+            Err(why) => matches!(why, Closed::Io(it) if it.kind() == ErrorKind::UnexpectedEof),
+        };
+        if is_orderly && self.response_queue.is_empty() && self.response_queue.is_flushed() {
+            let kernel = self.client.kernel.as_ref();
+            let has_read_all = kernel.is_none_or(|it| !it.has_unacknowledged_bytes());
+            self.client.has_read_all.store(has_read_all, Ordering::Release);
         }
     }
 
@@ -240,10 +259,10 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             self.has_new_change |= api.changes_something();
             frame.has_asked_in_vain = self.stranded.has_asked_in_vain();
             frame.received = self.unread_since.unwrap_or_else(|| self.received());
-            if let Some(last_bytes) = &self.client.last_bytes
+            if let Some(kernel) = &self.client.kernel
                 && api.changes_something()
             {
-                frame.received = frame.received.no_later_than(last_bytes());
+                frame.received = frame.received.no_later_than(kernel.last_bytes());
             }
             let running =
                 route(Call::new(self.wire, self.client, self.share.account.clone(), frame));

@@ -21,7 +21,7 @@ use weir_group::{Deletion, GroupRefusal, GroupReply, GroupRequest};
 
 use crate::Backend;
 use crate::admin::repeated_deletions;
-use crate::answered::Keeper;
+use crate::answered::{Answer, Deleted, Keeper};
 use crate::call::{Call, mismatched};
 use crate::codes::{self, Code};
 
@@ -86,16 +86,23 @@ async fn delete<B: Backend>(
     if !call.is_prompt() || (has_old_rules && call.client.pass.is_some()) {
         return Err(Code::CoordinatorNotAvailable);
     }
-    let shard = request.group().and_then(|group| call.view().catalog.shard_of_group(group));
+    let name = request.group().expect("a deletion names its group").to_owned();
+    let partitions = match &request {
+        GroupRequest::DeleteOffsets { partitions, .. } => {
+            Some(partitions.iter().map(|it| it.1).collect())
+        }
+        _ => None,
+    };
+    let keeper = call.view().catalog.shard_of_group(&name).map(Keeper::Shard);
     let reply = call.ask_group(request).await.map_err(codes::group_deletion)?;
     call.note_progress();
-    let answered = match reply {
-        GroupReply::Refused(GroupRefusal::MayBeRepeated(earlier)) => Some(earlier),
-        GroupReply::Refused(_) => None,
-        _ => once,
+    let (deletion, deleted) = match reply {
+        GroupReply::Refused(GroupRefusal::MayBeRepeated(earlier)) => (Some(earlier), None),
+        GroupReply::Refused(_) => (None, None),
+        _ => (once, Some(Deleted { name, partitions })),
     };
-    if let Some((shard, deletion)) = shard.zip(answered) {
-        repeated_deletions::note_answer(call, Keeper::Shard(shard), deletion);
+    if let Some((keeper, deletion)) = keeper.zip(deletion) {
+        repeated_deletions::note_answer(call, Answer { deletion, keeper, deleted });
     }
     Ok(reply)
 }
@@ -106,9 +113,11 @@ fn authorize<B: Backend>(call: &Call<B>, request: &GroupRequest) -> Result<(), C
         Join(_) | Sync(_) | Heartbeat(_) | ConsumerHeartbeat(_) | Leave(_) | Commit(_) => {
             Operation::Read
         }
-        FetchOffsets { .. } | FetchOffsetsAfter { .. } | Describe { .. } | List { .. } => {
-            Operation::Describe
-        }
+        FetchOffsets { .. }
+        | FetchOffsetsAfter { .. }
+        | Describe { .. }
+        | List { .. }
+        | Peek { .. } => Operation::Describe,
         Delete { .. } | DeleteOffsets { .. } | DeletionsAnswered(_) => Operation::Delete,
     };
     call.may(operation, request.group().map_or(Resource::Cluster, Resource::Group))

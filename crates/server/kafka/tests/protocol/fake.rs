@@ -202,6 +202,7 @@ fn agree_on_group(request: GroupRequest) -> GroupReply {
         }
         GroupRequest::Heartbeat(_)
         | GroupRequest::Delete { .. }
+        | GroupRequest::Peek { .. }
         | GroupRequest::DeletionsAnswered(_) => GroupReply::Done,
         GroupRequest::ConsumerHeartbeat(heartbeat) => {
             let matches = heartbeat.pattern.iter().flat_map(|pattern| pattern.matches.iter());

@@ -1,0 +1,90 @@
+//! What the kernel knows of a TCP socket. Only Linux is asked.
+
+use std::io;
+use std::os::fd::RawFd;
+use std::time::{Duration, SystemTime};
+
+/// How long ago bytes last reached this TCP socket, by the kernel's coarse clock. That runs on while
+/// the process is stopped.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "neither std nor rustix wraps TCP_INFO")]
+pub fn since_last_bytes(socket: RawFd) -> Option<Duration> {
+    let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: the struct holds only numbers, and the call writes at most `size` bytes of it.
+    let (failed, info) = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let into = (&raw mut info).cast();
+        (libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, into, &raw mut size), info)
+    };
+    (failed == 0).then(|| Duration::from_millis(info.tcpi_last_data_recv.into()))
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn since_last_bytes(_socket: RawFd) -> Option<Duration> {
+    None
+}
+
+/// Whether the other end has yet to acknowledge some of what was written. A reset does not change that.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "neither std nor rustix wraps SIOCOUTQ")]
+pub fn has_unacknowledged_bytes(socket: RawFd) -> bool {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: the call writes one int, and leaves it alone if it fails.
+    unsafe { libc::ioctl(socket, libc::TIOCOUTQ, &raw mut bytes) };
+    bytes > 0
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn has_unacknowledged_bytes(_socket: RawFd) -> bool {
+    false
+}
+
+/// Has the kernel note when bytes come, for [`receive`]. Sockets inherit that from their listener.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "neither std nor rustix wraps SO_TIMESTAMPNS")]
+pub fn ask_for_timestamps(socket: RawFd) {
+    let (on, size): (libc::c_int, _) = (1, size_of::<libc::c_int>() as libc::socklen_t);
+    let (level, option) = (libc::SOL_SOCKET, libc::SO_TIMESTAMPNS);
+    // SAFETY: the call only reads `size` bytes of `on`. Its failure changes nothing.
+    unsafe { libc::setsockopt(socket, level, option, (&raw const on).cast(), size) };
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn ask_for_timestamps(_socket: RawFd) {}
+
+/// Reads once. Returns how many bytes, and when the last of them came if the kernel says so.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "neither std nor rustix decodes SCM_TIMESTAMPNS")]
+pub fn receive(socket: RawFd, into: &mut [u8]) -> io::Result<(usize, Option<SystemTime>)> {
+    let mut buffer = libc::iovec { iov_base: into.as_mut_ptr().cast(), iov_len: into.len() };
+    // Words, so that it is aligned for a header.
+    let mut control = [0_u64; 8];
+    // SAFETY: `message` points to both buffers with their sizes, and they outlive it. A header of this
+    // level and type is followed by a timespec, for which `control` has room.
+    unsafe {
+        let mut message: libc::msghdr = std::mem::zeroed();
+        (message.msg_iov, message.msg_iovlen) = (&raw mut buffer, 1);
+        message.msg_control = control.as_mut_ptr().cast();
+        message.msg_controllen = size_of_val(&control) as _;
+        let Ok(count) = libc::recvmsg(socket, &raw mut message, 0).try_into() else {
+            return Err(io::Error::last_os_error());
+        };
+        let header = libc::CMSG_FIRSTHDR(&raw const message);
+        let is_time = header.as_ref().is_some_and(|it| {
+            (it.cmsg_level, it.cmsg_type) == (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS)
+        });
+        let came = is_time.then(|| {
+            let time = libc::CMSG_DATA(header).cast::<libc::timespec>().read_unaligned();
+            SystemTime::UNIX_EPOCH + Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+        });
+        Ok((count, came))
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+#[allow(unsafe_code, reason = "the caller has the socket only by its number")]
+pub fn receive(socket: RawFd, into: &mut [u8]) -> io::Result<(usize, Option<SystemTime>)> {
+    // SAFETY: the call writes at most `into.len()` bytes.
+    let count = unsafe { libc::recv(socket, into.as_mut_ptr().cast(), into.len(), 0) };
+    Ok((count.try_into().map_err(|_| io::Error::last_os_error())?, None))
+}

@@ -1,0 +1,19 @@
+# A connection that ended just after a deletion's answer
+
+**How it showed.** A deletion's answer was lost, and its connection ended within 2 s. The client [sent it again](a-deletion-that-its-client-repeated.md), and took the next topic of the name.
+
+**Cause.** Any end within 2 s was taken for a tool that had heard its answer and exited: a reset too, and a close by the broker itself.
+
+**Fix.** An end counts only if both of these hold. Otherwise the deletion stays in doubt for two minutes.
+
+- *The other end has read everything.* It closed in order, and the kernel has no unacknowledged byte (`SIOCOUTQ`). A socket that is closed with bytes unread sends a reset, and acknowledges none that come later.
+- *The name is not in use again yet.* A tool has exited before its script goes on.
+
+**Tests.** `test_so_it_is_if_the_connection_breaks_with_that_answer_unread` and `test_so_it_is_if_the_name_is_in_use_again_when_the_connection_ends`.
+
+**Cost.** The next deletion of the name by that client id fails once, within two minutes, if the client closed with some later response unread, or if somebody used the name before it closed.
+
+**What stays, and why no fix exists.** A proxy reads the answer, loses it and closes in order. Then the name is used again, and then the repeat comes: `test_so_it_is_if_the_connection_ends_just_after_that_answer`.
+A script that runs `kafka-topics --delete`, `--create` and `--delete` sends the same bytes in the same order, and ends its connections in the same way. A program that does so with three clients is as quick as a repeat.
+One of the two must be obeyed and the other refused, and nothing that reaches a broker differs. To refuse both would fail every second run of such a script.
+The window is the client's pause before it connects again, which is about 100 ms for Java unless it then finds no broker.
