@@ -315,6 +315,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A copy of the bucket that lacked one object](a-copy-that-lacked-one-object.md).
 - [What a restore from a copy gave up](what-a-restore-from-a-copy-gave-up.md).
 - [Objects that a restore from a copy still named](objects-that-a-restore-still-named.md).
+- [A late segment hid a late object from a restore](a-gap-that-hid-a-late-object.md).
 - [A catalog that no disk could read](a-catalog-that-no-disk-could-read.md).
 - [A catalog that was borrowed from an old copy of the bucket](a-catalog-from-an-old-copy.md).
 - [A broker acknowledged records into deleted files](deleted-log-files.md).

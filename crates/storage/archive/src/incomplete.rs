@@ -28,13 +28,21 @@ const MOST_SEGMENTS_GIVEN_UP: u64 = 1024;
 pub struct Arrived {
     /// It ends where the archive does, though it lacks the last segments.
     catalog: Catalog,
-    /// The segment that it stopped at, if that is there and names an object that is not.
-    lacks_records_at: Option<ArchiveSegmentNumber>,
+    /// `None` if a restore has settled what came after.
+    stop: Option<Stop>,
     pub segments_given_up: u64,
     /// They lack objects that seem to have been deleted on purpose, so nothing is given up for those.
     pub shortened: BTreeSet<PartitionId>,
     /// The shards whose checkpoint is not there, each with the newest other one that is.
     pub stand_ins: BTreeMap<ShardId, Option<ObjectRef>>,
+}
+
+/// The first segment that is not replayed.
+#[derive(Clone, Copy)]
+enum Stop {
+    /// It is there, and names an object that is not.
+    LacksRecords(ArchiveSegmentNumber),
+    Gap(ArchiveSegmentNumber),
 }
 
 /// The segments from some snapshot on, as far as they can be read.
@@ -52,24 +60,33 @@ impl Arrived {
         let snapshots = archive.snapshots().await?;
         let earlier = snapshots.split_last().map_or(&[][..], |(_, earlier)| earlier);
         let newest = snapshots.last();
-        let from = async |snapshots: &[ArchiveSegmentNumber]| {
-            Stretch::read(archive, snapshots, newest).await?.go_back(bucket).await
-        };
+        let read = async |snapshots| Stretch::read(archive, snapshots, newest).await;
         // The newest snapshot may itself name records that have not arrived. Those that the one
         // before it lacks are not late but lost, and going back would not help.
         let further_back = match newest {
-            Some(_) => match from(earlier).await {
+            Some(_) => match async { read(earlier).await?.go_back(bucket).await }.await {
                 Err(error @ ArchiveError::Bucket(_)) => return Err(error),
                 found => found.ok(),
             },
             None => None,
         };
-        match further_back {
-            Some(it) if it.lacks_records_at.is_some_and(|at| Some(&at) < newest) => Ok(it),
-            further_back => match from(&snapshots).await {
-                Err(error) if is_absence(&error) => further_back.ok_or(error),
-                result => result,
-            },
+        let stop = further_back.as_ref().and_then(|it| it.stop);
+        let stop = stop.filter(|(Stop::LacksRecords(at) | Stop::Gap(at))| Some(at) < newest);
+        if let Some(Stop::LacksRecords(_)) = stop {
+            return Ok(further_back.expect("it has stopped"));
+        }
+        let from_the_newest = async {
+            let stretch = read(&snapshots).await?;
+            // The snapshot makes up for the gap, but what it names has yet to be looked for.
+            if let (Some(Stop::Gap(_)), Some(Self { catalog, .. })) = (stop, &further_back) {
+                let mut late = LateObjects::new(bucket, catalog, stretch.latest());
+                late.check_none(catalog, &stretch.start).await?;
+            }
+            stretch.go_back(bucket).await
+        };
+        match from_the_newest.await {
+            Err(error) if is_absence(&error) => further_back.ok_or(error),
+            result => result,
         }
     }
 
@@ -152,8 +169,11 @@ impl Stretch {
         let is_restored_later = later.iter().any(|it| {
             it.generation > catalog.generation() && Some(it.number) < self.newest_snapshot
         });
-        let lacks_records_at =
-            Some(first_given_up).filter(|it| self.segments.contains_key(it) && !is_restored_later);
+        let stop =
+            (!is_restored_later).then(|| match self.segments.contains_key(&first_given_up) {
+                true => Stop::LacksRecords(first_given_up),
+                false => Stop::Gap(first_given_up),
+            });
         catalog.release_as(&late.latest);
         if let Some(error) = stopped_by {
             if segments_given_up > MOST_SEGMENTS_GIVEN_UP || !catalog.is_archived() {
@@ -162,13 +182,7 @@ impl Stretch {
             catalog.give_up(&later, self.end);
         }
         let stand_ins = find_donors(bucket, &self.start, &catalog).await?;
-        Ok(Arrived {
-            catalog,
-            lacks_records_at,
-            segments_given_up,
-            shortened: late.shortened,
-            stand_ins,
-        })
+        Ok(Arrived { catalog, stop, segments_given_up, shortened: late.shortened, stand_ins })
     }
 
     /// As near to the lost cluster's last catalog as can be told, to know what it deleted on purpose.

@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use weir_bucket::{Bucket, Uncached, find_time, locate, retry};
+use weir_bucket::{Bucket, Uncached, find_time, locate, read_index, retry};
 use weir_catalog::{ArchiveError, Catalog, Command};
-use weir_index::{BucketError, Extent, ObjectKey, ReadFailure, RootName};
+use weir_index::{BucketError, Extent, ObjectKey, ReadFailure, Root, RootName};
 use weir_types::PartitionId;
 
 use crate::stand_ins::archive_error;
@@ -23,15 +23,16 @@ pub(crate) struct LateObjects<'a> {
     /// The lost cluster's last catalog, as near as can be told. Only its log starts are used.
     pub latest: Catalog,
     pub shortened: BTreeSet<PartitionId>,
-    seen: BTreeSet<RootName>,
+    seen_roots: BTreeSet<RootName>,
+    seen: BTreeSet<ObjectKey>,
 }
 
 impl<'a> LateObjects<'a> {
     /// Those that `start` names are not looked for.
     pub fn new(bucket: &'a dyn Bucket, start: &Catalog, latest: Catalog) -> Self {
-        let mut this = Self { bucket, latest, shortened: BTreeSet::new(), seen: BTreeSet::new() };
-        this.new_objects(start);
-        this
+        let seen_roots = roots(start).map(|root| root.name).collect();
+        let seen = roots(start).flat_map(|root| root.table.objects()).map(|it| it.key).collect();
+        Self { bucket, latest, shortened: BTreeSet::new(), seen_roots, seen }
     }
 
     /// Fails if the step from `before` to `next` names one.
@@ -40,7 +41,7 @@ impl<'a> LateObjects<'a> {
         before: &Catalog,
         next: &Catalog,
     ) -> Result<(), ArchiveError> {
-        let (objects, bucket) = (self.new_objects(next), self.bucket);
+        let (objects, bucket) = (self.new_objects(next).await?, self.bucket);
         let found: Vec<_> = stream::iter(objects.keys().copied())
             .map(|key| exists(bucket, key))
             .buffered(PARALLEL_READS)
@@ -64,17 +65,35 @@ impl<'a> LateObjects<'a> {
         Ok(())
     }
 
-    /// Of the roots that have not been seen, each with its extents that have not been released.
-    fn new_objects(&mut self, catalog: &Catalog) -> BTreeMap<ObjectKey, Vec<Extent>> {
-        let (history, mut objects) = (catalog.history(), BTreeMap::<_, Vec<_>>::new());
-        let roots = history.shards().flat_map(|shard| history.roots(shard));
-        for root in roots.filter(|root| self.seen.insert(root.name)) {
-            for extent in root.table.extents().filter(|it| !is_released(it, &self.latest)) {
-                objects.entry(extent.object).or_default().push(extent);
+    /// Those that have not been seen, each with its extents that have not been released. New index
+    /// objects are opened, since a snapshot may name a new seal's objects only through one.
+    async fn new_objects(
+        &mut self,
+        catalog: &Catalog,
+    ) -> Result<BTreeMap<ObjectKey, Vec<Extent>>, ArchiveError> {
+        let roots = roots(catalog).filter(|root| self.seen_roots.insert(root.name));
+        let mut named = Vec::from_iter(roots.flat_map(|root| root.table.by_object()));
+        let mut objects = BTreeMap::new();
+        while let Some((object, mut extents)) = named.pop() {
+            extents.retain(|it| !is_released(it, &self.latest));
+            if !self.seen.insert(object.key) || extents.is_empty() {
+                continue;
             }
+            if object.key.kind.level() > 0 {
+                match read_index(self.bucket, &object).await {
+                    Err(ReadFailure::Missing(_) | ReadFailure::Corrupt(_)) => {}
+                    table => named.extend(table.map_err(archive_error)?.by_object()),
+                }
+            }
+            objects.insert(object.key, extents);
         }
-        objects
+        Ok(objects)
     }
+}
+
+fn roots(catalog: &Catalog) -> impl Iterator<Item = &Root> {
+    let history = catalog.history();
+    history.shards().flat_map(|shard| history.roots(shard))
 }
 
 /// Records are deleted from a partition's start. So a missing extent was deleted if the first one is

@@ -25,9 +25,6 @@ impl IndexSource for Uncached<'_> {
 }
 
 /// Reads all the pages of an index object, with one GET.
-pub(crate) async fn read_index(
-    bucket: &dyn Bucket,
-    object: &ObjectRef,
-) -> Result<Table, ReadFailure> {
+pub async fn read_index(bucket: &dyn Bucket, object: &ObjectRef) -> Result<Table, ReadFailure> {
     read_whole(bucket, object, |parts, bytes| open_index(object.key, parts, bytes)).await
 }

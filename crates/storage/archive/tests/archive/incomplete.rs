@@ -298,3 +298,24 @@ async fn a_cluster_that_is_started_again_defeats_a_claim_that_is_still_on_its_wa
     settle().await;
     assert!(old.now().is_writable());
 }
+
+/// The snapshot makes up for the segment, and may name the object only through an index object.
+#[tokio::test(start_paused = true)]
+async fn a_late_segment_before_the_newest_snapshot_hides_no_late_object() {
+    for ranges in 1..8 {
+        let (mut old, scans) = sealed(0).await;
+        old.config.segments_per_snapshot = 1000;
+        old.seal(SHARD, 2).await;
+        let late = apply_and_archive(&old, Command::ReserveProducerIds).await;
+        old.seal(SHARD, ranges).await;
+        archive(&old).await;
+        old.config.segments_per_snapshot = 1;
+        archive(&old).await;
+        assert_eq!(old.keys("snapshots/").len(), 1);
+        lose(&old, &late, 0);
+        assert_eq!(Arrived::find(&old.bucket).await.unwrap().segments_given_up, 0);
+
+        lose(&old, ".data", ranges - 1);
+        assert_eq!(restored(&old).await.read(scans).await.len(), 2);
+    }
+}

@@ -1,0 +1,14 @@
+# A late segment hid a late object from a restore
+
+**How it showed.** Random copies of a bucket were made, each key as it had been at some moment of the last seconds. After `weir restore --skip-missing`, one in a hundred had readers stuck at an object that was not there.
+
+**Cause.** Objects were looked for from the last snapshot but one, as far as the first missing segment. If that came before the newest snapshot, the restore began from the snapshot, and nobody had looked for what was sealed in between.
+
+**Fix.** What the snapshot names beyond the gap is looked for too, also below new index objects. If some is late, the restore goes back to the gap.
+
+**Test.** `a_late_segment_before_the_newest_snapshot_hides_no_late_object`.
+
+**Cost.** `--skip-missing` reads each index object that is newer than the last snapshot but one.
+
+**What a copy cannot show.** If a deletion's segment is late, and its deletions overtake that of the partition's first object, the copy is just like one in which those objects are late. The restore then goes back further than it need, and says how far.
+To take them for deleted once the partition's first object had been was tried. That dropped records which had arrived, and which the restore's times said it had kept.
