@@ -237,6 +237,10 @@ class Cluster:
     def __exit__(self, *_):
         with self.claim:
             self.stop()
+        # A later broker would remove them, but only after an hour.
+        for mark in self.marks.glob("weir-*.mark"):
+            for witness in Path("/dev/shm").glob(f"weir-witness-*-{mark.stem}"):
+                witness.unlink(missing_ok=True)
 
     def client_security(self):
         """What librdkafka needs in order to be let in."""

@@ -145,3 +145,26 @@ fn two_clusters_with_the_same_ids_and_paths_keep_their_own_marks() {
     of("west").store_mark(BrokerId(1), b"west").unwrap();
     assert!(of("east").load_mark(BrokerId(1)).unwrap().starts_with(b"east"));
 }
+
+/// The mark of one that runs in another container is out of sight, as if it had been deleted.
+#[test]
+#[cfg(target_os = "linux")]
+fn an_old_witness_is_removed_once_its_mark_is_gone_and_its_broker_has_ended() {
+    let start = || {
+        let root = TempDir::new().unwrap();
+        let disk = disk(&root).unwrap();
+        let name = disk.mark_path(BrokerId(1)).file_stem().unwrap().display().to_string();
+        (open(disk).0, name, root)
+    };
+    let (log, name, root) = start();
+    let all = std::fs::read_dir("/dev/shm").unwrap().map(|it| it.unwrap().path());
+    let witness = { all }.find(|it| it.to_string_lossy().ends_with(&name)).unwrap();
+    drop(root);
+    std::fs::File::open(&witness).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+
+    start();
+    assert!(witness.exists());
+    drop(log);
+    start();
+    assert!(!witness.exists());
+}
