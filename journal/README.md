@@ -320,6 +320,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A catalog that no disk could read](a-catalog-that-no-disk-could-read.md).
 - [A catalog that was borrowed from an old copy of the bucket](a-catalog-from-an-old-copy.md).
 - [A broker acknowledged records into deleted files](deleted-log-files.md).
+- [An unreadable disk flooded the broker's messages](a-flood-from-an-unreadable-disk.md).
 - [Reads that failed for a while destroyed records](reads-that-failed-for-a-while.md).
 - [Deleted files were given up while they could not be read](deleted-files-that-could-not-be-read.md).
 - [Files that were deleted again during a wait were not put back](files-that-were-deleted-twice.md).

@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from cluster import wait_until
 from kits.single_links import preload_faults
 from traffic import Topic
 
@@ -34,3 +35,16 @@ def test_sealing_goes_on_though_a_leaders_disk_cannot_be_read(start_cluster, tmp
         f"broker {ill.id} cannot read its disk; 80 s after the bucket came back, each shard's leader and "
         f"the seconds for which it has sealed nothing: {ages}; {status['troubles']}"
     )
+
+
+def test_a_disk_that_reads_nothing_does_not_flood_the_brokers_messages(start_cluster, tmp_path):
+    cluster = start_cluster(shards=1, settings={"log.scrub_rate": "32MiB"})
+    switches = preload_faults(cluster, tmp_path)
+    Topic(cluster).write(100)
+    ill = cluster.brokers[(cluster.status()["catalog"]["leader"] + 1) % 3]
+    said = lambda: (cluster.dir / f"restarted-{ill.id}.log").read_text()
+
+    (switches[ill.id] / "reads_fail").touch()
+    wait_until(lambda: "found damage in the log" in said(), "the scrubber to find it")
+    time.sleep(5)
+    assert 0 < said().count("sectors that cannot be read") < 50

@@ -9,7 +9,7 @@ use weir_catalog::Command;
 use weir_health::Activity;
 use weir_log::{Change, Checkpoint, Entry};
 use weir_raft::{DamageNews, Effect, Replica, WriteId};
-use weir_types::{BrokerId, ClusterVersion, Incarnation, LogId, Moment, ShardId, Ticket};
+use weir_types::{BrokerId, ClusterVersion, DAMAGE, Incarnation, LogId, Moment, ShardId, Ticket};
 
 use crate::interface::message::{Body, Relayed};
 use crate::interface::outbox::ReplySlot;
@@ -196,10 +196,10 @@ impl Output {
         self.metrics.damage_repaired += repaired;
         if found > 0 {
             let first = replica.damage().first_entry().map(|index| index.0);
-            tracing::warn!(%log, parts = found, first, "found damage in the log; check the disk");
+            tracing::warn!(target: DAMAGE, %log, parts = found, first, "found damage in the log; check the disk");
         }
         if repaired > 0 && left == 0 {
-            tracing::info!(%log, "the damage in the log is repaired");
+            tracing::info!(target: DAMAGE, %log, "the damage in the log is repaired");
         }
     }
 

@@ -46,3 +46,6 @@ pub use version::{ClusterVersion, Medium};
 pub fn crc32c(bytes: &[u8]) -> u32 {
     crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes) as u32
 }
+
+/// The target of messages that every read of a failing disk would repeat. Only some are written.
+pub const DAMAGE: &str = "weir::damage";

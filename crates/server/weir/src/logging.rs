@@ -6,7 +6,10 @@ use std::sync::{Arc, OnceLock};
 
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
+use tracing_subscriber::layer::SubscriberExt;
+use tracing_subscriber::util::SubscriberInitExt;
 
+use crate::repeats::Repeats;
 use crate::standard_error::StandardError;
 
 pub const VARIABLE: &str = "WEIR_LOG";
@@ -36,8 +39,11 @@ pub fn start(json: bool) {
     // It would report a closed standard error there, and panic.
     let logs = logs.log_internal_errors(false);
     match json {
-        true => logs.json().flatten_event(true).init(),
-        false => logs.with_ansi(stderr().is_terminal()).with_target(false).init(),
+        true => logs.json().flatten_event(true).finish().with(Repeats::default()).init(),
+        false => {
+            let logs = logs.with_ansi(stderr().is_terminal()).with_target(false);
+            logs.finish().with(Repeats::default()).init()
+        }
     }
 }
 

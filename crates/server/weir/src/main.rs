@@ -24,6 +24,7 @@ mod kafka;
 mod logging;
 mod progress;
 mod recover;
+mod repeats;
 mod reshape;
 mod revive;
 mod standard_error;

@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use weir_log::{Entry, ReadError, footprint};
-use weir_types::{LogId, LogIndex};
+use weir_types::{DAMAGE, LogId, LogIndex};
 
 use crate::format::entry::{self, Parsed, Parser, ParserInput};
 use crate::format::live_range::{LiveRange, SparseIndexEntry};
@@ -157,7 +157,8 @@ impl LogReader {
         let ahead = end.checked_sub(from).filter(|&ahead| ahead > 0);
         let wanted = parser.lacks().max(ahead.unwrap_or(self.volume.index_interval()) as usize);
         let read = self.volume.read_input(live_range.stream, from, wanted, Reader::Entries);
-        read.inspect_err(|error| tracing::warn!(%error, "a read of the log failed")).ok()
+        read.inspect_err(|error| tracing::warn!(target: DAMAGE, %error, "a read of the log failed"))
+            .ok()
     }
 }
 

@@ -3,6 +3,8 @@
 //! Invariant: the store's damage lies within its log, and is never read for the state machine or
 //! for a follower.
 
+use std::time::Duration;
+
 use weir_log::{Change, Damage, Entry};
 use weir_types::{BrokerId, LogIndex};
 
@@ -46,6 +48,10 @@ impl RaftCore {
     /// Lately, damage has come back after each repair.
     pub fn is_disk_unreadable(&self) -> bool {
         self.relapses.is_unreadable(self.now)
+    }
+
+    pub fn has_relapsed_within(&self, time: Duration) -> bool {
+        self.relapses.is_back_within(self.now, time)
     }
 
     /// The disk has yet to take a repair, so a read could still find the damage.

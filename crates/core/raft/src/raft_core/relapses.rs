@@ -44,6 +44,11 @@ impl Relapses {
         }
     }
 
+    /// Whether damage has come back within this time, and not for the first time.
+    pub fn is_back_within(&self, now: Moment, time: Duration) -> bool {
+        self.spell.is_some_and(|(ends, length)| now + length < ends + time)
+    }
+
     pub fn is_unreadable(&self, now: Moment) -> bool {
         self.spell.is_some_and(|(ends, _)| now < ends)
     }

@@ -54,6 +54,11 @@ impl Repairer {
         if self.search.is_none() && raft.now >= self.search_at && !raft.is_repairing() {
             let wanted = wanted_from(store, self.cursor).or(wanted_from(store, LogIndex(0)));
             self.search = wanted.map(|it| RepairSearch::new(raft, it, self.last_donor, others));
+            // On a disk that reads nothing, each repair's own reads find the next damage.
+            let rest = raft.config.timing.heartbeat * 2;
+            if raft.has_relapsed_within(2 * rest) {
+                self.search_at = raft.now + rest;
+            }
         }
         match &mut self.search {
             Some(search) => search.ask_if_due(raft),

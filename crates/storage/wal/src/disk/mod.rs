@@ -15,7 +15,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use memmap2::MmapMut;
 use rustix::io::Errno;
-use weir_types::BrokerId;
+use weir_types::{BrokerId, DAMAGE};
 
 pub use self::file::FileDisk;
 pub use self::memory::{DiskImage, MemoryDisk};
@@ -171,6 +171,7 @@ fn read_around_bad_sectors(
     }
     if !bad.is_empty() {
         tracing::warn!(
+            target: DAMAGE,
             bytes = bad.len() * block,
             "the disk under the log has sectors that cannot be read"
         );

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::Trouble;
-use crate::message::NoCopy;
+use crate::message::{NoCopy, WantedCopy};
 
 fn damage(index: u64) -> Damage {
     Damage::of_entries(LogIndex(index), LogIndex(index))
@@ -49,6 +49,27 @@ fn an_entry_of_another_term_is_no_good_copy() {
         subject.hear(1, Rpc::RepairEntries(piece));
         assert_eq!(subject.replica.damage().is_empty(), is_repaired);
     }
+}
+
+/// As on a disk that reads nothing, where the read that one repair begins with finds the last again.
+#[test]
+fn damage_that_always_comes_back_is_not_repaired_without_rest() {
+    let mut subject = Subject::open(damaged_at(4, THREE));
+    subject.replica.report_damage(subject.now, damage(2));
+    let mut repairs = 0;
+    for _ in 0..2000 {
+        for (peer, said) in std::mem::take(&mut subject.said) {
+            if let Rpc::RepairRequest(WantedCopy::Entries { first, .. }) = said {
+                let index = first.index.0;
+                let piece = Piece { after: at(2, index - 1), entries: vec![entry(2, index)] };
+                subject.hear(peer, Rpc::RepairEntries(piece));
+                subject.replica.report_damage(subject.now, damage(index));
+                repairs += 1;
+            }
+        }
+        subject.wait(1);
+    }
+    assert!((10..100).contains(&repairs), "{repairs}");
 }
 
 #[test]
