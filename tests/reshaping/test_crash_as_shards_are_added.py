@@ -10,7 +10,6 @@ from kits.slow_links import settle, status_of, troubles_of, within
 LOGS_ALONE = {"log.capacity": "256MiB", "seal.interval": "1h"}
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a replica that crashes before its first vote waits for every voter, which is a race")
 @pytest.mark.parametrize("after", [0.15])
 def test_a_new_shard_needs_only_a_majority_after_a_crash(start_cluster, after):
     """Broker 2 hangs for good just as shards are added. Broker 1 crashes, and is back at once with its disk and its mark."""

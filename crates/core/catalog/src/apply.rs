@@ -90,8 +90,8 @@ impl Catalog {
     ) -> Result<Accepted, Rejection> {
         match command {
             Command::Register { broker, info } => self.register(broker, info),
-            Command::ClaimSeed { shard, incarnation, broker } => {
-                self.claim_seed(shard, incarnation, broker)
+            Command::ClaimSeed { shard, incarnation, broker, seeded_by } => {
+                self.claim_seed(shard, incarnation, broker, seeded_by)
             }
             Command::Place { shard, replicas } => self.place(shard, replicas),
             Command::CreateTopic { name, partitions, settings, validate_only } => {

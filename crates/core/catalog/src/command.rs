@@ -6,7 +6,7 @@ use std::ops::Range;
 use weir_access::Acl;
 use weir_index::{Fold, Seal, Swept};
 use weir_types::{
-    BrokerId, CatalogVersion, ClusterVersion, Generation, Incarnation, Offset, PartitionId,
+    BootId, BrokerId, CatalogVersion, ClusterVersion, Generation, Incarnation, Offset, PartitionId,
     ShardId, TopicId,
 };
 
@@ -27,6 +27,8 @@ pub enum Command {
         shard: ShardId,
         incarnation: Incarnation,
         broker: BrokerId,
+        /// The process that wrote the seed. Since cluster version 4.
+        seeded_by: Option<BootId>,
     },
     /// Says where a shard's replicas should be, preferred leader first.
     Place {

@@ -1,10 +1,10 @@
 //! The shards: where their replicas are, who may seed one, and how far each is sealed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use weir_index::ObjectKey;
-use weir_types::{BrokerId, CatalogVersion, ClusterVersion, Incarnation, ShardId};
+use weir_types::{BootId, BrokerId, CatalogVersion, ClusterVersion, Incarnation, ShardId};
 
 use crate::backlog::Reveals;
 use crate::command::Accepted;
@@ -123,7 +123,9 @@ impl Catalog {
             voters: voters.clone(),
         };
         let incarnation = self.progress(shard).incarnation;
-        let info = ShardInfo { incarnation, replicas, unseeded: voters, seed, closed: None };
+        let seeded_by = BTreeMap::new();
+        let info =
+            ShardInfo { incarnation, replicas, unseeded: voters, seeded_by, seed, closed: None };
         Arc::make_mut(&mut self.shards).insert(shard, info);
     }
 
@@ -132,15 +134,19 @@ impl Catalog {
         shard: ShardId,
         incarnation: Incarnation,
         broker: BrokerId,
+        seeded_by: Option<BootId>,
     ) -> Result<Accepted, Rejection> {
         self.check_incarnation(shard, incarnation)?;
         // An incarnation that the archive has not heard of would be used again after a restore.
         if self.progress(shard).began > self.archive.through {
             return Err(Rejection::NotArchivedYet);
         }
-        if !self.shard_mut(shard)?.unseeded.remove(&broker) {
+        let seeded_by = seeded_by.filter(|_| self.cluster_version >= ClusterVersion::FOURTH);
+        let info = self.shard_mut(shard)?;
+        if !info.unseeded.remove(&broker) {
             return Err(Rejection::SeedTaken);
         }
+        info.seeded_by.extend(seeded_by.map(|it| (broker, it)));
         Ok(Accepted::Changed(Outcome::SeedGranted, Reveals::Nothing))
     }
 

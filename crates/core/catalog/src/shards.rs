@@ -1,9 +1,9 @@
 //! What the catalog keeps of a shard.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use weir_index::ObjectRef;
-use weir_types::{BrokerId, CatalogVersion, Incarnation, LogIndex, Timestamp};
+use weir_types::{BootId, BrokerId, CatalogVersion, Incarnation, LogIndex, Timestamp};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ShardInfo {
@@ -12,6 +12,8 @@ pub struct ShardInfo {
     pub replicas: Vec<BrokerId>,
     /// The first voters that have yet to claim their seed.
     pub unseeded: BTreeSet<BrokerId>,
+    /// For each of the others, the process that wrote the seed which was granted. Since cluster version 4.
+    pub seeded_by: BTreeMap<BrokerId, BootId>,
     pub seed: Seed,
     pub closed: Option<Closure>,
 }

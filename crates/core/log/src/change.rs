@@ -33,6 +33,9 @@ pub enum Change {
     },
     /// Replaces the whole log, or starts one.
     Reset(Checkpoint),
+    /// The log is a seed, and is claimed in the name of this process, which wrote it. The next `Vote`
+    /// forgets that. Since cluster version 4.
+    SeededBy(BootId),
     /// The replica has rejoined or was just seeded: its log is complete, and it gets a mark.
     Prove,
     /// The replica has given entries up: it loses its mark, and its log is not complete until `Prove`.
@@ -141,6 +144,7 @@ pub struct Recovered {
     pub clean_stop: Option<CleanStop>,
     pub own_disk: OwnDisk,
     pub registry: Registry,
+    pub seeded_by: Option<BootId>,
 }
 
 /// How far a replica may trust what it found.

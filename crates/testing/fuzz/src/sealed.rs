@@ -86,7 +86,12 @@ impl FakeBroker {
             Command::CreateTopic { name: name(), partitions: 1, settings, validate_only },
             Command::GrowTopic { name: name(), partitions: 2, validate_only },
             Command::AlterTopic { name: name(), changes, replace: false, validate_only },
-            Command::ClaimSeed { shard: SHARD, incarnation: Incarnation(0), broker },
+            Command::ClaimSeed {
+                shard: SHARD,
+                incarnation: Incarnation(0),
+                broker,
+                seeded_by: None,
+            },
             Command::ReserveProducerIds,
         ] {
             self.propose(command).await;

@@ -147,12 +147,21 @@ fn pack_shard(
     split: Option<&Split>,
 ) -> proto::Shard {
     let Progress { incarnation, began, sealed, recorded_until, assignment_version } = progress;
-    let placement =
-        info.map(|ShardInfo { incarnation: placed, replicas, unseeded, seed, closed }| {
+    let placement = info.map(
+        |ShardInfo { incarnation: placed, replicas, unseeded, seeded_by, seed, closed }| {
             assert_eq!(placed, incarnation, "each incarnation is placed as it begins");
             let (replicas, unseeded) = (replicas.to_proto(), unseeded.to_proto());
-            Placement { replicas, seed: Some(seed.to_proto()), unseeded, closed: closed.to_proto() }
-        });
+            let seeded_by =
+                seeded_by.iter().map(|(at, by)| (at.to_proto(), by.to_proto())).collect();
+            Placement {
+                replicas,
+                seed: Some(seed.to_proto()),
+                unseeded,
+                seeded_by,
+                closed: closed.to_proto(),
+            }
+        },
+    );
     proto::Shard {
         incarnation: incarnation.to_proto(),
         began_version: began.to_proto(),
@@ -184,11 +193,20 @@ fn unpack_shards(stored: Vec<proto::Shard>) -> Decoded<Shards> {
             recorded_until: live(shard.recorded_until)?,
             assignment_version: live(shard.assignment_version)?,
         });
-        if let Some(Placement { replicas, seed, unseeded, closed }) = shard.placement {
+        if let Some(Placement { replicas, seed, unseeded, seeded_by, closed }) = shard.placement {
+            let seeded_by = seeded_by.into_iter().map(|(at, by)| Ok((live(at)?, live(by)?)));
+            let seeded_by = seeded_by.collect::<Decoded<_>>()?;
             let (replicas, unseeded, seed) = (live(replicas)?, live(unseeded)?, required(seed)?);
             shards.placed.insert(
                 id,
-                ShardInfo { incarnation, replicas, unseeded, seed, closed: live(closed)? },
+                ShardInfo {
+                    incarnation,
+                    replicas,
+                    unseeded,
+                    seeded_by,
+                    seed,
+                    closed: live(closed)?,
+                },
             );
         }
         if !shard.lost_after.is_empty() {

@@ -99,11 +99,14 @@ impl Format for Command {
             }
             Self::Upgrade { to } => Kind::Upgrade(Upgrade { cluster_version: to.to_proto() }),
 
-            Self::ClaimSeed { shard, incarnation, broker } => Kind::ClaimSeed(ClaimSeed {
-                shard: shard.to_proto(),
-                incarnation: incarnation.to_proto(),
-                broker: broker.to_proto(),
-            }),
+            Self::ClaimSeed { shard, incarnation, broker, seeded_by } => {
+                Kind::ClaimSeed(ClaimSeed {
+                    seeded_by: seeded_by.to_proto(),
+                    shard: shard.to_proto(),
+                    incarnation: incarnation.to_proto(),
+                    broker: broker.to_proto(),
+                })
+            }
             Self::Place { shard, replicas } => {
                 Kind::Place(Place { shard: shard.to_proto(), replicas: replicas.to_proto() })
             }
@@ -235,6 +238,7 @@ impl Format for Command {
             Kind::Upgrade(it) => Self::Upgrade { to: live(it.cluster_version)? },
 
             Kind::ClaimSeed(it) => Self::ClaimSeed {
+                seeded_by: live(it.seeded_by)?,
                 shard: live(it.shard)?,
                 incarnation: live(it.incarnation)?,
                 broker: live(it.broker)?,

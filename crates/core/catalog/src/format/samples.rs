@@ -128,6 +128,7 @@ fn catalog() -> Catalog {
         incarnation: INCARNATION,
         replicas: vec![BROKER, BrokerId(0), BrokerId(1)],
         unseeded: brokers([1]),
+        seeded_by: [].into(),
         closed: Some(Closure { by: BROKER, at: CatalogVersion(52) }),
         seed: Seed {
             index: RANGE.to,
@@ -237,7 +238,7 @@ fn commands() -> Vec<(&'static str, Command)> {
         ("retire", Retire(broker)),
         ("choose-voters", ChooseVoters(among())),
         ("upgrade", Upgrade { to: ClusterVersion(9) }),
-        ("claim-seed", ClaimSeed { shard, incarnation, broker }),
+        ("claim-seed", ClaimSeed { shard, incarnation, broker, seeded_by: None }),
         ("place", Place { shard, replicas: vec![broker, BrokerId(0)] }),
         ("add-shards", AddShards { total: 6, among: among() }),
         ("split-groups", SplitGroups { incarnation, split: split() }),

@@ -117,6 +117,7 @@ fn topics_are_refused_retriably_until_the_founding_brokers_have_registered() {
 fn a_seed_is_granted_once_to_each_first_voter_wherever_the_shard_moves() {
     let mut catalog = placed(3, 1, 1);
     let claim = |broker| Command::ClaimSeed {
+        seeded_by: None,
         shard: SHARD,
         incarnation: Incarnation(0),
         broker: BrokerId(broker),

@@ -1,8 +1,8 @@
 //! Keeps this broker's replica of a shard in step with where the catalog wants it, and its leadership
 //! with who is fit to lead.
 //!
-//! Invariant (P9): a replica starts with an empty log and a vote only if the catalog has just
-//! granted this very process that shard's seed, which it does once. Any other empty replica may
+//! Invariant (P9): a replica starts with an empty log and a vote only if the catalog has
+//! granted this very seed, which it does once for each broker (`seeds`). Any other empty replica may
 //! have voted in a boot that its disk has forgotten, so it starts mute and rejoins.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -96,9 +96,13 @@ impl Placement {
         let (Claim::Granted, Some(info)) = (claim, info) else {
             return self.seeds.not_granted(turn.now, log, claim);
         };
-        let Some(Recovered { checkpoint, .. }) = self.seeds.take(log) else { return };
+        self.start_granted(turn, log, info);
+    }
+
+    fn start_granted(&mut self, turn: &mut Turn, log: LogId, info: &ShardInfo) {
+        let Some(seed) = self.seeds.take_granted(log, turn) else { return };
         let replica =
-            self.start(turn, info.incarnation, |c| Replica::seed(c, checkpoint, turn.now));
+            self.start(turn, info.incarnation, |c| Replica::open(c, Some(seed), turn.now));
         if info.replicas.first() == Some(&turn.config.me) {
             replica.raft.campaign();
         }
@@ -146,6 +150,8 @@ impl Placement {
         let log = LogId::Shard(self.id, info.incarnation);
         if self.replica.is_none() && info.unseeded.contains(&turn.config.me) {
             self.seeds.advance(turn, log, info, turn.view.own.may_claim_seeds);
+        } else if self.replica.is_none() && self.seeds.is_granted(log, info, turn.config.me) {
+            self.start_granted(turn, log, info);
         } else if self.replica.is_none() && !self.seeds.is_claiming(log) {
             self.start_mute_if_needed(turn, log, info);
         }

@@ -3,8 +3,9 @@
 //! The seed is on disk before it is claimed, because a grant comes only once. Were it not, a power
 //! loss just after the grants would leave a new shard with a majority of empty disks.
 //!
-//! Invariant (P9): a seed runs with a vote only in the process that was granted it. Any other that
-//! finds it on disk waits until the catalog says that it was claimed, and then starts it mute.
+//! Invariant (P9): a seed runs with a vote only if the grant was for this very seed, and its disk can
+//! have forgotten nothing since. So the seed and its claim both name the process that wrote it. A later
+//! one that finds it on disk needs the mark, and that name in the catalog, or else starts it mute.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,7 +17,7 @@ use weir_log::{
     Change, Checkpoint, Damage, Membership, OwnDisk, Recovered, Registry, Standing, Vote,
 };
 use weir_shard::Shard;
-use weir_types::{ClusterVersion, Incarnation, LogId, Moment, Position};
+use weir_types::{BootId, BrokerId, ClusterVersion, Incarnation, LogId, Moment, Position};
 
 use super::placement::is_replaced;
 use crate::FlushId;
@@ -53,7 +54,7 @@ enum Step {
 }
 
 impl Seeds {
-    /// Keeps a log that has never taken part in a term, and gives any other back.
+    /// Keeps a log that has never run with a vote, and gives any other back.
     pub fn keep_if_seed(
         &mut self,
         log: LogId,
@@ -62,9 +63,6 @@ impl Seeds {
     ) -> Option<Recovered> {
         if found.vote.term > incarnation.first_term() || found.vote.voted_for.is_some() {
             return Some(found);
-        }
-        if found.standing == Standing::Current {
-            found.standing = Standing::Unproven;
         }
         found.clean_stop = None;
         self.on_disk.insert(log, found);
@@ -75,7 +73,7 @@ impl Seeds {
     /// For a log whose seed this broker has yet to claim.
     pub fn advance(&mut self, turn: &mut Turn, log: LogId, info: &ShardInfo, may_claim: bool) {
         let LogId::Shard(shard, incarnation) = log else { return };
-        let step = match self.steps.remove(&log).unwrap_or_else(|| download(turn, log, info)) {
+        let step = match self.steps.remove(&log).unwrap_or_else(|| self.begin(turn, log, info)) {
             Step::DownloadFailed(_, retry_at) if turn.now >= retry_at => download(turn, log, info),
             Step::Downloaded(state) if state.len() as u64 <= turn.grant.room_for_entries => {
                 self.write(turn, log, info, state)
@@ -87,7 +85,8 @@ impl Seeds {
             Step::Written { flush, claim_at }
                 if may_claim && turn.out.is_flushed(flush) && turn.now >= claim_at =>
             {
-                let claim = Command::ClaimSeed { shard, incarnation, broker: turn.config.me };
+                let (broker, seeded_by) = (turn.config.me, self.author(log));
+                let claim = Command::ClaimSeed { shard, incarnation, broker, seeded_by };
                 turn.out.propose(claim, Purpose::Seed(log));
                 Step::Claiming(flush)
             }
@@ -119,21 +118,37 @@ impl Seeds {
         }
     }
 
-    /// The log is about to be started, from whatever the disk holds of it.
-    pub fn take(&mut self, log: LogId) -> Option<Recovered> {
+    /// Whether the catalog's grant was for the seed that is on disk.
+    pub fn is_granted(&self, log: LogId, info: &ShardInfo, me: BrokerId) -> bool {
+        self.author(log).is_some_and(|it| info.seeded_by.get(&me) == Some(&it))
+    }
+
+    /// The log is about to be started with a vote. It votes for itself in its first term, which has no
+    /// election. So after a restart it is a log like any other.
+    pub fn take_granted(&mut self, log: LogId, turn: &mut Turn) -> Option<Recovered> {
+        let mut seed = self.take(log)?;
+        seed.vote.voted_for = Some(turn.config.me);
+        turn.out.write(log, Change::Vote(seed.vote));
+        Some(seed)
+    }
+
+    fn take(&mut self, log: LogId) -> Option<Recovered> {
         self.steps.remove(&log);
         self.perhaps_granted.remove(&log);
         self.on_disk.remove(&log)
     }
 
-    /// Likewise, once the catalog shows the seed as claimed. If the grant cannot have been for what
+    /// The log is about to be started mute, as the catalog shows the seed as claimed. If the grant cannot have been for what
     /// is on disk, it was for a log that has been lost, and a fresh seed must not pass for that.
     pub fn take_claimed(&mut self, log: LogId, out: &mut Output) -> Option<Recovered> {
         let is_ours = self.perhaps_granted.contains(&log);
-        let seed = self.take(log)?;
+        let mut seed = self.take(log)?;
         if !is_ours {
             out.remove(log);
             return None;
+        }
+        if seed.standing == Standing::Current {
+            seed.standing = Standing::Unproven;
         }
         Some(seed)
     }
@@ -157,6 +172,19 @@ impl Seeds {
         })
     }
 
+    /// The process that wrote the seed on disk, unless that may be an old copy.
+    fn author(&self, log: LogId) -> Option<BootId> {
+        self.on_disk.get(&log).filter(|it| it.standing == Standing::Current)?.seeded_by
+    }
+
+    /// A seed that an earlier process wrote keeps its name, since that one's claim may yet be granted.
+    fn begin(&self, turn: &mut Turn, log: LogId, info: &ShardInfo) -> Step {
+        if self.author(log).is_none() || self.on_disk[&log].damage.checkpoint {
+            return download(turn, log, info);
+        }
+        Step::Written { flush: turn.out.write(log, Change::Flush), claim_at: turn.now }
+    }
+
     fn write(&mut self, turn: &mut Turn, log: LogId, info: &ShardInfo, state: Bytes) -> Step {
         let position = Position { term: info.incarnation.first_term(), index: info.seed.index };
         let membership = Membership { voters: info.seed.voters.clone(), ..Membership::default() };
@@ -164,11 +192,15 @@ impl Seeds {
         let vote = Vote { term: position.term, voted_for: None };
         turn.out.write(log, Change::Reset(checkpoint.clone()));
         turn.out.write(log, Change::Vote(vote));
+        let seeded_by = (turn.out.version >= ClusterVersion::FOURTH).then_some(turn.config.boot_id);
+        if let Some(boot_id) = seeded_by {
+            turn.out.write(log, Change::SeededBy(boot_id));
+        }
         let flush = turn.out.write(log, Change::Prove);
         let seed = Recovered {
             cluster_version: ClusterVersion::NONE,
             provenance: Default::default(),
-            standing: Standing::Unproven,
+            standing: Standing::Current,
             vote,
             commit: position.index,
             checkpoint,
@@ -182,6 +214,7 @@ impl Seeds {
             clean_stop: None,
             own_disk: OwnDisk::default(),
             registry: Registry::default(),
+            seeded_by,
         };
         self.on_disk.insert(log, seed);
         Step::Written { flush, claim_at: turn.now }

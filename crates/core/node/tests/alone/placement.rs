@@ -23,7 +23,8 @@ fn writes_to(log: LogId, broker: &Broker) -> impl Iterator<Item = &Change> {
 
 #[tokio::test(start_paused = true)]
 async fn a_seed_is_not_claimed_before_it_is_on_the_disk() {
-    let claim = Command::ClaimSeed { shard: SHARD, incarnation: Incarnation(0), broker: ME };
+    let (incarnation, seeded_by) = (Incarnation(0), Some(BootId(2)));
+    let claim = Command::ClaimSeed { shard: SHARD, incarnation, broker: ME, seeded_by };
     let claim = claim.to_proto().encode_to_vec();
     let is_claim = |change: &Change| {
         let Change::Append(entries) = change else { return false };
@@ -37,20 +38,58 @@ async fn a_seed_is_not_claimed_before_it_is_on_the_disk() {
     }
 }
 
+/// A broker whose seed process 2 has claimed. Its disk is put back to the `seed` that is made of that
+/// process's first writes to the log.
+async fn with_a_seed(seed: impl FnOnce(Vec<Change>) -> Vec<Change>) -> weir_wal::MemoryDisk {
+    let mut broker = Broker::found().await;
+    let written = Vec::from_iter(writes_to(LOG, &broker).take(5).cloned());
+    assert!(matches!(written[2..], [Change::SeededBy(_), Change::Prove, Change::Vote(_)]));
+    broker.log.write(&[(LOG, Change::Remove)]).unwrap();
+    broker.log.write(&Vec::from_iter(seed(written).into_iter().map(|it| (LOG, it)))).unwrap();
+    broker.disk
+}
+
+async fn rejoins_before_it_votes(disk: weir_wal::MemoryDisk) -> bool {
+    let mut broker = Broker::start(disk, BootId(3)).await;
+    let rejoins = matches!(writes_to(LOG, &broker).next(), Some(Change::Identify(_)));
+    assert_eq!(broker.produce().await, Ok(Offset(0)));
+    rejoins
+}
+
 /// The grant may have gone to another disk, so this one must not vote on the strength of it.
 #[tokio::test(start_paused = true)]
-async fn a_seed_that_an_earlier_process_wrote_rejoins_before_it_votes() {
-    let mut broker = Broker::found().await;
-    let seed = writes_to(LOG, &broker).take(3).map(|change| (LOG, change.clone()));
-    let seed = Vec::from_iter(seed);
-    assert!(matches!(seed[2], (_, Change::Prove)));
-    broker.log.write(&[(LOG, Change::Remove)]).unwrap();
-    broker.log.write(&seed).unwrap();
+async fn a_seed_that_the_grant_does_not_name_rejoins_before_it_votes() {
+    for name in [None, Some(Change::SeededBy(BootId(9)))] {
+        let seed = |it: Vec<_>| [&it[..2], name.as_slice(), &[Change::Prove]].concat();
+        assert!(rejoins_before_it_votes(with_a_seed(seed).await).await);
+    }
+}
 
-    let mut broker = Broker::start(broker.disk, BootId(3)).await;
-    let first = writes_to(LOG, &broker).next();
-    assert!(matches!(first, Some(Change::Identify(_))), "{first:?}");
-    assert_eq!(broker.produce().await, Ok(Offset(0)));
+#[tokio::test(start_paused = true)]
+async fn a_seed_that_was_granted_votes_after_a_crash_but_not_without_its_mark() {
+    // The crash comes before the grant is on the disk, or after.
+    for (writes, keeps_mark) in [(4, true), (5, true), (4, false), (5, false)] {
+        let disk = with_a_seed(|it| it[..writes].to_vec()).await;
+        if !keeps_mark {
+            disk.power_loss();
+        }
+        assert_eq!(rejoins_before_it_votes(disk).await, !keeps_mark, "{writes}");
+    }
+}
+
+/// The earlier process's claim may still be on its way.
+#[tokio::test(start_paused = true)]
+async fn a_seed_keeps_its_name_through_a_crash_and_gets_a_new_one_without_its_mark() {
+    for (keeps_mark, name) in [(true, BootId(2)), (false, BootId(3))] {
+        let mut broker = Broker::new(founded_disk(), BootId(2));
+        broker.flushes_hang_at = Some(LOG);
+        broker.run().await;
+        if !keeps_mark {
+            broker.disk.power_loss();
+        }
+        let view = Broker::start(broker.disk, BootId(3)).await.view.unwrap();
+        assert_eq!(view.catalog.shards()[&SHARD].seeded_by[&ME], name);
+    }
 }
 
 /// A replica that is dropped and started again must not pass for its former self. Its boot id shows

@@ -78,7 +78,7 @@ impl Disk {
             }
             Change::Identify(own) => (self.own_disk, self.clean_stop) = (own, None),
             Change::Reserve(_) | Change::KeepRoom(_) | Change::CheckpointPart { .. } => {}
-            Change::Upgrade(_) | Change::Provenance(_) | Change::Flush => {}
+            Change::Upgrade(_) | Change::Provenance(_) | Change::SeededBy(_) | Change::Flush => {}
             Change::Remove => *self = Self::default(),
         }
     }
@@ -140,6 +140,7 @@ impl Disk {
             dismissed_at: self.dismissed_at,
             clean_stop: self.clean_stop,
             own_disk: self.own_disk,
+            seeded_by: None,
             registry: self.registry.clone(),
         })
     }

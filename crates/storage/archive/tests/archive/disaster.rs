@@ -51,7 +51,12 @@ fn revive(incarnation: u32, among: &[u16]) -> Command {
 }
 
 fn claim(incarnation: u32) -> Command {
-    Command::ClaimSeed { shard: SHARD, incarnation: Incarnation(incarnation), broker: BrokerId(1) }
+    Command::ClaimSeed {
+        shard: SHARD,
+        incarnation: Incarnation(incarnation),
+        broker: BrokerId(1),
+        seeded_by: None,
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -249,7 +254,7 @@ async fn a_lost_partition_has_a_higher_epoch_on_a_shard_that_was_added_after_the
     resume(&new).await;
     let (shard, broker) = (ShardId(1), BrokerId(1));
     let incarnation = new.now().shards()[&shard].incarnation;
-    new.apply(Command::ClaimSeed { shard, incarnation, broker }).unwrap();
+    new.apply(Command::ClaimSeed { shard, incarnation, broker, seeded_by: None }).unwrap();
     new.apply(grow("scans", 2)).unwrap();
     assert_eq!(new.now().shard_of(added), Some(shard));
     assert!(new.first_epoch(added) > old.first_epoch(added));

@@ -179,6 +179,7 @@ async fn a_partition_that_only_a_lost_shard_knew_has_a_higher_epoch_wherever_it_
     revive_shard(&old, 0);
     archive(&old).await;
     old.apply(Command::ClaimSeed {
+        seeded_by: None,
         shard: SHARD,
         incarnation: Incarnation(1),
         broker: BrokerId(1),

@@ -82,6 +82,7 @@ pub struct ReplicaMetadata {
     pub clean_stop: Option<CleanStop>,
     pub own_disk: OwnDisk,
     pub registry: Registry,
+    pub seeded_by: Option<BootId>,
 }
 
 impl ReplicaMetadata {

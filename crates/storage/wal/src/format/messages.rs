@@ -110,6 +110,7 @@ fn metadata_to_proto(log: &LogId, metadata: &ReplicaMetadata) -> proto::ReplicaM
         clean_stop,
         own_disk: OwnDisk { id, since },
         registry,
+        seeded_by,
     } = metadata;
     let deltas = |of: fn(&Position) -> u64| {
         let before = std::iter::once(base).chain(term_starts);
@@ -141,6 +142,7 @@ fn metadata_to_proto(log: &LogId, metadata: &ReplicaMetadata) -> proto::ReplicaM
         disk_id: id.to_proto(),
         disk_id_since: unless_default(since),
         registry: registry.iter().next().map(|_| registry.to_proto()),
+        seeded_by: seeded_by.to_proto(),
     }
 }
 
@@ -187,6 +189,7 @@ fn metadata_from_proto(proto: proto::ReplicaMetadata) -> Decoded<(LogId, Replica
             since: live(proto.disk_id_since.unwrap_or_default())?,
         },
         registry: live(proto.registry.unwrap_or_default())?,
+        seeded_by: live(proto.seeded_by)?,
     };
     Ok((required(proto.log)?, metadata))
 }

@@ -56,6 +56,7 @@ fn manifest() -> Manifest {
         outline,
         dismissed_at: at(2, 6),
         clean_stop: Some(CleanStop { number: 3, boot_id: BootId(9) }),
+        seeded_by: None,
         own_disk: OwnDisk { id: since.disk, since },
         registry,
     };

@@ -191,7 +191,11 @@ impl Log {
             Change::Append(entries) => self.append(log, entries)?,
             Change::Repair(entries) => self.repair(log, entries)?,
             Change::Discard(from) => self.discard(log, *from)?,
-            Change::Vote(vote) => self.writer.metadata(log).vote = *vote,
+            Change::Vote(vote) => {
+                let metadata = self.writer.metadata(log);
+                (metadata.vote, metadata.seeded_by) = (*vote, None);
+            }
+            Change::SeededBy(boot_id) => self.writer.metadata(log).seeded_by = Some(*boot_id),
             Change::Commit(index) => {
                 let metadata = self.writer.metadata_for_hint(log).expect("only a log has commits");
                 assert!(

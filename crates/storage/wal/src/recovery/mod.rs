@@ -281,6 +281,7 @@ fn describe(
         dismissed_at,
         clean_stop: metadata.clean_stop,
         own_disk: metadata.own_disk,
+        seeded_by: metadata.seeded_by,
         registry: metadata.registry.clone(),
     })
 }

@@ -324,6 +324,7 @@ impl Run {
             Change::Prove => edit(&|replica| (replica.whole, replica.proven) = (true, true)),
             Change::Doubt => edit(&|replica| (replica.whole, replica.proven) = (false, false)),
             Change::Dismiss(_)
+            | Change::SeededBy(_)
             | Change::Register(..)
             | Change::Identify(_)
             | Change::Upgrade(_)

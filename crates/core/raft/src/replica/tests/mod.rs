@@ -63,6 +63,7 @@ fn disk(voters: &[u16]) -> Recovered {
         dismissed_at: Position::default(),
         clean_stop: None,
         own_disk: Default::default(),
+        seeded_by: None,
         registry: Registry::default(),
     }
 }
