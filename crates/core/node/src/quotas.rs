@@ -168,13 +168,13 @@ impl Quotas {
         self.grant_of(0, 0)
     }
 
-    pub fn grant(&mut self, shard: ShardId, request: SpaceRequest, catalog: Usage) -> Grant {
+    pub fn grant(&mut self, shard: ShardId, request: SpaceRequest, catalog: &mut Replica) -> Grant {
         let SpaceRequest { usage, appended, is_busy, has_replica } = request;
         self.lacked = self.lacked.max(usage.lacks);
         let before = self.accounts.insert(shard, Account { usage, ..Account::default() });
 
         let totals = self.totals();
-        let unwritten = totals.unwritten + catalog.unwritten;
+        let unwritten = totals.unwritten + catalog.usage().unwritten;
         let taken = unwritten + self.catalogs_room(unwritten, 0);
         let room = self.space.room_for_entries.saturating_sub(taken);
         // One that is over its share may go on, as its majority may need it. It leaves the last
@@ -195,6 +195,8 @@ impl Quotas {
         let before = before.filter(|_| has_replica);
         let credit = credit.max(before.map_or(0, |it| it.ceiling.saturating_sub(appended)));
         self.accounts.insert(shard, Account { usage, ceiling, credit, lack });
+        // The catalog was left less than it may hold from before.
+        self.share_with_catalog(catalog);
         self.grant_of(usage.used, ceiling)
     }
 
@@ -333,6 +335,9 @@ fn least_room(quota: Quota) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use weir_raft::{ReplicaConfig, Timing};
+    use weir_types::{BootId, Moment};
+
     use super::*;
 
     const ROOM: u64 = 90 << 20;
@@ -347,7 +352,29 @@ mod tests {
     /// For a busy shard that has written all that it has `appended`. Returns its new ceiling.
     fn renew(quotas: &mut Quotas, shard: u16, appended: u64, has_replica: bool) -> u64 {
         let request = SpaceRequest { appended, is_busy: true, has_replica, ..Default::default() };
-        quotas.grant(ShardId(shard), request, Usage::default()).ceiling
+        quotas.grant(ShardId(shard), request, &mut catalog()).ceiling
+    }
+
+    fn catalog() -> Replica {
+        let (me, boot_id, timing, quota) = (BrokerId(0), BootId(1), Timing::default(), ROOM);
+        let config = ReplicaConfig { me, boot_id, timing, quota, memory: Memory::small(quota) };
+        Replica::open(config, None, Moment::START)
+    }
+
+    #[test]
+    fn a_shard_is_not_granted_room_that_the_catalog_holds_for_a_lack() {
+        let (mut quotas, mut catalog, mut appended) = (three_shards(), catalog(), 0);
+        quotas.set_shares(1);
+        quotas.take_room_to_ask(ROOM);
+        quotas.share_with_catalog(&mut catalog);
+        assert!(catalog.room_to_propose(0) > Some(ROOM / 2));
+        // The shard spends each credit, and the log has yet to report any of that.
+        for _ in 0..10 {
+            let usage = Usage { used: appended, unwritten: appended, lacks: 0 };
+            let request = SpaceRequest { usage, appended, is_busy: true, has_replica: true };
+            appended = quotas.grant(ShardId(0), request, &mut catalog).ceiling;
+            assert!(appended + catalog.room_to_propose(0).unwrap() <= ROOM);
+        }
     }
 
     #[test]

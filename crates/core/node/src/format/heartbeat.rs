@@ -94,6 +94,7 @@ impl Format for LogReport {
             fullness,
             traffic,
             groups,
+            quota,
         } = self;
         proto::LogReport {
             leader: leader.to_proto(),
@@ -105,6 +106,7 @@ impl Format for LogReport {
             unsealed_bytes: *unsealed_bytes,
             unsealed_ms: *unsealed_ms,
             fullness: *fullness,
+            quota_bytes: *quota,
             traffic: traffic.to_proto(),
             groups: groups.map(|it| proto::GroupRoom { bytes: it.bytes, limit: it.limit }),
         }
@@ -121,6 +123,7 @@ impl Format for LogReport {
             unsealed_bytes: proto.unsealed_bytes,
             unsealed_ms: proto.unsealed_ms,
             fullness: proto.fullness,
+            quota: proto.quota_bytes,
             traffic: live(proto.traffic)?,
             groups: proto.groups.map(|it| GroupRoom { bytes: it.bytes, limit: it.limit }),
         })

@@ -82,6 +82,7 @@ fn heartbeat(standing: BucketStanding) -> BrokerHeartbeat {
         unsealed_bytes: 5000,
         unsealed_ms: 1200,
         fullness: 0.25,
+        quota: None,
         groups: Some(crate::GroupRoom { bytes: 700, limit: 1 << 20 }),
         traffic: Some(Traffic {
             rate: 9000,

@@ -168,6 +168,8 @@ pub struct LogReport {
     pub traffic: Option<Traffic>,
     /// `None` for the catalog, and before cluster version 4.
     pub groups: Option<GroupRoom>,
+    /// Likewise. It is what `fullness` is a share of, so a short disk lowers it.
+    pub quota: Option<u64>,
 }
 
 /// What a shard's groups and their offsets take of its checkpoint, and the most that they may.

@@ -74,7 +74,7 @@ impl Node {
                 self.shards.insert(id, *status);
             }
             ShardNews::NeedsSpace(request) => {
-                let grant = self.quotas.grant(id, request, self.copy.replica.usage());
+                let grant = self.quotas.grant(id, request, &mut self.copy.replica);
                 self.out.tell_shard(id, ShardEvent::Grant(grant));
             }
             ShardNews::Propose(command, purpose) => {

@@ -88,3 +88,33 @@ async fn on_a_short_disk_a_hand_over_of_many_producers_gets_into_the_catalogs_lo
     assert_eq!(broker.view.as_ref().unwrap().catalog.shard_of(SCANS), Some(target));
     assert_eq!(broker.produce_as(0, 0, 1).await, Ok(Offset(1500)));
 }
+
+/// Moves the partition with so many producers, and returns the shard on which it then takes a record.
+async fn move_with(producers: u64, shards: u16, disk_size: u64) -> ShardId {
+    let (disk, to) = (founded_disk(), ShardId(1));
+    disk.set_size(disk_size);
+    let mut broker = Broker::start(disk, BootId(2)).await;
+    broker.create("scans", 1).await;
+    broker.ask(Request::Catalog(Command::AddShards { total: shards, among: [ME].into() })).await;
+    for hundred in 0..producers / 100 {
+        broker.run_and_archive().await;
+        arrive(&mut broker, hundred * 100..(hundred + 1) * 100).await;
+    }
+    broker.ask(Request::Catalog(Command::Move { partitions: vec![SCANS], to })).await;
+    broker.run_and_archive().await;
+    broker.run_and_archive().await;
+    assert_eq!(broker.produce_as(0, 0, 0).await, Ok(Offset(0)), "a retry is still a duplicate");
+    assert_eq!(broker.produce_as(0, 0, 1).await, Ok(Offset(producers)));
+    broker.view.unwrap().catalog.shard_of(SCANS).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_whose_hand_over_the_catalog_has_no_room_for_is_called_off() {
+    assert_eq!(move_with(8000, 2, CAPACITY * 4).await, SHARD);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_whose_producers_the_target_has_no_room_for_is_called_off() {
+    assert_eq!(move_with(2000, 24, CAPACITY * 4).await, SHARD, "its share is small");
+    assert_eq!(move_with(6000, 2, CAPACITY / 2).await, SHARD, "its disk is short");
+}

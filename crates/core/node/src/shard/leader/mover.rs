@@ -25,6 +25,8 @@ const FREEZE_AGAIN_AFTER: Duration = Duration::from_secs(10);
 /// with few retries does not spend them all on one pause.
 const HOLD_REFUSALS_FOR: Duration = Duration::from_millis(700);
 const TELL_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// The catalog's log may have no room for a hand-over, and the partition is down while it waits.
+const CANCEL_HAND_OVER_AFTER: Duration = Duration::from_secs(10);
 /// A producer's row takes about 60 bytes, and 128 at worst. So those that are on their way may take a
 /// 16th of a log.
 const QUOTA_PER_PRODUCER: u64 = 2048;
@@ -37,6 +39,8 @@ pub(crate) struct Mover {
     stage: Stage,
     /// When the catalog may be told of each partition again.
     tell_at: BTreeMap<PartitionId, Moment>,
+    /// When each move whose hand-over has been proposed is given up.
+    cancel_at: BTreeMap<(PartitionId, MoveId), Moment>,
     /// The partitions that have arrived, each with the index from which any cut's checkpoint has its producers.
     arrivals: BTreeMap<(PartitionId, MoveId), LogIndex>,
     held: Vec<HeldRefusal>,
@@ -72,6 +76,7 @@ impl Mover {
             term,
             stage,
             tell_at: BTreeMap::new(),
+            cancel_at: BTreeMap::new(),
             arrivals: BTreeMap::new(),
             held: Vec::new(),
         }
@@ -187,6 +192,9 @@ impl Mover {
     fn tell_the_catalog(&mut self, turn: &mut Turn, shard: &Shard, reads: &mut Reads) {
         let (now, catalog, here, term) = (turn.now, turn.catalog, self.here, self.term);
         self.tell_at.retain(|partition, at| now < *at && catalog.moves().contains_key(partition));
+        self.cancel_at.retain(|(partition, id), _| {
+            catalog.moves().get(partition).is_some_and(|it| it.id == *id)
+        });
         for (&partition, &Move { id, from, to, ref producers, .. }) in catalog.moves() {
             let is_handed_over = producers.is_some();
             if from == here && is_handed_over {
@@ -200,9 +208,10 @@ impl Mover {
             let outgoing = shard.outgoing_moves().get(partition).filter(|&(known, _)| known == id);
             let command = match outgoing {
                 Some((_, MoveStage::Final)) => {
-                    shard.to_hand_over(partition).map(|(end, producers)| {
-                        CatalogCommand::HandOver(HandOver { partition, id, end, term, producers })
-                    })
+                    if let Some((end, producers)) = shard.to_hand_over(partition) {
+                        self.hand_over(turn, to, HandOver { partition, id, end, term, producers });
+                    }
+                    None
                 }
                 Some((_, MoveStage::Open))
                     if !shard.can_move(partition, None)
@@ -225,6 +234,36 @@ impl Mover {
             }
         }
     }
+
+    /// Or cancels the move. The catalog takes whichever comes first, and rejects the other.
+    fn hand_over(&mut self, turn: &mut Turn, to: ShardId, hand_over: HandOver) {
+        let (now, partition, id) = (turn.now, hand_over.partition, hand_over.id);
+        let bytes = hand_over.producers.len() as u64;
+        let fits = room_to_arrive(turn, to).is_none_or(|room| bytes <= room);
+        let cancel_at =
+            *self.cancel_at.entry((partition, id)).or_insert(now + CANCEL_HAND_OVER_AFTER);
+        self.tell_at.insert(partition, now + TELL_AGAIN_AFTER);
+        // It goes first even when it is overdue, so a catalog that was merely away still takes it.
+        if fits {
+            turn.out.propose(CatalogCommand::HandOver(hand_over), Purpose::Unwatched);
+        }
+        if !fits || now >= cancel_at {
+            let why = if fits {
+                "the catalog has not taken them"
+            } else {
+                "the target's log is too small"
+            };
+            tracing::warn!(%partition, bytes, "cannot move a partition with its producers: {why}");
+            turn.out.propose(CatalogCommand::CancelMove { partition, id }, Purpose::Unwatched);
+        }
+    }
+}
+
+/// For one partition's producers. All that arrive are in one entry of the target's log, and by then
+/// no move can be cancelled.
+fn room_to_arrive(turn: &Turn, to: ShardId) -> Option<u64> {
+    let arriving = turn.catalog.moves().values().filter(|it| it.to == to).count();
+    Some(turn.view.shard(to)?.quota? / 2 / arriving.max(1) as u64)
 }
 
 /// How many producers each moving partition may take along. They pass through the catalog's log and

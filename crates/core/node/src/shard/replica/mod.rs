@@ -225,6 +225,7 @@ impl ShardReplica {
             unsealed_bytes: self.unsealed_bytes(),
             unsealed_ms: leader.unsealed_for(now).as_millis() as u64,
             groups: Some(leader.coordination.room(&self.shard)),
+            quota: Some(self.raft.smallest_quota()),
             traffic: leader.gauge.traffic.clone(),
             ..LogReport::of(now, config.me, leader.term, &self.raft)
         })
