@@ -40,11 +40,24 @@ def test_shards_that_cannot_start_yet_take_nothing_from_those_that_serve(tmp_pat
         assert len(first.status()["shards"]) == total
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=pytest.RaisesExc(AssertionError, match="; from "),
-    reason="new shards take their shares before the old logs have drained",
-)
+def test_only_so_many_shards_are_added_as_the_old_logs_have_room_beside(tmp_path):
+    with Site(tmp_path) as site:
+        first, topic = site.brokers[0], Topic(site.found(), partitions=3)
+        topic.write(3)
+        fullness = lambda: [shard["fullness"] for shard in first.status()["shards"][:3]]
+        site.bucket.set_faults(down=True)
+        while min(fullness()) < 0.2:
+            topic.write(1500)
+        before = max(fullness())
+
+        add = [WEIR, "add-shards", "--no-wait", site.admin()]
+        refused = subprocess.run([*add, "--total=18"], timeout=300, capture_output=True, text=True)
+        assert refused.returncode == 1 and "add fewer shards" in refused.stderr
+        subprocess.run([*add, "--total=6"], timeout=300, check=True)
+        time.sleep(1)
+        assert max(fullness()) < 1.5 * before, "they have no share until they can start"
+
+
 def test_new_shards_wait_for_the_old_logs_to_drain(tmp_path):
     with Site(tmp_path) as site:
         first, topic = site.brokers[0], Topic(site.found(), partitions=3)

@@ -47,8 +47,16 @@ pub(crate) fn for_shard(log_capacity: u64, replicas: usize) -> u64 {
 
 /// What each broker gives one of its shard replicas, as far as the catalog can tell.
 pub(crate) fn for_shard_by_broker(catalog: &Catalog) -> BTreeMap<BrokerId, u64> {
+    shared_among(catalog, |id| !catalog.awaits_bucket(id))
+}
+
+/// Likewise, if it is these shards that have a share.
+pub(crate) fn shared_among(
+    catalog: &Catalog,
+    has_share: impl Fn(ShardId) -> bool,
+) -> BTreeMap<BrokerId, u64> {
     let mut replicas = BTreeMap::new();
-    let shards = catalog.shards().iter().filter(|&(&id, _)| !catalog.awaits_bucket(id));
+    let shards = catalog.shards().iter().filter(|&(&id, _)| has_share(id));
     for broker in shards.flat_map(|(_, info)| &info.replicas) {
         *replicas.entry(broker).or_insert(0) += 1;
     }

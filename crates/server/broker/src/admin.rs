@@ -209,7 +209,23 @@ async fn upgrade(State(orders): State<Orders>, Json(Upgrade { to }): Json<Upgrad
 }
 
 async fn add_shards(State(orders): State<Orders>, Json(add): Json<AddShards>) -> Answer {
-    orders.propose(|_| Ok(Command::AddShards { total: add.total, among: add.among.clone() })).await
+    let decide = |catalog: &Catalog| {
+        let command = Command::AddShards { total: add.total, among: add.among.clone() };
+        let mut next = catalog.clone();
+        let adds =
+            next.apply(command.clone()).is_ok() && next.shards().len() > catalog.shards().len();
+        match orders.node.view().overfilled_by(&next).filter(|_| adds) {
+            None => Ok(command),
+            Some(shard) => Err((
+                StatusCode::CONFLICT,
+                format!(
+                    "shard {shard}'s log would be full once it shared its brokers with so many more; \
+                     wait until it has been sealed (see `weir status`), or add fewer shards"
+                ),
+            )),
+        }
+    };
+    orders.propose(decide).await
 }
 
 async fn move_partition(State(orders): State<Orders>, Json(asked): Json<MovePartition>) -> Answer {

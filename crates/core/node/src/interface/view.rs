@@ -13,12 +13,14 @@ use weir_log::Lineage;
 use weir_log::Membership;
 use weir_raft::Remains;
 use weir_raft::Replica;
+use weir_shard::Room;
 use weir_types::{
     BrokerId, CatalogVersion, ClusterVersion, Incarnation, LeaderEpoch, LogId, LogIndex, Moment,
     PartitionId, ShardId, Term,
 };
 
 use crate::interface::traffic::Strain;
+use crate::quotas;
 use crate::{BucketReport, BucketStanding, ClusterTime, Health, Traffic};
 
 #[derive(Clone)]
@@ -345,6 +347,24 @@ impl View {
     /// Whether this broker should run maintenance (I13).
     pub fn runs_maintenance(&self, me: BrokerId) -> bool {
         self.catalog_leader() == Some(me) && self.own.is_bucket_confirmed
+    }
+
+    /// A shard whose log would be too full for records, once all the shards of `next` had their shares.
+    pub fn overfilled_by(&self, next: &Catalog) -> Option<ShardId> {
+        let present = quotas::for_shard_by_broker(&self.catalog);
+        let coming = quotas::shared_among(next, |_| true);
+        self.catalog.shards().keys().copied().find(|&id| {
+            let quota = |of: &BTreeMap<_, u64>| {
+                self.replicas(id).iter().filter_map(|it| of.get(it).copied()).min()
+            };
+            let (Some(report), Some(present), Some(coming)) =
+                (self.shard(id), quota(&present), quota(&coming))
+            else {
+                return false;
+            };
+            let fullness = f64::from(report.fullness) * present as f64 / coming as f64;
+            coming < present && Room::Records.bytes_left(fullness, coming) == 0
+        })
     }
 
     pub fn shard(&self, shard: ShardId) -> Option<&LogReport> {
