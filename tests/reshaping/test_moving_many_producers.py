@@ -13,7 +13,7 @@ TOO_MANY = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("capacity", ["512MiB", pytest.param("64MiB", marks=TOO_MANY)])
+@pytest.mark.parametrize("capacity", ["512MiB", "64MiB"])
 def test_a_partition_with_many_producers_can_be_moved(start_cluster, capacity):
     cluster = start_cluster(brokers=1, shards=2, settings={"log.capacity": capacity})
     Topic(cluster, partitions=1)
@@ -25,10 +25,11 @@ def test_a_partition_with_many_producers_can_be_moved(start_cluster, capacity):
         weir("move", "--topic=scans", "--partition=0", f"--to={shard}", f"--dir={cluster.dir}")
 
 
-def test_a_partition_takes_the_whole_fleet_along_and_knows_its_retries(start_cluster):
+@pytest.mark.parametrize("vans", [40_000, pytest.param(46_000, marks=TOO_MANY)])
+def test_a_partition_takes_the_whole_fleet_along_and_knows_its_retries(start_cluster, vans):
     cluster = start_cluster(brokers=1, shards=2, settings={"log.capacity": "2GiB"})
     wire.create_topic(cluster.bootstrap, "scans")
-    connection, record, vans = wire.Connection(cluster.bootstrap), wire.record(b"a scan"), 40_000
+    connection, record = wire.Connection(cluster.bootstrap), wire.record(b"a scan")
 
     def batch(van):
         return wire.batch(record, sequence=(van, 0, 0))

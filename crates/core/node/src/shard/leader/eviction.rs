@@ -17,6 +17,11 @@ const QUOTA_PER_PRODUCER: u64 = 2048;
 /// With the default bound, a retry is then known for five minutes at 9,000 new pairs a second.
 const EVICTED_PER_KNOWN: u64 = 5;
 
+/// How many a shard with this quota remembers, unless its settings allow fewer.
+pub(super) fn producers_within(quota: u64) -> u64 {
+    (quota / QUOTA_PER_PRODUCER).max(LEAST_PRODUCERS)
+}
+
 #[derive(Default)]
 pub(super) struct Eviction {
     /// From the proposal until it is applied.
@@ -25,8 +30,9 @@ pub(super) struct Eviction {
 
 impl Eviction {
     pub fn poll(&mut self, turn: &Turn, shard: &Shard, replica: &mut Replica) {
-        let room = replica.smallest_wanted_quota() / QUOTA_PER_PRODUCER;
-        let most = (room.max(LEAST_PRODUCERS) as usize).min(turn.config.max_producers);
+        let quota = replica.smallest_wanted_quota();
+        let room = quota / QUOTA_PER_PRODUCER;
+        let most = (producers_within(quota) as usize).min(turn.config.max_producers);
         let rows = shard.producer_rows();
         if rows.known.max(rows.temporary) > most && !self.is_proposed && replica.takes_proposals() {
             // The room is for two rows a producer. Evicted ones get what the bound leaves of that,

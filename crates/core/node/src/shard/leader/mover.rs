@@ -7,11 +7,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_catalog::{Command as CatalogCommand, HandOver, Move, MoveId};
+use weir_catalog::{Catalog, Command as CatalogCommand, HandOver, Move, MoveId};
 use weir_raft::Replica;
 use weir_shard::{MoveStage, Room, Shard, ShardCommand};
 use weir_types::{ClusterVersion, LogIndex, Moment, PartitionId, ShardId, Term};
 
+use super::eviction;
 use crate::interface::outbox::ReplySlot;
 use crate::interface::shard_event::Purpose;
 use crate::shard::reads::Reads;
@@ -27,11 +28,10 @@ const HOLD_REFUSALS_FOR: Duration = Duration::from_millis(700);
 const TELL_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// The catalog's log may have no room for a hand-over, and the partition is down while it waits.
 const CANCEL_HAND_OVER_AFTER: Duration = Duration::from_secs(10);
-/// A producer's row takes about 60 bytes, and 128 at worst. So those that are on their way may take a
-/// 16th of a log.
-const QUOTA_PER_PRODUCER: u64 = 2048;
 /// A hand-over is one command, which must fit in the 8 MiB that may wait for the archive.
 const MOST_PRODUCERS: u64 = 45_000;
+/// Of all the moves together, since the catalog keeps them until they have arrived.
+const MOST_PRODUCERS_ON_THEIR_WAY: u64 = 1 << 19;
 
 pub(crate) struct Mover {
     here: ShardId,
@@ -209,7 +209,12 @@ impl Mover {
             let command = match outgoing {
                 Some((_, MoveStage::Final)) => {
                     if let Some((end, producers)) = shard.to_hand_over(partition) {
-                        self.hand_over(turn, to, HandOver { partition, id, end, term, producers });
+                        self.hand_over(
+                            turn,
+                            shard,
+                            to,
+                            HandOver { partition, id, end, term, producers },
+                        );
                     }
                     None
                 }
@@ -236,10 +241,13 @@ impl Mover {
     }
 
     /// Or cancels the move. The catalog takes whichever comes first, and rejects the other.
-    fn hand_over(&mut self, turn: &mut Turn, to: ShardId, hand_over: HandOver) {
+    fn hand_over(&mut self, turn: &mut Turn, shard: &Shard, to: ShardId, hand_over: HandOver) {
         let (now, partition, id) = (turn.now, hand_over.partition, hand_over.id);
         let bytes = hand_over.producers.len() as u64;
-        let fits = room_to_arrive(turn, to).is_none_or(|room| bytes <= room);
+        // As many as any move may carry are tried, however many move at once.
+        let in_catalog =
+            room_in_the_catalog(turn.catalog).filter(|_| !shard.can_move(partition, None));
+        let fits = room_to_arrive(turn, to).into_iter().chain(in_catalog).all(|room| bytes <= room);
         let cancel_at =
             *self.cancel_at.entry((partition, id)).or_insert(now + CANCEL_HAND_OVER_AFTER);
         self.tell_at.insert(partition, now + TELL_AGAIN_AFTER);
@@ -248,11 +256,7 @@ impl Mover {
             turn.out.propose(CatalogCommand::HandOver(hand_over), Purpose::Unwatched);
         }
         if !fits || now >= cancel_at {
-            let why = if fits {
-                "the catalog has not taken them"
-            } else {
-                "the target's log is too small"
-            };
+            let why = if fits { "the catalog has not taken them" } else { "a log is too small" };
             tracing::warn!(%partition, bytes, "cannot move a partition with its producers: {why}");
             turn.out.propose(CatalogCommand::CancelMove { partition, id }, Purpose::Unwatched);
         }
@@ -266,13 +270,17 @@ fn room_to_arrive(turn: &Turn, to: ShardId) -> Option<u64> {
     Some(turn.view.shard(to)?.quota? / 2 / arriving.max(1) as u64)
 }
 
-/// How many producers each moving partition may take along. They pass through the catalog's log and
-/// the target's.
-fn most_producers(turn: &Turn) -> Option<u32> {
-    let catalog = turn.catalog;
+/// Likewise in the catalog, whose log and checkpoint both hold them.
+fn room_in_the_catalog(catalog: &Catalog) -> Option<u64> {
     let capacities = catalog.brokers().values().map(|it| it.log_capacity).filter(|&it| it > 0);
-    let of_shards = quotas::for_shard_by_broker(catalog).into_values();
-    let quota = capacities.map(quotas::for_catalog).chain(of_shards).min()?;
-    let share = quota / QUOTA_PER_PRODUCER / catalog.moves().len().max(1) as u64;
+    Some(capacities.map(quotas::for_catalog).min()? / 4 / catalog.moves().len().max(1) as u64)
+}
+
+/// How many producers each moving partition may take along: between them, all that a shard remembers.
+/// Whether their bytes fit is known only once they are frozen.
+fn most_producers(turn: &Turn) -> Option<u32> {
+    let quota = quotas::for_shard_by_broker(turn.catalog).into_values().min()?;
+    let together = eviction::producers_within(quota).min(MOST_PRODUCERS_ON_THEIR_WAY);
+    let share = together / turn.catalog.moves().len().max(1) as u64;
     (turn.out.version >= ClusterVersion::FOURTH).then_some(share.min(MOST_PRODUCERS) as u32)
 }
