@@ -330,6 +330,10 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Survivors of two incarnations](survivors-of-two-incarnations.md).
 - [A move that waited for a cut](a-move-that-waited-for-a-cut.md).
 - [A hand-over that the catalog had no room for](a-hand-over-without-room.md).
+- [Producers that fitted in no log stopped their partition](a-hand-over-that-never-fits.md).
+- [Room that the catalog and a shard both held](room-granted-twice.md).
+- [A crash cost a new shard's replica its vote](a-seed-that-lost-its-vote.md).
+- [A move that an outage of the bucket catches](a-move-caught-by-an-outage.md). Still open.
 - [A hole that came after the simulator's oracle expected it](a-hole-that-came-after-its-era.md).
 - [A revived catalog was not recognised once it had pruned its archive](a-claim-before-pruned-segments.md).
 - [A lead swung between a short disk and an old copy of the catalog](a-lead-between-a-short-disk-and-an-old-catalog.md).

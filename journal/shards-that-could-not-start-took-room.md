@@ -8,6 +8,9 @@
 
 **Cost.** When the bucket returns, the old logs can be over their new shares, and hold producers back until they have sealed that much.
 
-**Still open.** If the bucket returns for only a moment, they stay so: from 47% to 97% in `test_new_shards_wait_for_the_old_logs_to_drain`. No fix was tried. To hold seeds back until the old logs fit would keep shards from starting in a cluster that is busy enough to need them.
+**A second way.** If the bucket returned for only a moment, they stayed so: from 47% to 97%. So `weir add-shards` is now refused if a log would be too full for records at its new share.
+A cluster that is far behind must add fewer shards at a time, or brokers with them. To hold the seeds back instead would leave shards in the catalog that might never start.
 
-**Test.** `test_shards_that_cannot_start_yet_take_nothing_from_those_that_serve`.
+The check is made when the operator asks. If the logs fill further before the new shards start, they are then as full as if those had started at once.
+
+**Tests.** `test_only_so_many_shards_are_added_as_the_old_logs_have_room_beside`, `test_shards_that_cannot_start_yet_take_nothing_from_those_that_serve`, `test_new_shards_wait_for_the_old_logs_to_drain`.

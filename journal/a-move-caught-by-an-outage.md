@@ -1,0 +1,21 @@
+# A move that an outage of the bucket catches
+
+**How it shows.** The bucket fails after the catalog has taken a hand-over, and before it is archived. The partition refuses reads and writes until the bucket is back (P8). This is still open.
+
+**Cause.** The source has stopped for good, and the target is told only once the hand-over is archived. Nobody knows whether the last PUT has landed, or will.
+A revived catalog believes the archive. So whichever shard went on meanwhile, the revival could give the partition to the other, at offsets that have been used.
+
+**What was considered.**
+
+| cure | why it is not safe |
+|---|---|
+| Open the target at the commit. | If the PUT is lost with the catalog, the revival cancels the move. The source goes on at the same offset, and the target drops its records. |
+| Give the partition back to the source after a while. | If the PUT has landed, the revival opens the target at the same offset, and the source drops its records. |
+| Archive one more step first. | The last PUT before the target opens has the same doubt. |
+| Open the target once every broker's copy of the catalog has the hand-over. | The copy that survives may be an old disk's. |
+
+**What a cure needs.** A revival must ask the shard that may have gone on, as it does for topics, and keep the other closed until it has the answer. That is easy while both shards live.
+But disks that cost the catalog its majority often cost a shard its own. A revival of the source would have to put off its hole until the target has answered.
+One of the target would have to give the hand-over back from the survivor's log, before the salvage is recorded. None of that was built: a mistake there loses records, where the bug costs time.
+
+**Test.** `test_a_partition_that_was_being_moved_takes_records_while_the_bucket_is_down`, which is expected to fail.
