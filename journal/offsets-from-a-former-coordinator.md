@@ -12,3 +12,6 @@ That needs no memory of the client. Those that do not name themselves as librdka
 **Tests.** `test_so_does_a_consumer_whose_connection_was_given_no_assignment`, `librdkafka_is_told_to_ask_again_by_an_offset_that_is_not_taken_for_none`.
 
 **Cost.** librdkafka's `committed` now waits for the new coordinator, where it failed at once. If the assignment changes while the request is under way, the application still sees the error, though librdkafka then asks again.
+
+**What is left.** librdkafka's admin client [crashes at that answer](stock-clients.md#two-faults-that-are-the-clients-own), before this fix and after, as it does on Kafka:
+`test_librdkafkas_admin_client_outlives_a_change_of_coordinator`. It remembers the coordinator, so any other refusal would probably keep it at the wrong broker. That was not tried, nor was passing its request on to the coordinator.

@@ -1,6 +1,9 @@
 """Every client carries on, losing nothing, while brokers are killed or partitions change shards."""
 
 import json
+import signal
+import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -214,3 +217,36 @@ def test_so_does_a_consumer_whose_connection_was_given_no_assignment(start_clust
 
         wait_until(has_read_all, "the consumer to read")
         consumer.close()
+
+
+ASKS_FOR_OFFSETS_TWICE = """
+import sys
+from confluent_kafka import ConsumerGroupTopicPartitions
+from confluent_kafka.admin import AdminClient
+
+admin = AdminClient({"bootstrap.servers": sys.argv[1], "log_level": 0})
+for _ in range(2):
+    admin.list_consumer_group_offsets([ConsumerGroupTopicPartitions("billing")])["billing"].result()
+    print(flush=True)
+    sys.stdin.readline()
+"""
+
+
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="crashed"),
+    reason="librdkafka crashes at NOT_COORDINATOR, unless the lead has already come back",
+)
+def test_librdkafkas_admin_client_outlives_a_change_of_coordinator(start_cluster):
+    cluster = start_cluster(shards=1, settings=SMALL_LOG)
+    cluster.wait_in_sync()
+    command = [sys.executable, "-c", ASKS_FOR_OFFSETS_TWICE, cluster.bootstrap]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as monitor:
+        monitor.stdout.readline()
+        old = cluster.leader()
+        old.pause()
+        time.sleep(2)
+        old.resume()
+        time.sleep(0.3)
+        monitor.communicate()
+    assert monitor.returncode != -signal.SIGSEGV, "it crashed"
