@@ -5,8 +5,9 @@
 **Cause.** Objects were looked for from the last snapshot but one, as far as the first missing segment. If that came before the newest snapshot, the restore began from the snapshot, and nobody had looked for what was sealed in between.
 
 **Fix.** What the snapshot names beyond the gap is looked for too, also below new index objects. If some is late, the restore goes back to the gap.
+It does not if the snapshot shows a disaster that the gap has hidden, since that would use its offsets again. And a partition that begins after its late first object does so from either snapshot.
 
-**Test.** `a_late_segment_before_the_newest_snapshot_hides_no_late_object`.
+**Tests.** `a_late_segment_before_the_newest_snapshot_hides_no_late_object`, and the two that follow it in `crates/storage/archive/tests/archive/incomplete.rs`.
 
 **Cost.** `--skip-missing` reads each index object that is newer than the last snapshot but one.
 

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_bucket::Bucket;
-use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Catalog};
+use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Catalog, ShardInfo};
 use weir_index::{Attempt, ObjectRef};
 use weir_types::{BootId, PartitionId, ShardId};
 
@@ -61,10 +61,14 @@ impl Arrived {
         let earlier = snapshots.split_last().map_or(&[][..], |(_, earlier)| earlier);
         let newest = snapshots.last();
         let read = async |snapshots| Stretch::read(archive, snapshots, newest).await;
+        let from_the_earlier = async {
+            let stretch = read(earlier).await?;
+            stretch.go_back(bucket, stretch.late_objects(bucket)).await
+        };
         // The newest snapshot may itself name records that have not arrived. Those that the one
         // before it lacks are not late but lost, and going back would not help.
         let further_back = match newest {
-            Some(_) => match async { read(earlier).await?.go_back(bucket).await }.await {
+            Some(_) => match from_the_earlier.await {
                 Err(error @ ArchiveError::Bucket(_)) => return Err(error),
                 found => found.ok(),
             },
@@ -77,17 +81,33 @@ impl Arrived {
         }
         let from_the_newest = async {
             let stretch = read(&snapshots).await?;
-            // The snapshot makes up for the gap, but what it names has yet to be looked for.
-            if let (Some(Stop::Gap(_)), Some(Self { catalog, .. })) = (stop, &further_back) {
-                let mut late = LateObjects::new(bucket, catalog, stretch.latest());
-                late.check_none(catalog, &stretch.start).await?;
+            let mut late = stretch.late_objects(bucket);
+            let unsettled = further_back.as_ref().filter(|it| it.stop.is_some());
+            if let Some(earlier) = unsettled.filter(|it| it.knows_of(&stretch.start)) {
+                late.shorten_as(&earlier.catalog, &earlier.shortened);
+                // The snapshot makes up for a gap, but what it names has yet to be looked for.
+                if stop.is_some() {
+                    late.look_again_after(&earlier.catalog);
+                    late.check_none(&earlier.catalog, &stretch.start).await?;
+                }
             }
-            stretch.go_back(bucket).await
+            stretch.go_back(bucket, late).await
         };
         match from_the_newest.await {
             Err(error) if is_absence(&error) => further_back.ok_or(error),
             result => result,
         }
+    }
+
+    /// Whether it has skipped every disaster that the snapshot shows. A gap may have hidden one, and
+    /// to go back would then use its offsets again.
+    fn knows_of(&self, snapshot: &Catalog) -> bool {
+        let own = &self.catalog;
+        let is_known = |(id, it): (_, &ShardInfo)| {
+            own.shards().contains_key(id) && it.incarnation <= own.assignment(*id).incarnation
+        };
+        (own.generation(), own.incarnation()) == (snapshot.generation(), snapshot.incarnation())
+            && snapshot.shards().iter().all(is_known)
     }
 
     /// The catalog that the restore would build. No broker may be given it.
@@ -139,8 +159,15 @@ impl Stretch {
         Ok(Self { start, segments, end, newest_snapshot: newest_snapshot.copied() })
     }
 
-    async fn go_back(&self, bucket: &dyn Bucket) -> Result<Arrived, ArchiveError> {
-        let mut late = LateObjects::new(bucket, &self.start, self.latest());
+    fn late_objects<'a>(&self, bucket: &'a dyn Bucket) -> LateObjects<'a> {
+        LateObjects::new(bucket, &self.start, self.latest())
+    }
+
+    async fn go_back(
+        &self,
+        bucket: &dyn Bucket,
+        mut late: LateObjects<'_>,
+    ) -> Result<Arrived, ArchiveError> {
         let mut catalog = self.start.clone();
         let mut stopped_by = None;
         while let number = catalog.archive_end().next_segment

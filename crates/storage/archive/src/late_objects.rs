@@ -30,9 +30,23 @@ pub(crate) struct LateObjects<'a> {
 impl<'a> LateObjects<'a> {
     /// Those that `start` names are not looked for.
     pub fn new(bucket: &'a dyn Bucket, start: &Catalog, latest: Catalog) -> Self {
-        let seen_roots = roots(start).map(|root| root.name).collect();
-        let seen = roots(start).flat_map(|root| root.table.objects()).map(|it| it.key).collect();
-        Self { bucket, latest, shortened: BTreeSet::new(), seen_roots, seen }
+        let (shortened, seen_roots, seen) = Default::default();
+        let mut this = Self { bucket, latest, shortened, seen_roots, seen };
+        this.look_again_after(start);
+        this
+    }
+
+    /// From now on only those that this catalog names count as seen.
+    pub fn look_again_after(&mut self, catalog: &Catalog) {
+        self.seen_roots = roots(catalog).map(|root| root.name).collect();
+        self.seen = roots(catalog).flat_map(|root| root.table.objects()).map(|it| it.key).collect();
+    }
+
+    /// Takes over what a look from an earlier snapshot has passed over.
+    pub fn shorten_as(&mut self, earlier: &Catalog, shortened: &BTreeSet<PartitionId>) {
+        let starts = shortened.iter().filter_map(|&id| Some((id, earlier.start(id)?)));
+        let _ = self.latest.apply(Command::RaiseStart(starts.collect()));
+        self.shortened.extend(shortened);
     }
 
     /// Fails if the step from `before` to `next` names one.

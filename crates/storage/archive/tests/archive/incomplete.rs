@@ -308,14 +308,51 @@ async fn a_late_segment_before_the_newest_snapshot_hides_no_late_object() {
         old.seal(SHARD, 2).await;
         let late = apply_and_archive(&old, Command::ReserveProducerIds).await;
         old.seal(SHARD, ranges).await;
-        archive(&old).await;
-        old.config.segments_per_snapshot = 1;
-        archive(&old).await;
-        assert_eq!(old.keys("snapshots/").len(), 1);
+        snapshot(&mut old).await;
         lose(&old, &late, 0);
         assert_eq!(Arrived::find(&old.bucket).await.unwrap().segments_given_up, 0);
 
         lose(&old, ".data", ranges - 1);
         assert_eq!(restored(&old).await.read(scans).await.len(), 2);
     }
+}
+
+async fn snapshot(cluster: &mut Cluster) {
+    archive(cluster).await;
+    cluster.config.segments_per_snapshot = 1;
+    archive(cluster).await;
+    assert_eq!(cluster.keys("snapshots/").len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partition_begins_after_its_late_first_object_though_a_snapshot_names_that() {
+    let (mut old, scans) = sealed(0).await;
+    old.config.segments_per_snapshot = 1000;
+    old.seal(SHARD, 2).await;
+    snapshot(&mut old).await;
+    lose(&old, ".data", 1);
+    assert_eq!(Arrived::find(&old.bucket).await.unwrap().shortened, [scans].into());
+    assert_eq!(restored(&old).await.read(scans).await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_does_not_go_back_to_before_a_revival_that_only_a_snapshot_shows() {
+    let (mut old, _) = sealed(0).await;
+    old.config.segments_per_snapshot = 1000;
+    old.seal(SHARD, 1).await;
+    archive(&old).await;
+    let arrived = old.keys("slots/");
+    old.seal(SHARD, 1).await;
+    let (incarnation, among, salvage) = Default::default();
+    old.apply(Command::Revive { shard: SHARD, incarnation, among, salvage }).unwrap();
+    snapshot(&mut old).await;
+    for key in old.keys("slots/").iter().filter(|key| !arrived.contains(key)) {
+        old.bucket.replace(key, None);
+    }
+    lose(&old, ".data", 0);
+
+    let new = restored(&old).await;
+    apply_and_archive(&new, Command::Resume).await;
+    let floor = new.now().assignment(SHARD).partitions[0].floor;
+    assert!(floor > Offset(0) + 2 * UNSEALED_OFFSET_LIMIT);
 }
