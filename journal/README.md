@@ -199,6 +199,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A fork with a damaged catalog was not stopped](a-damaged-fork.md).
 - [A fork that met an empty disk first passed for the cluster](a-fork-that-grew.md).
 - [An old disk that knew the others as learners ran alone unnoticed](a-fork-that-knew-the-others.md).
+- [A cluster grew without the archive's knowledge, and an old disk took its place](growth-that-the-archive-did-not-know-of.md).
 - [A shard took records that it could never seal](a-log-that-could-never-be-sealed.md).
 - [An old disk advised a revival before it had listened](an-old-disks-hasty-advice.md).
 - [A mark beside the data was rolled back with it](a-mark-beside-the-data.md).

@@ -10,4 +10,3 @@ And a fork that had crashed once went on taking records after the bucket was bac
 **Tests.** `test_nor_does_one_that_first_meets_an_empty_disk`, `test_a_fork_that_has_crashed_since_still_stops_when_it_hears_the_bucket`, `test_a_single_broker_that_restarted_during_an_outage_grows_once_that_is_over`.
 
 **Cost.** A single broker that was restarted during an outage of the bucket cannot grow until that is over. One that crashed makes a LIST at its start, for which no client waits.
-A fork [that the archive cannot know of](a-fork-that-the-archive-ruled-out.md) can still grow.

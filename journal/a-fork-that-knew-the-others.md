@@ -9,4 +9,4 @@
 **Test.** `test_a_disk_from_when_the_others_had_joined_but_did_not_vote_waits_for_them`.
 
 **Cost.** A catalog's only voter that loses power waits for every registered broker, or for `weir vouch`. That is just after a second broker has joined, or after a revival with one survivor.
-A shard's only voter likewise waits for a replica that it was adding. A copy from the moment between a broker's registration and the entry that makes it a learner may still miss it.
+A shard's only voter likewise waits for a replica that it was adding. A second broker [is a learner before it registers](growth-that-the-archive-did-not-know-of.md).

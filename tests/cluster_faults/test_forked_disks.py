@@ -7,7 +7,7 @@ import pytest
 from cluster import wait_until, weir
 from kits.old_disks import LOGS_ALONE, QUICK_SEALS, first_acknowledgement, holds_within, image_of, join, kill_at_once
 from kits.old_disks import put_back, reboot, spoil_the_catalogs_checkpoint, status_of, troubles_of
-from survivors import follow_the_advice
+from survivors import HOLE, follow_the_advice, replace_disks
 from traffic import Topic
 
 # What a fork takes goes here, so that the other topic shows only what the cluster has lost.
@@ -20,7 +20,7 @@ def is_whole(broker):
     return logs and all(len(log["in_sync"]) == 3 for log in logs)
 
 
-def run_alone(start_cluster, tmp_path, bucket_is_down_while_it, starts, entries=0):
+def run_alone(start_cluster, tmp_path, the_bucket, starts, entries=0):
     """The first broker runs alone on its old disk, and crashes. The others' log has so many `entries` more."""
     cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
     (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
@@ -28,29 +28,41 @@ def run_alone(start_cluster, tmp_path, bucket_is_down_while_it, starts, entries=
     Topic(cluster, PROBED, partitions=1)
     topic.write(100)
     image = image_of(first, tmp_path / "image")
-    cluster.bucket.set_faults(down=bucket_is_down_while_it == "grows")
+    objects = set(cluster.bucket.files("*"))
     others = [join(cluster), join(cluster)]
     wait_until(lambda: all(map(is_whole, cluster.brokers)), "every log to have three voters")
     for _ in range(entries):
         assert first_acknowledgement(cluster.brokers, PROBED, 0, b"on three disks", seconds=60) is not None
     topic.write(900)
+    # Two disks are enough for an acknowledgement, and one test is left with only the third.
+    others[0].pause()
+    assert first_acknowledgement([first], PROBED, 0, b"on the third disk", seconds=60) is not None
+    others[0].resume()
 
     kill_at_once(first, *others)
-    cluster.bucket.set_faults(down=bucket_is_down_while_it == "runs alone")
+    segments = len(cluster.bucket.files("slots/*"))
+    cluster.bucket.set_faults(down=the_bucket == "is down")
+    if the_bucket == "forgets the growth":
+        for file in set(cluster.bucket.files("*")) - objects:
+            file.unlink()
     reboot(cluster, first)
     put_back(first, image)
     # Each start takes it to a higher term.
     for _ in range(starts):
         first.restart()
         assert first_acknowledgement([first], PROBED, 0, b"on a fork", seconds=60) is not None
+        # The others would take a shorter archive than their own for the wrong bucket.
+        while (written := len(cluster.bucket.files("slots/*"))) <= segments and the_bucket != "is down":
+            weir("topic", "create", f"forked-{written}", "--partitions=1", f"--dir={cluster.dir}")
+            wait_until(lambda: len(cluster.bucket.files("slots/*")) > written, "that to be archived")
         time.sleep(1)
         first.kill()
     return cluster, cluster_id, topic
 
 
-def fork(start_cluster, tmp_path, bucket_is_down_while_it):
+def fork(start_cluster, tmp_path, the_bucket):
     """Then every machine is rebooted."""
-    cluster, cluster_id, topic = run_alone(start_cluster, tmp_path, bucket_is_down_while_it, starts=4)
+    cluster, cluster_id, topic = run_alone(start_cluster, tmp_path, the_bucket, starts=4)
     reboot(cluster, *cluster.brokers)
     cluster.bucket.set_faults(down=False)
     return cluster, cluster_id, topic
@@ -73,23 +85,40 @@ def assert_nothing_is_lost(cluster, topic):
 
 
 def test_a_fork_that_the_archive_could_not_know_of_harms_no_other_log(start_cluster, tmp_path):
-    cluster, _, _ = fork(start_cluster, tmp_path, "grows")
+    cluster, _, _ = fork(start_cluster, tmp_path, "forgets the growth")
     assert_it_stops_and_is_replaced(cluster)
     # The fork has written to the archive, so the operator has to choose, and still can.
     wait_until(lambda: "the archive has gone on" in troubles_of(cluster.brokers[1]), "the others to elect a leader")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the fork has sealed its own records in their place")
 def test_a_fork_that_the_archive_could_not_know_of_costs_the_others_no_record(start_cluster, tmp_path):
-    cluster, _, topic = fork(start_cluster, tmp_path, "grows")
-    assert_it_stops_and_is_replaced(cluster)
-    wait_until(lambda: "weir revive --catalog" in troubles_of(cluster.brokers[1]), "the advice")
-    follow_the_advice(cluster.brokers[1])
+    """The cluster grows as far as it will while the bucket is down. Whatever two disks have acknowledged is kept."""
+    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
+    (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
+    topic.write(100)
+    image = image_of(first, tmp_path / "image")
+    cluster.bucket.set_faults(down=True)
+    others = [join(cluster), join(cluster)]
+    has_grown = lambda: all(map(is_whole, cluster.brokers))
+    if not holds_within(8, has_grown):
+        cluster.bucket.set_faults(down=False)
+        wait_until(has_grown, "every log to have three voters")
+        cluster.bucket.set_faults(down=True)
+    topic.write(900)
+
+    kill_at_once(first, *others)
+    reboot(cluster, *cluster.brokers)
+    put_back(first, image)
+    cluster.bucket.set_faults(down=False)
+    first.restart()
+    assert first_acknowledgement([first], topic.name, 0, b"on a fork", seconds=8) is None, "it runs alone"
+    for broker in others:
+        broker.restart()
     assert_nothing_is_lost(cluster, topic)
 
 
 def test_a_longer_log_that_a_fork_has_sealed_over_is_read_but_takes_no_record(start_cluster, tmp_path):
-    cluster, _, topic = run_alone(start_cluster, tmp_path, "grows", starts=2, entries=40)
+    cluster, _, topic = run_alone(start_cluster, tmp_path, "forgets the growth", starts=2, entries=40)
     reboot(cluster, *cluster.brokers)
     assert_it_stops_and_is_replaced(cluster)
     survivor = cluster.brokers[1]
@@ -100,16 +129,25 @@ def test_a_longer_log_that_a_fork_has_sealed_over_is_read_but_takes_no_record(st
     assert offset is None, f"it takes records that it can never seal, at {offset}"
     wait_until(lambda: "another log's records" in troubles_of(survivor), "the status to say so")
 
+    # What docs/operations.md says to do then, where a majority of the shard's brokers is one of the catalog's too.
+    emptied = cluster.brokers[0]
+    replace_disks(emptied, cluster.brokers[2])
+    wait_until(lambda: "weir revive --catalog" in troubles_of(survivor), "the advice")
+    weir("revive", "--catalog", "--accept-data-loss", f"--admin={survivor.admin}")
+    wait_until(lambda: "weir revive --shard" in troubles_of(survivor), "the advice for the shard")
+    weir("revive", "--shard=0", f"--from={emptied.id}", "--accept-data-loss", f"--admin={survivor.admin}")
+    assert first_acknowledgement(cluster.brokers, PROBED, 0, b"sealed", seconds=60) >= HOLE
+
 
 def test_a_fork_whose_checkpoint_is_damaged_harms_nobody(start_cluster, tmp_path):
-    cluster, cluster_id, topic = fork(start_cluster, tmp_path, "runs alone")
+    cluster, cluster_id, topic = fork(start_cluster, tmp_path, "is down")
     spoil_the_catalogs_checkpoint(cluster.brokers[0].data_dir, cluster_id)
     assert_it_stops_and_is_replaced(cluster)
     assert_nothing_is_lost(cluster, topic)
 
 
 def test_nor_does_one_that_comes_back_after_the_catalog_was_revived(start_cluster, tmp_path):
-    cluster, _, topic = fork(start_cluster, tmp_path, "runs alone")
+    cluster, _, topic = fork(start_cluster, tmp_path, "is down")
     survivor = cluster.brokers[1]
     survivor.restart()
     wait_until(lambda: "weir revive --catalog" in troubles_of(survivor), "the advice")
@@ -121,7 +159,7 @@ def test_nor_does_one_that_comes_back_after_the_catalog_was_revived(start_cluste
 
 @pytest.mark.parametrize("disk", ["new", "wiped"])
 def test_nor_does_one_that_first_meets_an_empty_disk(start_cluster, tmp_path, disk):
-    cluster, _, topic = run_alone(start_cluster, tmp_path, "runs alone", starts=3)
+    cluster, _, topic = run_alone(start_cluster, tmp_path, "is down", starts=3)
     first, second, third = cluster.brokers
     first.restart()
     if disk == "new":
@@ -138,7 +176,7 @@ def test_nor_does_one_that_first_meets_an_empty_disk(start_cluster, tmp_path, di
 
 
 def test_a_fork_that_has_crashed_since_still_stops_when_it_hears_the_bucket(start_cluster, tmp_path):
-    cluster, _, topic = run_alone(start_cluster, tmp_path, "runs alone", starts=1)
+    cluster, _, topic = run_alone(start_cluster, tmp_path, "is down", starts=1)
     first = cluster.brokers[0]
     first.restart()
     assert first_acknowledgement([first], topic.name, 0, b"on a fork", seconds=60) is not None
@@ -212,3 +250,37 @@ def test_an_old_disk_advises_no_revival_while_the_others_can_mend_it(start_clust
     wait_until(lambda: "voters' disks are old" not in troubles_of(first), "it to blame only its own disk")
     others[1].restart()
     wait_until(lambda: all(map(is_whole, cluster.brokers)), "it to rejoin")
+
+
+@pytest.mark.parametrize("restart", ["after a crash", "after a power cut", "of a revived catalog"])
+def test_a_single_broker_shares_no_log_before_the_archive_knows_of_the_others(start_cluster, tmp_path, restart):
+    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
+    (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
+    if restart == "of a revived catalog":
+        image = image_of(first, tmp_path / "image")
+        Topic(cluster, PROBED, partitions=1)
+        wait_until(lambda: any(PROBED.encode() in it.read_bytes() for it in cluster.bucket.files("slots/*")), "the archive")
+        first.kill()
+        reboot(cluster, first)
+        put_back(first, image)
+        first.restart()
+        wait_until(lambda: "weir revive --catalog" in troubles_of(first), "the advice")
+        follow_the_advice(first)
+    topic.write(100)
+    cluster.bucket.set_faults(down=True)
+    join(cluster), join(cluster)
+    wait_until(lambda: len(first.status()["brokers"]) > 1, "one to register")
+    first.kill()
+    if restart == "after a power cut":
+        reboot(cluster, first)
+    first.restart()
+    topic.write(900)
+
+    def is_shared():
+        status = first.status()
+        return any(len(log["in_sync"]) > 1 for log in [status["catalog"], *status["shards"]])
+
+    assert not holds_within(5, is_shared), "an old disk of the first could now seal over what the others hold"
+    assert "takes in no new broker" in troubles_of(first)
+    cluster.bucket.set_faults(down=False)
+    assert_nothing_is_lost(cluster, topic)

@@ -89,7 +89,7 @@ impl Catalog {
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         match command {
-            Command::Register { broker, info } => self.register(broker, info),
+            Command::Register { broker, info } => self.register(broker, info, version),
             Command::ClaimSeed { shard, incarnation, broker, seeded_by } => {
                 self.claim_seed(shard, incarnation, broker, seeded_by)
             }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use weir_types::BrokerId;
+use weir_types::{BrokerId, CatalogVersion, ClusterVersion};
 
 use crate::command::Accepted;
 use crate::{BrokerInfo, Catalog, Rejection, placement};
@@ -37,6 +37,22 @@ impl Catalog {
 
     pub fn has_heard_of(&self, broker: BrokerId) -> bool {
         self.brokers.contains_key(&broker) || self.is_retired(broker)
+    }
+
+    /// The cluster was founded with one broker, and has no other. Only cluster version 4 tells.
+    fn is_single(&self) -> bool {
+        self.cluster_version >= ClusterVersion::FOURTH
+            && self.founding.brokers == 1
+            && self.brokers.len() <= 1
+    }
+
+    /// Such a cluster has a second broker, and the archive does not know that yet.
+    pub fn is_growth_unarchived(&self) -> bool {
+        self.roles.grown_at.is_some_and(|at| at > self.archive.through)
+    }
+
+    pub fn is_archived_as_single(&self) -> bool {
+        self.is_single() || self.is_growth_unarchived()
     }
 
     pub fn retired(&self) -> &BTreeMap<BrokerId, BrokerInfo> {
@@ -117,6 +133,7 @@ impl Catalog {
         &mut self,
         broker: BrokerId,
         info: BrokerInfo,
+        version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         if self.is_retired(broker) {
             return Err(Rejection::Retired(broker));
@@ -128,7 +145,11 @@ impl Catalog {
         if self.brokers.get(&broker) == Some(&info) {
             return Ok(Accepted::Unchanged);
         }
+        let was_single = self.is_single();
         Arc::make_mut(&mut self.brokers).insert(broker, info);
+        if was_single && !self.is_single() {
+            Arc::make_mut(&mut self.roles).grown_at = Some(version);
+        }
         // Once the shards are placed it is the planner that chooses, since it knows who is up.
         if self.shards.is_empty() {
             Arc::make_mut(&mut self.roles).voters = placement::voters(&self.brokers);

@@ -329,14 +329,16 @@ impl Format for Roles {
     type Proto = proto::Roles;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { voters, draining, retired } = self;
+        let Self { voters, draining, retired, grown_at } = self;
         let (voters, draining) = (voters.to_proto(), draining.to_proto());
-        proto::Roles { voters, draining, retired: retired.to_proto() }
+        let grown_at_version = grown_at.to_proto();
+        proto::Roles { voters, draining, retired: retired.to_proto(), grown_at_version }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         let (voters, draining) = (live(proto.voters)?, live(proto.draining)?);
-        Ok(Self { voters, draining, retired: live(proto.retired)? })
+        let grown_at = live(proto.grown_at_version)?;
+        Ok(Self { voters, draining, retired: live(proto.retired)?, grown_at })
     }
 }
 

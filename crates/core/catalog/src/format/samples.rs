@@ -160,7 +160,12 @@ fn catalog() -> Catalog {
         })),
         version: CatalogVersion(60),
         brokers: Arc::new([(BROKER, info())].into()),
-        roles: Arc::new(Roles { voters: brokers([0, 1, 2]), draining: brokers([7]), retired }),
+        roles: Arc::new(Roles {
+            voters: brokers([0, 1, 2]),
+            draining: brokers([7]),
+            retired,
+            grown_at: Some(CatalogVersion(21)),
+        }),
         shards: Arc::new([(ShardId(0), shard.clone()), (SHARD, shard)].into()),
         progress: Arc::new(vec![progress; 2]),
         losses: Arc::new([(SHARD, [Timestamp(1_700_000_000_000)].into())].into()),

@@ -335,7 +335,11 @@ impl BucketCheck {
         // A revived catalog chose its voters from whoever was up. They may be too few to outvote
         // one wrong bucket, or have died before they could be given their votes.
         let up = voters.iter().filter(|id| peer_table.brokers.contains_key(id)).count();
-        if catalog.incarnation() > Incarnation(0) && up <= (voters.len() / 2).max(1) {
+        // But a single broker's newcomers can answer only once it has archived that they came.
+        if catalog.incarnation() > Incarnation(0)
+            && up <= (voters.len() / 2).max(1)
+            && !catalog.is_archived_as_single()
+        {
             // A process that has just started has heard nobody yet, and would decide alone.
             voters = match self.is_overdue(now) {
                 true => peer_table.brokers.keys().copied().collect(),

@@ -94,7 +94,8 @@ impl Node {
 
     /// Steers the catalog's log to where the catalog wants it. Each shard does the same for its own.
     fn follow_placement(&mut self) {
-        let wanted = self.copy.wanted_members();
+        let mut wanted = self.copy.wanted_members();
+        wanted.learners.extend(self.applicants());
         let voters = self.copy.replica.membership().voters.len();
         let count = |is_awaited: &dyn Fn(BrokerId) -> bool| {
             wanted.voters.iter().filter(|&&it| is_awaited(it)).count()

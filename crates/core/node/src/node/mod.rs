@@ -1,6 +1,7 @@
 //! The node: all that a broker decides once, and not for each shard. It routes each event to the part
 //! that it concerns, and polls the parts in order. No produce or fetch passes through it.
 
+mod growth;
 mod housekeeping;
 mod identity;
 mod jobs;
@@ -290,6 +291,7 @@ impl Node {
 
     fn receive(&mut self, now: Moment, from: BrokerId, body: Body) {
         match body {
+            _ if self.is_premature(from, &body) => {}
             Body::Replica(..) | Body::Propose(_) | Body::Relayed(_)
                 if self.is_forked() || self.keeps_out(from) => {}
             Body::Replica(LogId::Catalog, incarnation, message) => {
@@ -332,6 +334,7 @@ impl Node {
         for settled in self.copy.poll(now, &mut self.out) {
             self.settle(now, settled);
         }
+        self.withhold_the_catalog();
         self.hear_of_version(self.copy.catalog.cluster_version());
         self.note_running_alone();
         self.store_provenance();

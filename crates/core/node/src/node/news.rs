@@ -196,7 +196,7 @@ impl Node {
         } else if let Some(trouble) = self.copy.replica.trouble() {
             troubles.push(format!("catalog: {trouble}"));
         }
-        troubles.extend(self.trouble_with_newcomers());
+        troubles.extend(self.trouble_with_newcomers().or_else(|| self.trouble_with_growth()));
         let bucket = &self.bucket_check;
         troubles.extend(bucket.trouble().or_else(|| bucket.trouble_with_reach()));
         troubles.extend(self.shards.values().flat_map(|status| status.troubles.clone()));

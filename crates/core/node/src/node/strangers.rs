@@ -36,7 +36,7 @@ impl Node {
         self.provenance.fork != Fork::RuledOut
     }
 
-    fn is_sole_voter(&self) -> bool {
+    pub(super) fn is_sole_voter(&self) -> bool {
         self.copy.replica.latest_membership().voters.iter().eq([&self.config.me])
     }
 
@@ -73,7 +73,7 @@ impl Node {
     }
 
     /// Its copy may not have applied all of its log yet.
-    fn is_stranger(&self, broker: BrokerId) -> bool {
+    pub(super) fn is_stranger(&self, broker: BrokerId) -> bool {
         broker != self.config.me
             && !self.copy.catalog.has_heard_of(broker)
             && !self.copy.replica.latest_membership().learners.contains(&broker)

@@ -46,10 +46,11 @@ pub struct Broker {
 }
 
 pub fn open(disk: &MemoryDisk, boot_id: BootId) -> (Log, BTreeMap<LogId, weir_log::Recovered>) {
-    open_with(CAPACITY, disk, boot_id)
+    open_with(ME, CAPACITY, disk, boot_id)
 }
 
 fn open_with(
+    me: BrokerId,
     capacity: u64,
     disk: &MemoryDisk,
     boot_id: BootId,
@@ -57,7 +58,7 @@ fn open_with(
     Log::open(
         Arc::new(disk.clone()),
         LogConfig {
-            broker: ME,
+            broker: me,
             capacity,
             boot_id,
             knows: ClusterVersion::NEWEST,
@@ -100,9 +101,9 @@ impl Broker {
 
     pub async fn found_within(capacity: u64, memory: ShardMemory) -> Self {
         let disk = MemoryDisk::new(1);
-        open_with(capacity, &disk, BootId(1)).0.write(&founding()).unwrap();
+        open_with(ME, capacity, &disk, BootId(1)).0.write(&founding()).unwrap();
         let mut broker =
-            Self::configured(capacity, memory, ClusterVersion::NEWEST, disk, BootId(2));
+            Self::configured(ME, capacity, memory, ClusterVersion::NEWEST, disk, BootId(2));
         broker.run().await;
         broker.create("scans", 1).await;
         broker
@@ -121,19 +122,26 @@ impl Broker {
 
     /// Likewise, of a build that knows no later cluster version.
     pub fn knowing(knows: ClusterVersion, disk: MemoryDisk, boot_id: BootId) -> Self {
-        Self::configured(CAPACITY, MEMORY, knows, disk, boot_id)
+        Self::configured(ME, CAPACITY, MEMORY, knows, disk, boot_id)
+    }
+
+    /// Another broker, on an empty disk.
+    pub fn newcomer(me: BrokerId) -> Self {
+        let (disk, boot_id) = (MemoryDisk::new(2), BootId(100));
+        Self::configured(me, CAPACITY, MEMORY, ClusterVersion::NEWEST, disk, boot_id)
     }
 
     fn configured(
+        me: BrokerId,
         capacity: u64,
         memory: ShardMemory,
         knows: ClusterVersion,
         disk: MemoryDisk,
         boot_id: BootId,
     ) -> Self {
-        let (log, recovered) = open_with(capacity, &disk, boot_id);
+        let (log, recovered) = open_with(me, capacity, &disk, boot_id);
         let config = NodeConfig {
-            me: ME,
+            me,
             info: BrokerInfo { knows, ..BrokerInfo::default() },
             boot_id,
             log_capacity: capacity,

@@ -1,7 +1,7 @@
 //! A log that was lost or rolled back is not taken for the current one (P1, P9).
 
 use weir_catalog::{BrokerInfo, Command};
-use weir_log::Change;
+use weir_log::{Change, Standing};
 use weir_node::*;
 use weir_types::*;
 
@@ -72,4 +72,33 @@ async fn a_retired_broker_does_not_make_a_sole_voters_good_disk_pass_for_old() {
     broker.run().await;
     let troubles = broker.view.as_ref().unwrap().brokers[&ME].troubles.concat();
     assert!(!troubles.contains("old disk"), "{troubles}");
+}
+
+/// The archive may hear of a second broker as soon as its registration is on the disk. From then on it
+/// is no witness against a copy of that disk.
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_has_a_second_brokers_registration_waits_for_that_broker() {
+    let second = BrokerId(1);
+    let (mut first, mut newcomer) = (Broker::found().await, Broker::newcomer(second));
+    first.notify(Event::PeerUp(second));
+    newcomer.notify(Event::PeerUp(ME));
+    let mut image = first.disk.duplicate();
+    for turn in 0.. {
+        if first.view.as_ref().unwrap().catalog.brokers().contains_key(&second) {
+            break;
+        }
+        assert!(turn < 1000, "it does not register");
+        image = first.disk.duplicate();
+        first.turn().await;
+        newcomer.turn().await;
+        std::mem::take(&mut first.sent).into_iter().for_each(|it| newcomer.hear(ME, it.1));
+        std::mem::take(&mut newcomer.sent).into_iter().for_each(|it| first.hear(second, it.1));
+    }
+
+    image.power_loss();
+    let mut old = Broker::start(image, BootId(3)).await;
+    old.run().await;
+    let view = old.view.unwrap();
+    assert!(!view.caught_up, "it runs alone");
+    assert_eq!(view.brokers[&ME].holdings[&LogId::Catalog].remains.standing, Standing::Unproven);
 }

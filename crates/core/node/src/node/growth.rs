@@ -1,0 +1,59 @@
+//! How a cluster of one broker takes in others, so that each old copy of its disk can know of them.
+//!
+//! A newcomer first becomes a learner, then registers, and gets the catalog only once that is archived.
+//! A copy from before the first step is then behind the archive, and can seal nothing. A later one waits
+//! for its learner.
+//!
+//! Invariant (P1): no log has a second voter while an old disk of the first broker could pass for the
+//! cluster, and seal its own records in place of theirs.
+
+use weir_types::{BrokerId, LogId};
+
+use super::Node;
+use crate::interface::message::Body;
+
+impl Node {
+    /// It leads a catalog that has one broker, as far as the archive knows.
+    fn is_archived_alone(&self) -> bool {
+        self.copy.catalog.is_archived_as_single()
+            && self.copy.replica.leading().is_some()
+            && self.is_sole_voter()
+    }
+
+    /// The brokers that are to be learners before they register.
+    pub(super) fn applicants(&self) -> Vec<BrokerId> {
+        let is_open = self.is_archived_alone() && self.copy.leading.is_some();
+        let is_new = |it: BrokerId| it != self.config.me && !self.copy.catalog.has_heard_of(it);
+        let heard = self.peer_table.brokers.keys().copied();
+        heard.filter(|&it| is_open && is_new(it) && !self.keeps_out(it)).collect()
+    }
+
+    /// Whether this comes too early from a newcomer, which will send it again.
+    pub(super) fn is_premature(&self, from: BrokerId, body: &Body) -> bool {
+        self.is_archived_alone()
+            && !self.copy.catalog.is_retired(from)
+            && match body {
+                Body::Replica(..) => true,
+                Body::Propose(_) | Body::Relayed(_) => {
+                    self.is_stranger(from) || self.copy.catalog.is_growth_unarchived()
+                }
+                _ => false,
+            }
+    }
+
+    /// A learner that it met while it was mute would take entries without being heard.
+    pub(super) fn withhold_the_catalog(&mut self) {
+        if self.is_archived_alone() {
+            let catalog = &self.copy.catalog;
+            self.out.outbox.messages.retain(|(to, it)| {
+                !matches!(it.body, Body::Replica(LogId::Catalog, ..)) || catalog.is_retired(*to)
+            });
+        }
+    }
+
+    pub(super) fn trouble_with_growth(&self) -> Option<String> {
+        let trouble = "catalog: it takes in no new broker until the bucket has recorded that";
+        (self.is_archived_alone() && self.copy.catalog.is_growth_unarchived())
+            .then(|| trouble.into())
+    }
+}
