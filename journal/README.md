@@ -142,6 +142,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 One entry for each: how it showed, what caused it, how it was fixed, and which test shows it.
 
 - [The removal of a voter was taken to be on disk, and was not](a-hint-that-was-never-written.md).
+- [A broker was retired while only one disk showed its removal](a-removal-on-one-disk.md).
 - [A drain left the catalog with a dead voter, or without a zone](voters-dropped-one-by-one.md).
 - [The runbook for a full log stopped at the first broker](the-gate-in-an-outage.md).
 - [A rolling restart went on past a broker that alone uploaded too slowly](the-gate-and-one-slow-broker.md).

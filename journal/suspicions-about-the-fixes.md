@@ -6,4 +6,3 @@ Each fix was attacked by somebody who had not written it. What was reproduced is
 | where | what might happen |
 |---|---|
 | a broker that is cut off | It takes a proxy that accepts connections for a dead peer as proof that the peer runs, and it probes only the main listener. |
-| [a power cut after a drain](a-hint-that-was-never-written.md) | Only the leader's disk is known to show a shard's former voter as removed. If that disk is lost in a power cut, before a follower has heard of the commit, the shard may wait for the retired broker. |

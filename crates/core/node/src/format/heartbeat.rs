@@ -183,10 +183,13 @@ impl Format for BrokerReport {
             reaches,
         } = self;
         let holdings =
-            holdings.iter().map(|(log, Holding { remains, unsealed_bytes })| proto::Holding {
-                log: Some(log.to_proto()),
-                remains: Some(remains.to_proto()),
-                unsealed_bytes: *unsealed_bytes,
+            holdings.iter().map(|(log, Holding { remains, unsealed_bytes, former_voters })| {
+                proto::Holding {
+                    log: Some(log.to_proto()),
+                    remains: Some(remains.to_proto()),
+                    unsealed_bytes: *unsealed_bytes,
+                    former_voters: former_voters.to_proto(),
+                }
             });
         let reviving = reviving.iter().map(|(log, obstacle)| proto::Revival {
             log: Some(log.to_proto()),
@@ -232,7 +235,8 @@ impl Format for BrokerReport {
 fn holding_from_proto(proto: proto::Holding) -> Decoded<Holding> {
     let mut remains = proto.remains.ok_or(Malformed)?;
     remains.standing = live(remains.standing).unwrap_or(Standing::Unproven).to_proto();
-    Ok(Holding { remains: live(remains)?, unsealed_bytes: proto.unsealed_bytes })
+    let former_voters = live(proto.former_voters)?;
+    Ok(Holding { remains: live(remains)?, unsealed_bytes: proto.unsealed_bytes, former_voters })
 }
 
 impl Format for BucketReport {

@@ -66,7 +66,11 @@ fn heartbeat(standing: BucketStanding) -> BrokerHeartbeat {
             answers: vec![(question, true)],
         },
         troubles: vec!["disk: it has 0 MiB free".into()],
-        holdings: [(LOG, Holding { remains, unsealed_bytes: 5000 })].into(),
+        holdings: [(
+            LOG,
+            Holding { remains, unsealed_bytes: 5000, former_voters: [BrokerId(7)].into() },
+        )]
+        .into(),
         reviving: [(LogId::Catalog, None), (LOG, Some("the bucket is down".into()))].into(),
         suspects: [(BrokerId(2), Symptom::SlowDisk)].into(),
         hears: [BrokerId(0), BrokerId(1), BrokerId(2)].into(),

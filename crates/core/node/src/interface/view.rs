@@ -378,4 +378,6 @@ pub struct Holding {
     pub remains: Remains,
     /// Of the records that it knows to be committed.
     pub unsealed_bytes: u64,
+    /// A shard's voters that its log has removed, but that it would still wait for after a power cut.
+    pub former_voters: BTreeSet<BrokerId>,
 }

@@ -157,7 +157,8 @@ impl Node {
     }
 
     fn holdings(&self, now: Moment) -> BTreeMap<LogId, Holding> {
-        let mut catalog = Holding { remains: self.copy.replica.remains(), unsealed_bytes: 0 };
+        let remains = self.copy.replica.remains();
+        let mut catalog = Holding { remains, unsealed_bytes: 0, former_voters: Default::default() };
         if self.are_all_voters_old(now) {
             catalog.remains.is_beyond_repair = true;
         } else if self.copy.is_old_copy() {
@@ -165,7 +166,11 @@ impl Node {
             catalog.remains.standing = Standing::Incomplete;
         }
         let shards = self.shard_replicas().map(|it| (it.log, it.holding.clone()));
-        shards.chain([(LogId::Catalog, catalog)]).collect()
+        let mut holdings = BTreeMap::from_iter(shards.chain([(LogId::Catalog, catalog)]));
+        if self.out.version < ClusterVersion::FOURTH {
+            holdings.values_mut().for_each(|it| it.former_voters.clear());
+        }
+        holdings
     }
 
     fn revivals(&self) -> BTreeMap<LogId, Option<String>> {

@@ -11,7 +11,7 @@ use weir_catalog::Command;
 use weir_types::{BrokerId, LogId};
 
 use super::BrokerStates;
-use crate::{LogReport, View, quotas};
+use crate::{Holding, LogReport, View, quotas};
 
 /// Each copies the unsealed tail of a shard, beside the live traffic.
 const REPAIRS_AT_ONCE: usize = 4;
@@ -228,7 +228,10 @@ impl<'a> Layout<'a> {
             LogId::Catalog => {
                 log.is_whole() && !self.view.own.catalog_voters_on_disk.contains(broker)
             }
-            LogId::Shard(..) => !log.report.members.contains(broker),
+            LogId::Shard(..) => {
+                !log.report.members.contains(broker)
+                    && is_removal_on_most_disks(self.view, log, broker)
+            }
         };
         let every_log_has_a_leader = self.logs.len() > catalog.shards().len();
         for &broker in catalog.brokers().keys() {
@@ -242,4 +245,13 @@ impl<'a> Layout<'a> {
             }
         }
     }
+}
+
+/// The leader's disk is not enough, since that may be the one that is lost.
+fn is_removal_on_most_disks(view: &View, log: &PlannedLog, broker: &BrokerId) -> bool {
+    let names_it =
+        |it: &Holding| it.remains.voters.contains(broker) || it.former_voters.contains(broker);
+    let reports = log.report.in_sync.iter().filter_map(|it| view.brokers.get(it));
+    let know = reports.filter(|it| !it.holdings.get(&log.id).is_some_and(names_it));
+    know.count() > log.wanted.len() / 2
 }

@@ -218,3 +218,30 @@ fn a_voter_that_was_removed_while_it_campaigned_in_a_higher_term_learns_that_it_
     cluster.cuts.clear();
     cluster.run_until(5000, |cluster| cluster.replica(C).is_dismissed());
 }
+
+/// This is why a broker is retired only once most disks show its removal.
+#[test]
+fn a_former_voter_is_awaited_if_the_only_disk_that_showed_its_removal_is_lost() {
+    for disks_that_show_it in [&[A][..], &[A, B]] {
+        let mut cluster = Cluster::new(1, 4, &[A, B, C, D]);
+        cluster.want(membership(&[A, B, C], &[]));
+        let all_have_it = |it: &mut Cluster| {
+            [A, B, C].map(|b| it.replica(b).latest_membership().voters.len()) == [3; 3]
+        };
+        cluster.run_until(1000, all_have_it);
+        for late in [B, C].into_iter().filter(|it| !disks_that_show_it.contains(it)) {
+            cluster.cuts.insert((A, late));
+        }
+        cluster.run_until(100, |it| {
+            disks_that_show_it.iter().all(|&b| it.replica(b).voters_on_disk().len() == 3)
+        });
+
+        [A, B, C, D].into_iter().for_each(|it| cluster.cut_power(it));
+        cluster.brokers[A].disk = Disk::default();
+        cluster.run(20);
+        cluster.cuts.clear();
+        [A, B, C].into_iter().for_each(|it| cluster.start(it));
+        cluster.run(5000);
+        assert_eq!(cluster.leader().is_some(), disks_that_show_it.len() > 1);
+    }
+}

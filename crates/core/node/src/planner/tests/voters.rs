@@ -39,6 +39,34 @@ fn a_former_voter_is_retired_only_once_its_removal_is_on_disk() {
 }
 
 #[test]
+fn nor_is_one_whose_removal_from_a_shard_is_only_on_the_leaders_disk() {
+    let mut stage = Stage::new(4, 1, 4);
+    let (&id, shard) = stage.catalog.shards().first_key_value().unwrap();
+    let (log, broker) = (LogId::Shard(id, shard.incarnation), shard.replicas[1]);
+    stage.catalog.apply(Command::Drain(broker)).unwrap();
+    while stage.catalog.relies_on(broker) {
+        stage.run(1);
+    }
+    let mut view = stage.view();
+    for follower in &stage.catalog.shards()[&id].replicas[1..] {
+        let remains = weir_raft::Remains {
+            voters: stage.catalog.shards()[&id].replicas.iter().copied().collect(),
+            standing: weir_log::Standing::Current,
+            committed: Default::default(),
+            last: None,
+            cut_off: 0,
+            is_beyond_repair: false,
+        };
+        let holding = crate::Holding { remains, unsealed_bytes: 0, former_voters: [broker].into() };
+        view.brokers.get_mut(follower).unwrap().holdings.insert(log, holding);
+    }
+    let steps = stage.planner.plan(stage.now, &view);
+    assert!(!steps.iter().any(|it| matches!(it.bare(), Command::Retire(_))));
+    stage.run(1);
+    assert!(stage.catalog.is_retired(broker));
+}
+
+#[test]
 fn a_rack_that_was_away_during_a_drain_gets_its_vote_back_however_full_the_logs_are() {
     let mut stage = Stage::new(7, 3, 7);
     stage.down.insert(4);

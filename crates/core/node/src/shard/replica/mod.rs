@@ -236,7 +236,8 @@ impl ShardReplica {
         // The bucket has a copy of that.
         remains.is_beyond_repair &= !self.raft.damage().checkpoint;
         remains.is_beyond_repair |= self.is_outdated();
-        Holding { remains, unsealed_bytes: self.shard.unsealed_bytes() }
+        let former_voters = self.raft.voters_on_disk() - &remains.voters;
+        Holding { remains, unsealed_bytes: self.shard.unsealed_bytes(), former_voters }
     }
 
     pub fn trouble(&self) -> Option<String> {
