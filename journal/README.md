@@ -226,7 +226,6 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [An old disk from a time with one voter led alone](a-sole-voters-old-disk.md).
 - [A cluster that began small never got three replicas](growing-to-three-replicas.md).
 - [What the fixes cost in speed](what-the-fixes-cost.md).
-- [Suspicions about the fixes](suspicions-about-the-fixes.md) that nobody has reproduced, and a seed that fails.
 - [`weir bench --delete-topics` deleted nothing](a-benchmark-that-left-its-topics.md).
 - [A pause in the tests that returned too early](a-pause-that-returned-too-early.md).
 - [A cold read of a deleted topic passed over records](a-read-of-a-deleted-topic.md).
@@ -253,6 +252,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [APPENDs to a setting that were lost](appends-to-a-setting-that-were-lost.md).
 - [A broker that was cut off from its peers kept its clients](clients-of-a-broker-that-is-cut-off.md).
 - [The last broker sent its clients away, though the others were down](hanging-up-with-nowhere-to-go.md).
+- [A proxy passed for the dead broker behind it](a-proxy-for-a-dead-broker.md).
 - [KafkaJS dropped records after a guessed leader](kafkajs-and-a-guessed-leader.md).
 - [A user with no ACL stopped other users' producers](waiting-fetches-that-held-the-budget.md).
 - [One user's memory grew with its connections, without bound](memory-that-was-not-charged.md).

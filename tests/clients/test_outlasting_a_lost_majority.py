@@ -2,7 +2,9 @@
 
 import contextlib
 import socket
+import socketserver
 import struct
+import threading
 import time
 
 import pytest
@@ -50,6 +52,22 @@ def unplugged(cluster, brokers):
         yield
 
 
+@contextlib.contextmanager
+def proxied(cluster, brokers):
+    """A proxy accepts a connection, and hangs up when it finds that nothing is behind it."""
+
+    class Proxy(socketserver.TCPServer):
+        allow_reuse_address = True
+
+    with killed(cluster, brokers), contextlib.ExitStack() as stack:
+        for broker in brokers:
+            host, port = broker.kafka.split(":")
+            proxy = stack.enter_context(Proxy((host, int(port)), socketserver.BaseRequestHandler))
+            threading.Thread(target=proxy.serve_forever).start()
+            stack.callback(proxy.shutdown)
+        yield
+
+
 def error_for_a_coordinator(broker):
     with raw_kafka.connect(broker.kafka) as link, link.makefile("rb") as stream:
         link.sendall(raw_kafka.frame(raw_groups.FIND_COORDINATOR, 0, raw_kafka.string("billing")))
@@ -89,3 +107,13 @@ def test_clients_outlast_the_loss_of_a_majority(start_cluster, down, writer, sec
                 time.sleep(1)
         wait_until(lambda: len(producer.events("acked")) == 10, "the writer")
         wait_until(lambda: len({it.key for it in records_of(consumer)}) == 10, "the reader")
+
+
+def test_a_proxy_does_not_pass_for_the_dead_broker_behind_it(start_cluster):
+    cluster = start_cluster(shards=1, settings=SMALL)
+    last, *others = cluster.brokers
+    with proxied(cluster, others):
+        wait_until(lambda: error_for_a_coordinator(last) == COORDINATOR_NOT_AVAILABLE, "the leader to be missed", 30)
+        for _ in range(10):
+            time.sleep(0.5)
+            assert error_for_a_coordinator(last) == COORDINATOR_NOT_AVAILABLE, "it names a dead broker"

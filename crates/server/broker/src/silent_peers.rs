@@ -17,6 +17,8 @@ use crate::node_handle::NodeHandle;
 
 const PATIENCE: Duration = Duration::from_secs(1);
 const AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// Version 0 of the request, which needs no login. A port with TLS answers it with an alert.
+const API_VERSIONS: &[u8] = &[0, 0, 0, 10, 0, 18, 0, 0, 0, 0, 0, 0, 0, 0];
 
 pub(crate) async fn probe_while_cut_off(node: NodeHandle) {
     loop {
@@ -34,10 +36,13 @@ pub(crate) async fn probe_while_cut_off(node: NodeHandle) {
 
 async fn probe(address: &Address) -> Probed {
     match timeout(PATIENCE, TcpStream::connect((&*address.host, address.port))).await {
-        // The kernel accepts for a paused process too, but only a running one hangs up in return.
+        // The kernel accepts for a paused process too, and a proxy for a dead one, but neither answers.
         Ok(Ok(mut stream)) => {
-            let _ = stream.shutdown().await;
-            timeout(PATIENCE, stream.read_u8()).await.map_or(Probed::Down, |_| Probed::Running)
+            let _ = stream.write_all(API_VERSIONS).await;
+            match timeout(PATIENCE, stream.read_u8()).await {
+                Ok(Ok(_)) => Probed::Running,
+                Ok(Err(_)) | Err(_) => Probed::Down,
+            }
         }
         Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused => Probed::Down,
         Ok(Err(_)) | Err(_) => Probed::Unreachable,
