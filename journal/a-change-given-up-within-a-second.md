@@ -11,6 +11,7 @@ The kernel says when that was (`TCP_INFO`), and the broker remembers since when 
 **Tests.** `test_a_change_that_was_given_up_within_a_second_does_not_undo_a_later_one`, and `only_some_changes_would_delete_records`.
 
 **Cost.** Such a change gets 41 if the topic's name or settings changed while it was on its way, or just before it came to a broker that had yet to hear of that. It waits for cluster version 4.
+A client that shortened a retention 900 times without a pause, each time at the next broker, had about 30% refused.
 
 **In a long request.** A change was dated anew whenever one before it on its connection went through. So the 33rd topic of a request, which waits for the first, still undid a later change.
 One that deletes now keeps the date of its request: `test_nor_does_one_that_comes_last_in_a_long_request`.
@@ -19,10 +20,18 @@ So it is also refused if its own client's earlier request, which it did not wait
 **Within 30 ms.** `TCP_INFO` is that coarse, so a client that gave up at once could still be dated after its own later change: `test_nor_does_one_that_was_given_up_at_once`.
 Clients' sockets are now read with `recvmsg`, which says exactly when the bytes came (`SO_TIMESTAMPNS`): `bytes_are_dated_between_two_versions_however_close_those_are`.
 That is a time of day, so it counts only where the coarse clock agrees. It costs a look at the clock for each packet that the machine receives, and was not measured.
+That test failed in 4 of 12 runs before, and in none of 12 after.
 Both clocks date the last bytes, so in a pause of under a second a request still takes the date of whatever its client sent after it on that connection.
+
+**A change that deletes nothing** is judged in the same way if it has lain in its socket for over 20 ms, which shows that its broker stood still: `test_nor_does_one_that_deletes_nothing`.
+On a starved machine an honest one can then get 41, but only if its subject changed meanwhile. Whoever loses a race to create a topic still hears that it exists: `test_a_creation_that_has_lain_unread_is_told_that_the_topic_exists`.
 
 **What stays,** as known issues.
 
 - *A request that the network holds.* A client sends A, gives up, and has B made; then A arrives. Or it has B made, and then sends A. Every broker gets the same bytes at the same times in both.
   In the second A must be made, or no setting could ever be changed twice. So no fix exists for a client that sends neither a time nor a version.
-- *A change that deletes nothing.* The same rule would cure it. But two clients that ask at once look just like one that gave up, so it would refuse APPENDs to one list, or a tool that grants and revokes a user's ACLs side by side. Many such tools do not ask again.
+- *A change that deletes nothing, and that its broker read within 20 ms:* `test_nor_does_one_that_deletes_nothing_and_was_given_up_at_once`.
+  Its broker finds that the subject has changed since the request came. So it does when two clients ask at once, or when one client's last change was answered by a broker that is a moment ahead.
+  We tried to refuse all three. On three brokers without a fault, that gave 41 to 192 of 600 changes that one client made in turn, each at the next broker, and to 399 of 600 that three clients made at once to different settings of a topic.
+  With the present rule none of either was refused. Many tools do not ask again, and a user could keep its own revocation outdated, so that was taken out.
+  A subject for each setting and ACL, and answers that wait for every broker, would spare most of those. That has not been tried. It would not help with a request that the network holds, which does the same harm.

@@ -12,4 +12,13 @@
 **Still open** for a range's further topics. We tried a PUT for every one, and that stopped producers. What is left is to copy records out of an object when a retention is lengthened.
 That needs a new command and new pages on every level of the index above it, and has not been tried.
 
+**Why nothing less will do.** Take two topics that share an object, and lengthen one's retention. The object must then stay for the one, and go for the other. So one of these has to give:
+
+| way out | what becomes of it |
+|---|---|
+| no two topics share | Tried: [producers were held back](a-put-for-every-topic.md). A higher bound than 64 only moves the case to the next topic. |
+| the object goes by the retention at its seal | It deletes records that the longer retention promises to keep, which is worse. |
+| the longer retention is refused | So does this, since the operator can no longer save records that are about to expire. |
+| the live records are copied out, or each topic's are encrypted under a key that can be deleted | It would work. Either is a new format for the bucket, which cold reads, deletion, the search for orphans, `verify` and restores would all have to learn. |
+
 **Test.** `test_records_leave_the_bucket_by_their_own_retention`, and `test_so_they_do_among_a_hundred_topics`, which is expected to fail.

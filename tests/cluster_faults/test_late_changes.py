@@ -6,6 +6,7 @@ import time
 import pytest
 
 from cluster import wait_until
+from kits import any_request as wire
 from kits.late_commands import PATIENCE, QUICK, Operator, finish, head_and_bystander, log_in, pause, relays_between, secured, settle, within
 from kits.undone_changes import CHANGES
 from raw_kafka import connect, exchange, frame, receive, string
@@ -179,12 +180,36 @@ def test_nor_does_one_that_was_given_up_at_once(start_cluster):
     assert retention_after_a_change_was_given_up(start_cluster, 3000000, "a pause", rounds=30, patience=0) == 3000000
 
 
+def test_nor_does_one_that_deletes_nothing(start_cluster):
+    assert retention_after_a_change_was_given_up(start_cluster, 1000000, "a pause") == 1000000
+
+
+def test_a_creation_that_has_lain_unread_is_told_that_the_topic_exists(start_cluster):
+    cluster = start_cluster(shards=1, settings=QUICK)
+    settle(cluster)
+    head, broker = head_and_bystander(cluster)
+    topics = [{"Name": "scans", "NumPartitions": 1, "ReplicationFactor": -1}]
+    with wire.Link(broker.kafka) as link:
+        link.ask("ApiVersions", 0)
+        pause(broker)
+        link.send("CreateTopics", 4, Topics=topics, timeoutMs=10_000)
+        sent_at = time.monotonic()
+        time.sleep(0.05)
+        with wire.Link(head.kafka) as other:
+            other.send("CreateTopics", 4, Topics=topics, timeoutMs=10_000)
+            time.sleep(0.1)
+            broker.resume()
+            codes = sorted(it.receive()["Topics"][0]["ErrorCode"] for it in (link, other))
+    # On a busy machine the pause is a long one, and then it is refused.
+    assert codes == [0, 36] or (codes == [0, 41] and time.monotonic() - sent_at > 0.75)
+
+
 UNDONE = pytest.RaisesExc(AssertionError, match="assert 2000000 == ")
 
 
-@pytest.mark.xfail(raises=UNDONE, reason="only a change that would delete records is refused so soon; on a busy machine the pause is longer")
-def test_nor_does_one_that_deletes_nothing(start_cluster):
-    assert retention_after_a_change_was_given_up(start_cluster, 1000000, "a pause") == 1000000
+@pytest.mark.xfail(raises=UNDONE, reason="it looks like two clients that ask at once; on a busy machine the pause is longer")
+def test_nor_does_one_that_deletes_nothing_and_was_given_up_at_once(start_cluster):
+    assert retention_after_a_change_was_given_up(start_cluster, 1000000, "a pause", rounds=10, patience=0) == 1000000
 
 
 @pytest.mark.xfail(strict=True, raises=UNDONE, reason="a request that is held on its way to the broker cannot be told from a new one")

@@ -72,6 +72,12 @@ impl Catalog {
         &self.unanswered
     }
 
+    pub fn remembers_changes_since(&self, seen: CatalogVersion) -> bool {
+        [&self.recent_changes, &self.recent_access_changes]
+            .iter()
+            .all(|it| seen >= it.forgotten_through)
+    }
+
     /// Whether records could go because of the command, if it were applied now.
     pub fn would_delete(&self, command: &Command) -> bool {
         match command {

@@ -67,10 +67,14 @@ impl Kernel for ClientSocket {
     fn last_bytes(&self) -> Option<Received> {
         let age = sockets::since_last_bytes(self.socket)?;
         let at = Instant::now().checked_sub(age.saturating_sub(KERNEL_IS_OFF_BY))?;
-        let stamp = self.last_read.0.lock().expect("a panic ends the process").filter(|stamp| {
-            stamp.elapsed().is_ok_and(|exact| exact.abs_diff(age) <= KERNEL_IS_OFF_BY)
-        });
-        Some(Received { seen: self.versions.seen(at, stamp), at: Some(at) })
+        let stamp = *self.last_read.0.lock().expect("a panic ends the process");
+        let exact_age = stamp.and_then(|stamp| stamp.elapsed().ok());
+        let exact_age = exact_age.filter(|exact| exact.abs_diff(age) <= KERNEL_IS_OFF_BY);
+        let seen = self.versions.seen(at, exact_age.and(stamp));
+        Some(Received {
+            seen,
+            at: exact_age.map_or(Some(at), |age| Instant::now().checked_sub(age)),
+        })
     }
 
     fn has_unacknowledged_bytes(&self) -> bool {

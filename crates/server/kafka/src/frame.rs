@@ -24,6 +24,8 @@ pub struct Frame {
     pub bytes: Bytes,
     /// The connection fills this in.
     pub received: Received,
+    /// And this: it lay in its socket while the broker stood still.
+    pub has_lain_unread: bool,
     /// And this: its client has been asking a broker that is cut off who leads.
     pub has_asked_in_vain: bool,
     /// The version of the catalog that the client had looked at, if it says.
@@ -51,6 +53,7 @@ impl Frame {
             version,
             bytes,
             received,
+            has_lain_unread: false,
             has_asked_in_vain: false,
             decided_on,
             asks_for_version,

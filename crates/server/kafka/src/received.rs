@@ -10,6 +10,8 @@ use weir_types::CatalogVersion;
 
 /// No stock client gives up on a request so soon, unless it is told to.
 const PROMPT_WITHIN: Duration = Duration::from_secs(1);
+/// A thread that runs finds a request sooner than this.
+const READ_WITHIN: Duration = Duration::from_millis(20);
 
 /// No later than the first byte of a request can have reached this machine.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,6 +25,10 @@ pub struct Received {
 impl Received {
     pub(crate) fn no_later_than(self, other: Option<Self>) -> Self {
         other.map_or(self, |it| Self { seen: self.seen.min(it.seen), at: self.at.min(it.at) })
+    }
+
+    pub(crate) fn is_just_now(&self) -> bool {
+        self.at.is_some_and(|at| at.elapsed() < READ_WITHIN)
     }
 
     pub fn is_recent(&self) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a change is proposed again only when it is known not to have been made. And it is made
 //! on a newer catalog than its request found only while its client is likely to wait still, and never if
-//! it would delete records.
+//! it would delete records or has lain unread.
 
 use std::time::Duration;
 
@@ -37,8 +37,7 @@ pub(super) async fn submit<B: Backend>(
     let on_arrival = call.seen_on_arrival();
     let decide = |earlier: CatalogVersion| {
         let (newest, command) = (call.seen().max(earlier), bounded(decide()?)?);
-        // However soon it is, its client may have given up and thought better of it.
-        let seen = if call.view().catalog.would_delete(&command) { on_arrival } else { newest };
+        let seen = if is_judged_as_it_came(call, &command) { on_arrival } else { newest };
         Ok((command, not_after(seen)))
     };
     let (mut command, mut seen) = decide(on_arrival)?;
@@ -82,6 +81,18 @@ pub(super) async fn submit<B: Backend>(
         (command, seen) = decide(seen)?;
     }
     Err(Failure::new(codes::CATALOG_DOWN, format!("{trouble}; the change may yet take effect")))
+}
+
+/// However soon it is, its client may have given up and thought better of it. But clients that ask at
+/// once look the same, so one that deletes nothing is doubted only if this broker has kept it waiting.
+fn is_judged_as_it_came<B: Backend>(call: &Call<'_, B>, command: &Command) -> bool {
+    let catalog = &call.view().catalog;
+    // It can undo nothing, and those who race to create a topic expect to hear that it exists.
+    let exists =
+        matches!(command, Command::CreateTopic { name, .. } if catalog.topic(name).is_some());
+    // A request of thousands of changes outlasts what the catalog remembers.
+    let can_be_judged = catalog.remembers_changes_since(call.seen_on_arrival());
+    catalog.would_delete(command) || (call.frame.has_lain_unread && can_be_judged && !exists)
 }
 
 fn waited_too_long() -> Failure {

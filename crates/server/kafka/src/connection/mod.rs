@@ -92,6 +92,8 @@ struct Connection<'a, B: Backend, S> {
     unread_since: Option<Received>,
     /// It has admitted a change, and has yet to look whether the client is still there.
     has_new_change: bool,
+    /// Its last change had.
+    has_lain_unread: bool,
 }
 
 #[expect(clippy::large_enum_variant, reason = "nearly all are produces, which a box would slow")]
@@ -133,6 +135,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             last_read_at: Instant::now(),
             unread_since: None,
             has_new_change: false,
+            has_lain_unread: false,
         }
     }
 
@@ -263,6 +266,10 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 && api.changes_something()
             {
                 frame.received = frame.received.no_later_than(kernel.last_bytes());
+                // One that is behind others has waited for those, unless they have all lain there.
+                self.has_lain_unread = !frame.received.is_just_now()
+                    && (self.queue.is_empty() || self.has_lain_unread);
+                frame.has_lain_unread = self.has_lain_unread;
             }
             let running =
                 route(Call::new(self.wire, self.client, self.share.account.clone(), frame));
