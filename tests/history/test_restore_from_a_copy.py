@@ -1,11 +1,13 @@
 """docs/operations.md, Backups: "A restore from the copy has what had arrived there", although
 "objects reach a copy in any order"."""
 
+import shutil
 import subprocess
 
 import pytest
 
 from cluster import WEIR, weir
+from survivors import follow_the_advice, replace_disks
 from traffic import Topic
 
 # Nothing is deleted, so the copy also has every earlier checkpoint.
@@ -83,3 +85,38 @@ def test_a_shard_whose_checkpoint_is_gone_takes_its_groups_from_one_that_the_arc
     topic.write(40)
     cluster.wait_sealed()
     assert sum(map(len, topic.read().values())) == 440
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="given out twice"),
+    reason="the copy has no trace of the revival",
+)
+def test_a_copy_that_is_older_than_a_revival_uses_no_offset_again(start_cluster, tmp_path):
+    cluster = start_cluster(shards=1, settings=SETTINGS)
+    topic = Topic(cluster, partitions=1)
+    topic.write(10)
+    cluster.wait_sealed()
+    cluster.bucket.kill()
+    shutil.copytree(cluster.bucket.dir, tmp_path / "copy")
+    cluster.bucket.restart()
+    replace_disks(*cluster.brokers[:2])
+    follow_the_advice(cluster.brokers[2])
+    topic.write(10)
+    used = set(topic.acknowledged[0])
+
+    for process in [*cluster.brokers, cluster.bucket]:
+        process.kill()
+    for broker in cluster.brokers:
+        broker.wipe()
+    shutil.rmtree(cluster.bucket.dir)
+    shutil.move(tmp_path / "copy", cluster.bucket.dir)
+    cluster.bucket.restart()
+    weir(*RESTORE, FLAG, f"--config={cluster.dir}/broker-0.toml")
+    for broker in cluster.brokers:
+        broker.restart()
+    cluster.wait_in_sync()
+    weir("resume", f"--admin={cluster.brokers[0].admin}")
+    topic.acknowledged[0].clear()
+    topic.write(10)
+    assert used.isdisjoint(topic.acknowledged[0]), "offsets are given out twice"
