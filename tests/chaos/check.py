@@ -9,7 +9,7 @@ import itertools
 import math
 from functools import partial
 
-from chaos import check_freight  # noqa: F401 (it adds claims)
+from chaos import check_freight, check_status  # noqa: F401 (they add claims)
 from chaos.check_groups import POLICY_VIOLATION
 from chaos.facts import CLAIMS, Floor, claim
 from chaos.plan import CAPPED, CAPPED_BATCHES, RETENTION_MS, TRIMMED

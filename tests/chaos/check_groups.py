@@ -4,12 +4,14 @@ import collections
 import itertools
 
 from chaos.facts import Floor, claim
+from chaos.plan import CLASSIC_GROUPS, CLASSIC_SESSION_SECONDS, KIP_848_GROUP
 
 POLICY_VIOLATION = 44
 # Success, no answer and NOT_COORDINATOR.
 MAYBE_COMMITTED = {0, None, 16}
-# A dead member's session, a rebalance that runs out its time, and the session of one more who died in that.
-REBALANCE_SECONDS = 45 + 60 + 45
+SESSION_SECONDS, REBALANCE_SECONDS = 45, 60
+# To hear of a new share, to read from it and to commit.
+TAKE_OVER_SECONDS = 15
 
 
 @claim
@@ -57,6 +59,12 @@ def groups_read_everything(history):
                 yield f"{group} never got {partition} at {missing} of {end}", []
 
 
+def longest_pause(group):
+    """docs/groups.md: a dead member is put out within two sessions. Only a classic group then waits for all the others."""
+    session = CLASSIC_SESSION_SECONDS if group in CLASSIC_GROUPS else SESSION_SECONDS
+    return 2 * session + (TAKE_OVER_SECONDS if group in (KIP_848_GROUP, "freight-consumer") else REBALANCE_SECONDS)
+
+
 @claim
 def groups_go_on(history):
     answered, last = collections.defaultdict(set), {}
@@ -66,6 +74,6 @@ def groups_go_on(history):
         if event.get("member"):
             before = last.get(key := (event["group"], event["partition"]), event)
             seconds = answered[event["group"]].intersection(range(int(before["end"]), int(event["end"])))
-            if len(seconds) > REBALANCE_SECONDS:
+            if len(seconds) > longest_pause(event["group"]):
                 yield f"nobody read {key} for {len(seconds)} s in which its coordinator answered", [before, event]
             last[key] = event

@@ -16,6 +16,7 @@ TRIMMED = "trimmed/0"
 FREIGHT, FREIGHT_PARTITIONS, FREIGHT_BYTES = "freight", 360, 150
 
 CLASSIC_GROUPS, KIP_848_GROUP = ["sorters", "billing"], "tracking"
+CLASSIC_SESSION_SECONDS = 10
 CONSUMER_GROUPS = [*CLASSIC_GROUPS, KIP_848_GROUP]
 # Groups without members, whose offsets only probes commit. Enough of them to land on every shard.
 LEDGERS = [f"ledger-{index}" for index in range(10)]

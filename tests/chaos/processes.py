@@ -8,6 +8,7 @@ import signal
 import subprocess
 import threading
 
+from chaos.check_status import ACCUSATIONS
 from chaos.plan import rack_of
 from cluster import http
 
@@ -59,7 +60,7 @@ class Broker(Process):
         self.id = self.place = place
         self.config, self.disk = folder / f"broker-{place}.toml", folder / f"disk-{place}"
         self.data_dir, self.mark_dir = self.disk / "log", folder / f"marks-{place}"
-        self.old_copy = folder / f"broker-{place}-old"
+        self.old_copy, self.log_read_to = folder / f"broker-{place}-old", 0
         self.disk.mkdir()
         self.mark_dir.mkdir()
         self.addresses, self.wrapper, self.login = network.add(self), network.on(place), {}
@@ -83,6 +84,16 @@ class Broker(Process):
         yield
         self.child.send_signal(signal.SIGCONT)
         self.recorder.record("silence", start, broker=self.id)
+
+    def record_alarms(self):
+        """A broker logs each trouble of its status as it begins. Those that blame something go to the history."""
+        with contextlib.suppress(FileNotFoundError), open(self.log, "rb") as log:
+            log.seek(self.log_read_to)
+            whole_lines = b"".join(log.read().rpartition(b"\n")[:2])
+            self.log_read_to += len(whole_lines)
+            for line in whole_lines.decode(errors="replace").splitlines():
+                if "no longer so" not in line and any(words in line for words in ACCUSATIONS):
+                    self.recorder.record("alarm", process=self.name, said=line)
 
     def lose_marks(self):
         """What a reboot does to memory that outlives a process."""

@@ -1,7 +1,7 @@
 """The cluster under test: brokers and a bucket of our own, set up as an operator would.
 
-It also watches what clients cannot see: a process that exits unasked, and a log that outgrows its
-capacity.
+It also watches what clients cannot see: a process that exits unasked, a log that outgrows its
+capacity, and the alarms that brokers raise.
 """
 
 import contextlib
@@ -112,6 +112,8 @@ class Stage(contextlib.AbstractContextManager):
     def __exit__(self, *_):
         self.over.set()
         self.watcher.join()
+        for broker in self.machines:
+            broker.record_alarms()
         for process in [*self.machines, self.bucket]:
             process.stop()
         self.network.close()
@@ -122,6 +124,7 @@ class Stage(contextlib.AbstractContextManager):
             self.bucket.revive_if_dead()
             for broker in self.machines:
                 broker.revive_if_dead()
+                broker.record_alarms()
                 if (used := broker.disk_use() or 0) > most:
                     most = used
                     self.recorder.record("disk", bytes=used, capacity=log_capacity(self.settings), of=broker.id)

@@ -8,7 +8,7 @@ from functools import partial
 from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
 
 from chaos.history import fingerprint
-from chaos.plan import CLASSIC_GROUPS, KIP_848_GROUP, SCANS, rack_of
+from chaos.plan import CLASSIC_SESSION_SECONDS, CLASSIC_GROUPS, KIP_848_GROUP, SCANS, rack_of
 from chaos.probe import Target, new_records, split
 
 CODECS = ["none", "lz4", "zstd"]
@@ -78,7 +78,7 @@ def new_consumer(target, group, client):
         "queued.max.messages.kbytes": 1000,
         "fetch.queue.backoff.ms": 100,
     }
-    classic = {"session.timeout.ms": 10_000, "heartbeat.interval.ms": 1000}
+    classic = {"session.timeout.ms": CLASSIC_SESSION_SECONDS * 1000, "heartbeat.interval.ms": 1000}
     protocol = {"group.protocol": "consumer"} if group == KIP_848_GROUP else classic
     return Consumer({**target.settings, **QUIET, **settings, **protocol})
 

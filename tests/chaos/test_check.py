@@ -57,6 +57,15 @@ def member_commits(*times):
     return [answer("commit", at, 2, member=True) for at in times]
 
 
+def pause_of(group, seconds):
+    events = [*member_commits(10, 200), *(answer("committed", 20 + at, 2) for at in range(seconds))]
+    return [{**each, "group": group} for each in events]
+
+
+def alarm(start, said):
+    return event("alarm", start, process="broker 0", said=said)
+
+
 def held(start, end, how):
     return event("held", start, end, group="g", how=how)
 
@@ -232,6 +241,8 @@ BROKEN = {
     },
     "groups_go_on": {
         "a rebalance without end": [*member_commits(10, 200), *(answer("committed", at, 2) for at in range(20, 180))],
+        "a short session": pause_of("sorters", 81),
+        "no rebalance to wait for": pause_of("tracking", 106),
     },
     "producer_ids_are_never_reused": {
         "twice": [event("producer_id", at, error=0, id=7) for at in (10, 11)],
@@ -259,6 +270,11 @@ BROKEN = {
         "one broker stops the sealing": [event("sealing", 10, goes_on=False)],
         "never in sync": [event("settle", 10, settled=False)],
     },
+    "no_alarm_is_false": {
+        "a missing object": [REVIVAL, alarm(11, "retention: 7 is missing from the bucket; put it back")],
+        "old disks": [event("fault", 10, name="roll_back"), alarm(11, "its voters' disks are old copies")],
+        "a taken id, too soon": [alarm(10, "duplicate broker id 1"), event("fault", 11, name="replaced_broker_returns")],
+    },
     "the_bucket_is_sound": {
         "an overwrite": [event("bucket", 10, overwrites=1)],
         "verify fails": [event("verify", 10, code=1)],
@@ -271,6 +287,8 @@ BROKEN = {
 
 ALLOWED = {
     "nothing more": [],
+    "a true alarm": [event("fault", 10, name="replaced_broker_returns"), alarm(11, "duplicate broker id 1")],
+    "two sessions and a rebalance": pause_of("sorters", 80),
     "a group waits while it has no coordinator": [*member_commits(10, 200), *(answer("committed", at, 2) for at in range(20, 99))],
     "a group reads freight in other stretches": [
         *FREIGHT,
