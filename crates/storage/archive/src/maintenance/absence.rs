@@ -6,7 +6,7 @@
 use std::fmt;
 
 use weir_bucket::{Bucket, is_needed};
-use weir_catalog::Command;
+use weir_catalog::{ArchiveError, Command};
 use weir_index::{ObjectKey, ReadFailure};
 
 use super::{LocalBroker, Maintenance, Trouble};
@@ -58,6 +58,11 @@ impl Maintenance<'_> {
     /// A task that deletion has overtaken is in no trouble: its next turn has a newer catalog.
     pub(super) async fn explain(&self, result: Result<(), Trouble>) -> Result<(), Trouble> {
         let Err(trouble) = result else { return Ok(()) };
+        if let Some(ArchiveError::Overtaken { .. } | ArchiveError::Missing { .. }) =
+            trouble.downcast_ref()
+        {
+            return self.unless_deposed(trouble).await;
+        }
         let Some(&ReadFailure::Missing(key)) = trouble.downcast_ref() else { return Err(trouble) };
         match Absence::of(key, self.bucket, self.broker).await {
             Absence::Deleted => Ok(()),

@@ -45,7 +45,10 @@ async fn sweep_all(maintenance: &Maintenance<'_>) -> Result<bool, Trouble> {
                 Ok(Step::Finished) => {}
                 Ok(Step::More) => shards.push(shard),
                 Ok(Step::Unheard) => all_heard = false,
-                Err(trouble) => last_trouble = Some(trouble),
+                Err(trouble) => {
+                    all_heard = false;
+                    last_trouble = maintenance.explain(Err(trouble)).await.err().or(last_trouble);
+                }
             }
         }
         // A large deletion takes hours, and an earlier one's trouble must not stand for that long.

@@ -5,8 +5,11 @@
 
 use weir_catalog::{ArchiveError, ArchiveSegment, Body, Catalog, Command};
 
-use super::Maintenance;
+use super::{Maintenance, Trouble};
 use crate::check_holds_archive;
+
+const UNCONFIRMED: &str = "the archive is not as this broker left it, and it cannot confirm that it \
+                           still leads the catalog";
 
 impl Maintenance<'_> {
     pub(super) async fn check_standing(&self) -> Result<(), ArchiveError> {
@@ -39,6 +42,15 @@ impl Maintenance<'_> {
             archive.existing_segment(last).await?;
         }
         Ok(())
+    }
+
+    /// A successor's segments and its pruning look the same as an old disk or a lost object, and
+    /// the advice for those can lose data. A broker that hears of a successor ends its maintenance.
+    pub(super) async fn unless_deposed(&self, trouble: Trouble) -> Result<(), Trouble> {
+        match self.broker.propose(Command::BARRIER).await {
+            Some(_) => Err(trouble),
+            None => Err(UNCONFIRMED.into()),
+        }
     }
 
     /// Checks that a segment holds the start of what `catalog` would have put there.

@@ -180,3 +180,24 @@ async fn nothing_is_sealed_to_a_bucket_that_ignores_create_only() {
     assert_eq!(cluster.now().assignment(SHARD).sealed, LogIndex(10));
     assert_eq!(cluster.trouble("archive"), "");
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_a_leader_whose_commands_are_answered_calls_its_disks_old() {
+    let cluster = Cluster::found(1);
+    let maintenance = cluster.maintenance();
+    settle().await;
+    let before = cluster.now();
+    cluster.topic("scans", 1, &[]);
+    settle().await;
+    drop(maintenance);
+
+    for is_cut_off in [true, false] {
+        let mut behind = cluster.succeeded_by(Catalog::clone(&before));
+        behind.stale_view = is_cut_off.then(|| before.clone());
+        let _maintenance = behind.maintenance();
+        settle().await;
+        let said = behind.trouble("archive");
+        assert!(said.contains(if is_cut_off { "cannot confirm" } else { "old copies" }), "{said}");
+        assert_eq!(behind.now().version(), before.version());
+    }
+}
