@@ -96,3 +96,19 @@ def test_the_status_names_a_clock_that_is_far_from_the_others(clocks, start_clus
     cluster = start_cluster(settings=QUICK)
     clocks.shift(cluster.brokers[1], -300)
     cluster.wait_for_trouble("its time of day is 5 min behind the other brokers'")
+
+
+def test_a_clock_that_is_behind_gets_no_record_blamed_for_being_ahead(clocks, start_cluster):
+    cluster = start_cluster(settings=QUICK)
+    topic = Topic(cluster, config={"retention.ms": "3600000"})
+    topic.write(100)
+    cluster.wait_sealed()
+    cluster.wait_in_sync()
+    leader = cluster.status()["catalog"]["leader"]
+    cluster.brokers[(leader + 1) % 3].kill()
+    clocks.shift(cluster.brokers[(leader + 2) % 3], -DAY)
+
+    # This takes five seconds, and so many turns of retention.
+    cluster.wait_for_trouble("its time of day is")
+
+    assert not [it for it in cluster.status()["troubles"] if "hours ahead" in it]

@@ -141,6 +141,10 @@ mod tests {
             let agreed = showing(&times).agreed(true);
             let (expiry, date) = (agreed.for_expiry(), agreed.for_records(at(7), time(times[0])));
             assert!(expiry <= Some(time(0)) && date >= time(7), "{times:?}");
+            assert!(
+                agreed.at_the_latest() >= Some(time(0)),
+                "{times:?} puts records in the future"
+            );
             assert!(count == 2 || expiry == Some(time(0)), "{times:?} holds up retention");
         }
     }

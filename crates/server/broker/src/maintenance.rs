@@ -71,6 +71,10 @@ impl LocalBroker for ThisBroker {
         self.node.view().time.for_expiry()
     }
 
+    fn latest_wall(&self) -> Option<Timestamp> {
+        self.node.view().time.at_the_latest()
+    }
+
     fn alarm(&self, task: &'static str, trouble: Option<String>) {
         self.raised.lock().expect("a panic ends the process").insert(task);
         self.node.tell(Event::Alarm(task, trouble));

@@ -18,6 +18,11 @@ impl ClusterTime {
         self.reached
     }
 
+    /// A time that no one clock holds back, and no jump that is still in doubt.
+    pub fn at_the_latest(self) -> Option<Timestamp> {
+        self.reached.and(self.median).map(|(_, median)| median)
+    }
+
     /// The time to give a record, where this broker's own clock shows `wall`.
     pub fn for_records(self, now: Moment, wall: Timestamp) -> Timestamp {
         // The monotonic clock carries the median on, since the wall clock may have jumped since.

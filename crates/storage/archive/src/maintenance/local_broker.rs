@@ -27,6 +27,11 @@ pub trait LocalBroker: Send + Sync {
     /// A time of day that most brokers' clocks have reached. `None` while too few are heard.
     fn wall(&self) -> Option<Timestamp>;
 
+    /// [`Self::wall`] errs toward the past, so as to expire nothing early. This errs the other way.
+    fn latest_wall(&self) -> Option<Timestamp> {
+        self.wall()
+    }
+
     /// Raises the task's alarm, or with `None` clears it.
     fn alarm(&self, task: &'static str, trouble: Option<String>);
 }

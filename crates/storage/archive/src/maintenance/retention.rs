@@ -80,7 +80,8 @@ impl Trimmer<'_> {
     /// Retention removes only from the front, so it cannot pass a record from the future. That also
     /// keeps the records of every partition that shares an object with those behind it.
     fn held_up(&self, catalog: &Catalog) -> Option<String> {
-        let wall = self.maintenance.broker.wall()?;
+        // By a clock that is behind every record is from the future, and the advice is to delete it.
+        let wall = self.maintenance.broker.latest_wall()?;
         let mut held_up = self.looks.iter().filter_map(|(partition, look)| {
             let time = look.retention.age.and(look.front.oldest)?;
             let topic = &catalog.topic_by_id(partition.topic)?.name;

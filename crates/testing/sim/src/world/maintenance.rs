@@ -66,6 +66,10 @@ impl LocalBroker for ThisBroker {
         self.node_client.view().time.for_expiry()
     }
 
+    fn latest_wall(&self) -> Option<Timestamp> {
+        self.node_client.view().time.at_the_latest()
+    }
+
     fn alarm(&self, task: &'static str, trouble: Option<String>) {
         self.raised.lock().unwrap().insert(task);
         self.node_client.tell(Event::Alarm(task, trouble));
