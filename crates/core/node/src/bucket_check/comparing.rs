@@ -50,7 +50,9 @@ impl BucketCheck {
             && matches!(self.stage, Stage::Resting { .. })
             && self.markers_of_the_confirmed(peer_table).any(|found| found == Some(false))
         {
-            let why = "it does not find what another broker writes, so they have different buckets";
+            // That proves nothing yet. The report may be a dead process's, whose successor has deleted the marker.
+            let why =
+                "it does not find what another broker has written, and is asking the others again";
             self.stand(BucketStanding::Unconfirmed, Some(why.into()));
             // The other's bucket may be a copy that has the old marker.
             self.boot_id = BootId(self.boot_id.0.wrapping_add(1));

@@ -80,6 +80,23 @@ async fn a_broker_stands_aside_only_for_one_that_could_seal() {
     }
 }
 
+/// The marker may be that of a process which has died since it was last heard.
+#[tokio::test]
+async fn one_missing_marker_stops_the_writing_and_blames_no_bucket() {
+    let (mut check, catalog, mut peer_table) = survivor().await;
+    let (catalog, report) = (Arc::new(catalog), other(BucketStanding::Confirmed));
+    let missing = Checked::Peer(report.bucket.question.unwrap(), Some(false));
+    check.stand(BucketStanding::Confirmed, None);
+    check.stage = Stage::Resting { until: Moment::NEVER };
+    peer_table.brokers.insert(OTHER, report);
+    check.poll(Moment::START, &catalog, &peer_table, &mut Output::for_test());
+    check.finished(Moment::START, missing, &catalog, &peer_table);
+    check.compare_with_the_others(Moment::START, &peer_table);
+
+    assert!(!check.may_write(&peer_table));
+    assert!(check.trouble().unwrap().ends_with("is asking the others again"));
+}
+
 /// Maintenance begins afresh whenever its broker may not write, if only for a moment.
 #[tokio::test]
 async fn a_peer_that_comes_and_goes_does_not_interrupt_writing() {
