@@ -174,6 +174,8 @@ impl Machine {
             || matches!(error, LogError::SyncFailed { .. })
             || (matches!(error, LogError::Unreadable { .. }) && self.has_failed_reads.get())
             || (matches!(error, LogError::Io { .. }) && self.disk.reads_fail())
+            // A deleted file has a bad sector. The real disk would be waited for, until a restart.
+            || (matches!(error, LogError::Unreadable { .. }) && self.has_lost_files.get())
             || (matches!(error, LogError::DiskFull { .. }) && self.has_lost_files.get());
         assert!(is_the_disk, "I11: broker {} stops on a sound disk: {error}", self.id);
         self.kill(world, cluster);
