@@ -124,6 +124,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 
 - [Model checking of rejoining and sealing, and a review of the safety core](model-checking.md). Three ways to lose a commit while promoting a learner.
 - [The simulator, and what it found](simulator.md). Whole clusters from a seed, and the bugs that they found.
+- [What the oracles excused](what-the-oracles-excused.md). Tolerances that hid bugs, and what is left of them.
 - [Transcripts: simulator tests that show what happens](transcripts.md). How to print nothing that depends on timing, and the planted bugs that the first drafts missed.
 - [Simulating faults that do not end](faults-that-do-not-end.md). Demanding progress of the majority, and what "ready" means.
 - [Planting bugs to show that the tests can fail](planted-bugs.md). What caught each.
@@ -260,6 +261,9 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [One user took nearly every turn of a shard's group queue](turns-for-groups-that-do-not-exist.md).
 - [One connection stopped every read of history on a broker](sipping-at-sealed-partitions.md).
 - [One wrong clock deleted all history](one-wrong-clock.md).
+- [A clock that was behind had good records blamed for being ahead](records-that-seemed-to-be-from-the-future.md).
+- [A deposed leader called its voters' disks old](a-deposed-leader-that-called-its-disk-old.md).
+- [A broker said that it had another bucket than its peer, and had not](a-marker-of-a-dead-process.md).
 - [An idle group's offset was dropped below the start](an-offset-below-the-start.md).
 - [A caught-up group lost its offset after a disaster](an-offset-before-a-hole.md).
 - [Commands ignored a time's zone](a-time-zone-that-was-ignored.md).

@@ -13,7 +13,7 @@ Records then expire by the earlier of the two times and are dated by the later, 
 S3 answers no request that is signed 15 minutes off. That also guards a lone broker that starts with a wrong clock, since maintenance waits for the bucket.
 
 **Tests.** `tests/history/test_wrong_clocks.py`, and those in `crates/core/node/src/clocks.rs`. The simulator's clocks jump by a year, and its oracle allows retention to be early by nothing for one that is ahead.
-Only a second such clock, or one in a cluster that was founded at an older version or by one broker, excuses its own skew:
+Two such clocks excuse the lesser of their skews. One in a cluster that was founded at an older version or by one broker excuses its own:
 the fault moves the monotonic clock too, which a broker with nobody to ask cannot know.
 
 A simulated lone broker then expired records 1.5 s early: the fault had put its time of day forward by 3 s, and its monotonic clock by 1.4 s. It doubted the jump and went by the lesser, as it should.

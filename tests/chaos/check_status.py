@@ -11,13 +11,12 @@ OF_DISKS = {
     "without this disk": LOST_WRITES,
     "superseded": LOST_WRITES,
     "have lost writes": LOST_WRITES,
-    "known to lack writes": LOST_WRITES,
     "its log is damaged in": LOST_WRITES,
 }
 ACCUSATIONS = {
     **OF_DISKS,
     "is missing from the bucket": {"wrong_bucket"},
-    "failed its checksum": set(),
+    "failed its checksum": {"sicken_bucket"},
     "duplicate broker id": REPLACEMENTS,
     "its time of day": {"far_clock"},
 }

@@ -52,7 +52,6 @@ pub async fn run(world: Rc<World>) {
 /// Finishes an upgrade in the middle of whatever is going on, and again if a disaster undoes that.
 pub async fn upgrade(world: Rc<World>) {
     let Some(wait) = world.plan.upgrade_after else { return };
-    world.oracle.borrow_mut().records.producers.may_be_forgotten_in_a_move = true;
     tokio::time::sleep(wait).await;
     let to = ClusterVersion::NEWEST;
     while next_turn(&world).await {

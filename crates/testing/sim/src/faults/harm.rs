@@ -29,6 +29,7 @@ impl Strike<'_> {
         self.cluster.victim.set(Some(Victim { has_rot: victim.has_rot || is_rot, ..victim }));
         self.world.note(format_args!("{} is the victim", victim.broker));
         self.world.counts.borrow_mut().disks_harmed += 1;
+        self.world.victims.borrow_mut().insert(victim.broker);
         self.cluster.machine(victim.broker).has_lost_files.set(true);
         harm(&Self { machine: self.cluster.machine(victim.broker).clone(), ..self });
     }

@@ -137,10 +137,6 @@ impl Offsets {
         }
     }
 
-    pub fn has_a_clock_jumped(&self) -> bool {
-        self.clock_jumped_at.is_some()
-    }
-
     /// The group had `floors` before a partition of its own shard was seen to end at `end`.
     pub fn came_before(&mut self, group: &str, floors: Floors, stay: Stay, end: Offset) {
         self.awaiting_seal.push((stay, end, group.into(), floors));

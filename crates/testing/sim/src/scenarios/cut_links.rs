@@ -7,7 +7,10 @@ use std::rc::Rc;
 
 use weir_types::{BrokerId, LogId, ShardId};
 
-use super::lasting::{choose_a_minority, demand_progress, terms, wait_for_leaders_to_rest};
+use super::lasting::{
+    choose_a_minority, demand_commits_and_changes, demand_progress, terms, wait_for_leaders_to_rest,
+};
+use super::recovery;
 use crate::clients::member;
 use crate::faults::{self, FOR_GOOD, Strike};
 use crate::plan::Links;
@@ -20,6 +23,7 @@ const RESTS_FOR_MS: u64 = 20_000;
 
 pub async fn endure(world: &Rc<World>, links: Links) {
     let (cluster, machine) = (world.cluster(), choose_a_minority(world).await);
+    recovery::outwait_quarantines(world).await;
     let catalog = world.eventually("a broker serves", async || cluster.catalog()).await;
     let leader_of =
         async |log| world.eventually("a leader", async || cluster.report(log)?.leader).await;
@@ -77,5 +81,6 @@ pub async fn endure(world: &Rc<World>, links: Links) {
     member::commit_in_every_partition(world).await;
     demand_progress(world).await;
     assert_eq!(terms(world), before, "a lead still moves, though no link has changed");
+    demand_commits_and_changes(world).await;
     faults::calm(world);
 }

@@ -24,6 +24,7 @@ pub async fn outlast(world: &Rc<World>, limp: Limp) {
     world.eventually(&format!("broker {ill}, which limps, leads nothing"), stands_aside).await;
     lasting::demand_progress(world).await;
     lasting::wait_for_leaders_to_rest(world, ill).await;
+    lasting::demand_commits_and_changes(world).await;
     world.counts.borrow_mut().limps_outlasted += 1;
 
     recovery::recover(world).await;

@@ -3,12 +3,14 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use weir_types::LogId;
 
 use crate::faults;
 use crate::faults::reshaping;
-use crate::world::World;
+use crate::world::{PATIENCE, World};
+
+const LONGEST_QUARANTINE: Duration = Duration::from_secs(600);
 
 pub async fn recover(world: &Rc<World>) {
     faults::calm(world);
@@ -24,6 +26,15 @@ pub async fn settle(world: &Rc<World>) {
     faults::calm(world);
     sleep(Duration::from_secs(1)).await;
     recover(world).await;
+}
+
+/// A broker that has limped gets its leads back up to ten minutes later, which is no sign of unrest.
+pub async fn outwait_quarantines(world: &World) {
+    let end = Instant::now() + LONGEST_QUARANTINE + PATIENCE;
+    while world.cluster().processes().any(|it| !it.node_client.view().health.unfit.is_empty()) {
+        assert!(Instant::now() < end, "a quarantine does not end");
+        sleep(Duration::from_secs(1)).await;
+    }
 }
 
 pub async fn catch_up(world: &World) {

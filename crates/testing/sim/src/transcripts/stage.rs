@@ -40,6 +40,7 @@ impl Stage {
 
     pub async fn perform(self: Rc<Self>, command: Command) {
         let world = &self.world;
+        let harm = |machine: &Machine| world.victims.borrow_mut().insert(machine.id);
         let each = |names: Vec<Name>| names.into_iter().map(|name| self.machine(name));
         match command {
             Command::Cluster(shards) => self.found(shards.unwrap_or(1)).await,
@@ -91,17 +92,22 @@ impl Stage {
                     machine.limping.take();
                 }
             }
-            Command::Wipe(names) => each(names).for_each(|machine| machine.disk.wipe()),
+            Command::Wipe(names) => each(names).for_each(|machine| {
+                harm(&machine);
+                machine.disk.wipe();
+            }),
             Command::BackUp(name) => {
                 let machine = self.machine(name);
                 machine.backups.borrow_mut().push(machine.disk.image());
             }
             Command::RollBack(name) => {
                 let machine = self.machine(name);
+                harm(&machine);
                 machine.disk.roll_back(machine.backups.borrow().last().expect("it has a backup"));
             }
             Command::SwapDisk(name) => {
                 let machine = self.machine(name);
+                harm(&machine);
                 machine.disk.swap_files(&machine.spare);
                 machine.disk.swap_marks(&machine.spare);
             }
