@@ -171,3 +171,18 @@ fn a_sole_brokers_old_disk_that_rejoins_as_a_learner_is_no_fork() {
         ..quiet(seed, &[Drain], &[Act::GrowAndRollBack])
     });
 }
+
+/// The catalog told it of its successor's seal before any message of the new term had reached it.
+#[test]
+fn a_deposed_leader_of_a_shard_does_not_call_its_disks_old() {
+    passes(24, |seed| Plan {
+        brokers: 3,
+        shards: 4,
+        partitions: 8,
+        seal: SealRules { size: 4096, interval: ms(10) },
+        longest_fsync_ms: 1,
+        client_rest_ms: 60,
+        fault_gap_ms: 600,
+        ..quiet(seed, &[CutLinks], &[Recover, Wait(ms(500)), Storm(ms(4000))])
+    });
+}

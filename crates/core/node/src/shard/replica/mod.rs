@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use weir_group::GroupCall;
 use weir_log::{Damage, ReadError};
-use weir_raft::{DamagedPart, Replica, Trouble};
+use weir_raft::{DamagedPart, ReadRound, Replica, Trouble};
 use weir_shard::{ProposalQueue, RecentEntries, Shard};
 use weir_types::{BrokerId, Incarnation, LogId, LogIndex, Moment, Position, ShardId, Term, Ticket};
 
@@ -52,8 +52,9 @@ pub(crate) struct ShardReplica {
     proposal_queue: ProposalQueue<ReplySlot>,
     in_flight: InFlight,
     stepped_down_at: Moment,
-    /// A term that it won with a log that ends before the shard's recorded history.
-    outdated_in: Option<Term>,
+    /// A term that it won with a log that ends before the shard's recorded history, and the round
+    /// that shows whether it still led once it had seen that.
+    outdated_in: Option<(Term, ReadRound)>,
     /// See [`has_diverged`]. It takes no records, but goes on serving those that only it has.
     has_diverged: bool,
     download: CheckpointDownload,
@@ -278,13 +279,17 @@ impl ShardReplica {
     fn step_down_if_outdated(&mut self, turn: &mut Turn) {
         if self.leader.is_some() && turn.catalog.recorded_end(self.id) > self.shard.last_cut() {
             tracing::warn!(log = %self.log(), "stops serving: its log ends before what is sealed");
-            self.outdated_in = self.raft.leading();
+            self.outdated_in =
+                self.raft.leading().map(|term| (term, self.raft.request_read_index()));
             self.step_down(turn);
         }
     }
 
+    /// A leader that was deposed sees the same, but no quorum confirms it.
     fn is_outdated(&self) -> bool {
-        self.outdated_in.is_some() && self.outdated_in == self.raft.leading()
+        self.outdated_in.is_some_and(|(term, round)| {
+            self.raft.leading() == Some(term) && self.raft.confirmed() >= round
+        })
     }
 
     fn step_down(&mut self, turn: &mut Turn) {
