@@ -49,6 +49,10 @@ impl ConsumerGroup {
         {
             (consumer.assigned, consumer.fence) = (old.assigned.clone(), old.fence);
         }
+        // This may be a late copy of its first request, and the member may still read all that it had.
+        if let Some(old) = self.members.get(join.member.as_str()).filter(|it| !it.saved.is_away) {
+            consumer.revoking = old.saved.owned().minus(&consumer.assigned);
+        }
         let replaces = former.filter(|former| **former != *join.member);
         Ok(Step { replaces, is_new: true, tells_assignment: true, ..Step::to(consumer) })
     }

@@ -153,7 +153,10 @@ impl ConsumerGroup {
     fn reconcile(&mut self, now: Moment, heartbeat: &ConsumerHeartbeat, step: &mut Step) {
         let (member, consumer) = (&self.members[heartbeat.member.as_str()], &mut step.consumer);
         if !consumer.revoking.is_empty() {
-            if heartbeat.owned.as_ref().is_none_or(|owned| consumer.revoking.intersects(owned)) {
+            // Only one that has really joined again knows the epoch of that join, and it then owned
+            // nothing. It need not say so a second time.
+            let has_joined = consumer.previous_epoch == consumer.epoch;
+            if heartbeat.owned.as_ref().map_or(!has_joined, |it| consumer.revoking.intersects(it)) {
                 return;
             }
             (consumer.revoking, step.changes_the_log) = (PartitionSet::default(), true);

@@ -50,6 +50,39 @@ fn a_partition_moves_only_once_the_log_says_that_its_owner_gave_it_up() {
 }
 
 #[test]
+fn a_late_copy_of_a_join_frees_nothing_that_its_member_still_reads() {
+    // The copy may also be from before the member changed its subscription.
+    for topic in ["scans", "vans"] {
+        let mut stage = with_scans(4);
+        let [mut ann, mut bob] = ["ann", "bob"].map(|id| Client::new(id, &["scans"]));
+        converge(&mut stage, [&mut ann]);
+        bob.ask(&mut stage).unwrap();
+        stage.wait(LULL);
+        ann.ask(&mut stage).unwrap();
+        assert_eq!((ann.told.count(), ann.owned.count()), (2, 4));
+
+        Client::new("ann", &[topic]).ask(&mut stage).unwrap();
+        for _ in 0..3 {
+            stage.wait(LULL);
+            bob.ask(&mut stage).unwrap();
+            bob.obey();
+            check_one_owner([&ann, &bob].into_iter());
+        }
+
+        // It drops everything and joins again. A client says what it owns only when that changes.
+        assert_eq!(ann.ask(&mut stage), Err(FencedEpoch));
+        ann = Client::new("ann", &["scans"]);
+        ann.ask(&mut stage).unwrap();
+        let quiet = ConsumerHeartbeat { owned: None, ..ann.heartbeat.clone() };
+        let reply = stage.ask_in_turn(GroupRequest::ConsumerHeartbeat(quiet.into()));
+        ann.hear(&reply).unwrap();
+        assert!(described(&mut stage).members.iter().all(|it| it.consumer.revoking.is_empty()));
+        converge(&mut stage, [&mut ann, &mut bob]);
+        assert_eq!((ann.owned.count(), bob.owned.count()), (2, 2));
+    }
+}
+
+#[test]
 fn a_new_coordinator_changes_nothing_even_if_its_catalog_lags() {
     let (mut stage, mut ann, mut bob) = a_pair();
     let old_topics = stage.topics.clone();
