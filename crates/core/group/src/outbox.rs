@@ -48,6 +48,12 @@ pub(crate) enum Awaited {
         ticket: Ticket,
         screened: Vec<Result<(), GroupRefusal>>,
     },
+    /// Likewise, but the answer puts its member out, and so also waits for the group's next roll call.
+    Expulsion {
+        group: String,
+        ticket: Ticket,
+        screened: Vec<Result<(), GroupRefusal>>,
+    },
 }
 
 impl Outbox {
@@ -83,28 +89,39 @@ impl Outbox {
             (Awaited::Farewells(farewells), _) => {
                 farewells.into_iter().for_each(|(ticket, reply)| self.reply(ticket, reply));
             }
-            (
-                Awaited::Whole(ticket) | Awaited::Items { ticket, .. },
-                GroupOutcome::Refused(refusal),
-            ) => self.refuse(ticket, refusal),
-            (Awaited::Whole(ticket), _) => self.reply(ticket, GroupReply::Done),
-            (Awaited::Items { ticket, mut screened }, outcome) => {
-                if let GroupOutcome::Each(results) = outcome {
-                    let proposed = screened.iter_mut().filter(|item| item.is_ok());
-                    proposed.zip(results).for_each(|(item, result)| *item = result);
-                }
-                self.reply(ticket, GroupReply::Each(screened));
+            (Awaited::Whole(ticket), GroupOutcome::Refused(refusal)) => {
+                self.refuse(ticket, refusal)
             }
+            (Awaited::Whole(ticket), _) => self.reply(ticket, GroupReply::Done),
+            (
+                Awaited::Items { ticket, screened } | Awaited::Expulsion { ticket, screened, .. },
+                outcome,
+            ) => self.reply(ticket, Awaited::answer_to_items(screened, outcome)),
         }
     }
 }
 
 impl Awaited {
+    pub fn answer_to_items(
+        mut screened: Vec<Result<(), GroupRefusal>>,
+        outcome: GroupOutcome,
+    ) -> GroupReply {
+        if let GroupOutcome::Refused(refusal) = outcome {
+            return GroupReply::Refused(refusal);
+        } else if let GroupOutcome::Each(results) = outcome {
+            let proposed = screened.iter_mut().filter(|item| item.is_ok());
+            proposed.zip(results).for_each(|(item, result)| *item = result);
+        }
+        GroupReply::Each(screened)
+    }
+
     pub fn tickets(&self) -> Vec<Ticket> {
         match self {
             Self::Members { .. } | Self::Nobody => Vec::new(),
             Self::Farewells(farewells) => farewells.iter().map(|(ticket, _)| *ticket).collect(),
-            Self::Whole(ticket) | Self::Items { ticket, .. } => vec![*ticket],
+            Self::Whole(ticket) | Self::Items { ticket, .. } | Self::Expulsion { ticket, .. } => {
+                vec![*ticket]
+            }
         }
     }
 }

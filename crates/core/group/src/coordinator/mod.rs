@@ -111,6 +111,10 @@ impl Coordinator {
                 self.with_live(now, &group, |group, out| group.saved(now, change, outcome, out));
             }
             Some(Awaited::Nobody) => self.expiry.concluded(now, change),
+            Some(Awaited::Expulsion { group, ticket, screened }) => {
+                let reply = Awaited::answer_to_items(screened, outcome);
+                self.roll_calls.hold(now, &group, (ticket, reply));
+            }
             Some(awaited) => self.outbox.conclude(awaited, outcome),
             None => {}
         }
@@ -269,7 +273,7 @@ impl Coordinator {
                 self.consumer_heartbeat(now, groups, topics, ticket, *heartbeat)?;
                 None
             }
-            GroupRequest::Commit(commit) => self.commit(now, ticket, commit)?,
+            GroupRequest::Commit(commit) => self.commit(now, groups, ticket, commit)?,
             GroupRequest::FetchOffsets { group, partitions, caller } => {
                 if let Some((live, caller)) = self.live.consumer(&group).zip(caller) {
                     live.check_epoch(&caller)?;

@@ -7,12 +7,13 @@ use crate::commit::Screened;
 use crate::live::LiveGroup;
 use crate::outbox::Awaited;
 use crate::topic_id_fence::TopicIdFence;
-use crate::{Commit, Deletion, GroupChange, GroupRefusal, GroupReply, inspection, limits};
+use crate::{Commit, Deletion, GroupChange, GroupRefusal, GroupReply, Groups, inspection, limits};
 
 impl Coordinator {
     pub(super) fn commit(
         &mut self,
         now: Moment,
+        groups: &Groups,
         ticket: Ticket,
         mut commit: Commit,
     ) -> Result<Option<GroupReply>, GroupRefusal> {
@@ -38,12 +39,23 @@ impl Coordinator {
                 }
             });
         }
-        if offsets.is_empty() {
+        // It drops its id when it is answered, so the next coordinator must not wait for that id.
+        let is_classic = || matches!(self.live.get(&group), Some(LiveGroup::Classic(_)));
+        let is_expelled = has_recreated_topics && caller.is_some() && is_classic();
+        if offsets.is_empty() && is_expelled {
+            self.bid_farewell(now, groups, &group, (ticket, GroupReply::Each(results)));
+            return Ok(None);
+        } else if offsets.is_empty() {
             return Ok(Some(GroupReply::Each(results)));
         }
+        let awaited = if is_expelled && !self.call_roll_at_once(now, groups, &group) {
+            Awaited::Expulsion { group: group.clone(), ticket, screened: results }
+        } else {
+            Awaited::Items { ticket, screened: results }
+        };
         let (charge, from_member) = (self.outbox.charge(user), caller.is_some());
         let change = GroupChange::Commit { group, charge, from_member, offsets };
-        self.outbox.propose(change, Awaited::Items { ticket, screened: results });
+        self.outbox.propose(change, awaited);
         Ok(None)
     }
 

@@ -56,6 +56,13 @@ impl RollCalls {
         self.calls.values().flat_map(|call| &call.farewells).map(|(ticket, _)| *ticket)
     }
 
+    /// Keeps an answer until the group's next call has been applied.
+    pub fn hold(&mut self, now: Moment, name: &str, farewell: (Ticket, GroupReply)) {
+        let mut call = self.take(name).unwrap_or_else(|| RollCall::new(now, Moment::NEVER));
+        call.farewells.push(farewell);
+        self.put(name, RollCall { at: now, ..call });
+    }
+
     /// For a group that has just been loaded.
     pub fn begin(&mut self, now: Moment, name: &str, stored: &Group, live: &mut LiveGroup) {
         for (id, left) in &stored.absences {
@@ -137,6 +144,14 @@ impl Coordinator {
         let mut call = call.unwrap_or_else(|| RollCall::new(now, Moment::NEVER));
         call.farewells.push(farewell);
         self.call_in_turn(now, groups, name, call);
+    }
+
+    /// Proposes who has gone. False if that must wait for an earlier proposal.
+    pub(super) fn call_roll_at_once(&mut self, now: Moment, groups: &Groups, name: &str) -> bool {
+        let call = self.roll_calls.take(name).unwrap_or_else(|| RollCall::new(now, Moment::NEVER));
+        let must_wait = call.proposal.is_some_and(|it| self.outbox.awaited.contains_key(&it));
+        self.call_in_turn(now, groups, name, call);
+        !must_wait
     }
 
     /// A group has one proposal under way at most, so members that leave together share an entry.

@@ -2,7 +2,7 @@
 
 use weir_group::GroupRefusal::*;
 use weir_group::*;
-use weir_types::PartitionId;
+use weir_types::{ClusterVersion, PartitionId};
 
 use crate::stage::*;
 
@@ -113,4 +113,46 @@ fn an_expelled_member_cannot_commit_as_an_outsider_while_its_session_would_have_
     assert_eq!(stage.committed(recreated), Some(0));
     stage.wait(SESSION);
     assert_eq!(stage.ask(commit(None, &[(recreated, 4)])), accepted());
+}
+
+#[test]
+fn members_are_told_that_they_are_expelled_once_the_next_coordinator_would_know_it() {
+    let mut stage = Stage::new();
+    stage.coordinator.set_version(ClusterVersion::THIRD);
+    let joins = [(); 3].map(|()| stage.send(GroupRequest::Join(newcomer())));
+    stage.wait(LULL);
+    let members = joins.map(|it| caller(&stage.joined(it)));
+    let assignment = [&[0, 0, 0, 0, 0, 1, 0, 5][..], b"scans", &[0; 4]].concat();
+    let assignments =
+        Vec::from_iter(members.iter().map(|it| (it.member.clone(), assignment.clone().into())));
+    for caller in members.clone() {
+        let (group, assignments) = (GROUP.into(), assignments.clone());
+        stage.send(GroupRequest::Sync(SyncGroup {
+            group,
+            caller,
+            assignments,
+            ..Default::default()
+        }));
+    }
+    let [ann, others @ ..] = members;
+    let recreated = stage.topics.create("scans");
+    stage.is_slow = true;
+    let tickets = others.each_ref().map(|it| stage.send(commit(Some(it), &[(recreated, 900)])));
+    assert_eq!(stage.coordinator.unanswered().len(), 2);
+    // The log takes no more than it must for both to be answered.
+    for _ in 0..100 {
+        match stage.log.len() {
+            _ if tickets.iter().all(|it| stage.replies.contains_key(it)) => break,
+            0 => stage.wait(LULL / 10),
+            _ => stage.decide(true),
+        }
+    }
+    let expelled = GroupReply::Each(vec![Err(UnknownMember)]);
+    assert!(tickets.iter().all(|it| stage.replies[it] == expelled));
+
+    // They have dropped their ids, so nobody will ever answer to those.
+    stage.is_slow = false;
+    stage.fail_over();
+    assert_eq!(stage.heartbeat(&ann), refused(RebalanceInProgress));
+    stage.settle([again(&ann)]);
 }
