@@ -328,6 +328,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A catalog that was borrowed from an old copy of the bucket](a-catalog-from-an-old-copy.md).
 - [A late copy of a join gave a partition two owners](a-late-copy-of-a-join.md).
 - [A group read nothing for 45 s after its topic was created again](an-expulsion-that-was-not-logged.md).
+- [One key that was never answered stopped a shard's sealing](one-key-that-never-answers.md).
 - [A broker acknowledged records into deleted files](deleted-log-files.md).
 - [An unreadable disk flooded the broker's messages](a-flood-from-an-unreadable-disk.md).
 - [Reads that failed for a while destroyed records](reads-that-failed-for-a-while.md).

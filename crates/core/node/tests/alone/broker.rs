@@ -241,6 +241,15 @@ impl Broker {
         self.run().await;
     }
 
+    /// Likewise, into this bucket. False if none is held.
+    pub async fn run_an_upload_into(&mut self, bucket: &dyn weir_bucket::Bucket) -> bool {
+        let held = self.held_uploads.as_mut().and_then(VecDeque::pop_front);
+        let Some((owner, job)) = held else { return false };
+        self.node.post(self.now, owner.done(job.run(bucket, Timestamp(0)).await));
+        self.run().await;
+        true
+    }
+
     pub fn pause_for(&mut self, time: Duration) {
         self.now = self.now + time;
     }

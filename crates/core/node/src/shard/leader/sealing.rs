@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use weir_catalog::{Catalog, Command as CatalogCommand};
-use weir_index::{Attempt, BucketError, RangeName, Upload};
+use weir_index::{Attempt, BucketError, Fate, Progress, RangeName, Upload};
 use weir_raft::Replica;
 use weir_shard::{Room, SealStep, Sealer, Shard, Tail};
 use weir_types::{Incarnation, LogIndex, Moment, ShardId, Term};
@@ -14,6 +14,9 @@ use crate::interface::job::{BucketJob, Uploaded};
 use crate::interface::shard_event::Purpose;
 use crate::shard::turn::Turn;
 
+/// After so many runs in which nothing landed, an upload begins again under other keys.
+const FRUITLESS_RUNS: u32 = 3;
+
 pub(crate) struct Sealing {
     pub sealer: Sealer,
     term: Term,
@@ -21,14 +24,43 @@ pub(crate) struct Sealing {
     uploads: u64,
     /// Those that have failed and can go on, by the cut that ends the range.
     unfinished: BTreeMap<LogIndex, Upload>,
+    /// Likewise, how their runs have gone.
+    stalls: BTreeMap<LogIndex, Stall>,
     /// Why the last upload failed, and the cut that ends its range.
     failure: Option<(LogIndex, BucketError)>,
+}
+
+/// Tells an upload that is stuck on some key from one that only waits for the bucket.
+#[derive(Default)]
+struct Stall {
+    landed: usize,
+    fruitless_runs: u32,
+    /// Each doubles the patience, since what had landed is sent again, and the bucket may just be slow.
+    fresh_starts: u32,
+}
+
+impl Stall {
+    /// Counts a run that has failed. True if the upload is to begin again.
+    fn gives_up(&mut self, progress: &Progress) -> bool {
+        let landed = progress.fates.values().filter(|it| matches!(it, Fate::Landed(_))).count();
+        // A listing is made only for a PUT that got no answer, and shows that the bucket is there.
+        let is_listed = progress.last_listing.as_ref().is_some_and(|it| it.keys.is_ok());
+        let is_fruitless = is_listed && landed == self.landed && landed < progress.fates.len();
+        self.fruitless_runs = if is_fruitless { self.fruitless_runs + 1 } else { 0 };
+        self.landed = landed;
+        let gives_up = self.fruitless_runs >= FRUITLESS_RUNS << self.fresh_starts;
+        if gives_up {
+            *self = Self { fresh_starts: self.fresh_starts + 1, ..Self::default() };
+        }
+        gives_up
+    }
 }
 
 impl Sealing {
     pub fn new(turn: &Turn, term: Term, shard: &Shard) -> Self {
         let sealer = Sealer::new(turn.now, turn.config.seal, shard);
-        Self { sealer, term, uploads: 0, unfinished: BTreeMap::new(), failure: None }
+        let (unfinished, stalls) = Default::default();
+        Self { sealer, term, uploads: 0, unfinished, stalls, failure: None }
     }
 
     pub fn cut_if_due(
@@ -69,6 +101,7 @@ impl Sealing {
         // A catalog that lags behind the shard's own assignment would hold up the next record.
         let recorded = turn.catalog.recorded_end(id).max(oldest.from);
         self.unfinished.retain(|&to, _| to > recorded);
+        self.stalls.retain(|&to, _| to > recorded);
         let class = |topic| turn.catalog.retention_class(topic);
         while let Some(step) = self.sealer.poll(turn.now, shard, tail, recorded, class) {
             match step {
@@ -96,9 +129,12 @@ impl Sealing {
         }
     }
 
-    pub fn uploaded(&mut self, now: Moment, Uploaded { upload, seal }: Uploaded) {
+    pub fn uploaded(&mut self, now: Moment, Uploaded { mut upload, seal }: Uploaded) {
         let to = upload.range.to;
         if !matches!(seal, Ok(_) | Err(BucketError::AlreadyExists)) {
+            if self.stalls.entry(to).or_default().gives_up(&upload.progress) {
+                (upload.attempt, upload.progress) = (self.next_attempt(), Progress::default());
+            }
             self.unfinished.insert(to, upload);
         }
         self.failure = seal.as_ref().err().map(|error| (to, error.clone()));
