@@ -131,22 +131,26 @@ fn open_segments(
 ) -> Result<BTreeSet<SegmentId>, LogError> {
     let failed = |source| LogError::io("open a segment", disk.location(), source);
     let names = disk.list().map_err(failed)?;
-    let present: BTreeSet<_> =
+    let mut present: BTreeSet<_> =
         names.iter().filter_map(|name| SegmentId::from_file_name(name)).collect();
     let mut full_size = BTreeSet::new();
-    let Some(&last) = present.last() else { return Ok(full_size) };
+    // An empty one at the end was being made, and the log may have shrunk away from it since. To
+    // mend it, or the gap before it, would need space that the disk may not have.
+    let last = loop {
+        let Some(&last) = present.last() else { return Ok(full_size) };
+        let file = disk.open(&last.file_name()).map_err(failed)?;
+        if file.size().map_err(failed)? > 0 {
+            break last;
+        }
+        present.pop_last();
+    };
     for id in (0..=last.0).map(SegmentId) {
         let file = present.contains(&id).then(|| disk.open(&id.file_name()));
         let file = file.transpose().map_err(failed)?;
         if let Some(file) = &file {
             // The last process may have died with a write in the page cache only.
             file.sync().map_err(|source| mark::sync_failed(disk, broker, source))?;
-            let size = file.size().map_err(failed)?;
-            // It was being made. Mending it would need space that the disk may not have.
-            if size == 0 && id == last {
-                break;
-            }
-            if size >= volume.segment_size() as u64 {
+            if file.size().map_err(failed)? >= volume.segment_size() as u64 {
                 full_size.insert(id);
             }
         }

@@ -85,6 +85,22 @@ fn a_lowered_capacity_is_reached_as_segments_empty() {
 }
 
 #[test]
+fn a_segment_that_was_left_empty_keeps_no_shrunken_log_from_starting_on_a_full_disk() {
+    let (disk, mut log) = seeded();
+    churn(&mut log, 1..=400, 300, |_| {});
+    // The process died as it made its next segment.
+    let made = disk.files().iter().filter(|(name, _)| name.starts_with("segment-")).count();
+    weir_wal::Disk::allocate(&disk, &format!("segment-{made:05}"), 0).unwrap();
+    let reopen = || Log::open(Arc::new(disk.clone()), config(CAPACITY / 4)).unwrap().0;
+    churn(&mut reopen(), 401..=900, 10, tidy);
+
+    disk.set_size(disk.used_bytes());
+    let mut log = reopen();
+    churn(&mut log, 901..=1400, 10, tidy);
+    assert_eq!(read_all(&log, B, 1400..=1400), entries(B, 1, 1400..=1400, 2000));
+}
+
+#[test]
 fn a_lowered_capacity_is_reached_with_no_more_writes() {
     // The last segment is by turns the one being written, the next to be, and one that is pinned.
     for last in 300..340 {
