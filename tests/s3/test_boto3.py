@@ -8,6 +8,7 @@ import hashlib
 import json
 import os
 import random
+import shutil
 import socket
 import subprocess
 import time
@@ -33,9 +34,9 @@ class Bucket:
             probe.bind(("127.0.0.1", 0))
             self.address = f"127.0.0.1:{probe.getsockname()[1]}"
 
-    def start(self, *flags):
+    def start(self, *flags, under=()):
         command = ["bucket", "--dir", self.directory, "--listen", self.address, *flags]
-        self.process = subprocess.Popen([os.environ["WEIR_BIN"], *command])
+        self.process = subprocess.Popen([*under, os.environ["WEIR_BIN"], *command])
         wait_until(self.answers)
 
     def kill(self):
@@ -206,3 +207,24 @@ def test_kill_9_keeps_what_was_acknowledged_and_nothing_half_written(bucket, s3)
 def test_sigterm_is_a_clean_exit(bucket):
     bucket.process.terminate()
     assert bucket.process.wait(timeout=60) == 0
+
+
+@pytest.mark.skipif(not shutil.which("strace"), reason="this needs strace")
+@pytest.mark.parametrize("look", ["get", "list"])
+def test_an_object_is_not_shown_before_its_name_is_on_disk(bucket, look):
+    bucket.kill()
+    folder = bucket.directory / "weir"
+    slow_sync = ["-P", folder, "--trace=fsync", "--inject=fsync:delay_enter=1s"]
+    bucket.start(under=["strace", "-D", "-f", "-qq", "-o/dev/null", *slow_sync])
+    s3, absent_at = bucket.client(), time.monotonic()
+    with ThreadPoolExecutor() as pool:
+        put = pool.submit(s3.put_object, Bucket="weir", Key="segment", Body=b"commands")
+        while (now := time.monotonic()) and not (folder / "segment").exists() and not put.done():
+            absent_at = now
+            time.sleep(0.01)
+        if look == "get":
+            assert s3.get_object(Bucket="weir", Key="segment")["Body"].read() == b"commands"
+        else:
+            assert s3.list_objects_v2(Bucket="weir")["KeyCount"] == 1
+        assert time.monotonic() - absent_at >= 1, "it was shown before any sync of its folder had returned"
+        put.result()

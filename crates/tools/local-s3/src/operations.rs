@@ -133,7 +133,15 @@ impl S3 for Operations {
             limit: max_keys as usize,
         };
         let bucket = input.bucket.clone();
-        let page = self.store.blocking(move |s| Ok(query.run(&s.bucket(&bucket)?)?)).await?;
+        let list = move |store: &Store| {
+            let root = store.bucket(&bucket)?;
+            let page = query.run(&root)?;
+            let listed = root.join(&query.prefix);
+            let listed = listed.as_os_str().as_encoded_bytes();
+            store.sync_names(|it| it.as_os_str().as_encoded_bytes().starts_with(listed))?;
+            Ok(page)
+        };
+        let page = self.store.blocking(list).await?;
         self.store.counters.add(Counter::Lists, 1);
 
         let object = |(key, metadata): (String, Metadata)| dto::Object {

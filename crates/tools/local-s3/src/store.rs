@@ -1,7 +1,8 @@
 //! Objects as plain files: `DIR/BUCKET/KEY` holds an object's bytes and nothing else.
 //!
 //! Invariant: the files are the only record, so one that is damaged or removed by hand is served
-//! as it then is. A file gets its name in one step, after its bytes are on disk.
+//! as it then is. A file gets its name in one step, after its bytes are on disk, and is shown
+//! only once that name is on disk too.
 
 use std::fs::{self, File, Metadata, TryLockError};
 use std::io::{self, ErrorKind};
@@ -27,6 +28,8 @@ pub struct Store {
     root: PathBuf,
     /// Held to make, fill or remove a directory, so that none vanishes under a new object.
     directories: Mutex<()>,
+    /// Files that may have their names already, but not on disk. One for each PUT.
+    unsynced: Mutex<Vec<PathBuf>>,
     pub counters: Counters,
     trash: Trash,
     _lock: File,
@@ -61,9 +64,9 @@ impl Store {
         for unfinished in fs::read_dir(root.join(STAGING))? {
             fs::remove_file(unfinished?.path())?;
         }
-        let (directories, counters) = Default::default();
-        let store =
-            Self { root: root.into(), directories, counters, trash: Trash::start()?, _lock };
+        let (directories, unsynced, counters) = Default::default();
+        let trash = Trash::start()?;
+        let store = Self { root: root.into(), directories, unsynced, counters, trash, _lock };
         store.create_bucket(crate::BUCKET)?;
         Ok(store)
     }
@@ -122,20 +125,25 @@ impl Store {
         at.require_bucket()?;
         let directories = self.lock_directories();
         let parent = at.make_directories()?;
+        self.unsynced().push(at.file.clone());
         let outcome = match file.persist_noclobber(&at.file) {
             Ok(_) => Ok(metadata),
             Err(taken) if taken.error.kind() != ErrorKind::AlreadyExists => Err(taken.error.into()),
             Err(_) if at.file.is_dir() => Err(Refusal::KeyClash),
             Err(_) if mode == PutMode::CreateOnly => Err(Refusal::KeyExists),
             Err(taken) => {
-                taken.file.persist(&at.file).map_err(io::Error::from)?;
-                self.counters.add(Counter::Overwrites, 1);
-                Ok(metadata)
+                let replaced = taken.file.persist(&at.file).map_err(io::Error::from);
+                self.counters.add(Counter::Overwrites, replaced.is_ok().into());
+                replaced.map(|_| metadata).map_err(Refusal::from)
             }
         };
         drop(directories);
         // Also for a refusal: a client that hears "it exists" relies on the object from then on.
         parent.sync_all()?;
+        let mut unsynced = self.unsynced();
+        let own = unsynced.iter().position(|it| *it == at.file).expect("it was noted above");
+        unsynced.swap_remove(own);
+        drop(unsynced);
         outcome.inspect(|metadata| {
             self.counters.add(Counter::Puts, 1);
             self.counters.add(Counter::PutBytes, metadata.len());
@@ -146,11 +154,19 @@ impl Store {
         if let Some(file) = unless_missing(File::open(&at.file))? {
             let metadata = file.metadata()?;
             if metadata.is_file() && trash::hold(&file)? {
+                self.sync_names(|it| it == at.file)?;
                 return Ok((file, metadata));
             }
         }
         at.require_bucket()?;
         Err(Refusal::NoSuchKey)
+    }
+
+    /// Call it between finding files and showing them. A reader relies on an object as its writer does.
+    pub fn sync_names(&self, is_shown: impl Fn(&Path) -> bool) -> io::Result<()> {
+        let shown = Vec::from_iter(self.unsynced().iter().filter(|it| is_shown(it)).cloned());
+        let mut parents = shown.iter().filter_map(|file| file.parent());
+        parents.try_for_each(|parent| unless_missing(sync_directory(parent)).map(drop))
     }
 
     /// Deleting what is not there succeeds. A power cut may undo a delete, which leaves an orphan.
@@ -179,6 +195,10 @@ impl Store {
             })?;
         }
         Ok(self.counters.stats(objects, bytes))
+    }
+
+    fn unsynced(&self) -> MutexGuard<'_, Vec<PathBuf>> {
+        self.unsynced.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn lock_directories(&self) -> MutexGuard<'_, ()> {
