@@ -9,6 +9,7 @@ import raw_groups as groups
 import raw_kafka as kafka
 from cluster import WEIR, weir
 from kits.founding_by_hand import Site, comes_true
+from kits.late_commands import Operator
 from traffic import Topic
 
 
@@ -76,3 +77,20 @@ def test_new_shards_wait_for_the_old_logs_to_drain(tmp_path):
         time.sleep(3)
         produced = [kafka.probe(broker, topic) for broker in site.brokers]
         assert 0 in produced, f"{produced}; from {before} to {fullness()}"
+
+
+def test_a_deleted_name_can_be_used_again_while_added_shards_wait_for_the_bucket(start_cluster):
+    cluster = start_cluster()
+    operator = Operator(cluster.brokers[0])
+    operator.run("topic create scans --partitions 3")
+    operator.write("scans", 10, "old")
+    cluster.wait_sealed()
+    cluster.bucket.set_faults(down=True)
+    weir("add-shards", "--total=6", "--no-wait", f"--dir={cluster.dir}")
+
+    operator.run("topic delete scans")
+    operator.run("topic create scans --partitions 3")
+    cluster.bucket.set_faults()
+    weir("add-shards", "--total=6", f"--dir={cluster.dir}")
+    operator.write("scans", 5, "new")
+    assert operator.count("scans") == 5

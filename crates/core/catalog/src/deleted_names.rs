@@ -17,7 +17,10 @@ impl Catalog {
     /// assignment that the log is known to have committed.
     pub fn names_to_free(&self, adopted: impl Fn(LogId) -> CatalogVersion) -> Option<Command> {
         let oldest = self.deleted_names.values().copied().chain(self.revived_at()).min()?;
-        let logs = (0..).zip(self.progress.iter());
+        // A shard that waits for the bucket has no log yet, and no catalog up to this one lets it take
+        // a record. But a revival of the catalog ends only on the word of every shard.
+        let has_a_say = |shard| self.revival.is_some() || !self.awaits_bucket(ShardId(shard));
+        let logs = (0..).zip(self.progress.iter()).filter(|&(shard, _)| has_a_say(shard));
         let logs = logs.map(|(shard, progress)| LogId::Shard(ShardId(shard), progress.incarnation));
         // This copy may not know of every shard that there was at a later deletion.
         let through = logs.map(adopted).fold(self.version, Ord::min);

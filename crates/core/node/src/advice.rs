@@ -144,12 +144,15 @@ impl View {
     fn has_been_seeded(&self, log: LogId, copies: &BTreeMap<BrokerId, &Remains>) -> bool {
         let LogId::Shard(id, _) = log else { return true };
         let info = &self.catalog.shards()[&id];
-        info.unseeded.is_empty() && info.replicas.iter().all(|broker| copies.contains_key(broker))
+        // One that was retired without its seed will never take it.
+        info.unseeded.iter().all(|broker| !self.catalog.brokers().contains_key(broker))
+            && info.replicas.iter().all(|broker| copies.contains_key(broker))
     }
 
     fn is_being_seeded(&self, log: LogId) -> bool {
         let LogId::Shard(id, _) = log else { return false };
-        self.catalog.shards()[&id].unseeded.iter().any(|&broker| self.is_up(broker))
+        let unseeded = &self.catalog.shards()[&id].unseeded;
+        unseeded.iter().any(|&broker| self.is_up(broker) && !self.catalog.is_retired(broker))
     }
 
     fn remains_of(&self, log: LogId) -> BTreeMap<BrokerId, &Remains> {

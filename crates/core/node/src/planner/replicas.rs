@@ -233,11 +233,17 @@ impl<'a> Layout<'a> {
                     && is_removal_on_most_disks(self.view, log, broker)
             }
         };
-        let every_log_has_a_leader = self.logs.len() > catalog.shards().len();
+        // A shard that cannot have started has no leader to ask, and the catalog names its members.
+        let (waiting, started): (Vec<_>, Vec<_>) =
+            catalog.shards().iter().partition(|&(&id, _)| catalog.awaits_bucket(id));
+        let is_led = |id| self.logs.iter().any(|log| log.id == id);
+        let every_log_has_a_leader = is_led(LogId::Catalog)
+            && started.iter().all(|&(&id, info)| is_led(LogId::Shard(id, info.incarnation)));
         for &broker in catalog.brokers().keys() {
             if catalog.is_draining(broker)
                 && !catalog.relies_on(broker)
                 && every_log_has_a_leader
+                && waiting.iter().all(|(_, info)| !info.seed.voters.contains(&broker))
                 && self.logs.iter().all(|log| does_without(log, &broker))
             {
                 // If it comes late, it must not end a later drain.

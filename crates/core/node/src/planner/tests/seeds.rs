@@ -1,0 +1,73 @@
+//! Drains, beside shards whose first voters have not all taken their seeds.
+
+use weir_log::Standing;
+use weir_raft::Remains;
+use weir_types::Incarnation;
+
+use super::*;
+use crate::{Advice, Holding, Remedy};
+
+/// Adds a shard on the first three brokers, which cannot start until the archive knows of it.
+fn add_a_shard(stage: &mut Stage) -> LogId {
+    let (shard, among) = (stage.catalog.shards().len() as u16, [0, 1, 2].map(BrokerId).into());
+    stage.catalog.apply(Command::AddShards { total: shard + 1, among }).unwrap();
+    LogId::Shard(ShardId(shard), Incarnation(0))
+}
+
+#[test]
+fn a_shard_that_waits_for_the_bucket_holds_up_the_retirement_of_its_own_brokers_alone() {
+    for (broker, is_retired) in [(BrokerId(3), true), (BrokerId(2), false)] {
+        let mut stage = Stage::new(4, 1, 4);
+        let waiting = add_a_shard(&mut stage);
+        stage.catalog.apply(Command::Drain(broker)).unwrap();
+        for _ in 0..20 {
+            let mut view = stage.view();
+            view.logs.remove(&waiting);
+            stage.now = stage.now + Duration::from_secs(1);
+            for step in stage.planner.plan(stage.now, &view) {
+                stage.catalog.apply(step).unwrap();
+            }
+        }
+        assert_eq!(stage.catalog.is_retired(broker), is_retired);
+    }
+}
+
+#[test]
+fn a_lost_shard_gets_advice_though_a_retired_broker_never_took_its_seed() {
+    let (mut stage, shard, incarnation) = (Stage::new(4, 1, 1), ShardId(0), Incarnation(0));
+    let [first, second, dead] = stage.catalog.shards()[&shard].replicas[..] else { panic!() };
+    for broker in [first, second] {
+        stage
+            .catalog
+            .apply(Command::ClaimSeed { shard, incarnation, broker, seeded_by: Default::default() })
+            .unwrap();
+    }
+    stage.down.insert(dead.0);
+    stage.catalog.apply(Command::Drain(dead)).unwrap();
+    stage.run(20);
+    assert!(stage.catalog.is_retired(dead));
+
+    // All three of its brokers come back with empty disks.
+    let (mut view, log) = (stage.view(), LogId::Shard(shard, incarnation));
+    view.logs.remove(&log);
+    let remains = Remains {
+        voters: BTreeSet::new(),
+        standing: Standing::Incomplete,
+        committed: Default::default(),
+        last: None,
+        cut_off: 0,
+        is_beyond_repair: false,
+    };
+    for report in view.brokers.values_mut() {
+        report.holdings.insert(
+            log,
+            Holding {
+                remains: remains.clone(),
+                unsealed_bytes: 0,
+                former_voters: Default::default(),
+            },
+        );
+    }
+    let last_resort = Remedy::Revive { from: None };
+    assert_eq!(view.advice(), [Advice { log, bring_back: Vec::new(), last_resort }]);
+}
