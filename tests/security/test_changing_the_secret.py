@@ -67,6 +67,25 @@ def test_the_secret_is_changed_under_load_and_passwords_survive(tmp_path):
             assert ("--secret-file" not in done.stderr) == is_accepted, done.stderr
 
 
+def test_a_secret_whose_change_was_abandoned_opens_no_password(tmp_path):
+    with Secured(tmp_path, **{"tuning.chore_interval": "200ms"}) as cluster:
+        cluster.start()
+        kept, abandoned = cluster.secrets / "secret", new_secret(tmp_path / "new-secret")
+        logins = add_vans(cluster, 3)
+        for secrets in [(abandoned, kept), (kept, abandoned), (kept,)]:
+            for broker in cluster.brokers:
+                restart_with(cluster, broker, *secrets)
+                assert_admitted_everywhere(cluster, logins)
+            wait_until(lambda: "passwords" not in troubles(cluster), "the passwords to be relocked")
+
+        for broker in cluster.brokers:
+            broker.kill(signal.SIGTERM)
+        for broker in cluster.brokers:
+            start_with(broker, abandoned)
+        ask = ["status", f"--admin={cluster.brokers[0].admin}", f"--secret-file={abandoned}"]
+        wait_until(lambda: "locked under a secret that it lacks" in weir(*ask).stdout, "that secret to open nothing")
+
+
 def test_dropping_the_old_secret_too_soon_is_a_trouble_and_can_be_undone(tmp_path):
     with Secured(tmp_path, brokers=1, **{"tuning.chore_interval": "200ms"}) as cluster:
         [broker] = cluster.start().brokers

@@ -16,6 +16,10 @@ pub struct Locks {
     /// Nobody can log in there with these.
     pub unknown: usize,
     pub relocks: Vec<Relock>,
+    /// For passwords whose newer lock is its old secret's, as when a change is abandoned. Nobody would
+    /// ever remove that lock. Brokers that have yet to be restarted want the opposite, so each process
+    /// makes these only once, and the last to start prevails.
+    pub swaps: Vec<Relock>,
 }
 
 impl Gate {
@@ -32,16 +36,16 @@ impl Gate {
                     && !credential.old_locked_keys.is_empty()
                     && !self.is_changing_secret();
                 locks.only_old += usize::from(!opened.by_newest_secret);
-                if has_a_spent_lock || !opened.by_newest_secret {
-                    let replaces = credential.locked_keys.clone();
-                    let credential = self.credential(user, verifier, nonce());
-                    locks.relocks.push(Relock {
-                        user: user.into(),
-                        mechanism,
-                        replaces,
-                        credential,
-                    });
-                }
+                let wanted = if has_a_spent_lock || !opened.by_newest_secret {
+                    &mut locks.relocks
+                } else if !opened.is_newest_lock && self.is_changing_secret() {
+                    &mut locks.swaps
+                } else {
+                    continue;
+                };
+                let replaces = credential.locked_keys.clone();
+                let credential = self.credential(user, verifier, nonce());
+                wanted.push(Relock { user: user.into(), mechanism, replaces, credential });
             }
         }
         locks

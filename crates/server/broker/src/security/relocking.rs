@@ -32,12 +32,20 @@ pub(crate) async fn keep_passwords_open(
     every: Duration,
 ) {
     node.wait_for(|view| view.caught_up).await;
+    let mut has_swapped = false;
     loop {
         let (catalog, security) = (node.view().catalog.clone(), security.clone());
         let (version, may_relock) =
             (catalog.access().version(), catalog.cluster_version() >= ClusterVersion::THIRD);
         let check = move || security.gate.check_locks(catalog.access(), rand::random);
         let locks = spawn_blocking(check).await.expect("a panic ends the process");
+        // It is not ready before this, so that it is not restarted without the old secret too soon.
+        if !has_swapped && may_relock && !locks.swaps.is_empty() {
+            has_swapped = relock(&node, &locks.swaps).await;
+            sleep(every).await;
+            continue;
+        }
+        has_swapped = true;
         raise_alarms(&node, &locks, may_relock);
 
         let is_done = locks.relocks.is_empty();
