@@ -1,10 +1,11 @@
 """No setting aborts a broker."""
 
 import re
+import subprocess
 
 import pytest
 
-from cluster import weir
+from cluster import WEIR, weir
 from kits.slow_links import within
 from traffic import Topic
 
@@ -51,3 +52,15 @@ def test_a_setting_that_cannot_work_is_refused_by_name(tmp_path, name, value):
     (tmp_path / "file").touch()
     said = weir("broker", f"--set=data_dir={tmp_path / 'file'}", f"--set={name}={value}", succeeds=False)
     assert f"set {name} to" in said
+
+
+def test_more_shards_than_the_brokers_can_carry_are_refused(start_cluster, tmp_path):
+    cluster = start_cluster(shards=3)
+    done = subprocess.run([WEIR, "add-shards", "--total=1024", "--no-wait", f"--dir={cluster.dir}"], capture_output=True, text=True)
+    assert done.returncode == 1 and "at most 512 shards" in done.stderr, done
+    assert len(cluster.status()["shards"]) == 3
+
+    settings = [f"data_dir={tmp_path / 'other'}", f"bucket.endpoint={cluster.bucket.url}", "bucket.prefix=other"]
+    flags = cluster.brokers[0].command[2:] + [f"--set={it}" for it in settings]
+    done = subprocess.run([WEIR, "found", "--shards=1024", *flags], capture_output=True, text=True)
+    assert done.returncode == 1 and "at most 512 shards" in done.stderr, done

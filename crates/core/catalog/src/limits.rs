@@ -12,3 +12,18 @@ pub(crate) const MAX_SHARDS: u16 = 1024;
 
 /// Each may carry a partition's producers through the catalog.
 pub const MAX_MOVES: usize = 32;
+
+/// Each replica costs heartbeats, also while idle. At twice as many, three brokers of a few cores each
+/// lost their leaders over and over, and shards cannot be removed again.
+const MAX_REPLICAS_OF_A_BROKER: usize = 512;
+
+/// Refuses more shards than so many brokers can carry. It is no rule of the log, so ask it beforehand.
+pub fn check_shard_count(shards: u16, brokers: usize) -> Result<(), String> {
+    let most = (MAX_REPLICAS_OF_A_BROKER * brokers.max(3) / 3).min(MAX_SHARDS.into());
+    if usize::from(shards) <= most {
+        return Ok(());
+    }
+    Err(format!(
+        "{brokers} brokers can carry at most {most} shards, and one or two for each is usually best"
+    ))
+}

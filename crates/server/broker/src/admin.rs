@@ -10,7 +10,7 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
-use weir_catalog::{Catalog, Command};
+use weir_catalog::{Catalog, Command, check_shard_count};
 use weir_node::Event;
 use weir_types::{BrokerId, ClusterVersion, Incarnation, LogId, PartitionId, ShardId};
 
@@ -210,6 +210,11 @@ async fn upgrade(State(orders): State<Orders>, Json(Upgrade { to }): Json<Upgrad
 
 async fn add_shards(State(orders): State<Orders>, Json(add): Json<AddShards>) -> Answer {
     let decide = |catalog: &Catalog| {
+        if usize::from(add.total) > catalog.shards().len() {
+            let takes_some = |it: &&BrokerId| add.among.is_empty() || add.among.contains(it);
+            let brokers = catalog.brokers().keys().filter(takes_some).count();
+            check_shard_count(add.total, brokers).map_err(|why| (StatusCode::CONFLICT, why))?;
+        }
         let command = Command::AddShards { total: add.total, among: add.among.clone() };
         let mut next = catalog.clone();
         let adds =

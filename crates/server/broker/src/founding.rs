@@ -15,7 +15,7 @@ use weir_archive::{
     prepare_claim, restore_if_unchanged, restore_what_has_arrived,
 };
 use weir_bucket::S3Bucket;
-use weir_catalog::{ArchiveError, Catalog, Founding, REPLICAS};
+use weir_catalog::{ArchiveError, Catalog, Founding, REPLICAS, check_shard_count};
 use weir_log::Recovered;
 use weir_types::{BootId, BrokerId, ClusterId, LogId};
 use weir_wal::{FileDisk, Log, LogConfig};
@@ -50,6 +50,7 @@ pub async fn found(settings: &Settings, brokers: u16, shards: u16) -> Result<Fou
     let mut log = None;
     let claimed = match check_unused(&bucket).await {
         Ok(()) => {
+            check_shard_count(shards, brokers.into()).map_err(anyhow::Error::msg)?;
             log = Some(open_empty_log(settings)?);
             let (replicas, version) =
                 (REPLICAS.min(brokers.into()) as u8, settings.newest_version());
