@@ -335,6 +335,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A lost shard got no advice](a-seed-that-was-never-taken.md), because a retired broker had never taken its seed.
 - [A secret whose change was abandoned still opened every password](the-lock-of-an-abandoned-secret.md).
 - [More shards were accepted than the brokers could carry](more-shards-than-brokers-can-carry.md).
+- [A late write of an earlier cluster landed in the next one's archive](a-late-write-of-an-earlier-cluster.md).
 - [A broker acknowledged records into deleted files](deleted-log-files.md).
 - [An unreadable disk flooded the broker's messages](a-flood-from-an-unreadable-disk.md).
 - [Reads that failed for a while destroyed records](reads-that-failed-for-a-while.md).

@@ -56,6 +56,18 @@ def test_weir_user_set_password_does_not_bring_back_a_deleted_user(scene, view):
     assert operator.passwords("van", "crayon") == [], said
 
 
+def test_weir_user_create_does_not_replace_the_password_of_a_user_that_exists(scene):
+    network, head, broker = scene
+    operator = Operator(head)
+    with lagging(network, head, broker, "is_behind"):
+        operator.run("user create van", "chalk")
+        time.sleep(0.1)
+        command = Operator(broker).begin("user create van", "crayon")
+        time.sleep(0.5)
+    code, said = finish(command)
+    assert code != 0 and operator.passwords("van", "chalk") == ["chalk"], said
+
+
 @pytest.mark.parametrize("topic", ["is_created_again", "control"])
 def test_weir_topic_trim_deletes_only_the_records_that_it_asked_about(start_cluster, topic):
     """No fault. The question is on the screen while somebody else replaces the topic. In the control they only write."""

@@ -122,3 +122,23 @@ def test_a_broker_that_missed_the_upgrade_cannot_be_rolled_back_once_it_has_hear
     cluster.wait_in_sync()
     absent.kill()
     assert "has been used in cluster version" in refusal_to_start(absent, OLD)
+
+
+def test_a_retired_broker_that_is_taken_back_serves_only_on_a_build_that_knows_the_version(start_cluster):
+    cluster = start_cluster(brokers=4, shards=2, settings={**SMALL_LOG, "tuning.newest_version": OLD_VERSION})
+    *staying, retired = cluster.brokers
+    admin, topic = f"--admin={staying[0].admin}", Topic(cluster)
+    weir("drain", f"--broker={retired.id}", admin)
+    retired.kill(signal.SIGTERM)
+    for broker in staying:
+        restart(broker, NEW)
+    wait_until(lambda: all(map(is_new, staying[0].status()["brokers"])), "the new builds")
+    finish(cluster)
+
+    weir("drain", f"--broker={retired.id}", "--undo", admin)
+    assert "start this broker on a newer build" in refusal_to_start(retired, OLD)
+    topic.write(100)
+    retired.command = [part for part in retired.command if "newest_version" not in part]
+    retired.restart()
+    weir("status", "--wait", f"--admin={retired.admin}")
+    topic.check()

@@ -1,0 +1,18 @@
+# A late write of an earlier cluster landed in the next one's archive
+
+**This is still open.**
+
+**How it showed.** It was found by reading, and then by a test that puts an earlier cluster's segment into a new one's archive, as a late PUT would. `weir restore` then says that the segments before it are missing.
+By reading, the cluster also stops archiving when it reaches that number, and a late DELETE leaves a hole until the next snapshot. It takes a prefix that is emptied by hand and founded again while such a request is on its way.
+
+**Cause.** Objects of records name their cluster in their keys, but the archive's segments and snapshots do not.
+
+**What was weighed.** None of these was built.
+
+| option | against |
+|---|---|
+| Put the cluster's id into the keys. | It is the cure. But the first segment must keep its key, since that is the claim to the prefix. So every reader must begin there, and existing archives need the old layout for good. |
+| Number each cluster's segments from a point that its id gives. | The stranger's segment is still listed, and may be the newest. |
+| Pass over a stranger's segment when reading. | The cluster cannot fill that number, and no cluster may delete another's objects. It does nothing for a DELETE. |
+
+**Test.** `test_a_late_put_of_the_cluster_that_had_the_prefix_before_does_not_stop_a_restore`, which is expected to fail.
