@@ -228,6 +228,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [An old disk from a time with one voter led alone](a-sole-voters-old-disk.md).
 - [A cluster that began small never got three replicas](growing-to-three-replicas.md).
 - [What the fixes cost in speed](what-the-fixes-cost.md).
+- [Suspicions that were refuted](suspicions-that-were-refuted.md), or had been cured.
 - [`weir bench --delete-topics` deleted nothing](a-benchmark-that-left-its-topics.md).
 - [A pause in the tests that returned too early](a-pause-that-returned-too-early.md).
 - [A cold read of a deleted topic passed over records](a-read-of-a-deleted-topic.md).

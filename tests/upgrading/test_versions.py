@@ -138,7 +138,7 @@ def test_a_retired_broker_that_is_taken_back_serves_only_on_a_build_that_knows_t
     weir("drain", f"--broker={retired.id}", "--undo", admin)
     assert "start this broker on a newer build" in refusal_to_start(retired, OLD)
     topic.write(100)
-    retired.command = [part for part in retired.command if "newest_version" not in part]
+    retired.command.append(NEW)
     retired.restart()
     weir("status", "--wait", f"--admin={retired.admin}")
     topic.check()
