@@ -16,18 +16,19 @@ mod member;
 pub(crate) mod member_id;
 mod rebalance;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_types::{Moment, Ticket};
+use weir_types::{Moment, Ticket, TopicId};
 
 use self::member::Member;
 use self::member_id::birth;
 use crate::delay::Delay;
 use crate::group_metadata::Agreement;
 use crate::outbox::Outbox;
-use crate::topic_id_fence::TopicIdFence;
+use crate::subscription;
+use crate::topic_id_fence::{KnownTopics, TopicIdFence};
 use crate::{
     Caller, ChangeId, GroupMetadata, GroupRefusal, GroupReply, GroupState, Leaver, limits,
 };
@@ -49,6 +50,8 @@ pub(crate) struct ClassicGroup {
     /// The fence of the last member that was expelled, and when its session would have ended.
     /// aiokafka commits once more before it joins again, and then as an outsider.
     expelled: Option<(TopicIdFence, Moment)>,
+    /// The topics before this one have been looked at by [`Self::notice_new_topics`].
+    next_topic: Option<TopicId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -108,12 +111,44 @@ impl ClassicGroup {
             loaded_at: now,
             received: 0,
             expelled: None,
+            next_topic: None,
         }
     }
 
     pub fn heartbeat(&mut self, now: Moment, caller: &Caller) -> Result<(), GroupRefusal> {
         self.hear(now, caller)?;
         if self.awaits_joins() { Err(GroupRefusal::RebalanceInProgress) } else { Ok(()) }
+    }
+
+    /// Rebalances if a topic that the leader subscribes to is newer than its assignment, and nobody has
+    /// any of it. librdkafka does not join again by itself if the topic is back as it last knew it.
+    pub fn notice_new_topics(&mut self, now: Moment, topics: &dyn KnownTopics, out: &mut Outbox) {
+        self.next_topic = Some(topics.next_id());
+        let Some(leader) = self.members.get(&self.agreement.leader) else { return };
+        let metadata = leader.profile.metadata(&self.agreement.protocol);
+        let subscribed = metadata.and_then(|it| subscription::topics(it)).into_iter().flatten();
+        let is_new = |name: &&str| topics.named(name).is_some_and(|it| leader.fence.excludes(it));
+        let names = subscribed.filter_map(|name| str::from_utf8(name).ok());
+        let mut unread = BTreeSet::from_iter(names.filter(is_new));
+        if unread.is_empty() {
+            return;
+        }
+        for member in self.members.values() {
+            for name in subscription::assigned_topics(&member.profile.assignment).iter().flatten() {
+                unread.remove(name);
+            }
+        }
+        if !unread.is_empty() {
+            self.rebalance(now, out);
+        }
+    }
+
+    /// Whether [`Self::notice_new_topics`] is due. Only the leader's own heartbeats pay for it.
+    pub fn has_topics_to_notice(&self, member: &str, topics: &dyn KnownTopics) -> bool {
+        self.phase == Phase::Stable
+            && self.next_topic != Some(topics.next_id())
+            && self.agreement.leader == member
+            && self.agreement.protocol_type == subscription::CONSUMER
     }
 
     /// Notes what a member's heartbeat was answered. Returns whether a timer may have become earlier.

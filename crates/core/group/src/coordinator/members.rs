@@ -53,8 +53,20 @@ impl Coordinator {
     pub(super) fn heartbeat(
         &mut self,
         now: Moment,
+        topics: &dyn KnownTopics,
         Heartbeat { group, caller }: &Heartbeat,
     ) -> Result<GroupReply, GroupRefusal> {
+        if let Some(LiveGroup::Classic(live)) = self.live.get(group)
+            && live.has_topics_to_notice(&caller.member, topics)
+        {
+            let (members, weight) = self.live.size(group);
+            self.queue.charge_for_reading(now, members, weight);
+            self.with_live(now, group, |live, out| {
+                if let LiveGroup::Classic(live) = live {
+                    live.notice_new_topics(now, topics, out);
+                }
+            });
+        }
         let Some(LiveGroup::Classic(live)) = self.live.get_mut(group) else {
             return Err(GroupRefusal::UnknownMember);
         };

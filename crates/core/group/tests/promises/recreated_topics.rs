@@ -156,3 +156,21 @@ fn members_are_told_that_they_are_expelled_once_the_next_coordinator_would_know_
     assert_eq!(stage.heartbeat(&ann), refused(RebalanceInProgress));
     stage.settle([again(&ann)]);
 }
+
+#[test]
+fn a_group_rebalances_once_for_a_topic_that_was_missing_when_its_leader_assigned() {
+    let wanting = |topic| Join { protocols: offering(&["range"], topic), ..newcomer() };
+    let mut stage = Stage::new();
+    let member = take(&mut stage, wanting("returns"), &[]);
+    stage.topics.create("vans");
+    assert_eq!(stage.heartbeat(&member), GroupReply::Done);
+
+    stage.topics.create("returns");
+    stage.fail_over();
+    assert_eq!(stage.heartbeat(&member), refused(RebalanceInProgress));
+    // Its assignor is free to leave the topic out again.
+    let member = take(&mut stage, Join { member: Some(member.member), ..wanting("returns") }, &[]);
+    stage.topics.create("depots");
+    stage.fail_over();
+    assert_eq!(stage.heartbeat(&member), GroupReply::Done);
+}
