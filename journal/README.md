@@ -376,6 +376,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A duration that meant "never" stopped an upgrade](durations-that-mean-never.md).
 - [A stop lost its last message](a-stop-that-lost-its-last-message.md).
 - [A producer outlived its test, and created a topic in another](a-producer-that-outlived-its-test.md).
+- [A test's full disk did not stay full](a-full-disk-that-did-not-stay-full.md).
 - [A start misread a log whose entries a repair had moved](a-repair-that-moved-entries.md).
 
 ## Old words for Raft and the disk

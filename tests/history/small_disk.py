@@ -4,6 +4,8 @@ import contextlib
 import errno
 import os
 import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -30,6 +32,23 @@ class SmallDisk:
                     os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, free)
                 except OSError as error:
                     assert error.errno == errno.ENOSPC
+
+    @contextlib.contextmanager
+    def kept_full(self):
+        """Takes whatever is freed meanwhile, too."""
+        is_over = threading.Event()
+
+        def refill():
+            while not is_over.wait(0.1):
+                self.fill()
+
+        with ThreadPoolExecutor(1) as pool:
+            refilling = pool.submit(refill)
+            try:
+                yield
+            finally:
+                is_over.set()
+            refilling.result()
 
     def unfill(self):
         self.filler.unlink()

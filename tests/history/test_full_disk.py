@@ -72,8 +72,10 @@ def test_a_disk_that_is_filled_all_at_once_stops_no_broker_and_no_sealing(tmp_pa
             topic.wait_for_progress()
             disk.fill()
             wait_until_refused(cluster)
-            cluster.wait_for_trouble("disk: it has 0 MiB free")
-            wait_until(lambda: free_disk_in_metrics(cluster.brokers[0]) == 0, "the metric")
+            # A log that looked at the disk while it was being filled may give segments back afterwards.
+            with disk.kept_full():
+                cluster.wait_for_trouble("disk: it has 0 MiB free")
+                wait_until(lambda: free_disk_in_metrics(cluster.brokers[0]) == 0, "the metric")
             restart_all(cluster)
 
             # With the bucket back, more goes through than the logs can hold.
