@@ -6,7 +6,7 @@ And a user who may alter one topic changed it 4,200 times, after which another u
 **Cause.** Only the catalog remembered who had deleted what, and only among its last 4,096 changes of any kind.
 
 **Fix.** Unanswered deletions have a table of their own (`group/unanswered.rs`). The catalog has one for topics, and each shard one for groups and their offsets, in its own log, so that groups still do not need the catalog.
-A user may hold half of the places that the others have left. Without room a deletion is refused retriably, unless one that is over two minutes old can give way.
+A user may hold half of the places that the others have left. Without room a deletion is refused retriably, until the log's leader has taken out those that are over two minutes old.
 A repeat of a group's deletion gets NON_EMPTY_GROUP (68), which no client retries. Whoever asks again is obeyed.
 
 **Tests.** `test_a_deletion_of_a_group_that_java_repeats_spares_later_commits`, `test_so_does_one_of_a_group_or_its_offsets_after_a_restart`, `test_so_it_is_after_thousands_of_other_changes`,
@@ -15,4 +15,4 @@ A repeat of a group's deletion gets NON_EMPTY_GROUP (68), which no client retrie
 **Cost.** Two new changes in a shard's log, from cluster version 4, and one more entry for each such request. A full table takes 600 KB in the catalog, and in a shard a quarter of what its groups may weigh, besides them.
 An honest deletion of a group can fail once, as one of a topic can, and also if the coordinator has moved just after that client id's last deletion of the name.
 
-**Limits.** A full table trusts the brokers' clocks for what is old. And if shards are added between a deletion and its repeat, the name may pass to a shard that has not heard of the first.
+**Later:** [three ways round the table](repeats-that-the-table-missed.md).

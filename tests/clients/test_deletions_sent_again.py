@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from cluster import wait_until
+from cluster import wait_until, weir
 from kits import any_request as wire
 from kits.late_commands import QUICK, Operator, catalog_leader, relays_between
 from proxy import put_proxies_before, takes_connections
@@ -243,3 +243,39 @@ def test_so_does_one_of_a_group_or_its_offsets_after_a_restart(start_cluster, ap
         assert delete(again) == NON_EMPTY_GROUP and committed() == 40
         for offset in 50, 60:
             assert delete(again) == 0 and committed() == -1 and commit(offset) == 0
+
+
+def like_java(broker):
+    link = wire.Link(broker.kafka)
+    link.socket.sendall(LikeJava.greeting())
+    receive(link.stream)
+    return link
+
+
+@pytest.mark.parametrize("meanwhile", [["topic delete scans --yes", "topic create scans"], ["topic create routes"]], ids=["replaced", "created"])
+def test_so_does_one_of_offsets_whose_topics_have_changed(operator, meanwhile):
+    address, topics = operator.broker.kafka, [{"Name": it, "Partitions": [{"PartitionIndex": 0}]} for it in ("scans", "routes")]
+    delete = lambda link: link.ask("OffsetDelete", 0, GroupId="billing", Topics=topics)["ErrorCode"]
+    assert wire.commit(address, "billing", "scans", 0, 0) == 0
+    with like_java(operator.broker) as unheard, like_java(operator.broker) as again:
+        assert delete(unheard) == 0
+        for line in meanwhile:
+            operator.run(line)
+        operator.write("scans", 100)
+        assert wire.commit(address, "billing", "scans", 0, 40) == 0
+        assert (delete(again), wire.committed(address, "billing", "scans", 0)) == (NON_EMPTY_GROUP, 40)
+
+
+def test_so_does_one_of_groups_after_shards_were_added(operator):
+    broker, groups = operator.broker, [f"billing-{number}" for number in range(12)]
+    commit = lambda group, offset: wire.commit(broker.kafka, group, "scans", 0, offset)
+    delete = lambda link: {it["ErrorCode"] for it in link.ask("DeleteGroups", 1, GroupsNames=groups)["Results"]}
+    operator.write("scans", 100)
+    assert {commit(group, 100) for group in groups} == {0}
+    with like_java(broker) as unheard, like_java(broker) as again:
+        assert delete(unheard) == {0}
+        weir("add-shards", "--total=2", f"--admin={broker.admin}")
+        time.sleep(1)  # The old shard passes names on once the new one has started.
+        assert {commit(group, 40) for group in groups} == {0}
+        delete(again)
+        assert {wire.committed(broker.kafka, group, "scans", 0) for group in groups} == {40}

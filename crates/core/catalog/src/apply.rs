@@ -12,7 +12,7 @@ use weir_types::{CatalogVersion, format};
 use crate::backlog::{Applied, ORDINARY_BYTES, PRODUCERS, Reveals, Share, Urgency, charge};
 use crate::catalog::Writes;
 use crate::command::{Accepted, PRODUCER_ID_BLOCK};
-use crate::limits::MAX_TOPICS;
+use crate::limits::MAX_UNANSWERED;
 use crate::{ArchiveSegmentNumber, Catalog, Command, Outcome, Rejection, TopicOutline};
 
 impl Catalog {
@@ -103,8 +103,7 @@ impl Catalog {
             Command::DeleteTopicById(id) => Ok(self.delete_topic(id, version)),
             Command::DeleteTopicOnce { name, deletion } => {
                 let id = self.topics.existing(&name)?.id;
-                // One user may delete every topic at once.
-                match self.unanswered.admit(deletion, 2 * MAX_TOPICS) {
+                match self.unanswered.admit(deletion, MAX_UNANSWERED) {
                     Ok(()) => Ok(self.delete_topic(id, version)),
                     Err(NotNow::MayRepeat(_)) => Err(Rejection::MayBeRepeated(name)),
                     Err(NotNow::NoRoom) => Err(Rejection::TooManyUnanswered),

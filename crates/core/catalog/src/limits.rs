@@ -27,3 +27,6 @@ pub fn check_shard_count(shards: u16, brokers: usize) -> Result<(), String> {
         "{brokers} brokers can carry at most {most} shards, and one or two for each is usually best"
     ))
 }
+
+/// The places for unanswered deletions. One user gets half, and so may delete every topic at once.
+pub const MAX_UNANSWERED: usize = 2 * MAX_TOPICS;

@@ -34,7 +34,7 @@ pub enum Rejection {
     MayBeRepeated(String),
 
     #[error(
-        "too many deletions may have gone unanswered; ask again in two minutes, or delete by id"
+        "too many deletions may have gone unanswered; ask again in a few minutes, or delete by id"
     )]
     TooManyUnanswered,
 

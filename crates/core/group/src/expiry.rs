@@ -1,4 +1,5 @@
-//! Finds the groups that are past `groups.retention`, and deleted topics' offsets, a few at a time.
+//! Finds the groups that are past `groups.retention`, deleted topics' offsets and old unanswered
+//! deletions, a few at a time.
 //!
 //! A group is idle if it has no members, and nobody has committed to it since the pass before.
 //!
@@ -15,7 +16,7 @@ use weir_types::{Moment, PartitionId};
 
 use crate::outbox::{Awaited, Outbox};
 use crate::stored_group::Group;
-use crate::{ChangeCount, ChangeId, GroupChange, Groups, KnownTopics, limits};
+use crate::{ChangeCount, ChangeId, GroupChange, Groups, KnownTopics, UnansweredSweep, limits};
 
 /// A step ends once it has looked at this many offsets, counting 64 for each group.
 const OFFSETS_IN_A_STEP: usize = limits::PARTITIONS_AT_ONCE;
@@ -43,6 +44,7 @@ pub(crate) struct Expiry {
     /// `NEVER` while a tick is in the log, so that no stretch of time is counted twice.
     tick_at: Moment,
     tick: Option<ChangeId>,
+    unanswered: UnansweredSweep,
 }
 
 impl Default for ExpiryRules {
@@ -83,6 +85,7 @@ impl Expiry {
             step_at,
             tick_at,
             tick: None,
+            unanswered: UnansweredSweep::default(),
         }
     }
 
@@ -103,6 +106,12 @@ impl Expiry {
             self.tick(now, groups, out);
         }
         if now < self.step_at {
+            return;
+        }
+        let old = self.unanswered.poll(now, &groups.unanswered, limits::unanswered(out.limit));
+        if !old.is_empty() {
+            out.propose(GroupChange::DeletionsAnswered(old), Awaited::Nobody);
+            self.step_at = now + BETWEEN_STEPS;
             return;
         }
         let ((first, mut from), mut offsets) = (std::mem::take(&mut self.cursor), 0);

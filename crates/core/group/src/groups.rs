@@ -14,7 +14,7 @@ use crate::shares::Shares;
 use crate::stored_group::Group;
 use crate::{
     ChangeCount, Charge, Committed, ConsumersChange, Deletion, GroupChange, GroupMetadata,
-    GroupOutcome, GroupRefusal, NotNow, PersistentMap, Split, Unanswered, limits,
+    GroupOutcome, GroupRefusal, NotNow, PersistentMap, Split, Unanswered, limits, split,
 };
 
 /// Groups that weigh more than this do not lose a deleted topic's offsets in one step.
@@ -73,7 +73,11 @@ impl Groups {
             }
             GroupChange::Split { shard, shards } => {
                 if *shards > self.split.shards {
-                    self.split = Split::new(*shard, *shards, self.names());
+                    // A deletion's repeat must come to the shard that knows of it. But a name that an
+                    // adopted split has passed on may be a group's elsewhere by now.
+                    let deleted = self.unanswered.hashes().filter(|&it| !self.split.passes_on(it));
+                    let held = self.names().map(split::hash).chain(deleted);
+                    self.split = Split::new(*shard, *shards, held);
                 }
                 Ok(GroupOutcome::Done)
             }

@@ -61,7 +61,9 @@ pub use request::*;
 pub use split::{Split, shard_of};
 pub use stored_consumers::{Consumer, ConsumersChange, Subscription};
 pub use topic_id_fence::KnownTopics;
-pub use unanswered::{Deleter, Deletion, NotNow, REPEATS_WITHIN, Unanswered};
+pub use unanswered::{
+    ANSWERED_AT_ONCE, Deleter, Deletion, NotNow, REPEATS_WITHIN, Unanswered, UnansweredSweep,
+};
 
 /// An ordered map whose clone shares all with it. A change copies only the nodes on its way.
 type PersistentMap<K, V> = immutable_chunkmap::map::Map<K, V, 32>;

@@ -3,7 +3,7 @@
 //! A name has a *route*: a rising list of shards, drawn from its hash so that in a cluster of any
 //! size the last shard on each route spreads the names evenly (Lamping and Veach, "A Fast, Minimal
 //! Memory, Consistent Hash Algorithm"). When shards are added, each old one *splits*: it passes
-//! names on along their routes, except those of the groups that it has.
+//! names on along their routes, except those of the groups that it has, or whose deletion may be repeated.
 //!
 //! Invariant (P7): no group moves. A split is in the shard's own log, which refuses the names that
 //! it passed on, before it is in the catalog, which sends clients on to the next shard.
@@ -24,13 +24,9 @@ pub struct Split {
 }
 
 impl Split {
-    pub(crate) fn new<'a>(
-        shard: ShardId,
-        shards: u16,
-        groups: impl Iterator<Item = &'a str>,
-    ) -> Self {
+    pub(crate) fn new(shard: ShardId, shards: u16, held: impl Iterator<Item = u32>) -> Self {
         let all = Self { shard, shards, kept: Arc::default() };
-        let kept = groups.map(hash).filter(|&hash| all.passes_on(hash));
+        let kept = held.filter(|&hash| all.passes_on(hash));
         Self { kept: Arc::new(kept.collect()), ..all }
     }
 
@@ -43,7 +39,7 @@ impl Split {
         self.shards == 0 || !self.passes_on(hash(group))
     }
 
-    fn passes_on(&self, hash: u32) -> bool {
+    pub(crate) fn passes_on(&self, hash: u32) -> bool {
         let next = route(hash).find(|&next| next > self.shard);
         next.is_some_and(|next| next.0 < self.shards) && !self.kept.contains(&hash)
     }
@@ -65,7 +61,7 @@ pub fn shard_of<'a>(
     holder
 }
 
-fn hash(group: &str) -> u32 {
+pub(crate) fn hash(group: &str) -> u32 {
     crc32c(group.as_bytes())
 }
 
@@ -97,7 +93,7 @@ mod tests {
                 assert!(splits.get(&home).is_none_or(|split| split.holds(&name)));
                 homes.insert(name, home);
             }
-            let held = homes.iter().filter(|(_, home)| home.0 == shard).map(|(name, _)| &**name);
+            let held = homes.iter().filter(|(_, home)| home.0 == shard).map(|(name, _)| hash(name));
             splits.insert(ShardId(shard), Split::new(ShardId(shard), shards, held));
             for (name, home) in &homes {
                 assert_eq!(shard_of(name, 2, |shard| splits.get(&shard)), *home);

@@ -8,19 +8,22 @@
 use std::time::Duration;
 
 use twox_hash::XxHash64;
-use weir_types::{PartitionId, Timestamp};
+use weir_types::{Moment, Timestamp};
 
-use crate::PersistentMap;
+use crate::{PersistentMap, split};
 
 /// Twice as long as Java goes on asking, unless it is told otherwise.
 pub const REPEATS_WITHIN: Duration = Duration::from_secs(120);
+/// The deletions that one entry of a log calls answered.
+pub const ANSWERED_AT_ONCE: usize = 1024;
 
 /// The hashes are stored, so they are part of the format. Two that collide only cause a refusal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Deletion {
-    /// By the clock of the broker that was asked. It tells this one from a later one of its `subject`.
+    /// By the clock of the broker that was asked. It only tells this one from a later one of its `subject`.
     pub at: Timestamp,
-    /// A hash of what is deleted and of who asks, which a repeat has too.
+    /// A hash of what is deleted and of who asks, which a repeat has too. Its upper half is the
+    /// hash by which a split knows the name.
     pub subject: u64,
     pub(crate) user: u64,
 }
@@ -42,21 +45,23 @@ impl Deleter<'_> {
         self.of(1, name)
     }
 
-    pub fn of_offsets(
+    /// By all that the request names, since what those names stand for may change before its repeat.
+    /// A long one is made in several parts.
+    pub fn of_offsets<'a>(
         self,
         group: &str,
-        partitions: impl Iterator<Item = PartitionId>,
+        named: impl Iterator<Item = (&'a str, i32)>,
+        part: usize,
     ) -> Deletion {
-        let hash = |PartitionId { topic, index }| {
-            XxHash64::oneshot(0, [topic.0.to_be_bytes(), index.to_be_bytes()].as_flattened())
-        };
+        let hash = |(topic, index): (&str, i32)| XxHash64::oneshot(index as u64, topic.as_bytes());
         // A repeat may list them in another order.
-        self.of(partitions.map(hash).fold(2, u64::wrapping_add), group)
+        self.of(named.map(hash).fold(2 + part as u64, u64::wrapping_add), group)
     }
 
     fn of(self, kind: u64, name: &str) -> Deletion {
         let Self { user, client_id, at } = self;
-        let subject = XxHash64::oneshot(kind, [name, user, client_id].join("\0").as_bytes());
+        let rest = XxHash64::oneshot(kind, [name, user, client_id].join("\0").as_bytes());
+        let subject = u64::from(split::hash(name)) << 32 | rest >> 32;
         Deletion { at, subject, user: XxHash64::oneshot(0, user.as_bytes()) }
     }
 }
@@ -71,7 +76,6 @@ pub enum NotNow {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Unanswered {
     by_subject: PersistentMap<u64, Deletion>,
-    by_age: PersistentMap<Deletion, ()>,
     /// No count is zero.
     by_user: PersistentMap<u64, usize>,
 }
@@ -87,17 +91,10 @@ impl Unanswered {
         if let Some(earlier) = self.get(deletion.subject) {
             return Err(NotNow::MayRepeat(earlier));
         }
-        // A broker that dies never says that its answers arrived, so old ones must give way.
-        let is_old = |it: &Deletion| {
-            deletion.at.0.saturating_sub(it.at.0) > REPEATS_WITHIN.as_millis() as i64
-        };
-        let mut kept = self.clone();
-        while kept.held(deletion.user) + kept.by_subject.len() >= most {
-            let oldest = kept.iter().next().filter(is_old).ok_or(NotNow::NoRoom)?;
-            kept.remove(oldest);
+        if self.held(deletion.user) + self.by_subject.len() >= most {
+            return Err(NotNow::NoRoom);
         }
-        kept.insert(deletion);
-        *self = kept;
+        self.insert(deletion);
         Ok(())
     }
 
@@ -113,20 +110,27 @@ impl Unanswered {
         self.by_subject.len() * 32
     }
 
-    /// Oldest first.
+    /// Of the names, as a split has them.
+    pub(crate) fn hashes(&self) -> impl Iterator<Item = u32> {
+        self.iter().map(|deletion| (deletion.subject >> 32) as u32)
+    }
+
     pub(crate) fn iter(&self) -> impl Iterator<Item = Deletion> {
-        self.by_age.into_iter().map(|(&deletion, ())| deletion)
+        self.by_subject.into_iter().map(|(_, &deletion)| deletion)
+    }
+
+    fn has(&self, deletion: Deletion) -> bool {
+        self.get(deletion.subject) == Some(deletion)
     }
 
     pub(crate) fn insert(&mut self, deletion: Deletion) {
         let earlier = self.by_subject.insert_cow(deletion.subject, deletion);
         assert!(earlier.is_none(), "a repeat is never noted");
-        self.by_age.insert_cow(deletion, ());
         self.by_user.insert_cow(deletion.user, self.held(deletion.user) + 1);
     }
 
     fn remove(&mut self, deletion: Deletion) {
-        if self.by_age.remove_cow(&deletion).is_some() {
+        if self.has(deletion) {
             self.by_subject.remove_cow(&deletion.subject);
             match self.held(deletion.user) - 1 {
                 0 => self.by_user.remove_cow(&deletion.user),
@@ -137,6 +141,32 @@ impl Unanswered {
 
     fn held(&self, user: u64) -> usize {
         self.by_user.get(&user).copied().unwrap_or(0)
+    }
+}
+
+/// Makes room in a table, since a broker that dies never says that its answers arrived. The log's leader
+/// goes by how long it has itself seen a deletion there, and not by any time of day.
+#[derive(Default)]
+pub struct UnansweredSweep {
+    seen: Unanswered,
+    /// From then on all of `seen` are old.
+    old_at: Moment,
+}
+
+impl UnansweredSweep {
+    /// Those to call answered now. It begins long before a table of `most` places refuses anybody.
+    pub fn poll(&mut self, now: Moment, table: &Unanswered, most: usize) -> Vec<Deletion> {
+        if now < self.old_at {
+            return Vec::new();
+        }
+        let is_crowded = table.by_subject.len() >= most / 4;
+        let mut old =
+            Vec::from_iter(self.seen.iter().take(ANSWERED_AT_ONCE).filter(|_| is_crowded));
+        if !self.seen.answered(&old) {
+            *self = Self { seen: table.clone(), old_at: now + REPEATS_WITHIN };
+        }
+        old.retain(|&deletion| table.has(deletion));
+        old
     }
 }
 
@@ -159,9 +189,31 @@ mod tests {
         assert_eq!(table.admit(deletion("van", 0, 500_000), 100), Err(NotNow::MayRepeat(first)));
 
         let full = table.clone();
-        assert_eq!(table.admit(deletion("van", 1000, 120_000), 100), Err(NotNow::NoRoom));
+        for at in [120_000, 120_001, i64::MAX] {
+            assert_eq!(table.admit(deletion("van", 1000, at), 100), Err(NotNow::NoRoom));
+        }
         assert_eq!(table, full);
-        assert_eq!(table.admit(deletion("van", 1000, 120_001), 100), Ok(()));
-        assert_eq!((table.get(first.subject), table.iter().count()), (None, 75));
+    }
+
+    #[test]
+    fn a_crowded_table_loses_those_that_have_been_there_for_two_minutes_whatever_their_dates() {
+        let (mut table, mut sweep) = (Unanswered::default(), UnansweredSweep::default());
+        let mut left_at = |table: &mut Unanswered, seconds| {
+            let old = sweep.poll(Moment::START + Duration::from_secs(seconds), table, 12);
+            table.answered(&old);
+            Vec::from_iter(table.iter())
+        };
+        table.admit(deletion("van", 0, i64::MAX), 12).unwrap();
+        for seconds in [0, 120, 240] {
+            assert_eq!(left_at(&mut table, seconds).len(), 1, "there is room");
+        }
+        let behind = [1, 2, 3].map(|name| deletion("van", name, 0));
+        behind.iter().for_each(|&it| table.admit(it, 12).unwrap());
+        assert_eq!(left_at(&mut table, 359).len(), 4);
+        for seconds in [360, 361, 480] {
+            let left = left_at(&mut table, seconds);
+            assert!(left.len() == 3 && left.iter().all(|it| behind.contains(it)));
+        }
+        assert_eq!(left_at(&mut table, 481), []);
     }
 }

@@ -52,7 +52,11 @@ fn changes() -> Vec<(&'static str, GroupChange)> {
         ("split", GroupChange::Split { shard: ShardId(1), shards: 900 }),
         (
             "adopt-split",
-            GroupChange::AdoptSplit(Split::new(ShardId(1), 999, ["billing"].into_iter())),
+            GroupChange::AdoptSplit(Split::new(
+                ShardId(1),
+                999,
+                ["billing"].map(crate::split::hash).into_iter(),
+            )),
         ),
     ]
 }
@@ -191,7 +195,7 @@ fn unanswered_deletions_are_read_as_they_were_written() {
     let deleter = Deleter { user: "van", client_id: "admin", at: weir_types::Timestamp(1 << 40) };
     let (mut groups, group) = (groups(), String::from("billing"));
     let partitions = Vec::from_iter(groups.offsets(&group).map(|(id, _)| id).take(2));
-    let deletion = deleter.of_offsets(&group, partitions.iter().copied());
+    let deletion = deleter.of_offsets(&group, [("scans", 0), ("scans", 1)].into_iter(), 0);
     let once = GroupChange::DeleteOnce { group, partitions: Some(partitions), deletion, most: 8 };
     assert_eq!(groups.apply(&once), GroupOutcome::Done);
     assert_eq!(decode(&encode(&groups)).as_ref(), Ok(&groups));

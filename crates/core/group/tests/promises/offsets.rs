@@ -115,7 +115,7 @@ fn a_deletion_that_is_repeated_spares_later_commits() {
         let mut stage = Stage::new();
         let deletion = |at| match is_whole {
             true => by(at).of_group(GROUP),
-            false => by(at).of_offsets(GROUP, [SCANS].into_iter()),
+            false => by(at).of_offsets(GROUP, [("scans", 0)].into_iter(), 0),
         };
         let delete = |at| {
             let (group, once) = (GROUP.into(), Some(deletion(at)));
@@ -136,6 +136,23 @@ fn a_deletion_that_is_repeated_spares_later_commits() {
         stage.ask(delete(4));
         assert_eq!(stage.committed(SCANS), None);
     }
+}
+
+#[test]
+fn a_coordinator_makes_room_for_deletions_if_no_broker_says_that_any_was_answered() {
+    let mut stage = Stage::new();
+    stage.coordinator.set_quota(1 << 20);
+    let delete = |stage: &mut Stage, client: u32| {
+        let (client_id, at) = (&client.to_string(), weir_types::Timestamp(i64::MAX));
+        let once = Some(Deleter { user: "van", client_id, at }.of_group(GROUP));
+        stage.ask(commit(None, &[(SCANS, 7)]));
+        stage.ask(GroupRequest::Delete { group: GROUP.into(), once })
+    };
+    let next = (0..).find(|&client| delete(&mut stage, client) != GroupReply::Done).unwrap();
+    stage.wait(REPEATS_WITHIN);
+    assert_eq!(delete(&mut stage, next), refused(Busy));
+    stage.wait(REPEATS_WITHIN);
+    assert_eq!(delete(&mut stage, next), GroupReply::Done);
 }
 
 #[test]

@@ -54,3 +54,21 @@ fn a_log_that_lost_its_split_goes_by_the_catalogs() {
         assert_eq!((stage.ask(fetch()), stage.groups.weight()), (answer, weight));
     }
 }
+
+#[test]
+fn a_name_stays_while_its_deletion_may_be_repeated_unless_it_has_left_already() {
+    let deleter = Deleter { user: "van", client_id: "admin", at: weir_types::Timestamp(1) };
+    for has_left in [false, true] {
+        let mut stage = Stage::new();
+        stage.ask(commit(None, &[(SCANS, 7)]));
+        stage
+            .ask(GroupRequest::Delete { group: GROUP.into(), once: Some(deleter.of_group(GROUP)) });
+        if has_left {
+            let mut lost = Groups::default();
+            lost.apply(&GroupChange::Split { shard: ShardId(0), shards: 1023 });
+            stage.groups.apply(&GroupChange::AdoptSplit(lost.split().clone()));
+        }
+        stage.groups.apply(&SPLIT);
+        assert_eq!(stage.ask(fetch()) == refused(OnAnotherShard), has_left);
+    }
+}

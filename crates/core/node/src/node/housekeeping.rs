@@ -4,7 +4,7 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
-use weir_catalog::Command;
+use weir_catalog::{Command, MAX_UNANSWERED};
 use weir_log::Change;
 use weir_raft::TransferReason;
 use weir_types::{BrokerId, ClusterVersion, Incarnation, LogId, Moment};
@@ -31,6 +31,7 @@ impl Node {
         self.repeat_lost_upgrade(now);
         self.reserve_producer_ids(now);
         self.free_names(now);
+        self.sweep_unanswered(now);
         self.follow_placement();
         self.mind_revivals(now);
         self.ask_for_room();
@@ -89,6 +90,16 @@ impl Node {
         {
             self.free_names_at = now + FREE_NAMES_EVERY;
             self.copy.proposals.propose(now, free, Purpose::Unwatched);
+        }
+    }
+
+    fn sweep_unanswered(&mut self, now: Moment) {
+        if self.copy.leading.is_some() {
+            let old = self.unanswered.poll(now, self.copy.catalog.unanswered(), MAX_UNANSWERED);
+            if !old.is_empty() {
+                let answered = Command::DeletionsAnswered(old);
+                self.copy.proposals.propose(now, answered, Purpose::Unwatched);
+            }
         }
     }
 

@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use weir_catalog::{Command, Outcome};
+use weir_group::UnansweredSweep;
 use weir_log::{Provenance, Recovered};
 use weir_types::{
     BrokerId, ClusterVersion, Incarnation, LogId, Moment, ShardId, Term, Ticket, Timestamp,
@@ -92,6 +93,7 @@ pub struct Node {
     register_at: Moment,
     upgrade_at: Moment,
     free_names_at: Moment,
+    unanswered: UnansweredSweep,
     revivals: revivals::Chores,
 }
 
@@ -139,6 +141,7 @@ impl Node {
             register_at: now,
             upgrade_at: now,
             free_names_at: now,
+            unanswered: UnansweredSweep::default(),
             revivals: revivals::Chores::default(),
             config: Arc::new(config),
         };

@@ -17,7 +17,7 @@ use tokio::sync::oneshot;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use weir_catalog::Command;
-use weir_group::{Deleter, Deletion, GroupReply, GroupRequest, REPEATS_WITHIN};
+use weir_group::{ANSWERED_AT_ONCE, Deleter, Deletion, GroupReply, GroupRequest, REPEATS_WITHIN};
 use weir_node::{Reply, Request};
 
 use super::each;
@@ -28,7 +28,6 @@ use crate::{Backend, Wire};
 
 /// A tool exits as soon as it has its answer. One that waits in vain behind a proxy stays for longer.
 const EXITS_WITHIN: Duration = Duration::from_secs(2);
-const IN_ONE_ENTRY: usize = 1024;
 
 /// `None` if this client repeats nothing, or no log could remember it yet.
 pub fn once<B: Backend>(
@@ -150,7 +149,7 @@ async fn tell_keepers<'a>(
     answers.for_each(|it| by_keeper.entry(it.keeper).or_default().push(it.deletion));
     let mut are_told = true;
     for (keeper, deletions) in by_keeper {
-        for some in deletions.chunks(IN_ONE_ENTRY).map(Vec::from) {
+        for some in deletions.chunks(ANSWERED_AT_ONCE).map(Vec::from) {
             let request = match keeper {
                 Keeper::Catalog => {
                     Request::Change(Command::DeletionsAnswered(some), deadline - Instant::now())

@@ -217,8 +217,10 @@ async fn delete_each<B: Backend>(
         let part = part.take(limits::PARTITIONS_AT_ONCE);
         let partitions = part.clone().map(|(_, topic, id)| (topic.to_string(), *id)).collect();
         let group = request.group_id.to_string();
-        let ids = part.clone().map(|&(.., id)| id);
-        let once = repeated_deletions::once(call, |deleter| deleter.of_offsets(&group, ids));
+        let named = request.topics.iter().flat_map(|topic| {
+            topic.partitions.iter().map(|it| (topic.name.as_str(), it.partition_index))
+        });
+        let once = repeated_deletions::once(call, |by| by.of_offsets(&group, named, number));
         repeated_deletions::note_request(call, once.into_iter(), deadline(0)).await;
         match ask_each(call, GroupRequest::DeleteOffsets { group, partitions, once }).await {
             Ok(answered) => part.zip(answered).for_each(|((place, ..), code)| codes[*place] = code),

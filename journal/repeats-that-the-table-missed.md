@@ -1,0 +1,38 @@
+# Three repeated deletions that the table missed
+
+The [table of unanswered deletions](deletions-that-may-be-repeated.md) did not know a repeat in these cases. All three fixes are of cluster version 4.
+
+## After shards were added
+
+**How it showed.** Twelve groups were deleted, and the answer was not heard. A shard was added, and the groups committed again. The repeat took the offsets of some of them.
+
+**Cause.** A shard's split kept only the names of the groups that it had. The others passed to the new shard, whose table was empty.
+
+**Fix.** A split also keeps the names in the table, whose hashes are now the upper half of each subject. It never takes back one that has been passed on.
+
+**Tests.** `test_so_does_one_of_groups_after_shards_were_added` and `a_name_stays_while_its_deletion_may_be_repeated_unless_it_has_left_already`.
+
+**Cost.** Four bytes for each such name, until the next split.
+
+## After a topic was created or replaced
+
+**How it showed.** An OffsetDelete named two topics. Before its repeat one was replaced, or the one that was missing was created. The repeat took a later commit.
+
+**Cause.** The subject was a hash of the ids that the names had stood for.
+
+**Fix.** It is a hash of the names and partitions that the request has. That costs nothing.
+
+**Test.** `test_so_does_one_of_offsets_whose_topics_have_changed`.
+
+## With a wrong clock
+
+**How it showed.** In review. A full table gave up a deletion that was two minutes older than the new one, by the clocks of their two brokers.
+
+**Cause.** It trusted the time of day. So a clock that was wrong by minutes let a flood push out a fresh deletion, and those from a clock far ahead could fill the table for good.
+
+**Fix.** A full table only refuses. Once it is a quarter full, the log's leader takes out the deletions that it has itself seen there for two minutes, by its steady clock.
+
+**Tests.** `no_flood_pushes_out_a_deletion_that_may_be_repeated_or_takes_every_place`, `a_crowded_table_loses_those_that_have_been_there_for_two_minutes_whatever_their_dates`
+and `a_coordinator_makes_room_for_deletions_if_no_broker_says_that_any_was_answered`.
+
+**Cost.** If brokers die with a table full of their answers, it has room again after two to four minutes under one leader, where it took two.
