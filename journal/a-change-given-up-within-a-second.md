@@ -25,6 +25,7 @@ Both clocks date the last bytes, so in a pause of under a second a request still
 
 **A change that deletes nothing** is judged in the same way if it has lain in its socket for over 20 ms, which shows that its broker stood still: `test_nor_does_one_that_deletes_nothing`.
 On a starved machine an honest one can then get 41, but only if its subject changed meanwhile. Whoever loses a race to create a topic still hears that it exists: `test_a_creation_that_has_lain_unread_is_told_that_the_topic_exists`.
+It was not so judged if any other request had lain ahead of it. Now only another change excuses its wait: `test_nor_does_one_that_has_lain_behind_another_request`.
 
 **What stays,** as known issues.
 
@@ -35,3 +36,7 @@ On a starved machine an honest one can then get 41, but only if its subject chan
   We tried to refuse all three. On three brokers without a fault, that gave 41 to 192 of 600 changes that one client made in turn, each at the next broker, and to 399 of 600 that three clients made at once to different settings of a topic.
   With the present rule none of either was refused. Many tools do not ask again, and a user could keep its own revocation outdated, so that was taken out.
   A subject for each setting and ACL, and answers that wait for every broker, would spare most of those. That has not been tried. It would not help with a request that the network holds, which does the same harm.
+- *A change that deletes nothing, in a pause of under a second, if its client sends more on that connection in the pause's last 20 ms:* `test_nor_does_one_that_deletes_nothing_and_has_another_request_behind_it`.
+  The kernel dates only the last bytes, so it looks like two requests that have just come together. To doubt all of those would refuse a client that sends two changes of one topic without waiting.
+  Each thread could notice so short a pause itself, if it woke a hundred times a second. Neither was tried.
+  One that deletes is safe, since a broker that stands still learns of no later version: `test_nor_does_one_that_would_delete_and_has_another_request_behind_it`.

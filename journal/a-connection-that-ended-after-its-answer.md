@@ -13,6 +13,12 @@
 
 **Cost.** The next deletion of the name by that client id fails once, within two minutes, if the client closed with some later response unread, or if somebody used the name before it closed.
 
+**Two more ends that looked orderly.** A TLS client sends `close_notify` even with an answer unread, and its reset comes a moment later: 8 of 8 repeats were obeyed.
+A connection that has had a change now waits up to 100 ms for the end of TCP, and counts only if that is no reset: `test_a_deletion_that_is_repeated_after_tls_ended_with_its_answer_unread_is_refused`.
+And a client could hang up while its answer was passing from the thread that made it to the connection's, with nothing yet unsent: 42 of 934 repeats were obeyed.
+An end with a change still in the queue no longer counts: `test_so_does_one_whose_connection_ended_while_its_answer_was_on_its_way_to_the_socket`.
+A TLS client that keeps TCP open for longer than that after its goodbye can have its next deletion of the name refused once.
+
 **What stays, and why no fix exists.** A proxy reads the answer, loses it and closes in order. Then the name is used again, and then the repeat comes: `test_so_it_is_if_the_connection_ends_just_after_that_answer`.
 A script that runs `kafka-topics --delete`, `--create` and `--delete` sends the same bytes in the same order, and ends its connections in the same way. A program that does so with three clients is as quick as a repeat.
 One of the two must be obeyed and the other refused, and nothing that reaches a broker differs. To refuse both would fail every second run of such a script.

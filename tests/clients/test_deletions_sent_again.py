@@ -279,3 +279,23 @@ def test_so_does_one_of_groups_after_shards_were_added(operator):
         assert {commit(group, 40) for group in groups} == {0}
         delete(again)
         assert {wire.committed(broker.kafka, group, "scans", 0) for group in groups} == {40}
+
+
+def test_so_does_one_whose_connection_ended_while_its_answer_was_on_its_way_to_the_socket(operator):
+    """That takes microseconds. So the client hangs up ever nearer to the moment of the answer."""
+    address, wait, until = operator.broker.kafka, 0.0003, time.monotonic() + 4
+    while time.monotonic() < until:
+        group = f"billing-{time.monotonic_ns()}"
+        assert wire.commit(address, group, "scans", 0, 0) == 0
+        with like_java(operator.broker) as first:
+            first.send("DeleteGroups", 1, GroupsNames=[group])
+            hangs_up_at = time.perf_counter() + wait
+            while time.perf_counter() < hangs_up_at:
+                pass
+            first.socket.shutdown(socket.SHUT_WR)
+            is_answered = first.socket.recv(100)
+        wait *= 0.97 if is_answered else 1.03
+        if not is_answered and wire.committed(address, group, "scans", 0) == -1:
+            assert wire.commit(address, group, "scans", 0, 0) == 0
+            with like_java(operator.broker) as again:
+                assert again.ask("DeleteGroups", 1, GroupsNames=[group])["Results"][0]["ErrorCode"] == NON_EMPTY_GROUP

@@ -77,8 +77,9 @@ impl Kernel for ClientSocket {
         })
     }
 
-    fn has_unacknowledged_bytes(&self) -> bool {
-        sockets::has_unacknowledged_bytes(self.socket)
+    fn has_read_all(&self) -> Option<bool> {
+        let is_orderly = sockets::has_ended_in_order(self.socket)?;
+        Some(is_orderly && !sockets::has_unacknowledged_bytes(self.socket))
     }
 }
 

@@ -28,8 +28,8 @@ pub trait Kernel: Send {
     /// When the bytes that were last read had come, at the latest.
     fn last_bytes(&self) -> Option<Received>;
 
-    /// Whether the client's machine has yet to acknowledge some of what was written.
-    fn has_unacknowledged_bytes(&self) -> bool;
+    /// Whether the client has closed it in order, and acknowledged all. `None` while it is open.
+    fn has_read_all(&self) -> Option<bool>;
 }
 
 /// The node and the cold reader, as one thread sees them. Nothing here needs to be `Send`.

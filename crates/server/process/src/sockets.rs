@@ -4,11 +4,9 @@ use std::io;
 use std::os::fd::RawFd;
 use std::time::{Duration, SystemTime};
 
-/// How long ago bytes last reached this TCP socket, by the kernel's coarse clock. That runs on while
-/// the process is stopped.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "neither std nor rustix wraps TCP_INFO")]
-pub fn since_last_bytes(socket: RawFd) -> Option<Duration> {
+fn tcp_info(socket: RawFd) -> Option<libc::tcp_info> {
     let mut size = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: the struct holds only numbers, and the call writes at most `size` bytes of it.
     let (failed, info) = unsafe {
@@ -16,12 +14,33 @@ pub fn since_last_bytes(socket: RawFd) -> Option<Duration> {
         let into = (&raw mut info).cast();
         (libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, into, &raw mut size), info)
     };
-    (failed == 0).then(|| Duration::from_millis(info.tcpi_last_data_recv.into()))
+    (failed == 0).then_some(info)
+}
+
+/// How long ago bytes last reached this TCP socket, by the kernel's coarse clock. That runs on while
+/// the process is stopped.
+#[cfg(target_os = "linux")]
+pub fn since_last_bytes(socket: RawFd) -> Option<Duration> {
+    Some(Duration::from_millis(tcp_info(socket)?.tcpi_last_data_recv.into()))
 }
 
 #[cfg(not(target_os = "linux"))]
 pub fn since_last_bytes(_socket: RawFd) -> Option<Duration> {
     None
+}
+
+/// False if the other end has reset it, and `None` if that has not ended it.
+#[cfg(target_os = "linux")]
+pub fn has_ended_in_order(socket: RawFd) -> Option<bool> {
+    const ESTABLISHED: u8 = 1;
+    const CLOSE_WAIT: u8 = 8;
+    let state = tcp_info(socket)?.tcpi_state;
+    (state != ESTABLISHED).then_some(state == CLOSE_WAIT)
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn has_ended_in_order(_socket: RawFd) -> Option<bool> {
+    Some(true)
 }
 
 /// Whether the other end has yet to acknowledge some of what was written. A reset does not change that.

@@ -55,6 +55,8 @@ const UNSENT_LIMIT: usize = 64 << 10;
 const MOST_OTHERS_QUEUED: usize = 16;
 const READ_AHEAD_OF_OTHERS: usize = 4 << 10;
 
+const TCP_ENDS_WITHIN: Duration = Duration::from_millis(100);
+
 enum Pause {
     TurnIsOver,
     IsToMove,
@@ -92,6 +94,7 @@ struct Connection<'a, B: Backend, S> {
     unread_since: Option<Received>,
     /// It has admitted a change, and has yet to look whether the client is still there.
     has_new_change: bool,
+    has_had_change: bool,
     /// Its last change had.
     has_lain_unread: bool,
 }
@@ -135,6 +138,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             last_read_at: Instant::now(),
             unread_since: None,
             has_new_change: false,
+            has_had_change: false,
             has_lain_unread: false,
         }
     }
@@ -143,7 +147,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
     async fn run(mut self) -> Result<Option<(S, Inbox, Option<Role>)>, Closed> {
         loop {
             let pause = poll_fn(|cx| self.poll(cx)).await;
-            self.note_how_it_ends(&pause);
+            self.note_how_it_ends(&pause).await;
             match pause? {
                 // A task that only woke itself would get dozens of turns before the thread next
                 // looked at its sockets, and so before any other was known to want one.
@@ -156,17 +160,34 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
 
     /// A socket that is closed with bytes unread sends a reset, and acknowledges none that come later.
     /// So after an orderly end with nothing outstanding, whoever is at the other end has read all.
-    fn note_how_it_ends(&self, pause: &Result<Pause, Closed>) {
+    async fn note_how_it_ends(&self, pause: &Result<Pause, Closed>) {
         let is_orderly = match pause {
             Ok(pause) => matches!(pause, Pause::HungUp),
             // A program that just exits ends TCP in order, but not TLS.
             Err(why) => matches!(why, Closed::Io(it) if it.kind() == ErrorKind::UnexpectedEof),
         };
-        if is_orderly && self.response_queue.is_empty() && self.response_queue.is_flushed() {
-            let kernel = self.client.kernel.as_ref();
-            let has_read_all = kernel.is_none_or(|it| !it.has_unacknowledged_bytes());
-            self.client.has_read_all.store(has_read_all, Ordering::Release);
+        let is_all_sent = self.response_queue.is_empty() && self.response_queue.is_flushed();
+        // Another thread may have answered a change that is still in the queue.
+        if !is_orderly || !is_all_sent || self.has_queued_change() {
+            return;
         }
+        // TLS ends in order even with bytes unread. The end of TCP, which tells, comes just after.
+        let kernel = self.client.kernel.as_ref();
+        let until = Instant::now() + TCP_ENDS_WITHIN;
+        while let Some(kernel) = kernel
+            && self.has_had_change
+            && kernel.has_read_all().is_none()
+            && Instant::now() < until
+        {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        let has_read_all = kernel.is_none_or(|it| it.has_read_all() == Some(true));
+        self.client.has_read_all.store(has_read_all, Ordering::Release);
+    }
+
+    fn has_queued_change(&self) -> bool {
+        let is_change = |it: &_| matches!(it, Queued::Other(api, _) if api.changes_something());
+        self.queue.iter().any(|(request, ..)| is_change(request))
     }
 
     fn poll(&mut self, cx: &mut Context) -> Poll<Result<Pause, Closed>> {
@@ -260,15 +281,16 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             let (api, bytes) = (frame.api, frame.bytes.len());
             self.queued_others += 1;
             self.has_new_change |= api.changes_something();
+            self.has_had_change |= api.changes_something();
             frame.has_asked_in_vain = self.stranded.has_asked_in_vain();
             frame.received = self.unread_since.unwrap_or_else(|| self.received());
             if let Some(kernel) = &self.client.kernel
                 && api.changes_something()
             {
                 frame.received = frame.received.no_later_than(kernel.last_bytes());
-                // One that is behind others has waited for those, unless they have all lain there.
+                // One that is behind other changes has waited for those, unless they have all lain there.
                 self.has_lain_unread = !frame.received.is_just_now()
-                    && (self.queue.is_empty() || self.has_lain_unread);
+                    && (self.has_lain_unread || !self.has_queued_change());
                 frame.has_lain_unread = self.has_lain_unread;
             }
             let running =
