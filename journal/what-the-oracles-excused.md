@@ -25,3 +25,7 @@ and [a deposed leader that called its disk old](a-deposed-leader-that-called-its
 
 **Still excused.** A disk that has been harmed may be called old or damaged for the rest of the run, and after a disaster or spreading rot any disk may. A producer's order is not checked across a disaster.
 `--wild ill,meanwhile` is in no list of plans, since it meets the known issue of new shards that wait for a broker that is down.
+
+**Open.** In seed 412 of `--reshaping --lopsided`, a broker that had left a shard said that "a majority has disks that are empty or have lost writes", and named itself and one other.
+Only that other's disk had been harmed, and the shard had been placed on three other brokers. Probably an old disk named the voters of its time.
+We do not know how long that stands, and have tried no cure. Until there is one, any harmed disk excuses that sentence.
