@@ -10,5 +10,7 @@ It also proposes to cancel once the catalog has not taken the hand-over for 10 s
 
 **Tests.** `a_move_whose_hand_over_the_catalog_has_no_room_for_is_called_off`, `a_move_whose_producers_the_target_has_no_room_for_is_called_off`.
 
-**Cost.** A field in the heartbeat, from cluster version 4. A move may be called off after a long outage of the catalog. The balancer may choose the same partition again, which pauses it again.
-A target whose disk fills after the check, or that has announced nothing, can still lack the room. The status then says so.
+**Cost.** A field in the heartbeat, from cluster version 4. A move may be called off after a long outage of the catalog.
+
+**Still open.** A target whose disk fills after the check, or that has announced nothing, can still lack the room. The status then says so, and the partition is back once there is room.
+`a_partition_outlasts_a_target_whose_disk_fills_just_after_the_hand_over` shows it. No cure was built: a hand-over cannot be taken back, so the target would have to log the producers in parts, or forget them.

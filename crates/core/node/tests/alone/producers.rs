@@ -118,3 +118,45 @@ async fn a_move_whose_producers_the_target_has_no_room_for_is_called_off() {
     assert_eq!(move_with(2000, 24, CAPACITY * 4).await, SHARD, "its share is small");
     assert_eq!(move_with(6000, 2, CAPACITY / 2).await, SHARD, "its disk is short");
 }
+
+/// A known issue, so it is expected to fail.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "is down: Err(LogFull)")]
+async fn a_partition_outlasts_a_target_whose_disk_fills_just_after_the_hand_over() {
+    let (disk, to) = (founded_disk(), ShardId(1));
+    disk.set_size(CAPACITY * 4);
+    let mut broker = Broker::start(disk.clone(), BootId(2)).await;
+    broker.create("scans", 1).await;
+    broker.ask(Request::Catalog(Command::AddShards { total: 2, among: [ME].into() })).await;
+    for hundred in 0..60 {
+        broker.run_and_archive().await;
+        arrive(&mut broker, hundred * 100..(hundred + 1) * 100).await;
+    }
+    broker.run_and_archive().await;
+    broker.ask(Request::Catalog(Command::Move { partitions: vec![SCANS], to })).await;
+    let catalog = |broker: &Broker| broker.view.as_ref().unwrap().catalog.clone();
+    while let catalog = catalog(&broker)
+        && catalog.shard_of(SCANS) != Some(to)
+    {
+        assert!(!catalog.moves().is_empty(), "the move was called off");
+        let (segment, through) = (catalog.archive_end().next_segment, catalog.version());
+        broker.tell(Request::Catalog(Command::Archived { segment, through }));
+        for _ in 0..10 {
+            broker.turn().await;
+        }
+    }
+    disk.set_size(CAPACITY / 4);
+    for _ in 0..20 {
+        broker.run().await;
+    }
+    broker.run_and_archive().await;
+    broker.run_and_archive().await;
+    let while_short = broker.produce_as(0, 0, 1).await;
+
+    disk.set_size(CAPACITY * 4);
+    for _ in 0..5 {
+        broker.run_and_archive().await;
+    }
+    assert_eq!(broker.produce_as(0, 0, 1).await, Ok(Offset(6000)), "room ends it");
+    assert!(while_short.is_ok(), "the partition is down: {while_short:?}");
+}

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use weir_types::{BrokerId, ShardId};
+use weir_types::{BrokerId, PartitionId, ShardId};
 
 use crate::interface::traffic::Strain;
 use crate::{Traffic, View};
@@ -20,6 +20,8 @@ pub(super) struct Loads<'a> {
     pub brokers: BTreeMap<BrokerId, Load<'a>>,
     /// Over the brokers that lead a shard.
     mean: u64,
+    /// Their last move was called off, so they stay where they are.
+    pub resting: BTreeSet<PartitionId>,
 }
 
 #[derive(Default)]
@@ -64,7 +66,7 @@ impl<'a> Loads<'a> {
         }
         let total: u64 = brokers.values().map(|load| load.rate).sum();
         let leaders = brokers.values().filter(|load| !load.shards.is_empty()).count();
-        Some(Self { brokers, mean: total / leaders.max(1) as u64 })
+        Some(Self { brokers, mean: total / leaders.max(1) as u64, resting: BTreeSet::new() })
     }
 
     /// That many hundredths of the mean broker's load.

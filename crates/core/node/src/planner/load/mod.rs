@@ -19,6 +19,7 @@ mod leads;
 mod loads;
 mod partitions;
 mod streaks;
+mod tried;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -28,6 +29,7 @@ use weir_types::{BrokerId, Moment, ShardId};
 
 use self::loads::{Load, Loads, START_ABOVE, STOP_BELOW};
 use self::streaks::Streaks;
+use self::tried::Tried;
 use super::FAR_MORE;
 use crate::PlanRules;
 use crate::interface::traffic::Strain;
@@ -55,6 +57,7 @@ pub(super) struct Balancer {
     /// Each shard's rate when it was last measured, which a new leader has yet to do.
     rates: BTreeMap<ShardId, u64>,
     symptoms: Symptoms,
+    tried: Tried,
     /// Since when more even counts of leads have looked harmless at every look.
     harmless_since: Option<Moment>,
     /// When leads were moved within the last `balance.after`.
@@ -124,13 +127,16 @@ impl Balancer {
             return Vec::new();
         }
         // Under overload a move would only add its own cost.
-        let Some(loads) = Loads::of(view, fit).filter(|it| !it.are_mostly(Strain::Behind)) else {
+        let Some(mut loads) = Loads::of(view, fit).filter(|it| !it.are_mostly(Strain::Behind))
+        else {
             self.symptoms = Symptoms::default();
             return Vec::new();
         };
+        loads.resting = self.tried.resting(now, &view.catalog);
         self.symptoms.update(now, &loads, rules);
         self.transferred_at.retain(|&at| now - at < rules.balance_after);
         let steps = self.symptoms.remedy(now, view, &loads, rules, self.patience(&loads));
+        self.tried.note(now, &view.catalog, &steps);
         if matches!(steps.first(), Some(Command::Place { .. })) {
             self.transferred_at.push(now);
         }

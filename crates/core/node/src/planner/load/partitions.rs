@@ -29,7 +29,7 @@ pub(super) fn relieve(view: &View, loads: &Loads, source: BrokerId) -> Vec<Comma
         let &(shard, _) = load.shards.iter().min_by_key(|(_, traffic)| traffic.rate)?;
         Some(Target { shard, rate: load.rate, partitions: Vec::new() })
     });
-    deal(view, &loads.brokers[&source].shards, targets.collect(), loads.share(100))
+    deal(view, loads, &loads.brokers[&source].shards, targets.collect(), loads.share(100))
 }
 
 /// Gives a shard more of its leader's load, so that a lost broker's falls on several survivors.
@@ -39,12 +39,13 @@ pub(super) fn fill(view: &View, loads: &Loads, shard: ShardId) -> Vec<Command> {
     let &(_, own) = load.shards.iter().find(|(it, _)| *it == shard).expect("it leads the shard");
     let &busiest = load.shards.iter().max_by_key(|(_, it)| it.rate).expect("it leads the shard");
     let target = Target { shard, rate: own.rate, partitions: Vec::new() };
-    deal(view, &[busiest], vec![target], load.mean_of_shards())
+    deal(view, loads, &[busiest], vec![target], load.mean_of_shards())
 }
 
 /// Each partition goes to the target that has least, until the sources together are down to `mean`.
 fn deal(
     view: &View,
+    loads: &Loads,
     sources: &[(ShardId, &Traffic)],
     mut targets: Vec<Target>,
     mean: u64,
@@ -56,6 +57,7 @@ fn deal(
             |&(id, _): &(PartitionId, u64)| view.catalog.shard_of(id) == Some(shard);
         candidates.extend(traffic.busiest.iter().copied().filter(is_still_there));
     }
+    candidates.retain(|(id, _)| !loads.resting.contains(id));
     candidates.sort_by_key(|&(_, rate)| Reverse(rate));
 
     let total: u64 = sources.iter().map(|(_, traffic)| traffic.rate).sum();
