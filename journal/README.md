@@ -326,6 +326,8 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [What a restore from a copy gave up](what-a-restore-from-a-copy-gave-up.md).
 - [Objects that a restore from a copy still named](objects-that-a-restore-still-named.md).
 - [A late segment hid a late object from a restore](a-gap-that-hid-a-late-object.md).
+- [A revival that only a snapshot showed](a-revival-that-only-a-snapshot-showed.md).
+- [A restore from a copy that was older than a revival](a-copy-older-than-a-revival.md).
 - [A catalog that no disk could read](a-catalog-that-no-disk-could-read.md).
 - [A catalog that was borrowed from an old copy of the bucket](a-catalog-from-an-old-copy.md).
 - [A late copy of a join gave a partition two owners](a-late-copy-of-a-join.md).
@@ -351,6 +353,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A move that waited for a cut](a-move-that-waited-for-a-cut.md).
 - [A hand-over that the catalog had no room for](a-hand-over-without-room.md).
 - [Producers that fitted in no log stopped their partition](a-hand-over-that-never-fits.md).
+- [The balancer chose the same partition for ever](a-balancer-that-never-gave-up.md).
 - [Room that the catalog and a shard both held](room-granted-twice.md).
 - [A crash cost a new shard's replica its vote](a-seed-that-lost-its-vote.md).
 - [A move that an outage of the bucket catches](a-move-caught-by-an-outage.md). Still open.

@@ -15,8 +15,6 @@ A missing object passes for deleted if its partition's first one is missing too,
 
 **Cost.** After such a disaster the restored cluster shows its holes before it is resumed. A partition whose very first object is late begins after it, and the restore says how many did.
 
-**What no restore can know.** A disaster of which no segment at all has arrived leaves no trace in the archive. That is a known issue: `test_a_copy_that_is_older_than_a_revival_uses_no_offset_again`.
-Such a copy is just like the bucket of a cluster that was lost before the disaster, where a resumption must skip 2³² offsets and no more. So no rule is right for both.
-A missing segment in the middle might hide one too. To skip one for every such gap was not done, since the hole would show before the resumption, where the latest offset must be the sealed end.
+A disaster of which no segment at all has arrived is [another matter](a-copy-older-than-a-revival.md).
 
 **Older objects.** One that is missing from before the last snapshot but one is not late but lost, and the segments to go back by are pruned. The restore keeps every other record, and `weir verify` names that object, as P2 says.

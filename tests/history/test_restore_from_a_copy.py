@@ -87,11 +87,6 @@ def test_a_shard_whose_checkpoint_is_gone_takes_its_groups_from_one_that_the_arc
     assert sum(map(len, topic.read().values())) == 440
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="given out twice"),
-    reason="the copy has no trace of the revival",
-)
 def test_a_copy_that_is_older_than_a_revival_uses_no_offset_again(start_cluster, tmp_path):
     cluster = start_cluster(shards=1, settings=SETTINGS)
     topic = Topic(cluster, partitions=1)

@@ -34,6 +34,8 @@ pub struct Catalog {
     pub(crate) cluster_version: ClusterVersion,
     pub(crate) generation: Generation,
     pub(crate) restored_by: Option<BootId>,
+    /// How many disasters' offsets the resumption skips, besides its own.
+    pub(crate) unseen_disasters: u32,
     pub(crate) incarnation: Incarnation,
     /// A later incarnation has claimed the archive, so whatever this one did would be lost.
     pub(crate) is_superseded: bool,
@@ -113,6 +115,7 @@ impl Catalog {
             cluster_version: founding.version,
             generation: Generation(0),
             restored_by: None,
+            unseen_disasters: 0,
             incarnation: Incarnation(0),
             is_superseded: false,
             revival: None,

@@ -10,6 +10,9 @@
 //! | topic id, producer id | one, or one block, per unarchived command | the backlog is bounded |
 //! | incarnation | not at all | no seed is granted before it is archived |
 //! | leader epoch | one move of a partition | no source freezes before its move is archived |
+//!
+//! A copy of the bucket is further behind, and may have no trace of a disaster whose successor took
+//! records. So a restore from one skips each number as if there had been `UNSEEN_DISASTERS` more.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -33,6 +36,8 @@ use crate::{Closure, FinalSeals};
 pub const ANSWER_ROLL_CALL_EVERY: Duration = Duration::from_secs(4);
 /// How often it leaves the time in the bucket, for a restore that comes while it is down.
 pub const HEARTBEAT_EVERY: Duration = Duration::from_secs(60);
+/// Far more than befall one shard while a copy lags. Each uses up a 2,048th of the leader epochs.
+const UNSEEN_DISASTERS: u32 = 7;
 
 impl Catalog {
     /// Turns a wholly archived catalog into the next generation's, whose claim has the next segment.
@@ -64,6 +69,22 @@ impl Catalog {
         self.writes = Writes::AwaitResume { first_new: self.topics.next_id };
     }
 
+    /// For a generation that has just begun. Offsets are skipped only when it is resumed, since until
+    /// then the latest offset says where the restored records end.
+    pub(crate) fn skip_unseen_disasters(&mut self) {
+        // An earlier restore's count stays: the copy may lack just its resumption.
+        self.unseen_disasters += UNSEEN_DISASTERS;
+        (0..UNSEEN_DISASTERS).for_each(|_| self.skip_incarnation());
+    }
+
+    /// The epochs and ids that a revival of every shard, and one of the catalog, would have used.
+    pub(crate) fn skip_incarnation(&mut self) {
+        self.skip_unarchived_ids();
+        for progress in Arc::make_mut(&mut self.progress) {
+            progress.incarnation = progress.incarnation.next();
+        }
+    }
+
     /// The times before [`Self::recorded_until`] after which a disaster may have cost the shard
     /// records. That of one which had no timed seal is 0.
     pub fn earlier_losses(&self, shard: ShardId) -> impl Iterator<Item = Timestamp> {
@@ -91,7 +112,8 @@ impl Catalog {
 
     pub(crate) fn resume(&mut self, version: CatalogVersion) -> Accepted {
         let Writes::AwaitResume { first_new } = self.writes else { return Accepted::Unchanged };
-        self.make_holes(|partition, _| partition.topic < first_new, version);
+        let disasters = 1 + std::mem::take(&mut self.unseen_disasters);
+        self.make_holes(|partition, _| partition.topic < first_new, disasters, version);
         self.writes = Writes::Allowed(version);
         Accepted::Changed(Outcome::Done, Reveals::Writable)
     }
@@ -163,7 +185,7 @@ impl Catalog {
         // Either seal may be rejected, and then nothing must have changed.
         let mut next = Self { version, ..self.clone() };
         next.record_salvaged(shard, salvage.committed)?;
-        next.make_holes(|_, on| on == shard, version);
+        next.make_holes(|_, on| on == shard, 1, version);
         next.record_salvaged(shard, salvage.uncertain)?;
         *self = next;
         self.note_loss(shard);
@@ -191,6 +213,7 @@ impl Catalog {
     pub(crate) fn make_holes(
         &mut self,
         lost: impl Fn(PartitionId, ShardId) -> bool,
+        disasters: u32,
         version: CatalogVersion,
     ) {
         let ends: Vec<_> = self
@@ -202,7 +225,8 @@ impl Catalog {
         let topics = Arc::make_mut(&mut self.topics);
         for (partition, from) in ends {
             if let Some(topic) = topics.get_mut(partition.topic) {
-                let hole = Hole { from, to: from + UNSEALED_OFFSET_LIMIT, made: version };
+                let to = from + u64::from(disasters) * UNSEALED_OFFSET_LIMIT;
+                let hole = Hole { from, to, made: version };
                 topic.numberings[partition.index as usize].holes.push(hole);
             }
         }

@@ -43,7 +43,7 @@ pub struct RestoreArgs {
     /// Restore even if the bucket's cluster is, or lately was, running. That ends it, and loses what it has not sealed
     #[arg(long)]
     accept_data_loss: bool,
-    /// For a copy of the bucket that lacks recent objects: give up all that came after the first of them
+    /// For a copy of the bucket, which may lack recent objects: give up all that came after the first of them
     #[arg(long)]
     skip_missing: bool,
     #[arg(long)]

@@ -4,18 +4,20 @@
 //! there. The claim still takes the segment after the very last, so it fences as any other does.
 //! A snapshot then follows the claim, and no replay ever reads the segments that were given up.
 //!
-//! Invariant (P3): offsets, epochs and ids skip all that the later segments show to have been used.
+//! Invariant (P3): offsets, epochs and ids skip all that the later segments show to have been used,
+//! and the claim has the catalog skip disasters of which nothing has arrived.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_bucket::Bucket;
-use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Catalog, ShardInfo};
+use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Body, Catalog};
 use weir_index::{Attempt, ObjectRef};
-use weir_types::{BootId, PartitionId, ShardId};
+use weir_types::{BootId, ClusterVersion, PartitionId, ShardId};
 
 use crate::late_objects::LateObjects;
 use crate::replay::starting_point;
+use crate::restore::claim_if_unchanged;
 use crate::stand_ins::{find_donors, is_absence, write_stand_in};
 use crate::store::Archive;
 
@@ -50,7 +52,6 @@ struct Stretch {
     start: Catalog,
     segments: BTreeMap<ArchiveSegmentNumber, ArchiveSegment>,
     end: ArchiveSegmentNumber,
-    newest_snapshot: Option<ArchiveSegmentNumber>,
 }
 
 impl Arrived {
@@ -61,14 +62,19 @@ impl Arrived {
         let earlier = snapshots.split_last().map_or(&[][..], |(_, earlier)| earlier);
         let newest = snapshots.last();
         let read = async |snapshots| Stretch::read(archive, snapshots, newest).await;
-        let from_the_earlier = async {
+        let last_stretch = match read(&snapshots).await {
+            Err(error @ ArchiveError::Bucket(_)) => return Err(error),
+            read => read,
+        };
+        let from_the_earlier = async |last: Option<&Stretch>| {
             let stretch = read(earlier).await?;
-            stretch.go_back(bucket, stretch.late_objects(bucket)).await
+            let newest = &last.unwrap_or(&stretch).start;
+            stretch.go_back(bucket, stretch.late_objects(bucket), newest).await
         };
         // The newest snapshot may itself name records that have not arrived. Those that the one
         // before it lacks are not late but lost, and going back would not help.
         let further_back = match newest {
-            Some(_) => match from_the_earlier.await {
+            Some(_) => match from_the_earlier(last_stretch.as_ref().ok()).await {
                 Err(error @ ArchiveError::Bucket(_)) => return Err(error),
                 found => found.ok(),
             },
@@ -80,10 +86,9 @@ impl Arrived {
             return Ok(further_back.expect("it has stopped"));
         }
         let from_the_newest = async {
-            let stretch = read(&snapshots).await?;
+            let stretch = last_stretch?;
             let mut late = stretch.late_objects(bucket);
-            let unsettled = further_back.as_ref().filter(|it| it.stop.is_some());
-            if let Some(earlier) = unsettled.filter(|it| it.knows_of(&stretch.start)) {
+            if let Some(earlier) = further_back.as_ref().filter(|it| it.stop.is_some()) {
                 late.shorten_as(&earlier.catalog, &earlier.shortened);
                 // The snapshot makes up for a gap, but what it names has yet to be looked for.
                 if stop.is_some() {
@@ -91,23 +96,12 @@ impl Arrived {
                     late.check_none(&earlier.catalog, &stretch.start).await?;
                 }
             }
-            stretch.go_back(bucket, late).await
+            stretch.go_back(bucket, late, &stretch.start).await
         };
         match from_the_newest.await {
             Err(error) if is_absence(&error) => further_back.ok_or(error),
             result => result,
         }
-    }
-
-    /// Whether it has skipped every disaster that the snapshot shows. A gap may have hidden one, and
-    /// to go back would then use its offsets again.
-    fn knows_of(&self, snapshot: &Catalog) -> bool {
-        let own = &self.catalog;
-        let is_known = |(id, it): (_, &ShardInfo)| {
-            own.shards().contains_key(id) && it.incarnation <= own.assignment(*id).incarnation
-        };
-        (own.generation(), own.incarnation()) == (snapshot.generation(), snapshot.incarnation())
-            && snapshot.shards().iter().all(is_known)
     }
 
     /// The catalog that the restore would build. No broker may be given it.
@@ -127,8 +121,9 @@ pub async fn restore_what_has_arrived(
     boot_id: BootId,
 ) -> Result<Catalog, ArchiveError> {
     crate::prepare_claim(bucket, &arrived.catalog).await?;
-    let mut catalog =
-        crate::restore_if_unchanged(bucket, arrived.catalog.clone(), brokers, boot_id).await?;
+    let from_a_copy = arrived.catalog.cluster_version() >= ClusterVersion::FOURTH;
+    let claim = Body::Claim { brokers, by: boot_id, from_a_copy };
+    let mut catalog = claim_if_unchanged(Archive(bucket), arrived.catalog.clone(), claim).await?;
     for (&shard, &donor) in &arrived.stand_ins {
         write_stand_in(bucket, &mut catalog, shard, donor, Attempt(boot_id.0)).await?;
     }
@@ -156,7 +151,7 @@ impl Stretch {
         let found: Vec<_> =
             stream::iter(listed).map(read).buffered(PARALLEL_READS).try_collect().await?;
         let segments = found.into_iter().flatten().map(|it| (it.number, it)).collect();
-        Ok(Self { start, segments, end, newest_snapshot: newest_snapshot.copied() })
+        Ok(Self { start, segments, end })
     }
 
     fn late_objects<'a>(&self, bucket: &'a dyn Bucket) -> LateObjects<'a> {
@@ -167,6 +162,7 @@ impl Stretch {
         &self,
         bucket: &dyn Bucket,
         mut late: LateObjects<'_>,
+        newest: &Catalog,
     ) -> Result<Arrived, ArchiveError> {
         let mut catalog = self.start.clone();
         let mut stopped_by = None;
@@ -193,9 +189,7 @@ impl Stretch {
         let segments_given_up = self.end.0.saturating_sub(first_given_up.0);
         let later = Vec::from_iter(self.segments.range(first_given_up..).map(|(_, it)| it));
         // A restore that has written its snapshot has settled what came before, and is not undone.
-        let is_restored_later = later.iter().any(|it| {
-            it.generation > catalog.generation() && Some(it.number) < self.newest_snapshot
-        });
+        let is_restored_later = newest.generation() > catalog.generation();
         let stop =
             (!is_restored_later).then(|| match self.segments.contains_key(&first_given_up) {
                 true => Stop::LacksRecords(first_given_up),
@@ -206,7 +200,7 @@ impl Stretch {
             if segments_given_up > MOST_SEGMENTS_GIVEN_UP || !catalog.is_archived() {
                 return Err(error);
             }
-            catalog.give_up(&later, self.end);
+            catalog.give_up(&later, newest, self.end);
         }
         let stand_ins = find_donors(bucket, &self.start, &catalog).await?;
         Ok(Arrived { catalog, stop, segments_given_up, shortened: late.shortened, stand_ins })

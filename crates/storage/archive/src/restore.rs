@@ -91,7 +91,8 @@ pub async fn restore(
     brokers: u16,
     boot_id: BootId,
 ) -> Result<Catalog, ArchiveError> {
-    let (archive, body) = (Archive(bucket), Body::Claim { brokers, by: boot_id });
+    let (archive, body) =
+        (Archive(bucket), Body::Claim { brokers, by: boot_id, from_a_copy: false });
     loop {
         match try_restore(archive, &body).await {
             Err(ArchiveError::Overtaken { segment }) => archive.give_notice(segment).await?,
@@ -111,11 +112,19 @@ pub async fn prepare_claim(bucket: &dyn Bucket, checked: &Catalog) -> Result<(),
 /// before the search for running brokers. It gives no notice: whoever fills a segment is running.
 pub async fn restore_if_unchanged(
     bucket: &dyn Bucket,
-    mut checked: Catalog,
+    checked: Catalog,
     brokers: u16,
     boot_id: BootId,
 ) -> Result<Catalog, ArchiveError> {
-    let (archive, claim) = (Archive(bucket), Body::Claim { brokers, by: boot_id });
+    let claim = Body::Claim { brokers, by: boot_id, from_a_copy: false };
+    claim_if_unchanged(Archive(bucket), checked, claim).await
+}
+
+pub(crate) async fn claim_if_unchanged(
+    archive: Archive<'_>,
+    mut checked: Catalog,
+    claim: Body,
+) -> Result<Catalog, ArchiveError> {
     let held = archive.fill(checked.next_segment(claim.clone())).await?;
     if held.body != claim {
         return Err(ArchiveError::GrewMeanwhile);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use weir_index::ObjectRef;
-use weir_types::{BootId, ShardId, format};
+use weir_types::{BootId, ClusterVersion, ShardId, format};
 
 use super::segment::MAX_COMMANDS;
 use super::{ArchiveSegment, Body};
@@ -15,12 +15,13 @@ use crate::{ArchiveSegmentNumber, Catalog, Command};
 impl Catalog {
     /// Passes over the segments up to `end`, of which `later` can be read, so that a claim can follow.
     /// Every disaster that they tell of is skipped once more, since its successor took records.
-    pub fn give_up(&mut self, later: &[&ArchiveSegment], end: ArchiveSegmentNumber) {
+    /// So is each that only the `newest` snapshot shows.
+    pub fn give_up(&mut self, later: &[&ArchiveSegment], newest: &Self, end: ArchiveSegmentNumber) {
         assert!(self.is_archived(), "a snapshot's own backlog is in the segments that follow it");
         let unread = end.0.saturating_sub(self.archive.next_segment.0) - later.len() as u64;
         let commands = Vec::from_iter(later.iter().flat_map(|it| commands_of(it)));
         let through = later.last().map(|last| last.through()).unwrap_or_default();
-        let through = through.max(self.archive.through);
+        let through = through.max(self.archive.through).max(newest.archive.through);
 
         let most = unread as u32 * MAX_COMMANDS as u32 + commands.len() as u32;
         let topics = Arc::make_mut(&mut self.topics);
@@ -37,26 +38,35 @@ impl Catalog {
             if may_have_resumed {
                 self.resume(self.version);
             }
-            if later.last().is_none_or(|last| last.generation <= self.generation) {
+            let last = later.last().map_or(newest.generation, |it| it.generation);
+            if last.max(newest.generation) <= self.generation {
                 break;
             }
             self.begin_generation(self.founding.brokers, BootId(0));
+            // A claim that cannot be read may have been from a copy.
+            let from_a_copy = later.iter().find_map(|it| match it.body {
+                Body::Claim { from_a_copy, .. } if it.generation == self.generation => {
+                    Some(from_a_copy)
+                }
+                _ => None,
+            });
+            if from_a_copy.unwrap_or(self.cluster_version >= ClusterVersion::FOURTH) {
+                self.skip_unseen_disasters();
+            }
         }
 
         // A partition may have moved from one revived shard to the next.
-        for _ in 0..self.revivals_among(&commands) {
-            self.make_holes(|_, _| true, self.version);
-            self.skip_unarchived_ids();
-            for progress in Arc::make_mut(&mut self.progress) {
-                progress.incarnation = progress.incarnation.next();
-            }
+        for _ in 0..self.revivals_among(&commands, newest) {
+            self.make_holes(|_, _| true, 1, self.version);
+            self.skip_incarnation();
         }
         (self.archive.next_segment, self.archive.through) = (end, through);
     }
 
     /// Of shards. The `Revive` itself may be in a segment that cannot be read.
-    fn revivals_among(&self, commands: &[Command]) -> u32 {
-        let mut highest = BTreeMap::new();
+    fn revivals_among(&self, commands: &[Command], newest: &Self) -> u32 {
+        let shown = (0..).map(ShardId).zip(newest.progress.iter().map(|it| it.incarnation));
+        let mut highest = BTreeMap::from_iter(shown);
         for command in commands {
             let (shard, incarnation) = match command {
                 Command::Revive { shard, incarnation, .. } => (*shard, incarnation.next()),

@@ -24,8 +24,11 @@ impl Catalog {
                     check_is_known(self.cluster_version)?;
                 }
             }
-            Body::Claim { brokers, by } => {
+            Body::Claim { brokers, by, from_a_copy } => {
                 self.begin_generation(brokers, by);
+                if from_a_copy {
+                    self.skip_unseen_disasters();
+                }
                 return Ok(());
             }
             Body::Revival { up, .. } => {

@@ -37,10 +37,11 @@ impl Format for ArchiveSegment {
                     carried_over_through: Some(through.to_proto()),
                 })
             }
-            Body::Claim { brokers, by } => {
+            Body::Claim { brokers, by, from_a_copy } => {
                 archive_segment::Body::Restore(archive_segment::Restore {
                     broker_count: brokers.to_proto(),
                     claimant: by.to_proto(),
+                    from_a_copy: *from_a_copy,
                 })
             }
             Body::Revival { up, by } => archive_segment::Body::Revive(archive_segment::Revive {
@@ -66,9 +67,11 @@ impl Format for ArchiveSegment {
                     Body::CarriedOver { commands: live(it.commands)?, through: live(through)? }
                 }
             },
-            archive_segment::Body::Restore(it) => {
-                Body::Claim { brokers: live(it.broker_count)?, by: live(it.claimant)? }
-            }
+            archive_segment::Body::Restore(it) => Body::Claim {
+                brokers: live(it.broker_count)?,
+                by: live(it.claimant)?,
+                from_a_copy: it.from_a_copy,
+            },
             archive_segment::Body::Revive(it) => {
                 Body::Revival { up: live(it.live_brokers)?, by: live(it.claimant)? }
             }

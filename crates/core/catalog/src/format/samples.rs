@@ -150,6 +150,7 @@ fn catalog() -> Catalog {
         cluster_version: ClusterVersion::FIRST,
         generation: RANGE.generation,
         restored_by: Some(BootId(1 << 59)),
+        unseen_disasters: 7,
         incarnation: Incarnation(6),
         is_superseded: true,
         revival: Some(Arc::new(Revival {
@@ -367,7 +368,8 @@ fn every_segment_keeps_its_encoding() {
             "carried-over",
             Body::CarriedOver { commands: vec![applied(56)], through: CatalogVersion(41) },
         ),
-        ("restore", Body::Claim { brokers: 4, by }),
+        ("restore", Body::Claim { brokers: 4, by, from_a_copy: false }),
+        ("restore-from-a-copy", Body::Claim { brokers: 4, by, from_a_copy: true }),
         ("revive", Body::Revival { up: brokers([0, 2]), by }),
     ] {
         check_sample(&format!("catalog/segments/{name}"), &catalog.next_segment(body));

@@ -17,14 +17,16 @@ use weir_types::{
 use crate::cluster::{Cluster, SHARD, settle};
 use crate::disaster::sealed;
 
+pub(crate) const HOLE_OF_A_COPY: u64 = 8 * UNSEALED_OFFSET_LIMIT;
+
 /// Of the keys that contain `part`, the one that is so far from the last.
-fn lose(cluster: &Cluster, part: &str, from_the_last: usize) {
+pub(crate) fn lose(cluster: &Cluster, part: &str, from_the_last: usize) {
     let mut keys = cluster.keys(part);
     keys.sort_by_key(|key| ObjectKey::parse(key).map(|it| it.range.to));
     cluster.bucket.replace(&keys[keys.len() - 1 - from_the_last], None);
 }
 
-async fn restored(old: &Cluster) -> Cluster {
+pub(crate) async fn restored(old: &Cluster) -> Cluster {
     let arrived = Arrived::find(&old.bucket).await.unwrap();
     let by = BootId(old.draw());
     old.succeeded_by(restore_what_has_arrived(&old.bucket, &arrived, 3, by).await.unwrap())
@@ -114,17 +116,17 @@ async fn a_resumptions_hole_is_never_given_up() {
     let third = restored(&new).await;
     apply_and_archive(&third, Command::Resume).await;
     let floor = third.now().assignment(SHARD).partitions[0].floor;
-    assert_eq!(floor, Offset(1) + 2 * UNSEALED_OFFSET_LIMIT);
+    assert_eq!(floor, Offset(1) + UNSEALED_OFFSET_LIMIT + HOLE_OF_A_COPY);
     assert_eq!(third.read(scans).await.len(), 1);
 }
 
-async fn archive(cluster: &Cluster) {
+pub(crate) async fn archive(cluster: &Cluster) {
     let _maintenance = cluster.maintenance();
     settle().await;
 }
 
 /// Each in a segment of its own, with no snapshot after it.
-async fn apply_and_archive(cluster: &Cluster, command: Command) -> String {
+pub(crate) async fn apply_and_archive(cluster: &Cluster, command: Command) -> String {
     archive(cluster).await;
     let segment = cluster.now().archive_end().next_segment;
     cluster.apply(command).unwrap();
@@ -170,8 +172,8 @@ async fn no_offset_epoch_or_id_is_used_again_whichever_segment_after_a_disaster_
             let new = restored(&old).await;
             apply_and_archive(&new, Command::Resume).await;
             let floor = new.now().assignment(SHARD).partitions[0].floor;
-            // The lost log may have been nearly this far beyond its last seal.
-            let used = end + (UNSEALED_OFFSET_LIMIT - 10);
+            // With unseen disasters, the lost log may have been nearly this far beyond its last seal.
+            let used = end + (HOLE_OF_A_COPY - 10);
             assert!(floor >= used, "{disaster}: {floor} is below {used}");
             assert!(new.first_epoch(scans) > epoch, "{disaster}");
             assert!(new.topic("next", 1, &[]) > topic + 100, "{disaster}");
@@ -317,7 +319,7 @@ async fn a_late_segment_before_the_newest_snapshot_hides_no_late_object() {
     }
 }
 
-async fn snapshot(cluster: &mut Cluster) {
+pub(crate) async fn snapshot(cluster: &mut Cluster) {
     archive(cluster).await;
     cluster.config.segments_per_snapshot = 1;
     archive(cluster).await;
@@ -336,23 +338,30 @@ async fn a_partition_begins_after_its_late_first_object_though_a_snapshot_names_
 }
 
 #[tokio::test(start_paused = true)]
-async fn it_does_not_go_back_to_before_a_revival_that_only_a_snapshot_shows() {
-    let (mut old, _) = sealed(0).await;
-    old.config.segments_per_snapshot = 1000;
-    old.seal(SHARD, 1).await;
-    archive(&old).await;
-    let arrived = old.keys("slots/");
-    old.seal(SHARD, 1).await;
-    let (incarnation, among, salvage) = Default::default();
-    old.apply(Command::Revive { shard: SHARD, incarnation, among, salvage }).unwrap();
-    snapshot(&mut old).await;
-    for key in old.keys("slots/").iter().filter(|key| !arrived.contains(key)) {
-        old.bucket.replace(key, None);
-    }
-    lose(&old, ".data", 0);
+async fn going_back_skips_a_revival_that_only_a_snapshot_shows() {
+    for is_its_seal_late_too in [false, true] {
+        let (mut old, scans) = sealed(0).await;
+        old.config.segments_per_snapshot = 1000;
+        old.seal(SHARD, 1).await;
+        archive(&old).await;
+        let mut arrived = old.keys("slots/");
+        old.seal(SHARD, 1).await;
+        if !is_its_seal_late_too {
+            archive(&old).await;
+            arrived = old.keys("slots/");
+        }
+        let (incarnation, among, salvage) = Default::default();
+        old.apply(Command::Revive { shard: SHARD, incarnation, among, salvage }).unwrap();
+        snapshot(&mut old).await;
+        for key in old.keys("slots/").iter().filter(|key| !arrived.contains(key)) {
+            old.bucket.replace(key, None);
+        }
+        lose(&old, ".data", 0);
 
-    let new = restored(&old).await;
-    apply_and_archive(&new, Command::Resume).await;
-    let floor = new.now().assignment(SHARD).partitions[0].floor;
-    assert!(floor > Offset(0) + 2 * UNSEALED_OFFSET_LIMIT);
+        let new = restored(&old).await;
+        apply_and_archive(&new, Command::Resume).await;
+        let floor = new.now().assignment(SHARD).partitions[0].floor;
+        assert!(floor > Offset(0) + UNSEALED_OFFSET_LIMIT + HOLE_OF_A_COPY, "{floor}");
+        assert_eq!(new.read(scans).await.len(), 1);
+    }
 }

@@ -12,4 +12,5 @@ mod moves;
 mod ownership;
 mod revival;
 mod storm;
+mod unseen;
 mod verify;

@@ -1,0 +1,170 @@
+//! A copy of the bucket may have no trace of what the lost cluster did last.
+
+use std::ops::Range;
+
+use weir_archive::{archived_catalog, revive};
+use weir_catalog::Command;
+use weir_types::{BootId, BrokerId, Offset, PartitionId, UNSEALED_OFFSET_LIMIT};
+
+use crate::cluster::{Cluster, SHARD, grow};
+use crate::disaster::sealed;
+use crate::incomplete::{HOLE_OF_A_COPY, apply_and_archive, archive, lose, restored};
+
+/// Returns what puts the bucket back as it is now.
+fn copy(cluster: &Cluster) -> impl FnOnce(&Cluster) + use<> {
+    let objects = cluster.keys("").into_iter().map(|key| (cluster.bucket.peek(&key), key));
+    let objects = Vec::from_iter(objects);
+    |cluster| {
+        cluster.keys("").iter().for_each(|key| cluster.bucket.replace(key, None));
+        objects.into_iter().for_each(|(bytes, key)| cluster.bucket.replace(&key, bytes));
+    }
+}
+
+fn floor(cluster: &Cluster, index: usize) -> Offset {
+    cluster.now().assignment(SHARD).partitions[index].floor
+}
+
+async fn resumed(cluster: Cluster) -> Cluster {
+    apply_and_archive(&cluster, Command::Resume).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_offset_or_epoch_is_used_again_after_disasters_of_which_nothing_has_arrived() {
+    for disasters in 1..7 {
+        let (mut old, scans) = sealed(2).await;
+        let put_back = copy(&old);
+        for disaster in 0..disasters {
+            if disaster % 2 == 1 {
+                old = resumed(old.restored().await).await;
+            } else {
+                let (incarnation, among, salvage) =
+                    (old.now().shards()[&SHARD].incarnation, [].into(), Box::default());
+                let revive = Command::Revive { shard: SHARD, incarnation, among, salvage };
+                apply_and_archive(&old, revive).await;
+            }
+            old.seal(SHARD, 1).await;
+        }
+        apply_and_archive(&old, grow("scans", 2)).await;
+        put_back(&old);
+
+        let new = restored(&old).await;
+        assert_eq!(floor(&new, 0), Offset(0), "until it is resumed, it ends where its records do");
+        let new = resumed(new).await;
+        apply_and_archive(&new, grow("scans", 2)).await;
+        assert_eq!(floor(&new, 0), Offset(2) + HOLE_OF_A_COPY);
+        for index in 0..2 {
+            assert!(floor(&new, index) >= floor(&old, index) + UNSEALED_OFFSET_LIMIT);
+            let partition = PartitionId::new(scans.topic, index as u32);
+            assert!(new.first_epoch(partition) > old.first_epoch(partition));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_if_the_copy_lacks_only_the_resumption_of_an_earlier_copy() {
+    let first = restored(&sealed(2).await.0).await;
+    let put_back = copy(&first);
+    let first = resumed(first).await;
+    put_back(&first);
+    let second = resumed(restored(&first).await).await;
+    assert!(floor(&second, 0) >= floor(&first, 0) + UNSEALED_OFFSET_LIMIT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_claim_alone_tells_a_replay_and_a_later_restore_how_far_to_skip() {
+    let (mut old, scans) = sealed(0).await;
+    old.config.segments_per_snapshot = 1000;
+    old.seal(SHARD, 2).await;
+    archive(&old).await;
+    let first = restored(&old).await;
+    lose(&first, "snapshots/", 0);
+    let replayed = archived_catalog(&first.bucket).await.unwrap();
+    assert_eq!(replayed.assignment(SHARD).incarnation, first.now().assignment(SHARD).incarnation);
+
+    let second = resumed(first.restored().await).await;
+    assert_eq!(floor(&second, 0), Offset(2) + HOLE_OF_A_COPY);
+    second.seal(SHARD, 1).await;
+    archive(&second).await;
+    let third = resumed(second.restored().await).await;
+    assert_eq!(third.read(scans).await.len(), 3);
+    assert_eq!(floor(&third, 0), floor(&second, 0) + 1 + UNSEALED_OFFSET_LIMIT);
+}
+
+/// The snapshot is all that has arrived of what followed the seal whose records are late.
+#[tokio::test(start_paused = true)]
+async fn a_restore_or_a_revival_of_the_catalog_that_only_a_snapshot_shows_is_skipped_too() {
+    for is_restore in [true, false] {
+        let (mut old, scans) = sealed(0).await;
+        old.config.segments_per_snapshot = 1000;
+        old.seal(SHARD, 2).await;
+        archive(&old).await;
+        let arrived = old.keys("slots/");
+        if is_restore {
+            old = resumed(old.restored().await).await;
+        } else {
+            let (survivor, up) = (old.now(), [BrokerId(0)].into());
+            old.follow(revive(&old.bucket, &survivor, up, BootId(1)).await.unwrap());
+        }
+        old.config.segments_per_snapshot = 1000;
+        apply_and_archive(&old, Command::ReserveProducerIds).await;
+        old.config.segments_per_snapshot = 1;
+        archive(&old).await;
+        let gone = old.keys("slots/").into_iter().filter(|key| !arrived.contains(key));
+        gone.for_each(|key| old.bucket.replace(&key, None));
+        lose(&old, ".data", 0);
+
+        let new = resumed(restored(&old).await).await;
+        assert!(new.now().generation() > old.now().generation());
+        assert!(new.now().version() > old.now().archive_end().through);
+        assert!(floor(&new, 0) >= floor(&old, 0) + (HOLE_OF_A_COPY - 1));
+        assert!(new.first_epoch(scans) > old.first_epoch(scans));
+    }
+}
+
+/// Two topics with eight records each. Then the first five of `brief` are deleted, and all that arrives
+/// of that is that these of its objects are gone.
+async fn deleted_ahead_of_the_archive(
+    segments_per_snapshot: u64,
+    deleted: Range<usize>,
+) -> (Cluster, [PartitionId; 2]) {
+    let (mut old, scans) = sealed(0).await;
+    old.config.segments_per_snapshot = segments_per_snapshot;
+    let brief = PartitionId::new(old.topic("brief", 1, &[("retention.ms", "-1")]), 0);
+    let mut objects = Vec::new();
+    for _ in 0..8 {
+        let seal = old.upload(SHARD).await;
+        objects.extend(seal.extents().filter(|it| it.partition == brief).map(|it| it.object));
+        apply_and_archive(&old, Command::Seal(seal)).await;
+    }
+    objects[deleted].iter().for_each(|key| old.bucket.replace(&key.to_string(), None));
+    (old, [scans, brief])
+}
+
+/// A known issue, so it is expected to fail.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "had arrived")]
+async fn deletions_that_arrive_out_of_order_and_early_cost_no_other_topic_a_record() {
+    let (old, [scans, _]) = deleted_ahead_of_the_archive(1000, 1..5).await;
+    assert_eq!(restored(&old).await.read(scans).await.len(), 8, "all of them had arrived");
+}
+
+/// Likewise.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "Missing")]
+async fn no_reader_sticks_at_old_records_whose_deletion_overtook_its_segment() {
+    let (old, [_, brief]) = deleted_ahead_of_the_archive(1, 0..5).await;
+    assert_eq!(restored(&old).await.read(brief).await.len(), 3);
+}
+
+/// Likewise.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "given out twice")]
+async fn a_copy_that_is_older_than_a_restore_from_another_copy_uses_no_offset_again() {
+    let (old, _) = sealed(2).await;
+    let put_back = copy(&old);
+    let first = resumed(restored(&old).await).await;
+    put_back(&old);
+    let second = resumed(restored(&old).await).await;
+    assert!(floor(&second, 0) > floor(&first, 0), "offsets are given out twice");
+}
