@@ -30,4 +30,5 @@ Seals, hand-overs and plans on a link that holds them are left to the simulator.
 
 ## Still unexplained
 
-The waits of 25 s [behind a full link](handing-back-over-a-full-link.md) were not run again. That takes a quiet machine.
+The waits of 25 s [behind a full link](handing-back-over-a-full-link.md) did not show again. Six runs of that entry's command, with logs of 512 MiB on eight shared cores, had slowest waits of 3.3 to 4.9 s.
+Before, two runs in twelve had such a wait, so six good ones do not prove a cure.
