@@ -157,7 +157,7 @@ impl Catalog {
             }
             Command::ChooseVoters(voters) => self.choose_voters(voters),
             Command::Drain(broker) => self.drain(broker),
-            Command::Undrain(broker) => self.undrain(broker),
+            Command::Undrain(broker) => self.undrain(broker, version),
             Command::Upgrade { to } => self.upgrade(to, version),
             Command::Retire(broker) => self.retire(broker),
             Command::AddShards { total, among } => self.add_shards(total, &among, version),

@@ -39,20 +39,29 @@ impl Catalog {
         self.brokers.contains_key(&broker) || self.is_retired(broker)
     }
 
-    /// The cluster was founded with one broker, and has no other. Only cluster version 4 tells.
-    fn is_single(&self) -> bool {
+    /// The cluster was founded with one broker, and wants no other voter. Only cluster version 4 tells.
+    fn rests_on_one_broker(&self) -> bool {
         self.cluster_version >= ClusterVersion::FOURTH
             && self.founding.brokers == 1
-            && self.brokers.len() <= 1
+            && self.roles.voters.len() <= 1
     }
 
-    /// Such a cluster has a second broker, and the archive does not know that yet.
+    /// It is not enough that the archive knows of some second broker. One that was never given
+    /// anything would tell an old disk of the first that it is current.
+    fn add_broker(&mut self, broker: BrokerId, info: BrokerInfo, version: CatalogVersion) {
+        let is_new = Arc::make_mut(&mut self.brokers).insert(broker, info).is_none();
+        if is_new && self.brokers.len() > 1 && self.rests_on_one_broker() {
+            Arc::make_mut(&mut self.roles).grown_at = Some(version);
+        }
+    }
+
+    /// Such a cluster has one more broker, and the archive does not know that yet.
     pub fn is_growth_unarchived(&self) -> bool {
         self.roles.grown_at.is_some_and(|at| at > self.archive.through)
     }
 
     pub fn is_archived_as_single(&self) -> bool {
-        self.is_single() || self.is_growth_unarchived()
+        (self.rests_on_one_broker() && self.brokers.len() <= 1) || self.is_growth_unarchived()
     }
 
     pub fn retired(&self) -> &BTreeMap<BrokerId, BrokerInfo> {
@@ -96,13 +105,19 @@ impl Catalog {
         Ok(Accepted::DONE)
     }
 
-    pub(crate) fn undrain(&mut self, broker: BrokerId) -> Result<Accepted, Rejection> {
+    pub(crate) fn undrain(
+        &mut self,
+        broker: BrokerId,
+        version: CatalogVersion,
+    ) -> Result<Accepted, Rejection> {
         if !self.is_draining(broker) && !self.is_retired(broker) {
             return self.check_registered(&[broker].into()).map(|()| Accepted::Unchanged);
         }
         let roles = Arc::make_mut(&mut self.roles);
         roles.draining.remove(&broker);
-        Arc::make_mut(&mut self.brokers).extend(roles.retired.remove_entry(&broker));
+        if let Some(info) = roles.retired.remove(&broker) {
+            self.add_broker(broker, info, version);
+        }
         Ok(Accepted::DONE)
     }
 
@@ -145,11 +160,7 @@ impl Catalog {
         if self.brokers.get(&broker) == Some(&info) {
             return Ok(Accepted::Unchanged);
         }
-        let was_single = self.is_single();
-        Arc::make_mut(&mut self.brokers).insert(broker, info);
-        if was_single && !self.is_single() {
-            Arc::make_mut(&mut self.roles).grown_at = Some(version);
-        }
+        self.add_broker(broker, info, version);
         // Once the shards are placed it is the planner that chooses, since it knows who is up.
         if self.shards.is_empty() {
             Arc::make_mut(&mut self.roles).voters = placement::voters(&self.brokers);
