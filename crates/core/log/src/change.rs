@@ -44,7 +44,7 @@ pub enum Change {
     Dismiss(Position),
     /// The replica has heard which disk a broker votes with. An earlier registration is ignored.
     Register(BrokerId, Registration),
-    /// The replica's disk takes a new id, as it does in every rejoin.
+    /// The replica's disk takes a new id, as it does in every rejoin. It has no mark until `Prove`.
     Identify(OwnDisk),
     /// A hint that the log should soon own room for so many more bytes, if the disk has them.
     Reserve(u64),

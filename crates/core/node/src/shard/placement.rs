@@ -20,7 +20,7 @@ use super::turn::Turn;
 use crate::interface::traffic::Strain;
 use crate::interface::view::Stopping;
 use crate::links::Links;
-use crate::{AccessRules, BucketStanding, Refusal, quotas};
+use crate::{AccessRules, BucketStanding, Holding, Refusal, quotas};
 
 /// A stand-in leads for this long before it hands back, so that a sick broker cannot cause a flap.
 const LEAD_AT_LEAST: Duration = Duration::from_secs(3);
@@ -137,7 +137,8 @@ impl Placement {
     /// Call only with a catalog that has caught up.
     fn reconcile(&mut self, turn: &mut Turn, info: &ShardInfo) {
         // A revival that is lost with the catalog is done again, from the old log and to another seed.
-        if info.incarnation > Incarnation(0) && !turn.catalog.is_incarnation_archived(self.id) {
+        // So is the adding of a shard.
+        if !turn.catalog.is_incarnation_archived(self.id) {
             return;
         }
         self.seeds.drop_replaced(turn.catalog, turn.out);
@@ -160,7 +161,7 @@ impl Placement {
             raft.set_contacts(turn.catalog.brokers().keys().copied().collect());
             raft.set_configured_quotas(quotas::for_shard_by_broker(turn.catalog));
             raft.set_wanted(Membership { voters, ..Membership::default() });
-            raft.doubt_being_alone(false);
+            raft.doubt_being_alone(may_have_grown_unrecorded(turn, log));
             raft.set_stood_in_for(stood_in_for(turn, info));
         }
     }
@@ -200,6 +201,19 @@ impl Placement {
         self.has_started_a_replica = true;
         self.replica.insert(ShardReplica::new(self.id, incarnation, raft))
     }
+}
+
+/// A revived catalog may have lost the command that gave the log more voters. So a sole voter without a
+/// proof must hear from each other broker that it knows of no such voter.
+fn may_have_grown_unrecorded(turn: &Turn, log: LogId) -> bool {
+    let me = turn.config.me;
+    let names_others = |it: &Holding| it.remains.voters.iter().any(|&voter| voter != me);
+    let may_know_better = |broker: &BrokerId| {
+        let report = turn.view.brokers.get(broker);
+        *broker != me && report.is_none_or(|it| it.holdings.get(&log).is_some_and(names_others))
+    };
+    turn.catalog.incarnation() > Incarnation(0)
+        && turn.catalog.brokers().keys().any(may_know_better)
 }
 
 /// Whether the catalog has started a later incarnation of the log's shard.

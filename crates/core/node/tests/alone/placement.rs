@@ -215,3 +215,26 @@ async fn a_revived_catalog_with_a_damaged_checkpoint_is_not_dropped_as_an_earlie
         assert_eq!(removal.is_some(), is_dropped);
     }
 }
+
+/// A catalog that is revived without the new shard may add it again, with other voters.
+#[tokio::test(start_paused = true)]
+async fn no_seed_is_written_for_a_shard_that_the_archive_does_not_know() {
+    let (mut broker, added) = (Broker::found().await, LogId::Shard(ShardId(1), Incarnation(0)));
+    broker.ask(Request::Catalog(Command::AddShards { total: 2, among: BTreeSet::new() })).await;
+    broker.run().await;
+    assert!(!writes_to(added, &broker).any(|it| matches!(it, Change::Reset(_))));
+    broker.run_and_archive().await;
+    assert!(writes_to(added, &broker).any(|it| matches!(it, Change::Reset(_))));
+}
+
+/// A rejoin stores a vote when its probation begins, and from then on the log is not taken for a seed.
+#[tokio::test(start_paused = true)]
+async fn a_seed_that_was_not_granted_is_not_current_after_a_crash_in_its_probation() {
+    let unnamed = |it: Vec<_>| [&it[..2], &[Change::Prove]].concat();
+    let broker = Broker::start(with_a_seed(unnamed).await, BootId(3)).await;
+    let rejoin = writes_to(LOG, &broker).take_while(|it| !matches!(it, Change::Prove));
+    let rejoin = Vec::from_iter(rejoin.cloned());
+    assert!(rejoin.iter().any(|it| matches!(it, Change::Vote(_))));
+    let disk = with_a_seed(|it| [unnamed(it), rejoin].concat()).await;
+    assert_eq!(open(&disk, BootId(4)).1[&LOG].standing, weir_log::Standing::Unproven);
+}

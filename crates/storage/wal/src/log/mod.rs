@@ -234,6 +234,8 @@ impl Log {
             Change::Identify(own) => {
                 let metadata = self.writer.metadata(log);
                 (metadata.own_disk, metadata.clean_stop) = (*own, None);
+                // A seed that was not granted still has the mark with which it was written.
+                metadata.proven = false;
             }
             Change::Reserve(bytes) => self.asked = self.asked.max(*bytes),
             Change::KeepRoom(bytes) => self.kept_room = *bytes,

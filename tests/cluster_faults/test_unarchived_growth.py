@@ -1,0 +1,104 @@
+"""A single broker's old disk never passes for a cluster that grew during an outage of the bucket (P1, P9)."""
+
+import time
+
+import pytest
+
+from cluster import wait_until, weir
+from kits.old_disks import LOGS_ALONE, first_acknowledgement, holds_within, image_of, join, kill_at_once
+from kits.old_disks import put_back, reboot, status_of, troubles_of
+from survivors import HOLE
+from traffic import Topic
+
+
+def has_grown(first):
+    status = status_of(first) or {}
+    return [len(log["in_sync"]) for log in status.get("shards", [])] == [3] and len(status["catalog"]["in_sync"]) == 3
+
+
+def join_and_freeze(cluster):
+    """The archive knows of the newcomer, which has been given nothing yet."""
+    first = cluster.brokers[0]
+    cluster.bucket.set_faults(down=True)
+    newcomer = join(cluster)
+    wait_until(lambda: len(first.status()["brokers"]) == len(cluster.brokers), "it to register")
+    newcomer.pause()
+    segments = len(cluster.bucket.files("slots/*"))
+    holds_within(2, lambda: "takes in no new" in troubles_of(first))
+    cluster.bucket.set_faults(down=False)
+    wait_until(lambda: len(cluster.bucket.files("slots/*")) > segments, "the archive")
+    wait_until(lambda: "takes in no new" not in troubles_of(first), "the catalog to know that")
+    return newcomer
+
+
+@pytest.mark.parametrize("the_others", ["come back", "are gone"])
+def test_a_catalog_revived_on_the_old_disk_does_not_let_its_shard_run_alone(start_cluster, tmp_path, the_others):
+    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
+    (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
+    topic.write(100)
+    image = image_of(first, tmp_path / "image")
+    others = [join_and_freeze(cluster), join_and_freeze(cluster)]
+    cluster.bucket.set_faults(down=True)
+    for broker in others:
+        broker.resume()
+    wait_until(lambda: has_grown(first), "every log to have three voters")
+    topic.write(900)
+
+    kill_at_once(first, *others)
+    reboot(cluster, *cluster.brokers)
+    put_back(first, image)
+    cluster.bucket.set_faults(down=False)
+    first.restart()
+    wait_until(lambda: "weir revive --catalog" in troubles_of(first), "the advice")
+    weir("revive", "--catalog", "--accept-data-loss", f"--admin={first.admin}")
+    assert first_acknowledgement([first], topic.name, 0, b"on a fork", seconds=5) is None, "it runs alone"
+
+    if the_others == "are gone":
+        assert "start the other brokers" in troubles_of(first)
+        weir("revive", "--shard=0", f"--from={first.id}", "--accept-data-loss", f"--admin={first.admin}")
+        assert first_acknowledgement([first], topic.name, 0, b"beyond the hole", seconds=60) == HOLE + 100
+    else:
+        for broker in others:
+            broker.restart()
+        wait_until(lambda: has_grown(first), "the cluster to be whole")
+        assert sum(map(len, topic.read().values())) == topic.count()
+
+
+@pytest.mark.parametrize("the_second", ["died as it joined", "was retired, and is taken back"])
+def test_a_second_broker_that_holds_nothing_lets_no_other_in_early(start_cluster, tmp_path, the_second):
+    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
+    (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
+    admin = f"--admin={first.admin}"
+    topic.write(100)
+    second = join_and_freeze(cluster)
+    second.kill()
+    if the_second != "died as it joined":
+        weir("drain", f"--broker={second.id}", admin)
+    # A copy from before something that is archived would be told by that.
+    time.sleep(3)
+    image = image_of(first, tmp_path / "image")
+    cluster.bucket.set_faults(down=True)
+    if the_second == "died as it joined":
+        others = [join(cluster), join(cluster)]
+    else:
+        weir("drain", f"--broker={second.id}", "--undo", admin)
+        second.restart()
+        others = [second, join(cluster)]
+    if not holds_within(8, lambda: has_grown(first)):
+        cluster.bucket.set_faults(down=False)
+        wait_until(lambda: has_grown(first), "every log to have three voters")
+        cluster.bucket.set_faults(down=True)
+    topic.write(900)
+
+    kill_at_once(first, *others)
+    reboot(cluster, *cluster.brokers)
+    put_back(first, image)
+    cluster.bucket.set_faults(down=False)
+    first.restart()
+    if second not in others:
+        second.restart()
+    assert first_acknowledgement([first], topic.name, 0, b"on a fork", seconds=8) is None, "it runs alone"
+    for broker in others:
+        broker.restart()
+    wait_until(lambda: has_grown(first), "the cluster to be whole")
+    assert sum(map(len, topic.read().values())) == topic.count()
