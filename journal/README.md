@@ -203,6 +203,8 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A fork that met an empty disk first passed for the cluster](a-fork-that-grew.md).
 - [An old disk that knew the others as learners ran alone unnoticed](a-fork-that-knew-the-others.md).
 - [A cluster grew without the archive's knowledge, and an old disk took its place](growth-that-the-archive-did-not-know-of.md).
+- [A revived catalog let a shard's old disk run alone](a-revived-catalog-and-a-sole-voter.md).
+- [A second broker that held nothing let a cluster grow unarchived](a-second-broker-that-held-nothing.md).
 - [A shard took records that it could never seal](a-log-that-could-never-be-sealed.md).
 - [An old disk advised a revival before it had listened](an-old-disks-hasty-advice.md).
 - [A mark beside the data was rolled back with it](a-mark-beside-the-data.md).
@@ -257,6 +259,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A broker that was cut off from its peers kept its clients](clients-of-a-broker-that-is-cut-off.md).
 - [The last broker sent its clients away, though the others were down](hanging-up-with-nowhere-to-go.md).
 - [A proxy passed for the dead broker behind it](a-proxy-for-a-dead-broker.md).
+- [A proxy that ends TLS hid the running broker behind it](a-proxy-that-ends-tls.md).
 - [KafkaJS dropped records after a guessed leader](kafkajs-and-a-guessed-leader.md).
 - [A user with no ACL stopped other users' producers](waiting-fetches-that-held-the-budget.md).
 - [One user's memory grew with its connections, without bound](memory-that-was-not-charged.md).
@@ -356,6 +359,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [The balancer chose the same partition for ever](a-balancer-that-never-gave-up.md).
 - [Room that the catalog and a shard both held](room-granted-twice.md).
 - [A crash cost a new shard's replica its vote](a-seed-that-lost-its-vote.md).
+- [Two seeds that could pass for more than they were](seeds-that-outlived-their-reason.md).
 - [A move that an outage of the bucket catches](a-move-caught-by-an-outage.md). Still open.
 - [A hole that came after the simulator's oracle expected it](a-hole-that-came-after-its-era.md).
 - [A revived catalog was not recognised once it had pruned its archive](a-claim-before-pruned-segments.md).

@@ -8,4 +8,4 @@
 
 **Test.** `test_a_proxy_does_not_pass_for_the_dead_broker_behind_it`.
 
-**Cost.** While a broker is cut off, its peers with TLS count a failed handshake for each probe. A proxy that ends TLS itself still passes for its broker.
+**Cost.** While a broker is cut off, its peers with TLS count a failed handshake for each probe. [A proxy that ends TLS](a-proxy-that-ends-tls.md) needed more.
