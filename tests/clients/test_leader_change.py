@@ -1,5 +1,6 @@
 """Every client carries on, losing nothing, while brokers are killed or partitions change shards."""
 
+import contextlib
 import json
 import signal
 import subprocess
@@ -217,6 +218,41 @@ def test_so_does_a_consumer_whose_connection_was_given_no_assignment(start_clust
 
         wait_until(has_read_all, "the consumer to read")
         consumer.close()
+
+
+GIVES_UP = pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="to read every record"),
+    reason="librdkafka never asks for an offset again if it loses the connection after its assignment has changed",
+)
+
+
+@pytest.mark.parametrize("fate", ["resume", pytest.param("kill", marks=GIVES_UP)])
+def test_it_reads_all_if_its_assignment_changes_while_it_asks_a_former_coordinator(start_cluster, fate):
+    """librdkafka then starts a partition from the offset in the refusal."""
+    # A broker that is taken to limp resets its connections, which is the other case.
+    cluster = start_cluster(shards=1, settings=SMALL_LOG | {"tuning.tolerated_delay": "1h"})
+    cluster.wait_in_sync()
+    with Topic(cluster.bootstrap).create() as topic:
+        stored, read = topic.produce(LIBRDKAFKA), []
+        group = {"group.id": topic.group, "auto.offset.reset": "latest", "enable.auto.commit": False}
+        consumer = Consumer(topic.observer.settings | group)
+        partitions = consumer.list_topics(topic.name, timeout=30).topics[topic.name].partitions
+        consumer.commit(offsets=[TopicPartition(topic.name, it, 0) for it in partitions], asynchronous=False)
+        old = cluster.leader()
+        other = next(it for it in cluster.brokers if it is not old)
+        old.pause()
+        wait_until(lambda: other.status()["shards"][0]["leader"] not in (None, old.id), "another leader")
+        for partition in partitions:
+            consumer.incremental_assign([TopicPartition(topic.name, partition)])
+        getattr(old, fate)()
+
+        def has_read_all():
+            read.extend(it for it in consumer.consume(len(stored), 0.1) if not it.error())
+            return len(read) == len(stored)
+
+        with contextlib.closing(consumer):
+            wait_until(has_read_all, "the consumer to read every record", 60 if fate == "resume" else 5)
 
 
 ASKS_FOR_OFFSETS_TWICE = """

@@ -100,6 +100,8 @@ def test_librdkafka_skips_no_record_for_having_been_told_to_wait(start_cluster, 
                 leads = lambda: heirs[0].status()["shards"][shard["id"]]["leader"] in [it.id for it in heirs]
                 wait_until(leads, "another leader")
                 settings = {"auto.offset.reset": "latest", "bootstrap.servers": heirs[0].kafka}
+                # Or it would start over when it is hung up on, and most runs would end before it had read anything.
+                settings["metadata.recovery.strategy"] = "none"
                 consumer = members.enter_context(topic.consumer(group, **settings))
                 # Each changes the assignment while the offset of the one before is still being asked for.
                 for partition in topic.partitions:
