@@ -218,6 +218,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [librdkafka left partitions unread at a coordinator that was behind](offsets-from-a-coordinator-that-is-behind.md).
 - [librdkafka skipped records after it was told to wait for their offset](an-unstable-offset-taken-for-none.md).
 - [librdkafka left partitions unread after asking a former coordinator](offsets-from-a-former-coordinator.md).
+- [librdkafka gives up on offsets if it loses its coordinator while it asks](a-question-lost-with-its-connection.md).
 - [A leave was answered, but not logged](a-leave-that-was-not-logged.md).
 - [One new topic ended a large pattern group](a-new-topic-that-ended-a-group.md).
 - [KafkaJS kept to a follower that refused it](kafkajs-and-its-follower.md).
@@ -261,6 +262,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A proxy passed for the dead broker behind it](a-proxy-for-a-dead-broker.md).
 - [A proxy that ends TLS hid the running broker behind it](a-proxy-that-ends-tls.md).
 - [KafkaJS dropped records after a guessed leader](kafkajs-and-a-guessed-leader.md).
+- [The records that KafkaJS drops were never acknowledged](what-kafkajs-drops.md).
 - [A user with no ACL stopped other users' producers](waiting-fetches-that-held-the-budget.md).
 - [One user's memory grew with its connections, without bound](memory-that-was-not-charged.md).
 - [One user took nearly every turn of a shard's group queue](turns-for-groups-that-do-not-exist.md).

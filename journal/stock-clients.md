@@ -51,8 +51,8 @@ read through a consumer too: against a new Kafka, the call crashed both of two p
 for a record that `send` had resolved. When it retries, KafkaJS skips every broker that answered the
 first attempt, even if that broker has since taken over the failed partition. With a leader paused
 and then killed in mid-request, `send` resolved and 6 of its 20 records were in no log. No broker
-had acknowledged them, so Weir broke no promise, and we see nothing that it could do. We did not try
-this against Kafka. An application can tell, because the partition is missing from what `send`
+had acknowledged them, so Weir broke no promise, and we see nothing that it could do. It does
+[the same on Kafka](what-kafkajs-drops.md). An application that names its partitions can tell, because the partition is missing from what `send`
 returns; the suite's program checks that, and so now also checks KafkaJS's offsets.
 
 ## The refusal of transactions did not reach the user
