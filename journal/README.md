@@ -270,6 +270,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [One wrong clock deleted all history](one-wrong-clock.md).
 - [A clock that was behind had good records blamed for being ahead](records-that-seemed-to-be-from-the-future.md).
 - [A deposed leader called its voters' disks old](a-deposed-leader-that-called-its-disk-old.md).
+- [Brokers that a shard had left were taken for its lost majority](a-majority-that-had-only-moved.md).
 - [A broker said that it had another bucket than its peer, and had not](a-marker-of-a-dead-process.md).
 - [An idle group's offset was dropped below the start](an-offset-below-the-start.md).
 - [A caught-up group lost its offset after a disaster](an-offset-before-a-hole.md).

@@ -15,7 +15,7 @@ Beside a lasting fault, groups must now commit in every partition, and a topic m
 `scripts/seeds` has gained plans with clocks that keep jumping, links that stay cut, a broker without the bucket and commands that are minutes late.
 
 **What it found.** False alarms: [records that seemed to be from the future](records-that-seemed-to-be-from-the-future.md), [a marker of a dead process](a-marker-of-a-dead-process.md),
-and [a deposed leader that called its disk old](a-deposed-leader-that-called-its-disk-old.md).
+[a deposed leader that called its disk old](a-deposed-leader-that-called-its-disk-old.md), and [a majority that had only moved](a-majority-that-had-only-moved.md).
 
 **Checks that were wrong.**
 
@@ -25,7 +25,3 @@ and [a deposed leader that called its disk old](a-deposed-leader-that-called-its
 
 **Still excused.** A disk that has been harmed may be called old or damaged for the rest of the run, and after a disaster or spreading rot any disk may. A producer's order is not checked across a disaster.
 `--wild ill,meanwhile` is in no list of plans, since it meets the known issue of new shards that wait for a broker that is down.
-
-**Open.** In seed 412 of `--reshaping --lopsided`, a broker that had left a shard said that "a majority has disks that are empty or have lost writes", and named itself and one other.
-Only that other's disk had been harmed, and the shard had been placed on three other brokers. Probably an old disk named the voters of its time.
-We do not know how long that stands, and have tried no cure. Until there is one, any harmed disk excuses that sentence.

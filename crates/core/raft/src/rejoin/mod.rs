@@ -315,12 +315,30 @@ impl Rejoin {
         if self.is_asking() { self.responses.missing() } else { Vec::new() }
     }
 
+    /// The voters that it knows of cannot vouch for every commit. Later ones still may.
+    pub fn knows_no_majority(&self) -> bool {
+        self.is_asking() && self.responses.lost_majority().is_some()
+    }
+
+    /// If the log has gone on without the voters that it knows of: who may have it, and has not
+    /// answered. Those that it left have dropped their copies, and that is no loss.
+    fn silent_successors(&self, raft: &RaftCore) -> Vec<BrokerId> {
+        let responses = &self.responses;
+        let best = responses.best_log().map(|(best, _)| best).unwrap_or_default();
+        let holders = &responses.voters() | &raft.orders.wanted.voters;
+        let is_silent = |it: &BrokerId| responses.is_outdated(best) && !responses.has_answered(*it);
+        holders.into_iter().filter(is_silent).collect()
+    }
+
     pub fn trouble(&self, raft: &RaftCore) -> Trouble {
         let (voters, missing) = (self.responses.voters(), self.responses.missing());
         if let Some(conditions) = &self.conditions {
             conditions.copying.trouble()
         } else if let Some(lost) = self.responses.lost_majority() {
-            Trouble::MajorityLost(lost)
+            match self.silent_successors(raft) {
+                silent if silent.is_empty() => Trouble::MajorityLost(lost),
+                silent => Trouble::WaitingFor(silent),
+            }
         } else if voters.is_empty() {
             Trouble::NoLog
         } else if self.is_superseded && !missing.is_empty() {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use weir_log::{Checkpoint, Standing};
 use weir_types::{BrokerId, Position};
 
-use super::Replica;
+use super::{Replica, Role};
 use crate::Trouble;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,7 +35,12 @@ impl Replica {
     pub fn remains(&self) -> Remains {
         let store = self.raft.store();
         let last = self.intact_through().or(store.exists().then_some(store.checkpoint.position));
-        let is_lost = |it| matches!(it, Trouble::MajorityLost(_) | Trouble::NoGoodCopy { .. });
+        let is_lost = |trouble| match (trouble, &self.role) {
+            (Trouble::WaitingFor(_), Role::Mute(rejoin)) => rejoin.knows_no_majority(),
+            (trouble, _) => {
+                matches!(trouble, Trouble::MajorityLost(_) | Trouble::NoGoodCopy { .. })
+            }
+        };
         Remains {
             voters: store.voters().clone(),
             standing: if self.is_damaged() { Standing::Incomplete } else { self.raft.standing },

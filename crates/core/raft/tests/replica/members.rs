@@ -134,6 +134,32 @@ fn two_of_four_voters_that_lose_their_disks_may_have_been_a_majority_of_the_next
 }
 
 #[test]
+fn voters_that_a_log_has_left_behind_are_no_lost_majority_while_its_later_ones_are_silent() {
+    const E: usize = 4;
+    let mut cluster = Cluster::new(1, 5, &[A, B, C]);
+    cluster.commit(10);
+    cluster.run(100);
+    let before = cluster.brokers[A].disk.image();
+    cluster.want(membership(&[A, D, E], &[]));
+    cluster.run_until(5000, |cluster| [B, C].iter().all(|&it| cluster.replica(it).is_dismissed()));
+
+    [D, E].into_iter().for_each(|broker| cluster.kill(broker));
+    cluster.restart_with(A, before);
+    [B, C].into_iter().for_each(|broker| cluster.drop_log(broker));
+    cluster.run(3000);
+    for broker in [A, B, C] {
+        let replica = cluster.replica(broker);
+        assert_eq!(replica.trouble(), Some(Trouble::WaitingFor(vec![id(D), id(E)])));
+        // The advice names a revival as the last resort, in case those two are gone for good.
+        assert!(replica.remains().is_beyond_repair);
+    }
+
+    [D, E].into_iter().for_each(|broker| cluster.restart_with(broker, Disk::default()));
+    cluster.run(3000);
+    assert_eq!(cluster.replica(A).trouble(), Some(Trouble::MajorityLost(vec![id(B), id(C)])));
+}
+
+#[test]
 fn a_log_that_cannot_elect_a_leader_asks_for_its_missing_voters() {
     let mut cluster = Cluster::of_three();
     cluster.run(2000);

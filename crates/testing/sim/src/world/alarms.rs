@@ -44,9 +44,11 @@ fn may_be_true(world: &World, machine: &Machine, trouble: &str) -> bool {
     } else if says(&OF_OLD_VOTERS) {
         may_all_be_harmed || (began_small && !victims.is_empty())
     } else if says(&OF_A_MAJORITY) {
-        // An old disk names the voters of its time, which may be its broker alone, or ones that
-        // have dropped the log since. journal/what-the-oracles-excused.md has that as open.
-        may_all_be_harmed || !victims.is_empty()
+        // A disk from a log's first moments knows of no voter but its own broker.
+        may_all_be_harmed
+            || victims.len() > 1
+            || victims.contains(&machine.id)
+            || (began_small && !victims.is_empty())
     } else if says(&OF_A_CLOCK) {
         oracle.records.skews.has_one_been_far_off()
     } else {
