@@ -130,6 +130,12 @@ fn open_segments(
     volume: &Volume,
 ) -> Result<BTreeSet<SegmentId>, LogError> {
     let failed = |source| LogError::io("open a segment", disk.location(), source);
+    let open = |id: SegmentId| {
+        let file = disk.open(&id.file_name()).map_err(failed)?;
+        // The last process may have died with a write in the page cache only.
+        file.sync().map_err(|source| mark::sync_failed(disk, broker, source))?;
+        Ok::<_, LogError>(file)
+    };
     let names = disk.list().map_err(failed)?;
     let mut present: BTreeSet<_> =
         names.iter().filter_map(|name| SegmentId::from_file_name(name)).collect();
@@ -138,21 +144,17 @@ fn open_segments(
     // mend it, or the gap before it, would need space that the disk may not have.
     let last = loop {
         let Some(&last) = present.last() else { return Ok(full_size) };
-        let file = disk.open(&last.file_name()).map_err(failed)?;
-        if file.size().map_err(failed)? > 0 {
+        if open(last)?.size().map_err(failed)? > 0 {
             break last;
         }
         present.pop_last();
     };
     for id in (0..=last.0).map(SegmentId) {
-        let file = present.contains(&id).then(|| disk.open(&id.file_name()));
-        let file = file.transpose().map_err(failed)?;
-        if let Some(file) = &file {
-            // The last process may have died with a write in the page cache only.
-            file.sync().map_err(|source| mark::sync_failed(disk, broker, source))?;
-            if file.size().map_err(failed)? >= volume.segment_size() as u64 {
-                full_size.insert(id);
-            }
+        let file = present.contains(&id).then(|| open(id)).transpose()?;
+        if let Some(file) = &file
+            && file.size().map_err(failed)? >= volume.segment_size() as u64
+        {
+            full_size.insert(id);
         }
         volume.segment_map().add_segment(file);
     }
