@@ -94,7 +94,6 @@ def test_a_slow_consumer_gets_a_backlog_that_is_read_back(start_cluster, busy):
     assert counts[LAGGING] >= 100, f"it got {counts[LAGGING]} of the backlog's 400 records in {WATCHED_FOR} s"
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="it first waits up to 2 s for the range that the last fetch passed over")
 def test_a_fetch_is_not_held_beyond_its_wait_for_a_backlog(start_cluster):
     with a_backlog_that_others_read(start_cluster) as address, kafka.connect(address) as alone, kafka.connect(address) as both:
 

@@ -18,7 +18,7 @@ use weir_types::{CatalogVersion, PartitionId, ProducerId, ShardId};
 use crate::answered::Answered;
 use crate::budget::{ALLOWANCE, Account};
 use crate::codes::{self, Code};
-use crate::fetcher::{PassedOver, Redirects, Session};
+use crate::fetcher::{Backlog, Redirects, Session};
 use crate::frame::Frame;
 use crate::names::NamedTopic;
 use crate::pass::Pass;
@@ -42,7 +42,7 @@ pub struct Client {
     /// The sum of the partitions' ends in its last fetch. If the next asks for offsets with the same
     /// sum, the client keeps up.
     pub ends_told: Cell<Option<u64>>,
-    pub passed_over: Cell<Option<PassedOver>>,
+    pub backlog: RefCell<Backlog>,
     pub redirects: RefCell<Redirects>,
     /// A member has been given its partitions on this connection.
     pub is_assigned: Cell<bool>,
@@ -77,7 +77,7 @@ impl Client {
             listener,
             session: RefCell::default(),
             ends_told: Cell::new(None),
-            passed_over: Cell::new(None),
+            backlog: RefCell::default(),
             redirects: RefCell::default(),
             is_assigned: Cell::new(false),
             rewinds: Rewinds::default(),

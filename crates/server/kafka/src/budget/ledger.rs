@@ -62,6 +62,11 @@ impl Ledger {
         self.held_by(user) < SHARE_FOR_WAITING * self.left()
     }
 
+    /// One user alone is lent a third at most.
+    pub fn may_lend(&self, user: &str, bytes: usize) -> bool {
+        2 * (self.held_by(user) + bytes) + bytes <= self.left()
+    }
+
     pub fn left_beyond_what_is_held_by(&self, user: &str) -> usize {
         self.left().saturating_sub(self.held_by(user))
     }

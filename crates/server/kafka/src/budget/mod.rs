@@ -14,6 +14,7 @@
 //! Invariant: whichever thread works on a request charges it to the thread of its connection.
 
 mod ledger;
+mod loan;
 mod share;
 
 use std::future::poll_fn;
@@ -24,6 +25,7 @@ use std::task::Poll;
 
 use futures::task::AtomicWaker;
 
+pub use loan::Loan;
 pub use share::Share;
 
 use crate::ConnectionId;

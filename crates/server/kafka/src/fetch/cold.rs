@@ -20,10 +20,7 @@ type ColdRead = Result<Vec<Bytes>, Option<Code>>;
 /// Takes the cold reads that are ready. If that leaves the client with nothing, waits for
 /// whichever comes first: one of them, news of a warm partition, or the deadline.
 pub(super) async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], limits: Limits) {
-    let taken = record_bytes(parts);
-    let first_served = parts.iter().position(|part| !part.records().is_empty());
-    let (max_bytes, room) = (limits.max_bytes, &call.account);
-    let mut portions = Portions { max_bytes, taken, first_served, room };
+    let mut portions = Portions::of(call, parts, limits);
     let (user, connection) = (call.client.user(), call.client.connection);
     let mut reads = Vec::new();
     for (place, part) in parts.iter_mut().enumerate().filter(|(_, part)| part.is_cold()) {
@@ -88,7 +85,7 @@ fn poll_reads(
 }
 
 /// The bytes of records that one response may still take.
-struct Portions<'a> {
+pub(super) struct Portions<'a> {
     max_bytes: usize,
     taken: usize,
     /// The place of the first part that has records.
@@ -97,7 +94,13 @@ struct Portions<'a> {
     room: &'a Account,
 }
 
-impl Portions<'_> {
+impl<'a> Portions<'a> {
+    pub fn of<B>(call: &'a Call<B>, parts: &[Part], limits: Limits) -> Self {
+        let first_served = parts.iter().position(|part| !part.records().is_empty());
+        let (max_bytes, room) = (limits.max_bytes, &call.account);
+        Self { max_bytes, taken: record_bytes(parts), first_served, room }
+    }
+
     fn left(&self) -> usize {
         self.max_bytes.min(self.room.for_response()).saturating_sub(self.taken)
     }
@@ -109,7 +112,7 @@ impl Portions<'_> {
     }
 
     /// A cold batch that was first in line may have needed room that later, warm parts had taken.
-    fn take_back_the_excess(&mut self, parts: &mut [Part]) {
+    pub fn take_back_the_excess(&mut self, parts: &mut [Part]) {
         let Some(first) = self.first_served else { return };
         for part in parts[first + 1..].iter_mut().rev() {
             if self.taken <= self.max_bytes {
@@ -122,7 +125,7 @@ impl Portions<'_> {
 
     /// Gives the part the whole batches that fit. The first of a response always does, or a
     /// consumer whose limit is smaller than a batch would never get past it.
-    fn give(&mut self, place: usize, part: &mut Part, records: ColdRead) {
+    pub fn give(&mut self, place: usize, part: &mut Part, records: ColdRead) {
         if let Err(Some(code)) = records {
             part.outcome = Err(code);
         }

@@ -24,7 +24,7 @@ pub use racks::{BytesByRack, ReaderRack};
 
 use crate::call::Call;
 use crate::codes::{self, Code};
-use crate::fetcher::{Part, PassedOver, Served, TopicKey, Wanted};
+use crate::fetcher::{Part, Served, TopicKey, Wanted};
 use crate::names::{locate_at, unless_in_doubt};
 use crate::quirks::kafkajs;
 use crate::response::Response;
@@ -61,12 +61,10 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     {
         Box::pin(racks::send_to_followers(call, &mut parts, rack)).await;
     }
-    let passed_over = call.client.passed_over.get();
-    if let Some(passed_over) = passed_over {
-        Box::pin(passed_over.wait(call, &parts, limits)).await;
-    }
-    fill(call, &mut parts, limits).await;
-    call.client.passed_over.set(PassedOver::find(passed_over, &parts, limits));
+    let is_read_ahead = call.client.backlog.borrow().has_records_for(&parts);
+    let at_first = if is_read_ahead { Limits { deadline: began, ..limits } } else { limits };
+    fill(call, &mut parts, at_first).await;
+    call.client.backlog.borrow().give(call, &mut parts, limits);
     if min_bytes::falls_short(&parts, limits) {
         Box::pin(min_bytes::read_on(call, &mut parts, limits)).await;
     }
@@ -76,6 +74,7 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     if memory::keep_within_the_room(call, &mut parts) == memory::Kept::Nothing {
         Box::pin(sleep_until(deadline.min(Instant::now() + memory::ASK_AGAIN_AFTER))).await;
     }
+    call.client.backlog.borrow_mut().read_ahead(call, &parts, limits, began);
     parts.iter_mut().for_each(Part::lead_out_of_a_hole);
     call.wire.config.bytes_by_rack.add(reader_rack, record_bytes(&parts));
     response::count(&parts, began.elapsed(), &mut call.wire.meters.tally());

@@ -1,12 +1,14 @@
 //! What a consumer asks for in a fetch, and what its connection remembers from one to the next.
 //! `fetch` answers it.
 
+mod backlog;
 mod part;
 mod redirects;
 mod request;
 mod session;
 
-pub use part::{Part, PassedOver, Served};
+pub use backlog::{Backlog, ReadAhead};
+pub use part::{Part, Served};
 pub use redirects::Redirects;
 pub use request::{FetchRequest, TopicKey, Wanted};
 pub use session::{Session, Sessions};

@@ -1,9 +1,8 @@
 //! One partition of a fetch, on its way from the request to the response.
 
 use bytes::Bytes;
-use tokio::time::Instant;
 use weir_node::{FetchPartition, Slices};
-use weir_types::{BrokerId, Offset, PartitionId, empty_batch_before};
+use weir_types::{BrokerId, Offset, empty_batch_before};
 
 use super::{TopicKey, Wanted};
 use crate::codes::Code;
@@ -58,13 +57,4 @@ impl Served {
     pub fn record_bytes(&self) -> usize {
         self.records.iter().map(Bytes::len).sum()
     }
-}
-
-/// A partition of which a connection was given no records, although the log has some.
-#[derive(Clone, Copy)]
-pub struct PassedOver {
-    pub partition: PartitionId,
-    /// Where it ended then.
-    pub end: Offset,
-    pub since: Instant,
 }

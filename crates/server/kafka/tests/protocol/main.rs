@@ -4,6 +4,7 @@
 
 mod admin;
 mod admission;
+mod backlogs;
 mod bad_input;
 mod client;
 mod fake;
