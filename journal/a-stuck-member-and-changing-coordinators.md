@@ -11,5 +11,19 @@ Only time after an answered heartbeat counts. A delay is forgotten when the memb
 
 **Cost.** A new kind of entry, and a field in checkpoints. A rebalance that waits over 2 s for a member takes a few entries.
 
-**What is left.** A classic leader that joins and then never assigns still has a whole timeout under each coordinator: `test_a_leader_that_never_assigns_is_put_out_after_its_rebalance_timeout`.
-Its join ends its delay, and a newcomer that leads is not in the log yet.
+## A leader that joins and never assigns
+
+**How it showed.** Such a leader still held up a newcomer for four times its timeout.
+
+**Cause.** Its join ended its delay, and the wait for its assignments began none.
+
+**Fix.** The wait for a leader's assignments counts too, from its first heartbeat on. A join no longer ends the part of a delay that earlier coordinators logged.
+The new generation ends it for all but the leader, and its assignments end the leader's. When its time is up, the leader alone is put out.
+
+**Tests.** `test_a_leader_that_never_assigns_is_put_out_after_its_rebalance_timeout`, `a_leader_that_never_assigns_has_its_timeout_only_once_and_goes_alone`, `a_leader_that_has_assigned_at_last_has_a_whole_timeout_again`.
+
+**Cost.** No format changed, so the log does not tell the two waits apart. A leader whose join took nearly all its timeout under earlier coordinators has only the rest in which to assign, and 2 s at least.
+
+**What is left.** A newcomer is not in the log until the group has been assigned, and gets a new id from each coordinator. If it leads and never assigns, no coordinator can know it again:
+`a_newcomer_that_leads_and_never_assigns_has_its_timeout_only_once` is expected to fail. It leads only if the group is new or its leader has gone.
+A cure would log each generation before it is assigned, which costs every rebalance a second write.

@@ -163,10 +163,7 @@ class Rejoiner(Member):
             self.me = None
 
 
-AFRESH = pytest.mark.xfail(strict=False, raises=AssertionError, reason="each coordinator gives a leader a whole timeout in which to assign")
-
-
-@pytest.mark.parametrize("changes", [False, pytest.param(True, marks=AFRESH)])
+@pytest.mark.parametrize("changes", [False, True])
 def test_a_leader_that_never_assigns_is_put_out_after_its_rebalance_timeout(start_cluster, changes):
     """Its timeout is 10 s."""
     cluster = start_cluster(shards=1, settings={"log.capacity": "128MiB"})

@@ -153,13 +153,19 @@ impl ClassicGroup {
 
     /// Notes what a member's heartbeat was answered. Returns whether a timer may have become earlier.
     pub fn note_answer(&mut self, now: Moment, id: &str) -> bool {
-        let awaits_joins = self.awaits_joins();
+        let is_awaited = self.awaits(id);
         let member = self.members.get_mut(id).expect("its heartbeat was heard");
-        if !awaits_joins && self.loaded_at + member.profile.session_timeout <= now {
+        if !is_awaited && self.loaded_at + member.profile.session_timeout <= now {
             // Whoever wanted the rebalance that it held up has given up.
             member.delay = Delay::default();
         }
-        awaits_joins && member.held().is_none() && member.delay.tell(now)
+        is_awaited && member.held().is_none() && member.delay.tell(now)
+    }
+
+    /// Whether the rebalance needs this member's join, or its assignments.
+    pub fn awaits(&self, id: &str) -> bool {
+        self.awaits_joins()
+            || (matches!(self.phase, Phase::Syncing { .. }) && self.agreement.leader == id)
     }
 
     pub fn delay(&self, id: &str) -> Option<Delay> {

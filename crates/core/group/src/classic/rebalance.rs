@@ -45,6 +45,7 @@ impl ClassicGroup {
         {
             self.assign(&sync.assignments, topics, room)?;
             self.phase = Phase::Stable;
+            self.identify(&sync.caller.member, None)?.delay = Delay::default();
             self.save(now, out);
         }
         self.identify(&sync.caller.member, None)?.hold(ticket, out);
@@ -55,6 +56,10 @@ impl ClassicGroup {
     pub fn advance(&mut self, now: Moment, out: &mut Outbox) {
         self.expelled.take_if(|(_, until)| *until <= now);
         self.evict(now, |member| member.expiry() <= now, out);
+        if self.end_of_leaders_delay() <= now {
+            self.remove(now, &self.agreement.leader.clone(), GroupRefusal::UnknownMember, out);
+            self.rebalance(now, out);
+        }
         if let Phase::Syncing { deadline } = self.phase
             && deadline <= now
         {
@@ -94,7 +99,8 @@ impl ClassicGroup {
     pub fn next_wake(&self) -> Moment {
         let due = match (self.phase, self.save) {
             (Phase::Gathering { lull, deadline }, _) => lull.min(deadline),
-            (Phase::Joining { deadline } | Phase::Syncing { deadline }, _) => deadline,
+            (Phase::Joining { deadline }, _) => deadline,
+            (Phase::Syncing { deadline }, _) => deadline.min(self.end_of_leaders_delay()),
             (Phase::Empty, Save::RetryAt(at)) | (Phase::Stable, Save::Booked(at)) => at,
             (Phase::Empty | Phase::Stable, _) => Moment::NEVER,
         };
@@ -123,6 +129,10 @@ impl ClassicGroup {
         if matches!(self.phase, Phase::Syncing { .. } | Phase::Stable) {
             self.refuse_held(now, &GroupRefusal::RebalanceInProgress, out);
             self.phase = Phase::Joining { deadline: now + self.rebalance_timeout() };
+            if let Some(leader) = self.members.get_mut(&self.agreement.leader) {
+                // It was told to assign, and has not heard yet that it is to join instead.
+                leader.delay.told_at = None;
+            }
         }
     }
 
@@ -181,17 +191,19 @@ impl ClassicGroup {
 
     fn start_generation(&mut self, now: Moment, out: &mut Outbox) {
         let deadline = now + self.rebalance_timeout();
-        self.members.values_mut().for_each(|member| member.delay = Delay::default());
         let joined = self.members.iter().filter(|(_, member)| member.held().is_some());
         let joined: Vec<String> = joined.map(|(id, _)| id.clone()).collect();
         let Some(first) = joined.first() else {
             // Only absent static members are left, and none of them can lead.
             self.phase = Phase::Joining { deadline };
+            self.members.values_mut().for_each(|member| member.delay = Delay::default());
             return;
         };
         if !joined.contains(&self.agreement.leader) {
             self.agreement.leader.clone_from(first);
         }
+        let followers = self.members.iter_mut().filter(|(id, _)| **id != self.agreement.leader);
+        followers.for_each(|(_, member)| member.delay = Delay::default());
         self.agreement.generation = next(self.agreement.generation);
         self.agreement.protocol = self.elect_protocol().unwrap_or_default();
         self.phase = Phase::Syncing { deadline };
@@ -281,6 +293,13 @@ impl ClassicGroup {
         let (timeout, awaited) =
             (self.rebalance_timeout(), self.members.values().filter(|it| it.held().is_none()));
         awaited.map(|member| member.delay.deadline(timeout)).max().unwrap_or(Moment::NEVER)
+    }
+
+    /// When a leader that has yet to assign will have had it. That includes what its joins took before.
+    fn end_of_leaders_delay(&self) -> Moment {
+        let leader = self.members.get(&self.agreement.leader);
+        let leader = leader.filter(|_| matches!(self.phase, Phase::Syncing { .. }));
+        leader.map_or(Moment::NEVER, |it| it.delay.deadline(self.rebalance_timeout()))
     }
 
     fn rebalance_timeout(&self) -> Duration {

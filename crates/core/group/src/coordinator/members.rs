@@ -71,11 +71,12 @@ impl Coordinator {
             return Err(GroupRefusal::UnknownMember);
         };
         let result = live.heartbeat(now, caller);
-        let must_join = result == Err(GroupRefusal::RebalanceInProgress);
-        if (must_join || result.is_ok()) && live.note_answer(now, &caller.member) {
+        let is_heard = matches!(result, Ok(()) | Err(GroupRefusal::RebalanceInProgress));
+        let must_act = is_heard && live.awaits(&caller.member);
+        if is_heard && live.note_answer(now, &caller.member) {
             self.with_live(now, group, |_, _| ());
         }
-        if must_join {
+        if must_act {
             self.roll_calls.watch_delays(now, group);
         }
         result.map(|()| GroupReply::Done)

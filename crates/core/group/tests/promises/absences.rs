@@ -158,6 +158,64 @@ fn a_classic_member_that_never_joins_again_has_its_timeout_only_once() {
     assert!(matches!(end, Some(300..600)), "{end:?}");
 }
 
+/// The leader asks for a rebalance, and both are told of the new generation.
+fn rejoin(stage: &mut Stage, pair: &[Caller; 2]) -> [Joined; 2] {
+    let join = |it| Join { session_timeout: SESSION, rebalance_timeout: 300 * SECOND, ..again(it) };
+    let tickets = pair.each_ref().map(|it| stage.send(GroupRequest::Join(join(it))));
+    tickets.map(|it| stage.joined(it))
+}
+
+#[test]
+fn a_leader_that_never_assigns_has_its_timeout_only_once_and_goes_alone() {
+    let (mut stage, mut pair) = a_pair();
+    let end = reigns(&mut stage, |stage, second| {
+        if second % 6 == 0 {
+            pair = rejoin(stage, &pair).each_ref().map(caller);
+        }
+        let [ann, bob] = pair.each_ref().map(|it| stage.heartbeat(it));
+        assert_ne!(bob, refused(GroupRefusal::UnknownMember));
+        ann == refused(GroupRefusal::UnknownMember)
+    });
+    assert!(matches!(end, Some(300..600)), "{end:?}");
+}
+
+#[test]
+#[should_panic(expected = "held up for good")] // A known issue.
+fn a_newcomer_that_leads_and_never_assigns_has_its_timeout_only_once() {
+    let (mut stage, mut leader) = (Stage::new(), None);
+    let join = Join { session_timeout: SESSION, rebalance_timeout: 300 * SECOND, ..newcomer() };
+    let end = reigns(&mut stage, |stage, second| {
+        if second % 6 == 0 {
+            let tickets = ["ann", "bob"].map(|name| {
+                stage.send(GroupRequest::Join(Join { client_id: name.into(), ..join.clone() }))
+            });
+            stage.wait(LULL);
+            leader = Some(stage.joined(tickets[0]));
+        }
+        let ann = leader.as_ref().unwrap();
+        ann.leader != ann.member || stage.heartbeat(&caller(ann)) != GroupReply::Done
+    });
+    assert!(end.is_some(), "the group is held up for good");
+}
+
+#[test]
+fn a_leader_that_has_assigned_at_last_has_a_whole_timeout_again() {
+    let (mut stage, pair) = a_pair();
+    for assigns in [false, true, false, true] {
+        stage.fail_over();
+        stage.coordinator.set_version(ClusterVersion::FOURTH);
+        let joined = rejoin(&mut stage, &pair);
+        for _ in 0..140 {
+            joined.iter().for_each(|it| assert_eq!(stage.heartbeat(&caller(it)), GroupReply::Done));
+            stage.wait(SECOND);
+        }
+        if assigns {
+            assert_eq!(stage.ask(sync(&joined[0])), assigned(&joined[0].member));
+            stage.wait(2 * SECOND);
+        }
+    }
+}
+
 #[test]
 fn a_rebalance_that_was_given_up_does_not_count_against_a_member_in_the_next() {
     let (mut stage, pair) = a_pair();
