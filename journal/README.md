@@ -277,6 +277,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Commands ignored a time's zone](a-time-zone-that-was-ignored.md).
 - [A leader that woke applied a retention that had been lengthened](a-retention-that-was-lengthened.md).
 - [sarama ran out of attempts when a new leader did not know it](saramas-four-attempts.md).
+- [sarama's Close hangs after a refused commit](closing-sarama-after-a-refused-commit.md). Why no broker can fix it.
 - [Other records under the same sequence were called a duplicate](other-records-under-the-same-sequence.md).
 - [A batch that a full log refused was overtaken on a slow link](a-refused-batch-overtaken-on-a-slow-link.md).
 - [Another user's batch under a producer's id](borrowed-producer-ids.md).
