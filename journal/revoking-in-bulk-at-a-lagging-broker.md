@@ -13,3 +13,4 @@ It hands its leads to any replica that knows more. If there is none and the cata
 
 **What is left.** That breaks P8, by which produces, reads and groups carry on without the catalog's majority. It is the lesser harm, and stays a known issue:
 `test_a_missed_denial_to_everybody_stops_no_producer_that_it_does_not_concern` is expected to fail. A cure would have a peer that is no leader hand over its users and ACLs, and has not been tried.
+To name the denied operation in the heartbeat would pass that test, but a denial of writes to one topic would still stop the writers of every other.
