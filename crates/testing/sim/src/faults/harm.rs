@@ -112,7 +112,10 @@ impl Strike<'_> {
             Some((name, size)) if dice.chance(0.5) => {
                 disk.truncate_file(&name, dice.within(0..=size))
             }
-            Some((name, _)) => disk.remove_file(&name),
+            Some((name, _)) => {
+                disk.remove_file(&name);
+                self.machine.has_a_deleted_file.set(true);
+            }
             None => {}
         }
     }

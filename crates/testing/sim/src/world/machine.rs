@@ -37,6 +37,8 @@ pub struct Machine {
     pub is_losing_power: Cell<bool>,
     /// Or has yet to have any. Only such a log may fail for want of space.
     pub has_lost_files: Cell<bool>,
+    /// Since it last started. The log must read that one to put it back.
+    pub has_a_deleted_file: Cell<bool>,
     /// All of them, for a while. A few bad sectors are no reason to stop.
     pub has_failed_reads: Cell<bool>,
     pub wall_skew_ms: Cell<i64>,
@@ -55,6 +57,7 @@ impl Machine {
             id,
             disk,
             has_lost_files: Cell::new(true),
+            has_a_deleted_file: Cell::new(false),
             spare: MemoryDisk::new(0),
             is_scrapped: Cell::new(false),
             backups: RefCell::default(),
@@ -122,6 +125,7 @@ impl Machine {
         }
         world.note(format_args!("{} starts", self.id));
         self.has_lost_files.set(false);
+        self.has_a_deleted_file.set(false);
         self.inbound.borrow_mut().drop_arrived(Instant::now());
         let process = Process::start(world, cluster, self, log, recovered);
         for peer in cluster.processes().filter(|peer| peer.id != self.id) {
@@ -175,7 +179,7 @@ impl Machine {
             || (matches!(error, LogError::Unreadable { .. }) && self.has_failed_reads.get())
             || (matches!(error, LogError::Io { .. }) && self.disk.reads_fail())
             // A deleted file has a bad sector. The real disk would be waited for, until a restart.
-            || (matches!(error, LogError::Unreadable { .. }) && self.has_lost_files.get())
+            || (matches!(error, LogError::Unreadable { .. }) && self.has_a_deleted_file.get())
             || (matches!(error, LogError::DiskFull { .. }) && self.has_lost_files.get());
         assert!(is_the_disk, "I11: broker {} stops on a sound disk: {error}", self.id);
         self.kill(world, cluster);
