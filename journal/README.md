@@ -353,6 +353,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Reads that failed for a while destroyed records](reads-that-failed-for-a-while.md).
 - [Deleted files were given up while they could not be read](deleted-files-that-could-not-be-read.md).
 - [Files that were deleted again during a wait were not put back](files-that-were-deleted-twice.md).
+- [A failed sync left the mark, if it came while a deleted file was put back](a-failed-sync-of-a-copy.md).
 - [A full log ended its broker when reads failed for a moment](no-room-while-reads-failed.md).
 - [The tests did not notice a missing sync, or a failed write that was acknowledged](syncs-that-no-test-watched.md).
 - [Changes were lost when a revival of the catalog was called off twice](changes-after-a-second-claim.md).

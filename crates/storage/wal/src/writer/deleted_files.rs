@@ -15,9 +15,10 @@ use memmap2::MmapMut;
 
 use super::SegmentWriter;
 use crate::disk::LARGEST_READ;
+use crate::error::is_out_of_space;
 use crate::format::frame::SegmentId;
 use crate::volume::Volume;
-use crate::{Disk, DiskFile, LogError, disk, identity_files};
+use crate::{Disk, DiskFile, LogError, disk, identity_files, mark};
 
 /// So a thousand segments are gone through in about four seconds.
 const SEGMENTS_IN_A_LOOK: usize = 64;
@@ -51,7 +52,11 @@ impl SegmentWriter {
     fn put_back_deleted_files(&self) -> Result<(), LogError> {
         let dir = self.disk.location();
         tracing::warn!(dir, "files of the log have been deleted, and are being put back");
-        let failed = |source| self.io_error("put back a deleted segment", source);
+        // A copy may have its full size by then, and a torn last block.
+        let failed = |source| match is_out_of_space(&source) {
+            true => self.io_error("put back a deleted segment", source),
+            false => mark::sync_failed(&*self.disk, self.volume.identity.broker, source),
+        };
         let mut copies = Vec::<SegmentCopy>::new();
         // Each round looks at every file, since somebody may delete them again while it waits.
         for round in 0.. {

@@ -61,6 +61,17 @@ fn a_copy_that_a_power_cut_left_unfinished_does_not_pass_for_a_whole_log() {
 }
 
 #[test]
+fn a_failed_sync_of_a_copy_erases_the_mark_as_any_other_does() {
+    let (disk, mut log) = seeded();
+    append(&mut log, A, 1, 1..=3, 600);
+    disk.remove_file(&disk.find(label(A, 1, 3).as_bytes()).unwrap().0);
+    disk.fail_next_sync();
+    let looked = log.look_at_disk();
+    assert!(matches!(looked, Err(LogError::SyncFailed { .. })), "{looked:?}");
+    assert!(open(&disk).1.values().all(|found| found.standing != Standing::Current));
+}
+
+#[test]
 fn reads_that_fail_for_a_moment_leave_no_holes_in_a_copy() {
     for count in 1..=5 {
         let (disk, mut log) = seeded();
