@@ -295,9 +295,12 @@ impl Machine for ShardMachine {
                 self.clean_stop = Some(stop);
                 replica.raft.expect_claim_until(until);
             }
-            (ShardEvent::Claimed(stop), Some(replica)) => {
-                replica.raft.claimed(stop);
-                self.has_news = true;
+            (ShardEvent::Claimed(stop), replica) => {
+                if let Some(replica) = replica {
+                    replica.raft.claimed(stop);
+                }
+                self.placement.seeds.clean_stop_claimed(stop, &mut self.around.out);
+                (self.housekeeping_at, self.has_news) = (now, true);
             }
             (ShardEvent::Vouch(only), Some(replica))
                 if only.is_none_or(|it| it == replica.log()) =>

@@ -168,7 +168,7 @@ impl Placement {
 
     /// For a shard that has no replica here, and no seed left for this broker to claim.
     fn start_mute_if_needed(&mut self, turn: &mut Turn, log: LogId, info: &ShardInfo) {
-        let seed = self.seeds.take_claimed(log, turn.out);
+        let seed = self.seeds.take_claimed(turn, log, info);
         let is_needed =
             seed.is_some() || info.replicas.contains(&turn.config.me) || is_awaited(turn, log);
         if !is_needed {

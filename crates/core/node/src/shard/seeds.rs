@@ -5,7 +5,8 @@
 //!
 //! Invariant (P9): a seed runs with a vote only if the grant was for this very seed, and its disk can
 //! have forgotten nothing since. So the seed and its claim both name the process that wrote it. A later
-//! one that finds it on disk needs the mark, and that name in the catalog, or else starts it mute.
+//! one that finds it on disk needs that name in the catalog, and the mark or the proof of a clean stop, or
+//! else starts it mute.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,7 +15,7 @@ use bytes::Bytes;
 use weir_catalog::{Catalog, Command, ShardInfo};
 use weir_index::ReadFailure;
 use weir_log::{
-    Change, Checkpoint, Damage, Membership, OwnDisk, Recovered, Registry, Standing, Vote,
+    Change, Checkpoint, CleanStop, Damage, Membership, OwnDisk, Recovered, Registry, Standing, Vote,
 };
 use weir_shard::Shard;
 use weir_types::{BootId, BrokerId, ClusterVersion, Incarnation, LogId, Moment, Position};
@@ -59,12 +60,11 @@ impl Seeds {
         &mut self,
         log: LogId,
         incarnation: Incarnation,
-        mut found: Recovered,
+        found: Recovered,
     ) -> Option<Recovered> {
         if found.vote.term > incarnation.first_term() || found.vote.voted_for.is_some() {
             return Some(found);
         }
-        found.clean_stop = None;
         self.on_disk.insert(log, found);
         self.perhaps_granted.insert(log);
         None
@@ -118,6 +118,16 @@ impl Seeds {
         }
     }
 
+    /// This process has claimed the proof of a clean stop, which stands in for the mark.
+    pub fn clean_stop_claimed(&mut self, stop: CleanStop, out: &mut Output) {
+        for (&log, seed) in &mut self.on_disk {
+            if seed.standing == Standing::Unproven && seed.clean_stop == Some(stop) {
+                (seed.standing, seed.clean_stop) = (Standing::Current, None);
+                out.write(log, Change::Prove);
+            }
+        }
+    }
+
     /// Whether the catalog's grant was for the seed that is on disk.
     pub fn is_granted(&self, log: LogId, info: &ShardInfo, me: BrokerId) -> bool {
         self.author(log).is_some_and(|it| info.seeded_by.get(&me) == Some(&it))
@@ -140,16 +150,25 @@ impl Seeds {
 
     /// The log is about to be started mute, as the catalog shows the seed as claimed. If the grant cannot have been for what
     /// is on disk, it was for a log that has been lost, and a fresh seed must not pass for that.
-    pub fn take_claimed(&mut self, log: LogId, out: &mut Output) -> Option<Recovered> {
+    pub fn take_claimed(
+        &mut self,
+        turn: &mut Turn,
+        log: LogId,
+        info: &ShardInfo,
+    ) -> Option<Recovered> {
         let is_ours = self.perhaps_granted.contains(&log);
         let mut seed = self.take(log)?;
         if !is_ours {
-            out.remove(log);
+            turn.out.remove(log);
             return None;
         }
         if seed.standing == Standing::Current {
             seed.standing = Standing::Unproven;
         }
+        // The proof may yet be claimed, and must give a vote only to the seed that was granted.
+        let is_named =
+            seed.seeded_by.is_some_and(|it| info.seeded_by.get(&turn.config.me) == Some(&it));
+        seed.clean_stop = seed.clean_stop.filter(|_| is_named);
         Some(seed)
     }
 

@@ -32,6 +32,8 @@ pub struct Broker {
     replies: BTreeMap<Ticket, Reply>,
     /// No upload ends, and no read of the log.
     pub jobs_hang: bool,
+    /// The claim of a clean stop gets no answer, but the test's.
+    pub claims_hang: bool,
     /// No flush ends from the first that writes to this log.
     pub flushes_hang_at: Option<LogId>,
     /// Without one, each job finds an empty bucket.
@@ -168,6 +170,7 @@ impl Broker {
             sent: Vec::new(),
             replies: BTreeMap::new(),
             jobs_hang: false,
+            claims_hang: false,
             flushes_hang_at: None,
             bucket: None,
             has_archived: false,
@@ -209,6 +212,9 @@ impl Broker {
             self.node.post(self.now, owner.done(run_blocking(job, &self.log.reader())));
         }
         for (owner, job) in round.bucket_jobs {
+            if self.claims_hang && matches!(job, job::BucketJob::ClaimCleanStop { .. }) {
+                continue;
+            }
             let is_download = matches!(job, job::BucketJob::DownloadCheckpoint { .. });
             let Some(job) = self.bucket_jobs.admit(job) else { continue };
             if let Some(bucket) = self.bucket.as_ref().filter(|_| is_download) {

@@ -238,3 +238,29 @@ async fn a_seed_that_was_not_granted_is_not_current_after_a_crash_in_its_probati
     let disk = with_a_seed(|it| [unnamed(it), rejoin].concat()).await;
     assert_eq!(open(&disk, BootId(4)).1[&LOG].standing, weir_log::Standing::Unproven);
 }
+
+/// The seed's other voter is down, so only the proof can give it a vote.
+#[tokio::test(start_paused = true)]
+async fn a_seed_that_was_granted_votes_after_a_clean_stop_and_no_other_does() {
+    for (name, turns_to_claim) in [(2, 1), (2, 1000), (9, 1), (9, 1000)] {
+        let disk = with_a_seed(|mut it| {
+            let Change::Reset(checkpoint) = &mut it[0] else { panic!("{:?}", it[0]) };
+            checkpoint.membership.voters.insert(OTHER);
+            it[2] = Change::SeededBy(BootId(name));
+            it[..4].to_vec()
+        });
+        let (disk, stop) = (disk.await, weir_log::CleanStop { number: 1, boot_id: BootId(3) });
+        open(&disk, stop.boot_id).0.close(stop).unwrap();
+        disk.power_loss();
+        let mut broker = Broker::new(disk, BootId(4));
+        broker.claims_hang = true;
+        for _ in 0..turns_to_claim {
+            broker.turn().await;
+        }
+        let claimed = job::Finished::CleanStopClaimed(Ok(true));
+        broker.notify(Event::Done(job::Done(LogId::Catalog, claimed)));
+        broker.run().await;
+        let standing = broker.view.unwrap().brokers[&ME].holdings[&LOG].remains.standing;
+        assert_eq!(standing == weir_log::Standing::Current, name == 2, "{name} {turns_to_claim}");
+    }
+}
