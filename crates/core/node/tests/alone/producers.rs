@@ -123,12 +123,19 @@ async fn a_move_whose_producers_the_target_has_no_room_for_is_called_off() {
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "is down: Err(LogFull)")]
 async fn a_partition_outlasts_a_target_whose_disk_fills_just_after_the_hand_over() {
+    // Whether they still fit turns on one segment of the log, so any one number may get by.
+    for hundreds in [60, 62, 65, 70] {
+        fill_the_disk_after_a_hand_over_of(hundreds).await;
+    }
+}
+
+async fn fill_the_disk_after_a_hand_over_of(hundreds: u64) {
     let (disk, to) = (founded_disk(), ShardId(1));
     disk.set_size(CAPACITY * 4);
     let mut broker = Broker::start(disk.clone(), BootId(2)).await;
     broker.create("scans", 1).await;
     broker.ask(Request::Catalog(Command::AddShards { total: 2, among: [ME].into() })).await;
-    for hundred in 0..60 {
+    for hundred in 0..hundreds {
         broker.run_and_archive().await;
         arrive(&mut broker, hundred * 100..(hundred + 1) * 100).await;
     }
@@ -157,6 +164,6 @@ async fn a_partition_outlasts_a_target_whose_disk_fills_just_after_the_hand_over
     for _ in 0..5 {
         broker.run_and_archive().await;
     }
-    assert_eq!(broker.produce_as(0, 0, 1).await, Ok(Offset(6000)), "room ends it");
+    assert_eq!(broker.produce_as(0, 0, 1).await, Ok(Offset(hundreds * 100)), "room ends it");
     assert!(while_short.is_ok(), "the partition is down: {while_short:?}");
 }
