@@ -11,5 +11,6 @@ mod reading;
 mod room;
 mod stale_catalog;
 mod survivor;
+mod unanswered;
 mod unsealed;
 mod versions;
