@@ -229,4 +229,5 @@ def test_nor_does_one_that_deletes_nothing_and_has_another_request_behind_it(sta
 
 @pytest.mark.xfail(strict=True, raises=UNDONE, reason="a request that is held on its way to the broker cannot be told from a new one")
 def test_nor_does_one_that_the_network_has_held(start_cluster):
-    assert retention_after_a_change_was_given_up(start_cluster, 3000000, "the network") == 3000000
+    # A broker that is starved for a moment has yet to learn of the later change, and so refuses this one.
+    assert retention_after_a_change_was_given_up(start_cluster, 3000000, "the network", rounds=5) == 3000000
