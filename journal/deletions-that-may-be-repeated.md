@@ -15,4 +15,4 @@ A repeat of a group's deletion gets NON_EMPTY_GROUP (68), which no client retrie
 **Cost.** Two new changes in a shard's log, from cluster version 4, and one more entry for each such request. A full table takes 600 KB in the catalog, and in a shard a quarter of what its groups may weigh, besides them.
 An honest deletion of a group can fail once, as one of a topic can, and also if the coordinator has moved just after that client id's last deletion of the name.
 
-**Later:** [three ways round the table](repeats-that-the-table-missed.md).
+**Later:** [ways round the table](repeats-that-the-table-missed.md).

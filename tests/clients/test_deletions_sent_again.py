@@ -110,6 +110,7 @@ def repeat_after_a_silence(operator, seconds):
     with contextlib.closing(LikeJava(operator.broker)) as first:
         assert first.delete() == 0
         time.sleep(seconds)
+    time.sleep(0.2)  # For half as long, its broker waits for a reset.
     operator.run("topic create scans")
     with contextlib.closing(LikeJava(operator.broker)) as second:
         assert second.delete() == 7 and "scans" in operator.topics(), "it is deleted again"
@@ -299,3 +300,57 @@ def test_so_does_one_whose_connection_ended_while_its_answer_was_on_its_way_to_t
             assert wire.commit(address, group, "scans", 0, 0) == 0
             with like_java(operator.broker) as again:
                 assert again.ask("DeleteGroups", 1, GroupsNames=[group])["Results"][0]["ErrorCode"] == NON_EMPTY_GROUP
+
+
+def test_so_does_one_whose_connection_was_closed_in_order_and_then_reset(operator):
+    """Java closes a socket for writing at once, and altogether when it next looks at its sockets."""
+    with contextlib.closing(LikeJava(operator.broker)) as unheard:
+        unheard.begin_to_delete()
+        assert unheard.socket.recv(1, socket.MSG_PEEK)
+        closed_at = time.monotonic()
+        unheard.socket.shutdown(socket.SHUT_WR)
+        time.sleep(0.01)
+    if time.monotonic() - closed_at > 0.09:
+        pytest.skip("this machine is too busy to reset it within the 100 ms that a broker waits")
+    time.sleep(0.2)
+    assert_that_a_repeat_is_refused(operator)
+
+
+@pytest.mark.parametrize("meanwhile", ["reordered", "created"])
+def test_so_does_one_of_more_offsets_than_one_entry_takes(operator, meanwhile):
+    operator.run("topic create routes --partitions 4095")
+    address, sizes = operator.broker.kafka, {"parcels": 1, "routes": 4095, "scans": 1}
+    topics = [{"Name": name, "Partitions": [{"PartitionIndex": it} for it in range(size)]} for name, size in sizes.items()]
+    delete = lambda link, topics: link.ask("OffsetDelete", 0, GroupId="billing", Topics=topics)["ErrorCode"]
+    if meanwhile == "reordered":
+        operator.run("topic create parcels")
+        topics.reverse()
+    assert wire.commit(address, "billing", "scans", 0, 0) == 0
+    with like_java(operator.broker) as unheard, like_java(operator.broker) as again:
+        assert delete(unheard, topics) == 0 and wire.committed(address, "billing", "scans", 0) == -1
+        if meanwhile == "reordered":
+            topics.reverse()
+        else:
+            operator.run("topic create parcels")
+        operator.write("scans", 100)
+        assert wire.commit(address, "billing", "scans", 0, 40) == 0
+        assert (delete(again, topics), wire.committed(address, "billing", "scans", 0)) == (NON_EMPTY_GROUP, 40)
+        assert (delete(again, topics), wire.committed(address, "billing", "scans", 0)) == (0, -1)
+
+
+def test_so_does_one_that_comes_to_the_next_coordinator(start_cluster):
+    cluster = start_cluster(shards=1, settings=QUICK)
+    operator = Operator(cluster.brokers[0])
+    operator.run("topic create scans")
+    operator.write("scans", 100)
+    cluster.wait_in_sync()
+    commit = lambda offset: wait_until(lambda: wire.commit(cluster.leader().kafka, "billing", "scans", 0, offset) == 0, "the commit")
+    delete = lambda link: link.ask("DeleteGroups", 1, GroupsNames=["billing"])["Results"][0]["ErrorCode"]
+    commit(100)
+    with like_java(first := cluster.leader()) as unheard:
+        assert delete(unheard) == 0
+        first.kill()
+    wait_until(lambda: cluster.leader() is not first, "another leader")
+    commit(40)
+    with like_java(cluster.leader()) as again:
+        assert (delete(again), wire.committed(cluster.leader().kafka, "billing", "scans", 0)) == (NON_EMPTY_GROUP, 40)

@@ -45,8 +45,7 @@ impl Deleter<'_> {
         self.of(1, name)
     }
 
-    /// By all that the request names, since what those names stand for may change before its repeat.
-    /// A long one is made in several parts.
+    /// By the names in this part of the request, since what they stand for may change before its repeat.
     pub fn of_offsets<'a>(
         self,
         group: &str,

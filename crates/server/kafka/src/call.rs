@@ -3,7 +3,6 @@
 use std::cell::{Cell, RefCell};
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use futures::{StreamExt, stream};
 use kafka_protocol::protocol::{Decodable, Encodable, StrBytes};
@@ -60,8 +59,8 @@ pub struct Client {
     /// It had not connected yet at this time.
     pub connected_after: Option<Instant>,
     pub kernel: Option<Box<dyn Kernel>>,
-    /// It has closed the connection itself, and had read every answer. Set just before this is dropped.
-    pub has_read_all: Arc<AtomicBool>,
+    /// It has closed the connection itself, and had read every answer. Locked until that is known.
+    pub has_read_all: Arc<tokio::sync::Mutex<bool>>,
     /// When a change of its was last made promptly.
     pub progress: Cell<Received>,
     pub deletions: RefCell<Answered>,

@@ -9,7 +9,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use kafka_protocol::messages::TopicName;
@@ -34,7 +33,8 @@ pub fn once<B: Backend>(
     call: &Call<'_, B>,
     of: impl FnOnce(Deleter) -> Deletion,
 ) -> Option<Deletion> {
-    let repeats = matches!(call.client.software.get(), Software::JavaOrFranzGo | Software::Sarama);
+    let repeats =
+        matches!(call.client.software.get(), Software::Java | Software::FranzGo | Software::Sarama);
     (repeats && call.view().catalog.checks_requests()).then(|| {
         let (user, at) = (call.client.login(), call.wire.backend.wall());
         of(Deleter { user, client_id: &call.frame.client_id(), at })
@@ -115,12 +115,16 @@ pub fn after_a_request<B: Backend>(wire: &Rc<Wire<B>>, client: &Client) {
         if let Ok(Ok(())) = timeout_at(repeats_until, is_told).await {
             return;
         }
-        if !is_late && has_read_all.load(Ordering::Acquire) && left_at.elapsed() < EXITS_WITHIN {
+        if !is_late && left_at.elapsed() < EXITS_WITHIN {
             // A proxy that has lost the answer ends its connection in the same way. But a tool has
             // exited before its script goes on to use the name again.
             let in_use = each(answers.iter().map(|it| is_in_use_again(backend, it))).await;
             let heard = zip(&*answers, &in_use).filter_map(|(it, in_use)| (!in_use).then_some(it));
-            if tell_keepers(backend, heard, repeats_until).await && !in_use.contains(&true) {
+            let has_read_all = *has_read_all.lock().await;
+            if has_read_all
+                && tell_keepers(backend, heard, repeats_until).await
+                && !in_use.contains(&true)
+            {
                 return;
             }
         }

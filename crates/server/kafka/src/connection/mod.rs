@@ -16,7 +16,6 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io::ErrorKind;
 use std::pin::Pin;
-use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
@@ -34,6 +33,7 @@ use crate::call::{Call, Client};
 use crate::dispatch::Running;
 use crate::frame::Frame;
 use crate::produce::{Checking, Producing};
+use crate::quirks::pipelining::Software;
 use crate::quirks::stranded::{Stranded, should_leave};
 use crate::routing::route;
 use crate::{Backend, Closed, Received, Wire};
@@ -171,18 +171,22 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         if !is_orderly || !is_all_sent || self.has_queued_change() {
             return;
         }
+        let mut has_read_all = self.client.has_read_all.lock().await;
+        // This wakes those who wait to tell of its deletions. They must see the names as they are now.
+        drop((self.client.elsewhere.take(), self.client.deletions.take()));
         // TLS ends in order even with bytes unread. The end of TCP, which tells, comes just after.
+        // Java ends even that in order, and resets it when it next looks at its sockets.
+        let is_java = self.client.software.get() == Software::Java;
         let kernel = self.client.kernel.as_ref();
         let until = Instant::now() + TCP_ENDS_WITHIN;
         while let Some(kernel) = kernel
             && self.has_had_change
-            && kernel.has_read_all().is_none()
+            && kernel.has_read_all().is_none_or(|so_far| so_far && is_java)
             && Instant::now() < until
         {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
-        let has_read_all = kernel.is_none_or(|it| it.has_read_all() == Some(true));
-        self.client.has_read_all.store(has_read_all, Ordering::Release);
+        *has_read_all = kernel.is_none_or(|it| it.has_read_all() == Some(true));
     }
 
     fn has_queued_change(&self) -> bool {

@@ -203,27 +203,31 @@ async fn delete_each<B: Backend>(
     request: &OffsetDeleteRequest,
 ) -> Result<Vec<i16>, Code> {
     let view = call.view();
-    let (mut codes, mut known) = (Vec::new(), Vec::new());
+    let (mut codes, mut named) = (Vec::new(), Vec::new());
     for topic in &request.topics {
-        let named = call.topic(&view, Operation::Read, &topic.name);
-        for asked in &topic.partitions {
-            let partition = named.partition(asked.partition_index, Code::CoordinatorLoadInProgress);
-            known.extend(partition.map(|partition| (codes.len(), &topic.name, partition)));
+        let found = call.topic(&view, Operation::Read, &topic.name);
+        for index in topic.partitions.iter().map(|it| it.partition_index) {
+            let partition = found.partition(index, Code::CoordinatorLoadInProgress);
+            named.push(((topic.name.as_str(), index), codes.len(), partition.ok()));
             codes.push(codes::of(partition));
         }
     }
-    for number in 0..known.len().div_ceil(limits::PARTITIONS_AT_ONCE).max(1) {
-        let part = known[number * limits::PARTITIONS_AT_ONCE..].iter();
-        let part = part.take(limits::PARTITIONS_AT_ONCE);
-        let partitions = part.clone().map(|(_, topic, id)| (topic.to_string(), *id)).collect();
+    // Each part is a deletion of its own. So a repeat must have each partition in the same part,
+    // whatever its order, and whichever topics exist by then.
+    named.sort_unstable_by_key(|&(name, ..)| name);
+    for number in 0..named.len().div_ceil(limits::PARTITIONS_AT_ONCE).max(1) {
+        let part = named.chunks(limits::PARTITIONS_AT_ONCE).nth(number).unwrap_or_default();
+        let known = part.iter().filter_map(|&((topic, _), place, id)| Some((place, topic, id?)));
+        let partitions = Vec::from_iter(known.clone().map(|(_, topic, id)| (topic.to_owned(), id)));
+        if partitions.is_empty() && number > 0 {
+            continue;
+        }
         let group = request.group_id.to_string();
-        let named = request.topics.iter().flat_map(|topic| {
-            topic.partitions.iter().map(|it| (topic.name.as_str(), it.partition_index))
-        });
-        let once = repeated_deletions::once(call, |by| by.of_offsets(&group, named, number));
+        let names = part.iter().map(|&(name, ..)| name);
+        let once = repeated_deletions::once(call, |by| by.of_offsets(&group, names, number));
         repeated_deletions::note_request(call, once.into_iter(), deadline(0)).await;
         match ask_each(call, GroupRequest::DeleteOffsets { group, partitions, once }).await {
-            Ok(answered) => part.zip(answered).for_each(|((place, ..), code)| codes[*place] = code),
+            Ok(answered) => known.zip(answered).for_each(|((place, ..), code)| codes[place] = code),
             // An earlier part has deleted its last offset, and so the group.
             Err(Code::GroupIdNotFound) if number > 0 => break,
             Err(code) => return Err(code),

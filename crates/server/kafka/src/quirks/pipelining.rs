@@ -80,7 +80,8 @@ pub enum Software {
     Unnamed,
     Sarama,
     KafkaPython,
-    JavaOrFranzGo,
+    Java,
+    FranzGo,
     Librdkafka,
     Other,
 }
@@ -91,7 +92,8 @@ impl Software {
             (2, _) => Self::Unnamed,
             (_, "sarama") => Self::Sarama,
             (_, "kafka-python") => Self::KafkaPython,
-            (_, "apache-kafka-java" | "kgo") => Self::JavaOrFranzGo,
+            (_, "apache-kafka-java") => Self::Java,
+            (_, "kgo") => Self::FranzGo,
             (_, "librdkafka") => Self::Librdkafka,
             (_, name) if name.starts_with("confluent-kafka-") => Self::Librdkafka,
             _ => Self::Other,
@@ -108,7 +110,8 @@ impl Software {
             Self::Unnamed if is_kafkajs => Pipelining::ReusesSequences,
             Self::Unnamed
             | Self::KafkaPython
-            | Self::JavaOrFranzGo
+            | Self::Java
+            | Self::FranzGo
             | Self::Librdkafka
             | Self::Other => Pipelining::Several,
         }
