@@ -11,7 +11,7 @@
 | a shard | a catalog that has caught up, and an answer from every broker that this wants there |
 | the catalog | 2 s in which brokers that it has never heard of can dial it, an answer from every voter that it wants, and [the archive](old-disks-and-the-archive.md) |
 
-If nobody could tell it, it goes on alone, since a single broker must start without the bucket. It then keeps brokers that it does not know away from its logs, and stops once one of them
+If nobody could tell it, it went on alone, so that a single broker could start without the bucket. It then keeps brokers that it does not know away from its logs, and stops once one of them
 names voters that it has never heard of.
 
 **Tests.** `test_an_old_disk_that_has_run_alone_stops_and_harms_nobody_once_it_hears_the_others`, `test_a_disk_from_when_it_was_the_only_replica_leads_no_second_log`, `test_the_first_broker_of_a_grown_cluster_does_not_lead_alone_on_an_old_disk`,
@@ -19,5 +19,4 @@ and `weir-sim run --growing`, which puts a founder's first disk back.
 
 **Cost.** A single broker that was stopped or rebooted starts 2 s later. One that crashed does not.
 
-**Still open.** What it acknowledges while it hears nobody is lost. To wait for the bucket or a vouch would cure that, but no single broker could then be rebooted during an outage of the bucket.
-`test_an_old_disk_that_hears_nobody_acknowledges_no_record_that_is_then_lost` is expected to fail.
+**Later.** What it acknowledged while it heard nobody was lost, so [it now waits for the bucket or a vouch](an-old-disk-that-heard-nobody.md).

@@ -6,7 +6,7 @@ import pytest
 
 from cluster import wait_until, weir
 from kits.old_disks import LOGS_ALONE, QUICK_SEALS, first_acknowledgement, holds_within, image_of, join, kill_at_once
-from kits.old_disks import put_back, reboot, spoil_the_catalogs_checkpoint, status_of, troubles_of
+from kits.old_disks import put_back, reboot, spoil_the_catalogs_checkpoint, status_of, troubles_of, vouch_when_asked
 from survivors import HOLE, follow_the_advice, replace_disks
 from traffic import Topic
 
@@ -48,8 +48,10 @@ def run_alone(start_cluster, tmp_path, the_bucket, starts, entries=0):
     reboot(cluster, first)
     put_back(first, image)
     # Each start takes it to a higher term.
-    for _ in range(starts):
+    for start in range(starts):
         first.restart()
+        if the_bucket == "is down" and not start:
+            vouch_when_asked(first)
         assert first_acknowledgement([first], PROBED, 0, b"on a fork", seconds=60) is not None
         # The others would take a shorter archive than their own for the wrong bucket.
         while (written := len(cluster.bucket.files("slots/*"))) <= segments and the_bucket != "is down":
@@ -274,6 +276,8 @@ def test_a_single_broker_shares_no_log_before_the_archive_knows_of_the_others(st
     if restart == "after a power cut":
         reboot(cluster, first)
     first.restart()
+    if restart == "after a power cut":
+        vouch_when_asked(first)
     topic.write(900)
 
     def is_shared():

@@ -6,7 +6,7 @@ import pytest
 
 from cluster import wait_until, weir
 from kits.old_disks import LOGS_ALONE, QUICK_SEALS, first_acknowledgement, forget_if_ended, holds_within
-from kits.old_disks import image_of, join, kill_at_once, put_back, reboot, status_of, troubles_of
+from kits.old_disks import image_of, join, kill_at_once, put_back, reboot, status_of, troubles_of, vouch_when_asked
 from survivors import follow_the_advice
 from traffic import Topic
 
@@ -257,7 +257,8 @@ def test_so_does_one_that_was_rebooted_while_it_really_was_alone(start_cluster, 
     assert_it_rejoins_unaided(first)
 
 
-def fork_the_first_broker(start_cluster, tmp_path, starts=4):
+def put_back_the_first_broker(start_cluster, tmp_path):
+    """On its disk from before the others joined. Neither they nor the bucket can tell it better."""
     cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
     (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
     probed = Topic(cluster, "probed", partitions=1)
@@ -268,15 +269,23 @@ def fork_the_first_broker(start_cluster, tmp_path, starts=4):
     topic.write(900)
     probed.write(50)
 
-    # Neither the others nor the bucket can tell it better. Each start takes it to a higher term.
     cluster.bucket.set_faults(down=True)
     kill_at_once(first, *others)
     reboot(cluster, first)
     put_back(first, image)
+    first.restart()
+    return cluster, topic, probed
+
+
+def fork_the_first_broker(start_cluster, tmp_path, starts=4):
+    """The operator vouches for it by mistake. Each start takes it to a higher term."""
+    cluster, topic, probed = put_back_the_first_broker(start_cluster, tmp_path)
+    first = cluster.brokers[0]
+    vouch_when_asked(first)
     for start in range(starts):
         if start:
             first.kill()
-        first.restart()
+            first.restart()
         assert first_acknowledgement([first], probed.name, 0, b"on a fork", seconds=60) is not None
     return cluster, topic, probed
 
@@ -329,14 +338,30 @@ def test_an_old_disk_that_has_been_told_so_takes_no_record_after_a_restart(start
     assert first_acknowledgement([first], probed.name, 0, b"kept", seconds=60) is not None
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="is lost"),
-    reason="it cannot be told from a single broker that starts without the bucket",
-)
 def test_an_old_disk_that_hears_nobody_acknowledges_no_record_that_is_then_lost(start_cluster, tmp_path):
-    cluster, topic, probed = fork_the_first_broker(start_cluster, tmp_path, starts=1)
-    for broker in cluster.brokers[1:]:
+    cluster, topic, probed = put_back_the_first_broker(start_cluster, tmp_path)
+    first, *others = cluster.brokers
+    offset = first_acknowledgement([first], probed.name, 0, b"on a fork", seconds=12)
+    assert offset is None, f"it runs alone, and the record at {offset} is lost"
+    for broker in others:
         broker.restart()
-    assert_it_can_be_replaced(cluster, topic)
-    assert probed.bounds(0)[1] > probed.count(), "the record that it acknowledged alone is lost"
+    wait_until(lambda: all(map(is_whole, cluster.brokers)), "it to catch up by itself")
+    assert sum(map(len, topic.read().values())) == topic.count()
+    assert probed.bounds(0)[1] == probed.count()
+
+
+@pytest.mark.parametrize("way_out", ["the bucket", "a vouch"])
+def test_a_single_broker_that_lost_power_during_an_outage_says_what_it_waits_for(start_cluster, way_out):
+    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
+    (broker,), topic = cluster.brokers, Topic(cluster, partitions=1)
+    topic.write(100)
+    cluster.bucket.set_faults(down=True)
+    broker.kill()
+    reboot(cluster, broker)
+    broker.restart()
+    if way_out == "a vouch":
+        vouch_when_asked(broker)
+    else:
+        wait_until(lambda: "it starts once that answers" in troubles_of(broker), "it to name the bucket")
+        cluster.bucket.set_faults(down=False)
+    assert first_acknowledgement([broker], topic.name, 0, b"another record", seconds=60) == topic.count()

@@ -5,7 +5,8 @@
 //! the archive's newest segment, once.
 //!
 //! Invariant (P9): from when the bucket has answered, such a broker serves no client and leads no
-//! catalog until its copy has that segment. It waits only so long for the answer (I3).
+//! catalog until its copy has that segment. It waits only so long for the answer (I3), unless it is the
+//! catalog's sole voter. That has no other witness, so it waits until the operator vouches.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -84,6 +85,10 @@ impl ArchiveWitness {
 
     pub fn is_awaited(&self, now: Moment) -> bool {
         matches!(self, Self::Unheard { awaited_until, .. } if awaited_until.is_none_or(|it| now < it))
+    }
+
+    pub fn is_unheard(&self) -> bool {
+        matches!(self, Self::Unheard { .. })
     }
 
     pub fn is_satisfied(&self) -> bool {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use weir_index::BucketError;
 use weir_log::CleanStop;
+use weir_raft::Trouble;
 use weir_types::{LogId, Moment};
 
 use super::Node;
@@ -27,10 +28,20 @@ impl Node {
     pub(super) fn hear_witnesses(&mut self, now: Moment) {
         self.copy.witness.poll(now, &self.copy.catalog, &mut self.out);
         let doubts = now - self.started_at < LISTENS_FOR_STRANGERS
-            || self.copy.witness.is_awaited(now)
+            || self.copy.witness.is_unheard()
             || self.copy.is_old_copy()
             || self.is_forked();
         self.copy.replica.doubt_being_alone(doubts);
+    }
+
+    /// After a power cut, a single broker's disk looks just like a copy from before its cluster grew.
+    pub(super) fn trouble_with_the_only_witness(&self, now: Moment) -> Option<String> {
+        let witness = &self.copy.witness;
+        let is_alone = matches!(self.copy.replica.trouble(), Some(Trouble::Alone));
+        let trouble = "catalog: it cannot prove its disk current, and only the bucket can tell; it \
+            starts once that answers. To go on without it, run `weir vouch`, but only if this disk \
+            was neither replaced nor rolled back";
+        (is_alone && witness.is_unheard() && !witness.is_awaited(now)).then(|| trouble.into())
     }
 
     /// Whether no voter of the catalog has a disk that is as new as the archive. A sole voter's old disk

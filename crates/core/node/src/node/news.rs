@@ -198,6 +198,8 @@ impl Node {
                 "catalog: the archive has gone on without this disk; start the other brokers"
                     .into(),
             );
+        } else if let Some(trouble) = self.trouble_with_the_only_witness(now) {
+            troubles.push(trouble);
         } else if let Some(trouble) = self.copy.replica.trouble() {
             troubles.push(format!("catalog: {trouble}"));
         }

@@ -1,7 +1,7 @@
 //! What a catalog's only voter does about brokers that it has never heard of.
 //!
-//! Its disk may be from before the cluster grew, and have started while it heard neither them nor the
-//! bucket. Its logs have then gone another way than theirs, perhaps in higher terms. So whenever it
+//! Its disk may be from before the cluster grew, and have started on a false vouch, or with a bucket
+//! that did not know of them. Its logs have then gone another way than theirs, perhaps in higher terms. So whenever it
 //! begins to run alone, it stores that a fork is possible, until its own log has other voters. The
 //! archive cannot rule that out, since the cluster may have grown while the bucket was down.
 //!
