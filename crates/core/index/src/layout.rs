@@ -26,8 +26,11 @@ const OBJECT_BYTES: usize = 32 << 20;
 /// its retention shortened, long after it was sealed.
 const TOPICS_APART: RangeInclusive<usize> = 4..=64;
 /// And so many of the largest whose records expire by date, since a neighbour's retention may be
-/// lengthened. With a PUT for every one, thousands of small topics would fill the log.
-const EXPIRING_APART: RangeInclusive<usize> = 64..=512;
+/// lengthened. That is every topic of a shard with 400 partitions, however quickly the range filled.
+/// With a PUT for every one of thousands, small topics would fill the log.
+const EXPIRING_APART: usize = 512;
+/// Of the topics that are left, so many classes of retention lie apart.
+const CLASSES_APART: RangeInclusive<usize> = 64..=512;
 /// Within those bounds, this many for each second that the range took to fill. A small log is cut
 /// every second or two at peak, and forty PUTs each time would cost more than they save.
 const TOPICS_APART_PER_S: f64 = 7.0;
@@ -161,10 +164,10 @@ fn by_owner(runs: Vec<FinishedRun>, affordable: usize) -> BTreeMap<Owner, Vec<Fi
     let range_bytes: usize = runs.iter().map(size).sum();
     let large = (range_bytes / PARTITIONS_APART).max(LEAST_PARTITION_APART);
     let [few, many] =
-        [TOPICS_APART, EXPIRING_APART].map(|it| affordable.clamp(*it.start(), *it.end()));
+        [TOPICS_APART, CLASSES_APART].map(|it| affordable.clamp(*it.start(), *it.end()));
     let mut topics_apart = largest(&runs, few, |run| Some(run.partition.topic));
-    topics_apart
-        .extend(largest(&runs, many, |run| run.retention_class.time.map(|_| run.partition.topic)));
+    let expiring = |run: &FinishedRun| run.retention_class.time.map(|_| run.partition.topic);
+    topics_apart.extend(largest(&runs, EXPIRING_APART, expiring));
     let classes_apart = largest(&runs, many, |run| {
         (!topics_apart.contains(&run.partition.topic)).then_some(run.retention_class)
     });
@@ -263,10 +266,10 @@ mod tests {
     #[test]
     fn topics_that_expire_lie_apart_as_far_as_the_puts_can_be_afforded() {
         let week = Duration::from_secs(7 * 86_400);
-        assert_eq!(objects(64, 100, |_| Some(week)), 64);
-        assert_eq!(objects(10_000, 100, |_| Some(week)), 64 + 1);
-        assert_eq!(objects(10_000, 60_000, |_| Some(week)), 420 + 1);
-        // From one to 10,000 weeks. What is left over spans seven powers of two.
-        assert_eq!(objects(10_000, 100, |topic| Some(week * (1 + topic))), 64 + 64 + 7);
+        assert_eq!(objects(512, 100, |_| Some(week)), 512);
+        assert_eq!(objects(10_000, 100, |_| Some(week)), 512 + 1);
+        assert_eq!(objects(10_000, 60_000, |_| Some(week)), 512 + 1);
+        // From one to 10,000 weeks. What is left over spans five powers of two.
+        assert_eq!(objects(10_000, 100, |topic| Some(week * (1 + topic))), 512 + 64 + 5);
     }
 }

@@ -1,0 +1,25 @@
+# Expired records stayed in a shard with a hundred topics
+
+**How it showed.** Among 102 topics on one shard, a small one's expired record stayed in the bucket for good after a neighbour's retention was lengthened.
+
+**Cause.** Only 64 topics of a range [lay apart](erasure-beside-a-lengthened-neighbour.md), unless it took over 9 s to fill. [A bound is needed](a-put-for-every-topic.md), but one so low only saved PUTs.
+
+**Fix.** The 512 largest topics that expire lie apart in every range (`index/layout.rs`). 4,000 partitions on nine shards are 445 each, so none shares even if each is a topic of its own. No format changed.
+
+**Test.** `test_so_they_do_among_a_hundred_topics`, and `topics_that_expire_lie_apart_as_far_as_the_puts_can_be_afforded`.
+
+**Cost.** None with up to 64 topics a shard. One shard, 40 s, a bucket that takes 0.5 s at p50 and 2 s at p99, one run each on a busy machine:
+
+| topics | offered, MB/s | log | PUTs before | after | acknowledged before | after |
+|---|---|---|---|---|---|---|
+| 400 | 30 | 2 GiB | 895 | 5,125 | 30 | 30 |
+| 400 | 12 | 512 MiB | 1,408 | 8,335 | 12 | 12 |
+| 2,000 | 4 | 128 MiB | 1,832 | 14,134 | 4 | 4 |
+| 400 | 30 | 128 MiB | 6,475 | 17,695 | 17.5 | 11.1 |
+
+So a log that is too small for its load pushes back sooner, and goes on sealing. The rest is reckoned, for 4,000 topics at 300 MB/s in ranges of 256 MiB: 500 objects a second instead of 70,
+or $6,500 a month instead of $900, and 11 days for a pass of the search for orphans. Deletion takes 1,000 a second. Smaller ranges make more,
+so a cluster with hundreds of topics a shard needs logs and memory that allow for ranges of full size.
+
+**Still open** beyond 512 topics in a range: `test_so_they_do_among_six_hundred` is expected to fail. Without any bound, the third row held producers back, and made 800 objects a second on one shard.
+Two such shards would outrun deletion, and then no topic's records would leave in time.
