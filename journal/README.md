@@ -231,6 +231,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Old disks gave out sealed offsets again](old-disks-and-the-archive.md).
 - [An old disk from a time with one voter led alone](a-sole-voters-old-disk.md).
 - [An old disk that heard nobody acknowledged records that were lost](an-old-disk-that-heard-nobody.md).
+- [A sole voter did not name the learner that it waited for](a-learner-that-was-not-named.md).
 - [A cluster that began small never got three replicas](growing-to-three-replicas.md).
 - [What the fixes cost in speed](what-the-fixes-cost.md).
 - [Suspicions that were refuted](suspicions-that-were-refuted.md), or had been cured.

@@ -132,6 +132,9 @@ impl View {
     fn missing_holders(&self, log: LogId, voters: &BTreeSet<BrokerId>) -> Vec<BrokerId> {
         let mut holders = voters.clone();
         holders.extend(self.logs.get(&log).into_iter().flat_map(|report| &report.members));
+        if log == LogId::Catalog {
+            holders.extend(&self.own.awaited_learners);
+        }
         match log {
             LogId::Shard(id, _) if !voters.is_empty() => holders.extend(self.replicas(id)),
             // Every broker has the catalog. Of a shard, nobody is left to say where it was.

@@ -64,6 +64,8 @@ pub struct OwnState {
     pub(crate) may_claim_seeds: bool,
     /// Those that this broker's replica of the catalog would ask after a power cut.
     pub(crate) catalog_voters_on_disk: BTreeSet<BrokerId>,
+    /// The learners that it waits for as the catalog's sole voter. Its copy may not have applied their coming.
+    pub(crate) awaited_learners: BTreeSet<BrokerId>,
     pub(crate) stopping: Stopping,
     /// Some peer hears another process under this broker's id.
     pub(crate) is_duplicate: bool,

@@ -1,12 +1,13 @@
 //! Whether this disk and this process still speak for their broker (I12), where that concerns the
 //! whole node. Each replica guards its own votes.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use weir_index::BucketError;
 use weir_log::CleanStop;
 use weir_raft::Trouble;
-use weir_types::{LogId, Moment};
+use weir_types::{BrokerId, LogId, Moment};
 
 use super::Node;
 use crate::archive_witness::ArchiveWitness;
@@ -34,10 +35,19 @@ impl Node {
         self.copy.replica.doubt_being_alone(doubts);
     }
 
+    pub(super) fn awaited_learners(&self) -> BTreeSet<BrokerId> {
+        match self.copy.replica.is_mute() && self.is_sole_voter() {
+            true => self.copy.replica.latest_membership().learners.clone(),
+            false => BTreeSet::new(),
+        }
+    }
+
     /// After a power cut, a single broker's disk looks just like a copy from before its cluster grew.
     pub(super) fn trouble_with_the_only_witness(&self, now: Moment) -> Option<String> {
         let witness = &self.copy.witness;
-        let is_alone = matches!(self.copy.replica.trouble(), Some(Trouble::Alone));
+        // A broker that is missing comes first, since it may know that the disk is old.
+        let is_alone = matches!(self.copy.replica.trouble(), Some(Trouble::Alone))
+            && self.awaited_learners().iter().all(|it| self.peer_table.brokers.contains_key(it));
         let trouble = "catalog: it cannot prove its disk current, and only the bucket can tell; it \
             starts once that answers. To go on without it, run `weir vouch`, but only if this disk \
             was neither replaced nor rolled back";

@@ -119,6 +119,7 @@ impl Node {
             has_caught_up: self.caught_up,
             may_claim_seeds: self.is_catalog_replicated,
             catalog_voters_on_disk: self.copy.replica.voters_on_disk().clone(),
+            awaited_learners: self.awaited_learners(),
             stopping: self.stopping,
             is_duplicate: self.duplicate,
             is_bucket_confirmed: self.bucket_check.may_write(&self.peer_table),

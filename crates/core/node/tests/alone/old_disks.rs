@@ -101,4 +101,8 @@ async fn a_disk_that_has_a_second_brokers_registration_waits_for_that_broker() {
     let view = old.view.unwrap();
     assert!(!view.caught_up, "it runs alone");
     assert_eq!(view.brokers[&ME].holdings[&LogId::Catalog].remains.standing, Standing::Unproven);
+    assert_eq!(
+        Vec::from_iter(view.advice().into_iter().next().map(|it| it.bring_back)),
+        [[second]]
+    );
 }
