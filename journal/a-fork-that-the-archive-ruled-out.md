@@ -13,3 +13,7 @@ To tell such a disk from a fork, the catalog would have to name each of that bro
 
 **What was left.** The fork had by then sealed its own records, so the revival that followed gave up what the others had not sealed.
 [A cluster no longer grows before the archive knows of it](growth-that-the-archive-did-not-know-of.md).
+
+**Tried again, and undone.** Since the archive now knows of growth, we let a start that it had confirmed count as no fork. The disk that was rebooted while alone then caught up by itself.
+But against a bucket that had lost the growth, as an old copy has, a fork no longer stopped, and superseded a healthy broker. `test_a_fork_that_the_archive_could_not_know_of_harms_no_other_log`
+and `test_a_longer_log_that_a_fork_has_sealed_over_is_read_but_takes_no_record` both failed. A wipe costs only time, so it stays.
