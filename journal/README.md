@@ -268,6 +268,9 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [The records that KafkaJS drops were never acknowledged](what-kafkajs-drops.md).
 - [A user with no ACL stopped other users' producers](waiting-fetches-that-held-the-budget.md).
 - [One user's memory grew with its connections, without bound](memory-that-was-not-charged.md).
+- [What a connection remembered was charged to nobody](tables-that-were-not-charged.md).
+- [Answers to deletions outlived their connections, without bound](answers-to-deletions-that-piled-up.md).
+- [One user could take the guard for KafkaJS's seeks from the others](a-full-table-of-rewinds.md).
 - [One user took nearly every turn of a shard's group queue](turns-for-groups-that-do-not-exist.md).
 - [One connection stopped every read of history on a broker](sipping-at-sealed-partitions.md).
 - [One wrong clock deleted all history](one-wrong-clock.md).

@@ -31,7 +31,7 @@ from test_revoking_without_the_bucket import alter
 from test_turns_of_one_user import leave_frame
 
 LIST_OFFSETS, API_VERSIONS, DESCRIBE_CONFIGS, ALTER_CONFIGS = 2, 18, 32, 33
-DELETE_TOPICS = 20
+DESCRIBE_GROUPS, DELETE_TOPICS = 15, 20
 GZIP, LZ4, ZSTD = 1, 3, 4
 WIDE = 2000
 
@@ -198,6 +198,12 @@ def empty_keys(target, stop):
     return repeat(target.connect, stop, kafka.frame(raw_groups.FIND_COORDINATOR, 4, b"\0\0" + keys + b"\0"))
 
 
+def remembered_groups(target, stop):
+    """In KafkaJS's version, for which the connection remembers each."""
+    names = array([string(f"{number:x}") for number in range(1024)])
+    return sit(target.connect, stop, kafka.frame(DESCRIBE_GROUPS, 2, names), 25)
+
+
 def in_turn(target, stop, requests, pause=0):
     """Sends each after the answer to the one before."""
     answers = 0
@@ -298,7 +304,7 @@ ATTACKS = {
     unread_pages: 1,
 }
 # These take so many connections that only their user's share of the threads' budgets bounds them.
-HOARDING = {padded_waits: 4, unread_fetches: 4, empty_keys: 64, leaves_of_absent_groups: 32}
+HOARDING = {padded_waits: 4, unread_fetches: 4, empty_keys: 64, leaves_of_absent_groups: 32, remembered_groups: 1}
 
 
 def on_a_group(attack):

@@ -1,6 +1,6 @@
 //! What a connection has to show about its last deletions: see `admin::repeated_deletions`.
 
-use std::sync::Arc;
+use std::sync::Weak;
 
 use tokio::sync::oneshot;
 use weir_group::Deletion;
@@ -12,8 +12,15 @@ pub struct Answered {
     pub leaving: Vec<Answer>,
     /// Their client may have stopped waiting for them.
     pub is_late: bool,
-    /// Those of each response that has left, and the task that waits to tell their keepers of it.
-    pub left: Vec<(Arc<[Answer]>, oneshot::Sender<()>)>,
+    /// Those of each response that has left, and the task that holds them until it has told their keepers.
+    pub left: Vec<(Weak<Vec<Answer>>, oneshot::Sender<()>)>,
+}
+
+impl Answered {
+    /// Besides what the tasks hold.
+    pub fn bytes(&self) -> usize {
+        self.left.capacity() * 128
+    }
 }
 
 /// It says that this deletion was made, or that the client's may be a repeat of it.
@@ -22,6 +29,13 @@ pub struct Answer {
     pub keeper: Keeper,
     /// `None` for a refusal.
     pub deleted: Option<Deleted>,
+}
+
+impl Answer {
+    pub fn bytes(&self) -> usize {
+        let Some(Deleted { name, partitions }) = &self.deleted else { return size_of::<Self>() };
+        size_of::<Self>() + name.len() + partitions.as_deref().map_or(0, size_of_val)
+    }
 }
 
 /// Whose log remembers a deletion.

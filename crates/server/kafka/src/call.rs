@@ -66,6 +66,8 @@ pub struct Client {
     pub deletions: RefCell<Answered>,
     /// What other threads know of it. This goes with each request that is forwarded, and comes back.
     pub elsewhere: Cell<Option<Box<Client>>>,
+    /// What the tables of that copy took when it last came back.
+    pub table_bytes_elsewhere: Cell<usize>,
 }
 
 impl Client {
@@ -93,7 +95,20 @@ impl Client {
             progress: Cell::default(),
             deletions: RefCell::default(),
             elsewhere: Cell::new(None),
+            table_bytes_elsewhere: Cell::new(0),
         }
+    }
+
+    /// What its requests have left behind, on whichever thread they were answered.
+    pub fn table_bytes(&self) -> usize {
+        self.unshared_table_bytes() + self.table_bytes_elsewhere.get() + self.admin_moves.bytes()
+    }
+
+    pub fn unshared_table_bytes(&self) -> usize {
+        self.acknowledged.bytes()
+            + self.rewinds.bytes()
+            + self.redirects.borrow().bytes()
+            + self.deletions.borrow().bytes()
     }
 
     /// The user who has logged in. Empty where nobody does.

@@ -29,6 +29,8 @@ pub enum Closed {
         "the client sat on memory, with requests or unread responses, and its user had no more"
     )]
     Stalled,
+    #[error("its user's connections had too much remembered about their partitions and groups")]
+    TablesFull,
     #[error("the client sent {api:?} without having logged in; give it a user and SASL")]
     NotLoggedIn { api: ApiKey },
     #[error("the client failed to log in: {0}")]
@@ -83,7 +85,7 @@ impl Closed {
             | Self::Malformed { .. }
             | Self::Unencodable { .. } => "bad_request",
             Self::Stalled => "stalled",
-            Self::Evicted => "evicted",
+            Self::Evicted | Self::TablesFull => "evicted",
             Self::UserDeleted => "user_deleted",
             Self::UnacknowledgedProduceFailed
             | Self::CoordinatorMoved

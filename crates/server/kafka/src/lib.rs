@@ -100,6 +100,8 @@ pub struct WireConfig {
     pub fetch_bytes: usize,
     /// For all of a thread's fetch sessions. Clients that get none send full requests instead.
     pub session_bytes: usize,
+    /// For the tables that a thread's connections keep between requests, beyond a small allowance for each.
+    pub table_bytes: usize,
     /// `None` lets anybody do anything.
     pub security: Option<Arc<Security>>,
     pub hang_ups: HangUps,
@@ -124,6 +126,7 @@ impl Default for WireConfig {
             patience: Duration::from_secs(3),
             fetch_bytes: 16 << 20,
             session_bytes: 64 << 20,
+            table_bytes: 64 << 20,
             security: None,
             hang_ups: HangUps::default(),
             rewinds: RecentRewinds::default(),
@@ -142,6 +145,7 @@ pub struct Wire<B> {
     backend: B,
     config: WireConfig,
     budget: Budget,
+    tables: Budget,
     read_buffer: ReadBuffer,
     sessions: Sessions,
     patterns: RecentPatterns,
@@ -171,6 +175,7 @@ impl<B: Backend> Wire<B> {
         Rc::new(Self {
             backend,
             budget: Budget::new(config.thread_bytes),
+            tables: Budget::new(config.table_bytes),
             read_buffer: ReadBuffer::default(),
             sessions: Sessions::new(config.session_bytes),
             patterns: RecentPatterns::default(),

@@ -121,6 +121,7 @@ async fn forward<B: Backend>(
     let _ =
         route.send(Forwarded { frame, account: account.for_another_thread(), client: copy, reply });
     let (copy, response) = answered.await.expect("threads end only with the process");
+    client.table_bytes_elsewhere.set(copy.unshared_table_bytes());
     client.elsewhere.set(Some(copy));
     response
 }

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use kafka_protocol::messages::TopicName;
@@ -21,12 +21,15 @@ use weir_node::{Reply, Request};
 
 use super::each;
 use crate::answered::{Answer, Answered, Deleted, Keeper};
+use crate::budget::Charge;
 use crate::call::{Call, Client};
 use crate::quirks::pipelining::Software;
 use crate::{Backend, Wire};
 
 /// A tool exits as soon as it has its answer. One that waits in vain behind a proxy stays for longer.
 const EXITS_WITHIN: Duration = Duration::from_secs(2);
+/// What the task takes that waits to hear of one response.
+const TASK_BYTES: usize = 2 << 10;
 
 /// `None` if this client repeats nothing, or no log could remember it yet.
 pub fn once<B: Backend>(
@@ -87,12 +90,16 @@ pub async fn note_request<B: Backend>(
         return;
     }
     let named = BTreeSet::from_iter(named.map(|it| it.subject));
-    let is_heard = |(answers, _): &mut (Arc<[Answer]>, _)| {
-        answers.iter().any(|it| named.contains(&it.deletion.subject))
+    let is_heard = |(answers, _): &mut (Weak<Vec<Answer>>, _)| {
+        answers
+            .upgrade()
+            .is_none_or(|all| all.iter().any(|it| named.contains(&it.deletion.subject)))
     };
     let heard = Vec::from_iter(call.client.deletions.borrow_mut().left.extract_if(.., is_heard));
     each(heard.into_iter().map(async |(answers, is_told)| {
-        if tell_keepers(&call.wire.backend, answers.iter(), deadline).await {
+        if let Some(answers) = answers.upgrade()
+            && tell_keepers(&call.wire.backend, answers.iter(), deadline).await
+        {
             let _ = is_told.send(());
         }
     }))
@@ -105,12 +112,19 @@ pub fn after_a_request<B: Backend>(wire: &Rc<Wire<B>>, client: &Client) {
     if leaving.is_empty() {
         return;
     }
-    let answers: Arc<[Answer]> = std::mem::take(leaving).into();
+    let mut answers = std::mem::take(leaving);
+    answers.shrink_to_fit();
+    let bytes = TASK_BYTES + answers.iter().map(Answer::bytes).sum::<usize>();
+    // They outlast the connection. Without room nothing is said of them, as if this broker had died.
+    let account = wire.tables.account(&client.user(), client.connection);
+    let Some(charge) = Charge::new(account, bytes) else { return };
+    let answers = Arc::new(answers);
     let (wire, left_at, (sender, is_told)) = (wire.clone(), Instant::now(), oneshot::channel());
     left.retain(|(_, sender)| !sender.is_closed());
-    left.push((answers.clone(), sender));
+    left.push((Arc::downgrade(&answers), sender));
     let has_read_all = client.has_read_all.clone();
     spawn_local(async move {
+        let _charge = charge;
         let (backend, repeats_until) = (&wire.backend, left_at + REPEATS_WITHIN);
         if let Ok(Ok(())) = timeout_at(repeats_until, is_told).await {
             return;

@@ -87,7 +87,7 @@ impl Ledger {
     }
 
     /// Those who hold nearly as much as the largest count too, or they would be dealt with one by one.
-    fn holds_too_much(&self, user: &str) -> bool {
+    pub fn holds_too_much(&self, user: &str) -> bool {
         let most = self.by_size.last().map_or(0, |&(bytes, _)| bytes);
         !self.has_room(user) && self.held_by(user) >= most / 2
     }

@@ -16,6 +16,7 @@
 mod ledger;
 mod loan;
 mod share;
+mod tables;
 
 use std::future::poll_fn;
 use std::sync::atomic::Ordering::Relaxed;
@@ -27,6 +28,7 @@ use futures::task::AtomicWaker;
 
 pub use loan::Loan;
 pub use share::Share;
+pub use tables::{Charge, Tables, hash_table_bytes};
 
 use crate::ConnectionId;
 use ledger::{Ledger, Need};

@@ -28,7 +28,7 @@ pub use arrival::{Arrival, Role};
 pub use inbox::ReadBuffer;
 
 use crate::api::Api;
-use crate::budget::{ALLOWANCE, Share};
+use crate::budget::{ALLOWANCE, Share, Tables};
 use crate::call::{Call, Client};
 use crate::dispatch::Running;
 use crate::frame::Frame;
@@ -69,6 +69,7 @@ struct Connection<'a, B: Backend, S> {
     client: &'a Client,
     stream: S,
     share: Share,
+    tables: Tables,
     inbox: Inbox,
     /// A produce that takes more than one turn to validate, or waits for admission. Nothing
     /// overtakes it.
@@ -115,12 +116,15 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         role: Option<Role>,
         belongs_here: &'a dyn Fn(Role) -> bool,
     ) -> Self {
-        let account = wire.budget.account(&client.user(), client.connection);
+        let user = client.user();
+        let [account, tables] =
+            [&wire.budget, &wire.tables].map(|it| it.account(&user, client.connection));
         Self {
             wire,
             client,
             stream,
             share: Share::new(account, wire.config.patience),
+            tables: Tables::new(tables, wire.config.patience),
             inbox,
             checking: None,
             permit: wire.config.admission.permit(client.connection),
@@ -146,7 +150,15 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
     /// Ends when the client hangs up, or with what another thread needs to carry on.
     async fn run(mut self) -> Result<Option<(S, Inbox, Option<Role>)>, Closed> {
         loop {
-            let pause = poll_fn(|cx| self.poll(cx)).await;
+            let pause = poll_fn(|cx| {
+                let pause = self.poll(cx);
+                let stays = matches!(pause, Poll::Pending | Poll::Ready(Ok(Pause::TurnIsOver)));
+                if stays && self.tables.poll(cx, self.client.table_bytes()).is_ready() {
+                    return Poll::Ready(Err(Closed::TablesFull));
+                }
+                pause
+            })
+            .await;
             self.note_how_it_ends(&pause).await;
             match pause? {
                 // A task that only woke itself would get dozens of turns before the thread next

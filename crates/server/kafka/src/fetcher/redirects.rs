@@ -6,6 +6,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 use weir_types::{Offset, PartitionId};
 
+use crate::budget::hash_table_bytes;
 use crate::codec::MAX_ELEMENTS;
 
 /// A round trip to a follower that refuses costs a reader up to 2.5 s, so it loses a fifth at most.
@@ -46,6 +47,10 @@ impl Redirects {
 
     pub fn forget_old(&mut self, now: Instant) {
         self.0.retain(|_, redirect| redirect.is_current(now));
+    }
+
+    pub fn bytes(&self) -> usize {
+        hash_table_bytes::<(PartitionId, Redirect)>(self.0.capacity())
     }
 
     pub fn note(&mut self, now: Instant, partition: PartitionId, offset: Offset) {

@@ -62,7 +62,7 @@ async fn commit_each<B: Backend>(
     if is_kafkajs {
         call.client.admin_moves.commits(&head.group);
     }
-    let client = is_kafkajs.then(|| same_client(call, &head.group));
+    let client = is_kafkajs.then(|| (call.client.user(), same_client(call, &head.group)));
 
     let (mut codes, parts) = split(call, &request, is_kafkajs);
     for part in parts {
@@ -83,9 +83,10 @@ async fn commit_each<B: Backend>(
         assert_eq!(answered.len(), places.len(), "one result for each partition");
         for ((place, partition), code) in places.into_iter().zip(answered) {
             codes[place] = code;
-            if let Some((client, presence)) = &client {
-                call.client.rewinds.note(&head.group, partition, code == backward());
-                call.wire.config.rewinds.note((client, presence), partition, code == backward());
+            if let Some((user, (client, presence))) = &client {
+                let is_backward = code == backward();
+                call.client.rewinds.note(&head.group, partition, is_backward);
+                call.wire.config.rewinds.note(user, (client, presence), partition, is_backward);
             }
         }
     }

@@ -122,9 +122,10 @@ async fn follows_a_rewind<B: Backend>(call: &Call<'_, B>, group: &str, asked: &A
     // After a join, a member asks where the group is because it has been given partitions.
     let may_have_reconnected =
         call.version() == kafkajs::OFFSET_FETCH_VERSION && !call.client.is_assigned.get();
+    let recent = &call.wire.config.rewinds;
     call.client.rewinds.include(group, partitions())
         || may_have_reconnected
-            && call.wire.config.rewinds.include(same_client(call, group), partitions()).await
+            && recent.include(&call.client.user(), same_client(call, group), partitions()).await
 }
 
 /// The group's offsets, and a view that is recent enough to say whose they are.

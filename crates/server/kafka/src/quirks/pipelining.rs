@@ -65,6 +65,11 @@ impl Acknowledged {
             ends.insert(to, sequence.first.saturating_add_unsigned(batch.record_count()));
         }
     }
+
+    /// A tree's nodes are about half full.
+    pub fn bytes(&self) -> usize {
+        self.0.borrow().len() * 2 * size_of::<(PartitionId, i32)>()
+    }
 }
 
 /// Whether KafkaJS could have sent this batch, in this version of Produce.

@@ -18,4 +18,5 @@ mod produce;
 mod racks;
 mod security;
 mod stranded;
+mod tables;
 mod versions;

@@ -145,7 +145,7 @@ async fn a_byte_that_keeps_a_large_read_alive_counts_as_all_of_it() {
     assert!(clients.iter().any(|client| client.server.is_finished()));
 }
 
-fn from(address: u8, wire: &Rc<Wire<Fake>>) -> Client {
+pub fn from(address: u8, wire: &Rc<Wire<Fake>>) -> Client {
     let peer = ([10, 0, 0, address], 5000).into();
     Client::served_by(|stream, id, _| {
         wire.clone().serve_alone(stream, id, peer, Listener::default())

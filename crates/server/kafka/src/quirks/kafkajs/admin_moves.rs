@@ -16,6 +16,8 @@ use std::time::Duration;
 use tokio::time::Instant;
 use weir_group::GroupRefusal;
 
+use crate::budget::hash_table_bytes;
+
 /// KafkaJS stops at these. Kafka had DescribeGroups v3 by the time it had JoinGroup v5.
 const DESCRIBE_VERSION: i16 = 2;
 const JOIN_VERSION: i16 = 5;
@@ -116,6 +118,10 @@ impl AdminMoves {
         let mut moves = self.moves();
         let key = moves.hasher().hash_one(group);
         moves.remove(&key);
+    }
+
+    pub fn bytes(&self) -> usize {
+        hash_table_bytes::<(u64, Move)>(self.moves().capacity())
     }
 
     fn moves(&self) -> MutexGuard<'_, HashMap<u64, Move>> {

@@ -20,6 +20,7 @@ use weir_types::PartitionId;
 pub use self::admin_moves::AdminMoves;
 pub use self::followers::is_its_fetch;
 pub use self::reconnects::{Presence, RecentRewinds};
+use crate::budget::hash_table_bytes;
 
 /// KafkaJS stops at this version of OffsetCommit. No release of Kafka did, so neither does any client
 /// that goes by Kafka's releases.
@@ -51,6 +52,10 @@ impl Rewinds {
             rewinds.clear();
         }
         rewinds.insert(key);
+    }
+
+    pub fn bytes(&self) -> usize {
+        hash_table_bytes::<(u64, PartitionId)>(self.0.borrow().capacity())
     }
 
     /// After a join, a member asks where the group is because it has been given partitions.

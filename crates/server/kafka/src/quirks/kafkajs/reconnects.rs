@@ -16,7 +16,9 @@ use weir_types::PartitionId;
 
 /// Longer than KafkaJS tries to connect again, and than its session.
 const KEPT_FOR: Duration = Duration::from_secs(60);
-const KEPT: usize = 1 << 16;
+const KEPT: usize = 80_000;
+/// A user may hold this many times what is left, so that it cannot take the guard from the others.
+const SHARE: usize = 7;
 /// A broken connection may look open from here. One that works has a heartbeat every 3 s.
 const SPEAKS_WITHIN: Duration = Duration::from_secs(4);
 
@@ -34,11 +36,16 @@ pub struct RecentRewinds(Arc<Mutex<Table>>, RandomState);
 #[derive(Debug, Default)]
 struct Table {
     rewinds: HashMap<(u64, PartitionId), Rewind>,
+    /// How many of them each user has. Only pruning drops a count of zero.
+    held: HashMap<u64, usize>,
+    /// When each user last had one that found no room. Any question of its may then follow that one.
+    overflows: HashMap<u64, Instant>,
     pruned_at: Option<Instant>,
 }
 
 #[derive(Debug)]
 struct Rewind {
+    user: u64,
     at: Instant,
     is_over: watch::Receiver<bool>,
 }
@@ -62,37 +69,51 @@ impl RecentRewinds {
     /// `client` is all that a client's next connection has in common with this one, and the group.
     pub(crate) fn note(
         &self,
+        user: &str,
         (client, presence): (impl Hash, &Presence),
         partition: PartitionId,
         is_backward: bool,
     ) {
         let (now, key, mut table) =
             (Instant::now(), (self.1.hash_one(client), partition), self.table());
-        table.rewinds.remove(&key);
+        let Table { rewinds, held, overflows, pruned_at } = &mut *table;
+        let mut give_back = |it: &Rewind| *held.get_mut(&it.user).expect("it was counted") -= 1;
+        rewinds.remove(&key).iter().for_each(&mut give_back);
         if !is_backward {
             return;
         }
-        if table.pruned_at.is_none_or(|at| now - at >= KEPT_FOR / 8) {
-            table.rewinds.retain(|_, it| now - it.at < KEPT_FOR);
-            table.pruned_at = Some(now);
+        if pruned_at.is_none_or(|at| now - at >= KEPT_FOR / 8) {
+            rewinds.extract_if(|_, it| now - it.at >= KEPT_FOR).for_each(|(_, it)| give_back(&it));
+            held.retain(|_, count| *count > 0);
+            overflows.retain(|_, at| now - *at < KEPT_FOR);
+            *pruned_at = Some(now);
         }
-        if table.rewinds.len() < KEPT {
+        let user = self.1.hash_one(user);
+        let count = held.entry(user).or_default();
+        if *count < SHARE * (KEPT - rewinds.len()) {
+            *count += 1;
             let is_over = presence.is_over.borrow_mut().get_or_insert_default().subscribe();
-            table.rewinds.insert(key, Rewind { at: now, is_over });
+            rewinds.insert(key, Rewind { user, at: now, is_over });
+        } else {
+            overflows.insert(user, now);
         }
     }
 
     /// Whether a question about these partitions is the second half of a seek back.
     pub(crate) async fn include(
         &self,
+        user: &str,
         (client, presence): (impl Hash, &Presence),
         partitions: impl Iterator<Item = PartitionId>,
     ) -> bool {
-        let client = self.1.hash_one(client);
+        let (user, client) = (self.1.hash_one(user), self.1.hash_one(client));
+        if self.table().overflows.get(&user).is_some_and(|at| at.elapsed() < KEPT_FOR) {
+            return true;
+        }
         let mut committers: Vec<watch::Receiver<bool>> = Vec::new();
         for partition in partitions {
             let table = self.table();
-            let Some(Rewind { at, is_over }) = table.rewinds.get(&(client, partition)) else {
+            let Some(Rewind { at, is_over, .. }) = table.rewinds.get(&(client, partition)) else {
                 continue;
             };
             let is_known = committers.iter().any(|it| it.same_channel(is_over));
@@ -129,12 +150,12 @@ mod tests {
     }
 
     async fn is_refused(recent: &RecentRewinds, client: &str) -> bool {
-        recent.include((client, &Presence::new()), once(scans())).await
+        recent.include("hub", (client, &Presence::new()), once(scans())).await
     }
 
     fn rewound() -> (RecentRewinds, Presence) {
         let (recent, member) = (RecentRewinds::default(), Presence::new());
-        recent.note(("billing", &member), scans(), true);
+        recent.note("hub", ("billing", &member), scans(), true);
         (recent, member)
     }
 
@@ -146,6 +167,26 @@ mod tests {
         assert!(is_refused(&recent, "billing").await && !is_refused(&recent, "other").await);
         sleep(KEPT_FOR).await;
         assert!(!is_refused(&recent, "billing").await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_users_rewinds_leave_room_for_those_of_another() {
+        let (recent, member) = (RecentRewinds::default(), Presence::new());
+        (0..2 * KEPT).for_each(|client| recent.note("thief", (client, &member), scans(), true));
+        recent.note("hub", ("billing", &member), scans(), true);
+        assert!(is_refused(&recent, "billing").await && !is_refused(&recent, "other").await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_rewind_that_found_no_room_is_not_taken_for_none() {
+        let (recent, member) = (RecentRewinds::default(), Presence::new());
+        (0..KEPT).for_each(|client| recent.note("hub", (client, &member), scans(), true));
+        recent.note("hub", ("billing", &member), scans(), true);
+        assert!(is_refused(&recent, "billing").await);
+
+        sleep(KEPT_FOR).await;
+        recent.note("hub", ("audit", &member), scans(), true);
+        assert!(is_refused(&recent, "audit").await && !is_refused(&recent, "billing").await);
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,0 +1,86 @@
+//! Charges its user for the tables that a connection keeps between requests, to cope with its client.
+//!
+//! Some of them guard against lost records, so they are never trimmed to make room. The connection is
+//! closed instead, which each guard has to survive anyway.
+//!
+//! They have a budget of their own. They last, and would otherwise leave their user's requests no room,
+//! and a burst of requests would cost it idle connections.
+
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use tokio::time::{Instant, Sleep, sleep};
+
+use super::{ALLOWANCE, Account};
+
+/// About what a hash table of `T` takes, with its spare slots and their control bytes.
+pub fn hash_table_bytes<T>(capacity: usize) -> usize {
+    capacity * 8 / 7 * (size_of::<T>() + 1)
+}
+
+/// Counts against its user until it is dropped.
+pub struct Charge {
+    account: Account,
+    bytes: usize,
+}
+
+impl Charge {
+    /// `None` if the user has no room.
+    pub fn new(account: Account, bytes: usize) -> Option<Self> {
+        account.has_room().then(|| {
+            let mut charge = Self { account, bytes: 0 };
+            charge.set(bytes);
+            charge
+        })
+    }
+
+    fn set(&mut self, bytes: usize) {
+        let (tab, before) = (&*self.account.tab, std::mem::replace(&mut self.bytes, bytes));
+        if before != bytes {
+            tab.ledger().change(&tab.user, before, bytes);
+        }
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}
+
+pub struct Tables {
+    charge: Charge,
+    patience: Duration,
+    /// Runs while anything is charged, since another user may come to need the room.
+    timer: Option<Pin<Box<Sleep>>>,
+}
+
+impl Tables {
+    pub fn new(account: Account, patience: Duration) -> Self {
+        Self { charge: Charge { account, bytes: 0 }, patience, timer: None }
+    }
+
+    /// They now take `bytes`. Ready when the connection must be closed to free them.
+    pub fn poll(&mut self, cx: &mut Context, bytes: usize) -> Poll<()> {
+        let has_grown = bytes.saturating_sub(ALLOWANCE) > self.charge.bytes;
+        self.charge.set(bytes.saturating_sub(ALLOWANCE));
+        if self.charge.bytes == 0 {
+            self.timer = None;
+            return Poll::Pending;
+        }
+        let tab = &*self.charge.account.tab;
+        let must_give_back = || tab.ledger().holds_too_much(&tab.user);
+        if has_grown && must_give_back() {
+            return Poll::Ready(());
+        }
+        let timer = self.timer.get_or_insert_with(|| Box::pin(sleep(self.patience)));
+        loop {
+            ready!(timer.as_mut().poll(cx));
+            if must_give_back() {
+                return Poll::Ready(());
+            }
+            timer.as_mut().reset(Instant::now() + self.patience);
+        }
+    }
+}

@@ -1,0 +1,12 @@
+# One user could take the guard for KafkaJS's seeks from the others
+
+**How it showed.** In review, and then in a unit test. After one user had committed backward 65,536 times in a minute, another's seek back was not remembered beyond its connection.
+If that broke before the question, KafkaJS would be given the higher offset, and skip what it meant to read again.
+
+**Cause.** All users shared one table, and a rewind that found it full was dropped.
+
+**Fix.** A user may hold seven times what the others have left, of 80,000. If a rewind of its finds no room, every question that could follow one is refused to that user for a minute.
+
+**Tests.** `one_users_rewinds_leave_room_for_those_of_another`, `a_rewind_that_found_no_room_is_not_taken_for_none`.
+
+**Cost.** After 70,000 backward commits in a minute, that user's KafkaJS monitors get errors for a minute, and so do its consumers that reconnect and ask before they join again.
