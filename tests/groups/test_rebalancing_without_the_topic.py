@@ -33,3 +33,36 @@ def test_a_librdkafka_group_that_rebalanced_while_its_topic_was_gone_reads_the_n
     finally:
         leader.close()
         newcomer.close()
+
+
+def test_so_does_one_whose_leader_does_not_subscribe_to_that_topic(start_cluster):
+    cluster = start_cluster(brokers=1, settings=QUICK)
+    operator, read = Operator(cluster.brokers[0]), []
+    for topic in "scans", "routes", "vans":
+        operator.run(f"topic create {topic}")
+    settings = {"bootstrap.servers": cluster.brokers[0].kafka, "group.id": "billing", "auto.offset.reset": "earliest"}
+    members = [Consumer(settings | {"heartbeat.interval.ms": 100, "topic.metadata.refresh.interval.ms": 3000}) for _ in range(3)]
+    leader, reader, newcomer = members
+
+    def poll():
+        read.extend(it.value() for member in members for it in member.consume(10, 0.02) if not it.error())
+        return True
+
+    def delete_as_it_rejoins(*_):
+        if "scans" in operator.topics() and not read:
+            operator.run("topic delete scans")
+            read.append(b"")
+
+    try:
+        leader.subscribe(["routes"])
+        assert within(30, lambda: poll() and leader.assignment())
+        reader.subscribe(["scans"], on_revoke=delete_as_it_rejoins)
+        assert within(30, lambda: poll() and reader.assignment())
+        newcomer.subscribe(["vans"])
+        assert within(30, lambda: poll() and newcomer.assignment())
+        operator.run("topic create scans")
+        operator.write("scans", 1)
+        assert within(30, lambda: poll() and any(read)), "the group reads nothing"
+    finally:
+        for member in members:
+            member.close()

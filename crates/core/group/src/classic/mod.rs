@@ -120,16 +120,22 @@ impl ClassicGroup {
         if self.awaits_joins() { Err(GroupRefusal::RebalanceInProgress) } else { Ok(()) }
     }
 
-    /// Rebalances if a topic that the leader subscribes to is newer than its assignment, and nobody has
-    /// any of it. librdkafka does not join again by itself if the topic is back as it last knew it.
+    /// Rebalances if somebody subscribes to a new topic, and nobody has any of it. librdkafka does not
+    /// join again by itself if the topic is back as it last knew it.
     pub fn notice_new_topics(&mut self, now: Moment, topics: &dyn KnownTopics, out: &mut Outbox) {
-        self.next_topic = Some(topics.next_id());
-        let Some(leader) = self.members.get(&self.agreement.leader) else { return };
-        let metadata = leader.profile.metadata(&self.agreement.protocol);
-        let subscribed = metadata.and_then(|it| subscription::topics(it)).into_iter().flatten();
-        let is_new = |name: &&str| topics.named(name).is_some_and(|it| leader.fence.excludes(it));
-        let names = subscribed.filter_map(|name| str::from_utf8(name).ok());
-        let mut unread = BTreeSet::from_iter(names.filter(is_new));
+        let looked_before = self.next_topic.replace(topics.next_id());
+        let mut unread = BTreeSet::new();
+        for member in self.members.values() {
+            // A fence only stands in for the last look. It may never move on, or pass a topic that was
+            // created while the leader assigned.
+            let Some(first_new) = member.fence.0.map(|it| looked_before.unwrap_or(it)) else {
+                continue;
+            };
+            let metadata = member.profile.metadata(&self.agreement.protocol);
+            let subscribed = metadata.and_then(|it| subscription::topics(it)).into_iter().flatten();
+            let names = subscribed.filter_map(|name| str::from_utf8(name).ok());
+            unread.extend(names.filter(|it| topics.named(it).is_some_and(|id| id >= first_new)));
+        }
         if unread.is_empty() {
             return;
         }

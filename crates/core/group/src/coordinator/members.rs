@@ -56,8 +56,10 @@ impl Coordinator {
         topics: &dyn KnownTopics,
         Heartbeat { group, caller }: &Heartbeat,
     ) -> Result<GroupReply, GroupRefusal> {
+        // A heartbeat waits for no turn, so this is left to a later one while others wait for theirs.
         if let Some(LiveGroup::Classic(live)) = self.live.get(group)
             && live.has_topics_to_notice(&caller.member, topics)
+            && self.queue.is_open(now)
         {
             let (members, weight) = self.live.size(group);
             self.queue.charge_for_reading(now, members, weight);

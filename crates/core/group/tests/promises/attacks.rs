@@ -157,3 +157,23 @@ fn a_flood_keeps_no_other_user_waiting_whichever_group_it_names() {
         assert!(flood.iter().filter(|ticket| stage.replies.contains_key(ticket)).count() < 10);
     }
 }
+
+#[test]
+fn heartbeats_between_creations_of_topics_keep_no_other_user_waiting() {
+    let mut stage = with_a_heavy_group();
+    let GroupReply::Described(hog) =
+        stage.ask_in_turn(GroupRequest::Describe { group: "hog".into() })
+    else {
+        panic!("it has gone")
+    };
+    for _ in 0..2000 {
+        stage.topics.create("scratch");
+        for member in &hog.members {
+            let caller = Caller { member: member.member.clone(), ..Caller::default() };
+            stage.ask(GroupRequest::Heartbeat(Heartbeat { group: "hog".into(), caller }));
+        }
+        stage.wait(Duration::from_millis(1));
+    }
+    let join = Join { user: "billing".into(), member_id_required: true, ..newcomer() };
+    stage.ask_in_turn(GroupRequest::Join(join));
+}

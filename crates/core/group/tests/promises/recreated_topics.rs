@@ -174,3 +174,52 @@ fn a_group_rebalances_once_for_a_topic_that_was_missing_when_its_leader_assigned
     stage.fail_over();
     assert_eq!(stage.heartbeat(&member), GroupReply::Done);
 }
+
+#[test]
+fn other_topics_bring_no_rebalance_while_the_leader_holds_one_that_was_created_again() {
+    let wanting = || Join { protocols: offering(&["range"], "returns"), ..newcomer() };
+    let mut stage = Stage::new();
+    let member = take(&mut stage, wanting(), &["scans"]);
+    // It commits nothing for this one, so its fence stays where it is.
+    stage.topics.create("scans");
+    stage.topics.create("returns");
+    assert_eq!(stage.heartbeat(&member), refused(RebalanceInProgress));
+    let member = take(&mut stage, Join { member: Some(member.member), ..wanting() }, &["scans"]);
+    stage.topics.create("depots");
+    assert_eq!(stage.heartbeat(&member), GroupReply::Done);
+}
+
+#[test]
+fn a_group_rebalances_for_a_topic_that_was_created_while_its_leader_assigned() {
+    let wanting =
+        |member| Join { member, protocols: offering(&["range"], "returns"), ..newcomer() };
+    let mut stage = Stage::new();
+    let member = take(&mut stage, wanting(None), &[]);
+    assert_eq!(stage.heartbeat(&member), GroupReply::Done);
+    // A coordinator cannot tell whether this came before the leader's metadata, or after.
+    stage.topics.create("returns");
+    let member = take(&mut stage, wanting(Some(member.member)), &[]);
+    assert_eq!(stage.heartbeat(&member), refused(RebalanceInProgress));
+    let member = take(&mut stage, wanting(Some(member.member)), &[]);
+    assert_eq!(stage.heartbeat(&member), GroupReply::Done);
+}
+
+#[test]
+fn a_group_rebalances_for_a_missing_topic_whichever_member_subscribes_to_it() {
+    for topic in ["returns", "depots"] {
+        let mut stage = Stage::new();
+        let wanting = |topic| Join { protocols: offering(&["range"], topic), ..newcomer() };
+        let joins = ["returns", "depots"].map(|it| stage.send(GroupRequest::Join(wanting(it))));
+        stage.wait(LULL);
+        let members = joins.map(|it| caller(&stage.joined(it)));
+        let assignments = Vec::from(members.clone().map(|it| (it.member, vec![0; 6].into())));
+        for caller in members.clone() {
+            let (group, assignments) = (GROUP.into(), assignments.clone());
+            let sync = SyncGroup { group, caller, assignments, ..Default::default() };
+            stage.send(GroupRequest::Sync(sync));
+        }
+        stage.topics.create(topic);
+        let answers = members.map(|it| stage.heartbeat(&it));
+        assert!(answers.contains(&refused(RebalanceInProgress)), "nobody reads {topic}");
+    }
+}

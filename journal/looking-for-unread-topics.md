@@ -1,0 +1,18 @@
+# The look for unread topics could stop other users' groups, and missed some topics
+
+**How it showed.** A review of [that look](a-rebalance-without-the-topic.md) found four faults, each shown by a test.
+
+1. One user with a group of 3 MiB sent a heartbeat after each creation of a topic. No other group of that shard could then join, for many times as long as that had gone on.
+2. A leader held a topic that had been created again, and committed nothing for it. Its assignor left another topic out. Every creation of any topic then rebalanced the group.
+3. A librdkafka member that was not the leader still never read its topic again.
+4. A topic that was created between the leader's metadata and its SyncGroup was not noticed.
+
+**Cause.** The look was charged to the queue of costly requests, but a heartbeat waits for no turn, so the debt had no bound. It read only the leader's subscription.
+And it took the topic's age from the fence, which stays behind a topic that was created again, and otherwise moves on at the SyncGroup.
+
+**Fix.** It looks only while nobody waits and the queue has credit. It reads every member's subscription. A topic is new if it was created since the last look, and the fence serves only for the first.
+
+**Test.** In that order: `heartbeats_between_creations_of_topics_keep_no_other_user_waiting`, `other_topics_bring_no_rebalance_while_the_leader_holds_one_that_was_created_again`,
+`test_so_does_one_whose_leader_does_not_subscribe_to_that_topic` and `a_group_rebalances_for_a_topic_that_was_created_while_its_leader_assigned`.
+
+**Cost.** A busy coordinator looks at a later heartbeat. The group of case 2 still rebalances once for each new coordinator. Case 4 is caught only if this coordinator had looked at the group before.
