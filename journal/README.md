@@ -347,6 +347,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A group read nothing for 45 s after its topic was created again](an-expulsion-that-was-not-logged.md).
 - [A group that rebalanced while its topic was gone never read the next one](a-rebalance-without-the-topic.md).
 - [The look for unread topics could stop other users' groups, and missed some topics](looking-for-unread-topics.md).
+- [Expulsions stopped other groups, and a flood left leavers unanswered](paying-for-roll-calls.md).
 - [One key that was never answered stopped a shard's sealing](one-key-that-never-answers.md).
 - [An empty segment beyond a gap kept a broker from starting on a full disk](an-empty-segment-beyond-a-gap.md).
 - [The local bucket showed an object before its name was on disk](an-object-shown-before-its-sync.md).

@@ -22,6 +22,10 @@ impl Coordinator {
                 let walked = self.live.consumer(name).map_or(0, |group| group.cost_of(heartbeat));
                 unless_small((items + walked / limits::RUN_WEIGHT, bytes + walked))
             }
+            // It sets off a roll call, as a leave does.
+            GroupRequest::Commit(commit) if self.may_expel(commit) => {
+                Some((members + items, bytes))
+            }
             GroupRequest::Commit(_)
             | GroupRequest::Peek { .. }
             | GroupRequest::DeletionsAnswered(_) => unless_small((items, bytes)),

@@ -39,15 +39,12 @@ impl Coordinator {
                 }
             });
         }
-        // It drops its id when it is answered, so the next coordinator must not wait for that id.
-        let is_classic = || matches!(self.live.get(&group), Some(LiveGroup::Classic(_)));
-        let is_expelled = has_recreated_topics && caller.is_some() && is_classic();
-        if offsets.is_empty() && is_expelled {
-            self.bid_farewell(now, groups, &group, (ticket, GroupReply::Each(results)));
-            return Ok(None);
-        } else if offsets.is_empty() {
+        if offsets.is_empty() {
             return Ok(Some(GroupReply::Each(results)));
         }
+        // It drops its id when it is answered, so the next coordinator must not wait for that id.
+        let is_expelled =
+            has_recreated_topics && matches!(self.live.get(&group), Some(LiveGroup::Classic(_)));
         let awaited = if is_expelled && !self.call_roll_at_once(now, groups, &group) {
             Awaited::Expulsion { group: group.clone(), ticket, screened: results }
         } else {
@@ -57,6 +54,14 @@ impl Coordinator {
         let change = GroupChange::Commit { group, charge, from_member, offsets };
         self.outbox.propose(change, awaited);
         Ok(None)
+    }
+
+    pub(super) fn may_expel(&self, commit: &Commit) -> bool {
+        let Some(LiveGroup::Classic(live)) = self.live.get(&commit.group) else { return false };
+        let fence = live.fence(commit.caller.as_ref());
+        let given = commit.offsets.iter().map(|(partition, _)| partition);
+        let mut partitions = given.chain(commit.resets.iter().map(|(partition, _)| partition));
+        commit.caller.is_some() && partitions.any(|it| fence.excludes(it.topic))
     }
 
     pub(super) fn delete_offsets(

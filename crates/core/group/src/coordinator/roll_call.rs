@@ -32,6 +32,8 @@ const AFTER_A_REQUEST: Duration = Duration::from_millis(100);
 pub(super) struct RollCalls {
     calls: BTreeMap<Arc<str>, RollCall>,
     timers: BTreeSet<(Moment, Arc<str>)>,
+    /// The timers of those for which members wait.
+    awaited: BTreeSet<(Moment, Arc<str>)>,
 }
 
 struct RollCall {
@@ -101,6 +103,7 @@ impl RollCalls {
 
     fn take(&mut self, name: &str) -> Option<RollCall> {
         let (name, call) = self.calls.remove_entry(name)?;
+        self.awaited.remove(&(call.at, name.clone()));
         self.timers.remove(&(call.at, name));
         Some(call)
     }
@@ -108,24 +111,27 @@ impl RollCalls {
     fn put(&mut self, name: &str, call: RollCall) {
         let name = Arc::<str>::from(name);
         self.timers.insert((call.at, name.clone()));
+        if !call.farewells.is_empty() {
+            self.awaited.insert((call.at, name.clone()));
+        }
         self.calls.insert(name, call);
     }
 }
 
 impl Coordinator {
     pub(super) fn next_roll_call(&self) -> Moment {
-        self.roll_calls
-            .timers
-            .first()
-            .map_or(Moment::NEVER, |(at, _)| self.queue.paid_at().max(*at))
+        let RollCalls { timers, awaited, .. } = &self.roll_calls;
+        let next = timers.first().map_or(Moment::NEVER, |(at, _)| self.queue.paid_at().max(*at));
+        awaited.first().map_or(next, |(at, _)| next.min(*at))
     }
 
-    /// Takes only the time that the `queue` has to spare.
+    /// Takes only the time that the `queue` has to spare, unless a member waits for the answer to a
+    /// request that has had its turn. Another user's flood may leave no time at all.
     pub(super) fn call_rolls(&mut self, now: Moment, groups: &Groups) {
-        while self.queue.has_credit(now)
-            && let Some((_, name)) =
-                self.roll_calls.timers.first().filter(|it| it.0 <= now).cloned()
-        {
+        loop {
+            let RollCalls { timers, awaited, .. } = &self.roll_calls;
+            let timers = if self.queue.has_credit(now) { timers } else { awaited };
+            let Some((_, name)) = timers.first().filter(|it| it.0 <= now).cloned() else { return };
             let call = self.roll_calls.take(&name).expect("a timer has its call");
             self.call_in_turn(now, groups, &name, call);
         }
@@ -197,7 +203,9 @@ impl Coordinator {
         }));
         let has_changed = absences != stored.absences;
         if has_changed {
-            self.queue.charge_for_logging(now, weight);
+            // The entry has only their ids and times, however heavy the group is.
+            let bytes = absent.iter().map(|(id, _)| id.len() + size_of::<Duration>()).sum();
+            self.queue.charge_for_logging(now, bytes);
             let change = GroupChange::Absences { group: name.into(), absences };
             let awaited = Awaited::Farewells(std::mem::take(&mut call.farewells));
             call.proposal = Some(self.outbox.propose(change, awaited));

@@ -177,3 +177,55 @@ fn heartbeats_between_creations_of_topics_keep_no_other_user_waiting() {
     let join = Join { user: "billing".into(), member_id_required: true, ..newcomer() };
     stage.ask_in_turn(GroupRequest::Join(join));
 }
+
+#[test]
+fn members_that_leave_together_are_answered_during_another_users_flood() {
+    let mut stage = with_a_heavy_group();
+    stage.coordinator.set_version(weir_types::ClusterVersion::THIRD);
+    let [_, leavers @ ..] = stage.settle([(); 3].map(|()| newcomer()));
+    stage.is_slow = true;
+    let tickets = leavers.each_ref().map(|it| stage.send(leave(it)));
+    for _ in 0..1000 {
+        let request = GroupRequest::Describe { group: "hog".into() };
+        stage.call(GroupCall { user: "mallory".into(), request });
+    }
+    for _ in 0..20 {
+        stage.decide(true);
+        stage.wait(Duration::from_millis(100));
+    }
+    assert!(!stage.replies.contains_key(&weir_types::Ticket(stage.tickets)), "the flood has ended");
+    assert_eq!(tickets.map(|it| stage.replies.contains_key(&it)), [true; 2]);
+}
+
+#[test]
+fn expulsions_from_a_heavy_group_keep_no_other_user_waiting() {
+    let mut stage = Stage::new();
+    stage.coordinator.set_version(weir_types::ClusterVersion::THIRD);
+    let protocols = vec![Protocol { name: "range".into(), metadata: vec![0; 3 << 20].into() }];
+    let joins = vec![newcomer(); 50].into_iter().chain([Join { protocols, ..newcomer() }]);
+    let tickets = Vec::from_iter(joins.map(|it| stage.send(GroupRequest::Join(it))));
+    stage.wait(LULL * 2);
+    let members = Vec::from_iter(tickets.iter().map(|it| caller(&stage.joined(*it))));
+    let assignments =
+        Vec::from_iter(members.iter().map(|it| (it.member.clone(), vec![0; 6].into())));
+    for caller in members.clone() {
+        let (group, assignments) = (GROUP.into(), assignments.clone());
+        stage.send(GroupRequest::Sync(SyncGroup {
+            group,
+            caller,
+            assignments,
+            ..Default::default()
+        }));
+    }
+    stage.wait(LULL * 2);
+
+    let recreated = stage.topics.create("scans");
+    let commits =
+        Vec::from_iter(members.iter().map(|it| stage.send(commit(Some(it), &[(recreated, 9)]))));
+    let join = Join { group: "other".into(), member_id_required: true, ..newcomer() };
+    stage.ask_in_turn(GroupRequest::Join(join));
+    assert!(commits.iter().filter(|ticket| stage.replies.contains_key(ticket)).count() < 10);
+    stage.wait(Duration::from_secs(1));
+    let expelled = GroupReply::Each(vec![Err(UnknownMember)]);
+    assert!(commits.iter().all(|it| stage.replies.get(it) == Some(&expelled)));
+}
