@@ -5,18 +5,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kafka_protocol::messages::FetchResponse;
+use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep};
-use weir_kafka::{Wire, WireConfig};
-use weir_node::{Fetched, Refusal, Reply, Request};
-use weir_types::{LeaderEpoch, Offset, stamp};
+use weir_catalog::{Command, Rejection};
+use weir_kafka::{Backend, Wire, WireConfig};
+use weir_node::{Fetched, Records, Refusal, Reply, Request};
+use weir_types::{LeaderEpoch, Offset, UNSEALED_OFFSET_LIMIT, stamp};
 
 use crate::client::{Client, fetch};
-use crate::fake::{Fake, batch, settle, tail};
+use crate::fake::{Fake, batch, cold, settle, tail};
 
 const AWAY: Duration = Duration::from_secs(1);
 const THREAD_BYTES: usize = 1 << 20;
 
-fn batch_at(offset: u64, size: usize) -> Bytes {
+pub fn batch_at(offset: u64, size: usize) -> Bytes {
     let mut batch = batch(size).to_vec();
     stamp(&mut batch, Offset(offset), LeaderEpoch(1));
     batch.into()
@@ -40,7 +42,10 @@ async fn poll(
 
 /// Is passed over at offset 60 twice. Then the range arrives, with these `records`.
 async fn passed_over(wire: &Rc<Wire<Fake>>, fake: &Fake, records: &Bytes) -> Client {
-    let mut client = Client::on(wire);
+    pass_over(Client::on(wire), fake, records).await
+}
+
+pub async fn pass_over(mut client: Client, fake: &Fake, records: &Bytes) -> Client {
     for _ in 0..2 {
         assert_eq!(poll(fake, &mut client, 60, tail(&[])).await, (0, Bytes::new()));
         sleep(AWAY).await;
@@ -94,4 +99,76 @@ async fn copies_take_a_third_of_the_budget_at_most_and_go_with_their_connections
         drop(clients);
         settle().await;
     }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn it_gets_none_that_the_node_does_not_vouch_for_now() {
+    let behind = tail(&[]).map(|it| Fetched { end: Offset(60), ..it });
+    let at_leader = tail(&[]).map(|it| Fetched { records: Records::AtLeader, ..it });
+    for (answer, code) in [(Err(Refusal::NotLeader), 6), (at_leader, 6), (behind, 0), (cold(), 0)] {
+        let (wire, fake) = tight();
+        let mut client = passed_over(&wire, &fake, &batch_at(60, 1000)).await;
+        assert_eq!(poll(&fake, &mut client, 60, answer).await, (code, Bytes::new()));
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn it_gets_none_of_a_former_topic_of_that_name() {
+    let (wire, fake) = tight();
+    let mut client = passed_over(&wire, &fake, &batch_at(60, 1000)).await;
+    fake.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+    fake.free_names();
+    fake.create("scans", &[]);
+    assert_eq!(poll(&fake, &mut client, 60, tail(&[])).await, (0, Bytes::new()));
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn it_gets_none_that_a_revival_has_given_up_during_its_fetch() {
+    let (wire, fake) = tight();
+    let mut client = passed_over(&wire, &fake, &batch_at(60, 1000)).await;
+    client.send(&fetch(&[(1, 60)]), 12).await;
+    settle().await;
+    for (&shard, info) in fake.view().catalog.shards() {
+        let (incarnation, among) = (info.incarnation, Default::default());
+        fake.apply(Command::Revive { shard, incarnation, among, salvage: Box::default() }).unwrap();
+    }
+    let archive =
+        |segment| fake.apply(Command::Archived { segment, through: fake.view().catalog.version() });
+    if let Err(Rejection::WrongSegment { next }) = archive(Default::default()) {
+        archive(next).unwrap();
+    }
+    let revived = tail(&[]).map(|it| Fetched { end: Offset(UNSEALED_OFFSET_LIMIT), ..it });
+    fake.answer(Reply::Fetched(vec![revived])).await;
+    let response: FetchResponse = client.receive().await;
+    assert_eq!(response.responses[0].partitions[0].records, Some(Bytes::new()));
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_copy_keeps_to_the_limits_of_the_fetch_that_gets_it() {
+    let [first, second] = [60, 61].map(|offset| batch_at(offset, 1000));
+    let both = Bytes::from([first.clone(), second].concat());
+    for (of_all, of_each) in [(1, 1 << 20), (1 << 20, 1), (1500, 1 << 20), (1 << 20, 1500)] {
+        let (wire, fake) = tight();
+        let mut client = passed_over(&wire, &fake, &both).await;
+        let mut request = fetch(&[(1, 60)]).with_max_bytes(of_all);
+        request.topics[0].partitions[0].partition_max_bytes = of_each;
+        client.send(&request, 12).await;
+        fake.answer(Reply::Fetched(vec![tail(&[])])).await;
+        let response: FetchResponse = client.receive().await;
+        assert_eq!(response.responses[0].partitions[0].records.as_ref(), Some(&first));
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_copy_is_dropped_when_memory_is_short() {
+    let (wire, fake) = tight();
+    let mut client = passed_over(&wire, &fake, &batch_at(60, THREAD_BYTES / 32)).await;
+    // Most of a frame, whose end never comes.
+    let mut hog = Client::on(&wire);
+    hog.stream.write_u32(THREAD_BYTES as u32).await.unwrap();
+    hog.write(&vec![0; THREAD_BYTES * 4 / 5]).await;
+    sleep(AWAY / 2).await;
+    drop(hog);
+    settle().await;
+    assert_eq!(poll(&fake, &mut client, 60, tail(&[])).await, (0, Bytes::new()));
 }

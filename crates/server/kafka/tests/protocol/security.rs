@@ -10,7 +10,8 @@ use weir_access::{
 use weir_catalog::Command;
 use weir_kafka::{Closed, Listener, Security, Wire, WireConfig};
 
-use crate::client::{Client, frame, name, produce, sized};
+use crate::backlogs::{batch_at, pass_over};
+use crate::client::{Client, fetch, frame, name, produce, sized};
 use crate::fake::{Fake, batch};
 use crate::versions::Tour;
 
@@ -247,4 +248,15 @@ async fn after_the_oldest_handshake_tokens_travel_bare() {
         client.write(&sized(token.as_bytes())).await;
         assert_eq!(client.read_frame().await.is_ok(), is_right);
     }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn what_was_read_ahead_is_not_given_to_a_user_who_may_no_longer_read() {
+    let fake = Fake::by_hand();
+    add(&fake, Permission::Allow, (ResourceKind::Topic, Read));
+    let mut client = pass_over(logged_in(&fake, "van").await, &fake, &batch_at(60, 1000)).await;
+    add(&fake, Permission::Deny, (ResourceKind::Topic, Read));
+    let response = client.call(&fetch(&[(1, 60)]), 12).await;
+    let said = &response.responses[0].partitions[0];
+    assert_eq!((said.error_code, said.records.clone().unwrap()), (29, Bytes::new()));
 }
