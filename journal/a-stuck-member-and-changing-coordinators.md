@@ -17,12 +17,16 @@ Only time after an answered heartbeat counts. A delay is forgotten when the memb
 
 **Cause.** Its join ended its delay, and the wait for its assignments began none.
 
-**Fix.** The wait for a leader's assignments counts too, from its first heartbeat on. A join no longer ends the part of a delay that earlier coordinators logged.
-The new generation ends it for all but the leader, and its assignments end the leader's. When its time is up, the leader alone is put out.
+**Fix.** The wait for a leader's assignments counts too, from its first heartbeat on. It is logged apart from the wait for a join, and a join does not end it.
+Its assignments do, or a generation that another member leads. When its time is up, the leader alone is put out.
 
 **Tests.** `test_a_leader_that_never_assigns_is_put_out_after_its_rebalance_timeout`, `a_leader_that_never_assigns_has_its_timeout_only_once_and_goes_alone`, `a_leader_that_has_assigned_at_last_has_a_whole_timeout_again`.
 
-**Cost.** No format changed, so the log does not tell the two waits apart. A leader whose join took nearly all its timeout under earlier coordinators has only the rest in which to assign, and 2 s at least.
+**What was tried first.** One number stood for both waits, so no member's join could end it. That put out healthy members: one that had taken 280 s of its 300 s to join
+had 44 s under the next coordinator, to assign or to join once more. `what_a_leaders_join_took_is_not_taken_from_its_time_to_assign`,
+`what_a_leader_took_to_assign_is_not_taken_from_its_time_to_join` and `a_member_that_has_joined_at_last_has_a_whole_timeout_for_its_next_join` show it.
+
+**Cost.** One more field in that entry and in checkpoints, from cluster version 4. Assignments that a change of coordinator interrupts are begun again, and the time of all attempts adds up.
 
 **What is left.** A newcomer is not in the log until the group has been assigned, and gets a new id from each coordinator. If it leads and never assigns, no coordinator can know it again:
 `a_newcomer_that_leads_and_never_assigns_has_its_timeout_only_once` is expected to fail. It leads only if the group is new or its leader has gone.

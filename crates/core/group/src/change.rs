@@ -74,10 +74,11 @@ pub enum GroupChange {
     Delays {
         group: String,
         delays: Delays,
+        in_assigning: Delays,
     },
 }
 
-/// The members that have been told to join again or to give up partitions, and for how long in all.
+/// The members that have been told to act, and for how long in all.
 pub type Delays = PersistentMap<Arc<str>, Duration>;
 
 /// The members that have not been heard since a change of coordinator, and what is left of their

@@ -1,6 +1,6 @@
 //! How long a member has kept its group waiting, over all coordinators: for its join, for its assignments
 //! if it leads, or for partitions that it is to give up. Without this each coordinator would give it a whole
-//! rebalance timeout.
+//! rebalance timeout. A leader has one delay for its join and another for its assignments.
 //!
 //! Invariant: only time after a coordinator has answered the member's heartbeat counts against it.
 

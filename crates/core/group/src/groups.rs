@@ -94,8 +94,9 @@ impl Groups {
                 group.absences = group.of_members(absences);
                 GroupOutcome::Done
             }),
-            GroupChange::Delays { group, delays } => self.edit(group, |group| {
+            GroupChange::Delays { group, delays, in_assigning } => self.edit(group, |group| {
                 group.delays = group.of_members(delays);
+                group.delays_in_assigning = group.of_members(in_assigning);
                 GroupOutcome::Done
             }),
         };

@@ -77,6 +77,17 @@ impl LiveGroup {
         either!(self, group => group.resume_delay(id, earlier))
     }
 
+    pub fn delay_in_assigning(&self, id: &str) -> Option<Delay> {
+        let Self::Classic(group) = self else { return None };
+        group.members.get(id).map(|member| member.delay_in_assigning)
+    }
+
+    pub fn resume_delay_in_assigning(&mut self, id: &str, earlier: Duration) {
+        if let Self::Classic(group) = self {
+            group.resume_delay_in_assigning(id, earlier);
+        }
+    }
+
     /// A consumer group counts, from its first member's request on.
     pub fn has_members(&self) -> bool {
         !matches!(self, Self::Classic(group) if group.members.is_empty())

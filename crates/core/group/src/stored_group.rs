@@ -31,6 +31,8 @@ pub(crate) struct Group {
     pub absences: Absences,
     /// Likewise.
     pub delays: Delays,
+    /// Likewise. Kept apart, since a leader has a whole timeout to join and another to assign.
+    pub delays_in_assigning: Delays,
     pub weight: usize,
 }
 
@@ -117,6 +119,7 @@ impl Group {
             Err(refusal) => return Err(refusal),
         }
         (self.absences, self.delays) = (self.of_members(&self.absences), Delays::default());
+        self.delays_in_assigning = Delays::default();
         Ok(())
     }
 
@@ -137,6 +140,7 @@ impl Group {
         for id in replaced {
             self.absences.remove_cow(id);
             self.delays.remove_cow(id);
+            self.delays_in_assigning.remove_cow(id);
         }
         if self.consumers.is_none() {
             self.group_metadata = Arc::default();

@@ -46,13 +46,13 @@ impl ClassicGroup {
         let changes_nothing = join.protocol_type == self.agreement.protocol_type
             && old.is_some_and(|old| self.changes_nothing(&id, has_restarted, &old, &profile));
         // If it leads, it has yet to assign.
-        let delay = self.members.get(&id).map(|member| member.delay.earlier);
+        let delay = self.members.get(&id).map(|member| member.delay_in_assigning.earlier);
         if let Some(former) = &former {
             self.supersede(now, former, &id, out);
         }
         self.agreement.protocol_type.clone_from(&join.protocol_type);
         let mut member = Member::new(profile.into(), fence, now);
-        member.delay.earlier = delay.unwrap_or_default();
+        member.delay_in_assigning.earlier = delay.unwrap_or_default();
 
         if changes_nothing {
             self.insert(id.clone(), member);

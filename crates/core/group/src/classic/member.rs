@@ -22,7 +22,10 @@ pub(crate) struct Member {
     /// It was loaded from the log, and has not been heard since.
     pub is_absent: bool,
     pub session_ends: Moment,
+    /// In joining.
     pub delay: Delay,
+    /// Only if it leads.
+    pub delay_in_assigning: Delay,
     /// Its join while the group gathers joins, and its sync at any other time.
     held: Option<Ticket>,
 }
@@ -37,6 +40,7 @@ impl Member {
             is_absent: false,
             session_ends,
             delay: Delay::default(),
+            delay_in_assigning: Delay::default(),
             held: None,
         }
     }

@@ -159,13 +159,15 @@ impl ClassicGroup {
 
     /// Notes what a member's heartbeat was answered. Returns whether a timer may have become earlier.
     pub fn note_answer(&mut self, now: Moment, id: &str) -> bool {
-        let is_awaited = self.awaits(id);
+        let (is_awaited, awaits_joins) = (self.awaits(id), self.awaits_joins());
         let member = self.members.get_mut(id).expect("its heartbeat was heard");
         if !is_awaited && self.loaded_at + member.profile.session_timeout <= now {
             // Whoever wanted the rebalance that it held up has given up.
-            member.delay = Delay::default();
+            (member.delay, member.delay_in_assigning) = Default::default();
         }
-        is_awaited && member.held().is_none() && member.delay.tell(now)
+        let must_act = is_awaited && member.held().is_none();
+        let delay = if awaits_joins { &mut member.delay } else { &mut member.delay_in_assigning };
+        must_act && delay.tell(now)
     }
 
     /// Whether the rebalance needs this member's join, or its assignments.
@@ -181,6 +183,12 @@ impl ClassicGroup {
     pub fn resume_delay(&mut self, id: &str, earlier: Duration) {
         if let Some(member) = self.members.get_mut(id) {
             member.delay.earlier = earlier;
+        }
+    }
+
+    pub fn resume_delay_in_assigning(&mut self, id: &str, earlier: Duration) {
+        if let Some(member) = self.members.get_mut(id) {
+            member.delay_in_assigning.earlier = earlier;
         }
     }
 

@@ -45,7 +45,7 @@ impl ClassicGroup {
         {
             self.assign(&sync.assignments, topics, room)?;
             self.phase = Phase::Stable;
-            self.identify(&sync.caller.member, None)?.delay = Delay::default();
+            self.identify(&sync.caller.member, None)?.delay_in_assigning = Delay::default();
             self.save(now, out);
         }
         self.identify(&sync.caller.member, None)?.hold(ticket, out);
@@ -130,8 +130,8 @@ impl ClassicGroup {
             self.refuse_held(now, &GroupRefusal::RebalanceInProgress, out);
             self.phase = Phase::Joining { deadline: now + self.rebalance_timeout() };
             if let Some(leader) = self.members.get_mut(&self.agreement.leader) {
-                // It was told to assign, and has not heard yet that it is to join instead.
-                leader.delay.told_at = None;
+                // It is no longer asked to assign.
+                leader.delay_in_assigning.told_at = None;
             }
         }
     }
@@ -191,19 +191,19 @@ impl ClassicGroup {
 
     fn start_generation(&mut self, now: Moment, out: &mut Outbox) {
         let deadline = now + self.rebalance_timeout();
+        self.members.values_mut().for_each(|member| member.delay = Delay::default());
         let joined = self.members.iter().filter(|(_, member)| member.held().is_some());
         let joined: Vec<String> = joined.map(|(id, _)| id.clone()).collect();
         let Some(first) = joined.first() else {
             // Only absent static members are left, and none of them can lead.
             self.phase = Phase::Joining { deadline };
-            self.members.values_mut().for_each(|member| member.delay = Delay::default());
             return;
         };
         if !joined.contains(&self.agreement.leader) {
             self.agreement.leader.clone_from(first);
         }
         let followers = self.members.iter_mut().filter(|(id, _)| **id != self.agreement.leader);
-        followers.for_each(|(_, member)| member.delay = Delay::default());
+        followers.for_each(|(_, member)| member.delay_in_assigning = Delay::default());
         self.agreement.generation = next(self.agreement.generation);
         self.agreement.protocol = self.elect_protocol().unwrap_or_default();
         self.phase = Phase::Syncing { deadline };
@@ -295,11 +295,11 @@ impl ClassicGroup {
         awaited.map(|member| member.delay.deadline(timeout)).max().unwrap_or(Moment::NEVER)
     }
 
-    /// When a leader that has yet to assign will have had it. That includes what its joins took before.
+    /// When a leader that has yet to assign will have had it.
     fn end_of_leaders_delay(&self) -> Moment {
         let leader = self.members.get(&self.agreement.leader);
         let leader = leader.filter(|_| matches!(self.phase, Phase::Syncing { .. }));
-        leader.map_or(Moment::NEVER, |it| it.delay.deadline(self.rebalance_timeout()))
+        leader.map_or(Moment::NEVER, |it| it.delay_in_assigning.deadline(self.rebalance_timeout()))
     }
 
     fn rebalance_timeout(&self) -> Duration {

@@ -72,8 +72,11 @@ impl RollCalls {
             live.end_session_by(id, if left.is_zero() { now } else { now + GRACE.max(*left) });
         }
         stored.delays.into_iter().for_each(|(id, earlier)| live.resume_delay(id, *earlier));
-        let at = now
-            + if stored.absences.len() + stored.delays.len() == 0 { GRACE } else { BETWEEN_CALLS };
+        for (id, earlier) in &stored.delays_in_assigning {
+            live.resume_delay_in_assigning(id, *earlier);
+        }
+        let noted = stored.absences.len() + stored.delays.len() + stored.delays_in_assigning.len();
+        let at = now + if noted == 0 { GRACE } else { BETWEEN_CALLS };
         let farewells = self.take(name).map(|call| call.farewells).unwrap_or_default();
         self.put(name, RollCall { farewells, ..RollCall::new(now, at) });
     }
@@ -220,16 +223,20 @@ impl Coordinator {
         else {
             return false;
         };
-        let all = stored.member_ids().filter_map(|id| Some((id, live.delay(id)?.to_log(now)?)));
-        let all = Vec::from_iter(all);
-        let long = all.iter().filter(|(_, delay)| !delay.is_zero());
-        let delays = Delays::from_iter(long.map(|&(id, delay)| (id.into(), delay)));
-        let has_changed = delays != stored.delays;
+        let mut has_any = false;
+        let [delays, in_assigning] = [LiveGroup::delay, LiveGroup::delay_in_assigning].map(|of| {
+            let all = stored.member_ids().filter_map(|id| Some((id, of(live, id)?.to_log(now)?)));
+            let all = Vec::from_iter(all);
+            has_any |= !all.is_empty();
+            let long = all.iter().filter(|(_, delay)| !delay.is_zero());
+            Delays::from_iter(long.map(|&(id, delay)| (id.into(), delay)))
+        });
+        let has_changed = delays != stored.delays || in_assigning != stored.delays_in_assigning;
         if has_changed {
             self.queue.charge_for_logging(now, self.live.size(name).1);
-            let change = GroupChange::Delays { group: name.into(), delays };
+            let change = GroupChange::Delays { group: name.into(), delays, in_assigning };
             call.proposal = Some(self.outbox.propose(change, Awaited::Nobody));
         }
-        has_changed || !all.is_empty()
+        has_changed || has_any
     }
 }

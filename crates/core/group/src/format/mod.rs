@@ -50,6 +50,7 @@ impl Format for Groups {
                 consumers,
                 absences,
                 delays,
+                delays_in_assigning,
                 weight: _,
             } = &**group;
             let by_place = |times: &Absences| {
@@ -67,6 +68,7 @@ impl Format for Groups {
                 consumers: consumers.to_proto(),
                 absences: by_place(absences),
                 delays: by_place(delays),
+                delays_in_assigning: by_place(delays_in_assigning),
             }
         });
         proto::Groups {
@@ -105,9 +107,11 @@ impl Format for Groups {
                 consumers: live(stored.consumers)?,
                 absences: Absences::default(),
                 delays: Absences::default(),
+                delays_in_assigning: Absences::default(),
                 weight: 0,
             };
-            [group.absences, group.delays] = [&stored.absences, &stored.delays].map(|times| {
+            let times = [&stored.absences, &stored.delays, &stored.delays_in_assigning];
+            [group.absences, group.delays, group.delays_in_assigning] = times.map(|times| {
                 let places = (0..).zip(group.member_ids());
                 places
                     .filter_map(|(at, id)| {
@@ -117,6 +121,7 @@ impl Format for Groups {
             });
             require(group.absences.len() == stored.absences.len())?;
             require(group.delays.len() == stored.delays.len())?;
+            require(group.delays_in_assigning.len() == stored.delays_in_assigning.len())?;
             require(!group.is_empty())?;
             require(
                 group.consumers.is_none() || *group.group_metadata == GroupMetadata::default(),
@@ -191,10 +196,12 @@ impl Format for GroupChange {
                 let left = absences.into_iter().map(|(id, left)| (id.to_string(), left.to_proto()));
                 Kind::SetAbsences(SetAbsences { group: group.clone(), left_micros: left.collect() })
             }
-            Self::Delays { group, delays } => {
-                let micros =
-                    delays.into_iter().map(|(id, it)| (id.to_string(), it.to_proto())).collect();
-                Kind::SetDelays(proto::group_change::SetDelays { group: group.clone(), micros })
+            Self::Delays { group, delays, in_assigning } => {
+                let [micros, assigning_micros] = [delays, in_assigning].map(|delays| {
+                    delays.into_iter().map(|(id, it)| (id.to_string(), it.to_proto())).collect()
+                });
+                let group = group.clone();
+                Kind::SetDelays(proto::group_change::SetDelays { group, micros, assigning_micros })
             }
         };
         proto::GroupChange { kind: Some(kind) }
@@ -249,7 +256,9 @@ impl Format for GroupChange {
             }
             Kind::SetDelays(it) => {
                 let delay = |(id, micros): (String, _)| (id.into(), Duration::from_micros(micros));
-                Self::Delays { group: it.group, delays: it.micros.into_iter().map(delay).collect() }
+                let [delays, in_assigning] =
+                    [it.micros, it.assigning_micros].map(|it| it.into_iter().map(delay).collect());
+                Self::Delays { group: it.group, delays, in_assigning }
             }
         })
     }

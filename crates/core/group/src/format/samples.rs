@@ -180,10 +180,13 @@ fn a_checkpoint_that_breaks_an_invariant_is_refused() {
 #[test]
 fn delays_are_read_as_they_were_written_and_only_those_of_members_are_kept() {
     let mut groups = groups();
-    let delays = ["n", "o"].map(|id| (id.into(), Duration::from_secs(8))).into_iter().collect();
-    let change = GroupChange::Delays { group: "billing".into(), delays };
+    let [delays, in_assigning] = [8, 4].map(|seconds| {
+        ["n", "o"].map(|id| (id.into(), Duration::from_secs(seconds))).into_iter().collect()
+    });
+    let change = GroupChange::Delays { group: "billing".into(), delays, in_assigning };
     groups.apply(&change);
     assert_eq!(groups.get("billing").unwrap().delays.len(), 1);
+    assert_eq!(groups.get("billing").unwrap().delays_in_assigning.len(), 1);
     assert_eq!(decode(&encode(&change)).as_ref(), Ok(&change));
     assert_eq!(decode(&encode(&groups)).as_ref(), Ok(&groups));
     check_sample("group/delays", &change);

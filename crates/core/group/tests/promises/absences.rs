@@ -216,6 +216,78 @@ fn a_leader_that_has_assigned_at_last_has_a_whole_timeout_again() {
     }
 }
 
+fn new_reign(stage: &mut Stage) {
+    stage.fail_over();
+    stage.coordinator.set_version(ClusterVersion::FOURTH);
+}
+
+/// They send heartbeats, and do nothing else.
+fn dawdle(stage: &mut Stage, members: &[Caller], seconds: u32) {
+    for second in 0..seconds {
+        for member in members {
+            let answer = stage.heartbeat(member);
+            assert_ne!(answer, refused(GroupRefusal::UnknownMember), "after {second} s");
+        }
+        stage.wait(SECOND);
+    }
+}
+
+#[test]
+fn what_a_leaders_join_took_is_not_taken_from_its_time_to_assign() {
+    let (mut stage, pair) = a_pair();
+    new_reign(&mut stage);
+    stage.send(GroupRequest::Join(newcomer()));
+    dawdle(&mut stage, &pair, 280);
+    new_reign(&mut stage);
+    let joined = rejoin(&mut stage, &pair);
+    dawdle(&mut stage, &joined.each_ref().map(caller), 280);
+    assert_eq!(stage.ask(sync(&joined[0])), assigned(&joined[0].member));
+}
+
+#[test]
+fn what_a_leader_took_to_assign_is_not_taken_from_its_time_to_join() {
+    let (mut stage, pair) = a_pair();
+    new_reign(&mut stage);
+    let joined = rejoin(&mut stage, &pair);
+    dawdle(&mut stage, &joined.each_ref().map(caller), 280);
+    new_reign(&mut stage);
+    stage.send(GroupRequest::Join(newcomer()));
+    dawdle(&mut stage, &pair[..1], 280);
+}
+
+#[test]
+fn a_member_that_has_joined_at_last_has_a_whole_timeout_for_its_next_join() {
+    for slow in [0, 1] {
+        let (mut stage, pair) = a_pair();
+        let join = |it| {
+            let (session_timeout, rebalance_timeout) = (SESSION, 300 * SECOND);
+            GroupRequest::Join(Join { session_timeout, rebalance_timeout, ..again(it) })
+        };
+        for seconds in [280, 10] {
+            new_reign(&mut stage);
+            stage.send(GroupRequest::Join(newcomer()));
+            dawdle(&mut stage, &pair, seconds);
+        }
+        stage.send(join(&pair[slow]));
+        dawdle(&mut stage, &pair[1 - slow..][..1], 2);
+
+        new_reign(&mut stage);
+        stage.send(GroupRequest::Join(newcomer()));
+        stage.send(join(&pair[1 - slow]));
+        dawdle(&mut stage, &pair[slow..][..1], 280);
+    }
+}
+
+#[test]
+fn a_leaders_delay_is_not_logged_before_the_cluster_version_allows_it() {
+    let (mut stage, pair) = a_pair();
+    stage.coordinator.set_version(ClusterVersion::THIRD);
+    stage.is_slow = true;
+    let joined = rejoin(&mut stage, &pair);
+    dawdle(&mut stage, &joined.each_ref().map(caller), 280);
+    assert_eq!(stage.log, []);
+}
+
 #[test]
 fn a_rebalance_that_was_given_up_does_not_count_against_a_member_in_the_next() {
     let (mut stage, pair) = a_pair();
