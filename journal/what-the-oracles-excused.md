@@ -24,4 +24,4 @@ Beside a lasting fault, groups must now commit in every partition, and a topic m
 - Seed 700494 of `--reshaping --rotting --lopsided` called a disk sound that had bad sectors, and had just lost a file. The log may stop there.
 
 **Still excused.** A disk that has been harmed may be called old or damaged for the rest of the run, and after a disaster or spreading rot any disk may. A producer's order is not checked across a disaster.
-`--wild ill,meanwhile` is in no list of plans, since it meets the known issue of new shards that wait for a broker that is down.
+`--wild ill,meanwhile` had stalled twice, probably at new shards that waited for a broker that was down. Since that was fixed it has passed 420 seeds, and `scripts/seeds` has it.
