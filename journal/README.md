@@ -341,6 +341,9 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A late segment hid a late object from a restore](a-gap-that-hid-a-late-object.md).
 - [A revival that only a snapshot showed](a-revival-that-only-a-snapshot-showed.md).
 - [A restore from a copy that was older than a revival](a-copy-older-than-a-revival.md).
+- [A deletion that only a snapshot showed](a-deletion-that-only-a-snapshot-showed.md).
+- [A second restore used up the leader epochs](a-restore-that-used-up-the-epochs.md).
+- [A restore from a copy obeyed another cluster](a-restore-that-obeyed-a-stranger.md).
 - [A catalog that no disk could read](a-catalog-that-no-disk-could-read.md).
 - [A catalog that was borrowed from an old copy of the bucket](a-catalog-from-an-old-copy.md).
 - [A late copy of a join gave a partition two owners](a-late-copy-of-a-join.md).

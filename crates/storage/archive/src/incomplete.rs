@@ -63,13 +63,17 @@ impl Arrived {
         let newest = snapshots.last();
         let read = async |snapshots| Stretch::read(archive, snapshots, newest).await;
         let last_stretch = match read(&snapshots).await {
-            Err(error @ ArchiveError::Bucket(_)) => return Err(error),
+            Err(error @ (ArchiveError::Bucket(_) | ArchiveError::Stray { .. })) => {
+                return Err(error);
+            }
             read => read,
         };
         let from_the_earlier = async |last: Option<&Stretch>| {
             let stretch = read(earlier).await?;
-            let newest = &last.unwrap_or(&stretch).start;
-            stretch.go_back(bucket, stretch.late_objects(bucket), newest).await
+            // The newest snapshot shows disasters and deletions whose segments have not arrived.
+            let last = last.unwrap_or(&stretch);
+            let late = LateObjects::new(bucket, &stretch.start, last.latest());
+            stretch.go_back(bucket, late, &last.start).await
         };
         // The newest snapshot may itself name records that have not arrived. Those that the one
         // before it lacks are not late but lost, and going back would not help.
@@ -87,7 +91,7 @@ impl Arrived {
         }
         let from_the_newest = async {
             let stretch = last_stretch?;
-            let mut late = stretch.late_objects(bucket);
+            let mut late = LateObjects::new(bucket, &stretch.start, stretch.latest());
             if let Some(earlier) = further_back.as_ref().filter(|it| it.stop.is_some()) {
                 late.shorten_as(&earlier.catalog, &earlier.shortened);
                 // The snapshot makes up for a gap, but what it names has yet to be looked for.
@@ -150,12 +154,9 @@ impl Stretch {
         };
         let found: Vec<_> =
             stream::iter(listed).map(read).buffered(PARALLEL_READS).try_collect().await?;
+        archive.check_no_strays(&start, found.iter().flatten()).await?;
         let segments = found.into_iter().flatten().map(|it| (it.number, it)).collect();
         Ok(Self { start, segments, end })
-    }
-
-    fn late_objects<'a>(&self, bucket: &'a dyn Bucket) -> LateObjects<'a> {
-        LateObjects::new(bucket, &self.start, self.latest())
     }
 
     async fn go_back(

@@ -52,6 +52,27 @@ impl Archive<'_> {
         ArchiveError::Missing { key: key(SEGMENTS, number) }
     }
 
+    /// Fails unless all are of the cluster that founded the archive. One that had the prefix before
+    /// may have had a write on its way.
+    pub async fn check_no_strays(
+        self,
+        snapshot: &Catalog,
+        segments: impl Iterator<Item = &ArchiveSegment>,
+    ) -> Result<(), ArchiveError> {
+        let owner = match self.existing_segment(ArchiveSegmentNumber::FIRST).await {
+            Err(ArchiveError::Missing { .. } | ArchiveError::Corrupt { .. }) => snapshot.cluster(),
+            first => first?.founding.cluster,
+        };
+        let snapshot = (SNAPSHOTS, snapshot.archive_end().next_segment, snapshot.cluster());
+        let segments = segments.map(|it| (SEGMENTS, it.number, it.founding.cluster));
+        match std::iter::once(snapshot).chain(segments).find(|&(.., found)| found != owner) {
+            Some((prefix, number, found)) => {
+                Err(ArchiveError::Stray { key: key(prefix, number), found, owner })
+            }
+            None => Ok(()),
+        }
+    }
+
     /// It is never pruned.
     pub async fn newest_segment(self) -> Result<Option<ArchiveSegment>, ArchiveError> {
         match self.segments(ArchiveSegmentNumber::FIRST).await?.pop() {

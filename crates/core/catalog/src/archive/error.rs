@@ -22,6 +22,11 @@ pub enum ArchiveError {
     #[error("the bucket belongs to cluster {found}; give this cluster its own bucket or prefix")]
     Foreign { found: ClusterId },
     #[error(
+        "{key} is of cluster {found}, but the archive is of cluster {owner}; move that object out \
+         of the prefix"
+    )]
+    Stray { key: String, found: ClusterId, owner: ClusterId },
+    #[error(
         "the bucket lacks this cluster's archive/slots/{:020}; if it is an old copy, correct the \
          bucket's name, prefix and endpoint, and if not, put that object back",
         lacks.0

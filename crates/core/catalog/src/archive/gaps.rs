@@ -31,6 +31,7 @@ impl Catalog {
             self.skip_unarchived_ids();
         }
 
+        let first_generation = self.generation;
         // Restores that were never resumed have taken no record.
         let may_have_resumed =
             unread > 0 || commands.iter().any(|it| matches!(it, Command::Resume));
@@ -56,7 +57,7 @@ impl Catalog {
         }
 
         // A partition may have moved from one revived shard to the next.
-        for _ in 0..self.revivals_among(&commands, newest) {
+        for _ in 0..self.revivals_among(&commands, newest, self.generation > first_generation) {
             self.make_holes(|_, _| true, 1, self.version);
             self.skip_incarnation();
         }
@@ -64,7 +65,7 @@ impl Catalog {
     }
 
     /// Of shards. The `Revive` itself may be in a segment that cannot be read.
-    fn revivals_among(&self, commands: &[Command], newest: &Self) -> u32 {
+    fn revivals_among(&self, commands: &[Command], newest: &Self, was_restored: bool) -> u32 {
         let shown = (0..).map(ShardId).zip(newest.progress.iter().map(|it| it.incarnation));
         let mut highest = BTreeMap::from_iter(shown);
         for command in commands {
@@ -81,7 +82,14 @@ impl Catalog {
             Some(progress) => progress.incarnation,
             None => self.progress.iter().map(|it| it.incarnation).min().unwrap_or_default(),
         };
-        highest.into_iter().map(|(shard, it)| it.0.saturating_sub(own(shard).0)).sum()
+        let rises = highest.into_iter().filter_map(|(shard, it)| it.0.checked_sub(own(shard).0));
+        let rises = Vec::from_iter(rises);
+        // A restore raises every shard by what came before it. To count that for each shard could
+        // use up all leader epochs at once.
+        let by_restore = rises.iter().copied().min().filter(|_| was_restored).unwrap_or(0);
+        let counted = by_restore + rises.iter().map(|rise| rise - by_restore).sum::<u32>();
+        let read = commands.iter().filter(|it| matches!(it, Command::Revive { .. })).count();
+        counted.max(read as u32)
     }
 
     /// Raises the log starts to those of `latest`, whose deletions may have reached the bucket.

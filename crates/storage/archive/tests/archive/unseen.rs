@@ -2,13 +2,14 @@
 
 use std::ops::Range;
 
-use weir_archive::{archived_catalog, revive};
-use weir_catalog::Command;
-use weir_types::{BootId, BrokerId, Offset, PartitionId, UNSEALED_OFFSET_LIMIT};
+use weir_archive::{Arrived, archived_catalog, revive};
+use weir_bucket::MemoryBucket;
+use weir_catalog::{Catalog, Command};
+use weir_types::{BootId, BrokerId, Offset, PartitionId, ShardId, UNSEALED_OFFSET_LIMIT};
 
-use crate::cluster::{Cluster, SHARD, grow};
+use crate::cluster::{Cluster, SHARD, founding, grow};
 use crate::disaster::sealed;
-use crate::incomplete::{HOLE_OF_A_COPY, apply_and_archive, archive, lose, restored};
+use crate::incomplete::{HOLE_OF_A_COPY, apply_and_archive, archive, lose, restored, snapshot};
 
 /// Returns what puts the bucket back as it is now.
 fn copy(cluster: &Cluster) -> impl FnOnce(&Cluster) + use<> {
@@ -119,6 +120,94 @@ async fn a_restore_or_a_revival_of_the_catalog_that_only_a_snapshot_shows_is_ski
         assert!(new.now().version() > old.now().archive_end().through);
         assert!(floor(&new, 0) >= floor(&old, 0) + (HOLE_OF_A_COPY - 1));
         assert!(new.first_epoch(scans) > old.first_epoch(scans));
+    }
+}
+
+/// The deleted objects are older than the snapshot that the restore goes back from.
+#[tokio::test(start_paused = true)]
+async fn going_back_heeds_a_deletion_that_only_a_snapshot_shows() {
+    for is_whole_topic in [false, true] {
+        let (mut old, scans) = sealed(0).await;
+        old.config.segments_per_snapshot = 1000;
+        let brief = PartitionId::new(old.topic("brief", 1, &[("retention.ms", "-1")]), 0);
+        old.seal(SHARD, 8).await;
+        snapshot(&mut old).await;
+        old.config.segments_per_snapshot = 1000;
+        let (deletion, kept) = match is_whole_topic {
+            true => (Command::DeleteTopic { name: "brief".into() }, 0),
+            false => (Command::RaiseStart(vec![(brief, Offset(5))]), 3),
+        };
+        let late = apply_and_archive(&old, deletion).await;
+        let seal = old.upload(SHARD).await;
+        let object = seal.extents().find(|it| it.partition == scans).unwrap().object;
+        apply_and_archive(&old, Command::Seal(seal)).await;
+        old.config.segments_per_snapshot = 1;
+        archive(&old).await;
+        assert_eq!(old.keys("snapshots/").len(), 2);
+        lose(&old, &late, 0);
+        lose(&old, &object.to_string(), 0);
+
+        let new = restored(&old).await;
+        assert_eq!((new.read(scans).await.len(), new.read(brief).await.len()), (8, kept));
+    }
+}
+
+/// The first restore raises every shard's incarnation by as many revivals as it gives up.
+#[tokio::test(start_paused = true)]
+async fn a_second_restore_does_not_count_the_revivals_of_the_first_once_for_each_shard() {
+    const SHARDS: u16 = 48;
+    let mut old = Cluster::found(SHARDS);
+    old.config.segments_per_snapshot = 1000;
+    let scans = PartitionId::new(old.topic("scans", 1, &[("retention.ms", "-1")]), 0);
+    let shard = old.now().shard_of(scans).unwrap();
+    old.seal(shard, 1).await;
+    let late = apply_and_archive(&old, Command::ReserveProducerIds).await;
+    for shard in (0..SHARDS).map(ShardId) {
+        let (incarnation, among, salvage) = Default::default();
+        old.apply(Command::Revive { shard, incarnation, among, salvage }).unwrap();
+    }
+    archive(&old).await;
+    lose(&old, &late, 0);
+
+    let mut first = restored(&old).await;
+    first.config.segments_per_snapshot = 1000;
+    let first = resumed(first).await;
+    for shard in (0..SHARDS).map(ShardId) {
+        first.apply(Command::Seal(first.upload(shard).await)).unwrap();
+    }
+    archive(&first).await;
+    lose(&first, "snapshots/", 0);
+    let second = resumed(restored(&first).await).await;
+    let floor = |it: &Cluster| it.now().assignment(shard).partitions[0].floor;
+    assert!(floor(&second) >= floor(&first) + HOLE_OF_A_COPY);
+    let epoch = second.first_epoch(scans);
+    assert!(epoch > first.first_epoch(scans) && epoch.0 < 1 << 28, "{epoch:?}");
+}
+
+/// It had the prefix before, and a topic of the same name.
+#[tokio::test(start_paused = true)]
+async fn a_late_object_of_another_cluster_is_named_and_nothing_of_it_is_restored() {
+    for part in ["slots/", "snapshots/"] {
+        let mut earlier =
+            Cluster::start(MemoryBucket::new(2), Catalog::found(founding(2, 3, 1)), 2);
+        earlier.config.segments_per_snapshot = 1000;
+        earlier.topic("scans", 1, &[]);
+        for _ in 0..30 {
+            apply_and_archive(&earlier, Command::ReserveProducerIds).await;
+        }
+        apply_and_archive(&earlier, Command::DeleteTopic { name: "scans".into() }).await;
+        let mut late = earlier.keys("slots/").pop().unwrap();
+        if part == "snapshots/" {
+            snapshot(&mut earlier).await;
+            late = earlier.keys(part).pop().unwrap();
+        }
+
+        let (own, scans) = sealed(3).await;
+        own.bucket.replace(&late, earlier.bucket.peek(&late));
+        let error = Arrived::find(&own.bucket).await.err().expect("it is refused");
+        assert!(error.to_string().contains(&late), "{error}");
+        own.bucket.replace(&late, None);
+        assert_eq!(restored(&own).await.read(scans).await.len(), 3);
     }
 }
 
