@@ -372,6 +372,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A move that waited for a cut](a-move-that-waited-for-a-cut.md).
 - [A hand-over that the catalog had no room for](a-hand-over-without-room.md).
 - [Producers that fitted in no log stopped their partition](a-hand-over-that-never-fits.md).
+- [An arrival filled its log, and was not cut](an-arrival-that-filled-its-log.md).
 - [The balancer chose the same partition for ever](a-balancer-that-never-gave-up.md).
 - [Room that the catalog and a shard both held](room-granted-twice.md).
 - [A crash cost a new shard's replica its vote](a-seed-that-lost-its-vote.md).

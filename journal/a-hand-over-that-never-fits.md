@@ -13,4 +13,5 @@ It also proposes to cancel once the catalog has not taken the hand-over for 10 s
 **Cost.** A field in the heartbeat, from cluster version 4. A move may be called off after a long outage of the catalog.
 
 **Still open.** A target whose disk fills after the check, or that has announced nothing, can still lack the room. The status then says so, and the partition is back once there is room.
-`a_partition_outlasts_a_target_whose_disk_fills_just_after_the_hand_over` shows it. No cure was built: a hand-over cannot be taken back, so the target would have to log the producers in parts, or forget them.
+`a_partition_outlasts_a_target_whose_whole_share_shrinks_below_its_producers` shows it. A hand-over cannot be taken back, and to forget the producers would store their retries twice.
+To let the assignment exceed the shard's share was tried, and passes that test. It was not kept: that limit is what ensures room for the checkpoint, without which the whole shard could not be sealed (I11).

@@ -119,22 +119,27 @@ async fn a_move_whose_producers_the_target_has_no_room_for_is_called_off() {
     assert_eq!(move_with(6000, 2, CAPACITY / 2).await, SHARD, "its disk is short");
 }
 
-/// A known issue, so it is expected to fail.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "is down: Err(LogFull)")]
 async fn a_partition_outlasts_a_target_whose_disk_fills_just_after_the_hand_over() {
     // Whether they still fit turns on one segment of the log, so any one number may get by.
     for hundreds in [60, 62, 65, 70] {
-        fill_the_disk_after_a_hand_over_of(hundreds).await;
+        fill_the_disk_after_a_hand_over_of(hundreds, 2).await;
     }
 }
 
-async fn fill_the_disk_after_a_hand_over_of(hundreds: u64) {
+/// A known issue, so it is expected to fail.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "is down: Err(NotLeader)")]
+async fn a_partition_outlasts_a_target_whose_whole_share_shrinks_below_its_producers() {
+    fill_the_disk_after_a_hand_over_of(58, 4).await;
+}
+
+async fn fill_the_disk_after_a_hand_over_of(hundreds: u64, shards: u16) {
     let (disk, to) = (founded_disk(), ShardId(1));
     disk.set_size(CAPACITY * 4);
     let mut broker = Broker::start(disk.clone(), BootId(2)).await;
     broker.create("scans", 1).await;
-    broker.ask(Request::Catalog(Command::AddShards { total: 2, among: [ME].into() })).await;
+    broker.ask(Request::Catalog(Command::AddShards { total: shards, among: [ME].into() })).await;
     for hundred in 0..hundreds {
         broker.run_and_archive().await;
         arrive(&mut broker, hundred * 100..(hundred + 1) * 100).await;

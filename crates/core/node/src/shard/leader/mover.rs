@@ -172,9 +172,11 @@ impl Mover {
         if new.is_empty() {
             return;
         }
-        // A log that is filling has no room for cuts that it does not need, so this one waits.
+        // A log that is filling has no room for cuts that it does not need, so this one waits. But with
+        // no range before it, nothing else would drop the producers' entry, which may be what fills it.
+        let may_cut = replica.fullness() < Room::SLOW_FROM || shard.unsealed().is_empty();
         let cut = ShardCommand::Cut { age: Duration::ZERO };
-        if replica.fullness() < Room::SLOW_FROM && replica.propose(cut.encode()).is_ok() {
+        if may_cut && replica.propose(cut.encode()).is_ok() {
             self.arrivals.extend(new.into_iter().map(|it| (it, shard.last_cut().next())));
         }
     }
