@@ -11,7 +11,7 @@ use weir_catalog::{ArchiveError, Command};
 use weir_index::ObjectKey;
 use weir_shard::Shard;
 use weir_types::{
-    BootId, BrokerId, Generation, LogIndex, Offset, PartitionId, UNSEALED_OFFSET_LIMIT,
+    BootId, BrokerId, Generation, Incarnation, LogIndex, Offset, PartitionId, UNSEALED_OFFSET_LIMIT,
 };
 
 use crate::cluster::{Cluster, SHARD, settle};
@@ -136,6 +136,10 @@ pub(crate) async fn apply_and_archive(cluster: &Cluster, command: Command) -> St
 
 #[tokio::test(start_paused = true)]
 async fn no_offset_epoch_or_id_is_used_again_whichever_segment_after_a_disaster_is_late() {
+    // What is skipped for unseen disasters must not make up for one that was seen.
+    let empty = Cluster::found(1);
+    archive(&empty).await;
+    let ids_skipped = empty.restored().await.topic("first", 1, &[]).0;
     for disaster in ["restore", "shard", "catalog"] {
         for is_itself_late in [true, false] {
             let (mut old, scans) = sealed(2).await;
@@ -175,8 +179,8 @@ async fn no_offset_epoch_or_id_is_used_again_whichever_segment_after_a_disaster_
             // With unseen disasters, the lost log may have been nearly this far beyond its last seal.
             let used = end + (HOLE_OF_A_COPY - 10);
             assert!(floor >= used, "{disaster}: {floor} is below {used}");
-            assert!(new.first_epoch(scans) > epoch, "{disaster}");
-            assert!(new.topic("next", 1, &[]) > topic + 100, "{disaster}");
+            assert!(new.first_epoch(scans) > epoch + 7 * Incarnation::TERMS, "{disaster}");
+            assert!(new.topic("next", 1, &[]) > topic + 7 * ids_skipped + 100, "{disaster}");
             new.seal(SHARD, 1).await;
             archive(&new).await;
             assert_eq!(new.restored().await.read(scans).await.len(), 3, "{disaster}");
