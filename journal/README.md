@@ -205,6 +205,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [An old disk that knew the others as learners ran alone unnoticed](a-fork-that-knew-the-others.md).
 - [A cluster grew without the archive's knowledge, and an old disk took its place](growth-that-the-archive-did-not-know-of.md).
 - [A revived catalog let a shard's old disk run alone](a-revived-catalog-and-a-sole-voter.md).
+- [A revived shard waited for the brokers whose loss had made it](a-revived-shard-that-waited-for-the-lost.md).
 - [A second broker that held nothing let a cluster grow unarchived](a-second-broker-that-held-nothing.md).
 - [A shard took records that it could never seal](a-log-that-could-never-be-sealed.md).
 - [An old disk advised a revival before it had listened](an-old-disks-hasty-advice.md).

@@ -19,7 +19,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use weir_types::{
-    BrokerId, CatalogVersion, ClusterVersion, Incarnation, Offset, PartitionId, TopicId,
+    BrokerId, CatalogVersion, ClusterVersion, Incarnation, Offset, PartitionId, ShardId, TopicId,
     UNSEALED_OFFSET_LIMIT, format,
 };
 
@@ -49,6 +49,13 @@ impl Catalog {
     /// Whether a catalog of that version is of a later incarnation.
     pub fn is_revived_by(&self, version: CatalogVersion) -> bool {
         version >= self.archive.through + VERSIONS_SKIPPED
+    }
+
+    /// Whether the catalog has been revived since the shard's log began, and so may have lost a command
+    /// about that log.
+    pub fn is_revived_since_start_of(&self, shard: ShardId) -> bool {
+        self.incarnation > Incarnation(0)
+            && self.version >= self.progress(shard).began + VERSIONS_SKIPPED
     }
 
     /// Makes the changes again that clients and operators made to `old` after `archived`. This catalog
@@ -252,4 +259,32 @@ fn names_for(name: &str, id: TopicId) -> impl Iterator<Item = String> {
     suffixes.chain((2..).map(move |number| format!(".recovered-{id}-{number}"))).map(|suffix| {
         name.chars().take(MAX_NAME_LENGTH - suffix.len()).chain(suffix.chars()).collect()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_types::ClusterId;
+
+    use super::*;
+    use crate::Founding;
+
+    #[test]
+    fn only_a_log_that_is_older_than_the_last_revival_may_have_lost_a_placement() {
+        let (cluster, version, broker) = (ClusterId(1), ClusterVersion::NEWEST, BrokerId(0));
+        let mut catalog =
+            Catalog::found(Founding { cluster, brokers: 1, shards: 1, replicas: 1, version });
+        catalog.apply(Command::Register { broker, info: Default::default() }).unwrap();
+        let revive = |catalog: &mut Catalog| {
+            catalog.archive.through = catalog.version;
+            catalog.begin_incarnation(&[broker].into());
+        };
+        let doubts = |it: &Catalog| [0, 1].map(|id| it.is_revived_since_start_of(ShardId(id)));
+        assert!(!catalog.is_revived_since_start_of(ShardId(0)));
+
+        revive(&mut catalog);
+        catalog.apply(Command::AddShards { total: 2, among: BTreeSet::new() }).unwrap();
+        assert_eq!(doubts(&catalog), [true, false]);
+        revive(&mut catalog);
+        assert_eq!(doubts(&catalog), [true, true]);
+    }
 }

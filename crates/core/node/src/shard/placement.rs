@@ -204,7 +204,8 @@ impl Placement {
 }
 
 /// A revived catalog may have lost the command that gave the log more voters. So a sole voter without a
-/// proof must hear from each other broker that it knows of no such voter.
+/// proof must hear from each other broker that it knows of no such voter. A log that began after
+/// the revival does not wait for the brokers that were lost in it.
 fn may_have_grown_unrecorded(turn: &Turn, log: LogId) -> bool {
     let me = turn.config.me;
     let names_others = |it: &Holding| it.remains.voters.iter().any(|&voter| voter != me);
@@ -212,7 +213,7 @@ fn may_have_grown_unrecorded(turn: &Turn, log: LogId) -> bool {
         let report = turn.view.brokers.get(broker);
         *broker != me && report.is_none_or(|it| it.holdings.get(&log).is_some_and(names_others))
     };
-    turn.catalog.incarnation() > Incarnation(0)
+    matches!(log, LogId::Shard(id, _) if turn.catalog.is_revived_since_start_of(id))
         && turn.catalog.brokers().keys().any(may_know_better)
 }
 
