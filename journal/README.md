@@ -272,6 +272,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [What a connection remembered was charged to nobody](tables-that-were-not-charged.md).
 - [Answers to deletions outlived their connections, without bound](answers-to-deletions-that-piled-up.md).
 - [One user could take the guard for KafkaJS's seeks from the others](a-full-table-of-rewinds.md).
+- [Other groups could crowd a member out of the table of hang-ups](a-full-table-of-hang-ups.md).
 - [One user took nearly every turn of a shard's group queue](turns-for-groups-that-do-not-exist.md).
 - [One connection stopped every read of history on a broker](sipping-at-sealed-partitions.md).
 - [One wrong clock deleted all history](one-wrong-clock.md).

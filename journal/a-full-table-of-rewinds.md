@@ -5,8 +5,9 @@ If that broke before the question, KafkaJS would be given the higher offset, and
 
 **Cause.** All users shared one table, and a rewind that found it full was dropped.
 
-**Fix.** A user may hold seven times what the others have left, of 80,000. If a rewind of its finds no room, every question that could follow one is refused to that user for a minute.
+**Fix.** When the table has 80,000, the user who holds most loses all its own, and every question that could follow one is refused to that user for a minute.
+At first a user could hold seven times what the others had left. But a handful of users then left nothing, and one backward commit had another's monitors refused.
 
-**Tests.** `one_users_rewinds_leave_room_for_those_of_another`, `a_rewind_that_found_no_room_is_not_taken_for_none`.
+**Tests.** `one_users_rewinds_leave_room_for_those_of_another`, `so_do_those_of_several_users_together`, `a_rewind_that_found_no_room_is_not_taken_for_none`.
 
-**Cost.** After 70,000 backward commits in a minute, that user's KafkaJS monitors get errors for a minute, and so do its consumers that reconnect and ask before they join again.
+**Cost.** After 80,000 backward commits in a minute, that user's KafkaJS monitors get errors for a minute, and so do its consumers that reconnect and ask before they join again.

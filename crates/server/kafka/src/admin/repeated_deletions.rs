@@ -11,10 +11,11 @@ use std::rc::Rc;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::future::select;
 use kafka_protocol::messages::TopicName;
 use tokio::sync::oneshot;
 use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use weir_catalog::Command;
 use weir_group::{ANSWERED_AT_ONCE, Deleter, Deletion, GroupReply, GroupRequest, REPEATS_WITHIN};
 use weir_node::{Reply, Request};
@@ -123,8 +124,18 @@ pub fn after_a_request<B: Backend>(wire: &Rc<Wire<B>>, client: &Client) {
     left.retain(|(_, sender)| !sender.is_closed());
     left.push((Arc::downgrade(&answers), sender));
     let has_read_all = client.has_read_all.clone();
-    spawn_local(async move {
-        let _charge = charge;
+    let (identity, same_wire) =
+        (client.pass.as_ref().map(|it| it.identity().clone()), wire.clone());
+    let give_way = async move {
+        let (backend, patience) = (&same_wire.backend, same_wire.config.patience);
+        let user_exists =
+            || identity.as_ref().is_none_or(|it| it.exists(backend.view().catalog.access()));
+        sleep(patience).await;
+        while !charge.must_be_given_back() && user_exists() {
+            sleep(patience).await;
+        }
+    };
+    let tell = async move {
         let (backend, repeats_until) = (&wire.backend, left_at + REPEATS_WITHIN);
         if let Ok(Ok(())) = timeout_at(repeats_until, is_told).await {
             return;
@@ -144,7 +155,8 @@ pub fn after_a_request<B: Backend>(wire: &Rc<Wire<B>>, client: &Client) {
         }
         sleep_until(repeats_until).await;
         tell_keepers(backend, answers.iter(), repeats_until + REPEATS_WITHIN).await;
-    });
+    };
+    spawn_local(select(Box::pin(tell), Box::pin(give_way)));
 }
 
 async fn is_in_use_again(backend: &impl Backend, answer: &Answer) -> bool {

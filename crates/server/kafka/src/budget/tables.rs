@@ -26,13 +26,19 @@ pub struct Charge {
 }
 
 impl Charge {
-    /// `None` if the user has no room.
+    /// `None` if it would have to be given back at once.
     pub fn new(account: Account, bytes: usize) -> Option<Self> {
-        account.has_room().then(|| {
-            let mut charge = Self { account, bytes: 0 };
+        let mut charge = Self { account, bytes: 0 };
+        (!charge.must_be_given_back()).then(|| {
             charge.set(bytes);
             charge
         })
+    }
+
+    /// Its holder must ask now and then, since another user may come to need the room.
+    pub fn must_be_given_back(&self) -> bool {
+        let tab = &*self.account.tab;
+        tab.ledger().holds_too_much(&tab.user)
     }
 
     fn set(&mut self, bytes: usize) {
@@ -69,15 +75,13 @@ impl Tables {
             self.timer = None;
             return Poll::Pending;
         }
-        let tab = &*self.charge.account.tab;
-        let must_give_back = || tab.ledger().holds_too_much(&tab.user);
-        if has_grown && must_give_back() {
+        if has_grown && self.charge.must_be_given_back() {
             return Poll::Ready(());
         }
         let timer = self.timer.get_or_insert_with(|| Box::pin(sleep(self.patience)));
         loop {
             ready!(timer.as_mut().poll(cx));
-            if must_give_back() {
+            if self.charge.must_be_given_back() {
                 return Poll::Ready(());
             }
             timer.as_mut().reset(Instant::now() + self.patience);

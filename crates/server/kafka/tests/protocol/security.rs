@@ -8,11 +8,15 @@ use weir_access::{
     AccessChange, Acl, Gate, Mechanism, Pattern, Permission, ResourceKind, Secret, Verifier,
 };
 use weir_catalog::Command;
+use weir_group::{Deleter, GroupRefusal, GroupReply, REPEATS_WITHIN};
 use weir_kafka::{Closed, Listener, Security, Wire, WireConfig};
+use weir_node::Reply;
+use weir_types::Timestamp;
 
 use crate::backlogs::{batch_at, pass_over};
 use crate::client::{Client, fetch, frame, name, produce, sized};
 use crate::fake::{Fake, batch};
+use crate::tables::with_another_thread;
 use crate::versions::Tour;
 
 fn gate() -> Gate {
@@ -48,8 +52,11 @@ fn plain() -> SaslHandshakeRequest {
 }
 
 async fn logged_in(fake: &Fake, user: &str) -> Client {
+    log_in(unauthenticated(fake, true), fake, user).await
+}
+
+async fn log_in(mut client: Client, fake: &Fake, user: &str) -> Client {
     set_password(fake, user, Some("pencil"));
-    let mut client = unauthenticated(fake, true);
     client.call(&plain(), 1).await;
     let token = format!("\0{user}\0pencil").into();
     let request = SaslAuthenticateRequest::default().with_auth_bytes(token);
@@ -217,6 +224,29 @@ async fn a_change_of_access_holds_for_connections_that_are_open() {
     client.send(&request, 9).await;
     assert!(matches!(client.closed().await, Closed::UserDeleted));
     assert_eq!(fake.batches_taken.get(), 1);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn answers_to_deletions_are_not_kept_for_a_deleted_user() {
+    for is_deleted in [false, true] {
+        let fake = Fake::new();
+        let security = Some(Arc::new(Security::new(gate(), Handle::current())));
+        let wire = with_another_thread(&fake, WireConfig { security, ..WireConfig::default() });
+        let client = Client::through(Listener { has_tls: true, ..Listener::default() }, &wire);
+        let mut client = log_in(client, &fake, "van").await;
+        add(&fake, Permission::Allow, (ResourceKind::Group, Delete));
+        fake.by_hand.set(true);
+        client.send(&DeleteGroupsRequest::default().with_groups_names(vec![name("g")]), 0).await;
+        let deletion = Deleter { user: "van", client_id: "", at: Timestamp(0) }.of_group("g");
+        let refusal = GroupReply::Refused(GroupRefusal::MayBeRepeated(deletion));
+        fake.answer(Reply::Group(Ok(refusal))).await;
+        client.receive::<DeleteGroupsResponse>().await;
+        if is_deleted {
+            set_password(&fake, "van", None);
+        }
+        tokio::time::sleep(REPEATS_WITHIN * 3 / 2).await;
+        assert_eq!(fake.asked.take().is_empty(), is_deleted);
+    }
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]

@@ -23,12 +23,7 @@ use crate::memory::from;
 
 const PARTITIONS: i32 = 4000;
 
-/// A thread with room for about a dozen full tables, and a count of the deletions that it calls answered.
-/// Its groups are empty, all commits go backward, and all deletions may be repeats.
-fn thread() -> (Rc<Wire<Fake>>, Rc<Cell<usize>>) {
-    let (fake, name, partitions) = (Fake::by_hand(), "scans".into(), PARTITIONS as u32);
-    fake.apply(Command::GrowTopic { name, partitions, validate_only: false }).unwrap();
-    let config = WireConfig { table_bytes: 1 << 20, ..WireConfig::default() };
+pub fn with_another_thread(fake: &Fake, config: WireConfig) -> Rc<Wire<Fake>> {
     let (route, mut forwarded) = mpsc::unbounded_channel();
     let routes = Routes { consumers: Some(route.clone()), admin: Some(route) };
     let other = Wire::new(fake.clone(), config.clone());
@@ -38,6 +33,16 @@ fn thread() -> (Rc<Wire<Fake>>, Rc<Cell<usize>>) {
             spawn_local(request.answer(other.clone()));
         }
     });
+    wire
+}
+
+/// A thread with room for about a dozen full tables, and a count of the deletions that it calls answered.
+/// Its groups are empty, all commits go backward, and all deletions may be repeats.
+fn thread() -> (Rc<Wire<Fake>>, Rc<Cell<usize>>) {
+    let (fake, name, partitions) = (Fake::by_hand(), "scans".into(), PARTITIONS as u32);
+    fake.apply(Command::GrowTopic { name, partitions, validate_only: false }).unwrap();
+    let config = WireConfig { table_bytes: 1 << 20, ..WireConfig::default() };
+    let wire = with_another_thread(&fake, config);
     let answered = Rc::new(Cell::new(0));
     let count = answered.clone();
     spawn_local(async move {
@@ -171,4 +176,24 @@ async fn answers_to_deletions_are_kept_only_while_their_user_has_room() {
         sleep(Duration::from_secs(10)).await;
         assert_eq!(answered.take(), 1000);
     }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn users_who_fill_the_budget_with_answers_together_give_way_to_another() {
+    let (wire, answered) = thread();
+    let deletion = |groups: usize| {
+        let groups = (0..groups).map(|number| name(&number.to_string())).collect();
+        frame(&DeleteGroupsRequest::default().with_groups_names(groups), 0, 0)
+    };
+    let mut clients = Vec::new();
+    for address in 1..=4 {
+        clients.extend(send_on_each(&wire, address, 25, &deletion(1000)).await);
+    }
+    clients.extend(send_on_each(&wire, 5, 1, &deletion(1)).await);
+    for address in 6..=40 {
+        clients.extend(send_on_each(&wire, address, 2, &deletion(1000)).await);
+    }
+    sleep(REPEATS_WITHIN + Duration::from_secs(5)).await;
+    assert_eq!(answered.get() % 1000, 1, "its next deletion of the name would be refused");
+    assert!(answered.get() < 16_000, "{answered:?}");
 }

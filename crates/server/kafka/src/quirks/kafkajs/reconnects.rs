@@ -17,8 +17,6 @@ use weir_types::PartitionId;
 /// Longer than KafkaJS tries to connect again, and than its session.
 const KEPT_FOR: Duration = Duration::from_secs(60);
 const KEPT: usize = 80_000;
-/// A user may hold this many times what is left, so that it cannot take the guard from the others.
-const SHARE: usize = 7;
 /// A broken connection may look open from here. One that works has a heartbeat every 3 s.
 const SPEAKS_WITHIN: Duration = Duration::from_secs(4);
 
@@ -38,7 +36,8 @@ struct Table {
     rewinds: HashMap<(u64, PartitionId), Rewind>,
     /// How many of them each user has. Only pruning drops a count of zero.
     held: HashMap<u64, usize>,
-    /// When each user last had one that found no room. Any question of its may then follow that one.
+    /// When each user last lost its own, for holding most of a full table. Any question of its may
+    /// then follow one of those.
     overflows: HashMap<u64, Instant>,
     pruned_at: Option<Instant>,
 }
@@ -88,15 +87,16 @@ impl RecentRewinds {
             overflows.retain(|_, at| now - *at < KEPT_FOR);
             *pruned_at = Some(now);
         }
-        let user = self.1.hash_one(user);
-        let count = held.entry(user).or_default();
-        if *count < SHARE * (KEPT - rewinds.len()) {
-            *count += 1;
-            let is_over = presence.is_over.borrow_mut().get_or_insert_default().subscribe();
-            rewinds.insert(key, Rewind { user, at: now, is_over });
-        } else {
-            overflows.insert(user, now);
+        if rewinds.len() >= KEPT {
+            let (&largest, _) = held.iter().max_by_key(|it| it.1).expect("they were counted");
+            rewinds.retain(|_, it| it.user != largest);
+            held.remove(&largest);
+            overflows.insert(largest, now);
         }
+        let user = self.1.hash_one(user);
+        *held.entry(user).or_default() += 1;
+        let is_over = presence.is_over.borrow_mut().get_or_insert_default().subscribe();
+        rewinds.insert(key, Rewind { user, at: now, is_over });
     }
 
     /// Whether a question about these partitions is the second half of a seek back.
@@ -107,9 +107,6 @@ impl RecentRewinds {
         partitions: impl Iterator<Item = PartitionId>,
     ) -> bool {
         let (user, client) = (self.1.hash_one(user), self.1.hash_one(client));
-        if self.table().overflows.get(&user).is_some_and(|at| at.elapsed() < KEPT_FOR) {
-            return true;
-        }
         let mut committers: Vec<watch::Receiver<bool>> = Vec::new();
         for partition in partitions {
             let table = self.table();
@@ -120,6 +117,10 @@ impl RecentRewinds {
             if *at <= presence.since && at.elapsed() < KEPT_FOR && !is_known {
                 committers.push(is_over.clone());
             }
+        }
+        // Only now, since another thread may have dropped them while they were looked for.
+        if self.table().overflows.get(&user).is_some_and(|at| at.elapsed() < KEPT_FOR) {
+            return true;
         }
         committers.retain_mut(|is_over| !*is_over.borrow_and_update());
         let all_speak = async {
@@ -178,11 +179,29 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn so_do_those_of_several_users_together() {
+        let (recent, member) = (RecentRewinds::default(), Presence::new());
+        let thieves = ["a", "b", "c", "d", "e", "f", "g", "h"];
+        for thief in thieves {
+            (0..KEPT).for_each(|it| recent.note(thief, ((thief, it), &member), scans(), true));
+        }
+        recent.note("hub", ("billing", &member), scans(), true);
+        assert!(is_refused(&recent, "billing").await && !is_refused(&recent, "other").await);
+        assert!(recent.table().rewinds.len() <= KEPT);
+        for thief in thieves {
+            assert!(
+                recent.include(thief, ((thief, 0usize), &Presence::new()), once(scans())).await
+            );
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_rewind_that_found_no_room_is_not_taken_for_none() {
         let (recent, member) = (RecentRewinds::default(), Presence::new());
         (0..KEPT).for_each(|client| recent.note("hub", (client, &member), scans(), true));
         recent.note("hub", ("billing", &member), scans(), true);
         assert!(is_refused(&recent, "billing").await);
+        assert!(recent.include("hub", (0usize, &Presence::new()), once(scans())).await);
 
         sleep(KEPT_FOR).await;
         recent.note("hub", ("audit", &member), scans(), true);
