@@ -8,7 +8,7 @@ Before that, whoever may create topics could do the same by giving each another 
 It would not have kept the date either: 10,000 topics on ten shards make 1,700 objects a second, and 1,000 are deleted.
 
 **Fix.** A range's objects are bounded (`index/layout.rs`). Its 64 largest topics that expire lie apart, or seven for each second that it took to fill, up to 512.
-As many classes of retention follow. What is left shares by the logarithm of its `retention.ms`. [Later](erasure-among-hundreds-of-topics.md) it became 512 topics for every range.
+As many classes of retention follow. What is left shares by the logarithm of its `retention.ms`. [Later](erasure-among-hundreds-of-topics.md) it became 512 topics for every range, and [then](a-trickle-to-many-topics.md) 64 for each second.
 
 **Cost.** Beyond those topics, a lengthened neighbour keeps expired records again. Beyond those classes too, a record can stay for twice its retention, or longer if only `retention.bytes` released it.
 That delays erasure for some small topics, where the other stopped every producer of the shard.

@@ -5,6 +5,7 @@
 **Cause.** Only 64 topics of a range [lay apart](erasure-beside-a-lengthened-neighbour.md), unless it took over 9 s to fill. [A bound is needed](a-put-for-every-topic.md), but one so low only saved PUTs.
 
 **Fix.** The 512 largest topics that expire lie apart in every range (`index/layout.rs`). 4,000 partitions on nine shards are 445 each, so none shares even if each is a topic of its own. No format changed.
+That [let deletion fall behind](a-trickle-to-many-topics.md), so a range that fills in under 8 s now gets fewer. The costs below are from before that.
 
 **Test.** `test_so_they_do_among_a_hundred_topics`, and `topics_that_expire_lie_apart_as_far_as_the_puts_can_be_afforded`.
 
@@ -21,5 +22,5 @@ So a log that is too small for its load pushes back sooner, and goes on sealing.
 or $6,500 a month instead of $900, and 11 days for a pass of the search for orphans. Deletion takes 1,000 a second. Smaller ranges make more,
 so a cluster with hundreds of topics a shard needs logs and memory that allow for ranges of full size.
 
-**Still open** beyond 512 topics in a range: `test_so_they_do_among_six_hundred` is expected to fail. Without any bound, the third row held producers back, and made 800 objects a second on one shard.
+**Still open** beyond 512 topics in a range: `six_hundred_topics_that_expire_lie_apart` is expected to fail. Without any bound, the third row held producers back, and made 800 objects a second on one shard.
 Two such shards would outrun deletion, and then no topic's records would leave in time.

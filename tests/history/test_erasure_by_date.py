@@ -45,12 +45,3 @@ def erase_beside_a_neighbour(start_cluster, neighbour_keeps, larger=8):
 
 def test_so_they_do_among_a_hundred_topics(start_cluster):
     erase_beside_a_neighbour(start_cluster, "-1", larger=100)
-
-
-@pytest.mark.xfail(
-    strict=False,
-    raises=pytest.RaisesExc(AssertionError, match="never changed"),
-    reason="beyond the largest, topics share; the test must have them all in one range",
-)
-def test_so_they_do_among_six_hundred(start_cluster):
-    erase_beside_a_neighbour(start_cluster, "-1", larger=600)

@@ -26,9 +26,12 @@ const OBJECT_BYTES: usize = 32 << 20;
 /// its retention shortened, long after it was sealed.
 const TOPICS_APART: RangeInclusive<usize> = 4..=64;
 /// And so many of the largest whose records expire by date, since a neighbour's retention may be
-/// lengthened. That is every topic of a shard with 400 partitions, however quickly the range filled.
-/// With a PUT for every one of thousands, small topics would fill the log.
-const EXPIRING_APART: usize = 512;
+/// lengthened. With a PUT for every one of thousands, small topics would fill the log.
+const EXPIRING_APART: RangeInclusive<usize> = 64..=512;
+/// A range that filled more quickly than this, and than its interval, gets only its share of them.
+/// Otherwise a trickle to 512 topics would multiply by 512 the rate at which others' load cuts ranges,
+/// and neither sealing nor deletion would keep up.
+const ALL_APART_AFTER: Duration = Duration::from_secs(8);
 /// Of the topics that are left, so many classes of retention lie apart.
 const CLASSES_APART: RangeInclusive<usize> = 64..=512;
 /// Within those bounds, this many for each second that the range took to fill. A small log is cut
@@ -64,6 +67,28 @@ pub struct Chunk {
     pub max_timestamp: Timestamp,
 }
 
+/// How quickly a range filled, which says how many PUTs it can afford.
+#[derive(Clone, Copy, Debug)]
+pub struct Filling {
+    pub age: Duration,
+    /// The age at which a range is cut however small it is.
+    pub interval: Duration,
+}
+
+impl Filling {
+    fn topics_apart(self) -> usize {
+        (self.age.as_secs_f64() * TOPICS_APART_PER_S) as usize
+    }
+
+    fn expiring_apart(self) -> usize {
+        let (least, most) = EXPIRING_APART.into_inner();
+        match self.interval.min(ALL_APART_AFTER) {
+            enough if self.age >= enough => most,
+            enough => least.max((most as f64 * self.age.div_duration_f64(enough)) as usize),
+        }
+    }
+}
+
 /// Only runs that have the same owner share an object.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Owner {
@@ -94,11 +119,10 @@ pub struct ExtentDraft {
 }
 
 impl Layout {
-    /// `age` is how long the range took to fill, if that is known.
-    pub fn new(runs: Vec<FinishedRun>, age: Option<Duration>) -> Self {
-        let affordable = age.map(|age| (age.as_secs_f64() * TOPICS_APART_PER_S) as usize);
+    /// `filling` is unknown only for the rare range that a move or a revival ends.
+    pub fn new(runs: Vec<FinishedRun>, filling: Option<Filling>) -> Self {
         let mut objects = Vec::new();
-        for mut runs in by_owner(runs, affordable.unwrap_or(*TOPICS_APART.end())).into_values() {
+        for mut runs in by_owner(runs, filling).into_values() {
             runs.sort_by_key(|run| run.partition);
             let extents = runs.into_iter().flat_map(split_into_extents);
             objects.extend(group(extents, OBJECT_BYTES, |it| it.batch_bytes, |_, _| true));
@@ -160,14 +184,16 @@ impl ExtentDraft {
     }
 }
 
-fn by_owner(runs: Vec<FinishedRun>, affordable: usize) -> BTreeMap<Owner, Vec<FinishedRun>> {
+fn by_owner(runs: Vec<FinishedRun>, filling: Option<Filling>) -> BTreeMap<Owner, Vec<FinishedRun>> {
+    let affordable = filling.map_or(*TOPICS_APART.end(), Filling::topics_apart);
+    let expiring_apart = filling.map_or(*EXPIRING_APART.end(), Filling::expiring_apart);
     let range_bytes: usize = runs.iter().map(size).sum();
     let large = (range_bytes / PARTITIONS_APART).max(LEAST_PARTITION_APART);
     let [few, many] =
         [TOPICS_APART, CLASSES_APART].map(|it| affordable.clamp(*it.start(), *it.end()));
     let mut topics_apart = largest(&runs, few, |run| Some(run.partition.topic));
     let expiring = |run: &FinishedRun| run.retention_class.time.map(|_| run.partition.topic);
-    topics_apart.extend(largest(&runs, EXPIRING_APART, expiring));
+    topics_apart.extend(largest(&runs, expiring_apart, expiring));
     let classes_apart = largest(&runs, many, |run| {
         (!topics_apart.contains(&run.partition.topic)).then_some(run.retention_class)
     });
@@ -241,7 +267,14 @@ fn group<T>(
 mod tests {
     use super::*;
 
+    const WEEK: Duration = Duration::from_secs(7 * 86_400);
+
     fn objects(topics: u32, age_ms: u64, time: impl Fn(u32) -> Option<Duration>) -> usize {
+        let (age, interval) = (Duration::from_millis(age_ms), Duration::from_secs(60));
+        lay_out(topics, Filling { age, interval }, time).objects.len()
+    }
+
+    fn lay_out(topics: u32, filling: Filling, time: impl Fn(u32) -> Option<Duration>) -> Layout {
         let run = |topic| FinishedRun {
             partition: PartitionId::new(TopicId(topic), 0),
             retention_class: RetentionClass { time: time(topic), bytes: None },
@@ -252,8 +285,7 @@ mod tests {
                 max_timestamp: Timestamp(0),
             }],
         };
-        let age = Some(Duration::from_millis(age_ms));
-        Layout::new((0..topics).map(run).collect(), age).objects.len()
+        Layout::new((0..topics).map(run).collect(), Some(filling))
     }
 
     #[test]
@@ -265,11 +297,47 @@ mod tests {
 
     #[test]
     fn topics_that_expire_lie_apart_as_far_as_the_puts_can_be_afforded() {
-        let week = Duration::from_secs(7 * 86_400);
-        assert_eq!(objects(512, 100, |_| Some(week)), 512);
-        assert_eq!(objects(10_000, 100, |_| Some(week)), 512 + 1);
-        assert_eq!(objects(10_000, 60_000, |_| Some(week)), 512 + 1);
-        // From one to 10,000 weeks. What is left over spans five powers of two.
-        assert_eq!(objects(10_000, 100, |topic| Some(week * (1 + topic))), 512 + 64 + 5);
+        assert_eq!(objects(64, 100, |_| Some(WEEK)), 64);
+        assert_eq!(objects(512, 8000, |_| Some(WEEK)), 512);
+        assert_eq!(objects(10_000, 60_000, |_| Some(WEEK)), 512 + 1);
+        // From one to 10,000 weeks. What is left over spans seven powers of two.
+        assert_eq!(objects(10_000, 100, |topic| Some(WEEK * (1 + topic))), 64 + 64 + 7);
+    }
+
+    #[test]
+    fn a_trickle_to_many_topics_does_not_multiply_the_puts_of_a_busy_shard() {
+        for (millis, expected) in [(300, 64), (1000, 64), (2000, 128), (6000, 384)] {
+            assert_eq!(objects(512, millis, |_| Some(WEEK)), expected + 1);
+        }
+    }
+
+    #[test]
+    fn a_range_that_waited_out_a_short_interval_has_all_its_topics_apart() {
+        let interval = Duration::from_millis(500);
+        let layout = lay_out(512, Filling { age: interval, interval }, |_| Some(WEEK));
+        assert_eq!(layout.objects.len(), 512);
+    }
+
+    /// An object stays for as long as any topic in it keeps its records.
+    fn assert_all_apart(topics: u32, age: Duration) {
+        let filling = Filling { age, interval: Duration::from_secs(60) };
+        for extents in lay_out(topics, filling, |_| Some(WEEK)).objects {
+            let topic = extents[0].partition.topic;
+            let is_alone = extents.iter().all(|it| it.partition.topic == topic);
+            assert!(is_alone, "a lengthened neighbour would keep the records of {topic:?}");
+        }
+    }
+
+    /// A known issue, like the next.
+    #[test]
+    #[should_panic(expected = "a lengthened neighbour would keep")]
+    fn six_hundred_topics_that_expire_lie_apart() {
+        assert_all_apart(600, Duration::from_secs(60));
+    }
+
+    #[test]
+    #[should_panic(expected = "a lengthened neighbour would keep")]
+    fn so_do_a_hundred_in_a_range_that_filled_in_a_second() {
+        assert_all_apart(100, Duration::from_secs(1));
     }
 }

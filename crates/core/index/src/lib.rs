@@ -36,7 +36,7 @@ pub use fold::{FANOUT, fold_roots, next_fold};
 pub use format::columns::{pack_partitions, rows_in, unpack_partitions};
 pub use history::{Fold, History, HistoryRejection, Holding, Root, RootName, Swept};
 pub use key::{Attempt, Kind, OBJECTS, ObjectKey, RangeName, SPREAD};
-pub use layout::{Chunk, ExtentDraft, FinishedRun, Layout, RetentionClass};
+pub use layout::{Chunk, ExtentDraft, Filling, FinishedRun, Layout, RetentionClass};
 pub use object::{Child, Closed, Draft, IndexContents, ObjectRef, Parts};
 pub use page::{Page, live_children, open_index, open_page};
 pub use place::Place;

@@ -90,13 +90,13 @@ impl AdmittedJob {
                 term,
                 mut upload,
                 runs,
-                age,
+                filling,
                 since_cut,
                 checkpoint,
                 version,
                 ..
             } => {
-                let lay_out = || Layout::new(runs, age).packed(version);
+                let lay_out = || Layout::new(runs, filling).packed(version);
                 let mut seal = tokio::select! {
                     biased;
                     Ok(()) = abandoned => Err(BucketError::Unavailable("abandoned".into())),
@@ -223,7 +223,7 @@ mod tests {
                 chunks: vec![chunk],
             }],
             version: ClusterVersion::FIRST,
-            age: None,
+            filling: None,
             since_cut: None,
             checkpoint: Bytes::new(),
             pace: Some(Pace { bytes: 4 << 20, over: Duration::from_secs(8) }),

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_catalog::{ArchiveError, ArchiveSegment, Catalog};
 use weir_group::{AssignmentJob, ChangeId, GroupChange, Targets};
-use weir_index::{BucketError, FinishedRun, ObjectRef, Pace, ReadFailure, Seal, Upload};
+use weir_index::{BucketError, Filling, FinishedRun, ObjectRef, Pace, ReadFailure, Seal, Upload};
 use weir_log::{CleanStop, Entry, ReadError, Scrubbed};
 use weir_raft::ReadId;
 use weir_shard::{
@@ -97,7 +97,7 @@ pub enum BucketJob {
         term: Term,
         upload: Upload,
         runs: Vec<FinishedRun>,
-        age: Option<Duration>,
+        filling: Option<Filling>,
         since_cut: Option<Duration>,
         checkpoint: Bytes,
         pace: Option<Pace>,

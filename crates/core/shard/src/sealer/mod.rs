@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_index::{FinishedRun, Pace, RetentionClass, Seal};
+use weir_index::{Filling, FinishedRun, Pace, RetentionClass, Seal};
 use weir_types::{LogIndex, Moment, Position, TopicId};
 
 use crate::{Range, Shard, ShardCommand, Tail};
@@ -224,6 +224,10 @@ impl Sealer {
     /// A time by which the shard had acknowledged nothing beyond this cut.
     pub fn cut_at(&self, to: LogIndex) -> Option<Moment> {
         self.cut_at.get(&to).copied()
+    }
+
+    pub fn filling(&self, range: &Range) -> Option<Filling> {
+        range.age.map(|age| Filling { age, interval: self.rules.interval })
     }
 
     /// When the oldest unsealed record arrived.

@@ -114,7 +114,7 @@ impl Sealing {
                         term: self.term,
                         upload: self.upload_of(name, range.to.term),
                         runs,
-                        age: range.age,
+                        filling: self.sealer.filling(range),
                         since_cut: cut_at.map(|cut| turn.now - cut),
                         checkpoint,
                         pace,
