@@ -208,6 +208,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A revived catalog let a shard's old disk run alone](a-revived-catalog-and-a-sole-voter.md).
 - [A revived shard waited for the brokers whose loss had made it](a-revived-shard-that-waited-for-the-lost.md).
 - [A second broker that held nothing let a cluster grow unarchived](a-second-broker-that-held-nothing.md).
+- [A voter that was only chosen let a cluster grow unarchived, or stopped its growth](a-voter-that-was-only-chosen.md).
 - [A shard took records that it could never seal](a-log-that-could-never-be-sealed.md).
 - [An old disk advised a revival before it had listened](an-old-disks-hasty-advice.md).
 - [A mark beside the data was rolled back with it](a-mark-beside-the-data.md).

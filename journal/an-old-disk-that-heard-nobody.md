@@ -19,3 +19,5 @@ One that crashed, or was stopped during the outage, starts as before if its mach
 
 Take a single broker that lost power, and a copy of its disk from that moment which is put back after the cluster has grown. The disks are the same, byte for byte. Neither has a mark or a witness of one,
 both have a new boot id, and neither hears a peer or the bucket. So whatever starts the one starts the other. P8 had brokers start without the bucket, and P1 and P9 that an old disk loses nothing. Here only one can hold, and data comes first.
+
+**Still open.** So P8 is broken for such a broker, and `test_a_single_broker_that_lost_power_starts_without_the_bucket` is expected to fail. A clean stop cannot be spared either: a copy of the stopped disk has the same proof, and only the bucket knows that it is spent.

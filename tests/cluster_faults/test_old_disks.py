@@ -365,3 +365,18 @@ def test_a_single_broker_that_lost_power_during_an_outage_says_what_it_waits_for
         wait_until(lambda: "it starts once that answers" in troubles_of(broker), "it to name the bucket")
         cluster.bucket.set_faults(down=False)
     assert first_acknowledgement([broker], topic.name, 0, b"another record", seconds=60) == topic.count()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="it serves nobody"),
+    reason="it cannot be told from a disk from before its cluster grew",
+)
+def test_a_single_broker_that_lost_power_starts_without_the_bucket(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
+    (broker,), topic = cluster.brokers, Topic(cluster, partitions=1)
+    cluster.bucket.set_faults(down=True)
+    broker.kill()
+    reboot(cluster, broker)
+    broker.restart()
+    assert first_acknowledgement([broker], topic.name, 0, b"a record", seconds=8) == 0, "it serves nobody"

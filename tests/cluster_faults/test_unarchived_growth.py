@@ -102,3 +102,67 @@ def test_a_second_broker_that_holds_nothing_lets_no_other_in_early(start_cluster
         broker.restart()
     wait_until(lambda: has_grown(first), "the cluster to be whole")
     assert sum(map(len, topic.read().values())) == topic.count()
+
+
+def choose_a_voter_that_cannot_be_promoted(cluster):
+    """The second broker is chosen while the third's registration waits for the bucket. Returns both."""
+    first = cluster.brokers[0]
+    second = join_and_freeze(cluster)
+    second.kill()
+    # A new leader plans nothing for 2 s, so the second can catch up without being chosen.
+    first.kill()
+    first.restart()
+    second.restart()
+    has_caught_up = lambda it: it and it["shards"] and "not caught up" not in str(it["troubles"])
+    wait_until(lambda: has_caught_up(status_of(second)), "it to catch up", every=0.02)
+    second.pause()
+    cluster.bucket.set_faults(down=True)
+    if len(first.status()["catalog"]["replicas"]) > 1:
+        pytest.skip("the machine is so slow that the second broker was chosen first")
+    third = join(cluster)
+    is_chosen = lambda: len(first.status()["catalog"]["replicas"]) > 1
+    wait_until(lambda: is_chosen() or "has recorded that" in troubles_of(first), "the third to register")
+    if is_chosen():
+        pytest.skip("the machine is so slow that the second broker was chosen first")
+    second.resume()
+    if not holds_within(10, is_chosen):
+        pytest.skip("the second broker was away for so long that it is not ready")
+    return second, third
+
+
+def test_a_voter_that_was_only_chosen_lets_no_other_in_early(start_cluster, tmp_path):
+    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE | {"repair.after": "3s"})
+    (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
+    topic.write(100)
+    dead = choose_a_voter_that_cannot_be_promoted(cluster)
+    kill_at_once(*dead)
+    cluster.bucket.set_faults(down=False)
+    wait_until(lambda: "takes in no new" not in troubles_of(first), "the archive")
+    # A copy from before something that is archived would be told by that.
+    time.sleep(3)
+    image = image_of(first, tmp_path / "image")
+    cluster.bucket.set_faults(down=True)
+    others = [join(cluster), join(cluster)]
+    if not holds_within(8, lambda: has_grown(first)):
+        cluster.bucket.set_faults(down=False)
+        wait_until(lambda: has_grown(first), "every log to have three voters")
+    topic.write(900)
+
+    kill_at_once(first, *others)
+    reboot(cluster, *cluster.brokers)
+    put_back(first, image)
+    cluster.bucket.set_faults(down=False)
+    for broker in first, *dead:
+        broker.restart()
+    assert first_acknowledgement([first], topic.name, 0, b"on a fork", seconds=8) is None, "it runs alone"
+
+
+def test_a_voter_that_was_only_chosen_is_not_needed_to_confirm_the_bucket(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
+    first = cluster.brokers[0]
+    second, third = choose_a_voter_that_cannot_be_promoted(cluster)
+    kill_at_once(first, second)
+    first.restart()
+    cluster.bucket.set_faults(down=False)
+    has_joined = lambda: third.id in (status_of(first) or {}).get("catalog", {}).get("in_sync", [])
+    wait_until(has_joined, "the third to get the catalog", 60)

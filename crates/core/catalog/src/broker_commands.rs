@@ -39,18 +39,17 @@ impl Catalog {
         self.brokers.contains_key(&broker) || self.is_retired(broker)
     }
 
-    /// The cluster was founded with one broker, and wants no other voter. Only cluster version 4 tells.
-    fn rests_on_one_broker(&self) -> bool {
-        self.cluster_version >= ClusterVersion::FOURTH
-            && self.founding.brokers == 1
-            && self.roles.voters.len() <= 1
+    /// Only cluster version 4 tells.
+    fn began_with_one_broker(&self) -> bool {
+        self.cluster_version >= ClusterVersion::FOURTH && self.founding.brokers == 1
     }
 
     /// It is not enough that the archive knows of some second broker. One that was never given
-    /// anything would tell an old disk of the first that it is current.
+    /// anything would tell an old disk of the first that it is current. So would one that was chosen as
+    /// a voter and never became one, and only the log knows which did.
     fn add_broker(&mut self, broker: BrokerId, info: BrokerInfo, version: CatalogVersion) {
         let is_new = Arc::make_mut(&mut self.brokers).insert(broker, info).is_none();
-        if is_new && self.brokers.len() > 1 && self.rests_on_one_broker() {
+        if is_new && self.brokers.len() > 1 && self.began_with_one_broker() {
             Arc::make_mut(&mut self.roles).grown_at = Some(version);
         }
     }
@@ -61,7 +60,7 @@ impl Catalog {
     }
 
     pub fn is_archived_as_single(&self) -> bool {
-        (self.rests_on_one_broker() && self.brokers.len() <= 1) || self.is_growth_unarchived()
+        (self.began_with_one_broker() && self.brokers.len() <= 1) || self.is_growth_unarchived()
     }
 
     pub fn retired(&self) -> &BTreeMap<BrokerId, BrokerInfo> {

@@ -48,6 +48,8 @@ const RECHECK_EVERY: Duration = Duration::from_secs(30);
 const ANSWERS_TAKE: Duration = Duration::from_secs(5);
 
 pub(crate) struct BucketCheck {
+    /// A sole voter's newcomers can answer only once it has archived that they came.
+    pub decides_alone: bool,
     me: BrokerId,
     /// Names its marker.
     boot_id: BootId,
@@ -95,6 +97,7 @@ enum Stage {
 impl BucketCheck {
     pub fn new(me: BrokerId, boot_id: BootId) -> Self {
         Self {
+            decides_alone: false,
             me,
             boot_id,
             report: BucketReport { standing: BucketStanding::Checking, ..BucketReport::default() },
@@ -335,11 +338,9 @@ impl BucketCheck {
         // A revived catalog chose its voters from whoever was up. They may be too few to outvote
         // one wrong bucket, or have died before they could be given their votes.
         let up = voters.iter().filter(|id| peer_table.brokers.contains_key(id)).count();
-        // But a single broker's newcomers can answer only once it has archived that they came.
-        if catalog.incarnation() > Incarnation(0)
-            && up <= (voters.len() / 2).max(1)
-            && !catalog.is_archived_as_single()
-        {
+        if self.decides_alone {
+            voters.clear();
+        } else if catalog.incarnation() > Incarnation(0) && up <= (voters.len() / 2).max(1) {
             // A process that has just started has heard nobody yet, and would decide alone.
             voters = match self.is_overdue(now) {
                 true => peer_table.brokers.keys().copied().collect(),

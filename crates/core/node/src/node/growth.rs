@@ -14,7 +14,7 @@ use crate::interface::message::Body;
 
 impl Node {
     /// It leads a catalog that has one broker, as far as the archive knows.
-    fn is_archived_alone(&self) -> bool {
+    pub(super) fn is_archived_alone(&self) -> bool {
         self.copy.catalog.is_archived_as_single()
             && self.copy.replica.leading().is_some()
             && self.is_sole_voter()

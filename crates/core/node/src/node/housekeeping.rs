@@ -36,6 +36,7 @@ impl Node {
         self.mind_revivals(now);
         self.ask_for_room();
         self.plan(now);
+        self.bucket_check.decides_alone = self.is_archived_alone();
         self.bucket_check.poll(now, &self.copy.catalog, &self.peer_table, &mut self.out);
         self.transfer_leadership_if_unfit(now);
         self.scrub(now);
