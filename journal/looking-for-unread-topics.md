@@ -15,4 +15,11 @@ And it took the topic's age from the fence, which stays behind a topic that was 
 **Test.** In that order: `heartbeats_between_creations_of_topics_keep_no_other_user_waiting`, `other_topics_bring_no_rebalance_while_the_leader_holds_one_that_was_created_again`,
 `test_so_does_one_whose_leader_does_not_subscribe_to_that_topic` and `a_group_rebalances_for_a_topic_that_was_created_while_its_leader_assigned`.
 
-**Cost.** A busy coordinator looks at a later heartbeat. The group of case 2 still rebalances once for each new coordinator. Case 4 is caught only if this coordinator had looked at the group before.
+**Cost.** A busy coordinator looks at a later heartbeat. The group of case 2 still rebalances once for each new coordinator.
+
+**Case 4 again.** It was still missed if this coordinator had never looked at the group, as with every new group: the first look went by a fence that the SyncGroup had just moved.
+Now the first join notes which topics exist, or the lowest fence if that is older. `a_topic_that_is_created_during_a_coordinators_first_assignment_is_noticed` shows it.
+A new group whose assignor leaves such a topic out rebalances once more.
+
+**What is left.** That note is not in the log. If the coordinator also changes before the leader's next heartbeat, its successor has only the fence:
+`a_topic_that_is_created_during_an_assignment_is_noticed_by_the_next_coordinator` is expected to fail. Holding the fence back instead would expel members that were given the new topic.

@@ -120,6 +120,13 @@ impl ClassicGroup {
         if self.awaits_joins() { Err(GroupRefusal::RebalanceInProgress) } else { Ok(()) }
     }
 
+    /// For a join. The assignment that follows moves the fences past topics that its leader may not have
+    /// seen, so they can stand in for the last look only until now.
+    pub fn note_known_topics(&mut self, topics: &dyn KnownTopics) {
+        let fences = self.members.values().filter_map(|member| member.fence.0);
+        self.next_topic.get_or_insert_with(|| fences.fold(topics.next_id(), TopicId::min));
+    }
+
     /// Rebalances if somebody subscribes to a new topic, and nobody has any of it. librdkafka does not
     /// join again by itself if the topic is back as it last knew it.
     pub fn notice_new_topics(&mut self, now: Moment, topics: &dyn KnownTopics, out: &mut Outbox) {

@@ -18,6 +18,7 @@ impl Coordinator {
         &mut self,
         now: Moment,
         groups: &Groups,
+        topics: &dyn KnownTopics,
         ticket: Ticket,
         join: &Join,
     ) -> Result<(), GroupRefusal> {
@@ -30,6 +31,7 @@ impl Coordinator {
         }
         let joined = self.with_classic(now, groups, &join.group, &join.user, |group, this| {
             let room = this.live.room_for(&group.owner);
+            group.note_known_topics(topics);
             group.join(now, ticket, join, &mut this.ids, room, &mut this.outbox)
         });
         joined.unwrap_or(Err(GroupRefusal::InconsistentProtocol))

@@ -260,7 +260,7 @@ impl Coordinator {
         }
         Ok(match request {
             GroupRequest::Join(join) => {
-                self.join(now, groups, ticket, &join)?;
+                self.join(now, groups, topics, ticket, &join)?;
                 None
             }
             GroupRequest::Sync(sync) => {

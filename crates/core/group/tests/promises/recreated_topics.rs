@@ -223,3 +223,58 @@ fn a_group_rebalances_for_a_missing_topic_whichever_member_subscribes_to_it() {
         assert!(answers.contains(&refused(RebalanceInProgress)), "nobody reads {topic}");
     }
 }
+
+/// The group's only member joins, and assigns nothing. Its topic is created in between.
+fn assign_too_early(stage: &mut Stage, member: Option<String>) -> Caller {
+    let join = Join { member, protocols: offering(&["range"], "returns"), ..newcomer() };
+    let ticket = stage.send(GroupRequest::Join(join));
+    stage.wait(LULL);
+    let caller = caller(&stage.joined(ticket));
+    stage.topics.create("returns");
+    let assignments = vec![(caller.member.clone(), vec![0; 6].into())];
+    let sync = SyncGroup {
+        group: GROUP.into(),
+        caller: caller.clone(),
+        assignments,
+        ..Default::default()
+    };
+    assert!(matches!(stage.ask(GroupRequest::Sync(sync)), GroupReply::Synced(_)));
+    caller
+}
+
+#[test]
+fn a_topic_that_is_created_during_a_coordinators_first_assignment_is_noticed() {
+    let wanting =
+        |member| Join { member, protocols: offering(&["range"], "returns"), ..newcomer() };
+    for is_new in [true, false] {
+        let mut stage = Stage::new();
+        let known = (!is_new).then(|| take(&mut stage, wanting(None), &[]).member);
+        stage.fail_over();
+        let member = assign_too_early(&mut stage, known);
+        assert_eq!(stage.heartbeat(&member), refused(RebalanceInProgress));
+        let member = take(&mut stage, wanting(Some(member.member)), &[]);
+        assert_eq!(stage.heartbeat(&member), GroupReply::Done);
+    }
+}
+
+#[test]
+fn a_join_hides_no_topic_that_was_created_under_the_last_coordinator() {
+    let protocols = offering(&["range"], "returns");
+    let join = Join { instance: Some("van".into()), protocols, ..newcomer() };
+    let mut stage = Stage::new();
+    take(&mut stage, join.clone(), &[]);
+    stage.topics.create("returns");
+    stage.fail_over();
+    // It has restarted, and keeps its assignment.
+    let member = take(&mut stage, join, &[]);
+    assert_eq!(stage.heartbeat(&member), refused(RebalanceInProgress));
+}
+
+#[test]
+#[should_panic(expected = "nobody reads it")]
+fn a_topic_that_is_created_during_an_assignment_is_noticed_by_the_next_coordinator() {
+    let mut stage = Stage::new();
+    let member = assign_too_early(&mut stage, None);
+    stage.fail_over();
+    assert_eq!(stage.heartbeat(&member), refused(RebalanceInProgress), "nobody reads it");
+}
