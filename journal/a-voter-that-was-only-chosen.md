@@ -11,6 +11,8 @@ The second died before it was promoted. Then either of these followed.
 **Fix.** In a cluster that was founded with one broker, the catalog notes every broker that is added. Whether that one must wait for the archive turns on the log's voters alone.
 A sole voter that holds newcomers back confirms its bucket by itself.
 
-**Tests.** `test_a_voter_that_was_only_chosen_lets_no_other_in_early`, `test_a_voter_that_was_only_chosen_is_not_needed_to_confirm_the_bucket`.
+Likewise only the second broker became a learner before it registered. So a copy of the disk from the instant of a third's registration did not wait for that one. Now every newcomer of a sole voter does.
+
+**Tests.** `so_does_one_that_has_a_third_brokers_registration`, `test_a_voter_that_was_only_chosen_lets_no_other_in_early`, `test_a_voter_that_was_only_chosen_is_not_needed_to_confirm_the_bucket`.
 
 **Cost.** Brokers that join a sole voter wait for the archive in that case too. It is part of cluster version 4.

@@ -40,7 +40,7 @@ impl Catalog {
     }
 
     /// Only cluster version 4 tells.
-    fn began_with_one_broker(&self) -> bool {
+    pub fn began_with_one_broker(&self) -> bool {
         self.cluster_version >= ClusterVersion::FOURTH && self.founding.brokers == 1
     }
 

@@ -7,22 +7,27 @@
 //! Invariant (P1): no log has a second voter while an old disk of the first broker could pass for the
 //! cluster, and seal its own records in place of theirs.
 
+use weir_catalog::Catalog;
 use weir_types::{BrokerId, LogId};
 
 use super::Node;
 use crate::interface::message::Body;
 
 impl Node {
-    /// It leads a catalog that has one broker, as far as the archive knows.
-    pub(super) fn is_archived_alone(&self) -> bool {
-        self.copy.catalog.is_archived_as_single()
+    fn leads_alone(&self) -> bool {
+        self.copy.catalog.began_with_one_broker()
             && self.copy.replica.leading().is_some()
             && self.is_sole_voter()
     }
 
+    /// It leads a catalog that has one broker, as far as the archive knows.
+    pub(super) fn is_archived_alone(&self) -> bool {
+        self.leads_alone() && self.copy.catalog.is_archived_as_single()
+    }
+
     /// The brokers that are to be learners before they register.
     pub(super) fn applicants(&self) -> Vec<BrokerId> {
-        let is_open = self.is_archived_alone() && self.copy.leading.is_some();
+        let is_open = self.leads_alone() && self.copy.leading.is_some();
         let is_new = |it: BrokerId| it != self.config.me && !self.copy.catalog.has_heard_of(it);
         let heard = self.peer_table.brokers.keys().copied();
         heard.filter(|&it| is_open && is_new(it) && !self.keeps_out(it)).collect()
@@ -30,8 +35,8 @@ impl Node {
 
     /// Whether this comes too early from a newcomer, which will send it again.
     pub(super) fn is_premature(&self, from: BrokerId, body: &Body) -> bool {
-        self.is_archived_alone()
-            && !self.copy.catalog.is_retired(from)
+        self.leads_alone()
+            && must_wait(&self.copy.catalog, from)
             && match body {
                 Body::Replica(..) => true,
                 Body::Propose(_) | Body::Relayed(_) => {
@@ -43,10 +48,10 @@ impl Node {
 
     /// A learner that it met while it was mute would take entries without being heard.
     pub(super) fn withhold_the_catalog(&mut self) {
-        if self.is_archived_alone() {
+        if self.leads_alone() {
             let catalog = &self.copy.catalog;
             self.out.outbox.messages.retain(|(to, it)| {
-                !matches!(it.body, Body::Replica(LogId::Catalog, ..)) || catalog.is_retired(*to)
+                !matches!(it.body, Body::Replica(LogId::Catalog, ..)) || !must_wait(catalog, *to)
             });
         }
     }
@@ -56,4 +61,10 @@ impl Node {
         (self.is_archived_alone() && self.copy.catalog.is_growth_unarchived())
             .then(|| trouble.into())
     }
+}
+
+/// Whether a sole voter keeps its logs from that broker.
+fn must_wait(catalog: &Catalog, broker: BrokerId) -> bool {
+    !catalog.is_retired(broker)
+        && (catalog.is_archived_as_single() || !catalog.has_heard_of(broker))
 }

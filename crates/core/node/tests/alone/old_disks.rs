@@ -106,3 +106,35 @@ async fn a_disk_that_has_a_second_brokers_registration_waits_for_that_broker() {
         [[second]]
     );
 }
+
+/// A second broker that was never given anything cannot speak for the third.
+#[tokio::test(start_paused = true)]
+async fn so_does_one_that_has_a_third_brokers_registration() {
+    let (second, third) = (BrokerId(1), BrokerId(2));
+    let (mut first, mut newcomer) = (Broker::found().await, Broker::newcomer(third));
+    let info = BrokerInfo { knows: ClusterVersion::NEWEST, ..BrokerInfo::default() };
+    first.ask(Request::Catalog(Command::Register { broker: second, info })).await;
+    first.run_and_archive().await;
+    first.sent.clear();
+    first.notify(Event::PeerUp(third));
+    newcomer.notify(Event::PeerUp(ME));
+    let mut image = first.disk.duplicate();
+    for turn in 0.. {
+        if first.view.as_ref().unwrap().catalog.brokers().contains_key(&third) {
+            break;
+        }
+        assert!(turn < 1000, "it does not register");
+        image = first.disk.duplicate();
+        first.turn().await;
+        newcomer.turn().await;
+        let sent = std::mem::take(&mut first.sent).into_iter();
+        sent.filter(|it| it.0 == third).for_each(|it| newcomer.hear(ME, it.1));
+        std::mem::take(&mut newcomer.sent).into_iter().for_each(|it| first.hear(third, it.1));
+    }
+
+    image.power_loss();
+    let mut old = Broker::start(image, BootId(3)).await;
+    old.run().await;
+    let advice = old.view.unwrap().advice();
+    assert_eq!(advice[0].bring_back, [second, third]);
+}
