@@ -14,3 +14,4 @@ a user who has claimed more than is left gets no download. With less than a sixt
 **Cost.** One user's downloads have an eighth less memory. While cold memory is short, a consumer that takes over 5 s for one extent may download it again. Clients that share the attacker's login, or its address where nobody logs in, can wait for about 6 s for each download.
 
 **Tests.** `test_one_slow_reader_does_not_keep_all_of_cold_memory`; `readers_that_sip_at_their_extents_for_ever_do_not_keep_another_out`; `a_user_who_sips_on_many_connections_keeps_no_other_user_waiting`.
+`sips` joins the test that runs every attack at once, in which another user then reads from the bucket.

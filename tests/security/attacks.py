@@ -34,17 +34,21 @@ LIST_OFFSETS, API_VERSIONS, DESCRIBE_CONFIGS, ALTER_CONFIGS = 2, 18, 32, 33
 DESCRIBE_GROUPS, DELETE_TOPICS = 15, 20
 GZIP, LZ4, ZSTD = 1, 3, 4
 WIDE = 2000
+# More extents of 1 MB than a `cold.memory` of 32 MiB has room for.
+SIPPED = 40
 
 
 class Target:
     """The broker that leads a one-shard cluster, and a user who may use three topics there."""
 
-    def __init__(self, cluster):
+    def __init__(self, cluster, history=None):
+        self.history = history
         self.cluster, self.topic, self.wide_topic = cluster, cluster.create_topic(), cluster.create_topic(WIDE)
         self.long_topic = cluster.create_topic(1)
         operations, topics = ["WRITE", "READ", "ALTER_CONFIGS"], [self.topic, self.wide_topic, self.long_topic]
         grants = [(operation, "TOPIC", topic) for operation in operations for topic in topics]
         grants += [(operation, "TOPIC", "own") for operation in ["CREATE", "DELETE"]]
+        grants += [("READ", "TOPIC", history)] if history else []
         self.login = cluster.add_user(*grants, ("READ", "GROUP", "*"))
         self.broker = cluster.leader()
         request = kafka.produce_frame(self.topic, 0, bomb())
@@ -202,6 +206,28 @@ def remembered_groups(target, stop):
     """In KafkaJS's version, for which the connection remembers each."""
     names = array([string(f"{number:x}") for number in range(1024)])
     return sit(target.connect, stop, kafka.frame(DESCRIBE_GROUPS, 2, names), 25)
+
+
+def write_history(cluster, partitions):
+    """A new topic, with a small batch and then a large one in each partition."""
+    topic = cluster.create_topic(partitions)
+    as_admin = cluster.login("admin", cluster.admin_password)
+    with cluster.logged_in(cluster.leader().kafka, as_admin) as link, link.makefile("rb") as answers:
+        for partition, value in itertools.product(range(partitions), [b"a scan", bytes(1_000_000)]):
+            link.sendall(kafka.produce_frame(topic, partition, kafka.batch(kafka.record(value))))
+            assert kafka.produce_error(topic, kafka.receive(answers)) == 0
+    return topic
+
+
+def sip_frame(topic, partition):
+    partitions = array([struct.pack(">iqi", partition, 0, 100)])
+    body = struct.pack(">iiiib", -1, 100, 1, 1 << 20, 0) + array([string(topic) + partitions])
+    return kafka.frame(kafka.FETCH, 4, body)
+
+
+def sips(target, stop):
+    """Takes the first few bytes of each sealed extent, again and again."""
+    return in_turn(target, stop, itertools.cycle(sip_frame(target.history, it) for it in range(SIPPED)))
 
 
 def in_turn(target, stop, requests, pause=0):

@@ -108,14 +108,26 @@ def test_a_produce_with_endless_lists_or_names_is_refused_unread(target):
     assert target.ask(tagged(b"\x80\x80\x40" + bytes(2 << 20))) is None
 
 
-@pytest.mark.parametrize("more", [{}, HOARDING], ids=["few_connections", "many_connections"])
+def start_with_history(cluster):
+    """Gives two sealed topics. The brokers start afresh after that, so it counts for nothing in their peaks."""
+    cluster.start("--set=seal.interval=1s").wait_in_sync()
+    topics = [attacks.write_history(cluster, partitions) for partitions in (attacks.SIPPED, 1)]
+    cluster.wait_sealed()
+    cluster.stop()
+    cluster.start("--set=cold.memory=32MiB")
+    cluster.wait_for_all(lambda status: all(it["leader"] == it["replicas"][0] for it in status["shards"]), "the preferred leader")
+    return topics
+
+
+@pytest.mark.parametrize("more", [{}, HOARDING | {attacks.sips: 1}], ids=["few_connections", "many_connections"])
 def test_a_neighbour_who_tries_everything_at_once_deposes_nobody_and_takes_bounded_memory(tmp_path, more):
     def terms():
         return [[log["term"] for log in [it["catalog"], *it["shards"]]] for it in cluster.statuses()]
 
     with Secured(tmp_path, shards=1, **SETTINGS) as cluster:
-        target, ours = Target(cluster.start()), cluster.create_topic()
-        van = cluster.add_user(("WRITE", "TOPIC", ours))
+        their_history, our_history = start_with_history(cluster) if more else (None, None)
+        target, ours = Target(cluster if more else cluster.start(), their_history), cluster.create_topic()
+        van = cluster.add_user(("WRITE", "TOPIC", ours), *[("READ", "TOPIC", our_history)] if more else [])
         cluster.wait_in_sync()
         terms_before, memory_before = terms(), [broker.peak_memory() for broker in cluster.brokers]
         with attacking(target, ATTACKS | more) as answers:
@@ -125,6 +137,13 @@ def test_a_neighbour_who_tries_everything_at_once_deposes_nobody_and_takes_bound
                     link.sendall(kafka.produce_frame(ours, 0, kafka.batch(kafka.record(b"a scan"))))
                     assert struct.unpack_from(">hq", kafka.receive(stream), 18 + len(ours)) == (0, offset)
                     time.sleep(0.01)
+
+                def reads_history():
+                    link.sendall(attacks.sip_frame(our_history, 0))
+                    return b"a scan" in kafka.receive(stream)
+
+                if more:
+                    wait_until(reads_history, "records from the bucket")
             assert ours in cluster.client(van).list_topics(timeout=60).topics
         growth = [(it.peak_memory() - before) // MB for it, before in zip(cluster.brokers, memory_before)]
         print(f"{offset} acknowledged; grew by {growth} MB; {answers}")
