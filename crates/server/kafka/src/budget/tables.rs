@@ -58,24 +58,29 @@ impl Drop for Charge {
 pub struct Tables {
     charge: Charge,
     patience: Duration,
+    /// Since its answers had last all been sent.
+    has_grown: bool,
     /// Runs while anything is charged, since another user may come to need the room.
     timer: Option<Pin<Box<Sleep>>>,
 }
 
 impl Tables {
     pub fn new(account: Account, patience: Duration) -> Self {
-        Self { charge: Charge { account, bytes: 0 }, patience, timer: None }
+        Self { charge: Charge { account, bytes: 0 }, patience, has_grown: false, timer: None }
     }
 
     /// They now take `bytes`. Ready when the connection must be closed to free them.
-    pub fn poll(&mut self, cx: &mut Context, bytes: usize) -> Poll<()> {
-        let has_grown = bytes.saturating_sub(ALLOWANCE) > self.charge.bytes;
+    ///
+    /// The answer that made them grow is sent first, as long as patience lasts. Otherwise its client
+    /// would ask the same on one new connection after another, and never hear it.
+    pub fn poll(&mut self, cx: &mut Context, bytes: usize, is_all_sent: bool) -> Poll<()> {
+        self.has_grown |= bytes.saturating_sub(ALLOWANCE) > self.charge.bytes;
         self.charge.set(bytes.saturating_sub(ALLOWANCE));
         if self.charge.bytes == 0 {
             self.timer = None;
             return Poll::Pending;
         }
-        if has_grown && self.charge.must_be_given_back() {
+        if is_all_sent && std::mem::take(&mut self.has_grown) && self.charge.must_be_given_back() {
             return Poll::Ready(());
         }
         let timer = self.timer.get_or_insert_with(|| Box::pin(sleep(self.patience)));

@@ -153,7 +153,8 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             let pause = poll_fn(|cx| {
                 let pause = self.poll(cx);
                 let stays = matches!(pause, Poll::Pending | Poll::Ready(Ok(Pause::TurnIsOver)));
-                if stays && self.tables.poll(cx, self.client.table_bytes()).is_ready() {
+                let (bytes, is_all_sent) = (self.client.table_bytes(), self.is_all_sent());
+                if stays && self.tables.poll(cx, bytes, is_all_sent).is_ready() {
                     return Poll::Ready(Err(Closed::TablesFull));
                 }
                 pause
@@ -178,9 +179,8 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             // A program that just exits ends TCP in order, but not TLS.
             Err(why) => matches!(why, Closed::Io(it) if it.kind() == ErrorKind::UnexpectedEof),
         };
-        let is_all_sent = self.response_queue.is_empty() && self.response_queue.is_flushed();
         // Another thread may have answered a change that is still in the queue.
-        if !is_orderly || !is_all_sent || self.has_queued_change() {
+        if !is_orderly || !self.is_all_sent() || self.has_queued_change() {
             return;
         }
         let mut has_read_all = self.client.has_read_all.lock().await;
@@ -199,6 +199,10 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
         *has_read_all = kernel.is_none_or(|it| it.has_read_all() == Some(true));
+    }
+
+    fn is_all_sent(&self) -> bool {
+        self.response_queue.is_empty() && self.response_queue.is_flushed()
     }
 
     fn has_queued_change(&self) -> bool {

@@ -197,3 +197,19 @@ async fn users_who_fill_the_budget_with_answers_together_give_way_to_another() {
     assert_eq!(answered.get() % 1000, 1, "its next deletion of the name would be refused");
     assert!(answered.get() < 16_000, "{answered:?}");
 }
+
+/// Or it would send the same again on its next connection, and lose that too, for ever.
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_producer_that_finds_no_room_still_gets_all_of_its_acknowledgement() {
+    let (wire, _) = thread();
+    let request = writes(PARTITIONS);
+    let _earlier = send_on_each(&wire, 1, 25, &request).await;
+    for _ in 0..3 {
+        let mut late = from(1, &wire);
+        late.write(&request).await;
+        sleep(Duration::from_millis(200)).await;
+        assert!(late.read_frame().await.is_ok());
+        assert!(matches!(late.closed().await, Closed::TablesFull));
+        sleep(Duration::from_secs(10)).await;
+    }
+}
