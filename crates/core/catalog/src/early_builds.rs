@@ -134,7 +134,7 @@ const EARLY: &[Builds] = &[
         e936dddc 7a61790c 35334fbc
         ",
     },
-    // From 320837c7 through 561575aa. What these lack has not been told apart.
+    // From 320837c7 through 925d8333. What these lack has not been told apart.
     Builds {
         version: ClusterVersion::FOURTH,
         lack: &[],
@@ -163,7 +163,22 @@ const EARLY: &[Builds] = &[
         4df1e33e 3f4046d9 45810d9c 7f55ce45 cc5e788b 0a3f78be 8ac1b3b6 0204a09d 3dcc2812 d4734649
         2cfd3b99 8e4f155f 8bb2c254 5de26ea3 32d65faa a54b77b1 2439e744 defab327 d9394ec2 e584b940
         6f6c7420 dd81589f 5a16a829 92e44354 daa4e521 b97be9f1 e3c7d0ac 70347396 52bc4317 4081dfd1
-        2a3c932c a78973ff e11af91a b2d09822 0006dbad cc692fcc 561575aa
+        2a3c932c a78973ff e11af91a b2d09822 0006dbad cc692fcc 561575aa e5623505 73bf9c9f 5cf05653
+        dc5bc982 8fedea95 537014a3 847f94f5 0aeca4a1 a036d31c f99e76fe 575e2bdb 49a7310c bb17ee6d
+        68d3584c a3507a69 4ca49a61 a8fda5eb 5f1b1b91 cb9ecd59 6455d813 a4ebe6e2 9e5819c8 876b11b6
+        e6436cda b92feb9d 390cbecf 8f92710f 35c884aa c66c1c2d 0291abee 4183904f d33aafa6 d9118453
+        06a4289a 4da474a8 a4e40132 5de17f00 9acfa95c d4f0e779 5ea7f5e4 c2045f54 243e04a7 c879ebb7
+        224ea157 52168519 57363ea2 e2a456f7 fee3bf31 abed2f65 03b87db8 a584945a ff032d77 8d8c6e8e
+        2860cb97 96ec5c4d c7659c33 a5cc7003 17d1cec6 9b2a6c70 a99fd598 e64f720b 0f37cf30 b139efa8
+        af040c8e 126bc7b9 7220e6b5 c5832ad5 895c71e3 c0f37d95 51c601cc 46f491fc 52edc575 3b317cf5
+        8e8b8490 3f812886 7e3e7d84 7179585b 1104cc52 de420abd 7949dd73 73820a73 153e91f7 32399e09
+        c54e1b02 b081819e 6096616c b5da2eff aa5a8d67 222c327e 22a11ba4 80bc5794 c7828808 e427c2c62
+        b5dc3c04 dd21bd16 95bbcdf8 1dfb7001 e6970584 9cbea638 97a5b135 2935e236 e52ecc5c 9b25727e
+        c1116f8f 68ccad37 19ef5a23 0f9c488e 5850e46c 5147453b 9d02393f f60a6e7c ee2c5840 1722dfb6
+        749a2d38 745585a3 f0ff55ac e85c1825 fdf6bb0b ea1f6873 ae87dfdb 7c00dce3 b96f3ab6 6ca23607
+        9ab7eda0 aa4e176f 06d66cc2 6f0d4053 44394337 a9b92fb0 4755b385 bd6be9f9 505f4acf c2032e0f
+        0f90a58d 5d1cf5f1 0afd81c0 9f846cbb 7668f7ea baa329ee 653d535d 9dc78032 236adcd7 80cb8932
+        8c243a90 1d49971e 71d5ef69 6d0533d2 925d8333
         ",
     },
 ];
