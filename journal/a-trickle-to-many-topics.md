@@ -23,3 +23,7 @@ Beyond that, no topic's records leave the bucket in time, which is worse than th
 Beyond those, a lengthened neighbour keeps expired records again: `so_do_a_hundred_in_a_range_that_filled_in_a_second` is expected to fail.
 
 The bound is a shard's, and deletion's rate the cluster's. By arithmetic, 16 shards that each have 512 active topics and fill a range within 8 s would still outrun it.
+
+**Still open.** `deletion_keeps_up_with_eighteen_busy_shards_of_five_hundred_topics` is expected to fail: 1,125 objects a second, reckoned from one range's layout. That breaks the 10 to 30 s of docs/history.md.
+It came with keeping expiring topics apart. Before that a shard kept seven topics apart for each second, so 18 made about 130 a second for them. A higher rate of deletion would move the bound,
+and a budget that the shards share would remove it. Neither was tried.

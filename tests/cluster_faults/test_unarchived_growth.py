@@ -1,5 +1,6 @@
 """A single broker's old disk never passes for a cluster that grew during an outage of the bucket (P1, P9)."""
 
+import signal
 import time
 
 import pytest
@@ -7,7 +8,7 @@ import pytest
 from cluster import wait_until, weir
 from kits.old_disks import LOGS_ALONE, first_acknowledgement, holds_within, image_of, join, kill_at_once
 from kits.old_disks import put_back, reboot, status_of, troubles_of
-from survivors import HOLE
+from survivors import HOLE, follow_the_advice
 from traffic import Topic
 
 
@@ -166,3 +167,60 @@ def test_a_voter_that_was_only_chosen_is_not_needed_to_confirm_the_bucket(start_
     cluster.bucket.set_faults(down=False)
     has_joined = lambda: third.id in (status_of(first) or {}).get("catalog", {}).get("in_sync", [])
     wait_until(has_joined, "the third to get the catalog", 60)
+
+
+def revive_on_the_last_disk(cluster):
+    first, *lost = cluster.brokers
+    for broker in lost:
+        broker.kill()
+        broker.wipe()
+    follow_the_advice(first)
+    return first, lost
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="it runs alone"),
+    reason="only a cluster that was founded with one broker waits for the archive before it grows",
+)
+def test_the_last_survivors_old_disk_does_not_pass_for_the_cluster_that_grew_from_it(start_cluster, tmp_path):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE | {"repair.after": "1s"})
+    topic = Topic(cluster, partitions=1)
+    first, lost = revive_on_the_last_disk(cluster)
+    topic.write(100)
+    # A copy from before something that is archived would be told by that.
+    time.sleep(3)
+    cluster.bucket.set_faults(down=True)
+    image = image_of(first, tmp_path / "image")
+    others = [join(cluster), join(cluster)]
+    if not holds_within(30, lambda: has_grown(first)):
+        cluster.bucket.set_faults(down=False)
+        wait_until(lambda: has_grown(first), "every log to have three voters")
+    topic.write(900)
+
+    kill_at_once(first, *others)
+    reboot(cluster, *cluster.brokers)
+    put_back(first, image)
+    cluster.bucket.set_faults(down=False)
+    for broker in first, *lost:
+        broker.restart()
+    offset = first_acknowledgement([first], topic.name, 0, b"on a fork", seconds=30)
+    assert offset is None, f"it runs alone, and gives out offset {offset} again"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="it serves nobody"),
+    reason="it waits for answers from as many brokers as the cluster was founded with",
+)
+def test_the_last_survivor_starts_by_itself_once_the_others_are_retired(start_cluster):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
+    topic = Topic(cluster, partitions=1)
+    first, lost = revive_on_the_last_disk(cluster)
+    for broker in lost:
+        weir("drain", f"--broker={broker.id}", "--no-wait", f"--admin={first.admin}")
+    wait_until(lambda: len(first.status()["brokers"]) == 1, "the others to be retired")
+    first.kill(signal.SIGTERM)
+    reboot(cluster, first)
+    first.restart()
+    assert first_acknowledgement([first], topic.name, 0, b"a record", seconds=6) is not None, "it serves nobody"

@@ -2,11 +2,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{interval, sleep};
-use weir_archive::{Absence, verify};
+use weir_archive::{Absence, MaintenanceConfig, verify};
 use weir_bucket::{Bucket, Faults};
 use weir_catalog::{Catalog, Command};
-use weir_index::ObjectKey;
-use weir_types::{Offset, PartitionId, ShardId};
+use weir_index::{Chunk, Filling, FinishedRun, Layout, ObjectKey, RetentionClass};
+use weir_types::{Offset, PartitionId, ShardId, Timestamp, TopicId};
 
 use crate::cluster::{Cluster, RECORD_BYTES, SHARD, settle};
 
@@ -212,6 +212,29 @@ async fn deletion_keeps_to_its_rate() {
     assert!((200..400).contains(&cluster.keys(".data").len()));
     sleep(Duration::from_secs(400)).await;
     assert!(cluster.keys(".data").is_empty());
+}
+
+/// A known issue. One range stands for those of all shards, and the test above shows that the rate holds.
+#[test]
+#[should_panic(expected = "expired records pile up")]
+fn deletion_keeps_up_with_eighteen_busy_shards_of_five_hundred_topics() {
+    let (shards, range_takes_s) = (18, 8);
+    let run = |topic| FinishedRun {
+        partition: PartitionId::new(TopicId(topic), 0),
+        retention_class: RetentionClass { time: Some(Duration::from_secs(3600)), bytes: None },
+        chunks: vec![Chunk {
+            bytes: vec![0; RECORD_BYTES].into(),
+            base: Offset(0),
+            end: Offset(1),
+            max_timestamp: Timestamp(0),
+        }],
+    };
+    let filling =
+        Filling { age: Duration::from_secs(range_takes_s), interval: Duration::from_secs(60) };
+    let layout = Layout::new((0..500).map(run).collect(), Some(filling));
+    let made = shards * layout.objects.len() as u64 / range_takes_s;
+    let deleted = u64::from(MaintenanceConfig::default().deletes_per_second);
+    assert!(made <= deleted, "expired records pile up: {made} objects a second, and {deleted} go");
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,21 @@
+# A cluster that is down to its last survivor is not treated as a single broker
+
+The rules for a sole voter turn on how many brokers the cluster was founded with. A drain never takes three brokers down to one, but a revival can.
+
+## It grows before the archive knows
+
+**How it showed.** Three brokers were revived on the last disk, which was then copied. Two brokers with new ids joined during an outage of the bucket, and acknowledged 900 records.
+The copy was put back, and started beside the two lost ids on empty disks. It gave out the first of those 900 offsets again (P1).
+
+**Cause.** Only a cluster that was founded with one broker [waits for the archive before it grows](a-second-broker-that-held-nothing.md). A larger one's sole voter waits for answers from as many brokers as it was founded with, and those need not be the ones that know better.
+
+**Still open.** `test_the_last_survivors_old_disk_does_not_pass_for_the_cluster_that_grew_from_it` is expected to fail.
+
+## It does not start alone
+
+**How it showed.** The two lost brokers were retired. After a clean stop and a reboot the survivor served nobody, although the bucket was up. P9 has it start by itself.
+
+**Cause.** It still waits for those answers (`expect_peers` in `node/catalog_copy/mod.rs`). Nor can it claim its proof, since no other broker confirms its bucket.
+
+**Still open.** `test_the_last_survivor_starts_by_itself_once_the_others_are_retired` is expected to fail. The status advises `weir vouch`.
+To leave the retired brokers out of that count would take away the only guard against a copy of this disk, once the cluster has grown again. It would need all of a single broker's guards instead (`node/node/strangers.rs`).
