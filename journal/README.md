@@ -209,7 +209,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A revived shard waited for the brokers whose loss had made it](a-revived-shard-that-waited-for-the-lost.md).
 - [A second broker that held nothing let a cluster grow unarchived](a-second-broker-that-held-nothing.md).
 - [A voter that was only chosen let a cluster grow unarchived, or stopped its growth](a-voter-that-was-only-chosen.md).
-- [A cluster that is down to its last survivor is not treated as a single broker](the-last-survivor.md). Open.
+- [A cluster that is down to its last survivor is not treated as a single broker](the-last-survivor.md). Partly open.
 - [A lead went back to its preferred leader as an outage of the bucket ended](a-lead-that-went-home-after-an-outage.md).
 - [A shard took records that it could never seal](a-log-that-could-never-be-sealed.md).
 - [An old disk advised a revival before it had listened](an-old-disks-hasty-advice.md).

@@ -9,7 +9,11 @@ The copy was put back, and started beside the two lost ids on empty disks. It ga
 
 **Cause.** Only a cluster that was founded with one broker [waits for the archive before it grows](a-second-broker-that-held-nothing.md). A larger one's sole voter waits for answers from as many brokers as it was founded with, and those need not be the ones that know better.
 
-**Still open.** `test_the_last_survivors_old_disk_does_not_pass_for_the_cluster_that_grew_from_it` is expected to fail.
+**Fix.** A revived catalog's sole voter waits for the archive too.
+
+**Test.** `test_the_last_survivors_old_disk_does_not_pass_for_the_cluster_that_grew_from_it`.
+
+**Cost.** It takes in a new id only while the bucket works, and feeds no other broker while such a registration waits. It is part of cluster version 4.
 
 ## It does not start alone
 

@@ -60,6 +60,6 @@ pub(crate) struct Roles {
     pub draining: BTreeSet<BrokerId>,
     /// Their addresses are kept, so that a drain can be undone even now.
     pub retired: BTreeMap<BrokerId, BrokerInfo>,
-    /// The last command that added a broker to a cluster that was founded with one.
+    /// The last command that added a broker to a cluster that was founded with one, or was revived.
     pub grown_at: Option<weir_types::CatalogVersion>,
 }

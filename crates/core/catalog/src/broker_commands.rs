@@ -39,9 +39,11 @@ impl Catalog {
         self.brokers.contains_key(&broker) || self.is_retired(broker)
     }
 
-    /// Only cluster version 4 tells.
-    pub fn began_with_one_broker(&self) -> bool {
-        self.cluster_version >= ClusterVersion::FOURTH && self.founding.brokers == 1
+    /// It was founded with one broker, or was revived, perhaps on one. Only cluster version 4 tells.
+    pub fn may_rest_on_one_broker(&self) -> bool {
+        // A restored cluster archives nothing until its first brokers are in, and its shards placed.
+        let is_revived = self.incarnation() > weir_types::Incarnation(0) && !self.shards.is_empty();
+        self.cluster_version >= ClusterVersion::FOURTH && (self.founding.brokers == 1 || is_revived)
     }
 
     /// It is not enough that the archive knows of some second broker. One that was never given
@@ -49,7 +51,7 @@ impl Catalog {
     /// a voter and never became one, and only the log knows which did.
     fn add_broker(&mut self, broker: BrokerId, info: BrokerInfo, version: CatalogVersion) {
         let is_new = Arc::make_mut(&mut self.brokers).insert(broker, info).is_none();
-        if is_new && self.brokers.len() > 1 && self.began_with_one_broker() {
+        if is_new && self.brokers.len() > 1 && self.may_rest_on_one_broker() {
             Arc::make_mut(&mut self.roles).grown_at = Some(version);
         }
     }
@@ -60,7 +62,7 @@ impl Catalog {
     }
 
     pub fn is_archived_as_single(&self) -> bool {
-        (self.began_with_one_broker() && self.brokers.len() <= 1) || self.is_growth_unarchived()
+        (self.may_rest_on_one_broker() && self.brokers.len() <= 1) || self.is_growth_unarchived()
     }
 
     pub fn retired(&self) -> &BTreeMap<BrokerId, BrokerInfo> {

@@ -15,7 +15,7 @@ use crate::interface::message::Body;
 
 impl Node {
     fn leads_alone(&self) -> bool {
-        self.copy.catalog.began_with_one_broker()
+        self.copy.catalog.may_rest_on_one_broker()
             && self.copy.replica.leading().is_some()
             && self.is_sole_voter()
     }
