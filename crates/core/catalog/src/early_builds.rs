@@ -134,7 +134,7 @@ const EARLY: &[Builds] = &[
         e936dddc 7a61790c 35334fbc
         ",
     },
-    // From 320837c7 through 925d8333. What these lack has not been told apart.
+    // From 320837c7 through f2a8a717. What these lack has not been told apart.
     Builds {
         version: ClusterVersion::FOURTH,
         lack: &[],
@@ -178,7 +178,7 @@ const EARLY: &[Builds] = &[
         749a2d38 745585a3 f0ff55ac e85c1825 fdf6bb0b ea1f6873 ae87dfdb 7c00dce3 b96f3ab6 6ca23607
         9ab7eda0 aa4e176f 06d66cc2 6f0d4053 44394337 a9b92fb0 4755b385 bd6be9f9 505f4acf c2032e0f
         0f90a58d 5d1cf5f1 0afd81c0 9f846cbb 7668f7ea baa329ee 653d535d 9dc78032 236adcd7 80cb8932
-        8c243a90 1d49971e 71d5ef69 6d0533d2 925d8333
+        8c243a90 1d49971e 71d5ef69 6d0533d2 925d8333 0d9866bf e6d47bdf d04a98d1 f2a8a717
         ",
     },
 ];
