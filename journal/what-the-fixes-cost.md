@@ -15,4 +15,17 @@ scripts/bench --weir BINARY --brokers 3 --bucket-in /dev/shm --set log.capacity=
 So the median acknowledgement takes about 0.4 ms longer, and a byte about 6% more processor time. The p99 varies more between runs than between commits.
 No run had an error. Nothing was profiled or tuned. The likely causes are the [fingerprints of batches](other-records-under-the-same-sequence.md) and the [look at a segment's name](deleted-log-files.md) after each write.
 
+A later series, with more of the fixes:
+
+| | 6cdd8af5 | f2a8a717 |
+|---|---|---|
+| ack p50, ms | 6.1, 6.0, 6.0, 6.0 | 6.4, 6.6, 6.7, 6.5 |
+| ack p99, ms | 10.2, 9.7, 9.4, 9.4 | 11.1, 11.8, 10.6, 12.3 |
+| ack p99.9, ms | 15.4, 17.3, 13.9, 14.1 | 17.3, 33.3, 15.8, 20.2 |
+| MB/s a core | 18.4, 19.0, 18.9, 18.6 | 17.6, 17.0, 16.8, 17.3 |
+| PUTs in a run | 469, 468, 469, 471 | 1,656, 1,658, 1,656, 1,654 |
+
+That is 0.55 ms at the median, 1.9 ms at p99, and 9% more processor time. The untimed first runs had a p99 of 10.7 and 16.4 ms.
+There are 3.5 times as many PUTs. The likely cause is that expiring topics now lie apart in small ranges too, such as those of this 4 GB log.
+
 What a fix costs in availability or in formats is in its own entry.
