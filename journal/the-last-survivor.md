@@ -14,6 +14,7 @@ The copy was put back, and started beside the two lost ids on empty disks. It ga
 **Test.** `test_the_last_survivors_old_disk_does_not_pass_for_the_cluster_that_grew_from_it`.
 
 **Cost.** It takes in a new id only while the bucket works, and feeds no other broker while such a registration waits. It is part of cluster version 4.
+It also stays the only voter for that long. If its machine restarts meanwhile, even after a clean stop, it waits for the lost brokers although the bucket is back. The status then advises `weir vouch`.
 
 ## It does not start alone
 
