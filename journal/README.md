@@ -349,7 +349,9 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A restore from a copy that was older than a revival](a-copy-older-than-a-revival.md).
 - [A deletion that only a snapshot showed](a-deletion-that-only-a-snapshot-showed.md).
 - [A second restore used up the leader epochs](a-restore-that-used-up-the-epochs.md).
+- [Revivals that looked like a restore had their offsets used again](revivals-that-looked-like-a-restore.md).
 - [A restore from a copy obeyed another cluster](a-restore-that-obeyed-a-stranger.md).
+- [Another cluster's snapshot hid a late object](a-stray-snapshot-that-hid-a-late-object.md).
 - [A catalog that no disk could read](a-catalog-that-no-disk-could-read.md).
 - [A catalog that was borrowed from an old copy of the bucket](a-catalog-from-an-old-copy.md).
 - [A late copy of a join gave a partition two owners](a-late-copy-of-a-join.md).

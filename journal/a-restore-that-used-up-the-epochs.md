@@ -8,4 +8,4 @@
 
 **Test.** `a_second_restore_does_not_count_the_revivals_of_the_first_once_for_each_shard`.
 
-**Cost.** After such a restore, revivals of every shard that no segment names count as one. That is too few only for a partition that moved from one to the next, which the seven unseen disasters cover from cluster version 4.
+**Cost.** After such a restore, revivals that no segment names count as one if every shard that was heard of had one. That is too few only for a partition that moved from one to the next, so [offsets are still skipped for each](revivals-that-looked-like-a-restore.md).

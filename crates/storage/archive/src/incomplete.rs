@@ -79,7 +79,9 @@ impl Arrived {
         // before it lacks are not late but lost, and going back would not help.
         let further_back = match newest {
             Some(_) => match from_the_earlier(last_stretch.as_ref().ok()).await {
-                Err(error @ ArchiveError::Bucket(_)) => return Err(error),
+                Err(error @ (ArchiveError::Bucket(_) | ArchiveError::Stray { .. })) => {
+                    return Err(error);
+                }
                 found => found.ok(),
             },
             None => None,

@@ -57,9 +57,15 @@ impl Catalog {
         }
 
         // A partition may have moved from one revived shard to the next.
-        for _ in 0..self.revivals_among(&commands, newest, self.generation > first_generation) {
+        let revivals = self.revivals_among(&commands, newest, self.generation > first_generation);
+        // What was put down to a restore may have been revivals too, and offsets are plentiful.
+        let doubtful = self.revivals_among(&commands, newest, false) - revivals;
+        for _ in 0..revivals {
             self.make_holes(|_, _| true, 1, self.version);
             self.skip_incarnation();
+        }
+        if doubtful > 0 {
+            self.make_holes(|_, _| true, doubtful, self.version);
         }
         (self.archive.next_segment, self.archive.through) = (end, through);
     }

@@ -4,8 +4,10 @@ use std::ops::Range;
 
 use weir_archive::{Arrived, archived_catalog, revive};
 use weir_bucket::MemoryBucket;
-use weir_catalog::{Catalog, Command};
-use weir_types::{BootId, BrokerId, Offset, PartitionId, ShardId, UNSEALED_OFFSET_LIMIT};
+use weir_catalog::{Catalog, Command, Founding, HandOver};
+use weir_types::{
+    BootId, BrokerId, ClusterVersion, Offset, PartitionId, ShardId, UNSEALED_OFFSET_LIMIT,
+};
 
 use crate::cluster::{Cluster, SHARD, founding, grow};
 use crate::disaster::sealed;
@@ -182,6 +184,88 @@ async fn a_second_restore_does_not_count_the_revivals_of_the_first_once_for_each
     assert!(floor(&second) >= floor(&first) + HOLE_OF_A_COPY);
     let epoch = second.first_epoch(scans);
     assert!(epoch > first.first_epoch(scans) && epoch.0 < 1 << 28, "{epoch:?}");
+}
+
+/// Only their seals show the revivals, which then look like the rise that a restore gives all shards.
+async fn moved_between_revivals(version: ClusterVersion) -> ([Cluster; 2], PartitionId) {
+    let founding = Founding { version, ..founding(1, 3, 2) };
+    let mut old = Cluster::start(MemoryBucket::new(1), Catalog::found(founding), 1);
+    old.config.segments_per_snapshot = 1000;
+    let scans = PartitionId::new(old.topic("scans", 1, &[("retention.ms", "-1")]), 0);
+    old.seal(SHARD, 1).await;
+    let mut late = vec![apply_and_archive(&old, Command::ReserveProducerIds).await];
+
+    let mut first = old.restored().await;
+    first.config.segments_per_snapshot = 1000;
+    let first = resumed(first).await;
+    for shard in [SHARD, ShardId(1)] {
+        if shard != SHARD {
+            apply_and_archive(&first, Command::Move { partitions: vec![scans], to: shard }).await;
+            let (id, end) =
+                (first.now().moves()[&scans].id, first.now().history().sealed_end(scans));
+            let term = first.now().shards()[&SHARD].incarnation.first_term();
+            let (partition, producers) = (scans, "producers".into());
+            let hand_over = HandOver { partition, id, end, term, producers };
+            apply_and_archive(&first, Command::HandOver(hand_over)).await;
+        }
+        let (incarnation, among, salvage) =
+            (first.now().shards()[&shard].incarnation, [].into(), Box::default());
+        let revive = Command::Revive { shard, incarnation, among, salvage };
+        late.push(apply_and_archive(&first, revive).await);
+        first.seal(shard, 1).await;
+    }
+    archive(&first).await;
+    late.iter().for_each(|key| lose(&first, key, 0));
+
+    let second = resumed(restored(&first).await).await;
+    ([first, second], scans)
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_offset_is_used_again_if_a_partition_moved_between_shards_revived_after_a_restore() {
+    for version in [ClusterVersion::THIRD, ClusterVersion::FOURTH] {
+        let ([old, new], scans) = moved_between_revivals(version).await;
+        let (used, next) = (old.now().history().sealed_end(scans), floor(&new, 0));
+        assert!(next >= used, "{next} is below {used}");
+    }
+}
+
+/// A known issue before cluster version 4, so it is expected to fail.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "did not rise in version 3")]
+async fn the_epoch_rises_if_a_partition_moved_between_shards_revived_after_a_restore() {
+    for (version, number) in [(ClusterVersion::FOURTH, 4), (ClusterVersion::THIRD, 3)] {
+        let ([old, new], scans) = moved_between_revivals(version).await;
+        assert!(
+            new.first_epoch(scans) > old.first_epoch(scans),
+            "it did not rise in version {number}"
+        );
+    }
+}
+
+/// The restore would go back from that snapshot, if the newest names an object that is late.
+#[tokio::test(start_paused = true)]
+async fn another_clusters_snapshot_is_named_though_it_is_not_the_newest() {
+    let mut earlier = Cluster::start(MemoryBucket::new(2), Catalog::found(founding(2, 3, 1)), 2);
+    earlier.config.segments_per_snapshot = 1000;
+    snapshot(&mut earlier).await;
+    let late = earlier.keys("snapshots/").pop().unwrap();
+
+    let (mut own, scans) = sealed(0).await;
+    own.config.segments_per_snapshot = 1000;
+    for _ in 0..3 {
+        own.seal(SHARD, 1).await;
+        archive(&own).await;
+    }
+    snapshot(&mut own).await;
+    own.bucket.replace(&late, earlier.bucket.peek(&late));
+    assert!(matches!(&own.keys("snapshots/")[..], [first, _] if *first == late));
+    lose(&own, ".data", 0);
+
+    let error = Arrived::find(&own.bucket).await.err().expect("readers would stick at the object");
+    assert!(error.to_string().contains(&late), "{error}");
+    own.bucket.replace(&late, None);
+    assert_eq!(restored(&own).await.read(scans).await.len(), 2);
 }
 
 /// It had the prefix before, and a topic of the same name.
