@@ -382,6 +382,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Producers that fitted in no log stopped their partition](a-hand-over-that-never-fits.md).
 - [An arrival filled its log, and was not cut](an-arrival-that-filled-its-log.md).
 - [The balancer chose the same partition for ever](a-balancer-that-never-gave-up.md).
+- [With a short `balance.after`, leads chased every burst](leads-that-chased-every-burst.md).
 - [Room that the catalog and a shard both held](room-granted-twice.md).
 - [A crash cost a new shard's replica its vote](a-seed-that-lost-its-vote.md).
 - [Two seeds that could pass for more than they were](seeds-that-outlived-their-reason.md).

@@ -48,6 +48,8 @@ const REST: Duration = Duration::from_secs(2 * WINDOW.as_secs() + 1);
 /// In hundredths of the mean broker's load. No hiccup's backlog makes one shard carry as much.
 const SURGE: u64 = 175;
 const MOST_DOUBLINGS: usize = 4;
+/// With a shorter `balance.after`, each transfer would be forgotten before the next, and none wait longer.
+const LATELY_AT_LEAST: Duration = Duration::from_secs(5 * 60);
 /// In hundredths of the mean of its leader's shards. Relieving a broker leaves no shard so empty.
 const FILL_FROM: u64 = 25;
 const FILL_TO: u64 = 85;
@@ -60,7 +62,7 @@ pub(super) struct Balancer {
     tried: Tried,
     /// Since when more even counts of leads have looked harmless at every look.
     harmless_since: Option<Moment>,
-    /// When leads were moved within the last `balance.after`.
+    /// When leads were moved within the last `balance.after`, or five minutes.
     transferred_at: Vec<Moment>,
     look_at: Moment,
     looked_at: Moment,
@@ -134,7 +136,7 @@ impl Balancer {
         };
         loads.resting = self.tried.resting(now, &view.catalog);
         self.symptoms.update(now, &loads, rules);
-        self.transferred_at.retain(|&at| now - at < rules.balance_after);
+        self.transferred_at.retain(|&at| now - at < rules.balance_after.max(LATELY_AT_LEAST));
         let steps = self.symptoms.remedy(now, view, &loads, rules, self.patience(&loads));
         self.tried.note(now, &view.catalog, &steps);
         if matches!(steps.first(), Some(Command::Place { .. })) {

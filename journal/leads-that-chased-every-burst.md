@@ -1,0 +1,12 @@
+# With a short `balance.after`, leads chased every burst
+
+**How it showed.** Seed 56 of `--reshaping` never came to rest. While one broker's disk was stalled and the load shifted, the balancer moved a lead every 7 s, often back to where it had been.
+
+**Cause.** The wait before a transfer doubles for each one that was made lately, and "lately" meant within `balance.after`. The simulator sets that to 2 s,
+which is less than the balancer rests after a step. So each transfer was forgotten before the next, and the wait never grew.
+
+**Fix.** Transfers are remembered for five minutes at least, which is the default of `balance.after`.
+
+**Test.** `nor_do_they_chase_every_burst_if_balance_after_is_short`: leads moved in all 27 bursts, and now move in five at most. And that seed.
+
+**Cost.** With a short `balance.after`, a broker that keeps up can wait as long as by default before it sheds leads, which is 68 s at most. Partitions move as soon as before.
