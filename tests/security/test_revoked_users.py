@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import os
 import struct
 import subprocess
 import time
@@ -11,11 +12,12 @@ from confluent_kafka import admin
 
 import raw_groups
 import raw_kafka as kafka
-from cluster import ROOT, wait_until, weir
+from cluster import ROOT, WEIR, wait_until, weir
 from kits.hostile_user import SETTINGS, Secured, ask
 
 DELETE_TOPICS, CREATE_ACLS, ALTER_CREDENTIALS = 20, 30, 51
 MARKER = "held-up-by-this-name"
+PREVIOUS = os.environ.get("WEIR_PREVIOUS_BIN")
 
 
 def drained(cluster, _):
@@ -87,9 +89,9 @@ def test_a_deleted_user_deletes_no_topic_and_does_not_bring_itself_back(tmp_path
         assert has_topic and not is_back, "a user acted ten seconds after its deletion was acknowledged"
 
 
-def test_nor_does_it_on_a_connection_that_it_already_had(tmp_path, disks):
-    with Secured(tmp_path, brokers=4, shards=1, **SETTINGS) as cluster, contextlib.ExitStack() as links:
-        topic = cluster.start().create_topic(1)
+def delete_through_an_open_connection(cluster, disks):
+    with contextlib.ExitStack() as links:
+        topic = cluster.create_topic(1)
         leaver = cluster.add_user(("DELETE", "TOPIC", topic))
         cluster.wait_in_sync()
         opened = {it.id: links.enter_context(cluster.logged_in(it.kafka, leaver)) for it in cluster.brokers}
@@ -108,3 +110,26 @@ def test_nor_does_it_on_a_connection_that_it_already_had(tmp_path, disks):
         for hold in disks.glob("hold-*"):
             hold.unlink()
         assert has_topic, "a deleted user has deleted a topic"
+
+
+def test_nor_does_it_on_a_connection_that_it_already_had(tmp_path, disks):
+    with Secured(tmp_path, brokers=4, shards=1, **SETTINGS) as cluster:
+        delete_through_an_open_connection(cluster.start(), disks)
+
+
+@pytest.mark.skipif(not PREVIOUS, reason="the earlier commits have not been built")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="a deleted user has deleted a topic"),
+    reason="a command names who asked for it only from cluster version 4",
+)
+def test_nor_does_it_before_an_upgrade_is_finished(tmp_path, disks):
+    with Secured(tmp_path, brokers=4, shards=1, **SETTINGS) as cluster:
+        cluster.binary = PREVIOUS
+        for broker in cluster.start().brokers:
+            cluster.wait_in_sync()
+            broker.kill()
+            broker.command[0] = WEIR
+            broker.restart()
+        cluster.wait_in_sync()
+        delete_through_an_open_connection(cluster, disks)
