@@ -9,4 +9,9 @@ which is less than the balancer rests after a step. So each transfer was forgott
 
 **Test.** `nor_do_they_chase_every_burst_if_balance_after_is_short`: leads moved in all 27 bursts, and now move in five at most. And that seed.
 
-**Cost.** With a short `balance.after`, a broker that keeps up can wait as long as by default before it sheds leads, which is 68 s at most. Partitions move as soon as before.
+**Cost.** With a short `balance.after`, a broker that keeps up can wait as long as by default before it sheds leads, which is 68 s at most. Partitions move as soon as before,
+so a burst that outlasts `balance.after` now often moves partitions, which pauses them, where a transfer used to come first. In the planner's test, with partitions allowed to move,
+that was so in 26 of 27 bursts of 10 s at a `balance.after` of 2 s, against none before, and in 21 of 27 bursts of a minute at 10 s, against 6.
+[The figures for hot spots that move](../docs/fleet.md#hot-spots-that-move) were measured before this.
+
+The wait still does not grow while a shard has a replica on a broker that is down or unfit, since a lost broker's load is no burst.
