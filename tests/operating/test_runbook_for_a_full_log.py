@@ -13,7 +13,7 @@ from traffic import Topic
 
 TIMED_OUT = pytest.mark.xfail(
     strict=False,
-    raises=pytest.RaisesExc(AssertionError, match="(?s)it is safe to go on.*held back: the bucket is unavailable"),
+    raises=pytest.RaisesExc(AssertionError, match="(?s)it is safe to go on.*cannot seal.*the bucket is unavailable"),
     reason="an upload that times out is not put down to the slow bucket; it fails only if one does in time",
 )
 
