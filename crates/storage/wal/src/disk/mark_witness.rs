@@ -67,8 +67,9 @@ fn remove_the_abandoned() {
         let bytes = fs::read(entry.path()).ok()?;
         let mark = bytes.get(PATH..)?.split(|&byte| byte == 0).next()?;
         let is_gone = !Path::new(std::ffi::OsStr::from_bytes(mark)).try_exists().ok()?;
-        // A broker that runs holds the lock, however long it has had nothing to write.
-        Some(is_gone && File::open(entry.path()).ok()?.try_lock().is_ok())
+        // A broker that runs holds the lock, however long it has had nothing to write. Ours is
+        // shared, so that two who look at once do not take each other for that broker.
+        Some(is_gone && File::open(entry.path()).ok()?.try_lock_shared().is_ok())
     };
     for entry in fs::read_dir(FOLDER).into_iter().flatten().flatten() {
         if entry.file_name().as_bytes().starts_with(PREFIX.as_bytes())

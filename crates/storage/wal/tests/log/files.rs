@@ -153,18 +153,23 @@ fn an_old_witness_is_removed_once_its_mark_is_gone_and_its_broker_has_ended() {
     let start = || {
         let root = TempDir::new().unwrap();
         let disk = disk(&root).unwrap();
-        let name = disk.mark_path(BrokerId(1)).file_stem().unwrap().display().to_string();
-        (open(disk).0, name, root)
+        let mark = disk.mark_path(BrokerId(1));
+        (open(disk).0, mark, root)
     };
-    let (log, name, root) = start();
+    let (log, mark, _root) = start();
+    let name = mark.file_stem().unwrap().display().to_string();
     let all = std::fs::read_dir("/dev/shm").unwrap().map(|it| it.unwrap().path());
     let witness = { all }.find(|it| it.to_string_lossy().ends_with(&name)).unwrap();
-    drop(root);
-    std::fs::File::open(&witness).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    // The mark alone. To delete its folder can fail, since the log is making a segment there.
+    std::fs::remove_file(mark).unwrap();
+    let another_sweep = std::fs::File::open(&witness).unwrap();
+    another_sweep.set_modified(std::time::UNIX_EPOCH).unwrap();
 
     start();
     assert!(witness.exists());
     drop(log);
+    // Any broker that starts on this machine may be looking at it just now.
+    another_sweep.lock_shared().unwrap();
     start();
     assert!(!witness.exists());
 }
