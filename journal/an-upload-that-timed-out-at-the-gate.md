@@ -3,9 +3,16 @@
 **How it showed.** In two runs of twelve, `test_the_runbook_for_a_full_log_buys_time[slow]` waited in vain after a broker's restart. Every log was whole.
 By the end, the leader's trouble was that it could not seal: "the bucket is unavailable … Connection timed out".
 
-**Cause.** Only partly known, and by reading. While some broker reaches the bucket, `may_go_on` passes only sealing that is behind and throttling, so not an upload that has timed out.
-But the gate was already shut before that. It also wants every broker to reach the bucket, and the small writes of one that has just restarted may wait behind the slow upload.
+**Cause.** The gate took the bucket for slow only while every broker reached it. While anything is amiss, a broker is in reach only if a small PUT succeeds within 10 s,
+and those queue behind the uploads. A trace of a failing run showed one follower out of reach for all 40 s, and the other by turns, with no trouble but "sealing is behind".
+The timeout came second: after 30 s without progress the upload's connection is dropped, and the gate did not know that trouble.
+Nor did it know that of a shard which the restarts have given room, and whose sealing is still behind.
 
-**Still open.** No fix has been tried. One must not pass a broker whose [large PUTs alone fail](a-broker-whose-large-puts-fail.md).
+**Fix.** Only the broker that is asked, which is the one that was restarted, must be in reach. Another that has lost the bucket reports that as a trouble, and so holds the gate.
+A timeout, or a late seal of a log that has room, passes if every leader is troubled and a second broker finds the bucket slow: it leads too, or it is out of reach.
+A leader whose upload timed out must be in reach itself. So one whose [large PUTs alone fail](a-broker-whose-large-puts-fail.md) still holds the gate.
 
-**Test.** That case, which is expected to fail at the gate, and nowhere else. It needs a companion that fails every time.
+**Test.** Those of `restart_gate.rs`, of which the three that pass a slow bucket failed before. The case above then passed 48 runs of 48.
+
+**Cost.** A broker that was not restarted, and has only just lost the bucket, holds the gate only once it reports that, as in a cluster that is well.
+One whose small PUTs starve for 25 s while another's succeed cannot be told from that, and holds the gate until one of them lands. With 10 s more between the restarts, that took 20 s in one run of twelve.

@@ -4,7 +4,7 @@
 
 **Cause.** Any trouble held it up, also the bucket's, which was the reason for the restart.
 
-**Fix.** While no broker reaches the bucket, it passes the troubles that say that the bucket is unavailable or that sealing is behind. While all reach it, it passes logs that are full because sealing is slow. It prints them. While only some reach it, it passes nothing, so a wrong endpoint still stops a rollout at the first broker.
+**Fix.** While no broker reaches the bucket, it passes the troubles that say that the bucket is unavailable or that sealing is behind. While the restarted broker reaches it, it passes logs that are full because [sealing is slow](an-upload-that-timed-out-at-the-gate.md). It prints them. While only others reach it, it passes nothing, so a wrong endpoint still stops a rollout at the first broker.
 
 **Cost.** A wrong endpoint that is rolled out during an outage is not noticed until that ends. `--wait --check` waits until all is well, and a first start and an upgrade now use that.
 

@@ -11,14 +11,8 @@ from cluster import WEIR, wait_until
 from kits.slow_links import fill_log, is_whole, settle
 from traffic import Topic
 
-HELD_UP = pytest.mark.xfail(
-    strict=False,
-    raises=pytest.RaisesExc(AssertionError, match="it is safe to go on"),
-    reason="now and then the gate does not put the troubles down to the slow bucket",
-)
 
-
-@pytest.mark.parametrize("faults", [{"down": True}, pytest.param({"put_mb_per_s": 0.05}, marks=HELD_UP)], ids=["down", "slow"])
+@pytest.mark.parametrize("faults", [{"down": True}, {"put_mb_per_s": 0.05}], ids=["down", "slow"])
 def test_the_runbook_for_a_full_log_buys_time(start_cluster, faults):
     """docs/operations.md: raise `log.capacity`, and restart the brokers one at a time, with `weir status --wait` between."""
     cluster = start_cluster(shards=1, settings={"log.capacity": "64MiB", "seal.interval": "1s"})

@@ -26,6 +26,7 @@ mod progress;
 mod recover;
 mod repeats;
 mod reshape;
+mod restart_gate;
 mod revive;
 mod standard_error;
 mod status;

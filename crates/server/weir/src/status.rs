@@ -12,6 +12,7 @@ use weir_types::BrokerId;
 
 use crate::admin_client::{AdminArgs, NotAdmitted};
 use crate::progress::Progress;
+use crate::restart_gate::may_go_on;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -57,39 +58,6 @@ pub async fn run(args: Args) -> Result<()> {
 
 fn is_well(status: &Status) -> bool {
     status.is_whole() && status.troubles.is_empty()
-}
-
-/// A bucket that fails everybody may be the very reason for a rolling restart. One that fails only
-/// some brokers is their fault, perhaps of the settings that are being rolled out.
-fn may_go_on(status: &Status) -> bool {
-    let reached_by = status.brokers.iter().filter(|it| it.reaches_bucket).count();
-    let is_slow = reached_by == status.brokers.len() && are_most_leaders_troubled(status);
-    let is_the_buckets = |trouble: &String| match reached_by {
-        0 => is_of_an_outage(trouble),
-        _ => is_slow && is_of_a_slow_bucket(trouble),
-    };
-    status.is_whole() && status.troubles.iter().all(is_the_buckets)
-}
-
-/// Only leaders upload. One that alone is slow at it still reaches the bucket.
-fn are_most_leaders_troubled(status: &Status) -> bool {
-    let leaders = BTreeSet::from_iter(status.shards.iter().filter_map(|it| it.log.leader));
-    let troubled = leaders.iter().filter(|leader| {
-        status.troubles.iter().any(|it| it.starts_with(&format!("broker {leader}: ")))
-    });
-    2 * troubled.count() > leaders.len()
-}
-
-/// Troubles come from the other brokers as sentences. One that is not known here holds the restart up.
-fn is_of_an_outage(trouble: &str) -> bool {
-    let says = |phrases: &[&str]| phrases.iter().any(|it| trouble.contains(it));
-    says(&["the bucket is unavailable", "the bucket is throttling", "sealing is behind"])
-        && !says(&["leads nothing that another can", "others reached it"])
-}
-
-fn is_of_a_slow_bucket(trouble: &str) -> bool {
-    trouble.contains("producers are held back")
-        && (trouble.contains("sealing is behind") || trouble.contains("the bucket is throttling"))
 }
 
 /// When the time is up, it returns what it last saw.
