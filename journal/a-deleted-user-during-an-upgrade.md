@@ -1,11 +1,20 @@
-# A deleted user can change topics until an upgrade is finished
+# A deleted user could change topics until an upgrade was finished
 
 **How it showed.** `scripts/chaos --machines --secure --harsh --upgrade-from` a build of 6cdd8af5 broke "access is only as granted" three times. Each time a user whose deletion had been acknowledged created a topic,
 on a connection that it already had to a broker of the new build. Once that broker got the request 3 ms after the deletion's answer, and the catalog's leader was of the old build.
 Twice it was cut off, and passed the request on when it was back, to a leader of the new build. After `weir upgrade finish` it never happened.
 
 **Cause.** The cure for [old rules at a broker](old-access-rules-at-a-start.md) has the catalog judge each command again, and only from cluster version 4 does a command name who asked for it.
-Until then a broker that has not heard of the deletion is obeyed, as it is in the old build.
+Until then a broker that has not heard of the deletion was obeyed, as it is in the old build.
 
-**Still open.** `test_nor_does_it_before_an_upgrade_is_finished` is expected to fail: with every broker on the new build, a deleted user deletes a topic through one that lags.
-No fix was tried. A leader of the old build cannot be made to check. One of the new build could, before it proposes, if the requester's name were sent beside the entry and not in it.
+**Fix.** Before version 4, a broker first proposes a command that changes nothing, and that every build knows. Once it has applied that, it has every revocation that was acknowledged before the request came.
+It then authorizes the change again (`kafka/access_barrier.rs`). That goes for topics, partitions, settings, records, users, ACLs, topics that Metadata creates, and deletions of groups and their offsets.
+It needs nothing of the catalog's leader, which may be of the old build. A broker that has not caught up within a second refuses retriably: a change that it made later could undo another, and version 3 cannot tell.
+
+**Tests.** `test_nor_does_it_before_an_upgrade_is_finished`, `a_revocation_that_the_broker_had_missed_stops_every_kind_of_change` and `a_broker_that_cannot_catch_up_refuses_the_change_and_never_makes_it_later`.
+
+**Cost.** Until the upgrade is finished, each such change by anybody but `admin` takes a second entry in the catalog's log.
+It gets 41 (7 for records, 15 for groups) if the catalog has no leader for a second, where it used to wait, or for a group to succeed. Nothing changes at version 4, or where nobody logs in.
+
+**What version 3 still allows.** A broker of the old build checks nothing. A change that was already on its way when its user was deleted can be made just after that.
+And a broker that lags serves produces, reads and commits by the rules that it has, since only from version 4 do heartbeats tell of newer ones.

@@ -118,11 +118,6 @@ def test_nor_does_it_on_a_connection_that_it_already_had(tmp_path, disks):
 
 
 @pytest.mark.skipif(not PREVIOUS, reason="the earlier commits have not been built")
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="a deleted user has deleted a topic"),
-    reason="a command names who asked for it only from cluster version 4",
-)
 def test_nor_does_it_before_an_upgrade_is_finished(tmp_path, disks):
     with Secured(tmp_path, brokers=4, shards=1, **SETTINGS) as cluster:
         cluster.binary = PREVIOUS

@@ -36,7 +36,7 @@ impl Catalog {
     }
 
     /// Its broker has allowed the command, but perhaps by rules that no longer hold.
-    pub(crate) fn allows(&self, by: &Requester, command: &Command) -> bool {
+    pub fn allows(&self, by: &Requester, command: &Command) -> bool {
         let may = |operation, on| by.may(&self.access, operation, on);
         let may_delete = |id| {
             let topic = self.topics.get(id);

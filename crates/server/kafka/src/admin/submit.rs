@@ -31,7 +31,7 @@ pub(super) async fn submit<B: Backend>(
     decide: impl Fn() -> Result<Command, Failure>,
 ) -> Result<Outcome, Failure> {
     if call.frame.decided_on > Some(call.view().catalog.version()) {
-        return Err(Failure::new(codes::CATALOG_DOWN, "this broker is behind the catalog"));
+        return Err(behind());
     }
     let not_after = |seen| call.frame.decided_on.map_or(seen, |own| own.min(seen));
     let on_arrival = call.seen_on_arrival();
@@ -76,6 +76,7 @@ pub(super) async fn submit<B: Backend>(
                 let failure = Failure::new(codes::CATALOG_DOWN, message);
                 return Err(Failure { is_fate_unknown: true, ..failure });
             }
+            Err(Refusal::CatchingUp) => return Err(behind()),
             Err(_never_proposed) => sleep(RETRY_PAUSE).await,
         }
         (command, seen) = decide(seen)?;
@@ -93,6 +94,10 @@ fn is_judged_as_it_came<B: Backend>(call: &Call<'_, B>, command: &Command) -> bo
     // A request of thousands of changes outlasts what the catalog remembers.
     let can_be_judged = catalog.remembers_changes_since(call.seen_on_arrival());
     catalog.would_delete(command) || (call.frame.has_lain_unread && can_be_judged && !exists)
+}
+
+fn behind() -> Failure {
+    Failure::new(codes::CATALOG_DOWN, "this broker is behind the catalog")
 }
 
 fn waited_too_long() -> Failure {

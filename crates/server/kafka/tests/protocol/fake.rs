@@ -54,12 +54,16 @@ impl Deref for Fake {
 impl Fake {
     /// Three brokers, two shards, and the topic `scans` with four partitions.
     pub fn new() -> Self {
+        Self::of_version(ClusterVersion::NEWEST)
+    }
+
+    pub fn of_version(version: ClusterVersion) -> Self {
         let mut catalog = Catalog::found(Founding {
             cluster: ClusterId(0xabc),
             brokers: 3,
             shards: 2,
             replicas: 3,
-            version: ClusterVersion::NEWEST,
+            version,
         });
         let ids = [0, 1, 2].map(BrokerId);
         for broker in ids {

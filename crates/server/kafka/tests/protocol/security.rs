@@ -23,7 +23,7 @@ fn gate() -> Gate {
     Gate::new(Secret::new(&"s".repeat(32)).unwrap(), None, &["boss".into()])
 }
 
-fn set_password(fake: &Fake, user: &str, password: Option<&str>) {
+pub fn set_password(fake: &Fake, user: &str, password: Option<&str>) {
     // One round of hashing, because these tests log in a thousand times.
     let verifier =
         password.map(|p| Verifier::of_password(Mechanism::Sha256, p.as_bytes(), b"s", 1));
@@ -33,7 +33,7 @@ fn set_password(fake: &Fake, user: &str, password: Option<&str>) {
         .unwrap();
 }
 
-fn add(fake: &Fake, permission: Permission, (kind, operation): (ResourceKind, Operation)) {
+pub fn add(fake: &Fake, permission: Permission, (kind, operation): (ResourceKind, Operation)) {
     let (pattern, name, user) = (Pattern::Literal, "*".into(), "van".into());
     let acl = Acl { kind, pattern, name, user, host: None, operation, permission };
     fake.apply(Command::Access(AccessChange::AddAcl(acl))).unwrap();
@@ -45,6 +45,13 @@ fn unauthenticated(fake: &Fake, has_tls: bool) -> Client {
         Listener { has_tls, ..Listener::default() },
         &Wire::new(fake.clone(), WireConfig { security, ..WireConfig::default() }),
     )
+}
+
+pub async fn logged_in_with(fake: &Fake, user: &str, config: WireConfig) -> Client {
+    let security = Some(Arc::new(Security::new(gate(), Handle::current())));
+    let wire = Wire::new(fake.clone(), WireConfig { security, ..config });
+    let listener = Listener { has_tls: true, ..Listener::default() };
+    log_in(Client::through(listener, &wire), fake, user).await
 }
 
 fn plain() -> SaslHandshakeRequest {
@@ -70,7 +77,7 @@ async fn response(client: &mut Client, frame: &[u8]) -> Bytes {
 }
 
 /// A request of every API but those that log in, most at every version.
-async fn every_request() -> Vec<(ApiKey, Vec<u8>)> {
+pub async fn every_request() -> Vec<(ApiKey, Vec<u8>)> {
     let mut frames = Tour::take().await.frames;
     let deletion = alter_user_scram_credentials_request::ScramCredentialDeletion::default();
     frames.extend([
