@@ -27,6 +27,11 @@ Both clocks date the last bytes, so in a pause of under a second a request still
 On a starved machine an honest one can then get 41, but only if its subject changed meanwhile. Whoever loses a race to create a topic still hears that it exists: `test_a_creation_that_has_lain_unread_is_told_that_the_topic_exists`.
 It was not so judged if any other request had lain ahead of it. Now only another change excuses its wait: `test_nor_does_one_that_has_lain_behind_another_request`.
 
+**With another request behind it.** The kernel dates only the last bytes, so a change looked new if its client sent more in the pause's last 20 ms.
+The broker now looks at the clock every 10 ms, and so notices a pause of over 40 ms. For 100 ms after one, a change that has bytes behind it counts as having lain unread. So does one of over 4 KB, which is read only to its end.
+`test_nor_does_one_that_deletes_nothing_and_has_another_request_behind_it`, `test_nor_does_one_that_is_too_long_for_that_request_to_be_read_with_it`.
+It costs a hundred wakings a second, which were not measured. On a starved machine such a change can get 41, but only if its subject changed after its bytes came.
+
 **What stays,** as known issues.
 
 - *A request that the network holds.* A client sends A, gives up, and has B made; then A arrives. Or it has B made, and then sends A. Every broker gets the same bytes at the same times in both.
@@ -35,8 +40,11 @@ It was not so judged if any other request had lain ahead of it. Now only another
   Its broker finds that the subject has changed since the request came. So it does when two clients ask at once, or when one client's last change was answered by a broker that is a moment ahead.
   We tried to refuse all three. On three brokers without a fault, that gave 41 to 192 of 600 changes that one client made in turn, each at the next broker, and to 399 of 600 that three clients made at once to different settings of a topic.
   With the present rule none of either was refused. Many tools do not ask again, and a user could keep its own revocation outdated, so that was taken out.
-  A subject for each setting and ACL, and answers that wait for every broker, would spare most of those. That has not been tried. It would not help with a request that the network holds, which does the same harm.
-- *A change that deletes nothing, in a pause of under a second, if its client sends more on that connection in the pause's last 20 ms:* `test_nor_does_one_that_deletes_nothing_and_has_another_request_behind_it`.
-  The kernel dates only the last bytes, so it looks like two requests that have just come together. To doubt all of those would refuse a client that sends two changes of one topic without waiting.
-  Each thread could notice so short a pause itself, if it woke a hundred times a second. Neither was tried.
-  One that deletes is safe, since a broker that stands still learns of no later version: `test_nor_does_one_that_would_delete_and_has_another_request_behind_it`.
+  Then we tried it with answers that wait until every broker has the change. The test passed in 3 runs of 3, and none of 90 changes in turn was refused, though each took 400 ms instead of 7 on a busy machine.
+  But of 100 changes that two librdkafka admin clients made at once to one setting, 47 failed with 41, which that client hands to its caller. With the present rule none did. So that was not kept either.
+  A subject for each setting would not spare those: a broker gets the same bytes at the same times from two clients that race as from one that gives up at once and asks elsewhere.
+  Nor may it acknowledge such a change and drop it as overwritten. At a broker that lags, the other change may have been acknowledged before this one was sent.
+- *A change in a pause of under 40 ms with more behind it, or one that gets more behind it just after a pause.* That is the same known issue.
+  The second needs a broker that wakes, applies the later change, and gets those bytes, all before it reads the socket. Then the request is dated after the later change, also if it deletes.
+  With bytes sent 0 to 3 ms after the waking, that showed in 1 of 75 tries, and in none of 75 with a change that deletes. A test of it showed nothing in 100 rounds, and was not kept.
+  Dating such a request before the pause would end it. But a busy machine passes for a pause, and a client would then be refused for a change of its own that had been acknowledged. That was not tried.

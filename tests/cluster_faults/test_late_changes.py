@@ -135,7 +135,9 @@ def retention_change(value, topics=("scans",)):
     return frame(44, 0, struct.pack(">i", len(topics)) + b"".join(b"\2" + string(it) + setting for it in topics) + b"\0")
 
 
-def retention_after_a_change_was_given_up(start_cluster, last_word, held_by, rounds=1, patience=0.1, before=(), ahead=b"", behind=b""):
+def retention_after_a_change_was_given_up(
+    start_cluster, last_word, held_by, rounds=1, patience=0.1, before=(), after=(), ahead=b"", behind=b""
+):
     """A client asks for 2000000, waits a moment, and asks elsewhere. It stays connected, and may send other requests."""
     cluster = start_cluster(shards=1, settings=QUICK)
     settle(cluster)
@@ -151,7 +153,7 @@ def retention_after_a_change_was_given_up(start_cluster, last_word, held_by, rou
             receive(answers)
             if held_by == "a pause":
                 pause(broker)
-                connection.sendall(ahead + retention_change("2000000", [*before, "scans"]))
+                connection.sendall(ahead + retention_change("2000000", [*before, "scans", *after]))
             time.sleep(patience)
             for value in "2000000", str(last_word):
                 assert exchange(head.kafka, retention_change(value))[12:14] == b"\0\0"
@@ -194,6 +196,15 @@ def test_nor_does_one_that_would_delete_and_has_another_request_behind_it(start_
     assert retention_after_a_change_was_given_up(start_cluster, 3000000, "a pause", behind=frame(18, 0, b"")) == 3000000
 
 
+def test_nor_does_one_that_deletes_nothing_and_has_another_request_behind_it(start_cluster):
+    assert retention_after_a_change_was_given_up(start_cluster, 1000000, "a pause", behind=frame(18, 0, b"")) == 1000000
+
+
+def test_nor_does_one_that_is_too_long_for_that_request_to_be_read_with_it(start_cluster):
+    unknown = [f"{number:0200}" for number in range(50)]
+    assert retention_after_a_change_was_given_up(start_cluster, 1000000, "a pause", behind=frame(18, 0, b""), after=unknown) == 1000000
+
+
 def test_a_creation_that_has_lain_unread_is_told_that_the_topic_exists(start_cluster):
     cluster = start_cluster(shards=1, settings=QUICK)
     settle(cluster)
@@ -220,11 +231,6 @@ UNDONE = pytest.RaisesExc(AssertionError, match="assert 2000000 == ")
 @pytest.mark.xfail(raises=UNDONE, reason="it looks like two clients that ask at once; on a busy machine the pause is longer")
 def test_nor_does_one_that_deletes_nothing_and_was_given_up_at_once(start_cluster):
     assert retention_after_a_change_was_given_up(start_cluster, 1000000, "a pause", rounds=10, patience=0) == 1000000
-
-
-@pytest.mark.xfail(raises=UNDONE, reason="the kernel dates only a socket's last bytes; on a busy machine those are old too")
-def test_nor_does_one_that_deletes_nothing_and_has_another_request_behind_it(start_cluster):
-    assert retention_after_a_change_was_given_up(start_cluster, 1000000, "a pause", behind=frame(18, 0, b"")) == 1000000
 
 
 @pytest.mark.xfail(strict=True, raises=UNDONE, reason="a request that is held on its way to the broker cannot be told from a new one")

@@ -49,6 +49,7 @@ mod pools;
 mod security;
 mod settings;
 mod shard_threads;
+mod short_pauses;
 mod silent_peers;
 mod socket;
 mod status;

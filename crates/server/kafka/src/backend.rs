@@ -28,6 +28,9 @@ pub trait Kernel: Send {
     /// When the bytes that were last read had come, at the latest.
     fn last_bytes(&self) -> Option<Received>;
 
+    /// The process has just stood still, so earlier bytes may be much older than those.
+    fn has_just_woken(&self) -> bool;
+
     /// Whether the client has closed it in order, and acknowledged all. `None` while it is open.
     fn has_read_all(&self) -> Option<bool>;
 }

@@ -308,8 +308,11 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 && api.changes_something()
             {
                 frame.received = frame.received.no_later_than(kernel.last_bytes());
+                // The kernel has dated whatever came behind it, and a long one is read only to its end.
+                let may_have_more_behind = !self.inbox.is_empty() || bytes >= READ_AHEAD_OF_OTHERS;
+                let may_be_older = may_have_more_behind && kernel.has_just_woken();
                 // One that is behind other changes has waited for those, unless they have all lain there.
-                self.has_lain_unread = !frame.received.is_just_now()
+                self.has_lain_unread = (may_be_older || !frame.received.is_just_now())
                     && (self.has_lain_unread || !self.has_queued_change());
                 frame.has_lain_unread = self.has_lain_unread;
             }
