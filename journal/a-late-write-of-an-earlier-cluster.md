@@ -2,7 +2,7 @@
 
 **This is still open.**
 
-**How it showed.** It was found by reading, and then by a test that puts an earlier cluster's segment into a new one's archive, as a late PUT would. `weir restore` then says that the segments before it are missing.
+**How it showed.** It was found by reading, and then by a test that puts an earlier cluster's segment into a new one's archive, as a late PUT would. `weir restore` then said that the segments before it were missing.
 By reading, the cluster also stops archiving when it reaches that number, and a late DELETE leaves a hole until the next snapshot. It takes a prefix that is emptied by hand and founded again while such a request is on its way.
 
 **Cause.** Objects of records name their cluster in their keys, but the archive's segments and snapshots do not.
@@ -14,5 +14,13 @@ By reading, the cluster also stops archiving when it reaches that number, and a 
 | Put the cluster's id into the keys. | It is the cure. But the first segment must keep its key, since that is the claim to the prefix. So every reader must begin there, and existing archives need the old layout for good. |
 | Number each cluster's segments from a point that its id gives. | The stranger's segment is still listed, and may be the newest. |
 | Pass over a stranger's segment when reading. | The cluster cannot fill that number, and no cluster may delete another's objects. It does nothing for a DELETE. |
+
+**What was tried.** A restore passed over another cluster's segments beyond the archive's end. In a unit test it then succeeded, but the restored cluster stopped archiving at that number for good, and said that the bucket was the other cluster's.
+The search for running brokers also goes by the newest segment, so it would ask the wrong cluster. A refusal that the operator can mend at once is better, so it was not kept.
+
+Nor can the cluster delete the stranger's segment and fill that number. That DELETE could land late too, and take its own.
+
+**What was fixed.** A plain restore and `weir verify` now name the stranger's segment, and say to move it away. They used to ask for segments that never existed. That costs two reads when one is missing.
+`a_late_object_of_another_cluster_is_named_and_nothing_of_it_is_restored` holds it.
 
 **Test.** `test_a_late_put_of_the_cluster_that_had_the_prefix_before_does_not_stop_a_restore`, which is expected to fail.

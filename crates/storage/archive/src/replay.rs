@@ -59,13 +59,20 @@ async fn read_from(
     let mut damage = Vec::new();
     let mut catalog = starting_point(archive, snapshots, &mut damage).await?;
     let first = catalog.archive_end().next_segment;
-    let listed_end = archive.segments(first).await?.last().map_or(first, |last| last.next());
+    let last = archive.segments(first).await?.pop();
+    let listed_end = last.map_or(first, |last| last.next());
     let end = snapshots.last().map_or(listed_end, |&newest| listed_end.max(newest));
     let mut segments = stream::iter(first.0..end.0)
         .map(|number| archive.existing_segment(ArchiveSegmentNumber(number)))
         .buffered(PARALLEL_READS);
-    while let Some(segment) = segments.try_next().await? {
-        catalog.replay(segment)?;
+    while let Some(segment) = segments.next().await {
+        // A late write of an earlier cluster makes all the numbers before it look missing.
+        if let (Err(ArchiveError::Missing { .. }), Some(last)) = (&segment, last)
+            && let Ok(last) = archive.segment(last).await
+        {
+            archive.check_no_strays(&catalog, last.iter()).await?;
+        }
+        catalog.replay(segment?)?;
     }
     // A snapshot is written after the commands in it are archived, so they cannot be left over.
     if !catalog.is_archived() {
