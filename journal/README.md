@@ -354,6 +354,8 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A deletion that only a snapshot showed](a-deletion-that-only-a-snapshot-showed.md).
 - [A second restore used up the leader epochs](a-restore-that-used-up-the-epochs.md).
 - [Revivals that looked like a restore had their offsets used again](revivals-that-looked-like-a-restore.md).
+- [An object that one partition lacked cost every topic its newer records](an-object-that-one-partition-lacked.md).
+- [Readers stick at old records whose deletion overtook its segment](a-deletion-that-overtook-its-segment.md).
 - [A restore from a copy obeyed another cluster](a-restore-that-obeyed-a-stranger.md).
 - [Another cluster's snapshot hid a late object](a-stray-snapshot-that-hid-a-late-object.md).
 - [A catalog that no disk could read](a-catalog-that-no-disk-could-read.md).

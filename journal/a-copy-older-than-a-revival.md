@@ -14,3 +14,7 @@ A field in the claim and one in the catalog, from cluster version 4.
 
 **Still open.** A copy may have no trace of a restore from another copy. Two restores that are given the same objects and the same flag must choose the same offsets, and any fixed count can be exceeded.
 A hole that grew with the clock would order them, but leader epochs have no room for that, and a wrong clock would undo it. `a_copy_that_is_older_than_a_restore_from_another_copy_uses_no_offset_again` shows it.
+
+**The hole's width is a known issue too.** D8 of tests/PROMISES.md says that a partition continues 2³² after its last kept record, and that a second disaster reuses nothing. Both cannot hold here.
+By the first, a revival went on 2³² after the sealed end. A copy with no trace of it has the same sealed end, so by the first again its restore goes on at that very offset. The second was kept, since it is about data.
+`the_hole_after_a_restore_from_a_copy_is_as_wide_as_after_any_disaster` is expected to fail.

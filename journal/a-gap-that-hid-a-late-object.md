@@ -11,9 +11,9 @@ A revival that the gap has hidden is [skipped](a-revival-that-only-a-snapshot-sh
 
 **Cost.** `--skip-missing` reads each index object that is newer than the last snapshot but one.
 
-**What a copy cannot show.** Both of these are known issues, with tests in `unseen.rs`. If a deletion's segment is late, and its deletions overtake that of the partition's first object, the copy is just like one in which those objects are late. The restore then goes back further than it need, and says how far.
+**What a copy cannot show.** The tests of both of these are in `early_deletions.rs`. If a deletion's segment is late, and its deletions overtake that of the partition's first object, the copy is just like one in which those objects are late. The restore then goes back further than it need, and says how far. [Other partitions have since been spared](an-object-that-one-partition-lacked.md).
 To take them for deleted once the partition's first object had been was tried. That dropped records which had arrived, and which the restore's times said it had kept.
 
 The deletion of an object that is older than the last snapshot but one may overtake its segment too, and readers then stick there. If the newest snapshot shows it, [that is heeded](a-deletion-that-only-a-snapshot-showed.md).
 If not, the copy is byte for byte a bucket that has lost those objects, which is how the test makes it, so no rule is right for both.
-To find them all, the restore would have to look for every object of the history. To pass over those at a partition's start would also hide objects that were lost, and could be put back (P2).
+To find them all, the restore would have to look for every object of the history. To pass over those at a partition's start would also hide objects that were lost, and could be put back (P2). [That was tried](a-deletion-that-overtook-its-segment.md).

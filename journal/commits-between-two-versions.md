@@ -12,6 +12,8 @@ That reads their logs and archives, but they still cannot read ours: compressed 
 The greeting now names its build, since the catalog still has the old one just after such a restart.
 
 **What is left.** A build without git's history says "unknown commit", and is taken for a finished one, since it says nothing else of itself: `test_an_early_build_that_does_not_know_its_commit_is_refused_too` is expected to fail.
+To refuse every such peer that knows no later version than the cluster's was tried. That test then passed, but a nameless build of 6cdd8af5, which is finished, could no longer be upgraded broker by broker either. It was not kept.
+No rule about the peer can do better. The finished 6bf905bd and its early parent differ only in how a command is applied, so without their names they greet and register alike.
 Five commits could be set to compress entries with LZ4. Those are not read, which is why nothing may be unsealed at the upgrade.
 
 **Cost.** One field in the greeting, which older builds ignore. A cluster of an early build is down for its upgrade.

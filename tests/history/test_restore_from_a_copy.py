@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from cluster import WEIR, weir
+from cluster import WEIR, wait_until, weir
 from survivors import follow_the_advice, replace_disks
 from traffic import Topic
 
@@ -85,6 +85,45 @@ def test_a_shard_whose_checkpoint_is_gone_takes_its_groups_from_one_that_the_arc
     topic.write(40)
     cluster.wait_sealed()
     assert sum(map(len, topic.read().values())) == 440
+
+
+def test_an_object_that_one_topic_lacks_costs_another_no_record(start_cluster):
+    cluster = start_cluster(shards=1, settings=SETTINGS)
+    whole, lacking = Topic(cluster, "whole"), Topic(cluster, "lacking", partitions=1)
+    for _ in range(2):
+        before = set(cluster.bucket.files())
+        lacking.write(1)
+        wait_until(lambda before=before: set(cluster.bucket.files()) - before, "its object")
+        cluster.wait_sealed()
+    late = set(cluster.bucket.files()) - before
+    lacking.write(100)
+    whole.write(400)
+    whole.commit("readers", 50)
+    whole.write(40)
+    cluster.wait_sealed()
+    # The status may lag, so the bucket is asked too.
+    wait_until(lambda: cluster.verify()["records"] == 542, "every record to be sealed")
+
+    for process in [*cluster.brokers, cluster.bucket]:
+        process.kill()
+    for broker in cluster.brokers:
+        broker.wipe()
+    for path in late:
+        path.unlink()
+    cluster.bucket.restart()
+    weir(*RESTORE, FLAG, f"--config={cluster.dir}/broker-0.toml")
+    for broker in cluster.brokers:
+        broker.restart()
+    assert whole.read() == whole.acknowledged
+    assert lacking.read() == {0: {0: 0}}
+    assert whole.committed("readers") == 50
+
+    cluster.wait_in_sync()
+    weir("resume", f"--admin={cluster.brokers[0].admin}")
+    for topic in (lacking, whole):
+        topic.write(40)
+    cluster.wait_sealed()
+    assert [sum(map(len, topic.read().values())) for topic in (lacking, whole)] == [41, 480]
 
 
 def test_a_copy_that_is_older_than_a_revival_uses_no_offset_again(start_cluster, tmp_path):

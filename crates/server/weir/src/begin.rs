@@ -163,10 +163,14 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     Ok(())
 }
 
-fn print_what_is_skipped(Arrived { segments_given_up, shortened, stand_ins, .. }: &Arrived) {
+fn print_what_is_skipped(arrived: &Arrived) {
+    let Arrived { segments_given_up, shortened, stand_ins, .. } = arrived;
     println!(
         "That is without the archive's last {segments_given_up} segments, and any changes to topics and users in them."
     );
+    if arrived.keeps_later_records {
+        println!("  a partition may keep later records too, up to the first object that it lacks");
+    }
     if !shortened.is_empty() {
         println!(
             "  {} partitions lack their oldest records, which seem to have been deleted; see `weir verify`",

@@ -1,7 +1,8 @@
 //! Restores from a copy of the bucket at which some recent objects never arrived.
 //!
 //! The catalog goes back to the last segment before a gap, or before a seal whose records are not
-//! there. The claim still takes the segment after the very last, so it fences as any other does.
+//! there. In the second case each partition keeps its later records too, up to the first that it lacks.
+//! The claim still takes the segment after the very last, so it fences as any other does.
 //! A snapshot then follows the claim, and no replay ever reads the segments that were given up.
 //!
 //! Invariant (P3): offsets, epochs and ids skip all that the later segments show to have been used,
@@ -33,9 +34,11 @@ pub struct Arrived {
     /// `None` if a restore has settled what came after.
     stop: Option<Stop>,
     pub segments_given_up: u64,
+    /// Some of the records that those sealed are restored all the same.
+    pub keeps_later_records: bool,
     /// They lack objects that seem to have been deleted on purpose, so nothing is given up for those.
     pub shortened: BTreeSet<PartitionId>,
-    /// The shards whose checkpoint is not there, each with the newest other one that is.
+    /// The shards whose checkpoint is not there or does not fit, each with the newest other one that is.
     pub stand_ins: BTreeMap<ShardId, Option<ObjectRef>>,
 }
 
@@ -198,6 +201,21 @@ impl Stretch {
                 true => Stop::LacksRecords(first_given_up),
                 false => Stop::Gap(first_given_up),
             });
+        // One partition's object may be missing only because it was deleted, long after it was
+        // sealed. That must not cost the others all that they have sealed since.
+        let mut in_part = BTreeSet::new();
+        if matches!(stop, Some(Stop::LacksRecords(_)))
+            && segments_given_up <= MOST_SEGMENTS_GIVEN_UP
+        {
+            let before_a_gap =
+                (first_given_up.0..).zip(&later).take_while(|(at, it)| it.number.0 == *at);
+            for seal in before_a_gap.flat_map(|(_, it)| it.seals()) {
+                let shard = seal.range.shard;
+                if late.record_the_rest(&mut catalog, seal).await? {
+                    in_part.insert(shard);
+                }
+            }
+        }
         catalog.release_as(&late.latest);
         if let Some(error) = stopped_by {
             if segments_given_up > MOST_SEGMENTS_GIVEN_UP || !catalog.is_archived() {
@@ -205,8 +223,9 @@ impl Stretch {
             }
             catalog.give_up(&later, newest, self.end);
         }
-        let stand_ins = find_donors(bucket, &self.start, &catalog).await?;
-        Ok(Arrived { catalog, stop, segments_given_up, shortened: late.shortened, stand_ins })
+        let stand_ins = find_donors(bucket, &self.start, &catalog, &in_part).await?;
+        let (keeps_later_records, shortened) = (!in_part.is_empty(), late.shortened);
+        Ok(Arrived { catalog, stop, segments_given_up, keeps_later_records, shortened, stand_ins })
     }
 
     /// As near to the lost cluster's last catalog as can be told, to know what it deleted on purpose.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_bucket::{Bucket, Uncached, find_time, locate, read_index, retry};
 use weir_catalog::{ArchiveError, Catalog, Command};
-use weir_index::{BucketError, Extent, ObjectKey, ReadFailure, Root, RootName};
+use weir_index::{BucketError, Extent, ObjectKey, ReadFailure, Root, RootName, Seal};
 use weir_types::PartitionId;
 
 use crate::stand_ins::archive_error;
@@ -56,13 +56,8 @@ impl<'a> LateObjects<'a> {
         next: &Catalog,
     ) -> Result<(), ArchiveError> {
         let (objects, bucket) = (self.new_objects(next).await?, self.bucket);
-        let found: Vec<_> = stream::iter(objects.keys().copied())
-            .map(|key| exists(bucket, key))
-            .buffered(PARALLEL_READS)
-            .try_collect()
-            .await?;
-        let missing = objects.values().zip(found).filter(|(_, found)| !found);
-        let mut extents = Vec::from_iter(missing.flat_map(|(extents, _)| extents));
+        let missing = missing(bucket, objects.keys().copied()).await?;
+        let mut extents = Vec::from_iter(missing.iter().flat_map(|key| &objects[key]));
         extents.sort_by_key(|it| (it.is_pointer(), it.base));
         // Nothing is released for a step that is not taken.
         let (mut latest, mut shortened) = (self.latest.clone(), Vec::new());
@@ -77,6 +72,17 @@ impl<'a> LateObjects<'a> {
         self.latest = latest;
         self.shortened.extend(shortened);
         Ok(())
+    }
+
+    /// Records as much of the seal as has arrived. Returns whether the catalog took it.
+    pub async fn record_the_rest(
+        &self,
+        catalog: &mut Catalog,
+        seal: Seal,
+    ) -> Result<bool, ArchiveError> {
+        let missing = missing(self.bucket, seal.objects().iter().map(|it| it.key)).await?;
+        let usable = |it: &Extent| !missing.contains(&it.object) || is_released(it, &self.latest);
+        Ok(catalog.record_part_of(seal, usable))
     }
 
     /// Those that have not been seen, each with its extents that have not been released. New index
@@ -163,6 +169,15 @@ async fn was_about_to_expire(
 
 fn is_released(extent: &Extent, latest: &Catalog) -> bool {
     latest.start(extent.partition).is_none_or(|start| extent.end <= start)
+}
+
+async fn missing(
+    bucket: &dyn Bucket,
+    keys: impl Iterator<Item = ObjectKey>,
+) -> Result<BTreeSet<ObjectKey>, ArchiveError> {
+    let look = |key| async move { Ok((!exists(bucket, key).await?).then_some(key)) };
+    let found = stream::iter(keys).map(look).buffered(PARALLEL_READS);
+    found.try_filter_map(async |it| Ok(it)).try_collect().await
 }
 
 async fn exists(bucket: &dyn Bucket, key: ObjectKey) -> Result<bool, ArchiveError> {

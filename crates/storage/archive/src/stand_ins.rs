@@ -3,7 +3,7 @@
 //! A *stand-in* has the partitions' ends from the catalog, and the groups from a *donor*: the newest
 //! checkpoint of that shard which is there, whether the archive names it or not.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use weir_bucket::{Bucket, download_checkpoint, retry, upload};
 use weir_catalog::{ArchiveError, Catalog};
@@ -33,15 +33,18 @@ pub async fn check_has_checkpoints(bucket: &dyn Bucket) -> Result<(), ArchiveErr
 }
 
 /// For each shard of `catalog` that needs a stand-in. None is looked for before those of `earlier`.
+/// One whose seals were recorded `in_part` does, since its checkpoint may count other records.
 pub(crate) async fn find_donors(
     bucket: &dyn Bucket,
     earlier: &Catalog,
     catalog: &Catalog,
+    in_part: &BTreeSet<ShardId>,
 ) -> Result<BTreeMap<ShardId, Option<ObjectRef>>, ArchiveError> {
     let mut donors = BTreeMap::new();
     for shard in catalog.history().shards() {
         let Some(own) = catalog.history().checkpoint(shard) else { continue };
         match download_checkpoint(bucket, &own).await.map_err(archive_error) {
+            Ok(_) if in_part.contains(&shard) => {}
             Ok(_) => continue,
             Err(error) if is_absence(&error) => {}
             Err(error) => return Err(error),

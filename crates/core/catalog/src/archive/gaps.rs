@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use weir_index::ObjectRef;
+use weir_index::{Extent, ObjectRef, Seal, Table};
 use weir_types::{BootId, ClusterVersion, ShardId, format};
 
 use super::segment::MAX_COMMANDS;
 use super::{ArchiveSegment, Body};
 use crate::command::PRODUCER_ID_BLOCK;
+use crate::disaster::UNSEEN_DISASTERS;
 use crate::revival::VERSIONS_SKIPPED;
 use crate::{ArchiveSegmentNumber, Catalog, Command};
 
@@ -67,6 +68,8 @@ impl Catalog {
         if doubtful > 0 {
             self.make_holes(|_, _| true, doubtful, self.version);
         }
+        // Epochs are not, so only as many are skipped as one partition can well have met.
+        (0..doubtful.min(UNSEEN_DISASTERS)).for_each(|_| self.skip_incarnation());
         (self.archive.next_segment, self.archive.through) = (end, through);
     }
 
@@ -98,6 +101,23 @@ impl Catalog {
         counted.max(read as u32)
     }
 
+    /// Records a seal from a segment that is given up, with each partition's extents up to the first
+    /// that is not `usable`. Returns whether it did. The shard's checkpoint then needs a stand-in.
+    pub fn record_part_of(&mut self, seal: Seal, usable: impl Fn(&Extent) -> bool) -> bool {
+        let mut kept: Vec<Extent> = Vec::new();
+        for extent in seal.extents() {
+            let (id, shard) = (extent.partition, seal.range.shard);
+            let before = kept.last().filter(|it| it.partition == id);
+            let next = before.map_or_else(|| self.sealed_end_past_holes(id), |it| it.end);
+            if self.shard_of(id) == Some(shard) && extent.base == next && usable(&extent) {
+                kept.push(extent);
+            }
+        }
+        let table = Table::new(seal.objects().to_vec(), kept).expect("it is part of a table");
+        // The shard is no longer complete up to the cut, so its time stays (P2).
+        self.record_seal(Seal { table: Arc::new(table), cut_at: None, ..seal }).is_ok()
+    }
+
     /// Raises the log starts to those of `latest`, whose deletions may have reached the bucket.
     /// A topic that it has deleted comes back empty.
     pub fn release_as(&mut self, latest: &Self) {
@@ -125,6 +145,15 @@ impl Catalog {
     pub fn replace_checkpoint(&mut self, stand_in: ObjectRef) {
         assert!(self.shards.is_empty(), "a seed would go on naming the lost checkpoint");
         Arc::make_mut(&mut self.history).replace_checkpoint(stand_in);
+    }
+}
+
+impl ArchiveSegment {
+    pub fn seals(&self) -> impl Iterator<Item = Seal> {
+        commands_of(self).filter_map(|command| match command {
+            Command::Seal(seal) => Some(seal),
+            _ => None,
+        })
     }
 }
 

@@ -5,6 +5,7 @@ mod called_off;
 mod cluster;
 mod deletion;
 mod disaster;
+mod early_deletions;
 mod formats;
 mod incomplete;
 mod late_claims;

@@ -1,7 +1,5 @@
 //! A copy of the bucket may have no trace of what the lost cluster did last.
 
-use std::ops::Range;
-
 use weir_archive::{Arrived, archived_catalog, revive};
 use weir_bucket::MemoryBucket;
 use weir_catalog::{Catalog, Command, Founding, HandOver};
@@ -187,8 +185,11 @@ async fn a_second_restore_does_not_count_the_revivals_of_the_first_once_for_each
 }
 
 /// Only their seals show the revivals, which then look like the rise that a restore gives all shards.
-async fn moved_between_revivals(version: ClusterVersion) -> ([Cluster; 2], PartitionId) {
-    let founding = Founding { version, ..founding(1, 3, 2) };
+async fn moved_between_revivals(
+    version: ClusterVersion,
+    shards: u16,
+) -> ([Cluster; 2], PartitionId) {
+    let founding = Founding { version, ..founding(1, 3, shards) };
     let mut old = Cluster::start(MemoryBucket::new(1), Catalog::found(founding), 1);
     old.config.segments_per_snapshot = 1000;
     let scans = PartitionId::new(old.topic("scans", 1, &[("retention.ms", "-1")]), 0);
@@ -198,12 +199,12 @@ async fn moved_between_revivals(version: ClusterVersion) -> ([Cluster; 2], Parti
     let mut first = old.restored().await;
     first.config.segments_per_snapshot = 1000;
     let first = resumed(first).await;
-    for shard in [SHARD, ShardId(1)] {
+    for shard in (0..shards).map(ShardId) {
         if shard != SHARD {
             apply_and_archive(&first, Command::Move { partitions: vec![scans], to: shard }).await;
             let (id, end) =
                 (first.now().moves()[&scans].id, first.now().history().sealed_end(scans));
-            let term = first.now().shards()[&SHARD].incarnation.first_term();
+            let term = first.now().shards()[&ShardId(shard.0 - 1)].incarnation.first_term();
             let (partition, producers) = (scans, "producers".into());
             let hand_over = HandOver { partition, id, end, term, producers };
             apply_and_archive(&first, Command::HandOver(hand_over)).await;
@@ -213,6 +214,9 @@ async fn moved_between_revivals(version: ClusterVersion) -> ([Cluster; 2], Parti
         let revive = Command::Revive { shard, incarnation, among, salvage };
         late.push(apply_and_archive(&first, revive).await);
         first.seal(shard, 1).await;
+        if let Some(id) = first.now().moves().get(&scans).map(|it| it.id) {
+            first.apply(Command::Arrived { partition: scans, id }).unwrap();
+        }
     }
     archive(&first).await;
     late.iter().for_each(|key| lose(&first, key, 0));
@@ -224,23 +228,28 @@ async fn moved_between_revivals(version: ClusterVersion) -> ([Cluster; 2], Parti
 #[tokio::test(start_paused = true)]
 async fn no_offset_is_used_again_if_a_partition_moved_between_shards_revived_after_a_restore() {
     for version in [ClusterVersion::THIRD, ClusterVersion::FOURTH] {
-        let ([old, new], scans) = moved_between_revivals(version).await;
+        let ([old, new], scans) = moved_between_revivals(version, 2).await;
         let (used, next) = (old.now().history().sealed_end(scans), floor(&new, 0));
         assert!(next >= used, "{next} is below {used}");
     }
 }
 
-/// A known issue before cluster version 4, so it is expected to fail.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "did not rise in version 3")]
 async fn the_epoch_rises_if_a_partition_moved_between_shards_revived_after_a_restore() {
-    for (version, number) in [(ClusterVersion::FOURTH, 4), (ClusterVersion::THIRD, 3)] {
-        let ([old, new], scans) = moved_between_revivals(version).await;
-        assert!(
-            new.first_epoch(scans) > old.first_epoch(scans),
-            "it did not rise in version {number}"
-        );
+    for version in [ClusterVersion::FOURTH, ClusterVersion::THIRD] {
+        for shards in 2..=8 {
+            let ([old, new], scans) = moved_between_revivals(version, shards).await;
+            assert!(new.first_epoch(scans) > old.first_epoch(scans), "{version}, {shards} shards");
+        }
     }
+}
+
+/// A known issue, so it is expected to fail.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "did not rise")]
+async fn the_epoch_rises_if_a_partition_moved_through_nine_revived_shards() {
+    let ([old, new], scans) = moved_between_revivals(ClusterVersion::THIRD, 9).await;
+    assert!(new.first_epoch(scans) > old.first_epoch(scans), "it did not rise");
 }
 
 /// The restore would go back from that snapshot, if the newest names an object that is late.
@@ -290,47 +299,15 @@ async fn a_late_object_of_another_cluster_is_named_and_nothing_of_it_is_restored
         own.bucket.replace(&late, earlier.bucket.peek(&late));
         let error = Arrived::find(&own.bucket).await.err().expect("it is refused");
         assert!(error.to_string().contains(&late), "{error}");
+        if part == "slots/" {
+            assert_eq!(archived_catalog(&own.bucket).await.err(), Some(error), "without the flag");
+        }
         own.bucket.replace(&late, None);
         assert_eq!(restored(&own).await.read(scans).await.len(), 3);
     }
 }
 
-/// Two topics with eight records each. Then the first five of `brief` are deleted, and all that arrives
-/// of that is that these of its objects are gone.
-async fn deleted_ahead_of_the_archive(
-    segments_per_snapshot: u64,
-    deleted: Range<usize>,
-) -> (Cluster, [PartitionId; 2]) {
-    let (mut old, scans) = sealed(0).await;
-    old.config.segments_per_snapshot = segments_per_snapshot;
-    let brief = PartitionId::new(old.topic("brief", 1, &[("retention.ms", "-1")]), 0);
-    let mut objects = Vec::new();
-    for _ in 0..8 {
-        let seal = old.upload(SHARD).await;
-        objects.extend(seal.extents().filter(|it| it.partition == brief).map(|it| it.object));
-        apply_and_archive(&old, Command::Seal(seal)).await;
-    }
-    objects[deleted].iter().for_each(|key| old.bucket.replace(&key.to_string(), None));
-    (old, [scans, brief])
-}
-
 /// A known issue, so it is expected to fail.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "had arrived")]
-async fn deletions_that_arrive_out_of_order_and_early_cost_no_other_topic_a_record() {
-    let (old, [scans, _]) = deleted_ahead_of_the_archive(1000, 1..5).await;
-    assert_eq!(restored(&old).await.read(scans).await.len(), 8, "all of them had arrived");
-}
-
-/// Likewise.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "Missing")]
-async fn no_reader_sticks_at_old_records_whose_deletion_overtook_its_segment() {
-    let (old, [_, brief]) = deleted_ahead_of_the_archive(1, 0..5).await;
-    assert_eq!(restored(&old).await.read(brief).await.len(), 3);
-}
-
-/// Likewise.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "given out twice")]
 async fn a_copy_that_is_older_than_a_restore_from_another_copy_uses_no_offset_again() {
@@ -340,4 +317,12 @@ async fn a_copy_that_is_older_than_a_restore_from_another_copy_uses_no_offset_ag
     put_back(&old);
     let second = resumed(restored(&old).await).await;
     assert!(floor(&second, 0) > floor(&first, 0), "offsets are given out twice");
+}
+
+/// Likewise. The first test here shows what so narrow a hole would cost.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "is wider")]
+async fn the_hole_after_a_restore_from_a_copy_is_as_wide_as_after_any_disaster() {
+    let new = resumed(restored(&sealed(2).await.0).await).await;
+    assert!(floor(&new, 0) <= Offset(2) + UNSEALED_OFFSET_LIMIT, "it is wider");
 }

@@ -1,0 +1,14 @@
+# Readers stick at old records whose deletion overtook its segment
+
+**This is still open.**
+
+**How it showed.** A copy of the bucket got the deletion of a partition's five oldest objects, but not the segment that raised its start. They were older than the last snapshot but one, so `--skip-missing` did not look for them, and readers stuck there.
+
+**What was tried.** The restore looked for each partition's first object, and raised its start for as long as that was missing. The test then passed.
+But where the same five had been removed by mistake, and were put back after the restore, three of eight records could be read, and not all as before. `weir verify` names only what lies above a start, so nobody would learn what to put back. It was not kept.
+
+**Why no restore can be right.** The two buckets are alike to the byte. One needs a start of 5, and the other one of 0. A start of 0 makes readers wait until the operator repeats the deletion. A start of 5 loses records for good.
+
+To delete objects only a quarter of an hour after their segment would make it rarer, but S3 bounds no object's lag. That was not built.
+
+**Tests.** `no_reader_sticks_at_old_records_whose_deletion_overtook_its_segment` is expected to fail. `the_oldest_objects_can_be_put_back_after_a_restore_from_a_copy` holds the other side.

@@ -1,0 +1,17 @@
+# An object that one partition lacked cost every topic its newer records
+
+**How it showed.** A copy of the bucket got the deletion of four of a partition's objects, but neither that of its first nor their segment. After `weir restore --skip-missing`, another topic had one of its eight records, though all had arrived.
+
+**Cause.** [Such objects look late](a-gap-that-hid-a-late-object.md), and the whole catalog went back to before the first.
+
+**Fix.** It need not be known whether they are late or deleted. The catalog goes back as before, and then records the seals that it gave up, as far as the first segment that is missing. Of each it takes only the extents that are there, and that go on where their partition ends. So every partition is still a prefix of what it was.
+A shard's time stays that of its last whole seal. Only the restore's snapshot holds the result, so no format changes.
+
+**Tests.** `deletions_that_arrive_out_of_order_and_early_cost_no_other_topic_a_record`, `each_partition_keeps_all_before_its_own_first_late_object_and_the_cluster_goes_on` and `test_an_object_that_one_topic_lacks_costs_another_no_record`.
+
+**Cost.** Every shard with such a seal gets a stand-in for its checkpoint, and so forgets its producers, even if the older checkpoint is still there. Its groups' offsets may then lie beyond the end of a partition that lacks an object, as with any stand-in. Partitions no longer end at about the same moment, and the times that the restore gives understate most of them. One byte of each later object is asked for.
+
+**Still open.** The partition itself gives up its newer records: `nor_do_they_cost_their_own_partition_its_newer_records` is expected to fail. To keep them it would have to begin after the missing objects.
+But the very same copy comes about if they are late, and that would then throw away its whole history: `late_objects_cost_no_record_before_them_and_leave_no_reader_stuck`. A hole among sealed extents would suit both, but no reader or sweep knows of one. That was not built.
+
+The catalog's other changes since are given up too, new topics among them. A partition that has moved since ends where it left its shard.
