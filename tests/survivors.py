@@ -27,8 +27,14 @@ def follow_the_advice(asked):
             command = [*shlex.split(advised[1]), f"--admin={asked.admin}"]
             assert "gives up" in weir(*command, "--dry-run")
             assert "--accept-data-loss" in weir(*command, succeeds=False)
-            weir(*command, "--accept-data-loss")
-            commands.append(advised[1])
+            try:
+                weir(*command, "--accept-data-loss")
+            except AssertionError as refusal:
+                # Brokers that die together are missed one by one, so the advice may since name more.
+                if "for good, give --gone" in str(refusal) and advised[0] not in str(asked.status()["troubles"]):
+                    return False
+                raise
+            commands.append(advised[1].partition(" --gone")[0])
         assert "`weir restore`" not in str(status["troubles"]), "that would lose the survivors"
         return all(log["leader"] is not None for log in [status["catalog"], *status["shards"]])
 

@@ -1,19 +1,14 @@
 """`weir revive` must not give up a copy that was there when the operator decided (P1)."""
 
+import re
 import subprocess
 
-import pytest
-
 from cluster import WEIR, wait_until, weir
-from kits.old_disks import LOGS_ALONE
+from kits.old_disks import LOGS_ALONE, troubles_of
+from survivors import replace_disks
 from traffic import Topic
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="revived from nothing"),
-    reason="it chooses among the brokers that are up at that instant, and only warns of the others",
-)
 def test_a_shard_is_not_revived_from_nothing_while_its_survivor_restarts(start_cluster):
     cluster = start_cluster(brokers=4, shards=4, settings=LOGS_ALONE)
     Topic(cluster, partitions=8).write(100)
@@ -43,3 +38,48 @@ def test_a_shard_is_not_revived_from_nothing_while_its_survivor_restarts(start_c
     wait_until(lambda: is_advised(None), "the survivor to be missed")
     ran = subprocess.run([WEIR, *revive, "--accept-data-loss"], capture_output=True, text=True, timeout=120)
     assert "serves again" not in ran.stdout, f"revived from nothing:\n{ran.stdout}"
+    assert ran.returncode == 1 and f"--gone {survivor.id}" in ran.stderr
+
+    # Advice that was read while it was down does no harm once it is back.
+    survivor.restart()
+    wait_until(lambda: is_advised(survivor.id), "it to be heard")
+    assert f"unsealed records on broker {survivor.id}" in weir(*revive, f"--gone={survivor.id}", "--accept-data-loss")
+
+
+def test_the_catalog_is_not_revived_from_a_lesser_copy_while_its_best_survivor_restarts(start_cluster):
+    cluster = start_cluster(brokers=4, shards=1, settings=LOGS_ALONE)
+    cluster.wait_in_sync()
+    *lost, best = (cluster.brokers[it] for it in cluster.status()["catalog"]["replicas"])
+    lesser = next(it for it in cluster.brokers if it not in [*lost, best])
+    lesser.kill()
+    Topic(cluster, partitions=1)
+    best.kill()
+    replace_disks(*lost)
+    lesser.restart()
+    wait_until(lambda: f"the catalog needs broker {best.id}:" in troubles_of(lesser), "the advice")
+    revive = ["revive", "--catalog", f"--admin={lesser.admin}"]
+    assert "was not revived" in weir(*revive, "--accept-data-loss", succeeds=False)
+
+    # Nor is it enough to name another.
+    assert f"needs     --gone {best.id}," in weir(*revive, f"--gone={lost[0].id}", "--dry-run")
+    assert "needs  " not in weir(*revive, f"--gone={best.id}", "--dry-run")
+
+
+def test_a_shard_whose_every_machine_is_gone_is_revived_as_the_status_advises(start_cluster):
+    cluster = start_cluster(brokers=6, shards=2, settings=LOGS_ALONE)
+    cluster.wait_in_sync()
+    status = cluster.status()
+    voters = set(status["catalog"]["replicas"])
+    shard = next(it for it in status["shards"] if len(voters & set(it["replicas"])) < 2)
+    asked = cluster.brokers[min(voters - set(shard["replicas"]))]
+    for id in shard["replicas"]:
+        cluster.brokers[id].kill()
+
+    gone = ",".join(map(str, sorted(shard["replicas"])))
+    advice = f"`weir (revive --shard {shard['id']} --gone {gone}) --dry-run`"
+
+    def advised():
+        return asked.status()["catalog"]["leader"] not in [None, *shard["replicas"]] and re.search(advice, troubles_of(asked))
+
+    command = wait_until(advised, "the advice")[1].split()
+    assert "serves again" in weir(*command, "--accept-data-loss", f"--admin={asked.admin}")

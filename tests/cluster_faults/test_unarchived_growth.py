@@ -1,5 +1,6 @@
 """A single broker's old disk never passes for a cluster that grew during an outage of the bucket (P1, P9)."""
 
+import re
 import signal
 import time
 
@@ -32,7 +33,7 @@ def join_and_freeze(cluster):
     return newcomer
 
 
-@pytest.mark.parametrize("the_others", ["come back", "are gone"])
+@pytest.mark.parametrize("the_others", ["come back", "are gone", "are gone, and it is vouched for"])
 def test_a_catalog_revived_on_the_old_disk_does_not_let_its_shard_run_alone(start_cluster, tmp_path, the_others):
     cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
     (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
@@ -58,6 +59,10 @@ def test_a_catalog_revived_on_the_old_disk_does_not_let_its_shard_run_alone(star
         assert "start the other brokers" in troubles_of(first)
         weir("revive", "--shard=0", f"--from={first.id}", "--accept-data-loss", f"--admin={first.admin}")
         assert first_acknowledgement([first], topic.name, 0, b"beyond the hole", seconds=60) == HOLE + 100
+    elif the_others == "are gone, and it is vouched for":
+        wait_until(lambda: re.search(r"shard 0: .*run `weir vouch --broker N`", troubles_of(first)), "a command to be named")
+        weir("vouch", f"--broker={first.id}", f"--admin={first.admin}")
+        assert first_acknowledgement([first], topic.name, 0, b"on its word", seconds=60) is not None
     else:
         for broker in others:
             broker.restart()

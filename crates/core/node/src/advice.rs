@@ -21,6 +21,10 @@ pub struct Advice {
     pub bring_back: Vec<BrokerId>,
     /// What is left if there are none of those, or if they are gone for good.
     pub last_resort: Remedy,
+    /// A revival would be advised even with one of `bring_back` up. So whoever asks for it may have
+    /// counted on that broker's copy, and has to name the brokers that are gone.
+    #[serde(default)]
+    pub may_miss_a_survivor: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,7 +101,8 @@ impl View {
         let (current, unproven) = (standing(Standing::Current), standing(Standing::Unproven));
         let has_majority = current.len() + unproven.len() > voters.len() / 2;
 
-        let is_lost = copies.values().any(|it| it.is_beyond_repair)
+        let is_beyond_repair = copies.values().any(|it| it.is_beyond_repair);
+        let is_lost = is_beyond_repair
             || (log == LogId::Catalog && self.own.given_up.catalog && self.catalog.is_superseded())
             || (newest.is_none() && self.has_been_seeded(log, &copies));
         let bring_back = self.missing_holders(log, &voters);
@@ -108,11 +113,20 @@ impl View {
         // A sole voter cannot tell whether its disk is from before others were added.
         let is_alone = voters.len() == 1 && !unproven.is_empty();
         if is_lost || (waits && !has_majority) {
-            Some(Advice { log, bring_back, last_resort: Remedy::Revive { from } })
+            let lacks_one = current.len() + unproven.len() >= voters.len() / 2;
+            // A voter that would restore the majority was down when the operator decided, and one
+            // that was empty was not counted on.
+            let is_given_up = |&broker: &BrokerId| {
+                let was_empty = self.left_empty.contains(&(broker, log));
+                lacks_one && voters.contains(&broker) && (!is_beyond_repair || was_empty)
+            };
+            let may_miss_a_survivor = !bring_back.iter().all(is_given_up);
+            let last_resort = Remedy::Revive { from };
+            Some(Advice { log, bring_back, last_resort, may_miss_a_survivor })
         } else if waits && current.len() <= voters.len() / 2 {
-            Some(Advice { log, bring_back: missing, last_resort: Remedy::Vouch(unproven) })
+            Some(Advice::to_vouch(log, missing, unproven))
         } else if is_alone && !bring_back.is_empty() {
-            Some(Advice { log, bring_back, last_resort: Remedy::Vouch(unproven) })
+            Some(Advice::to_vouch(log, bring_back, unproven))
         } else {
             None
         }
@@ -125,7 +139,9 @@ impl View {
         let holdings = self.brokers.values().flat_map(|report| report.holdings.values());
         let voters = BTreeSet::from_iter(holdings.flat_map(|it| &it.remains.voters).copied());
         let bring_back = self.missing_holders(LogId::Catalog, &voters);
-        Some(Advice { log: LogId::Catalog, bring_back, last_resort: Remedy::Revive { from: None } })
+        let (last_resort, may_miss_a_survivor) =
+            (Remedy::Revive { from: None }, !bring_back.is_empty());
+        Some(Advice { log: LogId::Catalog, bring_back, last_resort, may_miss_a_survivor })
     }
 
     /// Of the brokers that are down, those that may have the log.
@@ -164,6 +180,17 @@ impl View {
     }
 }
 
+impl Advice {
+    fn to_vouch(log: LogId, bring_back: Vec<BrokerId>, unproven: Vec<BrokerId>) -> Self {
+        Self { log, bring_back, last_resort: Remedy::Vouch(unproven), may_miss_a_survivor: false }
+    }
+
+    /// The flag of `weir revive` that gives up every broker that is down and may have the log.
+    pub fn gone_flag(&self) -> String {
+        format!("--gone {}", list(&self.bring_back).replace(' ', ""))
+    }
+}
+
 impl fmt::Display for Advice {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (name, which) = match self.log {
@@ -191,6 +218,10 @@ impl fmt::Display for Advice {
             ),
             Remedy::Revive { from } => {
                 let from = from.map_or("the bucket".into(), |id| format!("broker {id}'s copy"));
+                let which = match self.may_miss_a_survivor {
+                    true => format!("{which} {}", self.gone_flag()),
+                    false => which,
+                };
                 write!(f, "go on from {from}: `weir revive {which} --dry-run` says what is lost")
             }
         }

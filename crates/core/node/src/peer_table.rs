@@ -24,6 +24,8 @@ pub(crate) struct PeerTable {
     pub brokers: BTreeMap<BrokerId, BrokerReport>,
     /// See [`View::lingering`](crate::View::lingering).
     pub lingering: BTreeSet<BrokerId>,
+    /// See [`View::left_empty`](crate::View::left_empty).
+    pub left_empty: BTreeSet<(BrokerId, LogId)>,
     /// See [`View::hearsay`](crate::View::hearsay).
     pub hearsay: BTreeMap<LogId, Leader>,
     pub health: Health,
@@ -44,6 +46,7 @@ impl PeerTable {
         self.awaited_by.insert(from, heartbeat.awaited);
         self.heard_by.insert(from, heartbeat.heard_leaders);
         self.lingering.remove(&from);
+        self.left_empty.retain(|&(broker, _)| broker != from);
         if !heartbeat.broker.ready {
             self.breaks.forget(from);
         }
@@ -78,7 +81,11 @@ impl PeerTable {
     }
 
     fn lose(&mut self, broker: BrokerId) {
-        self.has_news |= self.brokers.remove(&broker).is_some();
+        if let Some(report) = self.brokers.remove(&broker) {
+            let empty = report.holdings.iter().filter(|(_, it)| it.remains.last.is_none());
+            self.left_empty.extend(empty.map(|(&log, _)| (broker, log)));
+            self.has_news = true;
+        }
         self.awaited_by.remove(&broker);
         self.heard_by.remove(&broker);
         self.forget_leader(broker, |_| true);

@@ -10,13 +10,11 @@ use crate::message::WantedCopy;
 pub enum Trouble {
     #[error("it has no log, and no peer that has one has answered; start the other brokers")]
     NoLog,
-    #[error(
-        "it cannot prove its disk current and waits for broker {}; start it, which is safer than to vouch for this disk",
-        list(.0)
-    )]
+    /// For nobody, between two rounds of asking or while its claim of a clean stop is under way.
+    #[error("it cannot prove its disk current{}", wait(.0))]
     WaitingFor(Vec<BrokerId>),
     #[error(
-        "it cannot prove its disk current, which names no other voter; start the other brokers, and vouch for this disk only if they are gone and it is no old copy"
+        "it cannot prove its disk current, which names no other voter; start the other brokers. Only if they are gone, and this disk is no old copy, run `weir vouch --broker N` for this broker"
     )]
     Alone,
     #[error(
@@ -77,6 +75,17 @@ impl fmt::Display for DamagedPart {
     }
 }
 
+fn wait(silent: &[BrokerId]) -> String {
+    if silent.is_empty() {
+        " yet, but every broker that it asked has answered".into()
+    } else {
+        let silent = list(silent);
+        format!(
+            " and waits for broker {silent}; start it, which is safer than to vouch for this disk"
+        )
+    }
+}
+
 fn search(silent: &[BrokerId]) -> String {
     if silent.is_empty() {
         "it is asking its peers for a good copy".into()
@@ -87,4 +96,16 @@ fn search(silent: &[BrokerId]) -> String {
 
 pub(crate) fn list<'a>(brokers: impl IntoIterator<Item = &'a BrokerId>) -> String {
     brokers.into_iter().map(BrokerId::to_string).collect::<Vec<_>>().join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replica_that_has_every_answer_asks_for_no_broker_to_be_started() {
+        let said = |silent| Trouble::WaitingFor(silent).to_string();
+        assert!(said(vec![BrokerId(2)]).contains("waits for broker 2; start it"));
+        assert!(!said(Vec::new()).contains("start it"), "{}", said(Vec::new()));
+    }
 }

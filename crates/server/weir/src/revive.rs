@@ -34,6 +34,9 @@ pub struct Args {
     /// Go on from this broker's copy, even against the advice [default: the best survivor]
     #[arg(long, value_name = "BROKER")]
     from: Option<u16>,
+    /// The brokers that are down and gone for good. If any other that may have a copy is down, nothing is revived
+    #[arg(long, value_name = "BROKER,BROKER…", value_delimiter = ',', conflicts_with = "from")]
+    gone: Vec<u16>,
     /// Only say what would be kept, and what given up
     #[arg(long)]
     dry_run: bool,
@@ -51,11 +54,19 @@ pub async fn run(args: Args) -> Result<()> {
     let shards = args.shard.iter().map(|&id| Target(Some(ShardId(id))));
     let mut is_confirmed = true;
     for target in args.catalog.then_some(Target(None)).into_iter().chain(shards) {
-        let status = settled_status(&admin, target).await?;
+        let status = settled_status(&admin, target, &args).await?;
         let from = choose_survivor(&status, target, args.from.map(BrokerId))?;
         describe(&status, target, from)?;
         is_confirmed &= args.dry_run || args.accept_data_loss;
-        if args.accept_data_loss && !args.dry_run {
+        if let Some(advice) = args.overlooks(&status, target) {
+            let flag = advice.gone_flag();
+            ensure!(
+                !args.is_in_earnest(),
+                "{target} was not revived, since a broker that is down may be its best survivor. \
+                 Start it, and run this again. Only if each of these is gone for good, give {flag}"
+            );
+            println!("  needs     {flag}, if each of these is gone for good");
+        } else if args.is_in_earnest() {
             revive(&admin, &status, target, from).await?;
         }
     }
@@ -66,15 +77,35 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
+impl Args {
+    fn is_in_earnest(&self) -> bool {
+        self.accept_data_loss && !self.dry_run
+    }
+
+    /// The advice, if it names a broker that is down and that the operator may not have given up.
+    /// `--accept-data-loss` speaks of the disks that were missing when the operator decided.
+    fn overlooks<'a>(&self, status: &'a Status, target: Target) -> Option<&'a Advice> {
+        let advice = target.advice(status).filter(|_| self.from.is_none())?;
+        let is_overlooked = match &self.gone[..] {
+            [] => advice.may_miss_a_survivor,
+            gone => advice.bring_back.iter().any(|broker| !gone.contains(&broker.0)),
+        };
+        is_overlooked.then_some(advice)
+    }
+}
+
 /// A log may lack a leader only for an election, and advice only until its brokers have been heard.
-async fn settled_status(admin: &Admin, target: Target) -> Result<Status> {
+/// A survivor may be down only for a restart.
+async fn settled_status(admin: &Admin, target: Target, args: &Args) -> Result<Status> {
     let began = Instant::now();
     loop {
         let status = admin.status().await?;
         let is_over = began.elapsed() >= SETTLES_WITHIN;
+        let awaits_survivor = args.is_in_earnest() && args.overlooks(&status, target).is_some();
+        let is_advised = target.advice(&status).is_some() && !awaits_survivor;
         if target.of(&status)?.0.leader.is_some() {
             bail!("{target} has a leader, and needs no revival");
-        } else if is_over || target.advice(&status).is_some() || target.awaits_catalog(&status) {
+        } else if is_over || is_advised || target.awaits_catalog(&status) {
             return Ok(status);
         }
         tokio::time::sleep(LOOK_EVERY).await;

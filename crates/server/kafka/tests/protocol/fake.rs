@@ -101,6 +101,7 @@ impl Fake {
                 logs,
                 brokers,
                 lingering: Default::default(),
+                left_empty: Default::default(),
                 hearsay: Default::default(),
                 own: Default::default(),
             })),

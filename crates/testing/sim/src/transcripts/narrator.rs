@@ -139,7 +139,7 @@ impl Narrator {
         [facts, deletions].concat()
     }
 
-    fn word(&self, Advice { log, bring_back, last_resort }: &Advice) -> String {
+    fn word(&self, Advice { log, bring_back, last_resort, .. }: &Advice) -> String {
         let list = |brokers: &[BrokerId]| {
             let listed = self.in_order().filter(|it| brokers.contains(it));
             Vec::from_iter(listed.map(|it| self.name(it).to_string())).join(" and ")
