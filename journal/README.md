@@ -173,6 +173,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A PUT for every topic filled the log](a-put-for-every-topic.md).
 - [Expired records stayed in a shard with a hundred topics](erasure-among-hundreds-of-topics.md).
 - [A trickle to many topics outran sealing and deletion](a-trickle-to-many-topics.md).
+- [Deletion fell behind many busy shards](deletion-behind-many-shards.md).
 - [A KafkaJS consumer that had described its group lost its seek](a-seek-after-describing-the-group.md).
 - [KafkaJS took a refused move for done after a stall](a-reset-over-a-stall.md).
 - [KafkaJS reported resets that were refused](resets-that-kafkajs-took-for-done.md).

@@ -12,7 +12,7 @@ One run of 50 s each, on a busy machine:
 | 300 requests a second | before | 14,778 | 29, 18, 78 | 5.6 |
 | | after | 11,968 | 80, 98, 93 | 20 |
 
-**Cause.** [512 topics lay apart in every range](erasure-among-hundreds-of-topics.md), so their objects came at 512 times the rate at which anybody's load cut ranges. The whole cluster deletes 1,000 a second at most.
+**Cause.** [512 topics lay apart in every range](erasure-among-hundreds-of-topics.md), so their objects came at 512 times the rate at which anybody's load cut ranges. The whole cluster deleted 1,000 a second at most.
 Beyond that, no topic's records leave the bucket in time, which is worse than the bug that was cured.
 
 **Fix.** A range keeps 64 expiring topics apart for each second that it took to fill, from 64 to 512 (`index/layout.rs`). One that lasted `seal.interval` gets 512, since no client can hasten that. No format changed.
@@ -22,8 +22,4 @@ Beyond that, no topic's records leave the bucket in time, which is worse than th
 **Cost.** None with up to 64 topics a shard. A range that fills in 6 s keeps 384 apart, and one of a log that is kept short for a restart about 64.
 Beyond those, a lengthened neighbour keeps expired records again: `so_do_a_hundred_in_a_range_that_filled_in_a_second` is expected to fail.
 
-The bound is a shard's, and deletion's rate the cluster's. By arithmetic, 16 shards that each have 512 active topics and fill a range within 8 s would still outrun it.
-
-**Still open.** `deletion_keeps_up_with_eighteen_busy_shards_of_five_hundred_topics` is expected to fail: 1,125 objects a second, reckoned from one range's layout. That breaks the 10 to 30 s of docs/history.md.
-It came with keeping expiring topics apart. Before that a shard kept seven topics apart for each second, so 18 made about 130 a second for them. A higher rate of deletion would move the bound,
-and a budget that the shards share would remove it. Neither was tried.
+The bound is a shard's, and deletion's rate was the cluster's. So [many shards still outran it](deletion-behind-many-shards.md).

@@ -24,3 +24,7 @@ so a cluster with hundreds of topics a shard needs logs and memory that allow fo
 
 **Still open** beyond 512 topics in a range: `six_hundred_topics_that_expire_lie_apart` is expected to fail. Without any bound, the third row held producers back, and made 800 objects a second on one shard.
 Two such shards would outrun deletion, and then no topic's records would leave in time.
+
+**Tried again** once [deletion grew with the shards](deletion-behind-many-shards.md), with no bound on the topics that lie apart. One shard with a log of 128 MiB and the slow bucket above took a byte for each of 600 topics four times a second,
+and was offered 20 MB/s for another. In one run of 40 s each, objects rose from 7,318 to 31,212, and the large topic fell from 19 MB/s to 10. So sealing needs the bound too, and it stays.
+[Only a new format](erasure-beside-a-lengthened-neighbour.md) would cure this.

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::time::{Instant, sleep_until};
 use weir_bucket::{KEYS_PER_DELETE, retry, sweep};
 use weir_catalog::{Catalog, Command};
@@ -15,6 +16,10 @@ use weir_types::ShardId;
 use super::{Maintenance, Trouble};
 
 const INDEX_READS_PER_STEP: usize = 16;
+/// So many shards take turns, and share the rate of deletion. A busy one makes 64 objects a second
+/// for topics that expire, so one rate for any number of shards would fall behind for good.
+/// With ten it still did, in a bucket that takes seconds.
+const SHARDS_PER_RATE: usize = 5;
 
 pub(super) async fn run(maintenance: &Maintenance<'_>) {
     // Until the catalog moves on from this version, a sweep would find nothing.
@@ -40,14 +45,16 @@ async fn sweep_all(maintenance: &Maintenance<'_>) -> Result<bool, Trouble> {
     while !shards.is_empty() {
         let _turn = maintenance.deleting.lock().await;
         let catalog = maintenance.archived_catalog().await;
-        for shard in std::mem::take(&mut shards) {
-            match step(maintenance, &catalog, shard).await {
+        let round = std::mem::take(&mut shards);
+        let groups = round.chunks(SHARDS_PER_RATE).map(|it| step_each(maintenance, &catalog, it));
+        for (shard, step) in join_all(groups).await.into_iter().flatten() {
+            match step {
                 Ok(Step::Finished) => {}
                 Ok(Step::More) => shards.push(shard),
                 Ok(Step::Unheard) => all_heard = false,
                 Err(trouble) => {
                     all_heard = false;
-                    last_trouble = maintenance.explain(Err(trouble)).await.err().or(last_trouble);
+                    last_trouble = trouble.or(last_trouble);
                 }
             }
         }
@@ -62,6 +69,23 @@ enum Step {
     More,
     /// The objects are gone, but the catalog may not have heard so.
     Unheard,
+}
+
+/// A step for one shard after the other. A failure has no trouble if it was explained away.
+async fn step_each(
+    maintenance: &Maintenance<'_>,
+    archived: &Catalog,
+    shards: &[ShardId],
+) -> Vec<(ShardId, Result<Step, Option<Trouble>>)> {
+    let mut steps = Vec::new();
+    for &shard in shards {
+        let step = match step(maintenance, archived, shard).await {
+            Ok(step) => Ok(step),
+            Err(trouble) => Err(maintenance.explain(Err(trouble)).await.err()),
+        };
+        steps.push((shard, step));
+    }
+    steps
 }
 
 async fn step(

@@ -41,6 +41,7 @@ pub struct MaintenanceConfig {
     pub orphan_interval: Duration,
     /// The wait after each step of that listing, which is about 16,000 keys.
     pub orphan_page_pause: Duration,
+    /// For every five shards.
     pub deletes_per_second: u32,
     pub segments_per_snapshot: u64,
     /// How many roots of the index are folded into one.

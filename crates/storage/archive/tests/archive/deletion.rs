@@ -2,11 +2,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{interval, sleep};
-use weir_archive::{Absence, MaintenanceConfig, verify};
+use weir_archive::{Absence, verify};
 use weir_bucket::{Bucket, Faults};
 use weir_catalog::{Catalog, Command};
-use weir_index::{Chunk, Filling, FinishedRun, Layout, ObjectKey, RetentionClass};
-use weir_types::{Offset, PartitionId, ShardId, Timestamp, TopicId};
+use weir_index::ObjectKey;
+use weir_types::{Offset, PartitionId, ShardId};
 
 use crate::cluster::{Cluster, RECORD_BYTES, SHARD, settle};
 
@@ -214,27 +214,44 @@ async fn deletion_keeps_to_its_rate() {
     assert!(cluster.keys(".data").is_empty());
 }
 
-/// A known issue. One range stands for those of all shards, and the test above shows that the rate holds.
-#[test]
-#[should_panic(expected = "expired records pile up")]
-fn deletion_keeps_up_with_eighteen_busy_shards_of_five_hundred_topics() {
-    let (shards, range_takes_s) = (18, 8);
-    let run = |topic| FinishedRun {
-        partition: PartitionId::new(TopicId(topic), 0),
-        retention_class: RetentionClass { time: Some(Duration::from_secs(3600)), bytes: None },
-        chunks: vec![Chunk {
-            bytes: vec![0; RECORD_BYTES].into(),
-            base: Offset(0),
-            end: Offset(1),
-            max_timestamp: Timestamp(0),
-        }],
-    };
-    let filling =
-        Filling { age: Duration::from_secs(range_takes_s), interval: Duration::from_secs(60) };
-    let layout = Layout::new((0..500).map(run).collect(), Some(filling));
-    let made = shards * layout.objects.len() as u64 / range_takes_s;
-    let deleted = u64::from(MaintenanceConfig::default().deletes_per_second);
-    assert!(made <= deleted, "expired records pile up: {made} objects a second, and {deleted} go");
+#[tokio::test(start_paused = true)]
+async fn deletion_keeps_up_with_eighteen_busy_shards_of_five_hundred_topics() {
+    assert_eighteen_busy_shards_hold_less_than(120, Faults::default()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_it_does_in_a_bucket_that_takes_seconds() {
+    let (latency_p50, latency_p99) = (Duration::from_millis(500), Duration::from_secs(2));
+    let faults = Faults { latency_p50, latency_p99, ..Faults::default() };
+    assert_eighteen_busy_shards_hold_less_than(240, faults).await;
+}
+
+/// Each shard makes 500 objects every 8 s. Both that and the rate of deletion are scaled down.
+async fn assert_eighteen_busy_shards_hold_less_than(seconds: usize, faults: Faults) {
+    const SCALE: u32 = 50;
+    let (shards, topics, range_takes_s) = (18, 500 / SCALE as usize, 8);
+    let mut cluster = Cluster::found(shards);
+    cluster.config.deletes_per_second /= SCALE;
+    cluster.config.fanout = 64;
+    cluster.bucket.set_faults(faults);
+    let _maintenance = cluster.maintenance();
+    for topic in 0..topics {
+        cluster.topic(&format!("scans-{topic}"), shards.into(), &[("retention.ms", "60000")]);
+    }
+
+    let mut ticks = interval(Duration::from_secs(range_takes_s as u64));
+    let (per_range, mut seconds_held) = (usize::from(shards) * topics, Vec::new());
+    for _ in 0..100 {
+        ticks.tick().await;
+        for seal in join_all((0..shards).map(|shard| cluster.upload(ShardId(shard)))).await {
+            assert_eq!(seal.objects().len(), topics);
+            cluster.apply(Command::Seal(seal)).unwrap();
+        }
+        seconds_held.push(cluster.keys(".data").len() * range_takes_s / per_range);
+    }
+    let most = Vec::from_iter(seconds_held.chunks(20).map(|part| *part.iter().max().unwrap()));
+    println!("the bucket held at most {most:?} seconds of objects");
+    assert!(most.iter().all(|&held| held < seconds), "expired records pile up: {most:?}");
 }
 
 #[tokio::test(start_paused = true)]
