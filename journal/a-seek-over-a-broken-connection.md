@@ -10,8 +10,21 @@ has joined no group, and the connection that committed is closed or says nothing
 
 **Cost.** Such a monitor waits for the member's next heartbeat or commit. It gets POLICY_VIOLATION for up to a minute if the member was killed, or is stuck, just after a backward commit.
 Its question is the very one that the member would ask, and an error is better than skipped records: `test_a_monitor_is_answered_just_after_a_member_that_replayed_was_killed` is expected to fail.
+Two other signs were weighed, by KafkaJS's source. A new process sends ApiVersions, but so does a member that has failed to reach its first broker, and neither sends it to a second one.
+And the error could wait for the member's next heartbeat, which no monitor sends. But the member would skip first, and in silence if it stopped or joined again.
 
 **What is left.** If the coordinator dies between the two requests, KafkaJS joins again. Nothing then tells its question from that of a member that has been given partitions, which must be answered.
-`test_a_seek_back_is_done_or_fails_though_the_coordinator_dies` is expected to fail.
+`test_a_seek_back_is_done_or_fails_though_the_coordinator_dies` is expected to fail. Two cures were built. Each made that test pass, and neither was kept:
+
+| tried | what it broke |
+|---|---|
+| Refuse KafkaJS's backward commit itself. | A consumer with `autoCommit: false` that committed 10 and then 9 was ended at once. P7 promises it success. |
+| Keep the mark through a restart and a join, and refuse the next question of a member. A file stood in for the shard's log. | After that same harmless commit, the next ordinary rebalance ended a consumer. |
+
+The commit of a seek and such a late one are the same bytes, and so are the join and the question that follow. The second cure could be narrowed to a new coordinator,
+but would then end those consumers at a failover, and it needs a new entry in the log for each backward commit.
+
+**No cure would be whole.** KafkaJS forgets a seek before it sends the commit, and never repeats it. If the connection or the coordinator fails before the commit arrives, no broker hears of the seek.
+With both cures, and on Kafka 4.4, the consumer then handled 1 record of 15, with no error: `test_a_seek_back_is_done_or_fails_though_its_commit_never_arrives` is expected to fail.
 
 **Test.** `test_a_seek_back_is_done_or_fails_though_the_connection_breaks`, and the two beside the code.

@@ -9,7 +9,8 @@ So the first generation's questions all get REBALANCE_IN_PROGRESS. KafkaJS waits
 The call is known by its connection, which describes an empty group and then joins it, in versions that only KafkaJS combines.
 
 The promise of a refused call is never settled, since KafkaJS does not pass its consumer's errors on. It logs them.
-Only an error from before its consumer runs would reject it, and by then it has named no offset. So that stays open: `test_a_reset_that_is_refused_rejects_its_promise`.
+Only an error from before its consumer runs would reject it, and by then it has named no offset.
+After that, only a failure of its consumer's `stop()` would, and that swallows whatever a broker answers. So a broker can only choose between a false success and none, or refuse every such call, forward ones too. That stays open: `test_a_reset_that_is_refused_rejects_its_promise`.
 
 **Cost.** One more join for each call, and a warning in KafkaJS's log. An ordinary KafkaJS consumer that calls `describeGroup` on its empty group before it runs [starts a little later](a-seek-after-describing-the-group.md).
 

@@ -39,8 +39,17 @@ setTimeout(finish, 40000);
 """
 
 
-def proxy(listener, address, has_cut, meanwhile):
-    """Cuts a connection once: at the first OffsetFetch that follows a commit."""
+def is_the_question(api, request, has_committed):
+    return api == FETCH_OFFSETS and has_committed
+
+
+def is_the_seeks_commit(api, request, has_committed):
+    """It ends with offset 1, and no metadata."""
+    return api == COMMIT and request.endswith(struct.pack(">qh", 1, -1))
+
+
+def proxy(listener, address, has_cut, cut_at, meanwhile):
+    """Cuts a connection once, and drops the request that `cut_at` picks."""
 
     def answers(broker, client):
         with contextlib.suppress(OSError):
@@ -55,7 +64,7 @@ def proxy(listener, address, has_cut, meanwhile):
             while request := receive(stream):
                 (api,) = struct.unpack_from(">h", request)
                 has_committed |= api == COMMIT
-                if api == FETCH_OFFSETS and has_committed and not has_cut.is_set():
+                if cut_at(api, request, has_committed) and not has_cut.is_set():
                     has_cut.set()
                     meanwhile()
                     break
@@ -91,12 +100,27 @@ def test_a_seek_back_is_done_or_fails_though_the_coordinator_dies(start_cluster,
     seek_back(cluster.bootstrap, ports, restart)
 
 
-def seek_back(address, ports, meanwhile=lambda topic: None):
+@pytest.mark.weir_only
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="skipped in silence"),
+    reason="no broker hears of the seek, and KafkaJS does not repeat it",
+)
+def test_a_seek_back_is_done_or_fails_though_its_commit_never_arrives(start_cluster, ports):
+    address = start_cluster(brokers=1, settings=SMALL_LOG).bootstrap
+
+    def end(topic):
+        weir("produce", topic, f"--bootstrap={address}", input="the end\n")
+
+    seek_back(address, ports, end, is_the_seeks_commit)
+
+
+def seek_back(address, ports, meanwhile=lambda topic: None, cut_at=is_the_question):
     topic, port, has_cut = f"scans-{os.urandom(4).hex()}", next(ports), threading.Event()
     weir("topic", "create", topic, "--partitions=1", f"--bootstrap={address}")
     weir("produce", topic, f"--bootstrap={address}", input="scan\n" * 15)
     with socket.create_server(("127.0.0.1", port)) as listener:
-        threading.Thread(target=proxy, args=[listener, address, has_cut, lambda: meanwhile(topic)], daemon=True).start()
+        threading.Thread(target=proxy, args=[listener, address, has_cut, cut_at, lambda: meanwhile(topic)], daemon=True).start()
         command = ["node", "-e", CONSUMER, str(port), topic]
         outcome = json.loads(subprocess.check_output(command, cwd=ROOT / "tests/clients/programs/node"))
     assert outcome["errors"] or set(outcome["handled"]) == set(range(15)), f"skipped in silence: {outcome}"
