@@ -222,6 +222,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A mark beside the data was rolled back with it](a-mark-beside-the-data.md).
 - [A running broker's witness was removed](the-witness-of-a-running-broker.md).
 - [A test deleted the folder of a log that was still growing](a-test-that-deleted-a-running-logs-folder.md).
+- [A test expected two requests to be begun in one turn](a-test-that-leaned-on-one-turn.md).
 - [Putting the right disks back failed for good](the-right-disks-put-back.md).
 - [A catalog took its own snapshot for a stranger's](a-snapshot-taken-for-a-strangers.md).
 - [Two quick restarts were called a duplicate id](restarts-called-a-duplicate.md).

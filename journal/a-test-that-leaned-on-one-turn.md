@@ -1,0 +1,12 @@
+# A test expected two requests to be begun in one turn
+
+**How it showed.** The protocol's tests run on a paused clock, but a connection's turn ends after 300 µs of real time. So they were run with a real clock that jumps by 3 ms at random, as it does for a thread that loses its processor.
+`a_client_that_asks_in_vain_is_answered_and_then_hung_up_on` failed in 36 of 99 such runs, and no other test did. Without the jumps it failed in none of 3,000.
+
+**Cause.** It sent a Metadata and a produce, and expected both to be answered before the broker hung up. If the turn ended between the two, the broker answered the first and, rightly, began no other.
+
+**Fix.** A produce that waits at the node now goes first. So the other two have been begun before any is answered, wherever a turn ends.
+
+**Test.** The same test. It also shows now that the broker waits for an answer that the node has yet to give.
+
+**Cost.** None.
