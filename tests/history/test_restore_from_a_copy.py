@@ -1,6 +1,7 @@
 """docs/operations.md, Backups: "A restore from the copy has what had arrived there", although
 "objects reach a copy in any order"."""
 
+import itertools
 import shutil
 import subprocess
 
@@ -124,6 +125,47 @@ def test_an_object_that_one_topic_lacks_costs_another_no_record(start_cluster):
         topic.write(40)
     cluster.wait_sealed()
     assert [sum(map(len, topic.read().values())) for topic in (lacking, whole)] == [41, 480]
+
+
+def test_shards_that_were_added_since_a_late_object_cost_no_group_its_offsets(start_cluster):
+    cluster = start_cluster(shards=1, settings=SETTINGS | {"balance.partitions": "false"})
+    topic, groups = Topic(cluster, partitions=1), [f"readers-{number}" for number in range(4)]
+
+    def seal(count):
+        before = set(cluster.bucket.files())
+        topic.write(count)
+        wait_until(lambda: cluster.verify()["records"] == topic.count(), "every record to be sealed")
+        return set(cluster.bucket.files()) - before
+
+    seal(10)
+    for group in groups:
+        topic.commit(group, 5)
+    late = seal(1)
+    weir("add-shards", "--total=2", f"--admin={cluster.brokers[0].admin}")
+    newer = (f"newer-{number}" for number in itertools.count())
+
+    def has_passed_a_group_on():
+        topic.commit(next(newer), 5)
+        return any(shard["group_bytes"] for shard in cluster.status()["shards"][1:])
+
+    wait_until(has_passed_a_group_on, "a group on the new shard")
+    seal(1)
+
+    # The only checkpoint that is left passes groups on to a shard which the restore gives up.
+    for process in [cluster.bucket, *cluster.brokers]:
+        process.kill()
+    for broker in cluster.brokers:
+        broker.wipe()
+    checkpoints = [path for path in cluster.bucket.files("*.checkpoint") if "-s0-" in path.parent.name]
+    for path in [*late, *checkpoints[:-1]]:
+        path.unlink()
+    cluster.bucket.restart()
+    weir(*RESTORE, FLAG, f"--config={cluster.dir}/broker-0.toml")
+    for broker in cluster.brokers:
+        broker.restart()
+    assert [topic.committed(group) for group in groups] == [5] * len(groups)
+    for number in range(8):
+        topic.commit(f"newer-{number}", 6)
 
 
 def test_a_copy_that_is_older_than_a_revival_uses_no_offset_again(start_cluster, tmp_path):

@@ -163,6 +163,14 @@ impl Groups {
         &self.split
     }
 
+    /// For a restore that has given up some of the shards which the split passes names on to. The
+    /// log then goes by the catalog's split, as any does that has lost its own.
+    pub fn forget_split_beyond(&mut self, shards: usize) {
+        if usize::from(self.split.shards) > shards {
+            self.split = Split::default();
+        }
+    }
+
     pub(crate) fn get(&self, name: &str) -> Option<&Group> {
         self.groups.get(name).map(|group| &**group)
     }

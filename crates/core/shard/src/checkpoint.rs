@@ -26,12 +26,14 @@ impl LedgerCopy {
 /// `donor`, which is another checkpoint of the shard, has its groups. The producers are forgotten.
 pub fn stand_in_checkpoint(
     mut assignment: ShardAssignment,
+    shards: usize,
     sealed_end: impl Fn(PartitionId) -> Offset,
     donor: Option<&[u8]>,
 ) -> Result<Bytes, Undecodable> {
     let mut ledger = Ledger::default();
     if let Some(donor) = donor {
         Ledger { groups: ledger.groups, topics: ledger.topics, .. } = format::decode(donor)?;
+        ledger.groups.forget_split_beyond(shards);
     }
     for partition in &mut assignment.partitions {
         partition.floor = partition.floor.max(sealed_end(partition.id));
@@ -40,9 +42,4 @@ pub fn stand_in_checkpoint(
     // Its first leader proposes an assignment, as after any restore.
     (ledger.adopted, ledger.writable) = (CatalogVersion(0), false);
     Ok(format::encode(&ledger))
-}
-
-/// How many shards there were when the checkpoint's shard last passed groups on.
-pub fn shards_split_for(checkpoint: &[u8]) -> Result<u16, Undecodable> {
-    Ok(format::decode::<Ledger>(checkpoint)?.groups.split().shards)
 }

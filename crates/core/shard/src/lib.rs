@@ -35,7 +35,7 @@ mod shard;
 mod tail;
 
 pub use answer::{AppendOutcome, Appended, Bounds, Records, Refusal, Slices};
-pub use checkpoint::{LedgerCopy, shards_split_for, stand_in_checkpoint};
+pub use checkpoint::{LedgerCopy, stand_in_checkpoint};
 pub use command::ShardCommand;
 pub use kept_checkpoints::KeptCheckpoints;
 pub use ledger::eviction::Rows;

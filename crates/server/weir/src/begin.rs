@@ -182,7 +182,10 @@ fn print_what_is_skipped(arrived: &Arrived) {
             Some(donor) => format!("takes its groups' offsets from {}", donor.key),
             None => "loses its groups' offsets".into(),
         };
-        println!("  shard {shard} lacks its checkpoint: it forgets its producers, and {groups}");
+        let or = if arrived.keeps_later_records { ", or that does not fit" } else { "" };
+        println!(
+            "  shard {shard} lacks its checkpoint{or}: it forgets its producers, and {groups}"
+        );
     }
 }
 

@@ -203,7 +203,7 @@ impl Stretch {
             });
         // One partition's object may be missing only because it was deleted, long after it was
         // sealed. That must not cost the others all that they have sealed since.
-        let mut in_part = BTreeSet::new();
+        let mut in_part = BTreeMap::new();
         if matches!(stop, Some(Stop::LacksRecords(_)))
             && segments_given_up <= MOST_SEGMENTS_GIVEN_UP
         {
@@ -211,8 +211,9 @@ impl Stretch {
                 (first_given_up.0..).zip(&later).take_while(|(at, it)| it.number.0 == *at);
             for seal in before_a_gap.flat_map(|(_, it)| it.seals()) {
                 let shard = seal.range.shard;
+                let before = catalog.history().checkpoint(shard).map(|it| it.key);
                 if late.record_the_rest(&mut catalog, seal).await? {
-                    in_part.insert(shard);
+                    in_part.entry(shard).or_insert(before);
                 }
             }
         }

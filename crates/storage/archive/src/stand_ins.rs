@@ -3,14 +3,14 @@
 //! A *stand-in* has the partitions' ends from the catalog, and the groups from a *donor*: the newest
 //! checkpoint of that shard which is there, whether the archive names it or not.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use weir_bucket::{Bucket, download_checkpoint, retry, upload};
 use weir_catalog::{ArchiveError, Catalog};
 use weir_index::{
     Attempt, Kind, Layout, OBJECTS, ObjectKey, ObjectRef, RangeName, ReadFailure, SPREAD,
 };
-use weir_shard::{shards_split_for, stand_in_checkpoint};
+use weir_shard::{Shard, stand_in_checkpoint};
 use weir_types::{LogIndex, ShardId};
 
 use crate::replay::read_catalog;
@@ -34,17 +34,18 @@ pub async fn check_has_checkpoints(bucket: &dyn Bucket) -> Result<(), ArchiveErr
 
 /// For each shard of `catalog` that needs a stand-in. None is looked for before those of `earlier`.
 /// One whose seals were recorded `in_part` does, since its checkpoint may count other records.
+/// That gives the checkpoint which it had before them.
 pub(crate) async fn find_donors(
     bucket: &dyn Bucket,
     earlier: &Catalog,
     catalog: &Catalog,
-    in_part: &BTreeSet<ShardId>,
+    in_part: &BTreeMap<ShardId, Option<ObjectKey>>,
 ) -> Result<BTreeMap<ShardId, Option<ObjectRef>>, ArchiveError> {
     let mut donors = BTreeMap::new();
     for shard in catalog.history().shards() {
         let Some(own) = catalog.history().checkpoint(shard) else { continue };
         match download_checkpoint(bucket, &own).await.map_err(archive_error) {
-            Ok(_) if in_part.contains(&shard) => {}
+            Ok(_) if in_part.contains_key(&shard) => {}
             Ok(_) => continue,
             Err(error) if is_absence(&error) => {}
             Err(error) => return Err(error),
@@ -52,14 +53,15 @@ pub(crate) async fn find_donors(
         let oldest = earlier.history().checkpoint(shard);
         let from = oldest.map_or(LogIndex(0), |it| it.key.range.from);
         let mut keys = list_checkpoints(bucket, RangeName { from, ..own.key.range }).await?;
-        // It may be of an earlier incarnation.
+        // These may be of an earlier incarnation.
         keys.extend(oldest.map(|it| it.key));
+        keys.extend(in_part.get(&shard).copied().flatten());
         keys.sort_by_key(|key| key.range.to);
         let donor: &mut Option<_> = donors.entry(shard).or_default();
         while donor.is_none()
             && let Some(key) = keys.pop()
         {
-            *donor = match read_donor(bucket, key, catalog).await {
+            *donor = match read_donor(bucket, key).await {
                 Err(error) if is_absence(&error) => None,
                 found => found?,
             };
@@ -81,7 +83,8 @@ pub(crate) async fn write_stand_in(
         None => None,
     };
     let sealed_end = |partition| catalog.history().sealed_end(partition);
-    let state = stand_in_checkpoint(catalog.assignment(shard), sealed_end, donor.as_deref())
+    let (assignment, shards) = (catalog.assignment(shard), catalog.recorded_until().count());
+    let state = stand_in_checkpoint(assignment, shards, sealed_end, donor.as_deref())
         .map_err(|why| ArchiveError::Unreadable { key: lost.to_string(), why })?;
     let seal = upload(bucket, lost.range, attempt, Layout::new(Vec::new(), None), state).await?;
     catalog.replace_checkpoint(seal.checkpoint);
@@ -112,16 +115,13 @@ async fn list_checkpoints(
 async fn read_donor(
     bucket: &dyn Bucket,
     key: ObjectKey,
-    catalog: &Catalog,
 ) -> Result<Option<ObjectRef>, ArchiveError> {
     let name = key.to_string();
     let bytes = retry(|| bucket.get(&name, None)).await;
     let bytes = bytes.map_err(|error| archive_error(ReadFailure::of(key, error)))?;
     let Some(donor) = ObjectRef::from_trailer(key, &bytes) else { return Ok(None) };
     let state = download_checkpoint(bucket, &donor).await.map_err(archive_error)?;
-    // A later one may pass groups on to shards that this catalog does not have.
-    let shards = catalog.recorded_until().count();
-    Ok(shards_split_for(&state).is_ok_and(|it| usize::from(it) <= shards).then_some(donor))
+    Ok(Shard::restore(key.range.to, state).is_ok().then_some(donor))
 }
 
 pub(crate) fn is_absence(error: &ArchiveError) -> bool {

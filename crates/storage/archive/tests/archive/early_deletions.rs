@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use weir_archive::{LocalBroker, verify};
-use weir_bucket::{MemoryBucket, download_checkpoint};
+use weir_archive::{Arrived, LocalBroker, verify};
+use weir_bucket::{MemoryBucket, download_checkpoint, upload};
 use weir_catalog::{Catalog, Command};
-use weir_index::Seal;
+use weir_index::{Attempt, Layout, Seal};
 use weir_shard::Shard;
 use weir_types::{LogIndex, Offset, PartitionId, ShardId};
 
@@ -141,5 +141,38 @@ async fn each_partition_keeps_all_before_its_own_first_late_object_and_the_clust
         for (&id, records) in all.iter().zip(&expected) {
             assert_eq!(third.read(id).await.len(), records.len() + 1, "seed {seed}: {id}");
         }
+    }
+}
+
+/// It is of the log before, so no listing of the last seal's log finds it.
+#[tokio::test(start_paused = true)]
+async fn a_late_first_seal_after_a_disaster_costs_no_group_the_checkpoint_before_it() {
+    for is_restored in [false, true] {
+        let (mut old, _) = sealed(0).await;
+        old.config.segments_per_snapshot = 1000;
+        let seal = old.upload(SHARD).await;
+        let (nothing, state) = (Layout::new(Vec::new(), None), Shard::first_checkpoint());
+        let whole = upload(&old.bucket, seal.range, Attempt(1), nothing, state).await.unwrap();
+        let (checkpoint, incarnation) = (whole.checkpoint, seal.range.incarnation);
+        apply_and_archive(&old, Command::Seal(Seal { checkpoint, ..seal })).await;
+        let disaster = if is_restored {
+            old = old.restored().await;
+            old.config.segments_per_snapshot = 1000;
+            Command::Resume
+        } else {
+            Command::Revive { shard: SHARD, incarnation, among: [].into(), salvage: Box::default() }
+        };
+        apply_and_archive(&old, disaster).await;
+
+        // Its objects are late, and so is the deletion of the checkpoint that it supersedes.
+        let (late, kept) = (old.upload(SHARD).await, checkpoint.key.to_string());
+        let bytes = old.bucket.peek(&kept);
+        apply_and_archive(&old, Command::Seal(late.clone())).await;
+        old.bucket.replace(&kept, bytes);
+        for object in late.objects().iter().chain([&late.checkpoint]) {
+            old.bucket.replace(&object.key.to_string(), None);
+        }
+        let stand_ins = Arrived::find(&old.bucket).await.unwrap().stand_ins;
+        assert_eq!(stand_ins[&SHARD], Some(checkpoint), "restored: {is_restored}");
     }
 }
