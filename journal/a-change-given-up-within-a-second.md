@@ -30,7 +30,10 @@ It was not so judged if any other request had lain ahead of it. Now only another
 **With another request behind it.** The kernel dates only the last bytes, so a change looked new if its client sent more in the pause's last 20 ms.
 The broker now looks at the clock every 10 ms, and so notices a pause of over 40 ms. For 100 ms after one, a change that has bytes behind it counts as having lain unread. So does one of over 4 KB, which is read only to its end.
 `test_nor_does_one_that_deletes_nothing_and_has_another_request_behind_it`, `test_nor_does_one_that_is_too_long_for_that_request_to_be_read_with_it`.
-It costs a hundred wakings a second, which were not measured. On a starved machine such a change can get 41, but only if its subject changed after its bytes came.
+It costs a hundred wakings a second, which were not measured. On a starved machine such a change can get 41, but only if its subject changed after its bytes came, or just before and through another broker.
+With each of three brokers stopped for 50 ms about three times a second, one client changed a setting at each broker in turn. Of its requests of over 4 KB, 162 of 2,885 got 41 before this rule, and 323 of 3,162 with it. Of its small ones 5% did, before and after.
+Of two changes of one topic that were sent together, the second got 41 about 8% of the time, before and after. Large creations, large changes at one broker, and changes of two topics that were sent together were never refused.
+On two cores that the brokers shared with 48 busy loops, 2 of about 2,000 tries of all those kinds got 41 before, and 1 of about 1,600 after.
 
 **What stays,** as known issues.
 
@@ -44,7 +47,8 @@ It costs a hundred wakings a second, which were not measured. On a starved machi
   But of 100 changes that two librdkafka admin clients made at once to one setting, 47 failed with 41, which that client hands to its caller. With the present rule none did. So that was not kept either.
   A subject for each setting would not spare those: a broker gets the same bytes at the same times from two clients that race as from one that gives up at once and asks elsewhere.
   Nor may it acknowledge such a change and drop it as overwritten. At a broker that lags, the other change may have been acknowledged before this one was sent.
-- *A change in a pause of under 40 ms with more behind it, or one that gets more behind it just after a pause.* That is the same known issue.
+- *A change in a pause of under 40 ms with more behind it, or one that gets more behind it just after a pause.* The first is like the one above.
   The second needs a broker that wakes, applies the later change, and gets those bytes, all before it reads the socket. Then the request is dated after the later change, also if it deletes.
-  With bytes sent 0 to 3 ms after the waking, that showed in 1 of 75 tries, and in none of 75 with a change that deletes. A test of it showed nothing in 100 rounds, and was not kept.
+  With bytes sent 0 to 3 ms after the waking, that showed in 1 of 75 tries, and in none of 75 with a change that deletes.
+  It needs no pause of the whole broker, either: a client thread that alone stands still is not noticed. `test_nor_does_one_that_gets_more_behind_it_once_its_broker_knows_of_the_later_one` holds that thread for 200 ms, and a shorter retention undoes a longer one.
   Dating such a request before the pause would end it. But a busy machine passes for a pause, and a client would then be refused for a change of its own that had been acknowledged. That was not tried.

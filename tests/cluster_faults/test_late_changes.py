@@ -1,7 +1,11 @@
 """A command that is held up on its way to the catalog does not undo what was acknowledged after its client had finished."""
 
+import contextlib
+import ctypes
+import os
 import struct
 import time
+from pathlib import Path
 
 import pytest
 
@@ -231,6 +235,51 @@ UNDONE = pytest.RaisesExc(AssertionError, match="assert 2000000 == ")
 @pytest.mark.xfail(raises=UNDONE, reason="it looks like two clients that ask at once; on a busy machine the pause is longer")
 def test_nor_does_one_that_deletes_nothing_and_was_given_up_at_once(start_cluster):
     assert retention_after_a_change_was_given_up(start_cluster, 1000000, "a pause", rounds=10, patience=0) == 1000000
+
+
+@contextlib.contextmanager
+def client_threads_stalled(broker):
+    """The rest of the broker runs on, as it does for a moment if those threads are the last to wake from a pause."""
+    detach, seize, interrupt, any_thread = 17, 0x4206, 0x4207, 0x40000000
+    ptrace = ctypes.CDLL(None).ptrace
+    threads = []
+    for name in Path(f"/proc/{broker.pid}/task").glob("*/comm"):
+        # Some threads are short-lived.
+        with contextlib.suppress(OSError):
+            if name.read_text().startswith("producers-"):
+                threads.append(int(name.parent.name))
+    with contextlib.ExitStack() as stack:
+        for thread in threads:
+            if ptrace(seize, thread, None, None) != 0:
+                pytest.skip("this needs ptrace")
+            stack.callback(ptrace, detach, thread, None, None)
+            ptrace(interrupt, thread, None, None)
+            os.waitpid(thread, any_thread)
+        yield
+
+
+@pytest.mark.skipif(not Path("/proc/self/task").exists(), reason="this needs Linux")
+@pytest.mark.xfail(raises=UNDONE, reason="the kernel dates only a socket's last bytes; on a busy machine the stall is a long one")
+def test_nor_does_one_that_gets_more_behind_it_once_its_broker_knows_of_the_later_one(start_cluster):
+    cluster = start_cluster(shards=1, settings=QUICK)
+    settle(cluster)
+    head, broker = head_and_bystander(cluster)
+    operator = Operator(head)
+    operator.run("topic create scans")
+    with connect(broker.kafka) as connection:
+        answers = connection.makefile("rb")
+        connection.sendall(frame(18, 0, b""))
+        receive(answers)
+        with client_threads_stalled(broker):
+            connection.sendall(retention_change("2000000"))
+            time.sleep(0.1)
+            for value in "2000000", "3000000":
+                assert exchange(head.kafka, retention_change(value))[12:14] == b"\0\0"
+            time.sleep(0.1)
+            connection.sendall(frame(18, 0, b""))
+        receive(answers)
+    within(1, lambda: operator.retention("scans") != 3000000)
+    assert operator.retention("scans") == 3000000
 
 
 @pytest.mark.xfail(strict=True, raises=UNDONE, reason="a request that is held on its way to the broker cannot be told from a new one")

@@ -6,6 +6,7 @@ import os
 import struct
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from confluent_kafka import admin
@@ -128,3 +129,49 @@ def test_nor_does_it_before_an_upgrade_is_finished(tmp_path, disks):
             broker.restart()
         cluster.wait_in_sync()
         delete_through_an_open_connection(cluster, disks)
+
+
+@pytest.mark.skipif(not PREVIOUS, reason="the earlier commits have not been built")
+@pytest.mark.xfail(
+    raises=pytest.RaisesExc(AssertionError, match="a deleted user is back"),
+    reason="until cluster version 4 a change is authorized before it is in the log; it takes a race to show that",
+)
+def test_a_user_that_keeps_setting_its_password_stays_deleted_before_an_upgrade_is_finished(tmp_path):
+    compact, leaver = raw_groups.compact, {"user": "leaver", "password": "back again"}
+    salted = hashlib.pbkdf2_hmac("sha256", b"back again", b"salt", 4096)
+    new = compact(b"leaver") + struct.pack(">bi", 1, 4096) + compact(b"salt") + compact(salted) + b"\0"
+    set_password = kafka.frame(ALTER_CREDENTIALS, 0, b"\0\1" + compact(new, 1) + b"\0")
+    delete = kafka.frame(ALTER_CREDENTIALS, 0, b"\0" + compact(compact(b"leaver") + b"\1\0", 1) + b"\1\0")
+    acl = b"\4" + kafka.string("kafka-cluster") + b"\3" + kafka.string("User:leaver") + kafka.string("*") + b"\7\3"
+    let_it_alter_the_cluster = kafka.frame(CREATE_ACLS, 1, raw_groups.array([acl]))
+
+    def try_to_log_in(login):
+        with contextlib.suppress(OSError):
+            return cluster.logged_in(broker.kafka, login)
+
+    def keep_setting_it(link):
+        with contextlib.suppress(OSError):
+            for _ in range(200):
+                ask(link, set_password)
+
+    with Secured(tmp_path, brokers=1, shards=1, **SETTINGS) as cluster, ThreadPoolExecutor() as pool:
+        cluster.binary = PREVIOUS
+        (broker,) = cluster.start().brokers
+        cluster.wait_in_sync()
+        broker.kill()
+        broker.command[0] = WEIR
+        broker.restart()
+        cluster.wait_in_sync()
+        # Its port listens a moment after it is in sync.
+        with wait_until(lambda: try_to_log_in(cluster.login("admin", cluster.admin_password)), "admin to log in") as as_admin:
+            wait_until(lambda: ask(as_admin, let_it_alter_the_cluster)[12:14] == bytes(2), "the ACL to be added")
+            for _ in range(30):
+                wait_until(lambda: ask(as_admin, set_password)[-5:] == bytes(5), "the user to be added")
+                with wait_until(lambda: try_to_log_in(leaver), "the user to log in") as link:
+                    setting = pool.submit(keep_setting_it, link)
+                    time.sleep(0.02)
+                    is_deleted = ask(as_admin, delete)[-5:] == bytes(5)
+                    setting.result()
+                if link := try_to_log_in(leaver):
+                    link.close()
+                    assert not is_deleted, "a deleted user is back"
