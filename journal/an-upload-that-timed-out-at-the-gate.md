@@ -9,10 +9,19 @@ The timeout came second: after 30 s without progress the upload's connection is 
 Nor did it know that of a shard which the restarts have given room, and whose sealing is still behind.
 
 **Fix.** Only the broker that is asked, which is the one that was restarted, must be in reach. Another that has lost the bucket reports that as a trouble, and so holds the gate.
-A timeout, or a late seal of a log that has room, passes if every leader is troubled and a second broker finds the bucket slow: it leads too, or it is out of reach.
-A leader whose upload timed out must be in reach itself. So one whose [large PUTs alone fail](a-broker-whose-large-puts-fail.md) still holds the gate.
+A timeout, or a late seal of a log that has room, passes if every leader is troubled and a broker other than the restarted one finds the bucket slow: it leads, or it is out of reach.
+A leader whose upload timed out must be in reach itself. So one whose [large PUTs alone fail](a-broker-whose-large-puts-fail.md) still holds the gate, unless it is the only leader and another broker was restarted.
 
 **Test.** Those of `restart_gate.rs`, of which the three that pass a slow bucket failed before. The case above then passed 48 runs of 48.
 
 **Cost.** A broker that was not restarted, and has only just lost the bucket, holds the gate only once it reports that, as in a cluster that is well.
 One whose small PUTs starve for 25 s while another's succeed cannot be told from that, and holds the gate until one of them lands. With 10 s more between the restarts, that took 20 s in one run of twelve.
+
+**A sole leader.** At first the second witness had to be another than the leader. With 12 s more before each gate, the only leader's uploads timed out while all small PUTs landed,
+and the gate stayed shut for all 40 s in one run of seven, and for 38 s in another. `it_passes_a_sole_leader_that_is_slow_and_was_not_restarted` shows it. Since the change, the longest wait in nine such runs was 18 s.
+The cost is that a rollout of a bad proxy in a cluster with one leader is stopped only at that leader. It passed before too, until the first upload had timed out.
+
+The local bucket was also made to serve capped PUTs in turn. No broker then stood aside, but waits of 20 s remained, and it would change the faults of other tests. It was not kept.
+
+**Still open.** Beside a leader that has nothing to upload, timeouts hold the gate, and so they do on a sole leader that was itself restarted. The status is then the same as behind a bad proxy,
+and only [a trial object](a-broker-whose-large-puts-fail.md) could tell them apart. `it_passes_uploads_that_time_out_beside_a_leader_with_nothing_to_upload` is expected to fail.
