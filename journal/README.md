@@ -2,7 +2,7 @@
 
 Why Weir is as it is. Each entry gives a problem, the options with their numbers, and what went wrong. It says which
 options were measured and which only reasoned about. Entries tell what was true when they were written;
-[ARCHITECTURE.md](../ARCHITECTURE.md) tells what is true now. Older entries use [words that Weir has since dropped](#old-words-for-raft-and-the-disk).
+[ARCHITECTURE.md](../ARCHITECTURE.md) tells what is true now, and [the known issues](../README.md#known-issues) which bugs are open. Older entries use [words that Weir has since dropped](#old-words-for-raft-and-the-disk).
 
 If you read only five, read [the workload](job-and-target.md), [the first design](a-broker-as-a-state-machine.md), [large ranges](big-ranges.md),
 [rejoining](rejoining.md) and [the simulator](simulator.md).
@@ -147,7 +147,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A drain left the catalog with a dead voter, or without a zone](voters-dropped-one-by-one.md).
 - [The runbook for a full log stopped at the first broker](the-gate-in-an-outage.md).
 - [A rolling restart went on past a broker that alone uploaded too slowly](the-gate-and-one-slow-broker.md).
-- [A broker whose large PUTs alone fail keeps its leads](a-broker-whose-large-puts-fail.md). Open.
+- [A broker whose large PUTs alone fail keeps its leads](a-broker-whose-large-puts-fail.md).
 - [After half of the brokers were lost, nothing was rebuilt](repairs-after-half-were-lost.md).
 - [A cluster that shrank kept a fourth voter](a-fourth-voter.md).
 - [Drains that were accepted never ended](drains-that-never-ended.md).
@@ -210,12 +210,10 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A revived shard waited for the brokers whose loss had made it](a-revived-shard-that-waited-for-the-lost.md).
 - [A second broker that held nothing let a cluster grow unarchived](a-second-broker-that-held-nothing.md).
 - [A voter that was only chosen let a cluster grow unarchived, or stopped its growth](a-voter-that-was-only-chosen.md).
-- [A cluster that is down to its last survivor is not treated as a single broker](the-last-survivor.md). Partly open.
-- [A shard was revived from nothing while its survivor restarted](a-survivor-that-restarted.md). Open.
+- [A cluster that is down to its last survivor is not treated as a single broker](the-last-survivor.md).
 - [`weir status --wait` held up a restart while the bucket was slow](an-upload-that-timed-out-at-the-gate.md).
 - [A shard was revived from nothing while its survivor restarted](a-survivor-that-restarted.md).
 - [Two troubles named no command, and no broker](troubles-that-named-nothing.md).
-- [`weir status --wait` held up a restart while the bucket was slow](an-upload-that-timed-out-at-the-gate.md). Open.
 - [`weir status --wait` held up a restart while the bucket was slow](an-upload-that-timed-out-at-the-gate.md). Partly open.
 - [A lead went back to its preferred leader as an outage of the bucket ended](a-lead-that-went-home-after-an-outage.md).
 - [A shard took records that it could never seal](a-log-that-could-never-be-sealed.md).
@@ -344,7 +342,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Two restores of one archive](two-restores-of-one-archive.md).
 - [Replicas that returned to a closed shard](replicas-that-returned-to-a-closed-shard.md).
 - [A survivor that voted before it had read its catalog](a-survivor-that-voted-before-it-had-read-its-catalog.md).
-- [A revived shard that gave an end from before its hole](an-end-from-before-the-hole.md), which is still open.
+- [A revived shard that gave an end from before its hole](an-end-from-before-the-hole.md).
 - [Changes that were carried over in part](changes-that-were-carried-over-in-part.md).
 - [A revived catalog that never gained a second broker](a-revived-catalog-without-voters.md).
 - [A restore that looked only once](a-restore-that-looked-only-once.md).
@@ -399,7 +397,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Room that the catalog and a shard both held](room-granted-twice.md).
 - [A crash cost a new shard's replica its vote](a-seed-that-lost-its-vote.md).
 - [Two seeds that could pass for more than they were](seeds-that-outlived-their-reason.md).
-- [A move that an outage of the bucket catches](a-move-caught-by-an-outage.md). Still open.
+- [A move that an outage of the bucket catches](a-move-caught-by-an-outage.md).
 - [A hole that came after the simulator's oracle expected it](a-hole-that-came-after-its-era.md).
 - [A revived catalog was not recognised once it had pruned its archive](a-claim-before-pruned-segments.md).
 - [A lead swung between a short disk and an old copy of the catalog](a-lead-between-a-short-disk-and-an-old-catalog.md).

@@ -37,7 +37,7 @@ On two cores that the brokers shared with 48 busy loops, 2 of about 2,000 tries 
 
 **What stays,** as known issues.
 
-- *A request that the network holds.* A client sends A, gives up, and has B made; then A arrives. Or it has B made, and then sends A. Every broker gets the same bytes at the same times in both.
+- *A request that the network holds:* `test_nor_does_one_that_the_network_has_held`. A client sends A, gives up, and has B made; then A arrives. Or it has B made, and then sends A. Every broker gets the same bytes at the same times in both.
   In the second A must be made, or no setting could ever be changed twice. So no fix exists for a client that sends neither a time nor a version.
 - *A change that deletes nothing, and that its broker read within 20 ms:* `test_nor_does_one_that_deletes_nothing_and_was_given_up_at_once`.
   Its broker finds that the subject has changed since the request came. So it does when two clients ask at once, or when one client's last change was answered by a broker that is a moment ahead.

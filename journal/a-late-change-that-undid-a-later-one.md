@@ -16,7 +16,7 @@ Before cluster version 4 the leader drops a forwarded command that a conflicting
 
 - *A change that a stock client sends again.* Its call has not returned, so it may rightly come after whatever was done meanwhile. Only [a deletion](a-deletion-that-its-client-repeated.md) does more when made twice than when made once, late.
 - *A request that is held before it reaches the broker,* by a proxy that passes on no hang-up. Kafka's requests say neither when they were sent nor what their client had seen, so no broker can tell it from a new one. `weir`'s do.
-- *A pause of under a second.* It matters only to a client that gives up sooner and stays connected, and [no longer to a change that deletes](a-change-given-up-within-a-second.md).
+- *A pause of under a second.* It matters only to a client that gives up sooner and stays connected, and [now only in a few cases](a-change-given-up-within-a-second.md).
 - *An outsider's commit.* A deletion that it could undo goes through the same coordinator, so a pause holds up both or moves the lead. That leaves the request that is held on its way, as above.
 - *A vouch* says that a disk has all that it acknowledged. That stays true while the process that holds the request runs.
 - *An order to revive* names its incarnation, and is carried out only after a further second without a leader, for which its client must stay connected.

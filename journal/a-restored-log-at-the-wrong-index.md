@@ -4,7 +4,7 @@
 
 **Cause.** A log whose checkpoint is damaged tells its incarnation by its indexes. A restore keeps the incarnation, but began the log at index 1. So both brokers took their logs for those of an earlier one, and dropped them.
 
-**Fix.** Every first log begins at its incarnation's first index and term. A cluster that an earlier build restored keeps its indexes, until its catalog is next revived or restored, and that is still a known issue. To cure it, each disk would have to store its log's incarnation outside the checkpoint.
+**Fix.** Every first log begins at its incarnation's first index and term. A cluster that an earlier build restored keeps its indexes, until its catalog is next revived or restored, and that is still a known issue: `test_two_damaged_checkpoints_are_repaired_where_an_earlier_build_revived_and_restored`. To cure it, each disk would have to store its log's incarnation outside the checkpoint.
 
 **Test.** `test_two_damaged_checkpoints_of_a_restored_catalog_are_repaired`.
 

@@ -11,4 +11,4 @@ sarama needs no such check. It is known only by naming itself, and is spared onl
 
 **Test.** `tests/clients/test_mistaken_for_kafkajs.py`, and "a misnumbered batch is refused" in `tests/chaos`.
 
-**Cost.** Under such an id a fingerprint has 31 bits of hash. A client that sends exactly what KafkaJS sends, in both requests, is still taken for it.
+**Cost.** Under such an id a fingerprint has 31 bits of hash. A client that sends exactly what KafkaJS sends, in both requests, is still taken for it: one case of `test_a_client_that_only_begins_like_kafkajs_has_gaps_and_repeats_refused` is expected to fail.

@@ -13,7 +13,7 @@ And FindCoordinator v0 and Metadata v6 named a dead broker, where P8 promises 15
 | cannot be reached | off, or behind the same cut | says that nobody leads, and hangs up on all but kafka-python |
 | answer | running | hangs up, and names one of them to KafkaJS and kafka-go |
 
-**Cost.** The second row cannot be decided from one broker, and has two known issues. A broker that is refused at its peers' advertised addresses, as it is if those say
+**Cost.** The second row cannot be decided from one broker, and has two known issues: `test_kafkajs_leaves_a_broker_that_is_cut_off_on_every_port`, and kcat's case of the test below. A broker that is refused at its peers' advertised addresses, as it is if those say
 `localhost` from inside a container, takes them for dead and keeps its clients.
 
 **Test.** `test_clients_outlast_the_loss_of_a_majority`.

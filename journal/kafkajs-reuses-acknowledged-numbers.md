@@ -27,7 +27,7 @@ In each row, the brokers get the same requests on the same connections, and writ
 | A batch in partition 0, and a broken connection. The same record in partition 1, under that one's next sequence. | A retry, for which the partitioner has chosen anew. | A second send, after the first was acknowledged. | stores it |
 | InitProducerId v1, and then Produce v7 with leader epoch 0 and a gap, or old numbers. | KafkaJS, which never sends the missing numbers and so would be refused for good. | Another client, which expects error 45. | stores it |
 
-So in each row one of two histories breaks a promise, whatever the broker does. The first row's are `test_a_retry_of_kafkajs_is_stored_once_at_a_new_leader` and the `[broken]` case of the test above.
+So in each row one of two histories breaks a promise, whatever the broker does. The first row's are `test_a_retry_of_kafkajs_is_stored_once_at_a_new_leader` and the `[broken]` case of the test above. The second row has `test_a_retry_that_kafkajs_sends_to_another_partition_is_stored_once`.
 
 Only there can the choice lose a record. It takes overlapping sends, two like batches in a row, a change of leader, a lost answer, and then a fault on the other connection or a second change of leader (the case `[left]`). A third leader cannot know that B's answer arrived either. The other choice was reasoned about and rejected:
 to be sure, every repeat within ten minutes of a change of leader would have to be stored. KafkaJS repeats a whole request when one partition of it has a new leader, so rolling restarts would give duplicates to producers that await each send.

@@ -12,4 +12,4 @@ So with the default log a partition can move though every van of the fleet write
 
 **Cost.** Cluster version 4. Such a hand-over is a command of a few megabytes. A move whose bytes do not fit is called off only after its pause.
 
-**What is left.** The bounds remain, as a known issue. To be rid of it, the target would have to read the producers from the source's sealed checkpoint, and log them in parts. That has not been tried.
+**What is left.** The bounds remain, as a known issue: `test_a_partition_takes_the_whole_fleet_along_and_knows_its_retries[46000]`. To be rid of it, the target would have to read the producers from the source's sealed checkpoint, and log them in parts. That has not been tried.
