@@ -10,3 +10,8 @@
 **Test.** The same test. It also shows now that the broker waits for an answer that the node has yet to give.
 
 **Cost.** None.
+
+## A pause that passed for a full queue
+
+The tests that use sockets were run with real pauses instead. `a_paced_put_soon_gives_up_on_a_bucket_that_takes_no_connection` failed in 12 of 108 runs, with pauses of up to 400 ms at one look at the clock in six.
+It fills a listener's queue, which holds two, until a connection takes 200 ms. A pause during the first left room for the PUT's. The first is now made with no limit. A pause during the second does no harm, since it is in the queue by then.

@@ -74,6 +74,8 @@ async fn a_paced_put_soon_gives_up_on_a_bucket_that_takes_no_connection() {
     // A listener whose queue is full answers no more.
     let silent = socket.listen(1).unwrap();
     let address = silent.local_addr().unwrap();
+    // With no limit, or a pause of this thread could pass for a full queue while there is room.
+    let _first = TcpStream::connect(address).unwrap();
     let connect = || TcpStream::connect_timeout(&address, Duration::from_millis(200)).ok();
     let _queued = Vec::from_iter(std::iter::from_fn(connect));
 
