@@ -214,7 +214,6 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [`weir status --wait` held up a restart while the bucket was slow](an-upload-that-timed-out-at-the-gate.md).
 - [A shard was revived from nothing while its survivor restarted](a-survivor-that-restarted.md).
 - [Two troubles named no command, and no broker](troubles-that-named-nothing.md).
-- [`weir status --wait` held up a restart while the bucket was slow](an-upload-that-timed-out-at-the-gate.md). Partly open.
 - [A lead went back to its preferred leader as an outage of the bucket ended](a-lead-that-went-home-after-an-outage.md).
 - [A shard took records that it could never seal](a-log-that-could-never-be-sealed.md).
 - [An old disk advised a revival before it had listened](an-old-disks-hasty-advice.md).
