@@ -211,8 +211,10 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A second broker that held nothing let a cluster grow unarchived](a-second-broker-that-held-nothing.md).
 - [A voter that was only chosen let a cluster grow unarchived, or stopped its growth](a-voter-that-was-only-chosen.md).
 - [A cluster that is down to its last survivor is not treated as a single broker](the-last-survivor.md).
+- [A cluster that is down to its last survivor is not treated as a single broker](the-last-survivor.md). Partly open.
 - [`weir status --wait` held up a restart while the bucket was slow](an-upload-that-timed-out-at-the-gate.md).
 - [A shard was revived from nothing while its survivor restarted](a-survivor-that-restarted.md).
+- [A damaged best survivor could still be given up while it restarted](a-damaged-survivor-that-restarted.md).
 - [Two troubles named no command, and no broker](troubles-that-named-nothing.md).
 - [A lead went back to its preferred leader as an outage of the bucket ended](a-lead-that-went-home-after-an-outage.md).
 - [A shard took records that it could never seal](a-log-that-could-never-be-sealed.md).

@@ -14,8 +14,7 @@ broker that is down and may have the log. A voter that was last heard with an em
 Two other cures were not kept. To refuse for a broker that was up as the command began misses this very case, where it died a moment before. To have the status advise `--from` an empty broker
 would lose the records whenever that advice was read during the restart and followed after it. `--gone` does nothing for a broker that is up again.
 
-Nobody can tell that the log of a broker that is down is damaged. So one whose return seems to restore a majority need not be named, although it may be a damaged best survivor. That was not
-reproduced. The runbook has `--gone` given whenever a broker is down, which covers it.
+A broker whose return seems to restore a majority need not be named, [unless it was last heard as a damaged best survivor](a-damaged-survivor-that-restarted.md).
 
 **Test.** `tests/cluster_faults/test_survivors_that_restart.py`.
 

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from cluster import WEIR, http, pause_all, wait_until, weir
+from kits.old_disks import troubles_of
 from survivors import assert_keeps, follow_the_advice, replace_disks
 from traffic import Topic, value_of
 
@@ -255,6 +256,25 @@ def test_a_damaged_log_waits_for_its_good_copy_and_cannot_be_vouched_for(start_c
 
     away.restart()
     assert_loses_nothing(cluster, topic)
+
+
+def test_a_damaged_best_survivor_is_not_given_up_while_it_restarts(start_cluster):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
+    lost, damaged, behind = cluster.brokers
+    cluster.wait_in_sync()
+    behind.kill()
+    topic = written(cluster)
+    kill_all(cluster)
+    spoil(damaged, record(topic, 750))
+    damaged.restart()
+    behind.restart()
+    advice = f"go on from broker {damaged.id}'s copy: `weir revive --shard 0 "
+    wait_until(lambda: advice in troubles_of(behind), "the advice")
+
+    damaged.kill()
+    wait_until(lambda: f"shard 0 needs broker {lost.id}, {damaged.id}:" in troubles_of(behind), "it to be missed")
+    dry_run = weir("revive", "--shard=0", "--dry-run", f"--admin={behind.admin}")
+    assert f"needs     --gone {lost.id},{damaged.id}," in dry_run
 
 
 def test_an_entry_with_no_good_copy_is_named_and_never_skipped(start_cluster):

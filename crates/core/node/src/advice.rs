@@ -115,10 +115,15 @@ impl View {
         if is_lost || (waits && !has_majority) {
             let lacks_one = current.len() + unproven.len() >= voters.len() / 2;
             // A voter that would restore the majority was down when the operator decided, and one
-            // that was empty was not counted on.
+            // that was empty was not counted on. A damaged one restores none, and may have most.
             let is_given_up = |&broker: &BrokerId| {
-                let was_empty = self.left_empty.contains(&(broker, log));
-                lacks_one && voters.contains(&broker) && (!is_beyond_repair || was_empty)
+                let left = self.left_with.get(&(broker, log));
+                let was_empty = left.is_some_and(|it| it.last.is_none());
+                let was_damaged_best = left.is_some_and(|it| {
+                    it.standing == Standing::Incomplete && it.last > newest.and_then(|it| it.last)
+                });
+                let would_mend = !is_beyond_repair && !was_damaged_best;
+                lacks_one && voters.contains(&broker) && (would_mend || was_empty)
             };
             let may_miss_a_survivor = !bring_back.iter().all(is_given_up);
             let last_resort = Remedy::Revive { from };

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use weir_raft::Remains;
 use weir_types::{BrokerId, CatalogVersion, Incarnation, LogId, Moment, ShardId};
 
 use crate::interface::message::BrokerHeartbeat;
@@ -24,8 +25,8 @@ pub(crate) struct PeerTable {
     pub brokers: BTreeMap<BrokerId, BrokerReport>,
     /// See [`View::lingering`](crate::View::lingering).
     pub lingering: BTreeSet<BrokerId>,
-    /// See [`View::left_empty`](crate::View::left_empty).
-    pub left_empty: BTreeSet<(BrokerId, LogId)>,
+    /// See [`View::left_with`](crate::View::left_with).
+    pub left_with: BTreeMap<(BrokerId, LogId), Remains>,
     /// See [`View::hearsay`](crate::View::hearsay).
     pub hearsay: BTreeMap<LogId, Leader>,
     pub health: Health,
@@ -46,7 +47,7 @@ impl PeerTable {
         self.awaited_by.insert(from, heartbeat.awaited);
         self.heard_by.insert(from, heartbeat.heard_leaders);
         self.lingering.remove(&from);
-        self.left_empty.retain(|&(broker, _)| broker != from);
+        self.left_with.retain(|&(broker, _), _| broker != from);
         if !heartbeat.broker.ready {
             self.breaks.forget(from);
         }
@@ -82,8 +83,8 @@ impl PeerTable {
 
     fn lose(&mut self, broker: BrokerId) {
         if let Some(report) = self.brokers.remove(&broker) {
-            let empty = report.holdings.iter().filter(|(_, it)| it.remains.last.is_none());
-            self.left_empty.extend(empty.map(|(&log, _)| (broker, log)));
+            let held = report.holdings.into_iter();
+            self.left_with.extend(held.map(|(log, it)| ((broker, log), it.remains)));
             self.has_news = true;
         }
         self.awaited_by.remove(&broker);

@@ -45,8 +45,8 @@ pub struct View {
     /// before they have connected to another broker. A silent broker does not linger, because
     /// trying it would cost a client a timeout.
     pub lingering: BTreeSet<BrokerId>,
-    /// The replicas that are down, and had no log when they were last heard.
-    pub left_empty: BTreeSet<(BrokerId, LogId)>,
+    /// What each replica that is down had, when it was last heard.
+    pub left_with: BTreeMap<(BrokerId, LogId), Remains>,
     /// The leaders that a peer hears, and this broker has not heard for seconds. They are only for
     /// directing clients, who may well reach them.
     pub hearsay: BTreeMap<LogId, Leader>,

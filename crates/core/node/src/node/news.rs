@@ -51,7 +51,7 @@ impl Node {
             logs: self.peer_table.logs.clone(),
             brokers: self.peer_table.brokers.clone(),
             lingering: self.peer_table.lingering.clone(),
-            left_empty: self.peer_table.left_empty.clone(),
+            left_with: self.peer_table.left_with.clone(),
             hearsay: self.peer_table.hearsay.clone(),
             health: self.peer_table.health.clone(),
             time: self.clocks.agreed(self.can_compare_clocks()),

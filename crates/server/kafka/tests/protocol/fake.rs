@@ -101,7 +101,7 @@ impl Fake {
                 logs,
                 brokers,
                 lingering: Default::default(),
-                left_empty: Default::default(),
+                left_with: Default::default(),
                 hearsay: Default::default(),
                 own: Default::default(),
             })),
