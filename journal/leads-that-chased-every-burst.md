@@ -14,4 +14,4 @@ so a burst that outlasts `balance.after` now often moves partitions, which pause
 that was so in 26 of 27 bursts of 10 s at a `balance.after` of 2 s, against none before, and in 21 of 27 bursts of a minute at 10 s, against 6.
 [The figures for hot spots that move](../docs/fleet.md#hot-spots-that-move) were measured before this.
 
-The wait still does not grow while a shard has a replica on a broker that is down or unfit, since a lost broker's load is no burst.
+The wait does not grow just after a broker is lost, since its load is no burst. [It does five minutes later](bursts-while-a-broker-stays-down.md).

@@ -18,6 +18,8 @@ const SPARE_BELOW: u64 = 50;
 pub(super) struct Loads<'a> {
     /// Those that lead a shard, or are fit to.
     pub brokers: BTreeMap<BrokerId, Load<'a>>,
+    /// Those that are down or unfit, and that some leader stands in for.
+    pub lost: BTreeSet<BrokerId>,
     /// Over the brokers that lead a shard.
     mean: u64,
     /// Their last move was called off, so they stay where they are.
@@ -45,7 +47,7 @@ impl<'a> Loads<'a> {
     /// `None` while a new leader has yet to measure its shard.
     pub fn of(view: &'a View, fit: &BTreeSet<BrokerId>) -> Option<Self> {
         let mut brokers: BTreeMap<_, _> = fit.iter().map(|&it| (it, Load::default())).collect();
-        let mut owed = BTreeSet::new();
+        let (mut owed, mut lost) = (BTreeSet::new(), BTreeSet::new());
         for (&shard, info) in view.catalog.shards() {
             let Some(leader) = view.leader(shard).map(|it| it.broker) else { continue };
             let traffic = view.shard(shard)?.traffic.as_ref()?;
@@ -53,6 +55,7 @@ impl<'a> Loads<'a> {
             load.rate += traffic.rate;
             load.shards.push((shard, traffic));
             load.stands_in |= info.replicas.iter().any(|it| !fit.contains(it));
+            lost.extend(info.replicas.iter().filter(|it| !fit.contains(it)));
             if leader != info.replicas[0] {
                 owed.insert(info.replicas[0]);
             }
@@ -66,7 +69,7 @@ impl<'a> Loads<'a> {
         }
         let total: u64 = brokers.values().map(|load| load.rate).sum();
         let leaders = brokers.values().filter(|load| !load.shards.is_empty()).count();
-        Some(Self { brokers, mean: total / leaders.max(1) as u64, resting: BTreeSet::new() })
+        Some(Self { brokers, lost, mean: total / leaders.max(1) as u64, resting: BTreeSet::new() })
     }
 
     /// That many hundredths of the mean broker's load.

@@ -5,7 +5,7 @@
 //! | A broker carries too much. | 4 s, doubled for each time lately | leadership transfers (`leads`) |
 //! | It carries more than most, and is behind. | 2 s | those |
 //! | The same. | 8 s; 2 s if it carries far more, and none if one shard surges | partition moves (`partitions`) |
-//! | It carries too much, as it stands in for another. | 20 s | partition moves |
+//! | It carries too much, as it stands in for one that was lost lately. | 20 s | partition moves |
 //! | It carries too much. | `balance.after` | partition moves |
 //! | A shard has far less than its share, as a new one does. | `balance.after` | moves from its leader's other shards |
 //!
@@ -43,6 +43,8 @@ const UNEVEN_FOR: Duration = Duration::from_millis(2 * WINDOW.as_millis() as u64
 const STILL_BEHIND_FOR: Duration = Duration::from_millis(4 * WINDOW.as_millis() as u64 + 250);
 /// Longer than a restart takes.
 const STANDING_IN_FOR: Duration = Duration::from_secs(20);
+/// By then a lost broker's load has been spread, and what changes later is the traffic.
+const SPREAD_WITHIN: Duration = Duration::from_secs(5 * 60);
 /// By then a whole window has been measured since the last step.
 const REST: Duration = Duration::from_secs(2 * WINDOW.as_secs() + 1);
 /// In hundredths of the mean broker's load. No hiccup's backlog makes one shard carry as much.
@@ -73,6 +75,7 @@ struct Symptoms {
     behind: Streaks<BrokerId>,
     overloaded: Streaks<BrokerId>,
     standing_in: Streaks<BrokerId>,
+    lost: Streaks<BrokerId>,
     underused: Streaks<ShardId>,
     /// Since when transfers have looked a gain at every look. Shards are measured at different
     /// moments, so any change in the cluster's traffic makes some look one for a window.
@@ -137,7 +140,7 @@ impl Balancer {
         loads.resting = self.tried.resting(now, &view.catalog);
         self.symptoms.update(now, &loads, rules);
         self.transferred_at.retain(|&at| now - at < rules.balance_after.max(LATELY_AT_LEAST));
-        let steps = self.symptoms.remedy(now, view, &loads, rules, self.patience(&loads));
+        let steps = self.symptoms.remedy(now, view, &loads, rules, self.patience(now));
         self.tried.note(now, &view.catalog, &steps);
         if matches!(steps.first(), Some(Command::Place { .. })) {
             self.transferred_at.push(now);
@@ -150,8 +153,8 @@ impl Balancer {
 
     /// How long a broker that keeps up carries too much before it sheds leads. Chasing every burst
     /// would cost more than the bursts do. A lost broker's load is no burst.
-    fn patience(&self, loads: &Loads) -> Duration {
-        match loads.brokers.values().any(|load| load.stands_in) {
+    fn patience(&self, now: Moment) -> Duration {
+        match self.symptoms.is_spreading_a_loss(now) {
             true => UNEVEN_FOR,
             false => UNEVEN_FOR * (1 << self.transferred_at.len().min(MOST_DOUBLINGS)),
         }
@@ -171,6 +174,7 @@ impl Symptoms {
 
         let standing_in = loads.brokers.iter().filter(|(_, load)| load.stands_in);
         self.standing_in.update(now, standing_in.map(|(&broker, _)| broker).collect());
+        self.lost.update(now, loads.lost.iter().copied().collect());
 
         let overloaded = busy().filter(|&(&broker, load)| {
             let is_shedding = self.is_overloaded_for_long(now, broker, rules);
@@ -258,8 +262,14 @@ impl Symptoms {
         self.behind.has_lasted(now, broker, long)
     }
 
+    fn is_spreading_a_loss(&self, now: Moment) -> bool {
+        let mut lost = self.lost.lasting(now, Duration::ZERO);
+        lost.any(|broker| !self.lost.has_lasted(now, broker, SPREAD_WITHIN))
+    }
+
     fn is_overloaded_for_long(&self, now: Moment, broker: BrokerId, rules: &PlanRules) -> bool {
-        let is_stuck = self.standing_in.has_lasted(now, broker, STANDING_IN_FOR);
+        let is_stuck = self.standing_in.has_lasted(now, broker, STANDING_IN_FOR)
+            && self.is_spreading_a_loss(now);
         let long = if is_stuck { BEHIND_FOR } else { rules.balance_after };
         self.overloaded.has_lasted(now, broker, long.min(rules.balance_after))
     }
