@@ -5,5 +5,11 @@
 **Cause.** No broker stood aside for the outage. A stand-in had led shard 0 since before it, because the preferred leader's quota was 51 KB to its 80, and a lead goes back only at two thirds.
 Just after the outage the stand-in's quota dipped to 74 KB. So it handed the lead back, once, with the reason `Preferred`, and there it stayed.
 
-**Not changed.** That rule is meant, and cost one transfer. The check (`keep_leaders_through_an_outage`) takes leaders that have rested for leaders that have no reason left to move,
-which a stand-in always has. It could wait for the preferred leaders first, but with unequal quotas they may never lead. To excuse such a transfer would make it less strict.
+**The check was wrong.** That rule is meant, and cost one transfer. The check (`keep_leaders_through_an_outage`) took leaders that have rested for leaders that have no reason left to move,
+which a stand-in for a short disk always has. It cannot wait for the preferred leaders first, since they may never lead. To give the disks more room would change what the seeds do.
+
+**Fix.** The check now lets one transfer pass, if all of this holds: the plan has short disks, a stand-in led the shard before the outage, the preferred leader had not lost the bucket,
+and that one now leads, in the very next term. Every other term must be as it was. A stand-in that stood aside could pick that leader by chance, so in such a run the check also fails if any broker stands aside for the outage, even one that leads nothing.
+Runs without such a stand-in are checked as before.
+
+**Test.** That seed passes. With a broker that stands aside at once, and not after 15 s, it fails with "an outage of the bucket has made broker 2 stand aside".
