@@ -218,6 +218,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Two troubles named no command, and no broker](troubles-that-named-nothing.md).
 - [A lead went back to its preferred leader as an outage of the bucket ended](a-lead-that-went-home-after-an-outage.md).
 - [A shard took records that it could never seal](a-log-that-could-never-be-sealed.md).
+- [Two diverged logs that were cut alike are taken for one](two-logs-that-were-cut-alike.md). Still open.
 - [An old disk advised a revival before it had listened](an-old-disks-hasty-advice.md).
 - [A mark beside the data was rolled back with it](a-mark-beside-the-data.md).
 - [A running broker's witness was removed](the-witness-of-a-running-broker.md).
@@ -259,6 +260,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A repeated deletion of a group, and one after thousands of other changes](deletions-that-may-be-repeated.md).
 - [Repeated deletions that the table missed](repeats-that-the-table-missed.md).
 - [A connection that ended just after a deletion's answer](a-connection-that-ended-after-its-answer.md).
+- [A Java client that stands still as it closes has its deletion obeyed twice](a-client-that-stood-still-as-it-closed.md). Still open.
 - [A change that was given up within a second](a-change-given-up-within-a-second.md).
 - [A late retirement that ended the next drain](a-late-retirement.md).
 - [A late change that undid a later one](a-late-change-that-undid-a-later-one.md).
@@ -395,6 +397,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [An arrival filled its log, and was not cut](an-arrival-that-filled-its-log.md).
 - [The balancer chose the same partition for ever](a-balancer-that-never-gave-up.md).
 - [With a short `balance.after`, leads chased every burst](leads-that-chased-every-burst.md).
+- [While a broker stayed down, every burst moved leads or partitions](bursts-while-a-broker-stays-down.md).
 - [Room that the catalog and a shard both held](room-granted-twice.md).
 - [A crash cost a new shard's replica its vote](a-seed-that-lost-its-vote.md).
 - [Two seeds that could pass for more than they were](seeds-that-outlived-their-reason.md).

@@ -21,7 +21,7 @@ A TLS client that keeps TCP open for longer than that after its goodbye can have
 
 **And Java's own.** Java closes a socket for writing at once, and altogether only when it next looks at its sockets. So even with an answer unread the end was orderly, the reset came after it, and the repeat was obeyed.
 A broker now waits the whole 100 ms for Java's reset: `test_so_does_one_whose_connection_was_closed_in_order_and_then_reset`. Whether the name is in use again is still judged as the connection ends.
-That costs a Java program one refusal if it deletes the name again within those 100 ms, with a new client of the same id. A Java client that stands still for longer between its two steps looks like the proxy below.
+That costs a Java program one refusal if it deletes the name again within those 100 ms, with a new client of the same id. [A Java client that stands still for longer](a-client-that-stood-still-as-it-closed.md) between its two steps is still obeyed.
 
 **What stays, and why no fix exists.** A proxy reads the answer, loses it and closes in order. Then the name is used again, and then the repeat comes: `test_so_it_is_if_the_connection_ends_just_after_that_answer`.
 A script that runs `kafka-topics --delete`, `--create` and `--delete` sends the same bytes in the same order, and ends its connections in the same way. A program that does so with three clients is as quick as a repeat.

@@ -316,6 +316,16 @@ def test_so_does_one_whose_connection_was_closed_in_order_and_then_reset(operato
     assert_that_a_repeat_is_refused(operator)
 
 
+@pytest.mark.xfail(raises=DELETED_AGAIN, reason="until its reset comes, a client that stands still looks like a tool that has exited")
+def test_so_does_one_whose_client_stood_still_before_that_reset(operator):
+    with contextlib.closing(LikeJava(operator.broker)) as unheard:
+        unheard.begin_to_delete()
+        assert unheard.socket.recv(1, socket.MSG_PEEK)
+        unheard.socket.shutdown(socket.SHUT_WR)
+        time.sleep(1)
+    assert_that_a_repeat_is_refused(operator)
+
+
 @pytest.mark.parametrize("meanwhile", ["reordered", "created"])
 def test_so_does_one_of_more_offsets_than_one_entry_takes(operator, meanwhile):
     operator.run("topic create routes --partitions 4095")

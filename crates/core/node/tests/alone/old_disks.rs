@@ -1,5 +1,7 @@
 //! A log that was lost or rolled back is not taken for the current one (P1, P9).
 
+use std::collections::VecDeque;
+
 use weir_catalog::{BrokerInfo, Command};
 use weir_log::{Change, Standing};
 use weir_node::*;
@@ -22,6 +24,46 @@ async fn a_shard_whose_every_log_ends_before_its_recorded_history_stops() {
     let bounds = broker.ask(Request::Lookup(vec![(SCANS, Lookup::Bounds)])).await;
     assert!(matches!(&bounds, Reply::Found(found) if found[0].is_err()), "{bounds:?}");
     assert!(broker.view.unwrap().brokers[&ME].troubles.concat().contains("revive"));
+}
+
+/// Two copies of one disk go on apart, in the same term. One seals an entry of two records. The other
+/// acknowledges so many `entries` of one. Then that shard's log meets the first one's catalog.
+async fn meet_the_history_of_a_fork(entries: u64) {
+    let mut base = Broker::found().await;
+    let mut fork = Broker::start(base.disk.duplicate(), BootId(3)).await;
+    let two = BatchBuilder::default().record(Timestamp(1), b"a").record(Timestamp(1), b"b");
+    assert_eq!(fork.send(two.build()).await, Ok(Offset(0)));
+
+    let mut other = Broker::start(base.disk.duplicate(), BootId(4)).await;
+    other.held_uploads = Some(VecDeque::new());
+    for _ in 1..entries {
+        let batch = BatchBuilder::default().record(Timestamp(1), b"scan").build();
+        other.turns_to_answer(Request::Produce(vec![(SCANS, batch)])).await;
+    }
+    assert_eq!(other.produce().await, Ok(Offset(entries - 1)));
+
+    let catalog = fork.written.into_iter().filter(|(log, _)| *log == LogId::Catalog);
+    let shard = other.written.into_iter().filter(|(log, _)| *log != LogId::Catalog);
+    base.log.write(&Vec::from_iter(catalog.chain(shard))).unwrap();
+    let mut broker = Broker::start(base.disk, BootId(5)).await;
+    broker.archive().await;
+    let answer = broker.produce().await;
+    let view = broker.view.unwrap();
+    assert_eq!(view.catalog.history().sealed_end(SCANS), Offset(2));
+    let troubles = view.brokers[&ME].troubles.concat();
+    assert_eq!(answer, Err(Refusal::NoMajority), "it takes the history for its own: {troubles}");
+    assert!(troubles.contains("another log's records"), "{troubles}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_was_cut_elsewhere_than_a_forks_history_takes_no_record() {
+    meet_the_history_of_a_fork(2).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it takes the history for its own")] // A known issue.
+async fn nor_does_one_that_was_cut_at_the_same_index_and_term_as_the_fork() {
+    meet_the_history_of_a_fork(1).await;
 }
 
 #[tokio::test(start_paused = true)]
