@@ -211,14 +211,13 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A second broker that held nothing let a cluster grow unarchived](a-second-broker-that-held-nothing.md).
 - [A voter that was only chosen let a cluster grow unarchived, or stopped its growth](a-voter-that-was-only-chosen.md).
 - [A cluster that is down to its last survivor is not treated as a single broker](the-last-survivor.md).
-- [A cluster that is down to its last survivor is not treated as a single broker](the-last-survivor.md). Partly open.
 - [`weir status --wait` held up a restart while the bucket was slow](an-upload-that-timed-out-at-the-gate.md).
 - [A shard was revived from nothing while its survivor restarted](a-survivor-that-restarted.md).
 - [A damaged best survivor could still be given up while it restarted](a-damaged-survivor-that-restarted.md).
 - [Two troubles named no command, and no broker](troubles-that-named-nothing.md).
 - [A lead went back to its preferred leader as an outage of the bucket ended](a-lead-that-went-home-after-an-outage.md).
 - [A shard took records that it could never seal](a-log-that-could-never-be-sealed.md).
-- [Two diverged logs that were cut alike are taken for one](two-logs-that-were-cut-alike.md). Still open.
+- [Two diverged logs that were cut alike are taken for one](two-logs-that-were-cut-alike.md).
 - [An old disk advised a revival before it had listened](an-old-disks-hasty-advice.md).
 - [A mark beside the data was rolled back with it](a-mark-beside-the-data.md).
 - [A running broker's witness was removed](the-witness-of-a-running-broker.md).
@@ -260,7 +259,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A repeated deletion of a group, and one after thousands of other changes](deletions-that-may-be-repeated.md).
 - [Repeated deletions that the table missed](repeats-that-the-table-missed.md).
 - [A connection that ended just after a deletion's answer](a-connection-that-ended-after-its-answer.md).
-- [A Java client that stands still as it closes has its deletion obeyed twice](a-client-that-stood-still-as-it-closed.md). Still open.
+- [A Java client that stands still as it closes has its deletion obeyed twice](a-client-that-stood-still-as-it-closed.md).
 - [A change that was given up within a second](a-change-given-up-within-a-second.md).
 - [A late retirement that ended the next drain](a-late-retirement.md).
 - [A late change that undid a later one](a-late-change-that-undid-a-later-one.md).
