@@ -1,11 +1,13 @@
 """docs/operations.md, Backups: "A restore from the copy has what had arrived there", although
 "objects reach a copy in any order"."""
 
+import contextlib
 import itertools
 import shutil
 import subprocess
 
 import pytest
+from confluent_kafka import KafkaException
 
 from cluster import WEIR, wait_until, weir
 from survivors import follow_the_advice, replace_disks
@@ -166,6 +168,63 @@ def test_shards_that_were_added_since_a_late_object_cost_no_group_its_offsets(st
     assert [topic.committed(group) for group in groups] == [5] * len(groups)
     for number in range(8):
         topic.commit(f"newer-{number}", 6)
+
+
+def test_a_split_that_is_given_up_leaves_no_group_that_is_listed_and_out_of_reach(start_cluster):
+    cluster = start_cluster(shards=1, settings=SETTINGS | {"balance.partitions": "false"})
+    topic = Topic(cluster, partitions=1)
+    admin, newer = topic.admin(), (f"newer-{number}" for number in itertools.count())
+    # The route of this name goes from shard 0 to shard 1, and not on to shard 2.
+    group = "sorters"
+
+    def seal():
+        before = set(cluster.bucket.files())
+        topic.write(1)
+        wait_until(lambda: set(cluster.bucket.files()) - before, "its object")
+        cluster.wait_sealed()
+        return set(cluster.bucket.files()) - before
+
+    def add_shard(number):
+        def has_a_group():
+            topic.commit(next(newer), 1)
+            return any(shard["group_bytes"] for shard in cluster.status()["shards"][number:])
+
+        weir("add-shards", f"--total={number + 1}", f"--admin={cluster.brokers[0].admin}")
+        wait_until(has_a_group, "a group on the new shard")
+        seal()
+
+    topic.write(10)
+    topic.commit("readers", 1)
+    cluster.wait_sealed()
+    # The first split keeps the name, and the second passes it on.
+    topic.commit(group, 1)
+    add_shard(1)
+    late = seal()
+    admin.delete_consumer_groups([group])[group].result()
+    seal()
+    add_shard(2)
+    topic.commit(group, 2)
+    seal()
+
+    for process in [cluster.bucket, *cluster.brokers]:
+        process.kill()
+    for broker in cluster.brokers:
+        broker.wipe()
+    for path in late:
+        path.unlink()
+    cluster.bucket.restart()
+    assert "may have no offsets" in weir(*RESTORE, FLAG, f"--config={cluster.dir}/broker-0.toml")
+    for broker in cluster.brokers:
+        broker.restart()
+    cluster.wait_in_sync()
+    admin = topic.admin()
+
+    def listing():
+        with contextlib.suppress(KafkaException):
+            found = admin.list_consumer_groups(request_timeout=30).result()
+            return not found.errors and [it.group_id for it in found.valid]
+
+    assert [name for name in wait_until(listing, "the groups") if topic.committed(name) < 0] == []
 
 
 def test_a_copy_that_is_older_than_a_revival_uses_no_offset_again(start_cluster, tmp_path):

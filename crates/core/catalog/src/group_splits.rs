@@ -17,6 +17,12 @@ impl Catalog {
         self.shards.contains_key(&shard).then_some(shard)
     }
 
+    /// Whether an earlier shard has split for this one, and kept the name all the same.
+    pub fn keeps_group_before(&self, group: &str, shard: ShardId) -> bool {
+        let holder = weir_group::shard_of(group, self.founding.shards, |it| self.group_split(it));
+        holder < shard && self.group_split(holder).is_some_and(|split| shard.0 < split.shards)
+    }
+
     pub fn group_split(&self, shard: ShardId) -> Option<&Split> {
         self.group_splits.get(&shard)
     }

@@ -27,13 +27,14 @@ impl LedgerCopy {
 pub fn stand_in_checkpoint(
     mut assignment: ShardAssignment,
     shards: usize,
+    is_kept_before: impl Fn(&str) -> bool,
     sealed_end: impl Fn(PartitionId) -> Offset,
     donor: Option<&[u8]>,
 ) -> Result<Bytes, Undecodable> {
     let mut ledger = Ledger::default();
     if let Some(donor) = donor {
         Ledger { groups: ledger.groups, topics: ledger.topics, .. } = format::decode(donor)?;
-        ledger.groups.forget_split_beyond(shards);
+        ledger.groups.forget_split_beyond(shards, is_kept_before);
     }
     for partition in &mut assignment.partitions {
         partition.floor = partition.floor.max(sealed_end(partition.id));

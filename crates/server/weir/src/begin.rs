@@ -166,8 +166,11 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
 fn print_what_is_skipped(arrived: &Arrived) {
     let Arrived { segments_given_up, shortened, stand_ins, .. } = arrived;
     println!(
-        "That is without the archive's last {segments_given_up} segments, and any changes to topics and users in them."
+        "That is without the archive's last {segments_given_up} segments, and any changes to topics, users and shards in them."
     );
+    if *segments_given_up > 0 {
+        println!("  a group that began after the earliest of those times may have no offsets");
+    }
     if arrived.keeps_later_records {
         println!("  a partition may keep later records too, up to the first object that it lacks");
     }

@@ -84,8 +84,10 @@ pub(crate) async fn write_stand_in(
     };
     let sealed_end = |partition| catalog.history().sealed_end(partition);
     let (assignment, shards) = (catalog.assignment(shard), catalog.recorded_until().count());
-    let state = stand_in_checkpoint(assignment, shards, sealed_end, donor.as_deref())
-        .map_err(|why| ArchiveError::Unreadable { key: lost.to_string(), why })?;
+    let is_kept_before = |group: &str| catalog.keeps_group_before(group, shard);
+    let state =
+        stand_in_checkpoint(assignment, shards, is_kept_before, sealed_end, donor.as_deref())
+            .map_err(|why| ArchiveError::Unreadable { key: lost.to_string(), why })?;
     let seal = upload(bucket, lost.range, attempt, Layout::new(Vec::new(), None), state).await?;
     catalog.replace_checkpoint(seal.checkpoint);
     Ok(())
