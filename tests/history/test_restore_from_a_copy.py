@@ -4,11 +4,13 @@
 import contextlib
 import itertools
 import shutil
+import struct
 import subprocess
 
 import pytest
 from confluent_kafka import KafkaException
 
+import raw_kafka as kafka
 from cluster import WEIR, wait_until, weir
 from survivors import follow_the_advice, replace_disks
 from traffic import Topic
@@ -225,6 +227,45 @@ def test_a_split_that_is_given_up_leaves_no_group_that_is_listed_and_out_of_reac
             return not found.errors and [it.group_id for it in found.valid]
 
     assert [name for name in wait_until(listing, "the groups") if topic.committed(name) < 0] == []
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="stored twice"), reason="a stand-in forgets its producers")
+def test_a_retry_of_a_batch_that_the_restore_kept_is_stored_once(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
+    (broker,) = cluster.brokers
+    whole, lacking = Topic(cluster, "whole", partitions=1), Topic(cluster, "lacking", partitions=1)
+    for _ in range(2):
+        before = set(cluster.bucket.files())
+        lacking.write(1)
+        wait_until(lambda before=before: set(cluster.bucket.files()) - before, "its object")
+        cluster.wait_sealed()
+    late = set(cluster.bucket.files()) - before
+
+    def producer_id():
+        answer = kafka.exchange(broker.kafka, kafka.frame(22, 0, struct.pack(">hi", -1, 1000)))
+        error, *id_and_epoch = struct.unpack(">hqh", answer[-12:])
+        return error == 0 and id_and_epoch
+
+    record = kafka.record(whole.value_of(7, whole.record_size))
+    batch = kafka.batch(record, sequence=(*wait_until(producer_id, "a producer id"), 0))
+
+    def send():
+        wait_until(lambda: kafka.produce(broker, whole.name, 0, batch) == 0, "the batch to be taken")
+
+    send()
+    wait_until(lambda: cluster.verify()["records"] == 3, "every record to be sealed")
+    for process in [broker, cluster.bucket]:
+        process.kill()
+    broker.wipe()
+    for path in late:
+        path.unlink()
+    cluster.bucket.restart()
+    weir(*RESTORE, FLAG, "--brokers=1", f"--config={cluster.dir}/broker-0.toml")
+    broker.restart()
+    assert whole.read() == {0: {0: 7}}
+    weir("resume", f"--admin={broker.admin}")
+    send()
+    assert whole.read() == {0: {0: 7}}, "it is stored twice"
 
 
 def test_a_copy_that_is_older_than_a_revival_uses_no_offset_again(start_cluster, tmp_path):
