@@ -215,6 +215,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A shard was revived from nothing while its survivor restarted](a-survivor-that-restarted.md).
 - [A damaged best survivor could still be given up while it restarted](a-damaged-survivor-that-restarted.md).
 - [Two troubles named no command, and no broker](troubles-that-named-nothing.md).
+- [The README's first command warned of a variable that nobody had set](a-warning-of-the-builds-own-variable.md).
 - [A lead went back to its preferred leader as an outage of the bucket ended](a-lead-that-went-home-after-an-outage.md).
 - [A shard took records that it could never seal](a-log-that-could-never-be-sealed.md).
 - [Two diverged logs that were cut alike are taken for one](two-logs-that-were-cut-alike.md).

@@ -46,7 +46,7 @@ use weir_broker::settings_reference;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const BUILD: &str = concat!(env!("CARGO_PKG_VERSION"), " (", env!("WEIR_BUILT_FROM"), ")");
+const BUILD: &str = concat!(env!("CARGO_PKG_VERSION"), " (", env!("BUILT_FROM"), ")");
 
 /// A Kafka-compatible broker that acknowledges from a quorum log and keeps history in a bucket.
 #[derive(Parser)]

@@ -35,3 +35,12 @@ fn add_those_of_flags(command: &Command, known: &mut Vec<String>) {
 fn is_anothers(name: &str) -> bool {
     name.ends_with("_BIN") || name.starts_with("WEIR_SERVICE_") || name.starts_with("WEIR_PORT")
 }
+
+#[cfg(test)]
+mod tests {
+    /// `cargo run` passes them on to the program, which would warn of them.
+    #[test]
+    fn the_build_sets_no_variable_that_looks_like_a_setting() {
+        assert!(!include_str!("../build.rs").contains("rustc-env=WEIR_"));
+    }
+}
