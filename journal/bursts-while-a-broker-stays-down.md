@@ -12,3 +12,4 @@
 
 **Cost.** From then on, a broker that carries too much but keeps up waits as long as in a healthy cluster. Bursts are still followed in those five minutes.
 They begin again when the balancer forgets what it has seen, as it does at a new leader of the catalog and under overload.
+In the planner's model, with nine shards on nine brokers and no repair, traffic that began 400 s after a loss left the stand-in at up to twice the mean for 311 s. With 18 shards it took 6 s.
