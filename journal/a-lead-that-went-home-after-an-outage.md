@@ -13,3 +13,8 @@ and that one now leads, in the very next term. Every other term must be as it wa
 Runs without such a stand-in are checked as before.
 
 **Test.** That seed passes. With a broker that stands aside at once, and not after 15 s, it fails with "an outage of the bucket has made broker 2 stand aside".
+
+**What is left.** The check does not see why a lead moved, so an election that the preferred leader happens to win would pass for that one transfer.
+And on short disks it can still fail as the old one did. Of about 115 runs that were made to have short disks and this outage, one failed under both:
+`--from 961041 --growing --wild bucketless`, with `disk_percent` 40 and the twist made to choose the outage. As that ended, a preferred leader gave its lead away in one transfer.
+No broker stood aside. The rules for a short disk or a full log are the likely cause, but the trace does not give the reason.
