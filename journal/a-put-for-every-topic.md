@@ -14,3 +14,6 @@ As many classes of retention follow. What is left shares by the logarithm of its
 That delays erasure for some small topics, where the other stopped every producer of the shard.
 
 **Test.** `test_thousands_of_small_topics_do_not_take_a_put_each`, and `topics_that_expire_lie_apart_as_far_as_the_puts_can_be_afforded`.
+
+**That system test once failed with no fault of Weir's.** It took for granted that 2,000 records are sent within one `seal.interval`. On a busy machine they took two ranges, of 513 objects each.
+It now allows its 1,000 objects for each interval that the sending took, and for no single range more. If the sending takes under one interval, it asks what it did before.
