@@ -13,6 +13,24 @@ A shard's time stays that of its last whole seal. Only the restore's snapshot ho
 If `weir upgrade finish` is among what is given up, the cluster comes back at the earlier version, but with records that were sealed after it. So it still cannot be rolled back: a build of version 1 cannot read those, and says so in `weir verify`.
 
 **Still open.** The partition itself gives up its newer records: `nor_do_they_cost_their_own_partition_its_newer_records` is expected to fail. To keep them it would have to begin after the missing objects.
-But the very same copy comes about if they are late, and that would then throw away its whole history: `late_objects_cost_no_record_before_them_and_leave_no_reader_stuck`. A hole among sealed extents would suit both, but no reader or sweep knows of one. That was not built.
+But the very same copy comes about if they are late, and that would then throw away its whole history: `late_objects_cost_no_record_before_them_and_leave_no_reader_stuck`.
+
+**Two cures were built, and neither was kept.** Both passed that test, with no change of format. In each, objects were taken from the middle of a partition of eight records.
+
+| | a hole among the sealed extents | the missing extents stay in the index |
+|---|---|---|
+| librdkafka, without offsets 2 to 4 | read 0, 1, 5, 6 and 7, with no error | read 0 and 1, and waited |
+| `weir status` | said nothing of it | named the object |
+| `weir verify` | found nothing wrong | named the object, and failed |
+| the objects are put back | They are orphans. | All eight are read. |
+| folds and sweeps | sound | sound, once they were back |
+| other tests of restores that failed | 3 | 9 |
+
+The hole needs no change to readers or the index: they step over it as over any other. That is its fault. What comes back is no longer a prefix, and nothing says so.
+A partition that ends early can be mended by sending again from its last record, which the latest offset shows (P2). With the hole, the latest offset was 8, so whoever did that would lose 2 to 4 for good. To send all again from the shard's time would store 5 to 7 twice, and first before 2 to 4.
+It also breaks P3, by which offsets rise by one but for a disaster's hole of 2³². And it would do so in the common case, of an object that is merely late, to help in the rare one.
+
+The other loses nothing and hides nothing. But an object that was late when the region was lost never comes, so every reader of that partition waits at it for good. The ways out are to move each group past it by hand, or to delete the partition's whole history before it.
+That [has been a bug before](objects-that-a-restore-still-named.md). The two kinds of copy are alike to the byte, so no rule can choose for each.
 
 The catalog's other changes since are given up too, new topics among them. A partition that has moved since ends where it left its shard.

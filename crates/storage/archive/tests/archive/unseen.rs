@@ -12,7 +12,7 @@ use crate::disaster::sealed;
 use crate::incomplete::{HOLE_OF_A_COPY, apply_and_archive, archive, lose, restored, snapshot};
 
 /// Returns what puts the bucket back as it is now.
-fn copy(cluster: &Cluster) -> impl FnOnce(&Cluster) + use<> {
+pub(crate) fn copy(cluster: &Cluster) -> impl FnOnce(&Cluster) + use<> {
     let objects = cluster.keys("").into_iter().map(|key| (cluster.bucket.peek(&key), key));
     let objects = Vec::from_iter(objects);
     |cluster| {
@@ -21,11 +21,11 @@ fn copy(cluster: &Cluster) -> impl FnOnce(&Cluster) + use<> {
     }
 }
 
-fn floor(cluster: &Cluster, index: usize) -> Offset {
+pub(crate) fn floor(cluster: &Cluster, index: usize) -> Offset {
     cluster.now().assignment(SHARD).partitions[index].floor
 }
 
-async fn resumed(cluster: Cluster) -> Cluster {
+pub(crate) async fn resumed(cluster: Cluster) -> Cluster {
     apply_and_archive(&cluster, Command::Resume).await;
     cluster
 }
@@ -237,7 +237,7 @@ async fn no_offset_is_used_again_if_a_partition_moved_between_shards_revived_aft
 #[tokio::test(start_paused = true)]
 async fn the_epoch_rises_if_a_partition_moved_between_shards_revived_after_a_restore() {
     for version in [ClusterVersion::FOURTH, ClusterVersion::THIRD] {
-        for shards in 2..=8 {
+        for shards in 2..=15 {
             let ([old, new], scans) = moved_between_revivals(version, shards).await;
             assert!(new.first_epoch(scans) > old.first_epoch(scans), "{version}, {shards} shards");
         }
@@ -247,8 +247,8 @@ async fn the_epoch_rises_if_a_partition_moved_between_shards_revived_after_a_res
 /// A known issue, so it is expected to fail.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "did not rise")]
-async fn the_epoch_rises_if_a_partition_moved_through_nine_revived_shards() {
-    let ([old, new], scans) = moved_between_revivals(ClusterVersion::THIRD, 9).await;
+async fn the_epoch_rises_if_a_partition_moved_through_sixteen_revived_shards() {
+    let ([old, new], scans) = moved_between_revivals(ClusterVersion::THIRD, 16).await;
     assert!(new.first_epoch(scans) > old.first_epoch(scans), "it did not rise");
 }
 
