@@ -17,11 +17,21 @@ HUNG_UP_ON = pytest.mark.xfail(
     raises=AssertionError,
     reason="librdkafka gives up offsets that it waits for if it loses its coordinator after its assignment has changed",
 )
+# With an older topic that is rare, and any other error fails the test.
+RARELY_HUNG_UP_ON = pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="the application saw Failed to fetch committed offsets.*Broker transport failure"),
+    reason=HUNG_UP_ON.kwargs["reason"],
+)
 
 
 @pytest.mark.parametrize(
     ("reads", "isolation"),
-    [("older", "read_committed"), ("older", "read_uncommitted"), pytest.param("newer", "read_committed", marks=HUNG_UP_ON)],
+    [
+        pytest.param("older", "read_committed", marks=RARELY_HUNG_UP_ON),
+        pytest.param("older", "read_uncommitted", marks=RARELY_HUNG_UP_ON),
+        pytest.param("newer", "read_committed", marks=HUNG_UP_ON),
+    ],
 )
 def test_librdkafka_outlasts_a_coordinator_whose_catalog_is_behind(start_cluster, ports, reads, isolation):
     cluster = start_cluster(brokers=5, shards=5, settings=SMALL)
