@@ -17,7 +17,7 @@ It needs nothing of the catalog's leader, which may be of the old build. A broke
 It gets 41 (7 for records, 15 for groups) if the catalog has no leader for a second, where it used to wait, or for a group to succeed. Nothing changes at version 4, or where nobody logs in.
 
 **What version 3 still allows.** A broker of the old build checks nothing, so that chaos run can still break the claim. With the fix it did so twice in one run, both times at a broker that had been rolled back to 6cdd8af5.
-A broker that lags serves produces, reads and commits by the rules that it has, since only from version 4 do heartbeats tell of newer ones.
+A broker that lags serves produces, reads and commits by the rules that it has, since only from version 4 do heartbeats tell of newer ones. `test_nor_does_it_write_before_an_upgrade_is_finished` is expected to fail.
 
 **Still open.** A deletion can come between a change's barrier and the change, which is then made just after it. A user who may alter the cluster, and set its own password in a loop, was back after 3 of 9 deletions, with every broker on the new build.
 `test_a_user_that_keeps_setting_its_password_stays_deleted_before_an_upgrade_is_finished` is expected to fail. No broker's own check can close that gap, and an entry of version 3 cannot name who asked for it.

@@ -23,4 +23,6 @@ The other two were only reasoned about. Nothing here shows that no cure exists.
 But disks that cost the catalog its majority often cost a shard its own. A revival of the source would have to put off its hole until the target has answered.
 One of the target would have to give the hand-over back from the survivor's log, before the salvage is recorded. None of that was built: a mistake there loses records, where the bug costs time.
 
-**Test.** `test_a_partition_that_was_being_moved_takes_records_while_the_bucket_is_down`, which is expected to fail.
+An outage of the catalog at that moment does the same, since the catalog must record that the hand-over is archived.
+
+**Tests.** `test_a_partition_that_was_being_moved_takes_records_while_the_bucket_is_down` and `a_partition_that_was_being_moved_takes_records_while_the_catalog_is_down`, which are expected to fail.

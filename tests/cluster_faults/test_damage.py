@@ -258,8 +258,8 @@ def test_a_damaged_log_waits_for_its_good_copy_and_cannot_be_vouched_for(start_c
     assert_loses_nothing(cluster, topic)
 
 
-def test_a_damaged_best_survivor_is_not_given_up_while_it_restarts(start_cluster):
-    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
+def leave_a_damaged_best_survivor(cluster):
+    """Of the others, one is gone and one has no records."""
     lost, damaged, behind = cluster.brokers
     cluster.wait_in_sync()
     behind.kill()
@@ -270,11 +270,31 @@ def test_a_damaged_best_survivor_is_not_given_up_while_it_restarts(start_cluster
     behind.restart()
     advice = f"go on from broker {damaged.id}'s copy: `weir revive --shard 0 "
     wait_until(lambda: advice in troubles_of(behind), "the advice")
+    return lost, damaged, behind
 
+
+def test_a_damaged_best_survivor_is_not_given_up_while_it_restarts(start_cluster):
+    lost, damaged, behind = leave_a_damaged_best_survivor(start_cluster(shards=1, settings=LOGS_ALONE))
     damaged.kill()
     wait_until(lambda: f"shard 0 needs broker {lost.id}, {damaged.id}:" in troubles_of(behind), "it to be missed")
     dry_run = weir("revive", "--shard=0", "--dry-run", f"--admin={behind.admin}")
     assert f"needs     --gone {lost.id},{damaged.id}," in dry_run
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="^the best survivor would be given up"),
+    reason="a broker that has restarted does not know what those that are down had",
+)
+def test_nor_is_it_if_the_broker_that_is_asked_has_restarted_too(start_cluster):
+    lost, damaged, behind = leave_a_damaged_best_survivor(start_cluster(shards=1, settings=LOGS_ALONE))
+    damaged.kill()
+    behind.kill()
+    behind.restart()
+    advice = f"shard 0 needs broker {lost.id}, {damaged.id}:.*go on from broker {behind.id}'s copy"
+    wait_until(lambda: re.search(advice, troubles_of(behind)), "it to be missed")
+    dry_run = weir("revive", "--shard=0", "--dry-run", f"--admin={behind.admin}")
+    assert f"needs     --gone {lost.id},{damaged.id}," in dry_run, "the best survivor would be given up"
 
 
 def test_an_entry_with_no_good_copy_is_named_and_never_skipped(start_cluster):

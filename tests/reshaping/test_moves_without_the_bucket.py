@@ -9,7 +9,11 @@ from cluster import wait_until, weir
 from traffic import Topic
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="a hand-over waits for the archive; the test must catch it there")
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="^for 45 s, with every broker up"),
+    reason="a hand-over waits for the archive; the test must catch it there",
+)
 def test_a_partition_that_was_being_moved_takes_records_while_the_bucket_is_down(start_cluster):
     cluster = start_cluster(shards=2, settings={"log.capacity": "256MiB"})
     topic, probed = Topic(cluster, partitions=1), Topic(cluster, "probed", partitions=1)

@@ -1,6 +1,7 @@
 """A user is deleted while it has a connection to a shard's leader that does not hear the catalog's."""
 
 import contextlib
+import os
 import struct
 import time
 from types import SimpleNamespace
@@ -9,12 +10,13 @@ import pytest
 
 import raw_groups
 import raw_kafka as kafka
-from cluster import basic_login, http, wait_until
+from cluster import WEIR, basic_login, http, wait_until
 from kits.hostile_user import SETTINGS, Secured, ask
 from kits.single_links import between, catalog_leader, relays_between, take_the_catalog_from, within
 
 CREATE_ACLS, ALTER_CREDENTIALS = 30, 51
 LOOK = ("DESCRIBE", "BROKER", "kafka-cluster")
+PREVIOUS = os.environ.get("WEIR_PREVIOUS_BIN")
 
 
 def delete(as_admin, leaver):
@@ -24,10 +26,19 @@ def delete(as_admin, leaver):
 
 
 @pytest.fixture
-def deleted(tmp_path, ports):
+def founder():
+    return WEIR
+
+
+@pytest.fixture
+def deleted(tmp_path, ports, founder):
     with Secured(tmp_path, shards=1, **SETTINGS) as cluster, contextlib.ExitStack() as stack:
+        cluster.binary = founder
         topic = cluster.start().create_topic(1)
         leaver = cluster.add_user(("ALL", "TOPIC", topic), ("ALL", "GROUP", "billing"), LOOK)
+        # Each is restarted for the relays, and then runs this build.
+        for broker in cluster.brokers:
+            broker.command[0] = WEIR
         network = stack.enter_context(relays_between(cluster, ports))
         lagging = cluster.leader()
         take_the_catalog_from(cluster, lagging)
@@ -56,10 +67,24 @@ def test_it_deletes_no_group_and_is_soon_hung_up_on(deleted):
     assert within(20, lambda: not answer_to(deleted.link, metadata)), "a deleted user is still answered"
 
 
-def test_it_writes_nothing_once_its_broker_has_heard_of_newer_rules(deleted):
+def assert_writes_nothing(deleted):
     answer = answer_to(deleted.link, kafka.produce_frame(deleted.topic, 0, kafka.batch(kafka.record(b"late"))))
     error = struct.unpack_from(">h", answer, 16 + len(kafka.string(deleted.topic)))[0] if answer else None
     assert error != 0, "a deleted user's record was acknowledged"
+
+
+def test_it_writes_nothing_once_its_broker_has_heard_of_newer_rules(deleted):
+    assert_writes_nothing(deleted)
+
+
+@pytest.mark.skipif(not PREVIOUS, reason="the earlier commits have not been built")
+@pytest.mark.xfail(
+    raises=pytest.RaisesExc(AssertionError, match="^a deleted user's record was acknowledged"),
+    reason="heartbeats tell of newer rules only from cluster version 4; on a busy machine the lead may have moved",
+)
+@pytest.mark.parametrize("founder", [PREVIOUS], ids=["at_version_3"])
+def test_nor_does_it_write_before_an_upgrade_is_finished(deleted):
+    assert_writes_nothing(deleted)
 
 
 def test_nor_does_it_read_the_status_page(deleted):

@@ -36,6 +36,8 @@ pub struct Broker {
     pub claims_hang: bool,
     /// No flush ends from the first that writes to this log.
     pub flushes_hang_at: Option<LogId>,
+    /// The catalog commits nothing: the node's flushes end only once they are taken from here.
+    pub held_catalog_flushes: Option<Vec<Envelope>>,
     /// Without one, each job finds an empty bucket.
     pub bucket: Option<Arc<MemoryBucket>>,
     has_archived: bool,
@@ -172,6 +174,7 @@ impl Broker {
             jobs_hang: false,
             claims_hang: false,
             flushes_hang_at: None,
+            held_catalog_flushes: None,
             bucket: None,
             has_archived: false,
             pretended_space: None,
@@ -203,7 +206,12 @@ impl Broker {
         while self.log.tidy().unwrap() {}
         self.node.post(self.now, Event::Space(self.pretended_space.unwrap_or(self.log.space())));
         if self.flushes_hang_at.is_none_or(|at| self.written.iter().all(|it| it.0 != at)) {
-            round.flushed.into_iter().for_each(|flushed| self.node.post(self.now, flushed));
+            for flushed in round.flushed {
+                match (&flushed, &mut self.held_catalog_flushes) {
+                    (Envelope::Node(_), Some(held)) => held.push(flushed),
+                    _ => self.node.post(self.now, flushed),
+                }
+            }
         }
         if self.jobs_hang {
             return;
@@ -254,6 +262,12 @@ impl Broker {
         self.node.post(self.now, owner.done(job.run(bucket, Timestamp(0)).await));
         self.run().await;
         true
+    }
+
+    pub fn release_the_catalog(&mut self) {
+        for flushed in self.held_catalog_flushes.take().expect("it is held") {
+            self.node.post(self.now, flushed);
+        }
     }
 
     pub fn pause_for(&mut self, time: Duration) {

@@ -4,6 +4,7 @@ mod broker;
 mod checkpoints;
 mod gaps;
 mod large_groups;
+mod moves;
 mod old_disks;
 mod placement;
 mod producers;
