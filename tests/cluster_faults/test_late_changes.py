@@ -258,28 +258,40 @@ def client_threads_stalled(broker):
         yield
 
 
-@pytest.mark.skipif(not Path("/proc/self/task").exists(), reason="this needs Linux")
-@pytest.mark.xfail(raises=UNDONE, reason="the kernel dates only a socket's last bytes; on a busy machine the stall is a long one")
-def test_nor_does_one_that_gets_more_behind_it_once_its_broker_knows_of_the_later_one(start_cluster):
+def retention_after_a_thread_has_stalled(start_cluster, patience, rounds=1):
+    """The client sends another request behind its change, once the rest of the broker knows of the later one."""
+    if not Path("/proc/self/task").exists():
+        pytest.skip("this needs Linux")
     cluster = start_cluster(shards=1, settings=QUICK)
     settle(cluster)
     head, broker = head_and_bystander(cluster)
     operator = Operator(head)
     operator.run("topic create scans")
-    with connect(broker.kafka) as connection:
-        answers = connection.makefile("rb")
-        connection.sendall(frame(18, 0, b""))
-        receive(answers)
-        with client_threads_stalled(broker):
-            connection.sendall(retention_change("2000000"))
-            time.sleep(0.1)
-            for value in "2000000", "3000000":
-                assert exchange(head.kafka, retention_change(value))[12:14] == b"\0\0"
-            time.sleep(0.1)
+    for _ in range(rounds):
+        with connect(broker.kafka) as connection:
+            answers = connection.makefile("rb")
             connection.sendall(frame(18, 0, b""))
-        receive(answers)
-    within(1, lambda: operator.retention("scans") != 3000000)
-    assert operator.retention("scans") == 3000000
+            receive(answers)
+            with client_threads_stalled(broker):
+                connection.sendall(retention_change("2000000"))
+                time.sleep(patience)
+                for value in "2000000", "3000000":
+                    assert exchange(head.kafka, retention_change(value))[12:14] == b"\0\0"
+                time.sleep(patience)
+                connection.sendall(frame(18, 0, b""))
+            receive(answers)
+        if within(1 / rounds, lambda: operator.retention("scans") != 3000000):
+            break
+    return operator.retention("scans")
+
+
+def test_nor_does_one_that_gets_more_behind_it_once_its_broker_knows_of_the_later_one(start_cluster):
+    assert retention_after_a_thread_has_stalled(start_cluster, patience=0.1) == 3000000
+
+
+@pytest.mark.xfail(raises=UNDONE, reason="the kernel dates only a socket's last bytes; on a busy machine the stall is a long one")
+def test_nor_does_one_that_does_so_in_a_stall_too_short_to_be_noticed(start_cluster):
+    assert retention_after_a_thread_has_stalled(start_cluster, patience=0.003, rounds=10) == 3000000
 
 
 @pytest.mark.xfail(strict=True, raises=UNDONE, reason="a request that is held on its way to the broker cannot be told from a new one")

@@ -97,7 +97,6 @@ impl Acceptor {
         tokio::spawn(acceptor.clone().watch_evictions());
         tokio::spawn(acceptor.clone().hang_up_when_told());
         tokio::spawn(acceptor.clone().hang_up_on_deleted_users());
-        tokio::spawn(acceptor.node.short_pauses.clone().watch());
         tokio::spawn(silent_peers::probe_while_cut_off(acceptor.node.clone()));
         try_join_all(ports.into_iter().map(|port| acceptor.clone().accept_on(port))).await.map(drop)
     }
@@ -174,8 +173,7 @@ impl Acceptor {
         let keepalive = socket2::TcpKeepalive::new().with_time(Duration::from_secs(300));
         socket2::SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
         let (versions, last_read) = (self.node.versions.clone(), LastRead::default());
-        let pauses = self.node.short_pauses.clone();
-        let kernel = ClientSocket { socket: stream.as_raw_fd(), last_read, versions, pauses };
+        let kernel = ClientSocket { socket: stream.as_raw_fd(), last_read, versions };
         let mut tcp = Tcp::new(stream);
         tcp.last_read = Some(kernel.last_read.clone());
         let socket = match tls {

@@ -20,11 +20,12 @@ use tokio::time::Instant;
 use weir_cold::{ColdReader, ConsumerId, UserId};
 use weir_kafka::{Backend, ConnectionId, Probed, Received};
 use weir_node::{Answers, Reply, Request, RequestKey, Router, View};
-use weir_types::{BrokerId, Offset, PartitionId, RecordTime, Timestamp};
+use weir_types::{BrokerId, CatalogVersion, Offset, PartitionId, RecordTime, Timestamp};
 
 use crate::mailbox::Mailbox;
 use crate::node_handle::NodeHandle;
 use crate::pauses::PauseWatch;
+use crate::short_pauses::ShortPauses;
 use crate::{clock, poll_coalescing};
 
 pub(crate) struct NodeClient {
@@ -32,6 +33,7 @@ pub(crate) struct NodeClient {
     view: RefCell<OwnView>,
     cold: ColdReader,
     pauses: PauseWatch,
+    short_pauses: ShortPauses,
 }
 
 /// A copy for this thread alone, so that threads do not fight over one reference count.
@@ -64,10 +66,12 @@ impl NodeClient {
         let view = RefCell::new(OwnView { published: node.views.clone(), copy: node.view() });
         let (has_mail, is_due) = Default::default();
         let pauses = PauseWatch::start(&Handle::current(), node.clone());
+        let short_pauses = ShortPauses::default();
+        tokio::spawn(short_pauses.clone().watch(node.clone()));
         let shared = Rc::new(Shared { node, router: RefCell::new(router), has_mail, is_due });
         spawn_local(post_mail(shared.clone()));
         spawn_local(take_answers(shared.clone(), answers));
-        Self { shared, view, cold, pauses }
+        Self { shared, view, cold, pauses, short_pauses }
     }
 }
 
@@ -133,6 +137,10 @@ impl Backend for NodeClient {
 
     fn received(&self, not_before: Option<Instant>) -> Received {
         self.pauses.received(self.view().catalog.version(), not_before)
+    }
+
+    fn version_before_pause(&self) -> Option<CatalogVersion> {
+        self.short_pauses.version_before()
     }
 
     fn read_cold(

@@ -12,7 +12,6 @@ use weir_types::{BrokerId, Offset, PartitionId, ShardId};
 
 use crate::clock::Clock;
 use crate::mailbox::Mailbox;
-use crate::short_pauses::ShortPauses;
 use crate::versions::Versions;
 
 /// They take a shard about a tenth of a millisecond.
@@ -24,7 +23,6 @@ pub(crate) struct NodeHandle {
     pub clock: Clock,
     pub views: watch::Receiver<Arc<View>>,
     pub versions: Versions,
-    pub short_pauses: ShortPauses,
     /// Empty unless this broker is cut off. See `silent_peers`.
     pub probed: watch::Sender<BTreeMap<BrokerId, Probed>>,
     /// Why this broker must not join its peers. The process then ends.
@@ -59,9 +57,8 @@ impl NodeHandle {
     /// The shards of the first view get their mailboxes at once. A broker that is its catalog's only
     /// voter may serve a client before the node's thread has started them, and that mail would be lost.
     pub fn new(me: BrokerId, clock: Clock, views: watch::Receiver<Arc<View>>) -> Self {
-        let (versions, short_pauses, probed, unsupported, mailboxes) = Default::default();
-        let this =
-            Self { me, clock, views, versions, short_pauses, probed, unsupported, mailboxes };
+        let (versions, probed, unsupported, mailboxes) = Default::default();
+        let this = Self { me, clock, views, versions, probed, unsupported, mailboxes };
         this.versions.note(this.view().catalog.version());
         for &shard in this.view().catalog.shards().keys() {
             this.add_shard(shard);

@@ -15,8 +15,6 @@ use weir_kafka::{Kernel, Received};
 use weir_process::sockets;
 use weir_types::CatalogVersion;
 
-use crate::short_pauses::ShortPauses;
-
 /// The steady clock counts in ticks of up to 10 ms, and may be a few of them behind.
 const KERNEL_IS_OFF_BY: Duration = Duration::from_millis(30);
 const VERSIONS_REMEMBERED: usize = 4096;
@@ -33,7 +31,6 @@ pub(crate) struct ClientSocket {
     pub socket: RawFd,
     pub last_read: LastRead,
     pub versions: Versions,
-    pub pauses: ShortPauses,
 }
 
 impl Versions {
@@ -80,8 +77,8 @@ impl Kernel for ClientSocket {
         })
     }
 
-    fn has_just_woken(&self) -> bool {
-        self.pauses.has_just_ended()
+    fn has_unread_bytes(&self) -> bool {
+        sockets::has_unread_bytes(self.socket)
     }
 
     fn has_read_all(&self) -> Option<bool> {
@@ -111,7 +108,7 @@ mod tests {
             (stream.as_raw_fd(), LastRead::default(), Versions::default());
         let mut served = Tcp::new(stream);
         served.last_read = Some(last_read.clone());
-        let kernel = ClientSocket { socket, last_read, versions, pauses: ShortPauses::default() };
+        let kernel = ClientSocket { socket, last_read, versions };
         // The kernel begins to stamp a moment after it is first asked to.
         while kernel.last_read.0.lock().unwrap().is_none() {
             client.write_u8(0).await.unwrap();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tokio::time::Instant;
 use weir_node::{Reply, Request, View};
-use weir_types::{BrokerId, Offset, PartitionId, RecordTime, Timestamp};
+use weir_types::{BrokerId, CatalogVersion, Offset, PartitionId, RecordTime, Timestamp};
 
 use crate::received::Received;
 
@@ -28,8 +28,7 @@ pub trait Kernel: Send {
     /// When the bytes that were last read had come, at the latest.
     fn last_bytes(&self) -> Option<Received>;
 
-    /// The process has just stood still, so earlier bytes may be much older than those.
-    fn has_just_woken(&self) -> bool;
+    fn has_unread_bytes(&self) -> bool;
 
     /// Whether the client has closed it in order, and acknowledged all. `None` while it is open.
     fn has_read_all(&self) -> Option<bool>;
@@ -59,6 +58,11 @@ pub trait Backend: 'static {
     /// not to have come before the given time.
     fn received(&self, _not_before: Option<Instant>) -> Received {
         Received { seen: self.view().catalog.version(), at: Some(Instant::now()) }
+    }
+
+    /// The catalog's version before this thread stood still for a moment, if it has just done so.
+    fn version_before_pause(&self) -> Option<CatalogVersion> {
+        None
     }
 
     /// Whole batches, from the one that holds `offset`. Ready at the first poll if they are

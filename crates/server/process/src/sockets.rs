@@ -58,6 +58,20 @@ pub fn has_unacknowledged_bytes(_socket: RawFd) -> bool {
     false
 }
 
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "the caller has the socket only by its number")]
+pub fn has_unread_bytes(socket: RawFd) -> bool {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: the call writes one int, and leaves it alone if it fails.
+    unsafe { libc::ioctl(socket, libc::FIONREAD, &raw mut bytes) };
+    bytes > 0
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn has_unread_bytes(_socket: RawFd) -> bool {
+    false
+}
+
 /// Has the kernel note when bytes come, for [`receive`]. Sockets inherit that from their listener.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "neither std nor rustix wraps SO_TIMESTAMPNS")]

@@ -22,6 +22,7 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use kafka_protocol::messages::ApiKey;
 use tokio::io::{AsyncRead, AsyncWrite};
+use weir_types::CatalogVersion;
 
 pub use admission::AdmissionControl;
 pub use arrival::{Arrival, Role};
@@ -93,6 +94,8 @@ struct Connection<'a, B: Backend, S> {
     last_read_at: Instant,
     /// Since when it may have had bytes to read or to admit. `None` while it waits for a request.
     unread_since: Option<Received>,
+    /// Nothing lay unread when the catalog had this version, so no later request came before it.
+    was_empty_on: CatalogVersion,
     /// It has admitted a change, and has yet to look whether the client is still there.
     has_new_change: bool,
     has_had_change: bool,
@@ -141,6 +144,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             turn_began: Instant::now(),
             last_read_at: Instant::now(),
             unread_since: None,
+            was_empty_on: CatalogVersion::default(),
             has_new_change: false,
             has_had_change: false,
             has_lain_unread: false,
@@ -310,7 +314,13 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 frame.received = frame.received.no_later_than(kernel.last_bytes());
                 // The kernel has dated whatever came behind it, and a long one is read only to its end.
                 let may_have_more_behind = !self.inbox.is_empty() || bytes >= READ_AHEAD_OF_OTHERS;
-                let may_be_older = may_have_more_behind && kernel.has_just_woken();
+                let before_pause = self.wire.backend.version_before_pause();
+                let may_be_older = may_have_more_behind && before_pause.is_some();
+                if let Some(before) = before_pause
+                    && (!self.inbox.is_empty() || kernel.has_unread_bytes())
+                {
+                    frame.received.seen = frame.received.seen.min(before.max(self.was_empty_on));
+                }
                 // One that is behind other changes has waited for those, unless they have all lain there.
                 self.has_lain_unread = (may_be_older || !frame.received.is_just_now())
                     && (self.has_lain_unread || !self.has_queued_change());
@@ -372,6 +382,9 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             }
             self.queued_bytes -= *bytes;
             self.queue.pop_front();
+            if api.changes_something() || matches!(api, Api::ApiVersions | Api::Metadata) {
+                self.note_if_empty();
+            }
             if api != Api::Produce {
                 self.share.hold(self.inbox.bytes(), self.in_flight());
                 self.share.end_work();
@@ -383,6 +396,16 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             self.queue.shrink_to(8);
         }
         Ok(busy)
+    }
+
+    /// So a client that waits for an answer is never dated before it, whatever pause there has been.
+    fn note_if_empty(&mut self) {
+        let version = self.wire.backend.view().catalog.version();
+        if self.inbox.is_empty()
+            && self.client.kernel.as_ref().is_some_and(|it| !it.has_unread_bytes())
+        {
+            self.was_empty_on = version;
+        }
     }
 
     fn may_build_a_response(&self) -> bool {
