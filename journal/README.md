@@ -262,6 +262,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A connection that ended just after a deletion's answer](a-connection-that-ended-after-its-answer.md).
 - [A Java client that stands still as it closes has its deletion obeyed twice](a-client-that-stood-still-as-it-closed.md).
 - [A change that was given up within a second](a-change-given-up-within-a-second.md).
+- [A change that lay at a stalled thread, with more behind it](a-change-at-a-stalled-thread.md).
 - [A late retirement that ended the next drain](a-late-retirement.md).
 - [A late change that undid a later one](a-late-change-that-undid-a-later-one.md).
 - [Commands of `weir` that acted on an old view](commands-that-acted-on-an-old-view.md).

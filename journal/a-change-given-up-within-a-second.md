@@ -47,8 +47,4 @@ On two cores that the brokers shared with 48 busy loops, 2 of about 2,000 tries 
   But of 100 changes that two librdkafka admin clients made at once to one setting, 47 failed with 41, which that client hands to its caller. With the present rule none did. So that was not kept either.
   A subject for each setting would not spare those: a broker gets the same bytes at the same times from two clients that race as from one that gives up at once and asks elsewhere.
   Nor may it acknowledge such a change and drop it as overwritten. At a broker that lags, the other change may have been acknowledged before this one was sent.
-- *A change in a pause of under 40 ms with more behind it, or one that gets more behind it just after a pause.* The first is like the one above.
-  The second needs a broker that wakes, applies the later change, and gets those bytes, all before it reads the socket. Then the request is dated after the later change, also if it deletes.
-  With bytes sent 0 to 3 ms after the waking, that showed in 1 of 75 tries, and in none of 75 with a change that deletes.
-  It needs no pause of the whole broker, either: a client thread that alone stands still is not noticed. `test_nor_does_one_that_gets_more_behind_it_once_its_broker_knows_of_the_later_one` holds that thread for 200 ms, and a shorter retention undoes a longer one.
-  Dating such a request before the pause would end it. But a busy machine passes for a pause, and a client would then be refused for a change of its own that had been acknowledged. That was not tried.
+- *A change with more behind it, in a pause of under 40 ms.* [Longer ones are now noticed for each thread, and date the change](a-change-at-a-stalled-thread.md).

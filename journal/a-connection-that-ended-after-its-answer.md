@@ -25,5 +25,17 @@ That costs a Java program one refusal if it deletes the name again within those 
 
 **What stays, and why no fix exists.** A proxy reads the answer, loses it and closes in order. Then the name is used again, and then the repeat comes: `test_so_it_is_if_the_connection_ends_just_after_that_answer`.
 A script that runs `kafka-topics --delete`, `--create` and `--delete` sends the same bytes in the same order, and ends its connections in the same way. A program that does so with three clients is as quick as a repeat.
-One of the two must be obeyed and the other refused, and nothing that reaches a broker differs. To refuse both would fail every second run of such a script.
+One of the two must be obeyed and the other refused, and nothing that reaches a broker differs.
 The window is the client's pause before it connects again, which is about 100 ms for Java unless it then finds no broker.
+
+**Refusing both was tried.** No end of a connection counted. That test then passed, and so did [the one of a Java client that stands still](a-client-that-stood-still-as-it-closed.md). But Kafka's own tools failed, on one broker without a fault:
+
+| tool | its second deletion of a name that was in use again |
+|---|---|
+| `kafka-topics --delete` | It exited with 1, and the topic stayed. Two more runs did the same. |
+| The Streams reset tool | It exited with 1, and the changelog topic stayed. |
+| `kafka-consumer-groups --delete` | It printed that the group is not empty, and exited with 0. The offsets stayed. |
+
+None of them asks again by itself, and all call themselves `adminclient-1`. If the end after a refusal still counted, the next run would succeed, but the second would fail as before.
+`test_clients_that_hear_their_answers_delete_one_name_again_and_again` and `test_a_deletion_of_a_group_that_java_repeats_spares_later_commits` failed too.
+Weir promises that admin tools work unchanged. This would break that for every such script, so it was not kept.

@@ -1,0 +1,26 @@
+# A change that lay at a stalled thread, with more behind it
+
+**How it showed.** A broker's client threads were held for 200 ms, with a shorter retention in a socket. Its client gave up, had a longer one set elsewhere, and then sent another request on the first connection. The thread woke, and set the shorter one.
+
+**Cause.** The kernel dates only a socket's last bytes, and those came when the broker had the later change already. [The watch for short pauses](a-change-given-up-within-a-second.md) was one for the whole process, and did not change a request's date.
+
+**Fix.** Each client thread now has that watch, and notes the catalog's version at every look. A pause of over 40 ms shows for the next five looks. A change that is found then, with bytes behind it, gets the version from before the pause.
+But it is never dated before the last answer on its connection to a change, Metadata or ApiVersions, if nothing lay unread at that answer.
+
+**Tests.** `test_nor_does_one_that_gets_more_behind_it_once_its_broker_knows_of_the_later_one`, and `a_short_pause_shows_at_once_and_for_a_few_looks`.
+
+**What was tried first.** Each of three brokers was stopped for 50 ms about three times a second, while honest clients changed settings at one of them. These got 41:
+
+| rule | requests of over 4 KB | changes with a request behind them |
+|---|---|---|
+| As before. | 0 of 1,309 | 0 of 806 |
+| Date it before the pause if it is long, or has bytes behind it. | 132 of 1,381 | 58 of 845 |
+| Only if it has bytes behind it, which the kernel says of a long one (`FIONREAD`). | 0 of 1,468 | 64 of 855 |
+| The same, but never before its connection's last answer. This was kept. | 0 of 822 | 0 of 695 |
+
+**Cost.** Availability. A change with a request behind it gets 41 if its subject was changed through another connection during such a pause or just after it, even if that was acknowledged first.
+A client that did only that, with those stops, was refused 86 times in 413, and before never in 371. On two cores that the brokers shared with 48 busy loops, none of about 2,100 tries of eight kinds was refused, before or after.
+Each client thread wakes a hundred times a second, and those answers take one more system call. Neither was measured.
+
+**What stays,** as a known issue. A stall of under 40 ms is not noticed: `test_nor_does_one_that_does_so_in_a_stall_too_short_to_be_noticed`. Nothing that a broker sees tells that from a client that had the other change made first, and then sent both requests together.
+By reading, there are two more ways. TLS may have taken the bytes behind a request of over 4 KB from the kernel already. And a change with over 4 KB of slow requests ahead of it may be read only when the pause no longer shows.
