@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import os
+import socket
 import struct
 import time
 from pathlib import Path
@@ -269,6 +270,8 @@ def retention_after_a_thread_has_stalled(start_cluster, patience, rounds=1):
     operator.run("topic create scans")
     for _ in range(rounds):
         with connect(broker.kafka) as connection:
+            # Or the second request would wait 40 ms for the first to be acknowledged.
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             answers = connection.makefile("rb")
             connection.sendall(frame(18, 0, b""))
             receive(answers)
