@@ -10,7 +10,7 @@ The offsets are skipped at the resumption, so until then the latest offset still
 **Tests.** `test_a_copy_that_is_older_than_a_revival_uses_no_offset_again`, and the first three in `crates/storage/archive/tests/archive/unseen.rs`.
 
 **Cost.** After `--skip-missing` the hole is eight times 2³², even if nothing was missing. Each such restore uses up 8 of the 2,048 incarnations that leader epochs have room for, and 16 for a partition that is added to an older topic.
-A field in the claim and one in the catalog, from cluster version 4. [Earlier versions do without](an-unseen-revival-before-version-4.md).
+A field in the claim and one in the catalog, from cluster version 4. [A cure for earlier versions was undone](an-unseen-revival-before-version-4.md).
 
 **Still open.** A copy may have no trace of a restore from another copy. Two restores that are given the same objects and the same flag must choose the same offsets, and any fixed count can be exceeded.
 `a_copy_that_is_older_than_a_restore_from_another_copy_uses_no_offset_again` shows it.

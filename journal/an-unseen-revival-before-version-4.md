@@ -1,18 +1,23 @@
-# Before version 4, one revival that a copy lacked had its offsets used again
+# Before version 4, one revival that a copy lacks has its offsets used again
 
 **How it showed.** As [at version 4](a-copy-older-than-a-revival.md), in a cluster of version 3. After `weir restore --skip-missing`, ten records got the offsets from 4,294,967,306 on, which a revived shard had given out.
 
-**Cause.** That fix is a field in the claim, which earlier versions do not have.
+**Cause.** That fix is a field in the claim, which earlier versions do not have. In those, a hole cannot be put off until the resumption.
 
-**Fix.** At those versions the restore acts the seven disasters out. It archives a claim and a resumption for each, and then its last claim. The archive is then just as if an operator had restored and resumed seven times, so no format changes. The first claim fences the old cluster, and no broker is given any generation but the last.
+**Two cures were built, and neither was kept.** Both cured the case.
 
-To make the holes in the restore's snapshot alone was tried first. It cured the case, but without that snapshot the archive could not be replayed, even with `--skip-missing`.
+The first made the holes in the restore's snapshot alone. Without that snapshot the archive could not be replayed, even with `--skip-missing`.
 
-**Tests.** `test_a_copy_that_is_older_than_a_revival_uses_no_offset_again[third]`, and `crates/storage/archive/tests/archive/before_version_4.rs`.
+The second acted seven disasters out: the restore archived a claim and a resumption for each, and then its last claim. That needs no new format. Three older builds read such an archive, and restored from it and ran on it.
+But seven of the eight holes were then there before `weir resume`, after every such restore, even if nothing was missing. So the latest offset lay seven times 2³² past the last record, against C5 of tests/PROMISES.md.
 
-**Cost.** Fourteen more small segments, which are never pruned, and the generation rises by eight. Each try uses up as many as 8 of the 2,048 incarnations, as at version 4.
+That cost records. [The steps for a cluster that was restored from](../docs/operations.md#a-cluster-that-was-restored-from) read the old cluster from the new one's latest offset, and then stop it.
+In a run, the old cluster had 182 records, of which 100 were sealed. `weir consume --from`, with an offset past those holes, printed none of the other 82, and succeeded. On the new cluster `--from -5` printed nothing either, so the true end was hard to find.
+Whoever sends again from a partition's latest offset would be misled in the same way.
 
-**Still open.** Seven of the eight holes are there before `weir resume`, so the latest offset no longer says where the records end (C5 of tests/PROMISES.md). These versions have no way to put a hole off, and to use an offset again is worse.
-`the_latest_offset_says_where_the_records_end_until_a_copy_of_version_3_is_resumed` is expected to fail.
+The reuse needs a revival of which nothing has reached the copy, and an operator can see to it that something has. The loss needs only an old cluster that is still there. So the old bug was not the worse, and the cure was undone.
+To have brokers hide those holes until the resumption was not built. It would change a shard's floor at a version that is frozen, and older builds would not do it.
 
-By reading, a copy that has only the first claim of such a restore leads the next to the same offsets, since that claim looks like any other.
+**Tests.** `the_latest_offset_says_where_the_records_end_until_a_copy_of_version_3_is_resumed` guards against that cure.
+
+**Still open.** `a_copy_of_version_3_that_is_older_than_a_revival_uses_no_offset_again` is expected to fail. Finish the upgrade. Until then, see that the copy has caught up after each revival.

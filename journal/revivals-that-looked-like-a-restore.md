@@ -13,8 +13,7 @@ A copy of the bucket had the claim and the seals, but not the two revivals' segm
 
 **The epoch.** That partition's leader epoch still did not rise at version 3, since to count each shard's rise is what used up the epochs. From version 4 only the seven unseen disasters covered it.
 Up to seven of the doubtful revivals are now skipped in epochs and ids too. Only the restore's snapshot holds that, so it needs no new format. It costs at most seven more of the 2,048 incarnations, and only if a restore is among what is given up.
-`the_epoch_rises_if_a_partition_moved_between_shards_revived_after_a_restore` failed at version 3 with two shards, and then passed with two to eight.
-Since [version 3 skips unseen disasters too](an-unseen-revival-before-version-4.md), it passes with up to fifteen.
+`the_epoch_rises_if_a_partition_moved_between_shards_revived_after_a_restore` failed at version 3 with two shards, and now passes with two to eight.
 
-**Still open.** Any bound can be exceeded: `the_epoch_rises_if_a_partition_moved_through_sixteen_revived_shards` is expected to fail at version 3. Without a bound, one such restore can use up the epochs of every partition.
+**Still open.** Any bound can be exceeded: `the_epoch_rises_if_a_partition_moved_through_nine_revived_shards` is expected to fail at version 3. Without a bound, one such restore can use up the epochs of every partition.
 The moves cannot be counted instead, since they may be in the segments that are missing.

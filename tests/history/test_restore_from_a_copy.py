@@ -268,9 +268,8 @@ def test_a_retry_of_a_batch_that_the_restore_kept_is_stored_once(start_cluster):
     assert whole.read() == {0: {0: 7}}, "it is stored twice"
 
 
-@pytest.mark.parametrize("version", [{}, {"tuning.newest_version": "3"}], ids=["newest", "third"])
-def test_a_copy_that_is_older_than_a_revival_uses_no_offset_again(start_cluster, tmp_path, version):
-    cluster = start_cluster(shards=1, settings=SETTINGS | version)
+def test_a_copy_that_is_older_than_a_revival_uses_no_offset_again(start_cluster, tmp_path):
+    cluster = start_cluster(shards=1, settings=SETTINGS)
     topic = Topic(cluster, partitions=1)
     topic.write(10)
     cluster.wait_sealed()

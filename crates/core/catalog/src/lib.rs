@@ -66,7 +66,7 @@ pub use assignment::{Amendment, MoveRole, PartitionAssignment, ShardAssignment};
 pub use broker::{Address, BrokerInfo};
 pub use catalog::{ArchiveEnd, Catalog, Founding};
 pub use command::{Command, FinalSeals, Outcome};
-pub use disaster::{ANSWER_ROLL_CALL_EVERY, HEARTBEAT_EVERY, UNSEEN_DISASTERS};
+pub use disaster::{ANSWER_ROLL_CALL_EVERY, HEARTBEAT_EVERY};
 pub use format::{CatalogHeader, Notice, pack_unarchived_topics, unpack_unarchived_topics};
 pub use limits::{MAX_MOVES, MAX_UNANSWERED, check_shard_count};
 pub use moves::{EpochShift, HandOver, Move, MoveId, PlacementEpoch};

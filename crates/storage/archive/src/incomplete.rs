@@ -6,15 +6,13 @@
 //! A snapshot then follows the claim, and no replay ever reads the segments that were given up.
 //!
 //! Invariant (P3): offsets, epochs and ids skip all that the later segments show to have been used,
-//! and the claim has the catalog skip disasters of which nothing has arrived. Before cluster version 4
-//! no claim can say that, so those disasters are acted out: each is a claim and a resumption.
+//! and the claim has the catalog skip disasters of which nothing has arrived.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_bucket::Bucket;
 use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Body, Catalog};
-use weir_catalog::{Command, UNSEEN_DISASTERS};
 use weir_index::{Attempt, ObjectRef};
 use weir_types::{BootId, ClusterVersion, PartitionId, ShardId};
 
@@ -119,20 +117,7 @@ impl Arrived {
     pub fn rehearse(&self, brokers: u16) -> Catalog {
         let mut catalog = self.catalog.clone();
         catalog.begin_generation(brokers, BootId(0));
-        for _ in 0..self.disasters_to_act_out() {
-            catalog.replay(resumption(&catalog)).expect("it is the next segment");
-            catalog.begin_generation(brokers, BootId(0));
-        }
         catalog
-    }
-
-    fn can_say_it_is_a_copy(&self) -> bool {
-        self.catalog.cluster_version() >= ClusterVersion::FOURTH
-    }
-
-    /// To skip them in the snapshot alone would leave an archive that cannot be replayed without it.
-    fn disasters_to_act_out(&self) -> u32 {
-        if self.can_say_it_is_a_copy() { 0 } else { UNSEEN_DISASTERS }
     }
 }
 
@@ -145,29 +130,14 @@ pub async fn restore_what_has_arrived(
     boot_id: BootId,
 ) -> Result<Catalog, ArchiveError> {
     crate::prepare_claim(bucket, &arrived.catalog).await?;
-    let archive = Archive(bucket);
-    let claim = Body::Claim { brokers, by: boot_id, from_a_copy: arrived.can_say_it_is_a_copy() };
-    let mut catalog = claim_if_unchanged(archive, arrived.catalog.clone(), claim.clone()).await?;
-    for _ in 0..arrived.disasters_to_act_out() {
-        let segment = resumption(&catalog);
-        if archive.fill(segment.clone()).await? != segment {
-            return Err(ArchiveError::GrewMeanwhile);
-        }
-        catalog.replay(segment)?;
-        catalog = claim_if_unchanged(archive, catalog, claim.clone()).await?;
-    }
+    let from_a_copy = arrived.catalog.cluster_version() >= ClusterVersion::FOURTH;
+    let claim = Body::Claim { brokers, by: boot_id, from_a_copy };
+    let mut catalog = claim_if_unchanged(Archive(bucket), arrived.catalog.clone(), claim).await?;
     for (&shard, &donor) in &arrived.stand_ins {
         write_stand_in(bucket, &mut catalog, shard, donor, Attempt(boot_id.0)).await?;
     }
-    archive.write_snapshot(&catalog).await?;
+    Archive(bucket).write_snapshot(&catalog).await?;
     Ok(catalog)
-}
-
-/// The segment that a generation would write first, if it were resumed at once.
-fn resumption(claimed: &Catalog) -> ArchiveSegment {
-    let mut resumed = claimed.clone();
-    resumed.apply(Command::Resume).expect("a generation that has just begun can be resumed");
-    resumed.segment_to_write().expect("a resumption is archived")
 }
 
 impl Stretch {

@@ -1,7 +1,6 @@
 //! The promises of the catalog and its archive, shown on a bucket in memory with time paused.
 
 mod archive;
-mod before_version_4;
 mod called_off;
 mod cluster;
 mod deletion;

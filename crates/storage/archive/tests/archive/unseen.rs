@@ -12,7 +12,7 @@ use crate::disaster::sealed;
 use crate::incomplete::{HOLE_OF_A_COPY, apply_and_archive, archive, lose, restored, snapshot};
 
 /// Returns what puts the bucket back as it is now.
-pub(crate) fn copy(cluster: &Cluster) -> impl FnOnce(&Cluster) + use<> {
+fn copy(cluster: &Cluster) -> impl FnOnce(&Cluster) + use<> {
     let objects = cluster.keys("").into_iter().map(|key| (cluster.bucket.peek(&key), key));
     let objects = Vec::from_iter(objects);
     |cluster| {
@@ -21,11 +21,11 @@ pub(crate) fn copy(cluster: &Cluster) -> impl FnOnce(&Cluster) + use<> {
     }
 }
 
-pub(crate) fn floor(cluster: &Cluster, index: usize) -> Offset {
+fn floor(cluster: &Cluster, index: usize) -> Offset {
     cluster.now().assignment(SHARD).partitions[index].floor
 }
 
-pub(crate) async fn resumed(cluster: Cluster) -> Cluster {
+async fn resumed(cluster: Cluster) -> Cluster {
     apply_and_archive(&cluster, Command::Resume).await;
     cluster
 }
@@ -237,7 +237,7 @@ async fn no_offset_is_used_again_if_a_partition_moved_between_shards_revived_aft
 #[tokio::test(start_paused = true)]
 async fn the_epoch_rises_if_a_partition_moved_between_shards_revived_after_a_restore() {
     for version in [ClusterVersion::FOURTH, ClusterVersion::THIRD] {
-        for shards in 2..=15 {
+        for shards in 2..=8 {
             let ([old, new], scans) = moved_between_revivals(version, shards).await;
             assert!(new.first_epoch(scans) > old.first_epoch(scans), "{version}, {shards} shards");
         }
@@ -247,8 +247,8 @@ async fn the_epoch_rises_if_a_partition_moved_between_shards_revived_after_a_res
 /// A known issue, so it is expected to fail.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "did not rise")]
-async fn the_epoch_rises_if_a_partition_moved_through_sixteen_revived_shards() {
-    let ([old, new], scans) = moved_between_revivals(ClusterVersion::THIRD, 16).await;
+async fn the_epoch_rises_if_a_partition_moved_through_nine_revived_shards() {
+    let ([old, new], scans) = moved_between_revivals(ClusterVersion::THIRD, 9).await;
     assert!(new.first_epoch(scans) > old.first_epoch(scans), "it did not rise");
 }
 
@@ -325,4 +325,34 @@ async fn a_copy_that_is_older_than_a_restore_from_another_copy_uses_no_offset_ag
 async fn the_hole_after_a_restore_from_a_copy_is_as_wide_as_after_any_disaster() {
     let new = resumed(restored(&sealed(2).await.0).await).await;
     assert!(floor(&new, 0) <= Offset(2) + UNSEALED_OFFSET_LIMIT, "it is wider");
+}
+
+async fn sealed_at_version_3() -> Cluster {
+    let founding = Founding { version: ClusterVersion::THIRD, ..founding(1, 3, 1) };
+    let old = Cluster::start(MemoryBucket::new(1), Catalog::found(founding), 1);
+    old.topic("scans", 1, &[("retention.ms", "-1")]);
+    old.seal(SHARD, 2).await;
+    archive(&old).await;
+    old
+}
+
+/// A known issue, so it is expected to fail.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "given out twice")]
+async fn a_copy_of_version_3_that_is_older_than_a_revival_uses_no_offset_again() {
+    let old = sealed_at_version_3().await;
+    let put_back = copy(&old);
+    let (incarnation, among, salvage) =
+        (old.now().shards()[&SHARD].incarnation, [].into(), Box::default());
+    apply_and_archive(&old, Command::Revive { shard: SHARD, incarnation, among, salvage }).await;
+    put_back(&old);
+    let new = resumed(restored(&old).await).await;
+    assert!(floor(&new, 0) > floor(&old, 0), "offsets are given out twice");
+}
+
+/// The operator reads what an old cluster has not sealed from that offset on.
+#[tokio::test(start_paused = true)]
+async fn the_latest_offset_says_where_the_records_end_until_a_copy_of_version_3_is_resumed() {
+    let new = restored(&sealed_at_version_3().await).await;
+    assert_eq!(floor(&new, 0), Offset(0));
 }
