@@ -9,7 +9,7 @@ A shard's time stays that of its last whole seal. Only the restore's snapshot ho
 
 **Tests.** `deletions_that_arrive_out_of_order_and_early_cost_no_other_topic_a_record`, `each_partition_keeps_all_before_its_own_first_late_object_and_the_cluster_goes_on` and `test_an_object_that_one_topic_lacks_costs_another_no_record`.
 
-**Cost.** Every shard with such a seal gets a stand-in for its checkpoint, and so forgets its producers, even if the older checkpoint is still there. Its groups' offsets may then lie beyond the end of a partition that lacks an object, as with any stand-in. Partitions no longer end at about the same moment, and the times that the restore gives understate most of them. One byte of each later object is asked for.
+**Cost.** Every shard with such a seal gets a stand-in for its checkpoint, which at first [forgot its producers](a-retry-after-a-stand-in.md). Its groups' offsets may then lie beyond the end of a partition that lacks an object, as with any stand-in. Partitions no longer end at about the same moment, and the times that the restore gives understate most of them. One byte of each later object is asked for.
 If `weir upgrade finish` is among what is given up, the cluster comes back at the earlier version, but with records that were sealed after it. So it still cannot be rolled back: a build of version 1 cannot read those, and says so in `weir verify`.
 
 **Still open.** The partition itself gives up its newer records: `nor_do_they_cost_their_own_partition_its_newer_records` is expected to fail. To keep them it would have to begin after the missing objects.

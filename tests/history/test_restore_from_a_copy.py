@@ -229,8 +229,13 @@ def test_a_split_that_is_given_up_leaves_no_group_that_is_listed_and_out_of_reac
     assert [name for name in wait_until(listing, "the groups") if topic.committed(name) < 0] == []
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="stored twice"), reason="a stand-in forgets its producers")
-def test_a_retry_of_a_batch_that_the_restore_kept_is_stored_once(start_cluster):
+def new_producer(broker):
+    answer = kafka.exchange(broker.kafka, kafka.frame(22, 0, struct.pack(">hi", -1, 1000)))
+    error, *id_and_epoch = struct.unpack(">hqh", answer[-12:])
+    return error == 0 and id_and_epoch
+
+
+def retry_a_batch_that_the_restore_kept(start_cluster, lacks_newer_checkpoints):
     cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
     (broker,) = cluster.brokers
     whole, lacking = Topic(cluster, "whole", partitions=1), Topic(cluster, "lacking", partitions=1)
@@ -241,22 +246,20 @@ def test_a_retry_of_a_batch_that_the_restore_kept_is_stored_once(start_cluster):
         cluster.wait_sealed()
     late = set(cluster.bucket.files()) - before
 
-    def producer_id():
-        answer = kafka.exchange(broker.kafka, kafka.frame(22, 0, struct.pack(">hi", -1, 1000)))
-        error, *id_and_epoch = struct.unpack(">hqh", answer[-12:])
-        return error == 0 and id_and_epoch
-
     record = kafka.record(whole.value_of(7, whole.record_size))
-    batch = kafka.batch(record, sequence=(*wait_until(producer_id, "a producer id"), 0))
+    batch = kafka.batch(record, sequence=(*wait_until(lambda: new_producer(broker), "a producer id"), 0))
 
     def send():
         wait_until(lambda: kafka.produce(broker, whole.name, 0, batch) == 0, "the batch to be taken")
 
+    checkpoints = set(cluster.bucket.files("*.checkpoint"))
     send()
     wait_until(lambda: cluster.verify()["records"] == 3, "every record to be sealed")
     for process in [broker, cluster.bucket]:
         process.kill()
     broker.wipe()
+    if lacks_newer_checkpoints:
+        late |= set(cluster.bucket.files("*.checkpoint")) - checkpoints
     for path in late:
         path.unlink()
     cluster.bucket.restart()
@@ -266,6 +269,44 @@ def test_a_retry_of_a_batch_that_the_restore_kept_is_stored_once(start_cluster):
     weir("resume", f"--admin={broker.admin}")
     send()
     assert whole.read() == {0: {0: 7}}, "it is stored twice"
+
+
+def test_a_retry_of_a_batch_that_the_restore_kept_is_stored_once(start_cluster):
+    retry_a_batch_that_the_restore_kept(start_cluster, lacks_newer_checkpoints=False)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="stored twice"), reason="only checkpoints know producers")
+def test_so_is_one_of_a_batch_that_is_newer_than_every_checkpoint_in_the_copy(start_cluster):
+    retry_a_batch_that_the_restore_kept(start_cluster, lacks_newer_checkpoints=True)
+
+
+def test_a_retry_of_a_batch_that_the_restore_gave_up_is_stored(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
+    (broker,) = cluster.brokers
+    topic = Topic(cluster, partitions=1)
+    producer = wait_until(lambda: new_producer(broker), "a producer id")
+
+    def send(number):
+        batch = kafka.batch(kafka.record(topic.value_of(number, topic.record_size)), sequence=(*producer, number))
+        wait_until(lambda: kafka.produce(broker, topic.name, 0, batch) == 0, "the batch to be taken")
+
+    for number in range(2):
+        before = set(cluster.bucket.files())
+        send(number)
+        wait_until(lambda number=number: cluster.verify()["records"] > number, "its seal")
+    for process in [broker, cluster.bucket]:
+        process.kill()
+    broker.wipe()
+    for path in set(cluster.bucket.files()) - before:
+        path.unlink()
+    cluster.bucket.restart()
+    assert "takes its producers" in weir(*RESTORE, FLAG, "--brokers=1", f"--config={cluster.dir}/broker-0.toml")
+    broker.restart()
+    assert topic.read() == {0: {0: 0}}
+    weir("resume", f"--admin={broker.admin}")
+    send(0)
+    send(1)
+    assert list(topic.read()[0].values()) == [0, 1]
 
 
 def test_a_copy_that_is_older_than_a_revival_uses_no_offset_again(start_cluster, tmp_path):

@@ -182,13 +182,13 @@ fn print_what_is_skipped(arrived: &Arrived) {
     }
     for (shard, donor) in stand_ins {
         let groups = match donor {
-            Some(donor) => format!("takes its groups' offsets from {}", donor.key),
-            None => "loses its groups' offsets".into(),
+            Some(donor) => {
+                format!("takes its producers and its groups' offsets from {}", donor.key)
+            }
+            None => "loses its producers and its groups' offsets".into(),
         };
         let or = if arrived.keeps_later_records { ", or that does not fit" } else { "" };
-        println!(
-            "  shard {shard} lacks its checkpoint{or}: it forgets its producers, and {groups}"
-        );
+        println!("  shard {shard} lacks its checkpoint{or}: it {groups}");
     }
 }
 

@@ -1,7 +1,7 @@
 //! Checkpoints that a restore makes up, for shards whose newest is not in the bucket.
 //!
-//! A *stand-in* has the partitions' ends from the catalog, and the groups from a *donor*: the newest
-//! checkpoint of that shard which is there, whether the archive names it or not.
+//! A *stand-in* has the partitions' ends from the catalog, and groups and producers from a *donor*: the
+//! newest checkpoint of that shard which is there, whether the archive names it or not.
 
 use std::collections::BTreeMap;
 
@@ -85,8 +85,10 @@ pub(crate) async fn write_stand_in(
     let sealed_end = |partition| catalog.history().sealed_end(partition);
     let (assignment, shards) = (catalog.assignment(shard), catalog.recorded_until().count());
     let is_kept_before = |group: &str| catalog.keeps_group_before(group, shard);
+    let is_in_a_hole = |partition, offset| catalog.past_holes(partition, offset) != offset;
+    let donor = donor.as_deref();
     let state =
-        stand_in_checkpoint(assignment, shards, is_kept_before, sealed_end, donor.as_deref())
+        stand_in_checkpoint(assignment, shards, is_kept_before, sealed_end, is_in_a_hole, donor)
             .map_err(|why| ArchiveError::Unreadable { key: lost.to_string(), why })?;
     let seal = upload(bucket, lost.range, attempt, Layout::new(Vec::new(), None), state).await?;
     catalog.replace_checkpoint(seal.checkpoint);

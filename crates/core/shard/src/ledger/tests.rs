@@ -1,6 +1,7 @@
 mod amendments;
 mod limits;
 mod moves;
+mod stand_ins;
 
 use weir_catalog::{MoveRole, PartitionAssignment};
 use weir_group::{Committed, GroupChange};

@@ -34,10 +34,19 @@ pub(crate) struct Snapshot {
 impl Snapshot {
     pub fn find(&self, batch: Sequence, content: Content) -> Option<(Offset, i32)> {
         let (base, earlier_by) = self.before.get(&batch.producer)?.find(batch, content)?;
-        let moved =
-            |base: Offset, &from| if base >= from { base + UNSEALED_OFFSET_LIMIT } else { base };
-        Some((self.moved_from.iter().fold(base, moved), earlier_by))
+        Some((moved(base, &self.moved_from), earlier_by))
     }
+
+    pub fn keep_batches(&mut self, is_kept: impl Fn(Offset) -> bool) {
+        let is_kept = |base| is_kept(moved(base, &self.moved_from));
+        Arc::make_mut(&mut self.before).retain(|_, producer| producer.go_back_to(is_kept));
+    }
+}
+
+/// Where the batch that went to `base` lies after those revivals.
+fn moved(base: Offset, moved_from: &[Offset]) -> Offset {
+    let past = |base: Offset, &from| if base >= from { base + UNSEALED_OFFSET_LIMIT } else { base };
+    moved_from.iter().fold(base, past)
 }
 
 impl EarlierLeaders {

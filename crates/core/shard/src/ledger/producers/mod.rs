@@ -246,6 +246,14 @@ impl Producers {
         self.evicted.records_moved(from);
     }
 
+    /// Forgets every batch but those whose first offset `is_kept`. To take the retry of a lost one for
+    /// a duplicate would lose it for good.
+    pub fn keep_batches(&mut self, is_kept: impl Fn(Offset) -> bool) {
+        Arc::make_mut(&mut self.known).retain(|_, producer| producer.go_back_to(&is_kept));
+        let snapshots = self.earlier.0.iter_mut().chain(&mut self.evicted.0);
+        snapshots.for_each(|snapshot| snapshot.keep_batches(&is_kept));
+    }
+
     fn begin_again(&mut self, end: Offset, before: Table<Producer>) {
         self.leader_began = Some(end);
         self.earlier.leader_changed(before);

@@ -121,6 +121,17 @@ impl Producer {
         (self.base, self.last_seen) = (base, now);
     }
 
+    /// Takes its newest batches back until each that is left `is_kept`. Returns whether any is left.
+    pub fn go_back_to(&mut self, is_kept: impl Fn(Offset) -> bool) -> bool {
+        while !self.recent().all(|it| is_kept(it.base)) {
+            let ([newest, a, b, c, d], [step, p, q, r]) = (self.batches, self.steps_back);
+            (self.batches, self.steps_back) = ([a, b, c, d, Content::default()], [p, q, r, 0]);
+            self.next = wrapped(self.next.wrapping_sub_unsigned(newest.count));
+            self.base = Offset(self.base.0.saturating_sub(step.into()));
+        }
+        self.recent().next().is_some()
+    }
+
     #[inline]
     pub fn overlap_left(&self, now: Uptime) -> u16 {
         u32::from(self.overlaps_for).saturating_sub(now.0.saturating_sub(self.last_seen.0)) as u16

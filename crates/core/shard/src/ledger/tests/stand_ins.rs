@@ -1,0 +1,78 @@
+use std::ops::Range;
+
+use super::*;
+
+const HOLE: u64 = UNSEALED_OFFSET_LIMIT;
+
+/// The stand-in for a partition that is restored up to `end`, after its cluster has been resumed.
+fn resumed(donor: &Ledger, end: u64, hole: Range<u64>) -> Ledger {
+    let told = |version, floor| {
+        let (start, placement_epoch) = Default::default();
+        let scans = PartitionAssignment { id: SCANS, start, floor: Offset(floor), placement_epoch };
+        ShardAssignment { writable: true, partitions: vec![scans], ..assignment(version, &[0]) }
+    };
+    let (donor, is_in_a_hole) = (format::encode(donor), |_, at: Offset| hole.contains(&at.0));
+    let (first, end_of) = (told(2, hole.end), |_| Offset(end));
+    let bytes = crate::stand_in_checkpoint(first, 1, |_| false, end_of, is_in_a_hole, Some(&donor));
+    let mut ledger: Ledger = format::decode(&bytes.unwrap()).unwrap();
+    ledger.adopt(told(3, end + 8 * HOLE));
+    ledger
+}
+
+/// The offset that a retry is answered with, if it is taken for a duplicate.
+fn first_copy(ledger: &Ledger, producer: u64, first: i32) -> Option<u64> {
+    let sequence = Sequence { producer: ProducerId(producer), epoch: 0, first };
+    let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build();
+    match ledger.clone().append(SCANS, &batch.strip().header, batch.fingerprint()) {
+        AppendOutcome::Duplicate(it) => Some(it.base.0),
+        _ => None,
+    }
+}
+
+#[test]
+fn a_retry_is_a_duplicate_just_if_the_restore_kept_its_batch() {
+    // Two producers take turns, so their rows come to lie in each of the three tables.
+    let batches = Vec::from_iter((0..5).flat_map(|first| [(7, first), (8, first)]));
+    for (new_leader_at, evicts) in [(0, false), (4, false), (7, false), (0, true), (4, true)] {
+        let mut donor = with_scans();
+        for (at, &(producer, first)) in batches.iter().enumerate() {
+            if at == new_leader_at {
+                donor.leader_changed();
+            }
+            assert!(takes(&mut donor, producer, first));
+        }
+        if evicts {
+            donor.evict_producers(&[(SCANS, Rows { known: 1, temporary: 8 })], 4);
+            assert_eq!(donor.evicted_rows, 1);
+        }
+        for end in 0..=11 {
+            let ledger = resumed(&donor, end, 0..0);
+            for (at, &(producer, first)) in (0..).zip(&batches) {
+                assert_eq!(first_copy(&ledger, producer, first), (at < end).then_some(at));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_producer_goes_on_from_a_batch_that_was_given_up_or_from_one_after_it() {
+    let mut donor = with_scans();
+    assert!((0..4).all(|first| takes(&mut donor, 7, first)));
+    for first in 2..=4 {
+        let mut ledger = resumed(&donor, 2, 0..0);
+        assert!((0..3).any(|_| takes(&mut ledger, 7, first)) && takes(&mut ledger, 7, first + 1));
+    }
+}
+
+#[test]
+fn nor_is_a_batch_kept_that_an_earlier_revival_lost() {
+    let mut donor = with_scans();
+    assert!((0..4).all(|first| takes(&mut donor, 7, first)));
+    let copies = |ledger: Ledger| [0, 1, 2, 3].map(|first| first_copy(&ledger, 7, first));
+    // The revival saved one more record, after its hole. This donor knows nothing of that.
+    assert_eq!(copies(resumed(&donor, HOLE + 3, 2..HOLE + 2)), [Some(0), Some(1), None, None]);
+
+    donor.skip_a_hole([(SCANS, Offset(2))].into_iter());
+    let with_the_saved = [Some(0), Some(1), Some(HOLE + 2), None];
+    assert_eq!(copies(resumed(&donor, HOLE + 3, 2..HOLE + 2)), with_the_saved);
+}
