@@ -12,6 +12,7 @@ mod late_claims;
 mod moves;
 mod ownership;
 mod revival;
+mod splits;
 mod storm;
 mod unseen;
 mod verify;

@@ -1,0 +1,70 @@
+//! A copy that stops after shards were added, but before the catalog has heard of their split.
+
+use prost::Message;
+use weir_archive::Arrived;
+use weir_bucket::{download_checkpoint, upload};
+use weir_catalog::Command;
+use weir_group::{Charge, Committed, GroupChange, Groups};
+use weir_index::{Attempt, Layout, Seal};
+use weir_proto::shard::Ledger;
+use weir_shard::Shard;
+use weir_types::format::Format;
+use weir_types::{LogIndex, PartitionId, ShardId, TopicId};
+
+use crate::cluster::{Cluster, SHARD};
+use crate::disaster::sealed;
+use crate::incomplete::{apply_and_archive, restored};
+
+const ADDED: ShardId = ShardId(1);
+/// Its route goes from shard 0 to shard 1.
+const GROUP: &str = "sorters";
+
+fn commit() -> GroupChange {
+    let offsets = vec![(PartitionId::new(TopicId(0), 0), Committed::default())];
+    let charge = Charge::default();
+    GroupChange::Commit { group: GROUP.into(), charge, from_member: false, offsets }
+}
+
+fn split(shards: u16) -> GroupChange {
+    GroupChange::Split { shard: SHARD, shards }
+}
+
+async fn seal(cluster: &Cluster, shard: ShardId, changes: &[GroupChange]) -> Seal {
+    let mut groups = Groups::default();
+    changes.iter().for_each(|change| drop(groups.apply(change)));
+    let empty = Ledger::decode(Shard::first_checkpoint()).unwrap();
+    let state = Ledger { groups: Some(groups.to_proto()), ..empty }.encode_to_vec().into();
+    let (seal, nothing) = (cluster.upload(shard).await, Layout::new(Vec::new(), None));
+    let whole = upload(&cluster.bucket, seal.range, Attempt(1), nothing, state).await.unwrap();
+    let seal = Seal { checkpoint: whole.checkpoint, ..seal };
+    apply_and_archive(cluster, Command::Seal(seal.clone())).await;
+    seal
+}
+
+/// Which shards have the group, if it began on the added one, and the newest checkpoint of the
+/// first that has arrived knows only of these changes.
+async fn holders(changes: &[GroupChange]) -> [bool; 2] {
+    let (mut old, _) = sealed(2).await;
+    old.config.segments_per_snapshot = 1000;
+    apply_and_archive(&old, Command::AddShards { total: 2, among: [].into() }).await;
+    let late = seal(&old, SHARD, changes).await;
+    seal(&old, ADDED, &[commit()]).await;
+    late.objects().iter().for_each(|it| old.bucket.replace(&it.key.to_string(), None));
+
+    assert!(Arrived::find(&old.bucket).await.unwrap().stand_ins.contains_key(&ADDED));
+    let (catalog, mut holders) = (restored(&old).await.now(), [false; 2]);
+    for (holds, shard) in holders.iter_mut().zip([SHARD, ADDED]) {
+        let checkpoint = catalog.history().checkpoint(shard).unwrap();
+        let state = download_checkpoint(&old.bucket, &checkpoint).await.unwrap();
+        *holds = Shard::restore(LogIndex(0), state).unwrap().groups().names().eq([GROUP]);
+    }
+    holders
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_is_restored_only_on_the_shard_that_its_requests_reach() {
+    assert_eq!(holders(&[split(2)]).await, [false, true], "the first shard knows of its split");
+    assert_eq!(holders(&[commit()]).await, [true, false], "it was deleted, and began again");
+    assert_eq!(holders(&[]).await, [false, false], "its next commit would begin it on the first");
+    assert_eq!(holders(&[split(3)]).await, [false, false], "that split is given up");
+}
