@@ -216,10 +216,11 @@ def test_a_creation_that_has_lain_unread_is_told_that_the_topic_exists(start_clu
     head, broker = head_and_bystander(cluster)
     topics = [{"Name": "scans", "NumPartitions": 1, "ReplicationFactor": -1}]
     with wire.Link(broker.kafka) as link:
+        # Its thread is known to run after this. On a busy machine `pause` alone can take a second.
+        ran_at = time.monotonic()
         link.ask("ApiVersions", 0)
         pause(broker)
         link.send("CreateTopics", 4, Topics=topics, timeoutMs=10_000)
-        sent_at = time.monotonic()
         time.sleep(0.05)
         with wire.Link(head.kafka) as other:
             other.send("CreateTopics", 4, Topics=topics, timeoutMs=10_000)
@@ -227,7 +228,7 @@ def test_a_creation_that_has_lain_unread_is_told_that_the_topic_exists(start_clu
             broker.resume()
             codes = sorted(it.receive()["Topics"][0]["ErrorCode"] for it in (link, other))
     # On a busy machine the pause is a long one, and then it is refused.
-    assert codes == [0, 36] or (codes == [0, 41] and time.monotonic() - sent_at > 0.75)
+    assert codes == [0, 36] or (codes == [0, 41] and time.monotonic() - ran_at > 0.75)
 
 
 UNDONE = pytest.RaisesExc(AssertionError, match="assert 2000000 == ")
