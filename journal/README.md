@@ -134,6 +134,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Testing the whole on real processes](real-process-tests.md). What the binary showed that no crate had.
 - [Checking the promises from outside, with real clients and faults](chaos.md).
 - [Checking the promises at full load](checking-at-full-load.md). Digests in place of records, and machines in place of relays.
+- [Long waits in chaos runs](long-waits-in-chaos-runs.md). Which are the harness's, and how near the tests come to their limits.
 - [The load generator](load-generator.md). Two million checked records a second.
 - [The local bucket: fast, and polite to the logs](local-bucket.md).
 - [Why the disk delays threads that never touch it](wandering-threads.md).
@@ -148,6 +149,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [The runbook for a full log stopped at the first broker](the-gate-in-an-outage.md).
 - [A rolling restart went on past a broker that alone uploaded too slowly](the-gate-and-one-slow-broker.md).
 - [A broker whose large PUTs alone fail keeps its leads](a-broker-whose-large-puts-fail.md).
+- [A thin link lost a limping broker's resets](a-reset-that-a-thin-link-lost.md).
 - [After half of the brokers were lost, nothing was rebuilt](repairs-after-half-were-lost.md).
 - [A cluster that shrank kept a fourth voter](a-fourth-voter.md).
 - [Drains that were accepted never ended](drains-that-never-ended.md).

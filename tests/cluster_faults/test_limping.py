@@ -1,16 +1,24 @@
 """A broker that is slow, but never silent for long enough to lose an election."""
 
 import contextlib
+import ctypes
 import os
 import select
 import signal
+import socket
+import struct
 import threading
 import time
+from pathlib import Path
+
+import pytest
 
 import raw_kafka
 from chaos.network import Network, put_relays_between
 from cluster import wait_until
 from traffic import Topic
+
+SO_ATTACH_FILTER, SO_DETACH_FILTER, BPF_RETURN = 26, 27, 6
 
 
 @contextlib.contextmanager
@@ -95,3 +103,38 @@ def test_a_broker_whose_link_is_slow_hangs_up_on_its_clients(start_cluster, port
             topic.wait_for_progress()
             network.delays.clear()
         topic.check()
+
+
+@contextlib.contextmanager
+def losing_packets(connection):
+    """The kernel drops every packet that comes for it, before TCP sees that."""
+    keep_nothing = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RETURN, 0, 0, 0))
+    connection.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(keep_nothing)))
+    yield
+    connection.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
+
+
+# Not strict: a broker that stalls between its log's line and the reset sends that over the mended link.
+@pytest.mark.xfail(strict=False, raises=(AssertionError, OSError), reason="the end of the stream and the reset are each sent only once")
+def test_a_client_learns_of_the_hang_up_once_a_link_that_lost_it_is_mended(start_cluster, ports):
+    cluster = start_cluster(shards=3)
+    victim, witness, _ = cluster.brokers
+    for broker in cluster.brokers:
+        broker.kill()
+    with contextlib.closing(Network()) as network:
+        put_relays_between(network, {it.id: (it, cluster.peer_port(it)) for it in cluster.brokers}, ports)
+        for broker in cluster.brokers:
+            broker.restart()
+        cluster.wait_in_sync()
+        wait_until(lambda: victim.id in leaders(witness)[1:], "the victim to lead a shard")
+        hang_ups = lambda: Path(victim.log).read_text().count("resets its clients' connections")
+        # As a producer with five requests in flight: it sends nothing that would draw another reset.
+        with raw_kafka.connect(victim.kafka) as stuck:
+            stuck.sendall(raw_kafka.sized(b"\0\x12\0\0\0\0\0\1" + raw_kafka.string("stuck")))
+            assert stuck.recv(1 << 16)
+            with losing_packets(stuck):
+                before, network.delays[victim.id] = hang_ups(), 0.1
+                wait_until(lambda: hang_ups() > before, "the victim to hang up", seconds=30)
+                time.sleep(1.5)
+                network.delays.clear()
+            assert select.select([stuck], [], [], 5)[0], "the client waits on a connection that the broker has forgotten"
