@@ -16,4 +16,4 @@ That delays erasure for some small topics, where the other stopped every produce
 **Test.** `test_thousands_of_small_topics_do_not_take_a_put_each`, and `topics_that_expire_lie_apart_as_far_as_the_puts_can_be_afforded`.
 
 **That system test once failed with no fault of Weir's.** It took for granted that 2,000 records are sent within one `seal.interval`. On a busy machine they took two ranges, of 513 objects each.
-It now allows its 1,000 objects for each interval that the sending took, and for no single range more. If the sending takes under one interval, it asks what it did before.
+It now allows its 1,000 objects for each interval that the sending took, and 666 for any one range. If the sending takes under one interval, that asks more than before. If it takes over three, a range has too few topics to show the bug.

@@ -34,5 +34,5 @@ def test_thousands_of_small_topics_do_not_take_a_put_each(start_cluster, retenti
     cluster.wait_sealed()
     new = set(cluster.bucket.files()) - before
     assert len(new) < ranges * TOPICS / 2
-    assert max(Counter(it.stem for it in new).values()) < TOPICS / 2
+    assert max(Counter(it.stem for it in new).values()) < TOPICS / 3
     assert cluster.verify()["records"] == 2 * TOPICS
