@@ -1,13 +1,15 @@
-# A restore from a copy left a group in two shards
+# A restore from a copy can leave a group in two shards
 
-**How it showed.** A copy lacked a data object that was sealed just after `weir add-shards`, and shard 0's checkpoints from then on. After `weir restore --skip-missing`, a group that had begun on the new shard had no offsets. It committed, and was then listed twice.
+**How it shows.** A copy lacked a data object that was sealed just after `weir add-shards`, and shard 0's checkpoints from then on. After `weir restore --skip-missing`, a group that had begun on the new shard had no offsets. It committed, and was then listed twice.
 
-**Cause.** The restored catalog had the new shard but not the split, and shard 0 had not either. So requests went to shard 0, where the group began again, and the next split kept it there. But the new shard's stand-in had the group too.
-[The rule for such groups](a-group-out-of-reach-after-a-restore.md) knew only of splits that the catalog had.
+**Cause.** The restored catalog has the new shard but not the split, and shard 0 has not either. So until shard 0 splits again, requests go there. A group that begins there meanwhile, or that its checkpoint still has, stays there. But the new shard's stand-in has the group too.
+[The rule for such groups](a-group-out-of-reach-after-a-restore.md) knows only of splits that the catalog has.
 
-**Fix.** Every stand-in leaves out each group whose name stays on an earlier shard, going by the newer of each shard's two splits: the catalog's, and that of the checkpoint which the shard will begin with.
+**What was tried.** In 52277349 every stand-in left out each group whose name stayed on an earlier shard, going by the catalog's splits and those of the checkpoints.
 
-**Test.** `a_group_is_restored_only_on_the_shard_that_its_requests_reach`.
+**Why it was undone.** Shard 0 splits again by itself, as soon as the restored shards have started, and the new shard's groups then have their offsets. That rule dropped them all, to spare a few a second listing, and those few lost their offsets either way.
+With each of two such copies, all four groups of the new shard had their offsets without the rule, and none with it. The command still said that the shard takes its groups' offsets from a checkpoint.
 
-**Cost.** Such a group began after the restore's times, and loses its offsets, as the command says it may. Before, it got them back with the next split, unless it had committed by then.
-The restore reads the earlier shards' checkpoints once more. No format changes.
+**Still open.** A cure would have to make the split during the restore, so that no request comes before it. That was not built.
+
+**Tests.** `a_group_is_restored_only_on_the_shard_that_its_requests_reach` is expected to fail. `a_group_of_an_added_shard_keeps_its_offsets_though_its_split_is_lost` fails with the rule.

@@ -13,4 +13,5 @@ The resumption's hole then leaves those rows good only for retries, as after any
 **Cost.** A stand-in is as large as other checkpoints. No format changes.
 
 **Still open.** A donor that is older than a batch knows nothing of it, and there may be no donor at all: `test_so_is_one_of_a_batch_that_is_newer_than_every_checkpoint_in_the_copy` is expected to fail.
+By reading, neither does one from after its partition moved away, if the restore gives that move up.
 To give up every record that is newer than the donor would cure that, but lose records that have arrived, which is worse.

@@ -2,7 +2,6 @@
 //!
 //! Invariant (P7): a name that a shard has passed on never comes back to it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use weir_group::Split;
@@ -18,17 +17,10 @@ impl Catalog {
         self.shards.contains_key(&shard).then_some(shard)
     }
 
-    /// Whether the name stays on an earlier shard, even once the splits that are `logged` are recorded.
-    pub fn keeps_group_before(
-        &self,
-        group: &str,
-        shard: ShardId,
-        logged: &BTreeMap<ShardId, Split>,
-    ) -> bool {
-        // Of two for as many shards, the last is taken.
-        let both = |shard| logged.get(&shard).into_iter().chain(self.group_split(shard));
-        let newer = |shard| both(shard).max_by_key(|split| split.shards);
-        weir_group::shard_of(group, self.founding.shards, newer) < shard
+    /// Whether an earlier shard has split for this one, and kept the name all the same.
+    pub fn keeps_group_before(&self, group: &str, shard: ShardId) -> bool {
+        let holder = weir_group::shard_of(group, self.founding.shards, |it| self.group_split(it));
+        holder < shard && self.group_split(holder).is_some_and(|split| shard.0 < split.shards)
     }
 
     pub fn group_split(&self, shard: ShardId) -> Option<&Split> {

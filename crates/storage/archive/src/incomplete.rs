@@ -19,7 +19,7 @@ use weir_types::{BootId, ClusterVersion, PartitionId, ShardId};
 use crate::late_objects::LateObjects;
 use crate::replay::starting_point;
 use crate::restore::claim_if_unchanged;
-use crate::stand_ins::{find_donors, is_absence, logged_splits, write_stand_in};
+use crate::stand_ins::{find_donors, is_absence, write_stand_in};
 use crate::store::Archive;
 
 const PARALLEL_READS: usize = 32;
@@ -129,13 +129,12 @@ pub async fn restore_what_has_arrived(
     brokers: u16,
     boot_id: BootId,
 ) -> Result<Catalog, ArchiveError> {
-    let splits = logged_splits(bucket, &arrived.catalog, &arrived.stand_ins).await?;
     crate::prepare_claim(bucket, &arrived.catalog).await?;
     let from_a_copy = arrived.catalog.cluster_version() >= ClusterVersion::FOURTH;
     let claim = Body::Claim { brokers, by: boot_id, from_a_copy };
     let mut catalog = claim_if_unchanged(Archive(bucket), arrived.catalog.clone(), claim).await?;
     for (&shard, &donor) in &arrived.stand_ins {
-        write_stand_in(bucket, &mut catalog, shard, donor, &splits, Attempt(boot_id.0)).await?;
+        write_stand_in(bucket, &mut catalog, shard, donor, Attempt(boot_id.0)).await?;
     }
     Archive(bucket).write_snapshot(&catalog).await?;
     Ok(catalog)

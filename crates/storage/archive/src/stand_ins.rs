@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 
 use weir_bucket::{Bucket, download_checkpoint, retry, upload};
 use weir_catalog::{ArchiveError, Catalog};
-use weir_group::Split;
 use weir_index::{
     Attempt, Kind, Layout, OBJECTS, ObjectKey, ObjectRef, RangeName, ReadFailure, SPREAD,
 };
@@ -71,34 +70,11 @@ pub(crate) async fn find_donors(
     Ok(donors)
 }
 
-/// The splits that the restored shards will begin with. The catalog may not have heard of them.
-pub(crate) async fn logged_splits(
-    bucket: &dyn Bucket,
-    catalog: &Catalog,
-    donors: &BTreeMap<ShardId, Option<ObjectRef>>,
-) -> Result<BTreeMap<ShardId, Split>, ArchiveError> {
-    let (shards, mut splits) = (catalog.recorded_until().count(), BTreeMap::new());
-    // Only a later shard's stand-in asks.
-    let last = donors.keys().last();
-    for shard in catalog.history().shards().filter(|it| Some(it) < last) {
-        let own = catalog.history().checkpoint(shard);
-        let Some(checkpoint) = donors.get(&shard).copied().unwrap_or(own) else { continue };
-        let state = download_checkpoint(bucket, &checkpoint).await.map_err(archive_error)?;
-        if let Ok(restored) = Shard::restore(checkpoint.key.range.to, state)
-            && usize::from(restored.groups().split().shards) <= shards
-        {
-            splits.insert(shard, restored.groups().split().clone());
-        }
-    }
-    Ok(splits)
-}
-
 pub(crate) async fn write_stand_in(
     bucket: &dyn Bucket,
     catalog: &mut Catalog,
     shard: ShardId,
     donor: Option<ObjectRef>,
-    splits: &BTreeMap<ShardId, Split>,
     attempt: Attempt,
 ) -> Result<(), ArchiveError> {
     let lost = catalog.history().checkpoint(shard).expect("it was found missing").key;
@@ -108,7 +84,7 @@ pub(crate) async fn write_stand_in(
     };
     let sealed_end = |partition| catalog.history().sealed_end(partition);
     let (assignment, shards) = (catalog.assignment(shard), catalog.recorded_until().count());
-    let is_kept_before = |group: &str| catalog.keeps_group_before(group, shard, splits);
+    let is_kept_before = |group: &str| catalog.keeps_group_before(group, shard);
     let is_in_a_hole = |partition, offset| catalog.past_holes(partition, offset) != offset;
     let donor = donor.as_deref();
     let state =
