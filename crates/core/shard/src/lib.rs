@@ -13,7 +13,7 @@
 //! | commands and checkpoints as bytes | `format` |
 //! | what a client is told | `answer` |
 //! | the leader's records in memory, and a follower's for its readers | `tail` |
-//! | the way to the bucket | `sealer`, `recorded` |
+//! | the way to the bucket | `sealer` |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -27,7 +27,6 @@ mod ledger;
 mod packing;
 mod prefetch;
 mod proposal_queue;
-mod recorded;
 mod refused;
 mod room;
 mod salvage;

@@ -41,6 +41,8 @@ pub struct Broker {
     /// Without one, each job finds an empty bucket.
     pub bucket: Option<Arc<MemoryBucket>>,
     has_archived: bool,
+    /// Its bucket passes the check, though it lacks the archive that its catalog knows of.
+    pub trusts_its_bucket: bool,
     /// What the node is told in place of the log's own word.
     pub pretended_space: Option<Space>,
     /// While this is `Some`, the bucket is down, and uploads wait here.
@@ -73,14 +75,17 @@ fn open_with(
 }
 
 pub fn founding() -> Vec<(LogId, Change)> {
-    let founding = Founding {
+    first_changes(ME, &founded_catalog())
+}
+
+fn founded_catalog() -> Catalog {
+    Catalog::found(Founding {
         cluster: ClusterId(1),
         brokers: 1,
         shards: 1,
         replicas: 1,
         version: ClusterVersion::NEWEST,
-    };
-    first_changes(ME, &Catalog::found(founding))
+    })
 }
 
 pub fn founded_disk() -> MemoryDisk {
@@ -177,6 +182,7 @@ impl Broker {
             held_catalog_flushes: None,
             bucket: None,
             has_archived: false,
+            trusts_its_bucket: false,
             pretended_space: None,
             held_uploads: None,
             spared: None,
@@ -219,11 +225,19 @@ impl Broker {
         for (owner, job) in round.blocking_jobs {
             self.node.post(self.now, owner.done(run_blocking(job, &self.log.reader())));
         }
-        for (owner, job) in round.bucket_jobs {
+        for (owner, mut job) in round.bucket_jobs {
             if self.claims_hang && matches!(job, job::BucketJob::ClaimCleanStop { .. }) {
                 continue;
             }
-            let is_download = matches!(job, job::BucketJob::DownloadCheckpoint { .. });
+            let is_download = matches!(
+                job,
+                job::BucketJob::DownloadCheckpoint { .. } | job::BucketJob::DownloadSeed { .. }
+            );
+            if let job::BucketJob::Check(job::CheckJob::Own(catalog, _)) = &mut job
+                && self.trusts_its_bucket
+            {
+                *catalog = founded_catalog().into();
+            }
             let Some(job) = self.bucket_jobs.admit(job) else { continue };
             if let Some(bucket) = self.bucket.as_ref().filter(|_| is_download) {
                 bucket.set_faults(Faults::default());
@@ -241,7 +255,7 @@ impl Broker {
 
     async fn upload(&mut self, owner: Address, job: AdmittedJob) {
         // An archive that is only pretended must not be looked for.
-        let denied = self.has_archived && !job.is_upload();
+        let denied = self.has_archived && !self.trusts_its_bucket && !job.is_upload();
         let bucket = self.bucket.clone().unwrap_or_else(|| Arc::new(MemoryBucket::new(1)));
         bucket.set_faults(Faults { denied, ..Faults::default() });
         self.node.post(self.now, owner.done(job.run(&*bucket, Timestamp(0)).await));

@@ -9,6 +9,7 @@ mod old_disks;
 mod placement;
 mod producers;
 mod reading;
+mod restores;
 mod room;
 mod stale_catalog;
 mod survivor;

@@ -136,13 +136,7 @@ impl ShardLeader {
         }
     }
 
-    pub fn poll(
-        &mut self,
-        turn: &mut Turn,
-        shard: &Shard,
-        replica: &mut Replica,
-        has_diverged: bool,
-    ) {
+    pub fn poll(&mut self, turn: &mut Turn, shard: &Shard, replica: &mut Replica) {
         let checkpoints = shard.checkpoints.memory().min(memory::for_checkpoints(replica.memory()));
         let evicted = memory::for_evicted_rows(replica.memory(), shard.evicted_rows());
         self.tail.budget = replica.memory().applied - checkpoints - evicted;
@@ -155,7 +149,7 @@ impl ShardLeader {
         // The catalog's copy here may be too old to know this incarnation, and then has no say.
         let (id, incarnation) = (self.id, self.incarnation);
         if turn.catalog.shards().get(&id).is_some_and(|info| info.incarnation == incarnation)
-            && !has_diverged
+            && !sealing::has_diverged(turn.catalog, id, incarnation, shard)
         {
             self.follow_the_catalog(turn, shard, replica);
             self.coordination.keep_house(turn, id, incarnation, shard);

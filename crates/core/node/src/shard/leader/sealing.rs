@@ -165,6 +165,22 @@ impl Sealing {
     }
 }
 
+/// Whether the bucket's history ends where this log has no cut, and so came from another log, such as
+/// an old disk's. Nothing of this one can then be sealed, and nothing of it may be dropped as sealed.
+pub(crate) fn has_diverged(
+    catalog: &Catalog,
+    id: ShardId,
+    incarnation: Incarnation,
+    shard: &Shard,
+) -> bool {
+    catalog.history().last_recorded(id).is_some_and(|end| {
+        shard.sealed_through() < end.index
+            && end.index <= shard.last_cut()
+            && shard.range(end.index).is_none_or(|range| range.to != end)
+            && catalog.shards().get(&id).is_some_and(|it| it.incarnation == incarnation)
+    })
+}
+
 pub(crate) fn range_name(
     catalog: &Catalog,
     shard: ShardId,

@@ -6,7 +6,6 @@
 
 mod applying;
 mod checkpoints;
-mod divergence;
 mod draining;
 mod following;
 mod in_flight;
@@ -21,7 +20,6 @@ use weir_raft::{DamagedPart, ReadRound, Replica, Trouble};
 use weir_shard::{ProposalQueue, RecentEntries, Shard};
 use weir_types::{BrokerId, Incarnation, LogId, LogIndex, Moment, Position, ShardId, Term, Ticket};
 
-use self::divergence::DivergenceCheck;
 use self::draining::Draining;
 use self::in_flight::InFlight;
 use self::lost_checkpoint::CheckpointDownload;
@@ -30,6 +28,7 @@ use crate::interface::message::EndsRequest;
 use crate::interface::outbox::ReplySlot;
 use crate::interface::query::Query;
 use crate::shard::follower::ShardFollower;
+use crate::shard::leader::sealing::has_diverged;
 use crate::shard::leader::{Reader, ShardLeader};
 use crate::shard::turn::Turn;
 use crate::{Holding, LogReport, NodeConfig, Refusal, Reply};
@@ -56,9 +55,8 @@ pub(crate) struct ShardReplica {
     /// A term that it won with a log that ends before the shard's recorded history, and the round
     /// that shows whether it still led once it had seen that.
     outdated_in: Option<(Term, ReadRound)>,
-    /// See [`DivergenceCheck`]. It takes no records, but goes on serving those that only it has.
+    /// See [`has_diverged`]. It takes no records, but goes on serving those that only it has.
     has_diverged: bool,
-    divergence: DivergenceCheck,
     download: CheckpointDownload,
     /// The last cut that is sealed. The log is truncated there once its checkpoint is at hand.
     truncate_at: Position,
@@ -86,7 +84,6 @@ impl ShardReplica {
             stepped_down_at: Moment::START,
             outdated_in: None,
             has_diverged: false,
-            divergence: DivergenceCheck::default(),
             download: CheckpointDownload::default(),
             truncate_at: Position::default(),
             rebuild_at: Moment::START,
@@ -185,15 +182,14 @@ impl ShardReplica {
         self.download_checkpoint_if_it_helps(turn);
         self.apply_committed(turn);
         self.step_down_if_outdated(turn);
-        self.has_diverged =
-            self.divergence.has_diverged(turn.catalog, self.id, self.incarnation, &self.shard);
+        self.has_diverged = has_diverged(turn.catalog, self.id, self.incarnation, &self.shard);
         if !self.has_diverged {
             self.drop_sealed_ranges(turn);
         }
         self.seal_if_nobody_leads(turn);
         if let Some(leader) = &mut self.leader {
             // Before any batch, so that a partition exists by the time that its first one applies.
-            leader.poll(turn, &self.shard, &mut self.raft, self.has_diverged);
+            leader.poll(turn, &self.shard, &mut self.raft);
             self.propose_batches(turn);
             self.apply_committed(turn);
         }
