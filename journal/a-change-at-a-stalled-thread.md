@@ -9,6 +9,9 @@ But it is never dated before the last answer on its connection to a change, Meta
 
 **Tests.** `test_nor_does_one_that_gets_more_behind_it_once_its_broker_knows_of_the_later_one`, and `a_short_pause_shows_at_once_and_for_a_few_looks`.
 
+**A connection that moved got past that.** A thread that stalls at work passes for a swamped one, and hands its connections to threads that have had no pause. With one of four threads held so, the shorter retention was set in 4 of 6 tries.
+Now only a produce or a consumer's request moves a connection while a pause shows, and it was set in none. The tests are `a_change_is_dated_before_the_pause_also_if_its_connection_is_due_at_another_thread` and, for the last answer, `but_never_before_an_answer_that_its_client_waited_for`.
+
 **What was tried first.** Each of three brokers was stopped for 50 ms about three times a second, while honest clients changed settings at one of them. These got 41:
 
 | rule | requests of over 4 KB | changes with a request behind them |
@@ -20,7 +23,9 @@ But it is never dated before the last answer on its connection to a change, Meta
 
 **Cost.** Availability. A change with a request behind it gets 41 if its subject was changed through another connection during such a pause or just after it, even if that was acknowledged first.
 A client that did only that, with those stops, was refused 86 times in 413, and before never in 371. On two cores that the brokers shared with 48 busy loops, none of about 2,100 tries of eight kinds was refused, before or after.
-Each client thread wakes a hundred times a second, and those answers take one more system call. Neither was measured.
+librdkafka hands that 41 to its caller. With those stops, two admin clients that took turns to alter a topic, each with a DescribeConfigs right behind, got it 61 times in 940. One that so altered a topic that another had just created got it 23 times in 207.
+Neither did before, nor without the stops. Nor did a single client, even one that four threads shared. The fix stays, since the bug deleted records.
+Each client thread wakes a hundred times a second, which took about 0.004 of a core for each on a busy virtual machine. Those answers take one more system call, which was not measured.
 
 **What stays,** as a known issue. A stall of under 40 ms is not noticed: `test_nor_does_one_that_does_so_in_a_stall_too_short_to_be_noticed`. Nothing that a broker sees tells that from a client that had the other change made first, and then sent both requests together.
-By reading, there are two more ways. TLS may have taken the bytes behind a request of over 4 KB from the kernel already. And a change with over 4 KB of slow requests ahead of it may be read only when the pause no longer shows.
+By reading, there are three more ways. A produce or a consumer's request ahead of the change may take it to another thread. TLS may have taken the bytes behind a request of over 4 KB from the kernel already. And a change with over 4 KB of slow requests ahead of it may be read only when the pause no longer shows.

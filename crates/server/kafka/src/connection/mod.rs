@@ -454,7 +454,10 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
     fn stays_for_the_next(&mut self) -> bool {
         let Some(api) = self.inbox.api() else { return false };
         self.role = self.role.or(api.role());
-        self.is_to_move = !(self.belongs_here)(self.role.unwrap_or(Role::Producer));
+        // Another thread would not know of the pause through which a change may have lain here.
+        // Produces and consumers' requests are the load, so those move all the same.
+        let must_stay = api.role().is_none() && self.wire.backend.version_before_pause().is_some();
+        self.is_to_move = !(self.belongs_here)(self.role.unwrap_or(Role::Producer)) && !must_stay;
         !self.is_to_move
     }
 

@@ -41,6 +41,7 @@ pub struct State {
     /// How long a cold read takes, and what it brings.
     pub cold_read: RefCell<(Duration, Option<Vec<Bytes>>)>,
     pub cold_search: Cell<Option<Option<RecordTime>>>,
+    pub version_before_pause: Cell<Option<CatalogVersion>>,
 }
 
 impl Deref for Fake {
@@ -110,6 +111,7 @@ impl Fake {
             batches_taken: Cell::new(0),
             cold_read: RefCell::default(),
             cold_search: Cell::new(Some(None)),
+            version_before_pause: Cell::new(None),
         }));
         fake.create("scans", &[]);
         fake
@@ -254,6 +256,10 @@ impl Backend for Fake {
 
     fn wall(&self) -> Timestamp {
         WALL
+    }
+
+    fn version_before_pause(&self) -> Option<CatalogVersion> {
+        self.version_before_pause.get()
     }
 
     fn read_cold(

@@ -15,6 +15,7 @@ mod groups;
 mod memory;
 mod moving;
 mod offsets;
+mod pauses;
 mod produce;
 mod racks;
 mod security;
