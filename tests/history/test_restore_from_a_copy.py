@@ -3,9 +3,11 @@
 
 import contextlib
 import itertools
+import json
 import shutil
 import struct
 import subprocess
+import time
 
 import pytest
 from confluent_kafka import KafkaException
@@ -337,3 +339,68 @@ def test_a_copy_that_is_older_than_a_revival_uses_no_offset_again(start_cluster,
     topic.acknowledged[0].clear()
     topic.write(10)
     assert used.isdisjoint(topic.acknowledged[0]), "offsets are given out twice"
+
+
+def restore_without(cluster, find_late):
+    """For a single broker. Returns the time, in seconds, up to which its shard is said to be complete."""
+    (broker,) = cluster.brokers
+    for process in [broker, cluster.bucket]:
+        process.kill()
+    broker.wipe()
+    for path in find_late():
+        path.unlink()
+    cluster.bucket.restart()
+    said = weir(*RESTORE, FLAG, "--json", "--brokers=1", f"--config={cluster.dir}/broker-0.toml")
+    broker.restart()
+    return json.loads(said)["shards"][0]["complete_until_ms"] / 1000
+
+
+def write_and_seal_one(cluster, topic):
+    topic.write(1, **{"enable.idempotence": False})
+    wait_until(lambda: cluster.verify()["records"] == topic.count(), "its seal")
+
+
+def commit_before_the_last_seal(start_cluster, lacks_newer_checkpoints):
+    cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
+    topic = Topic(cluster, partitions=1)
+    write_and_seal_one(cluster, topic)
+    topic.commit("readers", 1)
+    write_and_seal_one(cluster, topic)
+    older = set(cluster.bucket.files("*.checkpoint"))
+    topic.commit("readers", 2)
+    committed_at = time.time()
+    for _ in range(2):
+        write_and_seal_one(cluster, topic)
+
+    newer = lambda: set(cluster.bucket.files("*.checkpoint")) - older
+    complete_until = restore_without(cluster, newer if lacks_newer_checkpoints else set)
+    assert topic.committed("readers") == 2 or complete_until < committed_at, "a commit from before that time is lost"
+
+
+def test_a_commit_from_before_the_time_that_the_restore_gives_is_kept(start_cluster):
+    commit_before_the_last_seal(start_cluster, lacks_newer_checkpoints=False)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="^a commit from before"), reason="the time is the seal's, not the donor's")
+def test_so_is_a_commit_whose_checkpoints_never_reached_the_copy(start_cluster):
+    commit_before_the_last_seal(start_cluster, lacks_newer_checkpoints=True)
+
+
+def lose_the_newest_object(start_cluster, retention_minutes):
+    cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
+    topic = Topic(cluster, partitions=1, config={"retention.ms": str(retention_minutes * 60_000)})
+    for _ in range(2):
+        before = set(cluster.bucket.files("*.data*"))
+        write_and_seal_one(cluster, topic)
+    restore_without(cluster, lambda: set(cluster.bucket.files("*.data*")) - before)
+    assert topic.bounds(0) == (0, 1), "the partition ends beyond what can be read"
+    assert topic.read() == {0: {0: 0}}
+
+
+def test_a_partition_ends_before_an_object_that_never_reached_the_copy(start_cluster):
+    lose_the_newest_object(start_cluster, retention_minutes=60)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="^the partition ends beyond"), reason="the object is taken for expired")
+def test_so_does_one_whose_records_would_soon_have_expired(start_cluster):
+    lose_the_newest_object(start_cluster, retention_minutes=10)
