@@ -381,7 +381,6 @@ def test_a_commit_from_before_the_time_that_the_restore_gives_is_kept(start_clus
     commit_before_the_last_seal(start_cluster, lacks_newer_checkpoints=False)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="^a commit from before"), reason="the time is the seal's, not the donor's")
 def test_so_is_a_commit_whose_checkpoints_never_reached_the_copy(start_cluster):
     commit_before_the_last_seal(start_cluster, lacks_newer_checkpoints=True)
 

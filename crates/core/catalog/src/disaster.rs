@@ -92,6 +92,14 @@ impl Catalog {
         self.losses.get(&shard).into_iter().flatten().copied().filter(move |&it| Some(it) < until)
     }
 
+    /// For a restored shard whose groups come from an older checkpoint. It is complete only until that.
+    pub fn set_time_back(&mut self, shard: ShardId, until: Option<Timestamp>) {
+        if let Some(progress) = self.progress_mut(shard).filter(|it| until < it.recorded_until) {
+            progress.recorded_until = until;
+            self.note_loss(shard);
+        }
+    }
+
     fn note_loss(&mut self, shard: ShardId) {
         if self.cluster_version >= ClusterVersion::FOURTH {
             let after = self.progress(shard).recorded_until.unwrap_or(Timestamp(0));

@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use weir_bucket::Bucket;
 use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Body, Catalog};
 use weir_index::{Attempt, ObjectRef};
-use weir_types::{BootId, ClusterVersion, PartitionId, ShardId};
+use weir_types::{BootId, ClusterVersion, LogIndex, PartitionId, ShardId, Timestamp};
 
 use crate::late_objects::LateObjects;
 use crate::replay::starting_point;
@@ -40,6 +40,27 @@ pub struct Arrived {
     pub shortened: BTreeSet<PartitionId>,
     /// The shards whose checkpoint is not there or does not fit, each with the newest other one that is.
     pub stand_ins: BTreeMap<ShardId, Option<ObjectRef>>,
+    /// Until when those other checkpoints have every commit.
+    donors_times: Vec<(ShardId, Option<Timestamp>)>,
+}
+
+/// Each shard's time, by the end of the checkpoint that it had then.
+#[derive(Default)]
+struct Times(BTreeMap<(ShardId, LogIndex), Option<Timestamp>>);
+
+impl Times {
+    fn note(&mut self, catalog: &Catalog) {
+        for (shard, until) in catalog.recorded_until() {
+            if let Some(checkpoint) = catalog.history().checkpoint(shard) {
+                self.0.entry((shard, checkpoint.key.range.to)).or_insert(until);
+            }
+        }
+    }
+
+    /// A checkpoint that the archive does not name has at least what the one before it has.
+    fn of(&self, shard: ShardId, checkpoint: ObjectRef) -> Option<Timestamp> {
+        *self.0.range((shard, LogIndex(0))..=(shard, checkpoint.key.range.to)).next_back()?.1
+    }
 }
 
 /// The first segment that is not replayed.
@@ -117,7 +138,12 @@ impl Arrived {
     pub fn rehearse(&self, brokers: u16) -> Catalog {
         let mut catalog = self.catalog.clone();
         catalog.begin_generation(brokers, BootId(0));
+        self.set_times_back(&mut catalog);
         catalog
+    }
+
+    fn set_times_back(&self, catalog: &mut Catalog) {
+        self.donors_times.iter().for_each(|&(shard, until)| catalog.set_time_back(shard, until));
     }
 }
 
@@ -136,6 +162,7 @@ pub async fn restore_what_has_arrived(
     for (&shard, &donor) in &arrived.stand_ins {
         write_stand_in(bucket, &mut catalog, shard, donor, Attempt(boot_id.0)).await?;
     }
+    arrived.set_times_back(&mut catalog);
     Archive(bucket).write_snapshot(&catalog).await?;
     Ok(catalog)
 }
@@ -171,7 +198,8 @@ impl Stretch {
         newest: &Catalog,
     ) -> Result<Arrived, ArchiveError> {
         let mut catalog = self.start.clone();
-        let mut stopped_by = None;
+        let (mut stopped_by, mut times) = (None, Times::default());
+        times.note(&catalog);
         while let number = catalog.archive_end().next_segment
             && (number < self.end || !catalog.is_archived())
         {
@@ -189,6 +217,7 @@ impl Stretch {
                 }
                 Err(error) => return Err(error),
             }
+            times.note(&catalog);
         }
 
         let first_given_up = catalog.archive_end().next_segment;
@@ -226,7 +255,17 @@ impl Stretch {
         }
         let stand_ins = find_donors(bucket, &self.start, &catalog, &in_part).await?;
         let (keeps_later_records, shortened) = (!in_part.is_empty(), late.shortened);
-        Ok(Arrived { catalog, stop, segments_given_up, keeps_later_records, shortened, stand_ins })
+        let donors = stand_ins.iter().filter_map(|(&shard, &donor)| Some((shard, donor?)));
+        let donors_times = donors.map(|(shard, donor)| (shard, times.of(shard, donor))).collect();
+        Ok(Arrived {
+            catalog,
+            stop,
+            segments_given_up,
+            keeps_later_records,
+            shortened,
+            stand_ins,
+            donors_times,
+        })
     }
 
     /// As near to the lost cluster's last catalog as can be told, to know what it deleted on purpose.
