@@ -28,4 +28,17 @@ A later series, with more of the fixes:
 That is 0.55 ms at the median, 1.9 ms at p99, and 9% more processor time. The untimed first runs had a p99 of 10.7 and 16.4 ms.
 There are 3.5 times as many PUTs. The likely cause is that expiring topics now lie apart in small ranges too, such as those of this 4 GB log.
 
+The last series, on a noisier day. Only `restore --skip-missing` has changed since:
+
+| | 6cdd8af5 | 43bf0124 |
+|---|---|---|
+| ack p50, ms | 6.4, 6.4, 6.4, 6.2 | 7.1, 7.4, 7.0, 7.0 |
+| ack p99, ms | 16.2, 21.2, 13.1, 12.2 | 22.5, 19.6, 20.4, 13.7 |
+| ack p99.9, ms | 24.7, 28.0, 23.0, 17.6 | 33.2, 32.2, 28.8, 24.1 |
+| MB/s a core | 17.5, 17.8, 17.7, 18.2 | 14.5, 15.8, 15.0, 16.2 |
+| PUTs in a run | 468, 472, 474, 472 | 1,656, 1,654, 1,653, 1,658 |
+
+That is 0.7 ms at the median, about 3 ms at p99, and 16% more of the brokers' processor time. The untimed first runs had a p99 of 11.1 and 13.3 ms.
+Just after it, on a still noisier machine, af6557ec took 13% more processor time than 6cdd8af5, and its median was 11.0 ms against 8.7. So the share varies with the machine.
+
 What a fix costs in availability or in formats is in its own entry.
