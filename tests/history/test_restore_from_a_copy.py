@@ -352,11 +352,12 @@ def restore_without(cluster, find_late):
     cluster.bucket.restart()
     said = weir(*RESTORE, FLAG, "--json", "--brokers=1", f"--config={cluster.dir}/broker-0.toml")
     broker.restart()
+    cluster.wait_in_sync()
     return json.loads(said)["shards"][0]["complete_until_ms"] / 1000
 
 
 def write_and_seal_one(cluster, topic):
-    topic.write(1, **{"enable.idempotence": False})
+    topic.write(1)
     wait_until(lambda: cluster.verify()["records"] == topic.count(), "its seal")
 
 
