@@ -144,11 +144,11 @@ class Topic:
 
     def bounds(self, partition):
         def ask():
-            with contextlib.suppress(KafkaException):
+            # Once librdkafka has heard that the partition has no leader, this call never asks again.
+            with self.consumer() as consumer, contextlib.suppress(KafkaException):
                 return consumer.get_watermark_offsets(TopicPartition(self.name, partition), 5)
 
-        with self.consumer() as consumer:
-            return wait_until(ask, "the partition's bounds")
+        return wait_until(ask, "the partition's bounds")
 
     def commit(self, group, offset):
         with self.consumer(group) as consumer:
