@@ -12,3 +12,6 @@ A shard with no donor keeps its time, which producers need, and the command says
 **Tests.** `test_so_is_a_commit_whose_checkpoints_never_reached_the_copy`. With those checkpoints the same story passed before too: `test_a_commit_from_before_the_time_that_the_restore_gives_is_kept`.
 
 **Cost.** Producers that send again from that time repeat more records. No format changes.
+
+**Still open.** A restore that is interrupted between its stand-in and its snapshot leaves the stand-in under the lost checkpoint's range. The next try takes it for the donor, and so gives the later time again: `test_so_is_it_if_that_restore_is_interrupted_and_run_again`.
+And the time of a shard with no donor holds for its records alone, which `--json` does not say: `test_so_is_it_if_the_copy_has_no_checkpoint_of_its_shard`. Both are expected to fail. No cure was tried, since they were found after the last fixes.

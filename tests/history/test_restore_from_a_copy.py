@@ -341,7 +341,7 @@ def test_a_copy_that_is_older_than_a_revival_uses_no_offset_again(start_cluster,
     assert used.isdisjoint(topic.acknowledged[0]), "offsets are given out twice"
 
 
-def restore_without(cluster, find_late):
+def restore_without(cluster, find_late, is_interrupted=False):
     """For a single broker. Returns the time, in seconds, up to which its shard is said to be complete."""
     (broker,) = cluster.brokers
     for process in [broker, cluster.bucket]:
@@ -350,7 +350,15 @@ def restore_without(cluster, find_late):
     for path in find_late():
         path.unlink()
     cluster.bucket.restart()
-    said = weir(*RESTORE, FLAG, "--json", "--brokers=1", f"--config={cluster.dir}/broker-0.toml")
+    command = [*RESTORE, FLAG, "--json", "--brokers=1", f"--config={cluster.dir}/broker-0.toml"]
+    if is_interrupted:
+        # The snapshot is the last thing that it writes to the bucket.
+        weir(*command)
+        broker.wipe()
+        cluster.bucket.kill()
+        max(cluster.bucket.dir.glob("*/archive/snapshots/*")).unlink()
+        cluster.bucket.restart()
+    said = weir(*command)
     broker.restart()
     cluster.wait_in_sync()
     return json.loads(said)["shards"][0]["complete_until_ms"] / 1000
@@ -361,20 +369,20 @@ def write_and_seal_one(cluster, topic):
     wait_until(lambda: cluster.verify()["records"] == topic.count(), "its seal")
 
 
-def commit_before_the_last_seal(start_cluster, lacks_newer_checkpoints):
+def commit_before_the_last_seal(start_cluster, lacks_newer_checkpoints, is_interrupted=False, has_donor=True):
     cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
     topic = Topic(cluster, partitions=1)
     write_and_seal_one(cluster, topic)
     topic.commit("readers", 1)
     write_and_seal_one(cluster, topic)
-    older = set(cluster.bucket.files("*.checkpoint"))
+    older = set(cluster.bucket.files("*.checkpoint") if has_donor else [])
     topic.commit("readers", 2)
     committed_at = time.time()
     for _ in range(2):
         write_and_seal_one(cluster, topic)
 
     newer = lambda: set(cluster.bucket.files("*.checkpoint")) - older
-    complete_until = restore_without(cluster, newer if lacks_newer_checkpoints else set)
+    complete_until = restore_without(cluster, newer if lacks_newer_checkpoints else set, is_interrupted)
     assert topic.committed("readers") == 2 or complete_until < committed_at, "a commit from before that time is lost"
 
 
@@ -384,6 +392,16 @@ def test_a_commit_from_before_the_time_that_the_restore_gives_is_kept(start_clus
 
 def test_so_is_a_commit_whose_checkpoints_never_reached_the_copy(start_cluster):
     commit_before_the_last_seal(start_cluster, lacks_newer_checkpoints=True)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="^a commit from before"), reason="its stand-in is the donor")
+def test_so_is_it_if_that_restore_is_interrupted_and_run_again(start_cluster):
+    commit_before_the_last_seal(start_cluster, lacks_newer_checkpoints=True, is_interrupted=True)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="^a commit from before"), reason="a shard with no donor keeps its time")
+def test_so_is_it_if_the_copy_has_no_checkpoint_of_its_shard(start_cluster):
+    commit_before_the_last_seal(start_cluster, lacks_newer_checkpoints=True, has_donor=False)
 
 
 def lose_the_newest_object(start_cluster, retention_minutes):
