@@ -15,3 +15,5 @@ A shard with no donor keeps its time, which producers need, and the command says
 
 **Still open.** A restore that is interrupted between its stand-in and its snapshot leaves the stand-in under the lost checkpoint's range. The next try takes it for the donor, and so gives the later time again: `test_so_is_it_if_that_restore_is_interrupted_and_run_again`.
 And the time of a shard with no donor holds for its records alone, which `--json` does not say: `test_so_is_it_if_the_copy_has_no_checkpoint_of_its_shard`. Both are expected to fail. No cure was tried, since they were found after the last fixes.
+
+**Two of these tests hung now and then,** in the tests' own `Topic.bounds`. Once librdkafka has heard that a partition has no leader, its call for the watermarks never asks again. Each try now has a new client.
