@@ -70,7 +70,7 @@ def test_brokers_that_share_a_small_disk_ride_out_an_outage_of_the_bucket(tmp_pa
         except AssertionError as failure:
             troubles = [trouble for status in cluster.statuses() for trouble in status["troubles"]]
             is_kept_full = troubles and all(re.search("disk: it has [01] MiB free", it) for it in troubles)
-            if "every trouble to end" not in str(failure) or not is_kept_full:
+            if "every trouble to end" not in str(failure) or not is_kept_full or disk.free_bytes() >= 2 << 20:
                 raise
             topic.check()
             raise KeptFull(troubles) from failure

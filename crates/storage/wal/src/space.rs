@@ -148,3 +148,20 @@ pub fn segment_limit(capacity: u64, segment_size: u32) -> Result<usize, LogError
 pub fn index_interval(segment_size: usize) -> u64 {
     (segment_size as u64 / 256).clamp(128, 128 << 10)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A known issue, so it is expected to fail. Each of three such logs waits for the others.
+    #[test]
+    #[should_panic(expected = "the disk stays full")]
+    fn an_empty_log_gives_back_some_of_a_shared_disk_that_the_logs_have_filled() {
+        let (size, owned) = (5 << 19, 21);
+        let full =
+            Segments { size, write_overhead: 8192, owned, out_of_use: 0, limit: 101, disk_free: 0 };
+        let wanted = full.wanted(LiveBytes::default(), 0);
+        assert!(Segments { disk_free: size, ..full }.kept(wanted) < owned);
+        assert!(full.kept(wanted) < owned, "the disk stays full");
+    }
+}
