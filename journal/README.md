@@ -189,6 +189,8 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Connections that were only reset passed for a lossy link](resets-taken-for-a-lossy-link.md).
 - [Brokers that returned at new addresses never found each other](brokers-at-new-addresses.md).
 - [A connection that was stuck behind a proxy was never replaced](stuck-behind-a-proxy.md).
+- [A damaged length silences a connection between brokers](a-damaged-length.md).
+- [A damaged greeting lets one broker speak for another](a-damaged-greeting.md).
 - [Commands believed a broker that had no catalog](commands-that-believed-an-empty-broker.md).
 
 - [Objects that were deleted on purpose were called missing](deleted-objects-called-missing.md).

@@ -1,0 +1,115 @@
+"""promises.md, What is assumed: "Messages may be lost, delayed, repeated, reordered or damaged".
+Here a bit is flipped on its way between two brokers that have no secret, and TCP's checksum misses it."""
+
+import asyncio
+import contextlib
+import struct
+import time
+
+import pytest
+
+from chaos.network import Network
+from cluster import wait_until
+from kits.single_links import SMALL, relays_between, within
+from traffic import Topic
+
+
+class BadWire(Network):
+    """Shows `damage` each greeting and each frame that a dialler writes, with its header. It may change the bytes."""
+
+    def __init__(self):
+        super().__init__()
+        self.brokers_ports, self.damage = set(), lambda *_: None
+
+    def relay(self, port, to_port, receiver, identify):
+        self.brokers_ports.add(to_port)
+        super().relay(port, to_port, receiver, identify)
+
+    async def carry(self, reader, writer, sender, receiver):
+        if writer.get_extra_info("peername")[1] not in self.brokers_ports:
+            return await super().carry(reader, writer, sender, receiver)
+        with contextlib.suppress(OSError, asyncio.IncompleteReadError):
+            is_greeting = True
+            while header := await reader.readexactly(8):
+                (size,) = struct.unpack(">4xI" if is_greeting else "<I4x", header)
+                data = bytearray(header + await reader.readexactly(size))
+                self.damage((sender, receiver), data, is_greeting)
+                writer.write(data)
+                await writer.drain()
+                is_greeting = False
+        writer.close()
+
+
+def flip_a_bit_of_a_length(wire, link):
+    """Of the next frame on that link, which then claims 256 MiB more."""
+    struck = []
+
+    def damage(its_link, data, is_greeting):
+        if its_link == link and not is_greeting and not struck:
+            struck.append(data)
+            data[3] ^= 0x10
+
+    wire.damage = damage
+    wait_until(lambda: struck, "a frame to be sent")
+
+
+@contextlib.contextmanager
+def a_bit_of_the_id_flipped(wire, receiver):
+    """Meanwhile broker 2's greetings say that it is broker 0. Not only the first, since some connections end at once."""
+
+    def damage(link, data, is_greeting):
+        if link == (2, receiver.id) and is_greeting:
+            # After the header, the format, and the lineage with its tag and length.
+            at = 11 + data[10]
+            if data[at : at + 2] == b"\x10\x02":
+                data[at + 1] ^= 2
+
+    wire.damage = damage
+    yield
+    wire.damage = lambda *_: None
+
+
+@pytest.mark.xfail(raises=pytest.RaisesExc(AssertionError, match="^no write"), reason="no checksum covers a frame's length")
+def test_a_frame_whose_length_is_damaged_costs_only_its_connection(start_cluster, ports):
+    cluster = start_cluster(shards=1, settings=SMALL)
+    with relays_between(cluster, ports, BadWire) as wire:
+        topic = Topic(cluster, partitions=2)
+        cluster.brokers[2].kill()
+        topic.write(20)
+        cluster.wait_sealed()
+        flip_a_bit_of_a_length(wire, (0, 1))
+        # The leader goes on for a moment without its follower's answers.
+        time.sleep(5)
+        producer = topic.producer()
+        topic.send(producer, 20)
+        is_served = within(40, lambda: producer.flush(0) == 0)
+        producer.purge()
+        assert is_served, f"no write in 40 s, though two brokers are up: {cluster.status()['troubles']}"
+
+
+@pytest.mark.xfail(raises=pytest.RaisesExc(AssertionError, match="^a topic"), reason="no checksum covers a greeting")
+def test_a_greeting_whose_id_is_damaged_lets_no_voter_answer_for_another(start_cluster, ports):
+    cluster = start_cluster(shards=1, settings=SMALL)
+    with relays_between(cluster, ports, BadWire) as wire:
+        holder, wiped, lagging = cluster.brokers
+        lagging.kill()
+        cluster.bucket.set_faults(down=True)
+        topic = Topic(cluster, partitions=1)
+        holder.kill()
+        wiped.kill()
+        wiped.wipe()
+        cluster.bucket.set_faults()
+        lagging.restart()
+
+        # The empty disk must hear from both other voters, in each round of asking. Each time it hears broker 2 twice.
+        for begin in [wiped.restart, lambda: wire.reset(lagging.id)]:
+            with a_bit_of_the_id_flipped(wire, wiped):
+                begin()
+                time.sleep(3)
+            wire.reset(lagging.id)
+            time.sleep(3)
+
+        holder.restart()
+        cluster.wait_in_sync()
+        admin = topic.admin()
+        assert topic.name in admin.list_topics(timeout=30).topics, "a topic is lost, though only one disk was"
