@@ -7,13 +7,18 @@ One of that shard's groups lost commits that had been acknowledged a second befo
 The command names the checkpoint, but not its time, and with `--json` only the shard.
 
 **Fix.** The offsets are not in the copy, so the restore gives the earlier time. As it replays, it notes each shard's time by the checkpoint that it had then. A shard with a stand-in is set back to that of its donor, in the restored catalog too.
-A shard with no donor keeps its time, which producers need, and the command says that it loses its groups' offsets.
 
 **Tests.** `test_so_is_a_commit_whose_checkpoints_never_reached_the_copy`. With those checkpoints the same story passed before too: `test_a_commit_from_before_the_time_that_the_restore_gives_is_kept`.
 
-**Cost.** Producers that send again from that time repeat more records. No format changes.
+**Cost.** Producers that send again from that time repeat more records, unless they go by `records_until`. No format changes.
 
-**Still open.** A restore that is interrupted between its stand-in and its snapshot leaves the stand-in under the lost checkpoint's range. The next try takes it for the donor, and so gives the later time again: `test_so_is_it_if_that_restore_is_interrupted_and_run_again`.
-And the time of a shard with no donor holds for its records alone, which `--json` does not say: `test_so_is_it_if_the_copy_has_no_checkpoint_of_its_shard`. Both are expected to fail. No cure was tried, since they were found after the last fixes.
+**Two more ways.** A restore that was interrupted between its stand-in and its snapshot left the stand-in under the lost checkpoint's range. The next try took it for the donor, and so gave the later time again.
+And a shard with no donor kept the time of its records, though it had lost every commit.
+
+A stand-in is known by having adopted no assignment. One that no snapshot names is now the donor only if there is no other, and its range gives no time.
+A shard whose groups have no time is complete until 0, which is its start. So that producers need not send everything again, the command also gives the time of each shard's records.
+A later restore has only the earlier time, and names that loss as one from the shard's start.
+
+The tests are `test_so_is_it_if_that_restore_is_interrupted_and_run_again`, `test_so_is_it_if_the_copy_has_no_checkpoint_of_its_shard`, and the two that follow them.
 
 **Two of these tests hung now and then,** in the tests' own `Topic.bounds`. Once librdkafka has heard that a partition has no leader, its call for the watermarks never asks again. Each try now has a new client.

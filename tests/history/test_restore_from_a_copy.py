@@ -394,14 +394,31 @@ def test_so_is_a_commit_whose_checkpoints_never_reached_the_copy(start_cluster):
     commit_before_the_last_seal(start_cluster, lacks_newer_checkpoints=True)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="^a commit from before"), reason="its stand-in is the donor")
 def test_so_is_it_if_that_restore_is_interrupted_and_run_again(start_cluster):
     commit_before_the_last_seal(start_cluster, lacks_newer_checkpoints=True, is_interrupted=True)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="^a commit from before"), reason="a shard with no donor keeps its time")
 def test_so_is_it_if_the_copy_has_no_checkpoint_of_its_shard(start_cluster):
     commit_before_the_last_seal(start_cluster, lacks_newer_checkpoints=True, has_donor=False)
+
+
+def test_nor_does_a_second_try_take_an_empty_stand_in_for_a_checkpoint(start_cluster):
+    commit_before_the_last_seal(start_cluster, lacks_newer_checkpoints=True, is_interrupted=True, has_donor=False)
+
+
+def test_producers_are_still_given_a_time_if_the_copy_has_no_checkpoint(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
+    topic, began_ms = Topic(cluster, partitions=1), time.time() * 1000
+    write_and_seal_one(cluster, topic)
+    for process in [*cluster.brokers, cluster.bucket]:
+        process.kill()
+    for path in cluster.bucket.files("*.checkpoint"):
+        path.unlink()
+    cluster.bucket.restart()
+    command = [*RESTORE, FLAG, "--dry-run", f"--config={cluster.dir}/broker-0.toml"]
+    (shard,) = json.loads(weir(*command, "--json"))["shards"]
+    assert shard["complete_until_ms"] == 0 and shard["records_until_ms"] > began_ms
+    assert f"has its records until {shard['records_until']}" in weir(*command)
 
 
 def lose_the_newest_object(start_cluster, retention_minutes):

@@ -121,8 +121,10 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     if json {
         let shard = |(id, until): (ShardId, Option<Timestamp>)| {
             let earlier = Vec::from_iter(catalog.earlier_losses(id));
+            let records = arrived.as_ref().map_or(until, |it| it.has_records_until(id));
             json!({
                 "id": id, "complete_until": until.map(in_utc), "complete_until_ms": until,
+                "records_until": records.map(in_utc), "records_until_ms": records,
                 "earlier_losses_after_ms": earlier,
             })
         };
@@ -189,6 +191,9 @@ fn print_what_is_skipped(arrived: &Arrived) {
         };
         let or = if arrived.keeps_later_records { ", or that does not fit" } else { "" };
         println!("  shard {shard} lacks its checkpoint{or}: it {groups}");
+        if let Some(until) = arrived.has_records_until(*shard).map(in_utc) {
+            println!("    it has its records until {until}, so producers may go by that time");
+        }
     }
 }
 
@@ -230,8 +235,11 @@ pub async fn restore_with_progress(
 /// What producers need to know in order to send again.
 pub fn print_shards(catalog: &Catalog) {
     for (shard, until) in catalog.recorded_until() {
-        match until.map(in_utc) {
-            Some(until) => println!("  shard {shard} has all that it acknowledged until {until}"),
+        match until {
+            Some(Timestamp(0)) => println!("  shard {shard} may lack commits of any age"),
+            Some(until) => {
+                println!("  shard {shard} has all that it acknowledged until {}", in_utc(until))
+            }
             None => println!("  shard {shard} has no timed seal, and may lack any record"),
         }
         for after in catalog.earlier_losses(shard) {

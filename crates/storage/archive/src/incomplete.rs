@@ -19,7 +19,7 @@ use weir_types::{BootId, ClusterVersion, LogIndex, PartitionId, ShardId, Timesta
 use crate::late_objects::LateObjects;
 use crate::replay::starting_point;
 use crate::restore::claim_if_unchanged;
-use crate::stand_ins::{find_donors, is_absence, write_stand_in};
+use crate::stand_ins::{Donor, find_donors, is_absence, write_stand_in};
 use crate::store::Archive;
 
 const PARALLEL_READS: usize = 32;
@@ -40,8 +40,8 @@ pub struct Arrived {
     pub shortened: BTreeSet<PartitionId>,
     /// The shards whose checkpoint is not there or does not fit, each with the newest other one that is.
     pub stand_ins: BTreeMap<ShardId, Option<ObjectRef>>,
-    /// Until when those other checkpoints have every commit.
-    donors_times: Vec<(ShardId, Option<Timestamp>)>,
+    /// Until when those shards have every commit.
+    donors_times: Vec<(ShardId, Timestamp)>,
 }
 
 /// Each shard's time, by the end of the checkpoint that it had then.
@@ -58,8 +58,11 @@ impl Times {
     }
 
     /// A checkpoint that the archive does not name has at least what the one before it has.
-    fn of(&self, shard: ShardId, checkpoint: ObjectRef) -> Option<Timestamp> {
-        *self.0.range((shard, LogIndex(0))..=(shard, checkpoint.key.range.to)).next_back()?.1
+    /// If nothing says how recent a shard's groups are, it may lack any commit since its start.
+    fn of(&self, shard: ShardId, donor: Option<Donor>) -> Timestamp {
+        let to = donor.filter(|it| !it.is_left_over).map(|it| it.checkpoint.key.range.to);
+        let noted = to.and_then(|to| self.0.range((shard, LogIndex(0))..=(shard, to)).next_back());
+        noted.and_then(|(_, &until)| until).unwrap_or(Timestamp(0))
     }
 }
 
@@ -140,6 +143,11 @@ impl Arrived {
         catalog.begin_generation(brokers, BootId(0));
         self.set_times_back(&mut catalog);
         catalog
+    }
+
+    /// Until when the shard has every record. Its time is earlier if it may lack commits.
+    pub fn has_records_until(&self, shard: ShardId) -> Option<Timestamp> {
+        self.catalog.recorded_until().find(|&(id, _)| id == shard)?.1
     }
 
     fn set_times_back(&self, catalog: &mut Catalog) {
@@ -253,10 +261,10 @@ impl Stretch {
             }
             catalog.give_up(&later, newest, self.end);
         }
-        let stand_ins = find_donors(bucket, &self.start, &catalog, &in_part).await?;
+        let donors = find_donors(bucket, &self.start, &catalog, &in_part).await?;
         let (keeps_later_records, shortened) = (!in_part.is_empty(), late.shortened);
-        let donors = stand_ins.iter().filter_map(|(&shard, &donor)| Some((shard, donor?)));
-        let donors_times = donors.map(|(shard, donor)| (shard, times.of(shard, donor))).collect();
+        let donors_times = donors.iter().map(|(&id, &it)| (id, times.of(id, it))).collect();
+        let stand_ins = donors.iter().map(|(&id, it)| (id, it.map(|it| it.checkpoint))).collect();
         Ok(Arrived {
             catalog,
             stop,

@@ -2,6 +2,9 @@
 //!
 //! A *stand-in* has the partitions' ends from the catalog, and groups and producers from a *donor*: the
 //! newest checkpoint of that shard which is there, whether the archive names it or not.
+//!
+//! Invariant: a donor's key says how recent its groups are only if a shard wrote it. A stand-in has
+//! the range of the checkpoint that was lost, and the groups of an older one, or none.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +14,7 @@ use weir_index::{
     Attempt, Kind, Layout, OBJECTS, ObjectKey, ObjectRef, RangeName, ReadFailure, SPREAD,
 };
 use weir_shard::{Shard, stand_in_checkpoint};
-use weir_types::{LogIndex, ShardId};
+use weir_types::{CatalogVersion, LogIndex, ShardId};
 
 use crate::replay::read_catalog;
 use crate::store::Archive;
@@ -32,6 +35,13 @@ pub async fn check_has_checkpoints(bucket: &dyn Bucket) -> Result<(), ArchiveErr
     Ok(())
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct Donor {
+    pub checkpoint: ObjectRef,
+    /// It is a stand-in that an interrupted restore left, and only that restore knew its time.
+    pub is_left_over: bool,
+}
+
 /// For each shard of `catalog` that needs a stand-in. None is looked for before those of `earlier`.
 /// One whose seals were recorded `in_part` does, since its checkpoint may count other records.
 /// That gives the checkpoint which it had before them.
@@ -40,7 +50,7 @@ pub(crate) async fn find_donors(
     earlier: &Catalog,
     catalog: &Catalog,
     in_part: &BTreeMap<ShardId, Option<ObjectKey>>,
-) -> Result<BTreeMap<ShardId, Option<ObjectRef>>, ArchiveError> {
+) -> Result<BTreeMap<ShardId, Option<Donor>>, ArchiveError> {
     let mut donors = BTreeMap::new();
     for shard in catalog.history().shards() {
         let Some(own) = catalog.history().checkpoint(shard) else { continue };
@@ -57,14 +67,15 @@ pub(crate) async fn find_donors(
         keys.extend(oldest.map(|it| it.key));
         keys.extend(in_part.get(&shard).copied().flatten());
         keys.sort_by_key(|key| key.range.to);
-        let donor: &mut Option<_> = donors.entry(shard).or_default();
-        while donor.is_none()
+        let donor: &mut Option<Donor> = donors.entry(shard).or_default();
+        while donor.is_none_or(|it| it.is_left_over)
             && let Some(key) = keys.pop()
         {
-            *donor = match read_donor(bucket, key).await {
+            let found = match read_donor(bucket, key, oldest).await {
                 Err(error) if is_absence(&error) => None,
                 found => found?,
             };
+            *donor = found.filter(|it| !it.is_left_over).or(*donor).or(found);
         }
     }
     Ok(donors)
@@ -116,16 +127,21 @@ async fn list_checkpoints(
     Ok(keys)
 }
 
+/// Only a snapshot can name a stand-in, and that has its time too.
 async fn read_donor(
     bucket: &dyn Bucket,
     key: ObjectKey,
-) -> Result<Option<ObjectRef>, ArchiveError> {
+    in_snapshot: Option<ObjectRef>,
+) -> Result<Option<Donor>, ArchiveError> {
     let name = key.to_string();
     let bytes = retry(|| bucket.get(&name, None)).await;
     let bytes = bytes.map_err(|error| archive_error(ReadFailure::of(key, error)))?;
     let Some(donor) = ObjectRef::from_trailer(key, &bytes) else { return Ok(None) };
     let state = download_checkpoint(bucket, &donor).await.map_err(archive_error)?;
-    Ok(Shard::restore(key.range.to, state).is_ok().then_some(donor))
+    let Ok(shard) = Shard::restore(key.range.to, state) else { return Ok(None) };
+    // A stand-in has adopted no assignment.
+    let is_left_over = shard.adopted() == CatalogVersion(0) && Some(donor) != in_snapshot;
+    Ok(Some(Donor { checkpoint: donor, is_left_over }))
 }
 
 pub(crate) fn is_absence(error: &ArchiveError) -> bool {
