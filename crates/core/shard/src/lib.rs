@@ -14,6 +14,7 @@
 //! | what a client is told | `answer` |
 //! | the leader's records in memory, and a follower's for its readers | `tail` |
 //! | the way to the bucket | `sealer` |
+//! | after a disaster | `salvage`, `stand_in` |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -32,10 +33,11 @@ mod room;
 mod salvage;
 mod sealer;
 mod shard;
+mod stand_in;
 mod tail;
 
 pub use answer::{AppendOutcome, Appended, Bounds, Records, Refusal, Slices};
-pub use checkpoint::{LedgerCopy, stand_in_checkpoint};
+pub use checkpoint::LedgerCopy;
 pub use command::ShardCommand;
 pub use kept_checkpoints::KeptCheckpoints;
 pub use ledger::eviction::Rows;
@@ -46,6 +48,7 @@ pub use room::Room;
 pub use salvage::{Certainty, RangeEnd, Salvage, Salvaged};
 pub use sealer::{SealRules, SealStep, Sealer};
 pub use shard::{Applied, Range, Shard};
+pub use stand_in::StandIn;
 pub use tail::Tail;
 pub use tail::contents::Contents;
 pub use tail::follower::FollowerTail;

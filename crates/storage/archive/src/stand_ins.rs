@@ -13,7 +13,7 @@ use weir_catalog::{ArchiveError, Catalog};
 use weir_index::{
     Attempt, Kind, Layout, OBJECTS, ObjectKey, ObjectRef, RangeName, ReadFailure, SPREAD,
 };
-use weir_shard::{Shard, stand_in_checkpoint};
+use weir_shard::{Shard, StandIn};
 use weir_types::{CatalogVersion, LogIndex, ShardId};
 
 use crate::replay::read_catalog;
@@ -98,9 +98,10 @@ pub(crate) async fn write_stand_in(
     let is_kept_before = |group: &str| catalog.keeps_group_before(group, shard);
     let is_in_a_hole = |partition, offset| catalog.past_holes(partition, offset) != offset;
     let donor = donor.as_deref();
-    let state =
-        stand_in_checkpoint(assignment, shards, is_kept_before, sealed_end, is_in_a_hole, donor)
-            .map_err(|why| ArchiveError::Unreadable { key: lost.to_string(), why })?;
+    let mut stand_in = StandIn::new(assignment, sealed_end, is_in_a_hole, donor)
+        .map_err(|why| ArchiveError::Unreadable { key: lost.to_string(), why })?;
+    stand_in.groups_mut().forget_split_beyond(shards, is_kept_before);
+    let state = stand_in.encode();
     let seal = upload(bucket, lost.range, attempt, Layout::new(Vec::new(), None), state).await?;
     catalog.replace_checkpoint(seal.checkpoint);
     Ok(())

@@ -8,7 +8,7 @@ use weir_group::{Committed, GroupChange};
 use weir_types::{BatchBuilder, ProducerId, Sequence, Timestamp, UNSEALED_OFFSET_LIMIT};
 
 use super::*;
-use crate::stand_in_checkpoint;
+use crate::StandIn;
 
 fn assignment(version: u64, topics: &[u32]) -> ShardAssignment {
     let topics = topics.iter().copied().map(TopicId).collect();

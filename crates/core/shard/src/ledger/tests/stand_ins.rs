@@ -13,8 +13,8 @@ fn resumed(donor: &Ledger, end: u64, hole: Range<u64>) -> Ledger {
     };
     let (donor, is_in_a_hole) = (format::encode(donor), |_, at: Offset| hole.contains(&at.0));
     let (first, end_of) = (told(2, hole.end), |_| Offset(end));
-    let bytes = stand_in_checkpoint(first, 1, |_| false, end_of, is_in_a_hole, Some(&donor));
-    let mut ledger: Ledger = format::decode(&bytes.unwrap()).unwrap();
+    let bytes = StandIn::new(first, end_of, is_in_a_hole, Some(&donor)).unwrap().encode();
+    let mut ledger: Ledger = format::decode(&bytes).unwrap();
     ledger.adopt(told(3, end + 8 * HOLE));
     ledger
 }
