@@ -12,6 +12,18 @@ The resumption's hole then leaves those rows good only for retries, as after any
 
 **Cost.** A stand-in is as large as other checkpoints. No format changes.
 
-**Still open.** A donor that is older than a batch knows nothing of it, and there may be no donor at all: `test_so_is_one_of_a_batch_that_is_newer_than_every_checkpoint_in_the_copy` is expected to fail.
-By reading, neither does one from after its partition moved away, if the restore gives that move up.
+## A batch that no checkpoint in the copy knows
+
+**Cause.** A donor that is older than a batch knows nothing of it, and there may be no donor at all. Nor does one from after its partition moved away, if the restore gives that move up.
 To give up every record that is newer than the donor would cure that, but lose records that have arrived, which is worse.
+
+**Fix.** A sealed batch has its producer, its sequence and its leader epoch, and its fingerprint can be computed again. So the restore reads each partition from where the donor ends, and adds to the rows (`archive/recall.rs`).
+Only restored batches are read, so no lost one passes for a duplicate. A stored gap marks its producer as one whose sends overlap, as it did when it was judged.
+
+It does not read ninety days. A shard expects retries for ten minutes, so it stops ten minutes before the partition's newest record. Producers choose those times, so it reads at least the partition's last 64 ranges, and at most 1,024.
+An object that is lost is passed over.
+
+**Tests.** `test_so_is_one_of_a_batch_that_is_newer_than_every_checkpoint_in_the_copy`, the one after it, `batches_that_the_donor_does_not_know_are_recalled_from_the_records` and the two after that, and `crates/storage/archive/tests/archive/recall.rs`.
+
+**Cost.** The restore takes longer, after its claim. With a donor that is a seal or two old, it reads those ranges. With none, it reads ten minutes of the shard, 32 extents at a time, and inflates the idempotent batches on one thread.
+From a local bucket, 327 MB that inflated to 1 GB took 1.9 s. So at 300 MB/s on nine shards, by reckoning, each such shard adds 20 GB and two minutes or more. No format changes.

@@ -277,9 +277,28 @@ def test_a_retry_of_a_batch_that_the_restore_kept_is_stored_once(start_cluster):
     retry_a_batch_that_the_restore_kept(start_cluster, lacks_newer_checkpoints=False)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="stored twice"), reason="only checkpoints know producers")
 def test_so_is_one_of_a_batch_that_is_newer_than_every_checkpoint_in_the_copy(start_cluster):
     retry_a_batch_that_the_restore_kept(start_cluster, lacks_newer_checkpoints=True)
+
+
+def test_so_is_one_that_later_seals_follow_if_the_copy_has_no_checkpoint_at_all(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
+    (broker,) = cluster.brokers
+    topic = Topic(cluster, partitions=1)
+    producer = wait_until(lambda: new_producer(broker), "a producer id")
+
+    def send(number):
+        batch = kafka.batch(kafka.record(topic.value_of(number, topic.record_size)), sequence=(*producer, number))
+        wait_until(lambda: kafka.produce(broker, topic.name, 0, batch) == 0, "the batch to be taken")
+
+    for number in range(3):
+        send(number)
+        wait_until(lambda number=number: cluster.verify()["records"] > number, "its seal")
+    restore_without(cluster, lambda: cluster.bucket.files("*.checkpoint"))
+    weir("resume", f"--admin={broker.admin}")
+    for number in range(4):
+        send(number)
+    assert list(topic.read()[0].values()) == [0, 1, 2, 3]
 
 
 def test_a_retry_of_a_batch_that_the_restore_gave_up_is_stored(start_cluster):

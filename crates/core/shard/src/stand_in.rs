@@ -3,16 +3,28 @@
 //! Invariant (I2): it knows only of batches that are restored. To take the retry of any other for a
 //! duplicate would lose it for good.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use weir_catalog::ShardAssignment;
 use weir_group::Groups;
 use weir_types::format::{self, Undecodable};
-use weir_types::{CatalogVersion, Offset, PartitionId};
+use weir_types::{BatchView, CatalogVersion, ClusterVersion, LeaderEpoch, Offset, PartitionId};
 
 use crate::ledger::Ledger;
+use crate::ledger::producers::producer::Content;
 
 pub struct StandIn {
     ledger: Ledger,
+    known: BTreeMap<PartitionId, Known>,
+}
+
+/// How much of a partition its producers' rows account for.
+#[derive(Default)]
+struct Known {
+    end: Offset,
+    /// Of the last batch that was recalled.
+    epoch: Option<LeaderEpoch>,
 }
 
 impl StandIn {
@@ -32,6 +44,8 @@ impl StandIn {
             partition.floor = partition.floor.max(sealed_end(partition.id));
         }
         ledger.adopt(assignment);
+        let mut known =
+            BTreeMap::from_iter(ledger.partitions.keys().map(|&id| (id, Known::default())));
         for (id, mut donated) in partitions {
             // One that has left and come back since has brought newer producers along.
             if let Some(own) = ledger.partitions.get_mut(&id)
@@ -39,21 +53,51 @@ impl StandIn {
             {
                 let end = sealed_end(id);
                 donated.producers.keep_batches(|base| base < end && !is_in_a_hole(id, base));
-                // The hole that a resumption makes then leaves them known only for their retries.
-                donated.producers.leader_changed(own.open.end);
                 own.producers = donated.producers;
+                known.insert(id, Known { end: donated.open.end, epoch: None });
             }
         }
         // Its first leader proposes an assignment, as after any restore.
         (ledger.adopted, ledger.writable) = (CatalogVersion(0), false);
-        Ok(Self { ledger })
+        Ok(Self { ledger, known })
+    }
+
+    /// Each partition, with the offset from which it knows of no batch.
+    pub fn unknown_from(&self) -> impl Iterator<Item = (PartitionId, Offset)> {
+        self.known.iter().map(|(&id, known)| (id, known.end))
+    }
+
+    /// Learns from a batch that is restored. A partition's come in order, but some may be left out.
+    pub fn recall(&mut self, id: PartitionId, batch: BatchView, version: ClusterVersion) {
+        let known = self.known.get_mut(&id).expect("it is one of the shard's partitions");
+        let producers = &mut self.ledger.partitions.get_mut(&id).expect("likewise").producers;
+        let (base, epoch) = (batch.base_offset(), Some(batch.leader_epoch()));
+        if base < known.end {
+            return;
+        } else if base > known.end {
+            // Otherwise a producer that wrote in between would seem to have skipped a batch.
+            producers.records_lost(base);
+        } else if epoch != known.epoch {
+            producers.leader_changed(base);
+        }
+        *known = Known { end: batch.end_offset(), epoch };
+        let Some(sequence) = batch.sequence() else { return };
+        let fingerprint = match (version >= ClusterVersion::FOURTH).then(|| batch.fingerprint()) {
+            // With none, any records under its sequence would pass for its retry.
+            Some(None) => return,
+            fingerprint => fingerprint.flatten(),
+        };
+        let content = Content::new(batch.record_count(), fingerprint, batch.append_time());
+        producers.recall(sequence, content, base, self.ledger.uptime);
     }
 
     pub fn groups_mut(&mut self) -> &mut Groups {
         &mut self.ledger.groups
     }
 
-    pub fn encode(self) -> Bytes {
+    pub fn encode(mut self) -> Bytes {
+        // The hole that a resumption makes then leaves the producers known only for their retries.
+        self.ledger.leader_changed();
         format::encode(&self.ledger)
     }
 }

@@ -198,6 +198,11 @@ impl<'a> BatchView<'a> {
         Timestamp(i64::from_be_bytes(self.field(at::MAX_TIMESTAMP)))
     }
 
+    /// `None` unless its topic goes by the broker's clock.
+    pub fn append_time(self) -> Option<Timestamp> {
+        (self.attributes() & attribute::LOG_APPEND_TIME != 0).then(|| self.max_timestamp())
+    }
+
     /// `None` unless the producer is idempotent.
     #[inline]
     pub fn sequence(self) -> Option<Sequence> {
@@ -216,7 +221,7 @@ impl<'a> BatchView<'a> {
     /// The time by which a record expires and is searched for, given the one `written` in it. That
     /// is the batch's if the record has none, or if its topic goes by the broker's clock.
     pub(crate) fn time_of_record(self, written: Timestamp) -> Timestamp {
-        let has_append_time = self.attributes() & attribute::LOG_APPEND_TIME != 0;
+        let has_append_time = self.append_time().is_some();
         if has_append_time || written == Timestamp::UNSET { self.max_timestamp() } else { written }
     }
 

@@ -5,7 +5,9 @@ use std::ops::Range;
 
 use crate::batch::{at, attribute};
 use crate::reading::Reading;
-use crate::{BadBatch, BatchView, Compression, Effort, LeaderEpoch, Offset, Timestamp, varint};
+use crate::{
+    BadBatch, BatchView, Compression, Effort, Fingerprint, LeaderEpoch, Offset, Timestamp, varint,
+};
 
 /// The answer to a search by time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +48,12 @@ impl<'a> BatchView<'a> {
         })
         .ok()?;
         newest
+    }
+
+    /// Of a stored batch: what [`Batch::fingerprint`](crate::Batch::fingerprint) gives for its retry.
+    pub fn fingerprint(self) -> Option<Fingerprint> {
+        let records = self.walk(Effort::FULL, Reading::Lenient, |_, _, _| {}).ok()?;
+        Some(Fingerprint::of(undated(&records)))
     }
 
     /// Shows `visit` each record's offset delta, its written timestamp and whether it has a key.

@@ -187,7 +187,7 @@ fn print_what_is_skipped(arrived: &Arrived) {
             Some(donor) => {
                 format!("takes its producers and its groups' offsets from {}", donor.key)
             }
-            None => "loses its producers and its groups' offsets".into(),
+            None => "loses its groups' offsets".into(),
         };
         let or = if arrived.keeps_later_records { ", or that does not fit" } else { "" };
         println!("  shard {shard} lacks its checkpoint{or}: it {groups}");

@@ -8,7 +8,7 @@
 //! |---|---|
 //! | the archive's objects | `store`, `replay`, `ownership` |
 //! | the way to the bucket | `maintenance` |
-//! | the way back | `restore`, `incomplete`, `stand_ins`, `roll_call`, `heartbeat`, `survivor`, `verify` |
+//! | the way back | `restore`, `incomplete`, `stand_ins`, `recall`, `roll_call`, `heartbeat`, `survivor`, `verify` |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -18,6 +18,7 @@ mod incomplete;
 mod late_objects;
 mod maintenance;
 mod ownership;
+mod recall;
 mod replay;
 mod restore;
 mod roll_call;

@@ -1,7 +1,8 @@
 //! Checkpoints that a restore makes up, for shards whose newest is not in the bucket.
 //!
 //! A *stand-in* has the partitions' ends from the catalog, and groups and producers from a *donor*: the
-//! newest checkpoint of that shard which is there, whether the archive names it or not.
+//! newest checkpoint of that shard which is there, whether the archive names it or not. What that does not
+//! know of the producers is read from their last batches.
 //!
 //! Invariant: a donor's key says how recent its groups are only if a shard wrote it. A stand-in has
 //! the range of the checkpoint that was lost, and the groups of an older one, or none.
@@ -16,6 +17,7 @@ use weir_index::{
 use weir_shard::{Shard, StandIn};
 use weir_types::{CatalogVersion, LogIndex, ShardId};
 
+use crate::recall::recall_producers;
 use crate::replay::read_catalog;
 use crate::store::Archive;
 
@@ -101,6 +103,7 @@ pub(crate) async fn write_stand_in(
     let mut stand_in = StandIn::new(assignment, sealed_end, is_in_a_hole, donor)
         .map_err(|why| ArchiveError::Unreadable { key: lost.to_string(), why })?;
     stand_in.groups_mut().forget_split_beyond(shards, is_kept_before);
+    recall_producers(bucket, catalog, &mut stand_in).await.map_err(archive_error)?;
     let state = stand_in.encode();
     let seal = upload(bucket, lost.range, attempt, Layout::new(Vec::new(), None), state).await?;
     catalog.replace_checkpoint(seal.checkpoint);

@@ -107,6 +107,31 @@ pub async fn start_for_size(
     Ok(SizedStart { start: kept_from.max(start), surplus: kept - keep_bytes })
 }
 
+/// A partition's extents that end after some offset, newest first.
+pub struct Backward {
+    from: Offset,
+    frontier: Vec<Extent>,
+}
+
+impl Backward {
+    pub fn new(history: &History, partition: PartitionId, from: Offset) -> Self {
+        let from = from.max(swept(history, partition));
+        Self { from, frontier: top_extents(history, partition).collect() }
+    }
+
+    pub async fn next(&mut self, index: &dyn IndexSource) -> Result<Option<Extent>, ReadFailure> {
+        loop {
+            self.frontier.sort_by_key(|extent| extent.end);
+            match self.frontier.pop().filter(|last| last.end > self.from) {
+                Some(last) if last.is_pointer() => {
+                    self.frontier.extend(index.page(&last).await?.iter());
+                }
+                last => return Ok(last),
+            }
+        }
+    }
+}
+
 /// The first extents that match, up to the next pointer that does. A pointer must match
 /// whenever something under it does.
 async fn search(

@@ -11,6 +11,7 @@ mod incomplete;
 mod late_claims;
 mod moves;
 mod ownership;
+mod recall;
 mod revival;
 mod splits;
 mod storm;

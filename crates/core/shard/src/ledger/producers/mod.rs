@@ -12,12 +12,14 @@
 //! | `earlier` | those that it had written when the leader changed |
 //! | `evicted` | those that it had written when it was evicted |
 //! | `gaps` | its attempts at a batch that seems to skip ahead |
+//! | `recall` | what a restore learns from sealed batches |
 //! | `reuse` | the rule for one that reuses sequences |
 
 pub(crate) mod earlier;
 pub(crate) mod evicted;
 pub(crate) mod gaps;
 pub(crate) mod producer;
+mod recall;
 mod reuse;
 #[cfg(test)]
 mod tests;

@@ -28,12 +28,7 @@ impl Producers {
         now: Uptime,
     ) -> SequenceCheck {
         let id = batch.producer;
-        let known = self.known.get(&id).filter(|it| it.epoch == batch.epoch);
-        let overlaps_for = match known {
-            Some(it) if precedes(it.next, batch.first) => OVERLAP_LASTS,
-            Some(it) => it.overlap_left(now),
-            None => 0,
-        };
+        let overlaps_for = self.overlap_after(batch, now);
         // The earlier batch may also have been stored by the old leader, and then nothing is skipped.
         // Without an old leader, the acknowledgement can only have come too late for the producer.
         let was_acknowledged = self.earlier.is_leader_new()
@@ -48,5 +43,14 @@ impl Producers {
         let producer = Producer { overlaps_for, ..Producer::new(batch, content, base, now) };
         Arc::make_mut(&mut self.known).insert(id, producer);
         SequenceCheck::New
+    }
+
+    /// For how long its producer's sends may overlap, once this batch is stored.
+    pub(super) fn overlap_after(&self, batch: Sequence, now: Uptime) -> u16 {
+        match self.known.get(&batch.producer).filter(|it| it.epoch == batch.epoch) {
+            Some(it) if precedes(it.next, batch.first) => OVERLAP_LASTS,
+            Some(it) => it.overlap_left(now),
+            None => 0,
+        }
     }
 }

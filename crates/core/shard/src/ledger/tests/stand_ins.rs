@@ -1,5 +1,7 @@
 use std::ops::Range;
 
+use weir_types::{Batch, BatchView, ClusterVersion, LeaderEpoch, stamp};
+
 use super::*;
 
 const HOLE: u64 = UNSEALED_OFFSET_LIMIT;
@@ -75,4 +77,66 @@ fn nor_is_a_batch_kept_that_an_earlier_revival_lost() {
     donor.skip_a_hole([(SCANS, Offset(2))].into_iter());
     let with_the_saved = [Some(0), Some(1), Some(HOLE + 2), None];
     assert_eq!(copies(resumed(&donor, HOLE + 3, 2..HOLE + 2)), with_the_saved);
+}
+
+/// A batch of one record as it is sealed: its offset, leader epoch, sequence number and value.
+type Sealed = (u64, u64, i32, &'static [u8]);
+
+fn of_producer_7(first: i32, value: &[u8]) -> Batch {
+    let sequence = Sequence { producer: ProducerId(7), epoch: 0, first };
+    BatchBuilder::default().sequence(sequence).record(Timestamp(1), value).build()
+}
+
+/// The resumed stand-in of a partition that ends with these batches.
+fn recalled(donor: Option<&Ledger>, sealed: &[Sealed], version: ClusterVersion) -> Ledger {
+    let told = |version, floor| {
+        let (start, placement_epoch) = Default::default();
+        let scans = PartitionAssignment { id: SCANS, start, floor, placement_epoch };
+        ShardAssignment { writable: true, partitions: vec![scans], ..assignment(version, &[0]) }
+    };
+    let (donor, end) = (donor.map(format::encode), Offset(sealed.last().unwrap().0 + 1));
+    let mut stand_in = StandIn::new(told(2, end), |_| end, |_, _| false, donor.as_deref()).unwrap();
+    for &(base, epoch, first, value) in sealed {
+        let mut bytes = of_producer_7(first, value).bytes().to_vec();
+        stamp(&mut bytes, Offset(base), LeaderEpoch(epoch));
+        stand_in.recall(SCANS, BatchView::first_of(&bytes).unwrap(), version);
+    }
+    let mut ledger: Ledger = format::decode(&stand_in.encode()).unwrap();
+    ledger.adopt(told(3, end + 8 * HOLE));
+    ledger
+}
+
+#[test]
+fn batches_that_the_donor_does_not_know_are_recalled_from_the_records() {
+    let sealed = [0, 1, 2, 3].map(|it| (it, 1, it as i32, &b""[..]));
+    let mut donor = with_scans();
+    for known in 0..=5 {
+        for version in [ClusterVersion::THIRD, ClusterVersion::FOURTH] {
+            let ledger = recalled(Some(&donor).filter(|_| known > 0), &sealed, version);
+            let copies = [0, 1, 2, 3, 4].map(|first| first_copy(&ledger, 7, first));
+            assert_eq!(copies, [Some(0), Some(1), Some(2), Some(3), None], "{known} are known");
+        }
+        assert!(takes(&mut donor, 7, known));
+    }
+}
+
+#[test]
+fn so_are_the_last_five_under_each_leader_and_before_records_that_are_left_out() {
+    for (epoch, base, first) in [(2, 6, 6), (1, 100, 50)] {
+        let before = (0..6).map(|it| (it, 1, it as i32, &b""[..]));
+        let after = (0..6).map(|it| (base + it, epoch, first + it as i32, &b""[..]));
+        let ledger = recalled(None, &Vec::from_iter(before.chain(after)), ClusterVersion::FOURTH);
+        for it in 1..6 {
+            assert_eq!(first_copy(&ledger, 7, it as i32), Some(it));
+            assert_eq!(first_copy(&ledger, 7, first + it as i32), Some(base + it));
+        }
+    }
+}
+
+#[test]
+fn other_records_are_no_retry_of_a_recalled_batch_nor_are_like_ones_after_a_gap() {
+    let ledger = recalled(None, &[(0, 1, 0, b"other")], ClusterVersion::FOURTH);
+    assert_eq!(first_copy(&ledger, 7, 0), None);
+    let ledger = recalled(None, &[(0, 1, 0, b""), (1, 1, 2, b"")], ClusterVersion::FOURTH);
+    assert_eq!(first_copy(&ledger, 7, 2), None);
 }
