@@ -372,7 +372,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [An object that one partition lacked cost every topic its newer records](an-object-that-one-partition-lacked.md).
 - [A restore from a copy lost every group's offsets](a-stand-in-without-groups.md).
 - [A restore from a copy left a group where no request reached it](a-group-out-of-reach-after-a-restore.md).
-- [A restore from a copy can leave a group in two shards](a-group-in-two-shards-after-a-restore.md).
+- [A restore from a copy could leave a group in two shards](a-group-in-two-shards-after-a-restore.md).
 - [A retry after a restore from a copy is stored twice](a-retry-after-a-stand-in.md).
 - [Readers stick at old records whose deletion overtook its segment](a-deletion-that-overtook-its-segment.md).
 - [A restore's time is too late for offsets that come from an older checkpoint](a-time-that-a-stand-in-does-not-keep.md).

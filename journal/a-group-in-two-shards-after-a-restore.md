@@ -1,4 +1,4 @@
-# A restore from a copy can leave a group in two shards
+# A restore from a copy could leave a group in two shards
 
 **How it shows.** A copy lacked a data object that was sealed just after `weir add-shards`, and shard 0's checkpoints from then on. After `weir restore --skip-missing`, a group that had begun on the new shard had no offsets. It committed, and was then listed twice.
 
@@ -10,6 +10,10 @@
 **Why it was undone.** Shard 0 splits again by itself, as soon as the restored shards have started, and the new shard's groups then have their offsets. That rule dropped them all, to spare a few a second listing, and those few lost their offsets either way.
 With each of two such copies, all four groups of the new shard had their offsets without the rule, and none with it. The command still said that the shard takes its groups' offsets from a checkpoint.
 
-**Still open.** A cure would have to make the split during the restore, so that no request comes before it. That was not built.
+**Fix.** A restore that writes any stand-in also makes every split that the catalog lacks, lowest shard first, from the groups that each shard will start with (`catalog/group_splits.rs`). So no request comes before the split.
+A stand-in then leaves out just the groups whose names an earlier shard really keeps. A shard whose own checkpoint is there adopts the split from the catalog, as one does whose log has lost it.
 
-**Tests.** `a_group_is_restored_only_on_the_shard_that_its_requests_reach` is expected to fail. `a_group_of_an_added_shard_keeps_its_offsets_though_its_split_is_lost` fails with the rule.
+**Cost.** A group that was deleted from an old shard after that shard's time, and began again on a new one, comes back as it was before its deletion. Requests reached only that one before too.
+The restore reads the checkpoint of each shard that has yet to split. No format changes.
+
+**Tests.** `a_group_is_restored_only_on_the_shard_that_its_requests_reach` and `its_requests_reach_it_from_the_start_though_the_first_shard_needs_no_stand_in`. `a_group_of_an_added_shard_keeps_its_offsets_though_its_split_is_lost` fails with the rule that was undone.

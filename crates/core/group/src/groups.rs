@@ -165,16 +165,9 @@ impl Groups {
 
     /// For a restore that has given up some of the shards which the split passes names on to. The
     /// log then goes by the catalog's split, as any does that has lost its own.
-    /// A group goes too if its name `is_kept_before` this shard: only a split that is given up
-    /// passed it on, so no request would reach it.
-    pub fn forget_split_beyond(&mut self, shards: usize, is_kept_before: impl Fn(&str) -> bool) {
-        if usize::from(self.split.shards) > shards {
+    pub fn forget_split_beyond(&mut self, shards: u16) {
+        if self.split.shards > shards {
             self.split = Split::default();
-            for name in
-                Vec::from_iter(self.names().filter(|it| is_kept_before(it)).map(String::from))
-            {
-                self.delete(&name).expect("the group was just found");
-            }
         }
     }
 

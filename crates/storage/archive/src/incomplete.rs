@@ -19,7 +19,7 @@ use weir_types::{BootId, ClusterVersion, LogIndex, PartitionId, ShardId, Timesta
 use crate::late_objects::LateObjects;
 use crate::replay::starting_point;
 use crate::restore::claim_if_unchanged;
-use crate::stand_ins::{Donor, find_donors, is_absence, write_stand_in};
+use crate::stand_ins::{Donor, find_donors, is_absence, write_stand_ins};
 use crate::store::Archive;
 
 const PARALLEL_READS: usize = 32;
@@ -167,9 +167,7 @@ pub async fn restore_what_has_arrived(
     let from_a_copy = arrived.catalog.cluster_version() >= ClusterVersion::FOURTH;
     let claim = Body::Claim { brokers, by: boot_id, from_a_copy };
     let mut catalog = claim_if_unchanged(Archive(bucket), arrived.catalog.clone(), claim).await?;
-    for (&shard, &donor) in &arrived.stand_ins {
-        write_stand_in(bucket, &mut catalog, shard, donor, Attempt(boot_id.0)).await?;
-    }
+    write_stand_ins(bucket, &mut catalog, &arrived.stand_ins, Attempt(boot_id.0)).await?;
     arrived.set_times_back(&mut catalog);
     Archive(bucket).write_snapshot(&catalog).await?;
     Ok(catalog)

@@ -15,6 +15,7 @@ use weir_index::{
     Attempt, Kind, Layout, OBJECTS, ObjectKey, ObjectRef, RangeName, ReadFailure, SPREAD,
 };
 use weir_shard::{Shard, StandIn};
+use weir_types::format::Undecodable;
 use weir_types::{CatalogVersion, LogIndex, ShardId};
 
 use crate::recall::recall_producers;
@@ -83,7 +84,30 @@ pub(crate) async fn find_donors(
     Ok(donors)
 }
 
-pub(crate) async fn write_stand_in(
+/// It also splits every shard's groups, since a donor may be from the other side of a split.
+pub(crate) async fn write_stand_ins(
+    bucket: &dyn Bucket,
+    catalog: &mut Catalog,
+    donors: &BTreeMap<ShardId, Option<ObjectRef>>,
+    attempt: Attempt,
+) -> Result<(), ArchiveError> {
+    for shard in Vec::from_iter(catalog.recorded_until().map(|(shard, _)| shard)) {
+        if let Some(&donor) = donors.get(&shard) {
+            write_stand_in(bucket, catalog, shard, donor, attempt).await?;
+        } else if !donors.is_empty() && catalog.lacks_group_split(shard) {
+            let mut groups = Default::default();
+            if let Some(own) = catalog.history().checkpoint(shard) {
+                let state = download_checkpoint(bucket, &own).await.map_err(archive_error)?;
+                let state = Shard::restore(own.key.range.to, state).map_err(unreadable(own.key))?;
+                groups = state.groups().clone();
+            }
+            catalog.split_restored_groups(shard, &mut groups);
+        }
+    }
+    Ok(())
+}
+
+async fn write_stand_in(
     bucket: &dyn Bucket,
     catalog: &mut Catalog,
     shard: ShardId,
@@ -96,18 +120,20 @@ pub(crate) async fn write_stand_in(
         None => None,
     };
     let sealed_end = |partition| catalog.history().sealed_end(partition);
-    let (assignment, shards) = (catalog.assignment(shard), catalog.recorded_until().count());
-    let is_kept_before = |group: &str| catalog.keeps_group_before(group, shard);
     let is_in_a_hole = |partition, offset| catalog.past_holes(partition, offset) != offset;
-    let donor = donor.as_deref();
-    let mut stand_in = StandIn::new(assignment, sealed_end, is_in_a_hole, donor)
-        .map_err(|why| ArchiveError::Unreadable { key: lost.to_string(), why })?;
-    stand_in.groups_mut().forget_split_beyond(shards, is_kept_before);
+    let mut stand_in =
+        StandIn::new(catalog.assignment(shard), sealed_end, is_in_a_hole, donor.as_deref())
+            .map_err(unreadable(lost))?;
+    catalog.split_restored_groups(shard, stand_in.groups_mut());
     recall_producers(bucket, catalog, &mut stand_in).await.map_err(archive_error)?;
     let state = stand_in.encode();
     let seal = upload(bucket, lost.range, attempt, Layout::new(Vec::new(), None), state).await?;
     catalog.replace_checkpoint(seal.checkpoint);
     Ok(())
+}
+
+fn unreadable(key: ObjectKey) -> impl Fn(Undecodable) -> ArchiveError {
+    move |why| archive_error(ReadFailure::Unreadable(key, why))
 }
 
 /// Those of the range's log, from where it begins.

@@ -68,10 +68,31 @@ async fn a_group_of_an_added_shard_keeps_its_offsets_though_its_split_is_lost() 
     assert_eq!(holders(&[split(3)]).await, [false, true], "it will split again");
 }
 
-/// A known issue, so it is expected to fail.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is in two shards")]
 async fn a_group_is_restored_only_on_the_shard_that_its_requests_reach() {
     // It was deleted on the first shard, and began again on the added one.
     assert_eq!(holders(&[commit()]).await, [true, false], "it is in two shards");
+}
+
+#[tokio::test(start_paused = true)]
+async fn its_requests_reach_it_from_the_start_though_the_first_shard_needs_no_stand_in() {
+    for (changes, home) in [(vec![], ADDED), (vec![commit()], SHARD)] {
+        let (mut old, _) = sealed(2).await;
+        old.config.segments_per_snapshot = 1000;
+        apply_and_archive(&old, Command::AddShards { total: 2, among: [].into() }).await;
+        seal(&old, SHARD, &changes).await;
+        let donor = seal(&old, ADDED, &[commit()]).await.checkpoint.key.to_string();
+        let bytes = old.bucket.peek(&donor);
+        let late = seal(&old, ADDED, &[commit()]).await;
+        old.bucket.replace(&donor, bytes);
+        old.bucket.replace(&late.checkpoint.key.to_string(), None);
+
+        assert!(Arrived::find(&old.bucket).await.unwrap().stand_ins.keys().eq([&ADDED]));
+        let catalog = restored(&old).await.now();
+        assert_eq!(catalog.shard_of_group(GROUP), Some(home));
+        let checkpoint = catalog.history().checkpoint(ADDED).unwrap();
+        let state = download_checkpoint(&old.bucket, &checkpoint).await.unwrap();
+        let added = Shard::restore(LogIndex(0), state).unwrap();
+        assert_eq!(added.groups().names().eq([GROUP]), home == ADDED);
+    }
 }
