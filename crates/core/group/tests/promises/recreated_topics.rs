@@ -274,6 +274,7 @@ fn a_join_hides_no_topic_that_was_created_under_the_last_coordinator() {
 #[should_panic(expected = "nobody reads it")]
 fn a_topic_that_is_created_during_an_assignment_is_noticed_by_the_next_coordinator() {
     let mut stage = Stage::new();
+    stage.coordinator.set_version(ClusterVersion::FOURTH);
     let member = assign_too_early(&mut stage, None);
     stage.fail_over();
     assert_eq!(stage.heartbeat(&member), refused(RebalanceInProgress), "nobody reads it");
