@@ -21,5 +21,6 @@ And it took the topic's age from the fence, which stays behind a topic that was 
 Now the first join notes which topics exist, or the lowest fence if that is older. `a_topic_that_is_created_during_a_coordinators_first_assignment_is_noticed` shows it.
 A new group whose assignor leaves such a topic out rebalances once more.
 
-**What is left.** That note is not in the log. If the coordinator also changes before the leader's next heartbeat, its successor has only the fence:
-`a_topic_that_is_created_during_an_assignment_is_noticed_by_the_next_coordinator` is expected to fail. Holding the fence back instead would expel members that were given the new topic.
+**Case 4 under the next coordinator.** That note was not in the log. If the coordinator also changed before the leader's next heartbeat, its successor had only the fence. Holding the fence back would expel members that were given the new topic.
+From cluster version 4 the group's metadata has the note, as `next_topic`, and the next coordinator looks from there. That costs a few bytes, and no further write.
+The tests are `a_topic_that_is_created_during_an_assignment_is_noticed_by_the_next_coordinator` and `no_later_coordinator_rebalances_for_that_topic_again`.

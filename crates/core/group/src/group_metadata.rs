@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use weir_types::TopicId;
 
 use crate::subscription;
 use crate::topic_id_fence::TopicIdFence;
@@ -20,6 +21,9 @@ pub struct GroupMetadata {
     pub(crate) members: BTreeMap<String, Arc<Profile>>,
     /// In the members' order.
     pub(crate) fences: Vec<TopicIdFence>,
+    /// The first topic that the leader may not have seen, and that no coordinator has looked at.
+    /// `None` if there are no members, and before cluster version 4.
+    pub(crate) next_topic: Option<TopicId>,
 }
 
 /// What all members of one generation agree on.
@@ -80,7 +84,7 @@ impl Profile {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use weir_types::{Moment, TopicId};
+    use weir_types::Moment;
 
     use super::*;
     use crate::classic::ClassicGroup;
@@ -105,6 +109,7 @@ pub(crate) mod tests {
             },
             members: [("m".into(), profile.into()), ("n".into(), fixed.into())].into(),
             fences: vec![TopicIdFence::NONE, TopicIdFence(Some(TopicId(8)))],
+            next_topic: None,
         })
     }
 

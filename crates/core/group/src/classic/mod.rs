@@ -111,7 +111,7 @@ impl ClassicGroup {
             loaded_at: now,
             received: 0,
             expelled: None,
-            next_topic: None,
+            next_topic: group_metadata.next_topic,
         }
     }
 

@@ -70,6 +70,7 @@ impl Coordinator {
     /// It proposes nothing of its own accord that this version does not allow.
     pub fn set_version(&mut self, version: ClusterVersion) {
         self.version = version;
+        self.outbox.logs_next_topic = version >= ClusterVersion::FOURTH;
     }
 
     pub fn request(

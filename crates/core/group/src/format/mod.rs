@@ -281,7 +281,7 @@ impl Format for GroupMetadata {
     type Proto = proto::GroupMetadata;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { agreement, members, fences } = self;
+        let Self { agreement, members, fences, next_topic } = self;
         let Agreement { generation, protocol_type, protocol, leader } = agreement;
         assert_eq!(members.len(), fences.len(), "the metadata has one fence for each member");
         let members = members.iter().zip(fences);
@@ -291,6 +291,7 @@ impl Format for GroupMetadata {
             protocol_name: protocol.clone(),
             leader: leader.clone(),
             members: members.map(|((id, it), fence)| member(id, it, *fence)).collect(),
+            next_topic: next_topic.to_proto(),
         }
     }
 
@@ -307,7 +308,8 @@ impl Format for GroupMetadata {
             protocol: proto.protocol_name,
             leader: proto.leader,
         };
-        let mut group_metadata = Self { agreement, ..Self::default() };
+        let mut group_metadata =
+            Self { agreement, next_topic: live(proto.next_topic)?, ..Self::default() };
         for member in proto.members {
             let profile = Profile {
                 instance: member.instance_id,

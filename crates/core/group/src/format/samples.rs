@@ -127,6 +127,19 @@ fn absences_are_read_as_they_were_written_and_only_those_of_members_are_kept() {
 }
 
 #[test]
+fn the_next_topic_is_read_as_it_was_written() {
+    let group_metadata =
+        GroupMetadata { next_topic: Some(TopicId(7)), ..(*group_metadata()).clone() }.into();
+    let (group, charge) = ("billing".into(), Charge::default());
+    let change = GroupChange::GroupMetadata { group, charge, group_metadata };
+    let mut groups = groups();
+    assert_eq!(groups.apply(&change), GroupOutcome::Done);
+    assert_eq!(decode(&encode(&change)).as_ref(), Ok(&change));
+    assert_eq!(decode(&encode(&groups)).as_ref(), Ok(&groups));
+    check_sample("group/group-metadata-with-next-topic", &change);
+}
+
+#[test]
 fn kept_room_is_read_as_it_was_written() {
     let (mut groups, change) = (groups(), GroupChange::KeepRoom(8 << 20));
     check_sample("group/keep-room", &change);

@@ -271,11 +271,28 @@ fn a_join_hides_no_topic_that_was_created_under_the_last_coordinator() {
 }
 
 #[test]
-#[should_panic(expected = "nobody reads it")]
 fn a_topic_that_is_created_during_an_assignment_is_noticed_by_the_next_coordinator() {
     let mut stage = Stage::new();
     stage.coordinator.set_version(ClusterVersion::FOURTH);
     let member = assign_too_early(&mut stage, None);
     stage.fail_over();
     assert_eq!(stage.heartbeat(&member), refused(RebalanceInProgress), "nobody reads it");
+}
+
+#[test]
+fn no_later_coordinator_rebalances_for_that_topic_again() {
+    let wanting =
+        |member| Join { member, protocols: offering(&["range"], "returns"), ..newcomer() };
+    let mut stage = Stage::new();
+    stage.coordinator.set_version(ClusterVersion::FOURTH);
+    let member = assign_too_early(&mut stage, None);
+    // One that dies before the rebalance has ended leaves it to the next.
+    for _ in 0..2 {
+        stage.fail_over();
+        stage.coordinator.set_version(ClusterVersion::FOURTH);
+        assert_eq!(stage.heartbeat(&member), refused(RebalanceInProgress));
+    }
+    let member = take(&mut stage, wanting(Some(member.member)), &[]);
+    stage.fail_over();
+    assert_eq!(stage.heartbeat(&member), GroupReply::Done);
 }
