@@ -28,6 +28,13 @@ had 44 s under the next coordinator, to assign or to join once more. `what_a_lea
 
 **Cost.** One more field in that entry and in checkpoints, from cluster version 4. Assignments that a change of coordinator interrupts are begun again, and the time of all attempts adds up.
 
-**What is left.** A newcomer is not in the log until the group has been assigned, and gets a new id from each coordinator. If it leads and never assigns, no coordinator can know it again:
-`a_newcomer_that_leads_and_never_assigns_has_its_timeout_only_once` is expected to fail. It leads only if the group is new or its leader has gone.
-A cure would log each generation before it is assigned, which costs every rebalance a second write.
+## A newcomer that leads and never assigns
+
+**Cause.** A newcomer is not in the log until the group has been assigned, and gets a new id from each coordinator. So none can know it again. And where the group was new, or its leader had gone, each chose the lowest id, which was the same client's every time.
+
+**Fix.** The choice now goes by the coordinator's term, so the members take turns. Once a sound one has led, the stuck one is in the log like any other.
+To log each generation before it is assigned would cost every rebalance a second write.
+
+**Tests.** `a_newcomer_that_leads_and_never_assigns_has_its_timeout_only_once` and `each_newcomer_comes_to_lead_however_many_terms_lie_between_two_coordinators`.
+
+**Cost.** None, and no format changes. A stuck newcomer still holds up its group for as long as the coordinator lasts that chose it, or for its timeout.

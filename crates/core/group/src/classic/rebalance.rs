@@ -13,6 +13,7 @@ use bytes::Bytes;
 use weir_types::{Moment, Ticket};
 
 use super::member::Member;
+use super::member_id::birth;
 use super::{ClassicGroup, Phase, Save};
 use crate::delay::Delay;
 use crate::outbox::{Awaited, Outbox};
@@ -195,13 +196,13 @@ impl ClassicGroup {
         self.members.values_mut().for_each(|member| member.delay = Delay::default());
         let joined = self.members.iter().filter(|(_, member)| member.held().is_some());
         let joined: Vec<String> = joined.map(|(id, _)| id.clone()).collect();
-        let Some(first) = joined.first() else {
+        if joined.is_empty() {
             // Only absent static members are left, and none of them can lead.
             self.phase = Phase::Joining { deadline };
             return;
-        };
+        }
         if !joined.contains(&self.agreement.leader) {
-            self.agreement.leader.clone_from(first);
+            self.agreement.leader.clone_from(choose_leader(&joined));
         }
         let followers = self.members.iter_mut().filter(|(id, _)| **id != self.agreement.leader);
         followers.for_each(|(_, member)| member.delay_in_assigning = Delay::default());
@@ -307,6 +308,18 @@ impl ClassicGroup {
         let timeouts = self.members.values().map(|member| member.profile.rebalance_timeout);
         timeouts.max().unwrap_or_default()
     }
+}
+
+/// A newcomer is not in the log until the group is assigned, so no later coordinator can know that it
+/// led and never assigned. If each chose the same one, it could hold up the group for good.
+///
+/// So the choice goes by the term in the newest id. Multiples of the golden ratio come to every
+/// member in time, whatever the steps by which terms rise.
+fn choose_leader(joined: &[String]) -> &String {
+    let term = joined.iter().filter_map(|id| birth(id)).max().map_or(0, |(term, _)| term.0);
+    // A log's first leader has term 2, and chooses the lowest id.
+    let fraction = (term.saturating_sub(2) as u32).wrapping_mul(0x9e37_79b9);
+    &joined[((u64::from(fraction) * joined.len() as u64) >> 32) as usize]
 }
 
 /// Clients take a negative generation for "not a member".

@@ -180,7 +180,6 @@ fn a_leader_that_never_assigns_has_its_timeout_only_once_and_goes_alone() {
 }
 
 #[test]
-#[should_panic(expected = "held up for good")] // A known issue.
 fn a_newcomer_that_leads_and_never_assigns_has_its_timeout_only_once() {
     let (mut stage, mut leader) = (Stage::new(), None);
     let join = Join { session_timeout: SESSION, rebalance_timeout: 300 * SECOND, ..newcomer() };
@@ -196,6 +195,22 @@ fn a_newcomer_that_leads_and_never_assigns_has_its_timeout_only_once() {
         ann.leader != ann.member || stage.heartbeat(&caller(ann)) != GroupReply::Done
     });
     assert!(end.is_some(), "the group is held up for good");
+}
+
+#[test]
+fn each_newcomer_comes_to_lead_however_many_terms_lie_between_two_coordinators() {
+    for terms in 1..=4 {
+        let (mut stage, mut leaders) = (Stage::new(), std::collections::BTreeSet::new());
+        for _ in 0..16 {
+            (0..terms).for_each(|_| stage.fail_over());
+            let tickets = ["ann", "bob", "cyd"].map(|name| {
+                stage.send(GroupRequest::Join(Join { client_id: name.into(), ..newcomer() }))
+            });
+            stage.wait(LULL);
+            leaders.insert(stage.joined(tickets[0]).leader[..3].to_owned());
+        }
+        assert_eq!(leaders.len(), 3, "with steps of {terms}");
+    }
 }
 
 #[test]
