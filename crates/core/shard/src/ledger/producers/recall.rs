@@ -2,18 +2,25 @@
 
 use std::sync::Arc;
 
-use weir_types::{Offset, Sequence};
+use weir_types::{Offset, Pipelining, Sequence};
 
 use super::producer::{Content, Producer};
+use super::reuse::OVERLAP_LASTS;
 use super::{Producers, Uptime};
 
 impl Producers {
     /// Remembers a batch that went to `base`. It was judged then, and is not judged again.
     pub fn recall(&mut self, batch: Sequence, content: Content, base: Offset, now: Uptime) {
         let id = batch.producer;
-        // A batch does not say whether its producer reuses sequences, but hardly any other has a gap
-        // stored. Before cluster version 4 a row has no room for that.
-        let overlaps_for = content.fingerprint.map_or(0, |_| self.overlap_after(batch, now));
+        // The batch before it was not read, so nothing shows that none was skipped.
+        let may_skip = batch.first != 0 && !self.known.contains_key(&id);
+        let overlaps_for = match content.fingerprint {
+            // Before cluster version 4 a row has no room for it.
+            None => 0,
+            Some(_) if may_skip && id.pipelining() == Pipelining::ReusesSequences => OVERLAP_LASTS,
+            // Hardly any other producer has a gap stored, whatever its id says.
+            Some(_) => self.overlap_after(batch, now),
+        };
         let known = Arc::make_mut(&mut self.known);
         match known.get_mut(&id) {
             Some(producer) if (producer.epoch, producer.next) == (batch.epoch, batch.first) => {

@@ -16,7 +16,7 @@ use super::{LONGEST_AGE, Producers, RETRIES_LAST, SequenceCheck, Uptime};
 
 /// Nothing tells when a batch that was skipped fails, so it gets as long as any request. The skip is
 /// dated by the start of its range, though it may have come at the very end.
-const OVERLAP_LASTS: u16 = RETRIES_LAST as u16 + LONGEST_AGE.as_secs() as u16;
+pub(super) const OVERLAP_LASTS: u16 = RETRIES_LAST as u16 + LONGEST_AGE.as_secs() as u16;
 
 impl Producers {
     /// For a batch that does not continue its producer's last.

@@ -1,6 +1,6 @@
 use std::ops::Range;
 
-use weir_types::{Batch, BatchView, ClusterVersion, LeaderEpoch, stamp};
+use weir_types::{Batch, BatchView, ClusterVersion, LeaderEpoch, Pipelining, Reuse, stamp};
 
 use super::*;
 
@@ -82,13 +82,22 @@ fn nor_is_a_batch_kept_that_an_earlier_revival_lost() {
 /// A batch of one record as it is sealed: its offset, leader epoch, sequence number and value.
 type Sealed = (u64, u64, i32, &'static [u8]);
 
-fn of_producer_7(first: i32, value: &[u8]) -> Batch {
-    let sequence = Sequence { producer: ProducerId(7), epoch: 0, first };
+fn batch_of(producer: ProducerId, first: i32, value: &[u8]) -> Batch {
+    let sequence = Sequence { producer, epoch: 0, first };
     BatchBuilder::default().sequence(sequence).record(Timestamp(1), value).build()
 }
 
 /// The resumed stand-in of a partition that ends with these batches.
 fn recalled(donor: Option<&Ledger>, sealed: &[Sealed], version: ClusterVersion) -> Ledger {
+    recalled_of(|_| ProducerId(7), donor, sealed, version)
+}
+
+fn recalled_of(
+    producer_at: impl Fn(u64) -> ProducerId,
+    donor: Option<&Ledger>,
+    sealed: &[Sealed],
+    version: ClusterVersion,
+) -> Ledger {
     let told = |version, floor| {
         let (start, placement_epoch) = Default::default();
         let scans = PartitionAssignment { id: SCANS, start, floor, placement_epoch };
@@ -97,7 +106,7 @@ fn recalled(donor: Option<&Ledger>, sealed: &[Sealed], version: ClusterVersion) 
     let (donor, end) = (donor.map(format::encode), Offset(sealed.last().unwrap().0 + 1));
     let mut stand_in = StandIn::new(told(2, end), |_| end, |_, _| false, donor.as_deref()).unwrap();
     for &(base, epoch, first, value) in sealed {
-        let mut bytes = of_producer_7(first, value).bytes().to_vec();
+        let mut bytes = batch_of(producer_at(base), first, value).bytes().to_vec();
         stamp(&mut bytes, Offset(base), LeaderEpoch(epoch));
         stand_in.recall(SCANS, BatchView::first_of(&bytes).unwrap(), version);
     }
@@ -139,4 +148,19 @@ fn other_records_are_no_retry_of_a_recalled_batch_nor_are_like_ones_after_a_gap(
     assert_eq!(first_copy(&ledger, 7, 0), None);
     let ledger = recalled(None, &[(0, 1, 0, b""), (1, 1, 2, b"")], ClusterVersion::FOURTH);
     assert_eq!(first_copy(&ledger, 7, 2), None);
+}
+
+#[test]
+fn nor_are_like_ones_of_kafkajs_if_the_batch_before_a_gap_was_not_read() {
+    let kafkajs = ProducerId(7).issue(Pipelining::ReusesSequences, None);
+    let is_stored = |sealed: &[Sealed]| {
+        let batch = batch_of(kafkajs, sealed.last().unwrap().2, b"");
+        let fingerprint = batch.fingerprint().map(|it| it.noting(Some(Reuse::Possible)));
+        let mut ledger = recalled_of(|_| kafkajs, None, sealed, ClusterVersion::FOURTH);
+        let outcome = ledger.append(SCANS, &batch.strip().header, fingerprint);
+        matches!(outcome, AppendOutcome::Appended(..))
+    };
+    assert!(is_stored(&[(9, 1, 2, b"")]), "it is too old");
+    assert!(is_stored(&[(0, 1, 0, b""), (1, 1, 2, b""), (9, 1, 3, b"")]), "it is before a hole");
+    assert!(!is_stored(&[(0, 1, 0, b""), (1, 1, 1, b"")]), "there is no gap");
 }
