@@ -25,6 +25,9 @@ So does a batch of KafkaJS whose predecessor was not read, since it may follow a
 It does not read ninety days. A shard expects retries for ten minutes, so it stops ten minutes before the partition's newest record. Producers choose those times, so it reads at least the partition's last 64 ranges, and at most 1,024.
 An object that is lost is passed over.
 
+It keeps the latest 500,000 pairs of producer and partition, or as many as the donor has. At first it kept all, so three million took 900 MB in the restore, and as much in the restored broker, which had needed 280:
+`of_a_flood_of_producers_only_the_latest_are_recalled`.
+
 **Tests.** `test_so_is_one_of_a_batch_that_is_newer_than_every_checkpoint_in_the_copy`, the one after it, `batches_that_the_donor_does_not_know_are_recalled_from_the_records` and the two after that, and `crates/storage/archive/tests/archive/recall.rs`.
 
 **Cost.** The restore takes longer, after its claim. With a donor that is a seal or two old, it reads those ranges. With none, it reads ten minutes of the shard, 32 extents at a time, and inflates the idempotent batches on one thread.

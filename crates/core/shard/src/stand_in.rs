@@ -14,9 +14,16 @@ use weir_types::{BatchView, CatalogVersion, ClusterVersion, LeaderEpoch, Offset,
 use crate::ledger::Ledger;
 use crate::ledger::producers::producer::Content;
 
+/// As many as a shard keeps by default (I5). The records may have those of millions.
+const MOST_ROWS: usize = 500_000;
+const BATCHES_BETWEEN_EVICTIONS: usize = 1 << 16;
+
 pub struct StandIn {
     ledger: Ledger,
     known: BTreeMap<PartitionId, Known>,
+    /// Of each kind. It is more than `MOST_ROWS` if the donor has more.
+    most_rows: usize,
+    recalled: usize,
 }
 
 /// How much of a partition its producers' rows account for.
@@ -59,7 +66,10 @@ impl StandIn {
         }
         // Its first leader proposes an assignment, as after any restore.
         (ledger.adopted, ledger.writable) = (CatalogVersion(0), false);
-        Ok(Self { ledger, known })
+        ledger.count_producers();
+        let rows = ledger.producer_rows;
+        let most_rows = MOST_ROWS.max(rows.known).max(rows.temporary);
+        Ok(Self { ledger, known, most_rows, recalled: 0 })
     }
 
     /// Each partition, with the offset from which it knows of no batch.
@@ -89,6 +99,22 @@ impl StandIn {
         };
         let content = Content::new(batch.record_count(), fingerprint, batch.append_time());
         producers.recall(sequence, content, base, self.ledger.uptime);
+        self.recalled += 1;
+        if self.recalled.is_multiple_of(BATCHES_BETWEEN_EVICTIONS) {
+            self.evict();
+        }
+    }
+
+    /// As a leader would: the fullest partitions forget those that wrote longest ago.
+    fn evict(&mut self) {
+        while let plan = self.ledger.plan_eviction(self.most_rows)
+            && !plan.is_empty()
+        {
+            for (id, most) in plan {
+                let partition = self.ledger.partitions.get_mut(&id).expect("it has rows");
+                partition.producers.keep_only(most);
+            }
+        }
     }
 
     pub fn groups_mut(&mut self) -> &mut Groups {
@@ -96,6 +122,7 @@ impl StandIn {
     }
 
     pub fn encode(mut self) -> Bytes {
+        self.evict();
         // The hole that a resumption makes then leaves the producers known only for their retries.
         self.ledger.leader_changed();
         format::encode(&self.ledger)

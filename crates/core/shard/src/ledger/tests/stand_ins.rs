@@ -164,3 +164,11 @@ fn nor_are_like_ones_of_kafkajs_if_the_batch_before_a_gap_was_not_read() {
     assert!(is_stored(&[(0, 1, 0, b""), (1, 1, 2, b""), (9, 1, 3, b"")]), "it is before a hole");
     assert!(!is_stored(&[(0, 1, 0, b""), (1, 1, 1, b"")]), "there is no gap");
 }
+
+#[test]
+fn of_a_flood_of_producers_only_the_latest_are_recalled() {
+    let sealed = Vec::from_iter((0..600_000).map(|it| (it, 1, 0, &b""[..])));
+    let ledger = recalled_of(ProducerId, None, &sealed, ClusterVersion::THIRD);
+    assert!((450_000..=500_000).contains(&ledger.producer_rows.temporary));
+    assert_eq!([0, 599_999].map(|id| first_copy(&ledger, id, 0)), [None, Some(599_999)]);
+}
