@@ -28,6 +28,10 @@ def the_last_segment_but_one(bucket):
     return sorted(bucket.dir.glob("*/archive/slots/*"))[-2]
 
 
+def segments(bucket):
+    return set(bucket.dir.glob("*/archive/slots/*"))
+
+
 def the_last_checkpoint(bucket):
     return bucket.files("*.checkpoint")[-1]
 
@@ -118,11 +122,13 @@ def test_an_object_that_one_topic_lacks_costs_another_no_record(start_cluster):
     for path in late:
         path.unlink()
     cluster.bucket.restart()
-    weir(*RESTORE, FLAG, f"--config={cluster.dir}/broker-0.toml")
+    said = weir(*RESTORE, FLAG, f"--config={cluster.dir}/broker-0.toml")
+    assert "partition 0 of lacking skips offsets 1 to 1" in said and all(path.name in said for path in late)
     for broker in cluster.brokers:
         broker.restart()
     assert whole.read() == whole.acknowledged
-    assert lacking.read() == {0: {0: 0}}
+    del lacking.acknowledged[0][1]
+    assert lacking.read() == lacking.acknowledged
     assert whole.committed("readers") == 50
 
     cluster.wait_in_sync()
@@ -130,7 +136,7 @@ def test_an_object_that_one_topic_lacks_costs_another_no_record(start_cluster):
     for topic in (lacking, whole):
         topic.write(40)
     cluster.wait_sealed()
-    assert [sum(map(len, topic.read().values())) for topic in (lacking, whole)] == [41, 480]
+    assert [sum(map(len, topic.read().values())) for topic in (lacking, whole)] == [141, 480]
 
 
 def test_shards_that_were_added_since_a_late_object_cost_no_group_its_offsets(start_cluster):
@@ -138,10 +144,10 @@ def test_shards_that_were_added_since_a_late_object_cost_no_group_its_offsets(st
     topic, groups = Topic(cluster, partitions=1), [f"readers-{number}" for number in range(4)]
 
     def seal(count):
-        before = set(cluster.bucket.files())
+        before = segments(cluster.bucket)
         topic.write(count)
         wait_until(lambda: cluster.verify()["records"] == topic.count(), "every record to be sealed")
-        return set(cluster.bucket.files()) - before
+        return segments(cluster.bucket) - before
 
     seal(10)
     for group in groups:
@@ -182,11 +188,10 @@ def test_a_split_that_is_given_up_leaves_no_group_that_is_listed_and_out_of_reac
     group = "sorters"
 
     def seal():
-        before = set(cluster.bucket.files())
-        topic.write(1)
-        wait_until(lambda: set(cluster.bucket.files()) - before, "its object")
+        before = segments(cluster.bucket)
+        write_and_seal_one(cluster, topic)
         cluster.wait_sealed()
-        return set(cluster.bucket.files()) - before
+        return segments(cluster.bucket) - before
 
     def add_shard(number):
         def has_a_group():
@@ -455,6 +460,5 @@ def test_a_partition_ends_before_an_object_that_never_reached_the_copy(start_clu
     lose_the_newest_object(start_cluster, retention_minutes=60)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="^the partition ends beyond"), reason="the object is taken for expired")
 def test_so_does_one_whose_records_would_soon_have_expired(start_cluster):
     lose_the_newest_object(start_cluster, retention_minutes=10)

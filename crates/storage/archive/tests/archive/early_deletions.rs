@@ -40,16 +40,14 @@ async fn deletions_that_arrive_out_of_order_and_early_cost_no_other_topic_a_reco
     assert_eq!(restored(&old).await.read(scans).await.len(), 8, "all of them had arrived");
 }
 
-/// A known issue, so it is expected to fail.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "newest is given up")]
 async fn nor_do_they_cost_their_own_partition_its_newer_records() {
     let (old, [_, brief]) = deleted_ahead_of_the_archive(1000, 1..5).await;
     let end = restored(&old).await.now().history().sealed_end(brief);
     assert_eq!(end, Offset(8), "its newest is given up");
 }
 
-/// Likewise.
+/// A known issue, so it is expected to fail.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "Missing")]
 async fn no_reader_sticks_at_old_records_whose_deletion_overtook_its_segment() {
@@ -79,7 +77,7 @@ async fn the_oldest_objects_can_be_put_back_after_a_restore_from_a_copy() {
 
 /// Folds, snapshots, new topics and deletions lie among the seals, and any two objects are late.
 #[tokio::test(start_paused = true)]
-async fn each_partition_keeps_all_before_its_own_first_late_object_and_the_cluster_goes_on() {
+async fn each_partition_keeps_all_but_its_own_late_objects_and_the_cluster_goes_on() {
     for seed in 0..24 {
         let mut old = Cluster::start(MemoryBucket::new(1), Catalog::found(founding(1, 3, 2)), seed);
         old.config.segments_per_snapshot = if seed % 2 == 0 { 40 } else { 1000 };
@@ -109,8 +107,8 @@ async fn each_partition_keeps_all_before_its_own_first_late_object_and_the_clust
         let mut expected = Vec::new();
         for &id in &all {
             let mut records = old.read(id).await;
-            let lacks = extents.iter().find(|it| it.partition == id && late.contains(&it.object));
-            records.retain(|&offset, _| lacks.is_none_or(|it| offset < it.base));
+            let lacks = extents.iter().filter(|it| it.partition == id && late.contains(&it.object));
+            lacks.for_each(|it| drop(records.remove(&it.base)));
             expected.push(records);
         }
         late.iter().for_each(|key| old.bucket.replace(&key.to_string(), None));

@@ -49,17 +49,24 @@ async fn a_late_object_costs_only_what_came_after_it_and_the_cluster_goes_on() {
     for ranges in 6..48 {
         for part in ["slots/", ".data"] {
             let (old, scans) = sealed_without_checkpoints(ranges).await;
-            let before = old.read(scans).await;
+            let mut before = old.read(scans).await;
             lose(&old, part, 2);
             let new = restored(&old).await;
 
             let kept = new.read(scans).await;
             assert!(kept.len() >= ranges - 3, "{} of {ranges}, without {part}", kept.len());
-            assert!(kept.iter().eq(before.iter().take(kept.len())));
+            let end = if part == ".data" {
+                before.remove(&Offset(ranges as u64 - 3));
+                assert!(kept == before);
+                ranges
+            } else {
+                assert!(kept.iter().eq(before.iter().take(kept.len())));
+                kept.len()
+            };
             let checkpoint = new.now().history().checkpoint(SHARD).unwrap();
             let state = download_checkpoint(&new.bucket, &checkpoint).await.unwrap();
             let bounds = Shard::restore(LogIndex(0), state).unwrap().bounds(scans).unwrap();
-            assert_eq!(bounds.end, Offset(kept.len() as u64));
+            assert_eq!(bounds.end, Offset(end as u64));
 
             let _maintenance = new.maintenance();
             new.apply(Command::Resume).unwrap();
@@ -80,7 +87,7 @@ async fn it_fences_the_old_cluster_and_can_be_run_again_if_it_ends_after_its_cla
     restored(&old).await;
     lose(&old, "snapshots/", 0);
     let new = restored(&old).await;
-    assert_eq!((new.now().generation(), new.read(scans).await.len()), (Generation(2), 3));
+    assert_eq!((new.now().generation(), new.read(scans).await.len()), (Generation(2), 4));
 
     let _maintenance = old.maintenance();
     settle().await;
@@ -116,7 +123,7 @@ async fn a_resumptions_hole_is_never_given_up() {
     let third = restored(&new).await;
     apply_and_archive(&third, Command::Resume).await;
     let floor = third.now().assignment(SHARD).partitions[0].floor;
-    assert_eq!(floor, Offset(1) + UNSEALED_OFFSET_LIMIT + HOLE_OF_A_COPY);
+    assert_eq!(floor, Offset(2) + UNSEALED_OFFSET_LIMIT + HOLE_OF_A_COPY);
     assert_eq!(third.read(scans).await.len(), 1);
 }
 
@@ -319,7 +326,7 @@ async fn a_late_segment_before_the_newest_snapshot_hides_no_late_object() {
         assert_eq!(Arrived::find(&old.bucket).await.unwrap().segments_given_up, 0);
 
         lose(&old, ".data", ranges - 1);
-        assert_eq!(restored(&old).await.read(scans).await.len(), 2);
+        assert_eq!(restored(&old).await.read(scans).await.len(), 2 + ranges - 1);
     }
 }
 
@@ -337,7 +344,7 @@ async fn a_partition_begins_after_its_late_first_object_though_a_snapshot_names_
     old.seal(SHARD, 2).await;
     snapshot(&mut old).await;
     lose(&old, ".data", 1);
-    assert_eq!(Arrived::find(&old.bucket).await.unwrap().shortened, [scans].into());
+    assert_eq!(Arrived::find(&old.bucket).await.unwrap().missing.len(), 1);
     assert_eq!(restored(&old).await.read(scans).await.len(), 1);
 }
 

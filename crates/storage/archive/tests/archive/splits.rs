@@ -48,7 +48,10 @@ async fn holders(changes: &[GroupChange]) -> [bool; 2] {
     old.config.segments_per_snapshot = 1000;
     apply_and_archive(&old, Command::AddShards { total: 2, among: [].into() }).await;
     let late = seal(&old, SHARD, changes).await;
+    let (lost, arrived) = (seal(&old, ADDED, &[]).await.checkpoint, old.keys("slots/"));
     seal(&old, ADDED, &[commit()]).await;
+    let segments = old.keys("slots/").into_iter().filter(|key| !arrived.contains(key));
+    segments.chain([lost.key.to_string()]).for_each(|key| old.bucket.replace(&key, None));
     late.objects().iter().for_each(|it| old.bucket.replace(&it.key.to_string(), None));
 
     assert!(Arrived::find(&old.bucket).await.unwrap().stand_ins.contains_key(&ADDED));

@@ -137,14 +137,17 @@ async fn going_back_heeds_a_deletion_that_only_a_snapshot_shows() {
             true => (Command::DeleteTopic { name: "brief".into() }, 0),
             false => (Command::RaiseStart(vec![(brief, Offset(5))]), 3),
         };
-        let late = apply_and_archive(&old, deletion).await;
+        let arrived = old.keys("");
+        apply_and_archive(&old, deletion).await;
         let seal = old.upload(SHARD).await;
         let object = seal.extents().find(|it| it.partition == scans).unwrap().object;
         apply_and_archive(&old, Command::Seal(seal)).await;
         old.config.segments_per_snapshot = 1;
         archive(&old).await;
         assert_eq!(old.keys("snapshots/").len(), 2);
-        lose(&old, &late, 0);
+        // So nothing says what the newest snapshot's index objects were made from.
+        let late = [old.keys("slots/"), old.keys(".index")].concat();
+        late.iter().filter(|key| !arrived.contains(key)).for_each(|key| lose(&old, key, 0));
         lose(&old, &object.to_string(), 0);
 
         let new = restored(&old).await;
