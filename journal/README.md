@@ -376,7 +376,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A retry after a restore from a copy is stored twice](a-retry-after-a-stand-in.md).
 - [Readers stick at old records whose deletion overtook its segment](a-deletion-that-overtook-its-segment.md).
 - [A restore's time is too late for offsets that come from an older checkpoint](a-time-that-a-stand-in-does-not-keep.md).
-- [A late object that was about to expire stays in a restored catalog](a-late-object-taken-for-expired.md).
+- [A late object that was about to expire stayed in a restored catalog](a-late-object-taken-for-expired.md).
 - [A restore from a copy obeyed another cluster](a-restore-that-obeyed-a-stranger.md).
 - [Another cluster's snapshot hid a late object](a-stray-snapshot-that-hid-a-late-object.md).
 - [A catalog that no disk could read](a-catalog-that-no-disk-could-read.md).

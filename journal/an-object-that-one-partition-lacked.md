@@ -4,18 +4,18 @@
 
 **Cause.** [Such objects look late](a-gap-that-hid-a-late-object.md), and the whole catalog went back to before the first.
 
-**Fix.** It need not be known whether they are late or deleted. The catalog goes back as before, and then records the seals that it gave up, as far as the first segment that is missing. Of each it takes only the extents that are there, and that go on where their partition ends. So every partition is still a prefix of what it was.
+**The first fix.** It need not be known whether they are late or deleted. The catalog goes back as before, and then records the seals that it gave up, as far as the first segment that is missing. Of each it takes only the extents that are there, and that go on where their partition ends. So every partition is still a prefix of what it was.
 A shard's time stays that of its last whole seal. Only the restore's snapshot holds the result, so no format changes.
 
-**Tests.** `deletions_that_arrive_out_of_order_and_early_cost_no_other_topic_a_record`, `each_partition_keeps_all_before_its_own_first_late_object_and_the_cluster_goes_on` and `test_an_object_that_one_topic_lacks_costs_another_no_record`.
+**Tests.** `deletions_that_arrive_out_of_order_and_early_cost_no_other_topic_a_record`, `each_partition_keeps_all_but_its_own_late_objects_and_the_cluster_goes_on` and `test_an_object_that_one_topic_lacks_costs_another_no_record`.
 
 **Cost.** Every shard with such a seal gets a stand-in for its checkpoint, which at first [forgot its producers](a-retry-after-a-stand-in.md). Its groups' offsets may then lie beyond the end of a partition that lacks an object, as with any stand-in. Partitions no longer end at about the same moment, and the times that the restore gives understate most of them. One byte of each later object is asked for.
 If `weir upgrade finish` is among what is given up, the cluster comes back at the earlier version, but with records that were sealed after it. So it still cannot be rolled back: a build of version 1 cannot read those, and says so in `weir verify`.
 
-**Still open.** The partition itself gives up its newer records: `nor_do_they_cost_their_own_partition_its_newer_records` is expected to fail. To keep them it would have to begin after the missing objects.
+**What that left.** The partition itself gave up its newer records. To keep them it would have to begin after the missing objects.
 But the very same copy comes about if they are late, and that would then throw away its whole history: `late_objects_cost_no_record_before_them_and_leave_no_reader_stuck`.
 
-**Two cures were built, and neither was kept.** Both passed that test, with no change of format. In each, objects were taken from the middle of a partition of eight records.
+**Two cures were built, and at first neither was kept.** Both kept those records, with no change of format. In each, objects were taken from the middle of a partition of eight records.
 
 | | a hole among the sealed extents | the missing extents stay in the index |
 |---|---|---|
@@ -33,4 +33,18 @@ It also breaks P3, by which offsets rise by one but for a disaster's hole of 2³
 The other loses nothing and hides nothing. But an object that was late when the region was lost never comes, so every reader of that partition waits at it for good. The ways out are to move each group past it by hand, or to delete the partition's whole history before it.
 That [has been a bug before](objects-that-a-restore-still-named.md). The two kinds of copy are alike to the byte, so no rule can choose for each.
 
-The catalog's other changes since are given up too, new topics among them. A partition that has moved since ends where it left its shard.
+The catalog's other changes since were given up too, new topics among them.
+
+**Fix.** The hole was chosen after all, and its fault, which was silence, was mended. To give up records that had arrived is a loss for good. Records that are sent again out of order are not.
+
+- A missing object no longer stops the replay. Only a missing segment does. So the catalog keeps all its changes.
+- The restore then takes each recent object that is missing out of the index, and never asks whether it is late or deleted (`archive/late_objects.rs`). For that, the shard's recent folds are undone, and maintenance makes them again. So a late index object costs nothing.
+- Its offsets become a hole (`catalog/archive/lost_records.rs`). If they are the partition's last, it ends before them, so the latest offset still says where its records end.
+- The shard's time goes back to before that seal, so whoever sends again from there loses nothing.
+- `weir restore` names each object, with `--dry-run` too. It and `weir verify` name each such hole until its offsets are released. They know it by its width, so no format changes.
+
+**Tests.** `nor_do_they_cost_their_own_partition_its_newer_records`, and `crates/storage/archive/tests/archive/late_objects.rs`.
+
+**Cost.** After `--skip-missing` a partition may be no prefix of what it was, and have holes narrower than 2³². A consumer is not told of those, as of no other. An object that arrives after the restore is an orphan.
+A deletion that overtakes its segment sets its shard's time back, and is reported, as if records were lost. In `--json`, `missing_objects` and `skipped` replace `shortened_partitions`.
+A missing segment still costs all that follows it. So does the snapshot of an earlier such restore, from the first segment that does not follow without it.

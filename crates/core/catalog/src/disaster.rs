@@ -92,9 +92,8 @@ impl Catalog {
         self.losses.get(&shard).into_iter().flatten().copied().filter(move |&it| Some(it) < until)
     }
 
-    /// For a restored shard whose groups come from an older checkpoint, or are lost.
-    pub fn set_time_back(&mut self, shard: ShardId, until: Timestamp) {
-        let until = Some(until);
+    /// For a restored shard that lacks some records, or whose groups come from an older checkpoint or are lost.
+    pub fn set_time_back(&mut self, shard: ShardId, until: Option<Timestamp>) {
         if let Some(progress) = self.progress_mut(shard).filter(|it| until < it.recorded_until) {
             progress.recorded_until = until;
             self.note_loss(shard);

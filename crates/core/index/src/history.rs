@@ -79,6 +79,14 @@ impl Fold {
     pub fn generation(&self) -> Generation {
         self.root.name.range.generation
     }
+
+    pub fn inputs(&self) -> &[RootName] {
+        &self.inputs
+    }
+
+    pub fn root(&self) -> &Root {
+        &self.root
+    }
 }
 
 /// What the history may forget after a sweep.
@@ -180,6 +188,23 @@ impl History {
         let shard = Arc::make_mut(self.shards.entry(stand_in.key.range.shard).or_default());
         let lost = shard.checkpoint.replace(stand_in);
         assert_eq!(lost.map(|it| it.key.range), Some(stand_in.key.range));
+    }
+
+    /// For a restore that has lost some of the shard's extents. Each partition then ends with the last
+    /// that is left, or at its `start`, which is `None` for a deleted topic.
+    pub fn replace_roots(
+        &mut self,
+        shard: ShardId,
+        roots: Vec<Root>,
+        start: impl Fn(PartitionId) -> Option<Offset>,
+    ) {
+        for holding in Arc::make_mut(&mut self.holdings).iter_mut().filter(|it| it.shard == shard) {
+            let Some(start) = start(holding.partition) else { continue };
+            let left = roots.iter().flat_map(|root| root.table.extents_of(holding.partition));
+            let end = left.map(|extent| extent.end).fold(start.max(holding.swept), Offset::max);
+            holding.end = holding.end.min(end);
+        }
+        Arc::make_mut(self.shards.entry(shard).or_default()).roots = roots;
     }
 
     /// Puts an index object in place of the roots that it was made from, if all are still there.

@@ -4,7 +4,7 @@ use anstream::println;
 use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
 use serde_json::json;
-use weir_archive::{Arrived, ROLL_CALL_LASTS, check_has_checkpoints, rehearse_restore};
+use weir_archive::{Arrived, ROLL_CALL_LASTS, Skipped, check_has_checkpoints, rehearse_restore};
 use weir_broker::{Founded, IfRunning, Settings, still_running};
 use weir_bucket::S3Bucket;
 use weir_catalog::{ArchiveError, Catalog, Founding};
@@ -43,7 +43,7 @@ pub struct RestoreArgs {
     /// Restore even if the bucket's cluster is, or lately was, running. That ends it, and loses what it has not sealed
     #[arg(long)]
     accept_data_loss: bool,
-    /// For a copy of the bucket, which may lack recent objects: give up all that came after the first of them
+    /// For a copy of the bucket, which may lack recent objects: go on without them, and say what that costs
     #[arg(long)]
     skip_missing: bool,
     #[arg(long)]
@@ -118,6 +118,7 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
 
     let (cluster, generation, topics) =
         (catalog.cluster(), catalog.generation(), catalog.topics().count());
+    let skipped = Skipped::all(&catalog);
     if json {
         let shard = |(id, until): (ShardId, Option<Timestamp>)| {
             let earlier = Vec::from_iter(catalog.earlier_losses(id));
@@ -129,11 +130,12 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
             })
         };
         let shards = Vec::from_iter(catalog.recorded_until().map(shard));
+        let missing = arrived.iter().flat_map(|it| &it.missing);
         let report = json!({
             "cluster": cluster, "generation": generation, "topics": topics, "shards": shards,
             "lately_running": old.ran_lately, "unsealed_bytes": old.unsealed_bytes,
             "segments_given_up": arrived.as_ref().map_or(0, |it| it.segments_given_up),
-            "shortened_partitions": arrived.as_ref().map_or(0, |it| it.shortened.len()),
+            "missing_objects": Vec::from_iter(missing.map(ToString::to_string)), "skipped": skipped,
             "lost_checkpoints": Vec::from_iter(arrived.iter().flat_map(|it| it.stand_ins.keys())),
             "dry_run": dry_run,
         });
@@ -144,6 +146,7 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     println!("{verb} cluster {cluster} as generation {generation}, with {topics} topics.");
     print_shards(&catalog);
     arrived.iter().for_each(print_what_is_skipped);
+    skipped.iter().for_each(|skipped| println!("  {skipped}"));
     match old.unsealed_bytes.map(|bytes| bytes.map(|it| ByteSize(it).display().si())) {
         Some(Some(size)) => println!(
             "The old cluster still answers, and says that it has {size} which is not sealed."
@@ -166,21 +169,18 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
 }
 
 fn print_what_is_skipped(arrived: &Arrived) {
-    let Arrived { segments_given_up, shortened, stand_ins, .. } = arrived;
+    let Arrived { segments_given_up, missing, stand_ins, .. } = arrived;
     println!(
         "That is without the archive's last {segments_given_up} segments, and any changes to topics, users and shards in them."
     );
     if *segments_given_up > 0 {
         println!("  a group that began after the earliest of those times may have no offsets");
     }
-    if arrived.keeps_later_records {
-        println!("  a partition may keep later records too, up to the first object that it lacks");
-    }
-    if !shortened.is_empty() {
+    if !missing.is_empty() {
         println!(
-            "  {} partitions lack their oldest records, which seem to have been deleted; see `weir verify`",
-            shortened.len()
+            "  these objects are missing; what cannot be put back before the restore is given up:"
         );
+        missing.iter().for_each(|key| println!("    {key}"));
     }
     for (shard, donor) in stand_ins {
         let groups = match donor {
@@ -189,7 +189,7 @@ fn print_what_is_skipped(arrived: &Arrived) {
             }
             None => "loses its groups' offsets".into(),
         };
-        let or = if arrived.keeps_later_records { ", or that does not fit" } else { "" };
+        let or = if missing.is_empty() { "" } else { ", or that does not fit" };
         println!("  shard {shard} lacks its checkpoint{or}: it {groups}");
         if let Some(until) = arrived.has_records_until(*shard).map(in_utc) {
             println!("    it has its records until {until}, so producers may go by that time");

@@ -208,6 +208,7 @@ fn print(report: &Report) {
         let (orphans, size) = (counted(orphans, "orphan"), size(orphan_bytes));
         println!("Found {orphans} ({size}). Orphans hold no data, and the cluster deletes them.");
     }
+    report.skipped.iter().for_each(|skipped| println!("Since a restore, {skipped}."));
     report.problems.iter().for_each(|problem| println!("! {problem}"));
     if report.unnamed_problems > 0 {
         println!("! and {} more problems", report.unnamed_problems);

@@ -1,7 +1,7 @@
 //! Restores from a copy of the bucket at which some recent objects never arrived.
 //!
-//! The catalog goes back to the last segment before a gap, or before a seal whose records are not
-//! there. In the second case each partition keeps its later records too, up to the first that it lacks.
+//! The catalog goes back to the last segment before one that is missing. Records that it names and
+//! the copy lacks are taken out of it (`late_objects`), and cost nothing else.
 //! The claim still takes the segment after the very last, so it fences as any other does.
 //! A snapshot then follows the claim, and no replay ever reads the segments that were given up.
 //!
@@ -13,10 +13,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_bucket::Bucket;
 use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Body, Catalog};
-use weir_index::{Attempt, ObjectRef};
-use weir_types::{BootId, ClusterVersion, LogIndex, PartitionId, ShardId, Timestamp};
+use weir_index::{Attempt, ObjectKey, ObjectRef};
+use weir_types::{BootId, ClusterVersion, LogIndex, ShardId, Timestamp};
 
-use crate::late_objects::LateObjects;
+use crate::late_objects::Recent;
 use crate::replay::starting_point;
 use crate::restore::claim_if_unchanged;
 use crate::stand_ins::{Donor, find_donors, is_absence, write_stand_ins};
@@ -31,13 +31,9 @@ const MOST_SEGMENTS_GIVEN_UP: u64 = 1024;
 pub struct Arrived {
     /// It ends where the archive does, though it lacks the last segments.
     catalog: Catalog,
-    /// `None` if a restore has settled what came after.
-    stop: Option<Stop>,
     pub segments_given_up: u64,
-    /// Some of the records that those sealed are restored all the same.
-    pub keeps_later_records: bool,
-    /// They lack objects that seem to have been deleted on purpose, so nothing is given up for those.
-    pub shortened: BTreeSet<PartitionId>,
+    /// The recent data objects that are not there, though some of their records were not released.
+    pub missing: BTreeSet<ObjectKey>,
     /// The shards whose checkpoint is not there or does not fit, each with the newest other one that is.
     pub stand_ins: BTreeMap<ShardId, Option<ObjectRef>>,
     /// Until when those shards have every commit.
@@ -66,14 +62,6 @@ impl Times {
     }
 }
 
-/// The first segment that is not replayed.
-#[derive(Clone, Copy)]
-enum Stop {
-    /// It is there, and names an object that is not.
-    LacksRecords(ArchiveSegmentNumber),
-    Gap(ArchiveSegmentNumber),
-}
-
 /// The segments from some snapshot on, as far as they can be read.
 struct Stretch {
     start: Catalog,
@@ -88,52 +76,28 @@ impl Arrived {
         let snapshots = archive.snapshots().await?;
         let earlier = snapshots.split_last().map_or(&[][..], |(_, earlier)| earlier);
         let newest = snapshots.last();
-        let read = async |snapshots| Stretch::read(archive, snapshots, newest).await;
-        let last_stretch = match read(&snapshots).await {
-            Err(error @ (ArchiveError::Bucket(_) | ArchiveError::Stray { .. })) => {
-                return Err(error);
-            }
-            read => read,
+        let read = async |snapshots| match Stretch::read(archive, snapshots, newest).await {
+            Err(error @ (ArchiveError::Bucket(_) | ArchiveError::Stray { .. })) => Err(error),
+            read => Ok(read),
         };
-        let from_the_earlier = async |last: Option<&Stretch>| {
-            let stretch = read(earlier).await?;
-            // The newest snapshot shows disasters and deletions whose segments have not arrived.
-            let last = last.unwrap_or(&stretch);
-            let late = LateObjects::new(bucket, &stretch.start, last.latest());
-            stretch.go_back(bucket, late, &last.start).await
+        let last = read(&snapshots).await?;
+        // The newest snapshot may itself name records that have not arrived.
+        let earlier = if newest.is_some() { read(earlier).await?.ok() } else { None };
+        let (first, last) = match (&earlier, &last) {
+            (_, Ok(last)) => (earlier.as_ref().unwrap_or(last), last),
+            (Some(earlier), Err(error)) if is_absence(error) => (earlier, earlier),
+            (_, Err(error)) => return Err(error.clone()),
         };
-        // The newest snapshot may itself name records that have not arrived. Those that the one
-        // before it lacks are not late but lost, and going back would not help.
-        let further_back = match newest {
-            Some(_) => match from_the_earlier(last_stretch.as_ref().ok()).await {
-                Err(error @ (ArchiveError::Bucket(_) | ArchiveError::Stray { .. })) => {
-                    return Err(error);
-                }
-                found => found.ok(),
-            },
-            None => None,
-        };
-        let stop = further_back.as_ref().and_then(|it| it.stop);
-        let stop = stop.filter(|(Stop::LacksRecords(at) | Stop::Gap(at))| Some(at) < newest);
-        if let Some(Stop::LacksRecords(_)) = stop {
-            return Ok(further_back.expect("it has stopped"));
-        }
-        let from_the_newest = async {
-            let stretch = last_stretch?;
-            let mut late = LateObjects::new(bucket, &stretch.start, stretch.latest());
-            if let Some(earlier) = further_back.as_ref().filter(|it| it.stop.is_some()) {
-                late.shorten_as(&earlier.catalog, &earlier.shortened);
-                // The snapshot makes up for a gap, but what it names has yet to be looked for.
-                if stop.is_some() {
-                    late.look_again_after(&earlier.catalog);
-                    late.check_none(&earlier.catalog, &stretch.start).await?;
+        let recent = Recent::new(&first.start, &last.start, first.segments.values());
+        match (last.go_back(bucket, &recent, last).await, &earlier) {
+            // It lacks a segment with that snapshot's own backlog, or with what an index object hides.
+            (Err(error), Some(earlier)) if is_absence(&error) => {
+                match earlier.go_back(bucket, &recent, last).await {
+                    Err(also) if is_absence(&also) => Err(error),
+                    found => found,
                 }
             }
-            stretch.go_back(bucket, late, &stretch.start).await
-        };
-        match from_the_newest.await {
-            Err(error) if is_absence(&error) => further_back.ok_or(error),
-            result => result,
+            (found, _) => found,
         }
     }
 
@@ -151,7 +115,9 @@ impl Arrived {
     }
 
     fn set_times_back(&self, catalog: &mut Catalog) {
-        self.donors_times.iter().for_each(|&(shard, until)| catalog.set_time_back(shard, until));
+        for &(shard, until) in &self.donors_times {
+            catalog.set_time_back(shard, Some(until));
+        }
     }
 }
 
@@ -197,11 +163,12 @@ impl Stretch {
         Ok(Self { start, segments, end })
     }
 
+    /// The `last` stretch's snapshot shows disasters and deletions whose segments have not arrived.
     async fn go_back(
         &self,
         bucket: &dyn Bucket,
-        mut late: LateObjects<'_>,
-        newest: &Catalog,
+        recent: &Recent<'_>,
+        last: &Self,
     ) -> Result<Arrived, ArchiveError> {
         let mut catalog = self.start.clone();
         let (mut stopped_by, mut times) = (None, Times::default());
@@ -210,14 +177,15 @@ impl Stretch {
             && (number < self.end || !catalog.is_archived())
         {
             let mut next = catalog.clone();
-            let step = async {
-                let segment = self.segments.get(&number).ok_or(Archive::missing(number))?;
-                next.replay(segment.clone())?;
-                late.check_none(&catalog, &next).await
-            };
-            match step.await {
+            let segment = self.segments.get(&number).ok_or(Archive::missing(number));
+            // A restore from a copy changes the catalog in ways that only its snapshot holds.
+            let is_past_a_claim = catalog.generation() > self.start.generation();
+            match segment.and_then(|it| next.replay(it.clone())) {
                 Ok(()) => catalog = next,
-                Err(error) if is_absence(&error) => {
+                Err(error @ ArchiveError::Inconsistent { .. }) if !is_past_a_claim => {
+                    return Err(error);
+                }
+                Err(error @ (ArchiveError::Missing { .. } | ArchiveError::Inconsistent { .. })) => {
                     stopped_by = Some(error);
                     break;
                 }
@@ -228,50 +196,21 @@ impl Stretch {
 
         let first_given_up = catalog.archive_end().next_segment;
         let segments_given_up = self.end.0.saturating_sub(first_given_up.0);
-        let later = Vec::from_iter(self.segments.range(first_given_up..).map(|(_, it)| it));
-        // A restore that has written its snapshot has settled what came before, and is not undone.
-        let is_restored_later = newest.generation() > catalog.generation();
-        let stop =
-            (!is_restored_later).then(|| match self.segments.contains_key(&first_given_up) {
-                true => Stop::LacksRecords(first_given_up),
-                false => Stop::Gap(first_given_up),
-            });
-        // One partition's object may be missing only because it was deleted, long after it was
-        // sealed. That must not cost the others all that they have sealed since.
-        let mut in_part = BTreeMap::new();
-        if matches!(stop, Some(Stop::LacksRecords(_)))
-            && segments_given_up <= MOST_SEGMENTS_GIVEN_UP
+        if let Some(error) = &stopped_by
+            && (segments_given_up > MOST_SEGMENTS_GIVEN_UP || !catalog.is_archived())
         {
-            let before_a_gap =
-                (first_given_up.0..).zip(&later).take_while(|(at, it)| it.number.0 == *at);
-            for seal in before_a_gap.flat_map(|(_, it)| it.seals()) {
-                let shard = seal.range.shard;
-                let before = catalog.history().checkpoint(shard).map(|it| it.key);
-                if late.record_the_rest(&mut catalog, seal).await? {
-                    in_part.entry(shard).or_insert(before);
-                }
-            }
+            return Err(error.clone());
         }
-        catalog.release_as(&late.latest);
-        if let Some(error) = stopped_by {
-            if segments_given_up > MOST_SEGMENTS_GIVEN_UP || !catalog.is_archived() {
-                return Err(error);
-            }
-            catalog.give_up(&later, newest, self.end);
+        catalog.release_as(&last.latest());
+        let late = recent.take_out_missing(bucket, &mut catalog).await?;
+        if stopped_by.is_some() {
+            let later = Vec::from_iter(self.segments.range(first_given_up..).map(|(_, it)| it));
+            catalog.give_up(&later, &last.start, self.end);
         }
-        let donors = find_donors(bucket, &self.start, &catalog, &in_part).await?;
-        let (keeps_later_records, shortened) = (!in_part.is_empty(), late.shortened);
+        let donors = find_donors(bucket, &self.start, &catalog, &late.unfit).await?;
         let donors_times = donors.iter().map(|(&id, &it)| (id, times.of(id, it))).collect();
         let stand_ins = donors.iter().map(|(&id, it)| (id, it.map(|it| it.checkpoint))).collect();
-        Ok(Arrived {
-            catalog,
-            stop,
-            segments_given_up,
-            keeps_later_records,
-            shortened,
-            stand_ins,
-            donors_times,
-        })
+        Ok(Arrived { catalog, segments_given_up, missing: late.keys, stand_ins, donors_times })
     }
 
     /// As near to the lost cluster's last catalog as can be told, to know what it deleted on purpose.

@@ -1,113 +1,150 @@
-//! Tells an object that never reached a copy of the bucket from one whose deletion did.
+//! Takes out of a restored catalog the recent objects that a copy of the bucket lacks.
 //!
-//! A deletion may arrive before the segment that released its records. To take that object for late
-//! would give up all that every topic has sealed since it was written.
+//! Such an object may be late, or its deletion may have overtaken the segment that released it. The
+//! two copies can be alike to the byte, so nothing here asks which it is.
+//!
+//! Invariant (P2): every recent record that the catalog names and the copy has is kept, and the
+//! catalog names no other. A shard's time goes back to before the first that it lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use weir_bucket::{Bucket, Uncached, find_time, locate, read_index, retry};
-use weir_catalog::{ArchiveError, Catalog, Command};
-use weir_index::{BucketError, Extent, ObjectKey, ReadFailure, Root, RootName, Seal};
-use weir_types::PartitionId;
+use weir_bucket::{Bucket, read_index, retry};
+use weir_catalog::{ArchiveError, ArchiveSegment, Catalog, Command};
+use weir_index::{
+    BucketError, Extent, ObjectKey, RangeName, ReadFailure, Root, RootName, Seal, Table,
+};
+use weir_types::{ShardId, Timestamp};
 
 use crate::stand_ins::archive_error;
 
 const PARALLEL_READS: usize = 32;
-/// How much longer the lost cluster may have run than the copy shows.
-const REPLICATION_LAG: Duration = Duration::from_secs(15 * 60);
 
-pub(crate) struct LateObjects<'a> {
-    bucket: &'a dyn Bucket,
-    /// The lost cluster's last catalog, as near as can be told. Only its log starts are used.
-    pub latest: Catalog,
-    pub shortened: BTreeSet<PartitionId>,
-    seen_roots: BTreeSet<RootName>,
-    seen: BTreeSet<ObjectKey>,
+/// What has been sealed and folded since a snapshot whose own objects are not looked for.
+pub(crate) struct Recent<'a> {
+    since: &'a Catalog,
+    older: BTreeSet<RootName>,
+    seals: Vec<Seal>,
+    roots: BTreeMap<RootName, Root>,
+    /// What each index object was made from.
+    inputs: BTreeMap<RootName, Vec<RootName>>,
 }
 
-impl<'a> LateObjects<'a> {
-    /// Those that `start` names are not looked for.
-    pub fn new(bucket: &'a dyn Bucket, start: &Catalog, latest: Catalog) -> Self {
-        let (shortened, seen_roots, seen) = Default::default();
-        let mut this = Self { bucket, latest, shortened, seen_roots, seen };
-        this.look_again_after(start);
-        this
-    }
+/// What has been taken out of a catalog.
+#[derive(Default)]
+pub(crate) struct LateObjects {
+    pub keys: BTreeSet<ObjectKey>,
+    /// The shards whose checkpoint may count records that are gone, each with one from before those.
+    pub unfit: BTreeMap<ShardId, Option<ObjectKey>>,
+}
 
-    /// From now on only those that this catalog names count as seen.
-    pub fn look_again_after(&mut self, catalog: &Catalog) {
-        self.seen_roots = roots(catalog).map(|root| root.name).collect();
-        self.seen = roots(catalog).flat_map(|root| root.table.objects()).map(|it| it.key).collect();
-    }
-
-    /// Takes over what a look from an earlier snapshot has passed over.
-    pub fn shorten_as(&mut self, earlier: &Catalog, shortened: &BTreeSet<PartitionId>) {
-        let starts = shortened.iter().filter_map(|&id| Some((id, earlier.start(id)?)));
-        let _ = self.latest.apply(Command::RaiseStart(starts.collect()));
-        self.shortened.extend(shortened);
-    }
-
-    /// Fails if the step from `before` to `next` names one.
-    pub async fn check_none(
-        &mut self,
-        before: &Catalog,
-        next: &Catalog,
-    ) -> Result<(), ArchiveError> {
-        let (objects, bucket) = (self.new_objects(next).await?, self.bucket);
-        let missing = missing(bucket, objects.keys().copied()).await?;
-        let mut extents = Vec::from_iter(missing.iter().flat_map(|key| &objects[key]));
-        extents.sort_by_key(|it| (it.is_pointer(), it.base));
-        // Nothing is released for a step that is not taken.
-        let (mut latest, mut shortened) = (self.latest.clone(), Vec::new());
-        for extent in extents {
-            // An index object that is missing cannot say what it pointed at.
-            let catalog = if extent.is_pointer() { before } else { next };
-            if !is_deleted(bucket, extent, catalog, &mut latest).await? {
-                return Err(ArchiveError::Missing { key: extent.object.to_string() });
-            }
-            shortened.push(extent.partition);
+impl<'a> Recent<'a> {
+    pub fn new(
+        since: &'a Catalog,
+        newest: &Catalog,
+        segments: impl Iterator<Item = &'a ArchiveSegment>,
+    ) -> Self {
+        let (mut seals, mut known, mut inputs) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
+        for command in segments.flat_map(ArchiveSegment::commands) {
+            let root = match command {
+                Command::Seal(seal) => {
+                    seals.push(seal.clone());
+                    Root { name: seal.checkpoint.key.into(), table: seal.table }
+                }
+                Command::Fold(fold) => {
+                    inputs.insert(fold.root().name, fold.inputs().to_vec());
+                    fold.root().clone()
+                }
+                _ => continue,
+            };
+            known.insert(root.name, root);
         }
-        self.latest = latest;
-        self.shortened.extend(shortened);
-        Ok(())
+        // A snapshot's come last, since an earlier restore may have taken extents out of those.
+        known.extend(roots(since).chain(roots(newest)).map(|root| (root.name, root.clone())));
+        let older = roots(since).map(|root| root.name).collect();
+        Self { since, older, seals, roots: known, inputs }
     }
 
-    /// Records as much of the seal as has arrived. Returns whether the catalog took it.
-    pub async fn record_the_rest(
+    /// Fails if an index object is missing, and so is a segment that says what was under it.
+    pub async fn take_out_missing(
         &self,
+        bucket: &dyn Bucket,
         catalog: &mut Catalog,
-        seal: Seal,
-    ) -> Result<bool, ArchiveError> {
-        let missing = missing(self.bucket, seal.objects().iter().map(|it| it.key)).await?;
-        let usable = |it: &Extent| !missing.contains(&it.object) || is_released(it, &self.latest);
-        Ok(catalog.record_part_of(seal, usable))
+    ) -> Result<LateObjects, ArchiveError> {
+        let (mut late, mut kept, mut lost) = (LateObjects::default(), BTreeMap::new(), Vec::new());
+        for shard in Vec::from_iter(catalog.history().shards()) {
+            let (roots, lacks_an_index) = self.unfold(bucket, catalog, shard).await?;
+            let recent = roots.iter().filter(|root| !self.older.contains(&root.name));
+            let extents = recent.flat_map(|root| root.table.extents());
+            let extents = Vec::from_iter(extents.filter(|it| !is_released(it, catalog)));
+            let missing = missing(bucket, extents.iter().map(|it| it.object).collect()).await?;
+            if let Some(first) = missing.iter().map(|key| key.range).min_by_key(|it| it.from) {
+                let (checkpoint, until) = self.before(first);
+                late.unfit.insert(shard, checkpoint);
+                catalog.set_time_back(shard, until);
+            }
+            if lacks_an_index || !missing.is_empty() {
+                let roots = roots.iter().filter_map(|root| without(root, &missing));
+                kept.insert(shard, roots.collect());
+            }
+            lost.extend(extents.into_iter().filter(|it| missing.contains(&it.object)));
+            late.keys.extend(missing);
+        }
+        // A partition that has moved since took its producers along.
+        for shard in lost.iter().filter_map(|it| catalog.shard_of(it.partition)) {
+            late.unfit.entry(shard).or_default();
+        }
+        catalog.lose_extents(kept, lost);
+        Ok(late)
     }
 
-    /// Those that have not been seen, each with its extents that have not been released. New index
-    /// objects are opened, since a snapshot may name a new seal's objects only through one.
-    async fn new_objects(
-        &mut self,
+    /// The shard's roots as they would be with no recent fold, and whether the object of any is missing.
+    async fn unfold(
+        &self,
+        bucket: &dyn Bucket,
         catalog: &Catalog,
-    ) -> Result<BTreeMap<ObjectKey, Vec<Extent>>, ArchiveError> {
-        let roots = roots(catalog).filter(|root| self.seen_roots.insert(root.name));
-        let mut named = Vec::from_iter(roots.flat_map(|root| root.table.by_object()));
-        let mut objects = BTreeMap::new();
-        while let Some((object, mut extents)) = named.pop() {
-            extents.retain(|it| !is_released(it, &self.latest));
-            if !self.seen.insert(object.key) || extents.is_empty() {
+        shard: ShardId,
+    ) -> Result<(Vec<Root>, bool), ArchiveError> {
+        let (mut unfolded, mut lacks_an_index) = (Vec::new(), false);
+        let mut stack = Vec::from_iter(catalog.history().roots(shard).iter().rev().cloned());
+        while let Some(root) = stack.pop() {
+            if root.name.level == 0 || self.older.contains(&root.name) {
+                unfolded.push(root);
                 continue;
             }
-            if object.key.kind.level() > 0 {
-                match read_index(self.bucket, &object).await {
-                    Err(ReadFailure::Missing(_) | ReadFailure::Corrupt(_)) => {}
-                    table => named.extend(table.map_err(archive_error)?.by_object()),
-                }
+            // A sweep may have deleted it. Whatever is left under it is then an orphan.
+            if root.table.extents().all(|it| is_released(&it, catalog)) {
+                continue;
             }
-            objects.insert(object.key, extents);
+            let index = root.table.objects()[0];
+            let inputs = match read_index(bucket, &index).await {
+                Err(failure @ (ReadFailure::Missing(_) | ReadFailure::Corrupt(_))) => {
+                    lacks_an_index = true;
+                    self.inputs_of(root.name).ok_or_else(|| archive_error(failure))?
+                }
+                below => below.map_err(archive_error)?.into_roots(),
+            };
+            stack.extend(inputs.into_iter().rev());
         }
-        Ok(objects)
+        Ok((unfolded, lacks_an_index))
+    }
+
+    fn inputs_of(&self, index: RootName) -> Option<Vec<Root>> {
+        self.inputs.get(&index)?.iter().map(|name| self.roots.get(name).cloned()).collect()
+    }
+
+    /// The shard's last checkpoint before that range, and its time then, as far as either is known.
+    fn before(&self, range: RangeName) -> (Option<ObjectKey>, Option<Timestamp>) {
+        let is_before = |it: RangeName| {
+            it.shard == range.shard && it.generation <= range.generation && it.to <= range.from
+        };
+        let seals = || self.seals.iter().rev().filter(|it| is_before(it.range));
+        let checkpoint = seals().next().map(|it| it.checkpoint);
+        let checkpoint = checkpoint.or(self.since.history().checkpoint(range.shard));
+        let oldest = self.since.recorded_until().find(|&(shard, _)| shard == range.shard);
+        let until = seals().find_map(|it| it.cut_at).or(oldest.and_then(|(_, until)| until));
+        (checkpoint.map(|it| it.key), until)
     }
 }
 
@@ -116,64 +153,20 @@ fn roots(catalog: &Catalog) -> impl Iterator<Item = &Root> {
     history.shards().flat_map(|shard| history.roots(shard))
 }
 
-/// Records are deleted from a partition's start. So a missing extent was deleted if the first one is
-/// missing too, or, since deletions arrive in any order, if it was about to expire.
-async fn is_deleted(
-    bucket: &dyn Bucket,
-    extent: &Extent,
-    catalog: &Catalog,
-    latest: &mut Catalog,
-) -> Result<bool, ArchiveError> {
-    let partition = extent.partition;
-    let Some(start) = latest.start(partition).filter(|&start| start < extent.end) else {
-        return Ok(true);
-    };
-    let first = match locate(catalog.history(), &Uncached(bucket), partition, start).await {
-        Err(ReadFailure::Missing(_) | ReadFailure::Released(..)) => return Ok(true),
-        found => found.map_err(archive_error)?.first().copied(),
-    };
-    match first {
-        // A reader would wait for it for ever.
-        Some(first) if first == *extent => {
-            let _ = latest.apply(Command::RaiseStart(vec![(partition, extent.end)]));
-            Ok(true)
-        }
-        _ if was_about_to_expire(bucket, extent, catalog, latest).await? => Ok(true),
-        Some(first) => Ok(!exists(bucket, first.object).await?),
-        None => Ok(false),
-    }
+/// `None` if nothing is left of it.
+fn without(root: &Root, missing: &BTreeSet<ObjectKey>) -> Option<Root> {
+    let extents = root.table.extents().filter(|it| !missing.contains(&it.object)).collect();
+    let table = Table::new(root.table.objects().to_vec(), extents).expect("it is part of a table");
+    (!table.objects().is_empty()).then(|| Root { name: root.name, table: Arc::new(table) })
 }
 
-/// Retention removes only from the front, so all before it must have been about to expire too.
-async fn was_about_to_expire(
-    bucket: &dyn Bucket,
-    extent: &Extent,
-    catalog: &Catalog,
-    latest: &Catalog,
-) -> Result<bool, ArchiveError> {
-    let partition = extent.partition;
-    let now = latest.recorded_until().filter_map(|(_, until)| until).max();
-    let kept_for = latest.topic_by_id(partition.topic).and_then(|topic| topic.settings.retention);
-    let (Some(now), Some(kept_for), Some(start)) = (now, kept_for, latest.start(partition)) else {
-        return Ok(false);
-    };
-    let since = now + REPLICATION_LAG - kept_for;
-    if extent.max_timestamp >= since {
-        return Ok(false);
-    }
-    match find_time(catalog.history(), &Uncached(bucket), partition, start, since).await {
-        Err(ReadFailure::Missing(_) | ReadFailure::Released(..)) => Ok(true),
-        kept => Ok(kept.map_err(archive_error)?.is_none_or(|kept| extent.end <= kept.base)),
-    }
-}
-
-fn is_released(extent: &Extent, latest: &Catalog) -> bool {
-    latest.start(extent.partition).is_none_or(|start| extent.end <= start)
+fn is_released(extent: &Extent, catalog: &Catalog) -> bool {
+    catalog.start(extent.partition).is_none_or(|start| extent.end <= start)
 }
 
 async fn missing(
     bucket: &dyn Bucket,
-    keys: impl Iterator<Item = ObjectKey>,
+    keys: BTreeSet<ObjectKey>,
 ) -> Result<BTreeSet<ObjectKey>, ArchiveError> {
     let look = |key| async move { Ok((!exists(bucket, key).await?).then_some(key)) };
     let found = stream::iter(keys).map(look).buffered(PARALLEL_READS);

@@ -8,7 +8,7 @@
 //! |---|---|
 //! | the archive's objects | `store`, `replay`, `ownership` |
 //! | the way to the bucket | `maintenance` |
-//! | the way back | `restore`, `incomplete`, `stand_ins`, `recall`, `roll_call`, `heartbeat`, `survivor`, `verify` |
+//! | the way back | `restore`, `incomplete`, `late_objects`, `stand_ins`, `recall`, `roll_call`, `heartbeat`, `survivor`, `verify` |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -41,4 +41,4 @@ pub use restore::{
 pub use roll_call::{ROLL_CALL_LASTS, RollCall};
 pub use stand_ins::check_has_checkpoints;
 pub use survivor::revive;
-pub use verify::{Plan, Report, Round, Stage, Strays, Verification, verify};
+pub use verify::{Plan, Report, Round, Skipped, Stage, Strays, Verification, verify};

@@ -46,7 +46,7 @@ pub(crate) struct Donor {
 }
 
 /// For each shard of `catalog` that needs a stand-in. None is looked for before those of `earlier`.
-/// One whose seals were recorded `in_part` does, since its checkpoint may count other records.
+/// One whose seals are restored `in_part` does, since its checkpoint may count other records.
 /// That gives the checkpoint which it had before them.
 pub(crate) async fn find_donors(
     bucket: &dyn Bucket,

@@ -3,6 +3,7 @@
 //! It reads what a restore would read: the archive, and then the objects that the archive names.
 //! Under a running cluster, it forgives what the cluster has let go of meanwhile.
 
+use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use serde::{Deserialize, Serialize};
@@ -30,11 +31,45 @@ pub struct Report {
     /// They are looked for only when everything is read.
     #[serde(flatten)]
     pub strays: Option<Strays>,
+    /// Records that a restore from a copy did not find. Readers step over their offsets.
+    pub skipped: Vec<Skipped>,
     /// What is wrong, each in a sentence that names the object or partition.
     pub problems: Vec<String>,
     pub unnamed_problems: u64,
     /// The bucket failed, or there were too many problems. So not everything was looked at.
     pub is_cut_short: bool,
+}
+
+/// Offsets whose records a restore from a copy did not find.
+#[derive(Clone, Debug, Serialize)]
+pub struct Skipped {
+    pub topic: String,
+    pub partition: u32,
+    pub first_offset: u64,
+    pub last_offset: u64,
+}
+
+impl Skipped {
+    pub fn all(catalog: &Catalog) -> Vec<Self> {
+        let skipped = catalog.skipped_records().map(|(id, offsets)| Self {
+            topic: catalog.topic_by_id(id.topic).expect("it has that partition").name.to_string(),
+            partition: id.index,
+            first_offset: offsets.start.0,
+            last_offset: offsets.end.0 - 1,
+        });
+        skipped.collect()
+    }
+}
+
+impl fmt::Display for Skipped {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { topic, partition, first_offset, last_offset } = self;
+        write!(
+            out,
+            "partition {partition} of {topic} skips offsets {first_offset} to {last_offset}"
+        )?;
+        write!(out, ", which a copy of the bucket lacked")
+    }
 }
 
 /// The objects that the archive does not name.
@@ -160,6 +195,7 @@ impl Verification {
         report.generation = catalog.generation();
         report.topics = catalog.topics().count();
         report.partitions = catalog.topics().map(|topic| topic.shards.len()).sum();
+        report.skipped = Skipped::all(&catalog);
 
         let audit = {
             let plan = &mut *lock(&self.plan);

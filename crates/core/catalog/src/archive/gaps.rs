@@ -1,9 +1,9 @@
-//! What a restore does to a catalog whose bucket lacks some of the archive, or of what that names.
+//! What a restore does to a catalog whose bucket lacks some of the archive.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use weir_index::{Extent, ObjectRef, Seal, Table};
+use weir_index::ObjectRef;
 use weir_types::{BootId, ClusterVersion, ShardId, format};
 
 use super::segment::MAX_COMMANDS;
@@ -20,7 +20,7 @@ impl Catalog {
     pub fn give_up(&mut self, later: &[&ArchiveSegment], newest: &Self, end: ArchiveSegmentNumber) {
         assert!(self.is_archived(), "a snapshot's own backlog is in the segments that follow it");
         let unread = end.0.saturating_sub(self.archive.next_segment.0) - later.len() as u64;
-        let commands = Vec::from_iter(later.iter().flat_map(|it| commands_of(it)));
+        let commands = Vec::from_iter(later.iter().flat_map(|it| it.commands()));
         let through = later.last().map(|last| last.through()).unwrap_or_default();
         let through = through.max(self.archive.through).max(newest.archive.through);
 
@@ -101,23 +101,6 @@ impl Catalog {
         counted.max(read as u32)
     }
 
-    /// Records a seal from a segment that is given up, with each partition's extents up to the first
-    /// that is not `usable`. Returns whether it did. The shard's checkpoint then needs a stand-in.
-    pub fn record_part_of(&mut self, seal: Seal, usable: impl Fn(&Extent) -> bool) -> bool {
-        let mut kept: Vec<Extent> = Vec::new();
-        for extent in seal.extents() {
-            let (id, shard) = (extent.partition, seal.range.shard);
-            let before = kept.last().filter(|it| it.partition == id);
-            let next = before.map_or_else(|| self.sealed_end_past_holes(id), |it| it.end);
-            if self.shard_of(id) == Some(shard) && extent.base == next && usable(&extent) {
-                kept.push(extent);
-            }
-        }
-        let table = Table::new(seal.objects().to_vec(), kept).expect("it is part of a table");
-        // The shard is no longer complete up to the cut, so its time stays (P2).
-        self.record_seal(Seal { table: Arc::new(table), cut_at: None, ..seal }).is_ok()
-    }
-
     /// Raises the log starts to those of `latest`, whose deletions may have reached the bucket.
     /// A topic that it has deleted comes back empty.
     pub fn release_as(&mut self, latest: &Self) {
@@ -136,7 +119,7 @@ impl Catalog {
         if segment.number == self.archive.next_segment && self.replay(segment.clone()).is_ok() {
             return;
         }
-        for command in commands_of(segment) {
+        for command in segment.commands() {
             let _ = self.execute(command, segment.through());
         }
     }
@@ -149,20 +132,14 @@ impl Catalog {
 }
 
 impl ArchiveSegment {
-    pub fn seals(&self) -> impl Iterator<Item = Seal> {
-        commands_of(self).filter_map(|command| match command {
-            Command::Seal(seal) => Some(seal),
-            _ => None,
-        })
+    /// Those that can be decoded.
+    pub fn commands(&self) -> impl Iterator<Item = Command> {
+        let all = match &self.body {
+            Body::Commands(all) | Body::CarriedOver { commands: all, .. } => &all[..],
+            Body::Founding | Body::Claim { .. } | Body::Revival { .. } => &[],
+        };
+        all.iter()
+            .filter_map(|it| format::decode(&it.command).ok())
+            .map(|it: Command| it.bare().clone())
     }
-}
-
-fn commands_of(segment: &ArchiveSegment) -> impl Iterator<Item = Command> {
-    let all = match &segment.body {
-        Body::Commands(all) | Body::CarriedOver { commands: all, .. } => &all[..],
-        Body::Founding | Body::Claim { .. } | Body::Revival { .. } => &[],
-    };
-    all.iter()
-        .filter_map(|it| format::decode(&it.command).ok())
-        .map(|it: Command| it.bare().clone())
 }

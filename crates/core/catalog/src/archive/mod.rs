@@ -20,6 +20,7 @@
 
 mod error;
 mod gaps;
+mod lost_records;
 mod replay;
 mod segment;
 

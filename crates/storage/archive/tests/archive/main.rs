@@ -9,6 +9,7 @@ mod early_deletions;
 mod formats;
 mod incomplete;
 mod late_claims;
+mod late_objects;
 mod moves;
 mod ownership;
 mod recall;

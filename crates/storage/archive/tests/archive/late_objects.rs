@@ -1,0 +1,134 @@
+//! An object that a copy of the bucket lacks costs its own records, and nothing else.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use weir_archive::{Arrived, LocalBroker, verify};
+use weir_bucket::MemoryBucket;
+use weir_catalog::{Catalog, Command, HandOver};
+use weir_index::{Extent, Seal};
+use weir_types::{Offset, PartitionId, ShardId};
+
+use crate::cluster::{Cluster, SHARD, founding, settle};
+use crate::disaster::sealed;
+use crate::incomplete::{apply_and_archive, archive, lose, restored};
+
+fn skipped(cluster: &Cluster) -> Vec<(u64, u64)> {
+    cluster.now().skipped_records().map(|(_, it)| (it.start.0, it.end.0)).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn later_records_and_topics_are_kept_and_the_offsets_that_are_skipped_are_named() {
+    let (mut old, scans) = sealed(0).await;
+    old.config.segments_per_snapshot = 1000;
+    old.seal(SHARD, 8).await;
+    old.topic("newer", 1, &[]);
+    archive(&old).await;
+    [7, 4, 3, 0].into_iter().for_each(|from_the_last| lose(&old, ".data", from_the_last));
+
+    let new = restored(&old).await;
+    assert!(new.now().topic("newer").is_some());
+    assert!(new.read(scans).await.into_keys().eq([1, 2, 5, 6].map(Offset)));
+    assert_eq!(new.now().history().sealed_end(scans), Offset(7));
+    assert_eq!(skipped(&new), [(0, 1), (3, 5)]);
+    assert_eq!(new.now().count_records(scans, Offset(0)..Offset(7)), 4);
+    let report = verify(&new.bucket).await;
+    assert!(report.is_sound() && report.skipped[1].to_string().contains("offsets 3 to 4"));
+}
+
+/// Its new shard goes on from where it arrived.
+#[tokio::test(start_paused = true)]
+async fn a_partition_that_has_moved_since_its_late_object_goes_on() {
+    for seals_since in 0..2 {
+        let mut old = Cluster::found(2);
+        old.config.segments_per_snapshot = 1000;
+        let partition = PartitionId::new(old.topic("scans", 1, &[("retention.ms", "-1")]), 0);
+        let (to, end) = (ShardId(1), Offset(3));
+        old.seal(SHARD, 3).await;
+        let late = old.now().history().roots(SHARD)[2].table.objects()[0].key;
+        apply_and_archive(&old, Command::Move { partitions: vec![partition], to }).await;
+        let (id, term) = (old.now().moves()[&partition].id, Default::default());
+        let hand_over = HandOver { partition, id, end, term, producers: "producers".into() };
+        apply_and_archive(&old, Command::HandOver(hand_over)).await;
+        old.seal(to, seals_since).await;
+        archive(&old).await;
+        old.bucket.replace(&late.to_string(), None);
+
+        let new = restored(&old).await;
+        assert_eq!(skipped(&new), [(2, 3)]);
+        apply_and_archive(&new, Command::Resume).await;
+        new.seal(to, 1).await;
+        archive(&new).await;
+        assert_eq!(new.read(partition).await.len(), 3 + seals_since);
+        assert_eq!(verify(&new.bucket).await.problems, [""; 0]);
+    }
+}
+
+/// The later segments do not follow from the earlier ones without it.
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_lacks_the_snapshot_of_such_a_restore_is_restored_and_reuses_no_offset() {
+    let (mut old, scans) = sealed(0).await;
+    old.config.segments_per_snapshot = 1000;
+    old.seal(SHARD, 3).await;
+    archive(&old).await;
+    lose(&old, ".data", 0);
+    let mut first = restored(&old).await;
+    first.config.segments_per_snapshot = 1000;
+    apply_and_archive(&first, Command::Resume).await;
+    first.seal(SHARD, 1).await;
+    archive(&first).await;
+    lose(&first, "snapshots/", 0);
+
+    let second = restored(&first).await;
+    apply_and_archive(&second, Command::Resume).await;
+    assert!(second.read(scans).await.len() >= 2);
+    assert!(second.now().lowest_end(scans) > first.now().history().sealed_end(scans));
+}
+
+/// Index objects of every level are late too, and then the cluster folds and deletes what is left.
+#[tokio::test(start_paused = true)]
+async fn whichever_objects_are_late_all_others_are_read_and_in_time_deleted() {
+    for seed in 0..16 {
+        let mut old = Cluster::start(MemoryBucket::new(1), Catalog::found(founding(1, 3, 1)), seed);
+        old.config.segments_per_snapshot = if seed % 2 == 0 { 60 } else { 1000 };
+        let topics = [("scans", "-1"), ("brief", "86400000")];
+        let all = topics.map(|(name, kept)| old.topic(name, 1, &[("retention.ms", kept)]));
+        let all = all.map(|topic| PartitionId::new(topic, 0));
+        let (maintenance, mut extents) = (old.maintenance(), Vec::<Extent>::new());
+        for round in 0..24 {
+            let seal = Seal { cut_at: old.wall(), ..old.upload(SHARD).await };
+            extents.extend(seal.extents());
+            old.apply(Command::Seal(seal)).unwrap();
+            if round == 14 {
+                old.apply(Command::RaiseStart(vec![(all[1], Offset(11))])).unwrap();
+            }
+            sleep(Duration::from_secs(12)).await;
+        }
+        settle().await;
+        drop(maintenance);
+        assert!(old.keys("snapshots/").len() < 2, "all of it is recent");
+
+        let mut expected = [old.read(all[0]).await, old.read(all[1]).await];
+        let keys = [old.keys(".data"), old.keys(".index")].concat();
+        let late = Vec::from_iter(keys.into_iter().filter(|_| old.draw() % 4 == 0));
+        late.iter().for_each(|key| old.bucket.replace(key, None));
+        for extent in extents.iter().filter(|it| late.contains(&it.object.to_string())) {
+            expected[usize::from(extent.partition == all[1])].remove(&extent.base);
+        }
+        assert_eq!(Arrived::find(&old.bucket).await.unwrap().segments_given_up, 0);
+
+        let new = restored(&old).await;
+        apply_and_archive(&new, Command::Resume).await;
+        for (&id, records) in all.iter().zip(&expected) {
+            assert!(new.read(id).await == *records, "seed {seed}: {id}");
+        }
+        new.seal(SHARD, 1).await;
+        archive(&new).await;
+        assert_eq!(verify(&new.bucket).await.problems, [""; 0], "seed {seed}");
+        for (name, _) in topics {
+            apply_and_archive(&new, Command::DeleteTopic { name: name.into() }).await;
+        }
+        assert_eq!(new.now().history().roots(SHARD), [], "seed {seed}");
+        assert_eq!(*new.raised.lock().unwrap(), [""; 0], "seed {seed}");
+    }
+}
