@@ -1,4 +1,4 @@
-# Before version 4, one revival that a copy lacks has its offsets used again
+# Before version 4, one revival that a copy lacks had its offsets used again
 
 **How it showed.** As [at version 4](a-copy-older-than-a-revival.md), in a cluster of version 3. After `weir restore --skip-missing`, ten records got the offsets from 4,294,967,306 on, which a revived shard had given out.
 
@@ -18,6 +18,8 @@ Whoever sends again from a partition's latest offset would be misled in the same
 The reuse needs a revival of which nothing has reached the copy, and an operator can see to it that something has. The loss needs only an old cluster that is still there. So the old bug was not the worse, and the cure was undone.
 To have brokers hide those holes until the resumption was not built. It would change a shard's floor at a version that is frozen, and older builds would not do it.
 
-**Tests.** `the_latest_offset_says_where_the_records_end_until_a_copy_of_version_3_is_resumed` guards against that cure.
+**Fix.** A restore leaves no broker of the old cluster, so nothing holds it to the old version. The claim of a restore from a copy now raises the catalog to version 4, and then skips as any such claim does. The restore says so, with `--dry-run` too.
 
-**Still open.** `a_copy_of_version_3_that_is_older_than_a_revival_uses_no_offset_again` is expected to fail. Finish the upgrade. Until then, see that the copy has caught up after each revival.
+**Tests.** `a_copy_of_version_3_that_is_older_than_a_revival_uses_no_offset_again`, and `tests/upgrading/test_restored_from_an_old_copy.py` with the previous build. `the_latest_offset_says_where_the_records_end_until_a_copy_of_version_3_is_resumed` guards against the second cure.
+
+**Cost.** A cluster that is restored with `--skip-missing` in the middle of an upgrade cannot be rolled back. A plain restore keeps its version.

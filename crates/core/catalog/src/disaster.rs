@@ -69,6 +69,18 @@ impl Catalog {
         self.writes = Writes::AwaitResume { first_new: self.topics.next_id };
     }
 
+    /// Likewise, from a copy of the bucket. Only version 4 can put off that wider hole until the
+    /// resumption, so an earlier one is upgraded. No broker of an earlier build is left to object.
+    pub(crate) fn begin_generation_from_a_copy(&mut self, brokers: u16, by: BootId) {
+        let is_upgraded = self.cluster_version < ClusterVersion::FOURTH;
+        self.cluster_version = self.cluster_version.max(ClusterVersion::FOURTH);
+        self.begin_generation(brokers, by);
+        self.skip_unseen_disasters();
+        if is_upgraded {
+            self.old_producers_end = self.next_producer;
+        }
+    }
+
     /// For a generation that has just begun. Offsets are skipped only when it is resumed, since until
     /// then the latest offset says where the restored records end.
     pub(crate) fn skip_unseen_disasters(&mut self) {

@@ -1,6 +1,7 @@
 //! The cluster version, which says what the brokers may write (docs/upgrades.md).
 //!
 //! Invariant: it only rises, and never beyond what a registered broker's build knows.
+//! A restore from a copy raises it too, and that leaves no broker registered.
 
 use weir_types::{CatalogVersion, ClusterVersion, ProducerId};
 

@@ -101,6 +101,11 @@ impl Arrived {
         }
     }
 
+    /// Whether the copy is of an earlier cluster version than the restored cluster will be.
+    pub fn is_upgraded(&self) -> bool {
+        self.catalog.cluster_version() < ClusterVersion::FOURTH
+    }
+
     /// The catalog that the restore would build. No broker may be given it.
     pub fn rehearse(&self, brokers: u16) -> Catalog {
         let mut catalog = self.catalog.clone();
@@ -130,8 +135,7 @@ pub async fn restore_what_has_arrived(
     boot_id: BootId,
 ) -> Result<Catalog, ArchiveError> {
     crate::prepare_claim(bucket, &arrived.catalog).await?;
-    let from_a_copy = arrived.catalog.cluster_version() >= ClusterVersion::FOURTH;
-    let claim = Body::Claim { brokers, by: boot_id, from_a_copy };
+    let claim = Body::Claim { brokers, by: boot_id, from_a_copy: true };
     let mut catalog = claim_if_unchanged(Archive(bucket), arrived.catalog.clone(), claim).await?;
     write_stand_ins(bucket, &mut catalog, &arrived.stand_ins, Attempt(boot_id.0)).await?;
     arrived.set_times_back(&mut catalog);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use weir_index::ObjectRef;
-use weir_types::{BootId, ClusterVersion, ShardId, format};
+use weir_types::{BootId, ShardId, format};
 
 use super::segment::MAX_COMMANDS;
 use super::{ArchiveSegment, Body};
@@ -52,7 +52,7 @@ impl Catalog {
                 }
                 _ => None,
             });
-            if from_a_copy.unwrap_or(self.cluster_version >= ClusterVersion::FOURTH) {
+            if from_a_copy.unwrap_or(true) {
                 self.skip_unseen_disasters();
             }
         }

@@ -25,9 +25,10 @@ impl Catalog {
                 }
             }
             Body::Claim { brokers, by, from_a_copy } => {
-                self.begin_generation(brokers, by);
                 if from_a_copy {
-                    self.skip_unseen_disasters();
+                    self.begin_generation_from_a_copy(brokers, by);
+                } else {
+                    self.begin_generation(brokers, by);
                 }
                 return Ok(());
             }

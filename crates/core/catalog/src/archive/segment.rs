@@ -38,7 +38,7 @@ pub enum Body {
     Claim {
         brokers: u16,
         by: BootId,
-        /// The bucket may not show the last disasters. Since cluster version 4.
+        /// The bucket may not show the last disasters. Since cluster version 4, to which it upgrades.
         from_a_copy: bool,
     },
     /// Begins the catalog's next incarnation, with voters from among the brokers that are `up`.

@@ -247,9 +247,7 @@ async fn the_epoch_rises_if_a_partition_moved_between_shards_revived_after_a_res
     }
 }
 
-/// A known issue, so it is expected to fail.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "did not rise")]
 async fn the_epoch_rises_if_a_partition_moved_through_nine_revived_shards() {
     let ([old, new], scans) = moved_between_revivals(ClusterVersion::THIRD, 9).await;
     assert!(new.first_epoch(scans) > old.first_epoch(scans), "it did not rise");
@@ -339,9 +337,7 @@ async fn sealed_at_version_3() -> Cluster {
     old
 }
 
-/// A known issue, so it is expected to fail.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "given out twice")]
 async fn a_copy_of_version_3_that_is_older_than_a_revival_uses_no_offset_again() {
     let old = sealed_at_version_3().await;
     let put_back = copy(&old);
