@@ -15,5 +15,9 @@ A copy of the bucket had the claim and the seals, but not the two revivals' segm
 Up to seven of the doubtful revivals are now skipped in epochs and ids too. Only the restore's snapshot holds that, so it needs no new format. It costs at most seven more of the 2,048 incarnations, and only if a restore is among what is given up.
 `the_epoch_rises_if_a_partition_moved_between_shards_revived_after_a_restore` failed at version 3 with two shards, and now passes with two to eight.
 
-**Still open.** Any bound can be exceeded: `the_epoch_rises_if_a_partition_moved_through_nine_revived_shards` is expected to fail at version 3. Without a bound, one such restore can use up the epochs of every partition.
-The moves cannot be counted instead, since they may be in the segments that are missing.
+**Nine shards and more.** Any fixed bound can be exceeded, and without one a single restore can use up the epochs of every partition. But the moves can be bounded, though some may be in the segments that are missing.
+No source freezes before its move is archived, so a segment has at most one hand-over of a partition. The shared rise now counts once more for each hand-over of the partition that has most, and for each missing segment.
+
+`the_epoch_rises_if_a_partition_moved_through_nine_revived_shards` shows it at version 3, and `so_it_does_through_more_than_are_skipped_as_unseen` with 24 shards at version 4.
+
+That costs more incarnations than the seven, if a restore is given up that had itself given up revivals, and many segments are missing. It never takes over half of those that are left.

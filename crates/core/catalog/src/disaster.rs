@@ -37,7 +37,7 @@ pub const ANSWER_ROLL_CALL_EVERY: Duration = Duration::from_secs(4);
 /// How often it leaves the time in the bucket, for a restore that comes while it is down.
 pub const HEARTBEAT_EVERY: Duration = Duration::from_secs(60);
 /// Far more than befall one shard while a copy lags. Each uses up a 2,048th of the leader epochs.
-pub(crate) const UNSEEN_DISASTERS: u32 = 7;
+const UNSEEN_DISASTERS: u32 = 7;
 
 impl Catalog {
     /// Turns a wholly archived catalog into the next generation's, whose claim has the next segment.

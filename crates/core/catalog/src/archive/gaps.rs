@@ -4,14 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use weir_index::ObjectRef;
-use weir_types::{BootId, ShardId, format};
+use weir_types::{BootId, Incarnation, ShardId, format};
 
 use super::segment::MAX_COMMANDS;
 use super::{ArchiveSegment, Body};
 use crate::command::PRODUCER_ID_BLOCK;
-use crate::disaster::UNSEEN_DISASTERS;
 use crate::revival::VERSIONS_SKIPPED;
 use crate::{ArchiveSegmentNumber, Catalog, Command};
+
+/// Clients have 31 bits for a leader epoch.
+const INCARNATIONS_IN_EPOCHS: u32 = ((1 << 31) / Incarnation::TERMS) as u32;
 
 impl Catalog {
     /// Passes over the segments up to `end`, of which `later` can be read, so that a claim can follow.
@@ -58,9 +60,12 @@ impl Catalog {
         }
 
         // A partition may have moved from one revived shard to the next.
-        let revivals = self.revivals_among(&commands, newest, self.generation > first_generation);
+        let among = |shards_met| self.revivals_among(&commands, newest, shards_met);
+        let revivals = among(if self.generation > first_generation { 1 } else { u32::MAX });
         // What was put down to a restore may have been revivals too, and offsets are plentiful.
-        let doubtful = self.revivals_among(&commands, newest, false) - revivals;
+        let doubtful = among(u32::MAX) - revivals;
+        // Epochs are not, so only as many are skipped as one partition can have met.
+        let met = among(1 + most_moves(&commands, unread as u32)).saturating_sub(revivals);
         for _ in 0..revivals {
             self.make_holes(|_, _| true, 1, self.version);
             self.skip_incarnation();
@@ -68,13 +73,15 @@ impl Catalog {
         if doubtful > 0 {
             self.make_holes(|_, _| true, doubtful, self.version);
         }
-        // Epochs are not, so only as many are skipped as one partition can well have met.
-        (0..doubtful.min(UNSEEN_DISASTERS)).for_each(|_| self.skip_incarnation());
+        // A doubt must not use them all up, or no later epoch would rise either.
+        let left = INCARNATIONS_IN_EPOCHS.saturating_sub(self.highest_incarnation().0);
+        (0..met.min(left / 2)).for_each(|_| self.skip_incarnation());
         (self.archive.next_segment, self.archive.through) = (end, through);
     }
 
-    /// Of shards. The `Revive` itself may be in a segment that cannot be read.
-    fn revivals_among(&self, commands: &[Command], newest: &Self, was_restored: bool) -> u32 {
+    /// Of shards. The `Revive` itself may be in a segment that cannot be read. The rise that all shards
+    /// share counts once for each of `shards_met`.
+    fn revivals_among(&self, commands: &[Command], newest: &Self, shards_met: u32) -> u32 {
         let shown = (0..).map(ShardId).zip(newest.progress.iter().map(|it| it.incarnation));
         let mut highest = BTreeMap::from_iter(shown);
         for command in commands {
@@ -95,8 +102,9 @@ impl Catalog {
         let rises = Vec::from_iter(rises);
         // A restore raises every shard by what came before it. To count that for each shard could
         // use up all leader epochs at once.
-        let by_restore = rises.iter().copied().min().filter(|_| was_restored).unwrap_or(0);
-        let counted = by_restore + rises.iter().map(|rise| rise - by_restore).sum::<u32>();
+        let shared = rises.iter().copied().min().unwrap_or(0);
+        let own: u32 = rises.iter().map(|rise| rise - shared).sum();
+        let counted = own + shared * shards_met.min(rises.len() as u32);
         let read = commands.iter().filter(|it| matches!(it, Command::Revive { .. })).count();
         counted.max(read as u32)
     }
@@ -129,6 +137,18 @@ impl Catalog {
         assert!(self.shards.is_empty(), "a seed would go on naming the lost checkpoint");
         Arc::make_mut(&mut self.history).replace_checkpoint(stand_in);
     }
+}
+
+/// How often one partition can have moved. No source freezes before its move is archived, so each of
+/// the `unread` segments hides at most one of its hand-overs.
+fn most_moves(commands: &[Command], unread: u32) -> u32 {
+    let mut moves = BTreeMap::new();
+    for command in commands {
+        if let Command::HandOver(hand_over) = command {
+            *moves.entry(hand_over.partition).or_insert(0) += 1;
+        }
+    }
+    unread + moves.into_values().max().unwrap_or(0)
 }
 
 impl ArchiveSegment {

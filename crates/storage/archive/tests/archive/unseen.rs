@@ -253,6 +253,12 @@ async fn the_epoch_rises_if_a_partition_moved_through_nine_revived_shards() {
     assert!(new.first_epoch(scans) > old.first_epoch(scans), "it did not rise");
 }
 
+#[tokio::test(start_paused = true)]
+async fn so_it_does_through_more_than_are_skipped_as_unseen() {
+    let ([old, new], scans) = moved_between_revivals(ClusterVersion::FOURTH, 24).await;
+    assert!(new.first_epoch(scans) > old.first_epoch(scans));
+}
+
 /// The restore would go back from that snapshot, if the newest names an object that is late.
 #[tokio::test(start_paused = true)]
 async fn another_clusters_snapshot_is_named_though_it_is_not_the_newest() {
