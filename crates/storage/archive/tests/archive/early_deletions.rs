@@ -13,7 +13,7 @@ use weir_types::{LogIndex, Offset, PartitionId, ShardId};
 
 use crate::cluster::{Cluster, SHARD, founding, settle};
 use crate::disaster::sealed;
-use crate::incomplete::{apply_and_archive, archive, restored};
+use crate::incomplete::{LONG_AGO, apply_and_archive, archive, restored};
 
 /// Two topics with eight records each. Then the first five of `brief` are deleted, and all that arrives
 /// of that is that these of its objects are gone.
@@ -170,7 +170,7 @@ async fn a_late_first_seal_after_a_disaster_costs_no_group_the_checkpoint_before
         for object in late.objects().iter().chain([&late.checkpoint]) {
             old.bucket.replace(&object.key.to_string(), None);
         }
-        let stand_ins = Arrived::find(&old.bucket).await.unwrap().stand_ins;
+        let stand_ins = Arrived::find(&old.bucket, LONG_AGO).await.unwrap().stand_ins;
         assert_eq!(stand_ins[&SHARD], Some(checkpoint), "restored: {is_restored}");
     }
 }

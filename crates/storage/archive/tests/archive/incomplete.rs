@@ -11,13 +11,16 @@ use weir_catalog::{ArchiveError, Command};
 use weir_index::ObjectKey;
 use weir_shard::Shard;
 use weir_types::{
-    BootId, BrokerId, Generation, Incarnation, LogIndex, Offset, PartitionId, UNSEALED_OFFSET_LIMIT,
+    BootId, BrokerId, Generation, Incarnation, LogIndex, Offset, PartitionId, Timestamp,
+    UNSEALED_OFFSET_LIMIT,
 };
 
 use crate::cluster::{Cluster, SHARD, settle};
 use crate::disaster::sealed;
 
 pub(crate) const HOLE_OF_A_COPY: u64 = 8 * UNSEALED_OFFSET_LIMIT;
+/// Nothing is skipped by this time, so that cannot make up for another skip that is too short.
+pub(crate) const LONG_AGO: Timestamp = Timestamp(0);
 
 /// Of the keys that contain `part`, the one that is so far from the last.
 pub(crate) fn lose(cluster: &Cluster, part: &str, from_the_last: usize) {
@@ -27,7 +30,11 @@ pub(crate) fn lose(cluster: &Cluster, part: &str, from_the_last: usize) {
 }
 
 pub(crate) async fn restored(old: &Cluster) -> Cluster {
-    let arrived = Arrived::find(&old.bucket).await.unwrap();
+    restored_at(old, LONG_AGO).await
+}
+
+pub(crate) async fn restored_at(old: &Cluster, now: Timestamp) -> Cluster {
+    let arrived = Arrived::find(&old.bucket, now).await.unwrap();
     let by = BootId(old.draw());
     old.succeeded_by(restore_what_has_arrived(&old.bucket, &arrived, 3, by).await.unwrap())
 }
@@ -104,7 +111,7 @@ async fn records_that_were_deleted_on_purpose_are_not_taken_for_late() {
     old.seal(SHARD, 1).await;
     settle().await;
     drop(maintenance);
-    assert_eq!(Arrived::find(&old.bucket).await.unwrap().segments_given_up, 0);
+    assert_eq!(Arrived::find(&old.bucket, LONG_AGO).await.unwrap().segments_given_up, 0);
     assert_eq!(restored(&old).await.read(scans).await.len(), 3);
 }
 
@@ -297,7 +304,8 @@ async fn old_records_behind_newer_ones_are_not_taken_for_expired() {
 #[tokio::test(start_paused = true)]
 async fn a_cluster_that_is_started_again_defeats_a_claim_that_is_still_on_its_way() {
     let (old, _) = sealed(2).await;
-    let (arrived, before) = (Arrived::find(&old.bucket).await.unwrap(), old.keys("slots/"));
+    let (arrived, before) =
+        (Arrived::find(&old.bucket, LONG_AGO).await.unwrap(), old.keys("slots/"));
     let restore = async || restore_what_has_arrived(&old.bucket, &arrived, 3, BootId(1)).await;
     restore().await.unwrap();
     // As if it had been interrupted, and its claim had yet to land.
@@ -323,7 +331,7 @@ async fn a_late_segment_before_the_newest_snapshot_hides_no_late_object() {
         old.seal(SHARD, ranges).await;
         snapshot(&mut old).await;
         lose(&old, &late, 0);
-        assert_eq!(Arrived::find(&old.bucket).await.unwrap().segments_given_up, 0);
+        assert_eq!(Arrived::find(&old.bucket, LONG_AGO).await.unwrap().segments_given_up, 0);
 
         lose(&old, ".data", ranges - 1);
         assert_eq!(restored(&old).await.read(scans).await.len(), 2 + ranges - 1);
@@ -344,7 +352,7 @@ async fn a_partition_begins_after_its_late_first_object_though_a_snapshot_names_
     old.seal(SHARD, 2).await;
     snapshot(&mut old).await;
     lose(&old, ".data", 1);
-    assert_eq!(Arrived::find(&old.bucket).await.unwrap().missing.len(), 1);
+    assert_eq!(Arrived::find(&old.bucket, LONG_AGO).await.unwrap().missing.len(), 1);
     assert_eq!(restored(&old).await.read(scans).await.len(), 1);
 }
 

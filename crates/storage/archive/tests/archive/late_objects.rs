@@ -11,7 +11,7 @@ use weir_types::{Offset, PartitionId, ShardId};
 
 use crate::cluster::{Cluster, SHARD, founding, settle};
 use crate::disaster::sealed;
-use crate::incomplete::{apply_and_archive, archive, lose, restored};
+use crate::incomplete::{LONG_AGO, apply_and_archive, archive, lose, restored};
 
 fn skipped(cluster: &Cluster) -> Vec<(u64, u64)> {
     cluster.now().skipped_records().map(|(_, it)| (it.start.0, it.end.0)).collect()
@@ -115,7 +115,7 @@ async fn whichever_objects_are_late_all_others_are_read_and_in_time_deleted() {
         for extent in extents.iter().filter(|it| late.contains(&it.object.to_string())) {
             expected[usize::from(extent.partition == all[1])].remove(&extent.base);
         }
-        assert_eq!(Arrived::find(&old.bucket).await.unwrap().segments_given_up, 0);
+        assert_eq!(Arrived::find(&old.bucket, LONG_AGO).await.unwrap().segments_given_up, 0);
 
         let new = restored(&old).await;
         apply_and_archive(&new, Command::Resume).await;

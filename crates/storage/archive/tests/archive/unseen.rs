@@ -1,6 +1,6 @@
 //! A copy of the bucket may have no trace of what the lost cluster did last.
 
-use weir_archive::{Arrived, archived_catalog, revive};
+use weir_archive::{Arrived, LocalBroker, archived_catalog, revive};
 use weir_bucket::MemoryBucket;
 use weir_catalog::{Catalog, Command, Founding, HandOver};
 use weir_types::{
@@ -9,10 +9,12 @@ use weir_types::{
 
 use crate::cluster::{Cluster, SHARD, founding, grow};
 use crate::disaster::sealed;
-use crate::incomplete::{HOLE_OF_A_COPY, apply_and_archive, archive, lose, restored, snapshot};
+use crate::incomplete::{
+    HOLE_OF_A_COPY, LONG_AGO, apply_and_archive, archive, lose, restored, restored_at, snapshot,
+};
 
 /// Returns what puts the bucket back as it is now.
-fn copy(cluster: &Cluster) -> impl FnOnce(&Cluster) + use<> {
+pub(crate) fn copy(cluster: &Cluster) -> impl FnOnce(&Cluster) + use<> {
     let objects = cluster.keys("").into_iter().map(|key| (cluster.bucket.peek(&key), key));
     let objects = Vec::from_iter(objects);
     |cluster| {
@@ -21,11 +23,11 @@ fn copy(cluster: &Cluster) -> impl FnOnce(&Cluster) + use<> {
     }
 }
 
-fn floor(cluster: &Cluster, index: usize) -> Offset {
+pub(crate) fn floor(cluster: &Cluster, index: usize) -> Offset {
     cluster.now().assignment(SHARD).partitions[index].floor
 }
 
-async fn resumed(cluster: Cluster) -> Cluster {
+pub(crate) async fn resumed(cluster: Cluster) -> Cluster {
     apply_and_archive(&cluster, Command::Resume).await;
     cluster
 }
@@ -278,7 +280,10 @@ async fn another_clusters_snapshot_is_named_though_it_is_not_the_newest() {
     assert!(matches!(&own.keys("snapshots/")[..], [first, _] if *first == late));
     lose(&own, ".data", 0);
 
-    let error = Arrived::find(&own.bucket).await.err().expect("readers would stick at the object");
+    let error = Arrived::find(&own.bucket, LONG_AGO)
+        .await
+        .err()
+        .expect("readers would stick at the object");
     assert!(error.to_string().contains(&late), "{error}");
     own.bucket.replace(&late, None);
     assert_eq!(restored(&own).await.read(scans).await.len(), 2);
@@ -304,7 +309,7 @@ async fn a_late_object_of_another_cluster_is_named_and_nothing_of_it_is_restored
 
         let (own, scans) = sealed(3).await;
         own.bucket.replace(&late, earlier.bucket.peek(&late));
-        let error = Arrived::find(&own.bucket).await.err().expect("it is refused");
+        let error = Arrived::find(&own.bucket, LONG_AGO).await.err().expect("it is refused");
         assert!(error.to_string().contains(&late), "{error}");
         if part == "slots/" {
             assert_eq!(archived_catalog(&own.bucket).await.err(), Some(error), "without the flag");
@@ -314,19 +319,17 @@ async fn a_late_object_of_another_cluster_is_named_and_nothing_of_it_is_restored
     }
 }
 
-/// A known issue, so it is expected to fail.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "given out twice")]
 async fn a_copy_that_is_older_than_a_restore_from_another_copy_uses_no_offset_again() {
     let (old, _) = sealed(2).await;
     let put_back = copy(&old);
-    let first = resumed(restored(&old).await).await;
+    let first = resumed(restored_at(&old, old.wall().unwrap()).await).await;
     put_back(&old);
-    let second = resumed(restored(&old).await).await;
+    let second = resumed(restored_at(&old, old.wall().unwrap()).await).await;
     assert!(floor(&second, 0) > floor(&first, 0), "offsets are given out twice");
 }
 
-/// Likewise. The first test here shows what so narrow a hole would cost.
+/// A known issue, so it is expected to fail. The first test here shows what so narrow a hole would cost.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "is wider")]
 async fn the_hole_after_a_restore_from_a_copy_is_as_wide_as_after_any_disaster() {
