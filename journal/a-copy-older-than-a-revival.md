@@ -10,9 +10,9 @@ The offsets are skipped at the resumption, so until then the latest offset still
 **Tests.** `test_a_copy_that_is_older_than_a_revival_uses_no_offset_again`, and the first three in `crates/storage/archive/tests/archive/unseen.rs`.
 
 **Cost.** After `--skip-missing` the hole is eight times 2³², even if nothing was missing. Each such restore uses up 8 of the 2,048 incarnations that leader epochs have room for, and 16 for a partition that is added to an older topic.
-A field in the claim and one in the catalog, from cluster version 4. [A cure for earlier versions was undone](an-unseen-revival-before-version-4.md).
+A field in the claim and one in the catalog, from cluster version 4. [A copy of an earlier version is upgraded](an-unseen-revival-before-version-4.md).
 
-**Still open.** A copy may have no trace of a restore from another copy. Two restores that are given the same objects and the same flag must choose the same offsets, and any fixed count can be exceeded.
+**What that left.** A copy may have no trace of a restore from another copy. Two restores that are given the same objects and the same flag must choose the same offsets, and any fixed count can be exceeded.
 `a_copy_that_is_older_than_a_restore_from_another_copy_uses_no_offset_again` shows it.
 
 **A hole by the clock was tried.** The restore added 2³² to the hole for every 256 s since 2026, in the count that its snapshot already holds. Two restores were given the same objects, the first at the start of 2027. Offsets are in units of 2³².
@@ -26,11 +26,33 @@ A field in the claim and one in the catalog, from cluster version 4. [A cure for
 | with a clock that is 10 minutes behind the first's | 123,195 | 123,193 | lower |
 | an hour after the last of two restores in a row | 246,404 | 123,223 | lower |
 
-So it helps, but it was not kept:
+So it helped, but in that form it was not kept:
 
 - Without that one snapshot, the archive could not be read at all, even with `--skip-missing`: "partition 0/0 must continue at offset 34359738370". The claim would have to hold the count, which is a new field. That was not built, and it would leave all of the table, and what follows.
 - The second restore still began at the first's leader epoch or below it, and gave out the same topic id, the same producer ids, and the same offsets in a partition that was added. Producer ids have room for a clock, and epochs do not. Their 31 bits are 2,048 incarnations, or 256 such restores: over ten years, one tick in 14 days. An added partition's epochs follow from its first offset.
 - Offsets reached 2⁴⁹ at once, and 2⁵³ with a clock of 2043 or later. A JavaScript number is not exact beyond that, and offsets never come down. So one wrong clock would harm every partition for good. A finer tick gets there sooner: with one of 16 s, early in 2027.
+
+**The fix by the time.** The claim now holds the time of the restore (`catalog/skip_by_time.rs`). The time gives a point that each number must be past, and is not added to it, so restores in a row do not add up. All other skips come on top.
+
+| number | rises by | at the most, from 2060 on |
+|---|---|---|
+| offset | 4,096,000 a second, which is twice what the whole cluster is built for | 2⁵² |
+| producer id | 125 a second | 2³⁷ |
+| topic id | about 1 a second | 2³⁰ |
+
+So no clock can take offsets beyond what JavaScript counts. S3 also refuses a machine whose clock is 15 minutes off.
+Each topic keeps that offset. A partition that is added starts so much higher, in a hole of its own, so that its epochs do not rise with it.
+If the copy shows an earlier restore but not its claim, that is skipped as if it had been just now.
+
+**Tests.** That one, and `crates/storage/archive/tests/archive/skip_by_time.rs`.
+
+**Cost.** After `--skip-missing`, offsets have 15 or 16 digits for good. A field in the claim and one in each topic, from cluster version 4.
+
+**Still open.** Two restores from like copies differ only in their clocks. A refusal would have to hit every restore from a copy, since none can tell that it is the second.
+
+- A revival skips 2³², which is 18 minutes of the clock, and a further restore from a copy eight times that. A restore that comes sooner, and sees none of them, goes on lower, and may in time reach offsets that were used. So does one whose clock is behind the first's, and ids that a revival of the catalog skipped take up to 50 days.
+  A faster rise would not last within 53 bits. `offsets_rise_though_the_second_restore_comes_within_minutes_of_a_revival` is expected to fail.
+- Epochs cannot go by the time. The first restore's may rise by 2²⁰ in each incarnation, and 31 bits have room for one such step in six days over the same years. `the_epoch_rises_after_a_restore_of_which_nothing_has_arrived` is expected to fail.
 
 **The hole's width is a known issue too.** D8 of tests/PROMISES.md says that a partition continues 2³² after its last kept record, and that a second disaster reuses nothing. Both cannot hold here.
 By the first, a revival went on 2³² after the sealed end. A copy with no trace of it has the same sealed end, so by the first again its restore goes on at that very offset. The second was kept, since it is about data.

@@ -13,6 +13,7 @@
 //!
 //! A copy of the bucket is further behind, and may have no trace of a disaster whose successor took
 //! records. So a restore from one skips each number as if there had been `UNSEEN_DISASTERS` more.
+//! It skips offsets and ids by the time as well (`skip_by_time`).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -71,11 +72,12 @@ impl Catalog {
 
     /// Likewise, from a copy of the bucket. Only version 4 can put off that wider hole until the
     /// resumption, so an earlier one is upgraded. No broker of an earlier build is left to object.
-    pub(crate) fn begin_generation_from_a_copy(&mut self, brokers: u16, by: BootId) {
+    pub(crate) fn begin_generation_from_a_copy(&mut self, brokers: u16, by: BootId, at: Timestamp) {
         let is_upgraded = self.cluster_version < ClusterVersion::FOURTH;
         self.cluster_version = self.cluster_version.max(ClusterVersion::FOURTH);
+        self.skip_ids_by_time(at);
         self.begin_generation(brokers, by);
-        self.skip_unseen_disasters();
+        self.skip_unseen_disasters(at);
         if is_upgraded {
             self.old_producers_end = self.next_producer;
         }
@@ -83,7 +85,8 @@ impl Catalog {
 
     /// For a generation that has just begun. Offsets are skipped only when it is resumed, since until
     /// then the latest offset says where the restored records end.
-    pub(crate) fn skip_unseen_disasters(&mut self) {
+    pub(crate) fn skip_unseen_disasters(&mut self, at: Timestamp) {
+        self.skip_offsets_by_time(at);
         // An earlier restore's count stays: the copy may lack just its resumption.
         self.unseen_disasters += UNSEEN_DISASTERS;
         (0..UNSEEN_DISASTERS).for_each(|_| self.skip_incarnation());
@@ -245,7 +248,8 @@ impl Catalog {
         let topics = Arc::make_mut(&mut self.topics);
         for (partition, from) in ends {
             if let Some(topic) = topics.get_mut(partition.topic) {
-                let to = from + u64::from(disasters) * UNSEALED_OFFSET_LIMIT;
+                let to = from.max(topic.unseen_offsets_end)
+                    + u64::from(disasters) * UNSEALED_OFFSET_LIMIT;
                 let hole = Hole { from, to, made: version };
                 topic.numberings[partition.index as usize].holes.push(hole);
             }

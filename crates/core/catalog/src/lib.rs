@@ -56,6 +56,7 @@ mod segment_number;
 mod settings;
 mod shard_commands;
 mod shards;
+mod skip_by_time;
 mod topic_commands;
 mod topics;
 mod unarchived;

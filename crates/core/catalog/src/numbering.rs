@@ -30,6 +30,16 @@ impl Numbering {
         Self { start, holes: if start > Offset(0) { vec![hole] } else { Vec::new() } }
     }
 
+    /// That is a hole of its own, since leader epochs follow from the `first` offset.
+    pub fn raised_by(mut self, skipped: Offset) -> Self {
+        if skipped > Offset(0) {
+            let (from, to) = (self.start, self.start + skipped.0);
+            self.holes.push(Hole { from, to, made: CatalogVersion(0) });
+            self.start = to;
+        }
+        self
+    }
+
     /// What it was `starting_at`.
     pub fn first(&self) -> Offset {
         let before_any_command = self.holes.first().filter(|hole| hole.made == CatalogVersion(0));

@@ -27,6 +27,9 @@ pub struct Topic {
     /// Where a partition that is added to this topic begins. It is not 0 after a restore: the lost
     /// cluster may have added the same partition, and used it, without the archive knowing.
     pub(crate) fresh_start: Offset,
+    /// A cluster of which a restored copy had no trace may have used the offsets below this. A
+    /// disaster's hole and an added partition skip from here (`skip_by_time`).
+    pub(crate) unseen_offsets_end: Offset,
 }
 
 impl Topic {
@@ -121,6 +124,7 @@ impl Topics {
             settings,
             numberings: Vec::new(),
             fresh_start: Offset(0),
+            unseen_offsets_end: Offset(0),
         }));
     }
 
@@ -138,7 +142,9 @@ impl Topics {
             *self.partitions_on.entry(shard).or_default() += 1;
             topic.shards.push(shard);
             topic.placement_epochs.push(PlacementEpoch::first(first, version));
-            topic.numberings.push(Numbering::starting_at(first));
+            topic
+                .numberings
+                .push(Numbering::starting_at(first).raised_by(topic.unseen_offsets_end));
         }
     }
 
@@ -169,7 +175,8 @@ impl Topics {
             self.partitions_on.insert(load.shard, load.of_all);
             topic.shards.push(load.shard);
             topic.placement_epochs.push(PlacementEpoch::first(topic.fresh_start, version));
-            topic.numberings.push(Numbering::starting_at(topic.fresh_start));
+            let numbering = Numbering::starting_at(topic.fresh_start);
+            topic.numberings.push(numbering.raised_by(topic.unseen_offsets_end));
         }
     }
 

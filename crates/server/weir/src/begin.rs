@@ -12,7 +12,7 @@ use weir_types::{ShardId, Timestamp};
 
 use crate::config::ConfigArgs;
 use crate::progress::Progress;
-use crate::time::in_utc;
+use crate::time::{in_utc, now};
 
 #[derive(clap::Args)]
 pub struct FoundArgs {
@@ -90,7 +90,7 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
             dry_run || accept_data_loss,
             "--skip-missing needs --dry-run or --accept-data-loss"
         );
-        Some(Progress::during("looking for what is missing", Arrived::find(&bucket)).await?)
+        Some(Progress::during("looking for what is missing", Arrived::find(&bucket, now())).await?)
     } else {
         match Progress::during("reading the archive", check_has_checkpoints(&bucket)).await {
             Err(error @ (ArchiveError::Missing { .. } | ArchiveError::Corrupt { .. })) => {

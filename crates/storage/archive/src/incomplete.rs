@@ -31,6 +31,7 @@ const MOST_SEGMENTS_GIVEN_UP: u64 = 1024;
 pub struct Arrived {
     /// It ends where the archive does, though it lacks the last segments.
     catalog: Catalog,
+    now: Timestamp,
     pub segments_given_up: u64,
     /// The recent data objects that are not there, though some of their records were not released.
     pub missing: BTreeSet<ObjectKey>,
@@ -70,8 +71,8 @@ struct Stretch {
 }
 
 impl Arrived {
-    /// Only reads.
-    pub async fn find(bucket: &dyn Bucket) -> Result<Self, ArchiveError> {
+    /// Only reads. The restored cluster's offsets and ids will go on from where `now` puts them.
+    pub async fn find(bucket: &dyn Bucket, now: Timestamp) -> Result<Self, ArchiveError> {
         let archive = Archive(bucket);
         let snapshots = archive.snapshots().await?;
         let earlier = snapshots.split_last().map_or(&[][..], |(_, earlier)| earlier);
@@ -89,10 +90,10 @@ impl Arrived {
             (_, Err(error)) => return Err(error.clone()),
         };
         let recent = Recent::new(&first.start, &last.start, first.segments.values());
-        match (last.go_back(bucket, &recent, last).await, &earlier) {
+        match (last.go_back(bucket, &recent, last, now).await, &earlier) {
             // It lacks a segment with that snapshot's own backlog, or with what an index object hides.
             (Err(error), Some(earlier)) if is_absence(&error) => {
-                match earlier.go_back(bucket, &recent, last).await {
+                match earlier.go_back(bucket, &recent, last, now).await {
                     Err(also) if is_absence(&also) => Err(error),
                     found => found,
                 }
@@ -135,7 +136,7 @@ pub async fn restore_what_has_arrived(
     boot_id: BootId,
 ) -> Result<Catalog, ArchiveError> {
     crate::prepare_claim(bucket, &arrived.catalog).await?;
-    let claim = Body::Claim { brokers, by: boot_id, from_a_copy: true };
+    let claim = Body::Claim { brokers, by: boot_id, from_a_copy: Some(arrived.now) };
     let mut catalog = claim_if_unchanged(Archive(bucket), arrived.catalog.clone(), claim).await?;
     write_stand_ins(bucket, &mut catalog, &arrived.stand_ins, Attempt(boot_id.0)).await?;
     arrived.set_times_back(&mut catalog);
@@ -173,6 +174,7 @@ impl Stretch {
         bucket: &dyn Bucket,
         recent: &Recent<'_>,
         last: &Self,
+        now: Timestamp,
     ) -> Result<Arrived, ArchiveError> {
         let mut catalog = self.start.clone();
         let (mut stopped_by, mut times) = (None, Times::default());
@@ -209,12 +211,12 @@ impl Stretch {
         let late = recent.take_out_missing(bucket, &mut catalog).await?;
         if stopped_by.is_some() {
             let later = Vec::from_iter(self.segments.range(first_given_up..).map(|(_, it)| it));
-            catalog.give_up(&later, &last.start, self.end);
+            catalog.give_up(&later, &last.start, self.end, now);
         }
         let donors = find_donors(bucket, &self.start, &catalog, &late.unfit).await?;
         let donors_times = donors.iter().map(|(&id, &it)| (id, times.of(id, it))).collect();
         let stand_ins = donors.iter().map(|(&id, it)| (id, it.map(|it| it.checkpoint))).collect();
-        Ok(Arrived { catalog, segments_given_up, missing: late.keys, stand_ins, donors_times })
+        Ok(Arrived { catalog, now, segments_given_up, missing: late.keys, stand_ins, donors_times })
     }
 
     /// As near to the lost cluster's last catalog as can be told, to know what it deleted on purpose.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use weir_index::ObjectRef;
-use weir_types::{BootId, Incarnation, ShardId, format};
+use weir_types::{BootId, Incarnation, ShardId, Timestamp, format};
 
 use super::segment::MAX_COMMANDS;
 use super::{ArchiveSegment, Body};
@@ -19,13 +19,27 @@ impl Catalog {
     /// Passes over the segments up to `end`, of which `later` can be read, so that a claim can follow.
     /// Every disaster that they tell of is skipped once more, since its successor took records.
     /// So is each that only the `newest` snapshot shows.
-    pub fn give_up(&mut self, later: &[&ArchiveSegment], newest: &Self, end: ArchiveSegmentNumber) {
+    pub fn give_up(
+        &mut self,
+        later: &[&ArchiveSegment],
+        newest: &Self,
+        end: ArchiveSegmentNumber,
+        now: Timestamp,
+    ) {
         assert!(self.is_archived(), "a snapshot's own backlog is in the segments that follow it");
         let unread = end.0.saturating_sub(self.archive.next_segment.0) - later.len() as u64;
         let commands = Vec::from_iter(later.iter().flat_map(|it| it.commands()));
         let through = later.last().map(|last| last.through()).unwrap_or_default();
         let through = through.max(self.archive.through).max(newest.archive.through);
 
+        // A restore that is among them has skipped by its own time, which may be unknown.
+        let claims = later.iter().filter_map(|it| match it.body {
+            Body::Claim { from_a_copy, .. } => Some((it.generation, from_a_copy)),
+            _ => None,
+        });
+        let claims = BTreeMap::from_iter(claims);
+        let latest = claims.values().flatten().copied().fold(now, Timestamp::max);
+        self.skip_ids_by_time(latest);
         let most = unread as u32 * MAX_COMMANDS as u32 + commands.len() as u32;
         let topics = Arc::make_mut(&mut self.topics);
         topics.next_id = topics.next_id + most;
@@ -48,14 +62,8 @@ impl Catalog {
             }
             self.begin_generation(self.founding.brokers, BootId(0));
             // A claim that cannot be read may have been from a copy.
-            let from_a_copy = later.iter().find_map(|it| match it.body {
-                Body::Claim { from_a_copy, .. } if it.generation == self.generation => {
-                    Some(from_a_copy)
-                }
-                _ => None,
-            });
-            if from_a_copy.unwrap_or(true) {
-                self.skip_unseen_disasters();
+            if claims.get(&self.generation).is_none_or(Option::is_some) {
+                self.skip_unseen_disasters(latest);
             }
         }
 

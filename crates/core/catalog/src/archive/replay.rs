@@ -25,10 +25,9 @@ impl Catalog {
                 }
             }
             Body::Claim { brokers, by, from_a_copy } => {
-                if from_a_copy {
-                    self.begin_generation_from_a_copy(brokers, by);
-                } else {
-                    self.begin_generation(brokers, by);
+                match from_a_copy {
+                    Some(at) => self.begin_generation_from_a_copy(brokers, by, at),
+                    None => self.begin_generation(brokers, by),
                 }
                 return Ok(());
             }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use weir_types::{BootId, BrokerId, CatalogVersion, ClusterVersion, Generation};
+use weir_types::{BootId, BrokerId, CatalogVersion, ClusterVersion, Generation, Timestamp};
 
 use crate::ArchiveSegmentNumber;
 use crate::backlog::Applied;
@@ -38,8 +38,9 @@ pub enum Body {
     Claim {
         brokers: u16,
         by: BootId,
-        /// The bucket may not show the last disasters. Since cluster version 4, to which it upgrades.
-        from_a_copy: bool,
+        /// When it was restored, if the bucket may not show the last disasters. Since cluster
+        /// version 4, to which it upgrades.
+        from_a_copy: Option<Timestamp>,
     },
     /// Begins the catalog's next incarnation, with voters from among the brokers that are `up`.
     Revival {

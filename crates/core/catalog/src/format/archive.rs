@@ -3,6 +3,7 @@
 use weir_proto::catalog::{self as proto, archive_segment, unarchived};
 use weir_proto::records::Unit;
 use weir_types::ClusterVersion;
+use weir_types::Timestamp;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
 
@@ -41,7 +42,8 @@ impl Format for ArchiveSegment {
                 archive_segment::Body::Restore(archive_segment::Restore {
                     broker_count: brokers.to_proto(),
                     claimant: by.to_proto(),
-                    from_a_copy: *from_a_copy,
+                    from_a_copy: from_a_copy.is_some(),
+                    time_ms: from_a_copy.map_or(0, |at| at.0),
                 })
             }
             Body::Revival { up, by } => archive_segment::Body::Revive(archive_segment::Revive {
@@ -70,7 +72,7 @@ impl Format for ArchiveSegment {
             archive_segment::Body::Restore(it) => Body::Claim {
                 brokers: live(it.broker_count)?,
                 by: live(it.claimant)?,
-                from_a_copy: it.from_a_copy,
+                from_a_copy: it.from_a_copy.then_some(Timestamp(it.time_ms)),
             },
             archive_segment::Body::Revive(it) => {
                 Body::Revival { up: live(it.live_brokers)?, by: live(it.claimant)? }

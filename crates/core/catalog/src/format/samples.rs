@@ -112,6 +112,7 @@ fn topics() -> Topics {
         settings: settings(),
         numberings: vec![Numbering::starting_at(Offset(0)), Numbering { start: Offset(95), holes }],
         fresh_start: Offset(1 << 40),
+        unseen_offsets_end: Offset(1 << 47),
     }));
     topics
 }
@@ -368,8 +369,11 @@ fn every_segment_keeps_its_encoding() {
             "carried-over",
             Body::CarriedOver { commands: vec![applied(56)], through: CatalogVersion(41) },
         ),
-        ("restore", Body::Claim { brokers: 4, by, from_a_copy: false }),
-        ("restore-from-a-copy", Body::Claim { brokers: 4, by, from_a_copy: true }),
+        ("restore", Body::Claim { brokers: 4, by, from_a_copy: None }),
+        (
+            "restore-from-a-copy",
+            Body::Claim { brokers: 4, by, from_a_copy: Some(Timestamp(1 << 41)) },
+        ),
         ("revive", Body::Revival { up: brokers([0, 2]), by }),
     ] {
         check_sample(&format!("catalog/segments/{name}"), &catalog.next_segment(body));

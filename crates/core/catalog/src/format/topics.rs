@@ -31,7 +31,16 @@ impl Format for Topic {
     type Proto = proto::Topic;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { id, name, shards, placement_epochs, settings, numberings, fresh_start } = self;
+        let Self {
+            id,
+            name,
+            shards,
+            placement_epochs,
+            settings,
+            numberings,
+            fresh_start,
+            unseen_offsets_end,
+        } = self;
         let (mut log_start_offset, mut table) = (Vec::new(), proto::Holes::default());
         for (partition, Numbering { start, holes }) in (0..).zip(numberings) {
             log_start_offset.push(start.to_proto());
@@ -51,6 +60,7 @@ impl Format for Topic {
             placement_epochs: pack_placement_epochs(placement_epochs.iter()),
             holes: Some(table),
             new_partition_offset: fresh_start.to_proto(),
+            unseen_offsets_end: unseen_offsets_end.to_proto(),
         }
     }
 
@@ -76,6 +86,7 @@ impl Format for Topic {
             settings: required(proto.settings)?,
             numberings,
             fresh_start: live(proto.new_partition_offset)?,
+            unseen_offsets_end: live(proto.unseen_offsets_end)?,
         })
     }
 }

@@ -14,6 +14,7 @@ mod moves;
 mod ownership;
 mod recall;
 mod revival;
+mod skip_by_time;
 mod splits;
 mod storm;
 mod unseen;

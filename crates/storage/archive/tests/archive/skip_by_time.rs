@@ -1,0 +1,140 @@
+//! Only the time tells two restores from like copies apart.
+
+use std::time::Duration;
+
+use weir_archive::{LocalBroker, archived_catalog};
+use weir_catalog::{Command, Outcome};
+use weir_types::{Offset, PartitionId, Timestamp, UNSEALED_OFFSET_LIMIT};
+
+use crate::cluster::{Cluster, SHARD, grow};
+use crate::disaster::sealed;
+use crate::incomplete::{apply_and_archive, archive, lose, restored_at};
+use crate::unseen::{copy, floor, resumed};
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+async fn revive(cluster: &Cluster) {
+    let (incarnation, among, salvage) =
+        (cluster.now().shards()[&SHARD].incarnation, [].into(), Box::default());
+    apply_and_archive(cluster, Command::Revive { shard: SHARD, incarnation, among, salvage }).await;
+}
+
+fn producer_ids(cluster: &Cluster) -> std::ops::Range<u64> {
+    match cluster.apply(Command::ReserveProducerIds) {
+        Ok(Outcome::ProducerIds(ids)) => ids,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// The first has so many revivals, and the second's copy has no trace of it.
+async fn two_restores(revivals: u32, apart: Duration) -> ([Cluster; 2], PartitionId) {
+    let (old, scans) = sealed(2).await;
+    let (put_back, now) = (copy(&old), old.wall().unwrap());
+    let first = resumed(restored_at(&old, now).await).await;
+    for _ in 0..revivals {
+        revive(&first).await;
+    }
+    put_back(&old);
+    let second = resumed(restored_at(&old, now + apart).await).await;
+    ([first, second], scans)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_of_which_nothing_has_arrived_has_no_offset_or_id_used_again() {
+    let ([first, second], scans) = two_restores(2, HOUR).await;
+    assert!(floor(&second, 0) >= floor(&first, 0) + UNSEALED_OFFSET_LIMIT);
+    assert!(producer_ids(&second).start > producer_ids(&first).end + 400_000);
+    assert!(second.topic("newer", 1, &[]) > first.topic("newer", 1, &[]) + 3000);
+    second.seal(SHARD, 1).await;
+    assert_eq!(second.read(scans).await.len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_have_any_number_of_revivals() {
+    let (old, _) = sealed(2).await;
+    let put_back = copy(&old);
+    for _ in 0..20 {
+        revive(&old).await;
+    }
+    put_back(&old);
+    let new = restored_at(&old, old.wall().unwrap()).await;
+    assert_eq!(floor(&new, 0), Offset(0), "until it is resumed, it ends where its records do");
+    assert!(floor(&resumed(new).await, 0) >= floor(&old, 0) + UNSEALED_OFFSET_LIMIT);
+}
+
+/// If its claim is there, even a clock that is behind does no harm.
+#[tokio::test(start_paused = true)]
+async fn what_the_copy_shows_of_a_restore_is_skipped_though_no_time_has_passed() {
+    for lacks_its_claim in [true, false] {
+        let (mut old, _) = sealed(2).await;
+        old.config.segments_per_snapshot = 1000;
+        let before = apply_and_archive(&old, Command::ReserveProducerIds).await;
+        let (now, snapshots) = (old.wall().unwrap(), old.keys("snapshots/"));
+        let mut first = restored_at(&old, now).await;
+        first.config.segments_per_snapshot = 1000;
+        let first = resumed(first).await;
+        for _ in 0..12 {
+            revive(&first).await;
+        }
+        let (ids, topic) = (producer_ids(&first), first.topic("newer", 1, &[]));
+        archive(&first).await;
+        let newer = first.keys("snapshots/").into_iter().filter(|key| !snapshots.contains(key));
+        newer.for_each(|key| lose(&first, &key, 0));
+        let claim = format!("slots/{:020}", first.now().archive_end().claim.0);
+        lose(&first, if lacks_its_claim { &claim } else { &before }, 0);
+
+        let now = if lacks_its_claim { now } else { now - 1000 * HOUR };
+        let second = resumed(restored_at(&first, now).await).await;
+        assert!(floor(&second, 0) >= floor(&first, 0) + UNSEALED_OFFSET_LIMIT);
+        assert!(producer_ids(&second).start >= ids.end && second.topic("newer", 1, &[]) > topic);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_claim_alone_tells_a_replay_the_time() {
+    let (mut old, _) = sealed(2).await;
+    old.config.segments_per_snapshot = 1000;
+    let mut new = restored_at(&old, old.wall().unwrap()).await;
+    lose(&new, "snapshots/", 0);
+    new.config.segments_per_snapshot = 1000;
+    let new = resumed(new).await;
+    let replayed = archived_catalog(&new.bucket).await.unwrap();
+    assert_eq!(replayed.assignment(SHARD).partitions[0].floor, floor(&new, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_clock_takes_offsets_near_the_end_of_what_javascript_can_count() {
+    for now in [i64::MIN, i64::MAX] {
+        let new = resumed(restored_at(&sealed(2).await.0, Timestamp(now)).await).await;
+        assert!(floor(&new, 0) < Offset((1 << 52) + (1 << 40)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partition_that_is_added_after_both_restores_uses_no_offset_again() {
+    let (both, scans) = two_restores(0, HOUR).await;
+    both.iter().for_each(|it| drop(it.apply(grow("scans", 2)).unwrap()));
+    let added = |it: &Cluster| it.now().assignment(SHARD).partitions[1].start;
+    assert!(added(&both[1]) > added(&both[0]), "offsets are given out twice");
+
+    let ([_, second], partition) = (both, PartitionId::new(scans.topic, 1));
+    second.seal(SHARD, 1).await;
+    assert!(second.read(partition).await.into_keys().eq([added(&second)]));
+    assert!(second.first_epoch(partition).0 < 1 << 25, "the time uses up no epochs");
+}
+
+/// A known issue, so it is expected to fail.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "did not rise")]
+async fn the_epoch_rises_after_a_restore_of_which_nothing_has_arrived() {
+    let ([first, second], scans) = two_restores(0, HOUR).await;
+    assert!(second.first_epoch(scans) > first.first_epoch(scans), "it did not rise");
+}
+
+/// Likewise.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "are lower")]
+async fn offsets_rise_though_the_second_restore_comes_within_minutes_of_a_revival() {
+    let ([first, second], _) = two_restores(1, HOUR / 6).await;
+    assert!(floor(&second, 0) > floor(&first, 0), "they are lower");
+}
