@@ -11,4 +11,7 @@ But where the same five had been removed by mistake, and were put back after the
 
 To delete objects only a quarter of an hour after their segment would make it rarer, but S3 bounds no object's lag. That was not built.
 
+[Recent objects that are missing become holes](an-object-that-one-partition-lacked.md). The same for older ones was reasoned about, and not built. Deletions arrive in any order, so the restore would have to list the whole history, which takes 25 to 40 minutes at 2.3 PB.
+And retention raises a start past a hole at once, so objects that were removed by mistake would be lost for good, where readers now wait until they are put back.
+
 **Tests.** `no_reader_sticks_at_old_records_whose_deletion_overtook_its_segment` is expected to fail. `the_oldest_objects_can_be_put_back_after_a_restore_from_a_copy` holds the other side.

@@ -101,6 +101,8 @@ pub enum Reuse {
 
 impl Fingerprint {
     const REUSE: u32 = 0b11;
+    /// No batch has the same records as this, since no hash is zero. It notes no [`Reuse`].
+    pub const OF_NO_BATCH: Self = Self(NonZeroU32::new(0b10).unwrap());
 
     pub fn of<'a>(records: impl IntoIterator<Item = &'a [u8]>) -> Self {
         // Not a CRC, which is the same for all values of one length that end in their own.

@@ -1,5 +1,6 @@
 //! An object that a copy of the bucket lacks costs its own records, and nothing else.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tokio::time::sleep;
@@ -110,7 +111,7 @@ async fn whichever_objects_are_late_all_others_are_read_and_in_time_deleted() {
 
         let mut expected = [old.read(all[0]).await, old.read(all[1]).await];
         let keys = [old.keys(".data"), old.keys(".index")].concat();
-        let late = Vec::from_iter(keys.into_iter().filter(|_| old.draw() % 4 == 0));
+        let late = Vec::from_iter(keys.into_iter().filter(|_| old.draw().is_multiple_of(4)));
         late.iter().for_each(|key| old.bucket.replace(key, None));
         for extent in extents.iter().filter(|it| late.contains(&it.object.to_string())) {
             expected[usize::from(extent.partition == all[1])].remove(&extent.base);
@@ -130,5 +131,56 @@ async fn whichever_objects_are_late_all_others_are_read_and_in_time_deleted() {
         }
         assert_eq!(new.now().history().roots(SHARD), [], "seed {seed}");
         assert_eq!(*new.raised.lock().unwrap(), [""; 0], "seed {seed}");
+    }
+}
+
+/// Each key is as it was at some moment of the last minute, twice in a row.
+#[tokio::test(start_paused = true)]
+async fn any_lagging_copy_keeps_all_until_its_time_and_names_no_recent_object_that_it_lacks() {
+    for seed in 0..24 {
+        let mut old = Cluster::start(MemoryBucket::new(1), Catalog::found(founding(1, 3, 2)), seed);
+        let topic = old.topic("scans", 3, &[("retention.ms", "-1")]);
+        let all = [0, 1, 2].map(|index| PartitionId::new(topic, index));
+        let mut used = [Offset(0); 3];
+        for _ in 0..2 {
+            old.config.segments_per_snapshot = 16 + seed % 40;
+            let (maintenance, mut seals, mut moments) = (old.maintenance(), Vec::new(), Vec::new());
+            for round in 0..20 {
+                let shard = ShardId(round % 2);
+                let seal = Seal { cut_at: old.wall(), ..old.upload(shard).await };
+                old.apply(Command::Seal(seal.clone())).unwrap();
+                seals.push(seal);
+                sleep(Duration::from_secs(12)).await;
+                let objects = old.keys("").into_iter().map(|key| (old.bucket.peek(&key), key));
+                moments.push(BTreeMap::from_iter(objects.map(|(bytes, key)| (key, bytes))));
+            }
+            drop(maintenance);
+            let mut before = Vec::new();
+            for (id, used) in all.into_iter().zip(&mut used) {
+                *used = old.now().history().sealed_end(id);
+                before.push(old.read(id).await);
+            }
+            let last = &moments[moments.len() - 5..];
+            for key in BTreeSet::from_iter(last.iter().flat_map(BTreeMap::keys)) {
+                // Segments are small, and so are seldom late.
+                let is_prompt = key.contains("slots/") && !old.draw().is_multiple_of(4);
+                let moment = if is_prompt { 4 } else { old.draw() as usize % 5 };
+                old.bucket.replace(key, last[moment].get(key).cloned().flatten());
+            }
+
+            let new = restored(&old).await;
+            let times = BTreeMap::from_iter(new.now().recorded_until());
+            for (id, before) in all.into_iter().zip(&before) {
+                let kept = new.read(id).await;
+                assert!(kept.iter().all(|(at, it)| before[at] == *it), "seed {seed}");
+                let due = seals.iter().filter(|it| it.cut_at <= times[&it.range.shard]);
+                let mut due = due.flat_map(|it| it.table.extents_of(id));
+                assert!(due.all(|it| kept.contains_key(&it.base)), "seed {seed}");
+            }
+            apply_and_archive(&new, Command::Resume).await;
+            assert_eq!(verify(&new.bucket).await.problems, [""; 0], "seed {seed}");
+            assert!(all.iter().zip(used).all(|(&id, used)| new.now().lowest_end(id) > used));
+            old = new;
+        }
     }
 }

@@ -121,13 +121,20 @@ impl Producer {
         (self.base, self.last_seen) = (base, now);
     }
 
-    /// Takes its newest batches back until each that is left `is_kept`. Returns whether any is left.
+    /// Takes its newest batches back until one `is_kept`. Returns whether any is left.
+    /// An older one that is lost keeps its place, but no retry is taken for it.
     pub fn go_back_to(&mut self, is_kept: impl Fn(Offset) -> bool) -> bool {
-        while !self.recent().all(|it| is_kept(it.base)) {
+        while self.recent().next().is_some_and(|it| !is_kept(it.base)) {
             let ([newest, a, b, c, d], [step, p, q, r]) = (self.batches, self.steps_back);
             (self.batches, self.steps_back) = ([a, b, c, d, Content::default()], [p, q, r, 0]);
             self.next = wrapped(self.next.wrapping_sub_unsigned(newest.count));
             self.base = Offset(self.base.0.saturating_sub(step.into()));
+        }
+        let before = self.clone();
+        for (content, written) in self.batches.iter_mut().zip(before.recent()) {
+            if !is_kept(written.base) {
+                content.fingerprint = Some(Fingerprint::OF_NO_BATCH);
+            }
         }
         self.recent().next().is_some()
     }

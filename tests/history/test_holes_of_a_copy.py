@@ -1,0 +1,34 @@
+"""An object that a copy of the bucket lacks costs only its own records (docs/operations.md, Backups)."""
+
+import time
+
+import raw_kafka as kafka
+from cluster import wait_until, weir
+from test_restore_from_a_copy import SETTINGS, new_producer, restore_without
+from traffic import Topic
+
+
+def test_clients_step_over_a_batch_that_is_missing_and_only_its_retry_is_stored(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
+    (broker,) = cluster.brokers
+    topic = Topic(cluster, partitions=1)
+    producer = wait_until(lambda: new_producer(broker), "a producer id")
+    records = [kafka.record(topic.value_of(number, topic.record_size)) for number in range(3)]
+    batches = [kafka.batch(record, sequence=(*producer, number)) for number, record in enumerate(records)]
+    objects, times = [], []
+    for number, batch in enumerate(batches):
+        before = set(cluster.bucket.files())
+        wait_until(lambda batch=batch: kafka.produce(broker, topic.name, 0, batch) == 0, "the batch to be taken")
+        wait_until(lambda number=number: cluster.verify()["records"] > number, "its seal")
+        objects.append(set(cluster.bucket.files()) - before)
+        times.append(time.time())
+
+    assert restore_without(cluster, lambda: objects[1]) < times[0]
+    assert topic.bounds(0) == (0, 3)
+    assert topic.read() == {0: {0: 0, 2: 2}}
+    assert cluster.verify()["skipped"] == [{"topic": topic.name, "partition": 0, "first_offset": 1, "last_offset": 1}]
+
+    weir("resume", f"--admin={broker.admin}")
+    for batch in (batches[0], batches[2], batches[1]):
+        wait_until(lambda batch=batch: kafka.produce(broker, topic.name, 0, batch) == 0, "its retry to be taken")
+    assert list(topic.read()[0].values()) == [0, 2, 1], "only the batch that was missing is stored again"
