@@ -8,11 +8,11 @@ use std::sync::Arc;
 use weir_types::format::encode_versioned;
 use weir_types::{Generation, ShardId};
 
-use crate::history::{Fold, Root};
+use crate::history::{Fold, Root, RootName};
 use crate::object::{Closed, Draft, IndexContents, Parts};
 use crate::page::{StoredPage, live_children, point_at};
 use crate::table::Table;
-use crate::{Attempt, Extent, History, Kind, ObjectKey, RangeName};
+use crate::{Attempt, Extent, History, Kind, ObjectKey, ObjectRef, RangeName};
 
 /// How many roots of one level are folded into one of the next.
 pub const FANOUT: usize = 64;
@@ -62,6 +62,18 @@ pub fn fold_roots(
         root: Root { name: key.into(), table: Arc::new(table) },
     };
     (fold, closed)
+}
+
+/// The roots that an index object with this table was made from, without what was swept by then.
+pub fn unfold(below: &Table) -> Vec<Root> {
+    let name = |(object, _): &(ObjectRef, _)| RootName::from(object.key);
+    let root = |part: &[(ObjectRef, Vec<Extent>)]| {
+        let objects = part.iter().map(|&(object, _)| object).collect();
+        let extents = part.iter().flat_map(|(_, extents)| extents).copied().collect();
+        let table = Table::new(objects, extents).expect("each extent came with its object");
+        Root { name: name(&part[0]), table: Arc::new(table) }
+    };
+    below.by_object().chunk_by(|a, b| name(a) == name(b)).map(root).collect()
 }
 
 /// The oldest `fanout` roots in a row that share a level.

@@ -32,7 +32,7 @@ mod table;
 
 pub use error::{BucketError, ReadFailure};
 pub use extent::Extent;
-pub use fold::{FANOUT, fold_roots, next_fold};
+pub use fold::{FANOUT, fold_roots, next_fold, unfold};
 pub use format::columns::{pack_partitions, rows_in, unpack_partitions};
 pub use history::{Fold, History, HistoryRejection, Holding, Root, RootName, Swept};
 pub use key::{Attempt, Kind, OBJECTS, ObjectKey, RangeName, SPREAD};

@@ -4,11 +4,10 @@
 //! Objects are in the order in which they were sealed.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use weir_types::{Offset, PartitionId, Timestamp};
 
-use crate::{Extent, ObjectKey, ObjectRef, Place, Root, RootName};
+use crate::{Extent, ObjectKey, ObjectRef, Place};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Table {
@@ -98,18 +97,6 @@ impl Table {
             groups[row.object as usize].1.push(self.extent(row));
         }
         groups
-    }
-
-    /// The roots that an index object with this table was made from, without what was swept by then.
-    pub fn into_roots(self) -> Vec<Root> {
-        let name = |(object, _): &(ObjectRef, _)| RootName::from(object.key);
-        let root = |part: &[(ObjectRef, Vec<Extent>)]| {
-            let objects = part.iter().map(|&(object, _)| object).collect();
-            let extents = part.iter().flat_map(|(_, extents)| extents).copied().collect();
-            let table = Self::new(objects, extents).expect("each extent came with its object");
-            Root { name: name(&part[0]), table: Arc::new(table) }
-        };
-        self.by_object().chunk_by(|a, b| name(a) == name(b)).map(root).collect()
     }
 
     pub fn heap_bytes(&self) -> usize {

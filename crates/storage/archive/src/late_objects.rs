@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use weir_bucket::{Bucket, read_index, retry};
 use weir_catalog::{ArchiveError, ArchiveSegment, Catalog, Command};
 use weir_index::{
-    BucketError, Extent, ObjectKey, RangeName, ReadFailure, Root, RootName, Seal, Table,
+    BucketError, Extent, ObjectKey, RangeName, ReadFailure, Root, RootName, Seal, Table, unfold,
 };
 use weir_types::{ShardId, Timestamp};
 
@@ -123,7 +123,7 @@ impl<'a> Recent<'a> {
                     lacks_an_index = true;
                     self.inputs_of(root.name).ok_or_else(|| archive_error(failure))?
                 }
-                below => below.map_err(archive_error)?.into_roots(),
+                below => unfold(&below.map_err(archive_error)?),
             };
             stack.extend(inputs.into_iter().rev());
         }
