@@ -370,6 +370,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A second restore used up the leader epochs](a-restore-that-used-up-the-epochs.md).
 - [Revivals that looked like a restore had their offsets used again](revivals-that-looked-like-a-restore.md).
 - [An object that one partition lacked cost every topic its newer records](an-object-that-one-partition-lacked.md).
+- [A late index object over a salvaged range stopped a restore](a-late-index-over-a-salvaged-range.md).
 - [A restore from a copy lost every group's offsets](a-stand-in-without-groups.md).
 - [A restore from a copy left a group where no request reached it](a-group-out-of-reach-after-a-restore.md).
 - [A restore from a copy could leave a group in two shards](a-group-in-two-shards-after-a-restore.md).

@@ -47,18 +47,21 @@ impl<'a> Recent<'a> {
     ) -> Self {
         let (mut seals, mut known, mut inputs) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
         for command in segments.flat_map(ArchiveSegment::commands) {
-            let root = match command {
-                Command::Seal(seal) => {
-                    seals.push(seal.clone());
-                    Root { name: seal.checkpoint.key.into(), table: seal.table }
+            match command {
+                Command::Seal(seal) => seals.push(seal),
+                Command::Revive { salvage, .. } => {
+                    seals.extend(salvage.committed.into_iter().chain(salvage.uncertain));
                 }
                 Command::Fold(fold) => {
                     inputs.insert(fold.root().name, fold.inputs().to_vec());
-                    fold.root().clone()
+                    known.insert(fold.root().name, fold.root().clone());
                 }
-                _ => continue,
-            };
-            known.insert(root.name, root);
+                _ => {}
+            }
+        }
+        for seal in &seals {
+            let name = seal.checkpoint.key.into();
+            known.insert(name, Root { name, table: seal.table.clone() });
         }
         // A snapshot's come last, since an earlier restore may have taken extents out of those.
         known.extend(roots(since).chain(roots(newest)).map(|root| (root.name, root.clone())));

@@ -10,6 +10,7 @@ mod formats;
 mod incomplete;
 mod late_claims;
 mod late_objects;
+mod late_objects_and_disasters;
 mod moves;
 mod ownership;
 mod recall;
