@@ -146,6 +146,9 @@ impl<'a> Recent<'a> {
         let checkpoint = seals().next().map(|it| it.checkpoint);
         let checkpoint = checkpoint.or(self.since.history().checkpoint(range.shard));
         let oldest = self.since.recorded_until().find(|&(shard, _)| shard == range.shard);
+        // The range is older than that snapshot if an earlier restore undid the fold over it.
+        let oldest =
+            oldest.filter(|_| self.since.history().recorded_end(range.shard) <= range.from);
         let until = seals().find_map(|it| it.cut_at).or(oldest.and_then(|(_, until)| until));
         (checkpoint.map(|it| it.key), until)
     }

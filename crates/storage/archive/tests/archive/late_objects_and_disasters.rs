@@ -1,11 +1,12 @@
 //! An object that a copy of the bucket lacks may lie among revivals and earlier restores.
 
-use weir_archive::verify;
+use weir_archive::{LocalBroker, verify};
 use weir_catalog::{Command, FinalSeals};
+use weir_index::Seal;
 
 use crate::cluster::{Cluster, SHARD, settle};
 use crate::disaster::sealed;
-use crate::incomplete::{apply_and_archive, lose, restored};
+use crate::incomplete::{apply_and_archive, lose, restored, snapshot};
 
 async fn fold(cluster: &Cluster) {
     let _maintenance = cluster.maintenance();
@@ -30,4 +31,24 @@ async fn a_late_index_object_over_what_a_revival_salvaged_costs_nothing() {
     let new = restored(&old).await;
     assert!(before.len() == 3 && new.read(scans).await == before);
     assert_eq!(verify(&new.bucket).await.problems, [""; 0]);
+}
+
+/// The first restore undoes a fold, so the second looks for objects from before its older snapshot.
+#[tokio::test(start_paused = true)]
+async fn the_time_is_before_a_late_object_that_is_older_than_both_snapshots() {
+    let (mut old, scans) = sealed(0).await;
+    old.config.segments_per_snapshot = 1000;
+    let oldest = Seal { cut_at: old.wall(), ..old.upload(SHARD).await };
+    apply_and_archive(&old, Command::Seal(oldest.clone())).await;
+    old.seal(SHARD, 2).await;
+    fold(&old).await;
+    snapshot(&mut old).await;
+    lose(&old, ".index", 0);
+    let first = restored(&old).await;
+    lose(&first, &oldest.objects()[0].key.to_string(), 0);
+
+    let second = restored(&first).await;
+    assert_eq!(second.read(scans).await.len(), 2);
+    let (_, until) = second.now().recorded_until().next().unwrap();
+    assert!(until < oldest.cut_at, "records from before that time are lost");
 }
