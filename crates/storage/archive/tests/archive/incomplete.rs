@@ -111,7 +111,8 @@ async fn records_that_were_deleted_on_purpose_are_not_taken_for_late() {
     old.seal(SHARD, 1).await;
     settle().await;
     drop(maintenance);
-    assert_eq!(Arrived::find(&old.bucket, LONG_AGO).await.unwrap().segments_given_up, 0);
+    let arrived = Arrived::find(&old.bucket, LONG_AGO).await.unwrap();
+    assert_eq!((arrived.segments_given_up, arrived.missing.len()), (0, 0));
     assert_eq!(restored(&old).await.read(scans).await.len(), 3);
 }
 
