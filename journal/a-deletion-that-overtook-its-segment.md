@@ -7,11 +7,16 @@
 **What was tried.** The restore looked for each partition's first object, and raised its start for as long as that was missing. The test then passed.
 But where the same five had been removed by mistake, and were put back after the restore, three of eight records could be read, and not all as before. `weir verify` names only what lies above a start, so nobody would learn what to put back. It was not kept.
 
-**Why no restore can be right.** The two buckets are alike to the byte. One needs a start of 5, and the other one of 0. A start of 0 makes readers wait until the operator repeats the deletion. A start of 5 loses records for good.
+**Why no start can be right.** The two buckets are alike to the byte. One needs a start of 5, and the other one of 0. A start of 0 makes readers wait until the operator repeats the deletion. A start of 5 loses records for good.
 
 To delete objects only a quarter of an hour after their segment would make it rarer, but S3 bounds no object's lag. That was not built.
 
 [Recent objects that are missing become holes](an-object-that-one-partition-lacked.md). The same for older ones was reasoned about, and not built. Deletions arrive in any order, so the restore would have to list the whole history, which takes 25 to 40 minutes at 2.3 PB.
 And retention raises a start past a hole at once, so objects that were removed by mistake would be lost for good, where readers now wait until they are put back.
+
+**That does not show that no fix exists.** It rules out only a silent choice of start. These have not been tried:
+
+- The restore looks for old objects too, names those that are missing, and refuses until they are put back or the operator gives them up. That is right for both buckets, and costs the time of the listing.
+- It keeps their extents in the index, but marks them. A reader steps over a marked extent while its object is absent, and reads it once it is back. That needs a new field, and retention must not pass such an extent early.
 
 **Tests.** `no_reader_sticks_at_old_records_whose_deletion_overtook_its_segment` is expected to fail. `the_oldest_objects_can_be_put_back_after_a_restore_from_a_copy` holds the other side.
