@@ -32,3 +32,27 @@ def test_clients_step_over_a_batch_that_is_missing_and_only_its_retry_is_stored(
     for batch in (batches[0], batches[2], batches[1]):
         wait_until(lambda batch=batch: kafka.produce(broker, topic.name, 0, batch) == 0, "its retry to be taken")
     assert list(topic.read()[0].values()) == [0, 2, 1], "only the batch that was missing is stored again"
+
+
+def test_a_producer_that_retries_in_order_has_no_batch_that_was_kept_stored_twice(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
+    (broker,) = cluster.brokers
+    topic = Topic(cluster, partitions=1)
+    producer = wait_until(lambda: new_producer(broker), "a producer id")
+
+    def send(number):
+        batch = kafka.batch(kafka.record(topic.value_of(number, topic.record_size)), sequence=(*producer, number))
+        wait_until(lambda: kafka.produce(broker, topic.name, 0, batch) == 0, "the batch to be taken")
+
+    objects = []
+    for number in range(6):
+        before = set(cluster.bucket.files())
+        send(number)
+        wait_until(lambda number=number: cluster.verify()["records"] > number, "its seal")
+        objects.append(set(cluster.bucket.files()) - before)
+
+    restore_without(cluster, lambda: objects[1] | objects[3] | objects[4])
+    weir("resume", f"--admin={broker.admin}")
+    for number in [*range(1, 6), *range(1, 8)]:
+        send(number)
+    assert list(topic.read()[0].values()) == [0, 2, 5, 1, 3, 4, 6, 7]

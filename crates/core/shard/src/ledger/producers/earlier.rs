@@ -70,6 +70,17 @@ impl EarlierLeaders {
         }
     }
 
+    /// Remembers a row only for the sake of its retries. Returns whether there was room.
+    pub fn set_aside(&mut self, id: ProducerId, row: &Producer) -> bool {
+        let has_room = |it: &Snapshot| it.moved_from.is_empty() && !it.before.contains_key(&id);
+        if !self.0.iter().any(has_room) && self.0.len() < MOST_LEADERS {
+            self.0.push(Snapshot::default());
+        }
+        let Some(change) = self.0.iter_mut().rfind(|it| has_room(it)) else { return false };
+        Arc::make_mut(&mut change.before).insert(id, row.clone());
+        true
+    }
+
     pub fn find(&self, batch: Sequence, content: Content) -> Option<(Offset, i32)> {
         self.0.iter().find_map(|change| change.find(batch, content))
     }

@@ -141,6 +141,7 @@ impl Producers {
         if let Some(duplicate) = self.find(batch, content) {
             return duplicate;
         }
+        let is_unknown = known.is_none();
         let refusal = match known {
             Some(producer) if producer.epoch > batch.epoch => Some(Refusal::StaleProducerEpoch),
             Some(producer) if producer.epoch == batch.epoch => {
@@ -163,8 +164,18 @@ impl Producers {
             return SequenceCheck::Refused(refusal);
         }
         self.gaps.remove(id);
-        Arc::make_mut(&mut self.known).insert(id, Producer::new(batch, content, base, now));
+        let row = Producer::new(batch, content, base, now);
+        // The retry of a later batch that was kept would continue this row, and be stored twice.
+        if !(is_unknown && self.was_lost(batch) && self.earlier.set_aside(id, &row)) {
+            Arc::make_mut(&mut self.known).insert(id, row);
+        }
         SequenceCheck::New
+    }
+
+    /// Whether a restore from a copy lost this batch, but kept a later one.
+    fn was_lost(&self, batch: Sequence) -> bool {
+        let snapshots = self.earlier.0.iter().chain(&self.evicted.0);
+        snapshots.filter_map(|it| it.before.get(&batch.producer)).any(|row| row.lacks(batch))
     }
 
     fn find(&self, batch: Sequence, content: Content) -> Option<SequenceCheck> {

@@ -155,6 +155,12 @@ impl Producer {
         Some((copy.base, copy.content.millis_before(content)))
     }
 
+    /// Whether a restore lost this batch, but kept a later one.
+    pub fn lacks(&self, batch: Sequence) -> bool {
+        let is_lost = |it: Written| it.content.fingerprint == Some(Fingerprint::OF_NO_BATCH);
+        self.epoch == batch.epoch && self.recent().any(|it| it.first == batch.first && is_lost(it))
+    }
+
     /// Where the oldest of its last five batches went, if it has written so many.
     pub fn fifth_last(&self) -> Option<Offset> {
         Some(self.recent().nth(REMEMBERED - 1)?.base)
