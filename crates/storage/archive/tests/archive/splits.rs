@@ -90,7 +90,7 @@ async fn its_requests_reach_it_from_the_start_though_the_first_shard_needs_no_st
         old.bucket.replace(&donor, bytes);
         old.bucket.replace(&late.checkpoint.key.to_string(), None);
 
-        assert!(Arrived::find(&old.bucket).await.unwrap().stand_ins.keys().eq([&ADDED]));
+        assert!(Arrived::find(&old.bucket, LONG_AGO).await.unwrap().stand_ins.keys().eq([&ADDED]));
         let catalog = restored(&old).await.now();
         assert_eq!(catalog.shard_of_group(GROUP), Some(home));
         let checkpoint = catalog.history().checkpoint(ADDED).unwrap();
