@@ -6,6 +6,7 @@
 This came with [the holes](an-object-that-one-partition-lacked.md). Before, no batch after a lost one was kept.
 
 **Fix.** A batch that fills a lost place in an earlier row begins no row. It is remembered among the earlier ones, so its own retry is a duplicate too, and the producer stays unknown until it sends something new.
+A row that is recalled from the records, and begins past a hole, has one such place for all that came before.
 Only a restore at cluster version 4 marks such places, so no other log is applied differently.
 
 **Test.** `test_a_producer_that_retries_in_order_has_no_batch_that_was_kept_stored_twice`.

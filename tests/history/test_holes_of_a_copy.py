@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 import raw_kafka as kafka
 from cluster import wait_until, weir
 from test_restore_from_a_copy import SETTINGS, new_producer, restore_without
@@ -34,7 +36,8 @@ def test_clients_step_over_a_batch_that_is_missing_and_only_its_retry_is_stored(
     assert list(topic.read()[0].values()) == [0, 2, 1], "only the batch that was missing is stored again"
 
 
-def test_a_producer_that_retries_in_order_has_no_batch_that_was_kept_stored_twice(start_cluster):
+@pytest.mark.parametrize("lacks_checkpoints", [False, True])
+def test_a_producer_that_retries_in_order_has_no_batch_that_was_kept_stored_twice(start_cluster, lacks_checkpoints):
     cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
     (broker,) = cluster.brokers
     topic = Topic(cluster, partitions=1)
@@ -51,7 +54,8 @@ def test_a_producer_that_retries_in_order_has_no_batch_that_was_kept_stored_twic
         wait_until(lambda number=number: cluster.verify()["records"] > number, "its seal")
         objects.append(set(cluster.bucket.files()) - before)
 
-    restore_without(cluster, lambda: objects[1] | objects[3] | objects[4])
+    late = objects[1] | objects[3] | objects[4]
+    restore_without(cluster, lambda: [*late, *cluster.bucket.files("*.checkpoint")] if lacks_checkpoints else late)
     weir("resume", f"--admin={broker.admin}")
     for number in [*range(1, 6), *range(1, 8)]:
         send(number)

@@ -158,7 +158,10 @@ impl Producer {
     /// Whether a restore lost this batch, but kept a later one.
     pub fn lacks(&self, batch: Sequence) -> bool {
         let is_lost = |it: Written| it.content.fingerprint == Some(Fingerprint::OF_NO_BATCH);
-        self.epoch == batch.epoch && self.recent().any(|it| it.first == batch.first && is_lost(it))
+        let spans = |it: Written| {
+            wrapped(batch.first.wrapping_sub(it.first)).cast_unsigned() < it.content.count
+        };
+        self.epoch == batch.epoch && self.recent().any(|it| is_lost(it) && spans(it))
     }
 
     /// Where the oldest of its last five batches went, if it has written so many.

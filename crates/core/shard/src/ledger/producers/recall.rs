@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use weir_types::{Offset, Pipelining, Sequence};
+use weir_types::{Fingerprint, Offset, Pipelining, Sequence};
 
 use super::producer::{Content, Producer};
 use super::reuse::OVERLAP_LASTS;
@@ -30,7 +30,13 @@ impl Producers {
                 producer.remember(content, base, now);
             }
             _ => {
-                let producer = Producer::new(batch, content, base, now);
+                let mut producer = Producer::new(batch, content, base, now);
+                // Those before it may lie in a hole, and be sent again ahead of its own retry.
+                if may_skip && content.fingerprint.is_some() && overlaps_for == 0 {
+                    let before = batch.first.cast_unsigned();
+                    producer.batches[1] =
+                        Content::new(before, Some(Fingerprint::OF_NO_BATCH), None);
+                }
                 known.insert(id, Producer { overlaps_for, ..producer });
             }
         }
