@@ -23,6 +23,7 @@ class Proxy:
         self.is_closed = False
         # Is given each request's API key, and may keep the request waiting.
         self.before_request = lambda api: None
+        self.edit = lambda request: request
         self.clients = []
         # By client id.
         self.metadata_answers = collections.Counter()
@@ -87,7 +88,7 @@ class Proxy:
                     return
                 self.before_request(api)
                 asked[correlation] = api, request[10 : 10 + size].decode()
-                broker.sendall(sized(request))
+                broker.sendall(sized(self.edit(request)))
             broker.shutdown(socket.SHUT_RDWR)
 
 
