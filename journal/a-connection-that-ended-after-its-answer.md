@@ -21,14 +21,39 @@ A TLS client that keeps TCP open for longer than that after its goodbye can have
 
 **And Java's own.** Java closes a socket for writing at once, and altogether only when it next looks at its sockets. So even with an answer unread the end was orderly, the reset came after it, and the repeat was obeyed.
 A broker now waits the whole 100 ms for Java's reset: `test_so_does_one_whose_connection_was_closed_in_order_and_then_reset`. Whether the name is in use again is still judged as the connection ends.
-That costs a Java program one refusal if it deletes the name again within those 100 ms, with a new client of the same id. [A Java client that stands still for longer](a-client-that-stood-still-as-it-closed.md) between its two steps is still obeyed.
+That costs a Java program one refusal if it deletes the name again within those 100 ms, with a new client of the same id. [One that stands still for longer](a-client-that-stood-still-as-it-closed.md) between its two steps is known by its correlation ids, as below.
 
-**What stays, and why no fix exists.** A proxy reads the answer, loses it and closes in order. Then the name is used again, and then the repeat comes: `test_so_it_is_if_the_connection_ends_just_after_that_answer`.
-A script that runs `kafka-topics --delete`, `--create` and `--delete` sends the same bytes in the same order, and ends its connections in the same way. A program that does so with three clients is as quick as a repeat.
-One of the two must be obeyed and the other refused, and nothing that reaches a broker differs.
+## Behind a proxy that closes in order
+
+**How it showed.** A proxy read the answer, lost it and closed in order. Then the name was used again, and then the repeat came, and was obeyed. A tool that exits ends its connection in the same way.
+
+**Fix, for Java.** We had thought that a repeat and a new client send the same bytes. But Java numbers the requests of all its connections with one counter, which starts at 0.
+So a repeat has a higher correlation id than the deletion, and its connection shares no id with the first one. An orderly end no longer makes the log forget the deletion: it notes that connection's last ids.
+For two minutes the next deletion is made only if its own ids show another client (`group/correlation_ids.rs`). The end after a refusal notes ids in the same way, so any number of answers may be lost.
+
+**Tests.** `test_javas_own_repeats_are_refused_though_a_proxy_ends_each_connection_in_order`, `test_so_it_is_if_the_connection_ends_just_after_that_answer` and `after_an_orderly_end_only_what_may_be_the_same_client_is_refused`.
+
+**Cost.** A new field of cluster version 4, which makes a full table a quarter larger. A Java program's deletions keep their places there for two minutes after it has exited.
+A new client of the same id is refused once, if it deletes the name in that time and had sent more requests before it connected than the first had before it deleted.
+
+**It was tried for Kafka's tools too,** which all call themselves `adminclient-1`. On three brokers without a fault, each deleted a name 24 times:
+
+| script | failed |
+|---|---|
+| `kafka-topics --delete`, again and again | none |
+| `kafka-consumer-groups --delete`, again and again | none |
+| the Streams reset tool, again and again | none |
+| `kafka-topics --delete` and the reset tool, in turn | 11 of the reset tool's 12 runs |
+
+The reset tool sends more requests first, and so carries on where the other's ids left off, as a repeat does. So for that client id an orderly end counts as before, unless the client has sent 100 requests.
+
+**What stays, and why no fix exists.** The repeats of those tools, of franz-go and of sarama: `test_so_are_those_of_a_java_client_that_looks_like_one_of_kafkas_tools` and `test_so_is_franz_gos_if_the_connection_ends_just_after_the_answer`.
+By their code, franz-go and sarama number a new connection's requests from 0. So a script that deletes, creates and deletes sends the same bytes in the same order as a repeat, and ends its connections in the same way.
+A tool's repeat comes on a connection with the same bytes as a longer tool's first try. Other brokers may have seen the second tool start, but they see that too if it is the one that creates the name again.
+One of the two must be obeyed and the other refused. A proxy that renumbers requests puts every client in this case.
 The window is the client's pause before it connects again, which is about 100 ms for Java unless it then finds no broker.
 
-**Refusing both was tried.** No end of a connection counted. That test then passed, and so did [the one of a Java client that stands still](a-client-that-stood-still-as-it-closed.md). But Kafka's own tools failed, on one broker without a fault:
+**Refusing both was tried.** No end of a connection counted. The test of such a proxy then passed, and so did [the one of a Java client that stands still](a-client-that-stood-still-as-it-closed.md). But Kafka's own tools failed, on one broker without a fault:
 
 | tool | its second deletion of a name that was in use again |
 |---|---|

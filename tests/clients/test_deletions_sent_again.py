@@ -174,12 +174,66 @@ def test_so_it_is_if_the_name_is_in_use_again_when_the_connection_ends(operator)
         assert again.delete() == 7 and "scans" in operator.topics()
 
 
-DELETED_AGAIN = pytest.RaisesExc(AssertionError, match="it is deleted again")
-
-
-@pytest.mark.xfail(raises=DELETED_AGAIN, reason="a proxy that reads the answer and closes in order looks like a tool that exits")
 def test_so_it_is_if_the_connection_ends_just_after_that_answer(operator):
     repeat_after_a_silence(operator, 0)
+
+
+def lose_javas_answers(start_cluster, what, client_id):
+    ((broker, proxy),) = put_proxies_before(start_cluster(brokers=1, shards=1, settings=QUICK)).items()
+    operator, may_ask = Operator(broker), threading.Semaphore()
+    with Topic(proxy.address) as topic:
+        create = lambda: operator.run(f"topic create {topic.name}")
+        if what == "topic":
+            deletion, mode, make, is_there = DELETE_TOPICS, "delete", create, lambda: topic.name in operator.topics()
+        else:
+            create()
+            deletion, mode = DELETE_GROUPS, "delete-group"
+            make = lambda: wire.commit(broker.kafka, topic.group, topic.name, 0, 0)
+            is_there = lambda: wire.committed(broker.kafka, topic.group, topic.name, 0) == 0
+        make()
+        proxy.edit = lambda request: request.replace(string("adminclient-1"), string(client_id))
+        proxy.before_request = lambda api: api != deletion or may_ask.acquire()
+        proxy.muted_api, proxy.mutes = deletion, True
+        java = topic.start(JAVA_CLIENT, mode)
+        # The deletion's answer is lost, and then that to its first repeat.
+        for is_first in True, False:
+            wait_until(lambda: proxy.muted, "the answer to be lost")
+            proxy.hang_up()
+            proxy.mutes = is_first
+            time.sleep(0.3)
+            if is_first:
+                make()
+            may_ask.release()
+        java.exit_code()
+        assert is_there(), "it is deleted again"
+        may_ask.release()
+        assert topic.start(JAVA_CLIENT, mode).exit_code() == 0 and not is_there(), "a new client is obeyed"
+
+
+@pytest.mark.parametrize("what", ["topic", "group"])
+def test_javas_own_repeats_are_refused_though_a_proxy_ends_each_connection_in_order(start_cluster, what):
+    lose_javas_answers(start_cluster, what, "billing-admin")
+
+
+LOOKS_LIKE_A_NEW_CLIENT = pytest.mark.xfail(
+    raises=pytest.RaisesExc(AssertionError, match="it is deleted again"),
+    reason="its repeat is what a new client sends too; on a busy machine the end comes too late to count",
+)
+
+
+@LOOKS_LIKE_A_NEW_CLIENT
+def test_so_are_those_of_a_java_client_that_looks_like_one_of_kafkas_tools(start_cluster):
+    lose_javas_answers(start_cluster, "topic", "adminclient-1")
+
+
+@LOOKS_LIKE_A_NEW_CLIENT
+def test_so_is_franz_gos_if_the_connection_ends_just_after_the_answer(operator):
+    with contextlib.closing(LikeFranzGo(operator.broker)) as first:
+        assert first.delete() == 0
+    time.sleep(0.2)
+    operator.run("topic create scans")
+    with contextlib.closing(LikeFranzGo(operator.broker)) as again:
+        assert again.delete() == 7, "it is deleted again"
 
 
 def test_clients_that_hear_their_answers_delete_one_name_again_and_again(operator):
@@ -316,7 +370,6 @@ def test_so_does_one_whose_connection_was_closed_in_order_and_then_reset(operato
     assert_that_a_repeat_is_refused(operator)
 
 
-@pytest.mark.xfail(raises=DELETED_AGAIN, reason="until its reset comes, a client that stands still looks like a tool that has exited")
 def test_so_does_one_whose_client_stood_still_before_that_reset(operator):
     with contextlib.closing(LikeJava(operator.broker)) as unheard:
         unheard.begin_to_delete()

@@ -23,6 +23,7 @@ mod commit;
 mod consumer;
 mod consumer_heartbeat;
 mod coordinator;
+mod correlation_ids;
 mod delay;
 mod expiry;
 mod format;
@@ -51,6 +52,7 @@ pub use change::{Absences, ChangeCount, ChangeId, Charge, Delays, GroupChange, G
 pub use commit::{Commit, End, Reset};
 pub use consumer_heartbeat::*;
 pub use coordinator::Coordinator;
+pub use correlation_ids::CorrelationIds;
 pub use expiry::ExpiryRules;
 pub use group_metadata::GroupMetadata;
 pub use groups::Groups;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use twox_hash::XxHash64;
 use weir_types::{Moment, Timestamp};
 
-use crate::{PersistentMap, split};
+use crate::{CorrelationIds, PersistentMap, split};
 
 /// Twice as long as Java goes on asking, unless it is told otherwise.
 pub const REPEATS_WITHIN: Duration = Duration::from_secs(120);
@@ -26,6 +26,19 @@ pub struct Deletion {
     /// hash by which a split knows the name.
     pub subject: u64,
     pub(crate) user: u64,
+    /// Only Java's. In a request, those of its connection. In a table, those of the connection that had
+    /// the answer and ended in order, so that only what may be the same client is still refused.
+    pub ids: Option<CorrelationIds>,
+}
+
+impl Deletion {
+    pub fn with_ids(self, ids: Option<CorrelationIds>) -> Self {
+        Self { ids, ..self }
+    }
+
+    fn may_repeat(self, earlier: Self) -> bool {
+        self.ids.zip(earlier.ids).is_none_or(|(own, earlier)| !own.are_anothers_than(earlier))
+    }
 }
 
 /// Who asks for a deletion, and when.
@@ -61,7 +74,7 @@ impl Deleter<'_> {
         let Self { user, client_id, at } = self;
         let rest = XxHash64::oneshot(kind, [name, user, client_id].join("\0").as_bytes());
         let subject = u64::from(split::hash(name)) << 32 | rest >> 32;
-        Deletion { at, subject, user: XxHash64::oneshot(0, user.as_bytes()) }
+        Deletion { at, subject, user: XxHash64::oneshot(0, user.as_bytes()), ids: None }
     }
 }
 
@@ -87,26 +100,38 @@ impl Unanswered {
     /// Notes a deletion that is about to be made. Of `most` places, a user may hold half of those that
     /// the others have left. A refusal changes nothing.
     pub fn admit(&mut self, deletion: Deletion, most: usize) -> Result<(), NotNow> {
-        if let Some(earlier) = self.get(deletion.subject) {
-            return Err(NotNow::MayRepeat(earlier));
+        match self.get(deletion.subject) {
+            Some(earlier) if deletion.may_repeat(earlier) => {
+                return Err(NotNow::MayRepeat(earlier));
+            }
+            Some(earlier) => self.remove(earlier),
+            None if self.held(deletion.user) + self.by_subject.len() >= most => {
+                return Err(NotNow::NoRoom);
+            }
+            None => {}
         }
-        if self.held(deletion.user) + self.by_subject.len() >= most {
-            return Err(NotNow::NoRoom);
-        }
-        self.insert(deletion);
+        self.insert(deletion.with_ids(None));
         Ok(())
     }
 
-    /// False if it had none of them.
+    /// Takes them out, but for those that come with ids. False if it had none of them.
     pub fn answered(&mut self, deletions: &[Deletion]) -> bool {
-        let before = self.by_subject.len();
-        deletions.iter().for_each(|&deletion| self.remove(deletion));
-        self.by_subject.len() < before
+        let mut had_any = false;
+        for &deletion in deletions {
+            if self.has(deletion) {
+                had_any = true;
+                self.remove(deletion);
+                if deletion.ids.is_some() {
+                    self.insert(deletion);
+                }
+            }
+        }
+        had_any
     }
 
     /// At least the bytes that it takes in a checkpoint.
     pub(crate) fn weight(&self) -> usize {
-        self.by_subject.len() * 32
+        self.by_subject.len() * 40
     }
 
     /// Of the names, as a split has them.
@@ -119,7 +144,7 @@ impl Unanswered {
     }
 
     fn has(&self, deletion: Deletion) -> bool {
-        self.get(deletion.subject) == Some(deletion)
+        self.get(deletion.subject).is_some_and(|it| it.with_ids(deletion.ids) == deletion)
     }
 
     pub(crate) fn insert(&mut self, deletion: Deletion) {
@@ -129,13 +154,11 @@ impl Unanswered {
     }
 
     fn remove(&mut self, deletion: Deletion) {
-        if self.has(deletion) {
-            self.by_subject.remove_cow(&deletion.subject);
-            match self.held(deletion.user) - 1 {
-                0 => self.by_user.remove_cow(&deletion.user),
-                held => self.by_user.insert_cow(deletion.user, held),
-            };
-        }
+        self.by_subject.remove_cow(&deletion.subject).expect("it has just been found");
+        match self.held(deletion.user) - 1 {
+            0 => self.by_user.remove_cow(&deletion.user),
+            held => self.by_user.insert_cow(deletion.user, held),
+        };
     }
 
     fn held(&self, user: u64) -> usize {
@@ -159,8 +182,8 @@ impl UnansweredSweep {
             return Vec::new();
         }
         let is_crowded = table.by_subject.len() >= most / 4;
-        let mut old =
-            Vec::from_iter(self.seen.iter().take(ANSWERED_AT_ONCE).filter(|_| is_crowded));
+        let seen = self.seen.iter().map(|deletion| deletion.with_ids(None));
+        let mut old = Vec::from_iter(seen.take(ANSWERED_AT_ONCE).filter(|_| is_crowded));
         if !self.seen.answered(&old) {
             *self = Self { seen: table.clone(), old_at: now + REPEATS_WITHIN };
         }
@@ -192,6 +215,25 @@ mod tests {
             assert_eq!(table.admit(deletion("van", 1000, at), 100), Err(NotNow::NoRoom));
         }
         assert_eq!(table, full);
+    }
+
+    #[test]
+    fn after_an_orderly_end_only_what_may_be_the_same_client_is_refused() {
+        let by = |at, first| {
+            let ids = CorrelationIds::with(Some(CorrelationIds::with(None, first)), first + 1);
+            deletion("van", 0, at).with_ids(Some(ids))
+        };
+        let mut table = Unanswered::default();
+        table.admit(by(0, 2), 2).unwrap();
+        assert!(table.admit(by(1, 2), 2).is_err(), "its connection has not ended");
+        // The refusal of each repeat is lost in the same way.
+        for first in [2, 4, 6] {
+            assert!(table.answered(&[by(0, first)]));
+            assert_eq!(table.admit(by(1, first + 2), 2), Err(NotNow::MayRepeat(by(0, first))));
+        }
+        table.admit(by(1, 2), 2).unwrap();
+        assert!(!table.answered(&[by(0, 2)]) && table.answered(&[deletion("van", 0, 1)]));
+        assert_eq!(table, Unanswered::default());
     }
 
     #[test]

@@ -12,6 +12,8 @@ pub struct Answered {
     pub leaving: Vec<Answer>,
     /// Their client may have stopped waiting for them.
     pub is_late: bool,
+    /// The end of their connection is to free their names only for clients with other correlation ids.
+    pub goes_by_ids: bool,
     /// Those of each response that has left, and the task that holds them until it has told their keepers.
     pub left: Vec<(Weak<Vec<Answer>>, oneshot::Sender<()>)>,
 }

@@ -10,7 +10,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Outcome, Rejection};
-use weir_group::{GroupCall, GroupReply, GroupRequest};
+use weir_group::{CorrelationIds, GroupCall, GroupReply, GroupRequest};
 use weir_node::{Fetch, Fetched, Found, Lookup, Refusal, Reply, Request, View};
 use weir_types::{CatalogVersion, PartitionId, ProducerId, ShardId};
 
@@ -50,6 +50,8 @@ pub struct Client {
     pub admin_moves: AdminMoves,
     /// What it has called itself in ApiVersions.
     pub software: Cell<Software>,
+    /// Of its requests other than produces.
+    pub ids: Cell<Option<CorrelationIds>>,
     pub acknowledged: Acknowledged,
     pub unsent: Unsent,
     /// `None` where nobody logs in.
@@ -85,6 +87,7 @@ impl Client {
             presence: Presence::new(),
             admin_moves: AdminMoves::default(),
             software: Cell::default(),
+            ids: Cell::new(None),
             acknowledged: Acknowledged::default(),
             unsent: Unsent::default(),
             pass: None,

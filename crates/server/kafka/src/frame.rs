@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use bytes::{BufMut, Bytes};
 use kafka_protocol::protocol::{Decodable, Encodable};
+use weir_group::CorrelationIds;
 use weir_types::CatalogVersion;
 
 use crate::Closed;
@@ -28,10 +29,12 @@ pub struct Frame {
     pub has_lain_unread: bool,
     /// And this: its client has been asking a broker that is cut off who leads.
     pub has_asked_in_vain: bool,
+    /// And this: those of its connection, up to its own.
+    pub ids: Option<CorrelationIds>,
     /// The version of the catalog that the client had looked at, if it says.
     pub decided_on: Option<CatalogVersion>,
     asks_for_version: bool,
-    correlation: i32,
+    pub correlation: i32,
     client_id: Range<usize>,
     body: usize,
 }
@@ -55,6 +58,7 @@ impl Frame {
             received,
             has_lain_unread: false,
             has_asked_in_vain: false,
+            ids: None,
             decided_on,
             asks_for_version,
             correlation,

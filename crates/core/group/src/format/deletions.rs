@@ -4,18 +4,22 @@ use weir_proto::group as proto;
 use weir_types::format::{Decoded, Format, live};
 
 use super::require;
-use crate::{Deletion, Unanswered};
+use crate::{CorrelationIds, Deletion, Unanswered};
 
 impl Format for Deletion {
     type Proto = proto::Deletion;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { at, subject, user } = *self;
-        proto::Deletion { at_ms: at.to_proto(), subject, user }
+        let Self { at, subject, user, ids } = *self;
+        let correlation_ids = ids.map_or(0, |it| u64::from(it.last) << 32 | u64::from(it.had));
+        proto::Deletion { at_ms: at.to_proto(), subject, user, correlation_ids }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
-        Ok(Self { at: live(proto.at_ms)?, subject: proto.subject, user: proto.user })
+        let proto::Deletion { at_ms, subject, user, correlation_ids: both } = proto;
+        let ids =
+            (both != 0).then_some(CorrelationIds { last: (both >> 32) as u32, had: both as u32 });
+        Ok(Self { at: live(at_ms)?, subject, user, ids })
     }
 }
 

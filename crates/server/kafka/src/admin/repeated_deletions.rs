@@ -4,6 +4,9 @@
 //! So the log that makes such a deletion remembers it, and refuses that client another of the same name,
 //! until the broker that answered says that the answer has arrived. A broker that dies says nothing.
 //! A refusal is an answer too, so whoever does mean the new one has only to ask again.
+//!
+//! A proxy that has lost an answer ends its connection just as a tool does that exits. Java's correlation
+//! ids tell its next request from another client's, so there such an end frees the name only for others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
@@ -17,7 +20,9 @@ use tokio::sync::oneshot;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use weir_catalog::Command;
-use weir_group::{ANSWERED_AT_ONCE, Deleter, Deletion, GroupReply, GroupRequest, REPEATS_WITHIN};
+use weir_group::{
+    ANSWERED_AT_ONCE, CorrelationIds, Deleter, Deletion, GroupReply, GroupRequest, REPEATS_WITHIN,
+};
 use weir_node::{Reply, Request};
 
 use super::each;
@@ -29,6 +34,9 @@ use crate::{Backend, Wire};
 
 /// A tool exits as soon as it has its answer. One that waits in vain behind a proxy stays for longer.
 const EXITS_WITHIN: Duration = Duration::from_secs(2);
+/// What each of Kafka's tools calls itself, and more requests than one of them sends before it deletes.
+const TOOLS_ID: &str = "adminclient-1";
+const TOOLS_REQUESTS: u32 = 100;
 /// What the task takes that waits to hear of one response.
 const TASK_BYTES: usize = 2 << 10;
 
@@ -41,8 +49,20 @@ pub fn once<B: Backend>(
         matches!(call.client.software.get(), Software::Java | Software::FranzGo | Software::Sarama);
     (repeats && call.view().catalog.checks_requests()).then(|| {
         let (user, at) = (call.client.login(), call.wire.backend.wall());
-        of(Deleter { user, client_id: &call.frame.client_id(), at })
+        of(Deleter { user, client_id: &call.frame.client_id(), at }).with_ids(java_ids(call))
     })
+}
+
+/// franz-go and sarama begin again at 0 on a new connection, so theirs show nothing.
+fn java_ids<B: Backend>(call: &Call<'_, B>) -> Option<CorrelationIds> {
+    call.frame.ids.filter(|it| it.have_risen() && call.client.software.get() == Software::Java)
+}
+
+/// One of Kafka's tools may send more requests than the one before it, and would pass for its repeat.
+fn goes_by_ids<B: Backend>(call: &Call<'_, B>) -> bool {
+    let may_be_a_tool =
+        call.frame.client_id() == TOOLS_ID && (call.frame.correlation as u32) < TOOLS_REQUESTS;
+    call.client.software.get() == Software::Java && !may_be_a_tool
 }
 
 pub fn of_topic<B: Backend>(call: &Call<'_, B>, name: &str) -> Option<Deletion> {
@@ -56,8 +76,10 @@ pub fn command<B: Backend>(call: &Call<'_, B>, name: &str) -> Command {
     }
 }
 
-pub fn note_answer<B: Backend>(call: &Call<'_, B>, answer: Answer) {
+pub fn note_answer<B: Backend>(call: &Call<'_, B>, mut answer: Answer) {
     let mut answered = call.client.deletions.borrow_mut();
+    answered.goes_by_ids = goes_by_ids(call);
+    answer.deletion.ids = java_ids(call).filter(|_| answered.goes_by_ids);
     answered.leaving.push(answer);
     answered.is_late |= !call.wire.backend.received(None).is_recent();
 }
@@ -99,7 +121,7 @@ pub async fn note_request<B: Backend>(
     let heard = Vec::from_iter(call.client.deletions.borrow_mut().left.extract_if(.., is_heard));
     each(heard.into_iter().map(async |(answers, is_told)| {
         if let Some(answers) = answers.upgrade()
-            && tell_keepers(&call.wire.backend, answers.iter(), deadline).await
+            && tell_keepers(&call.wire.backend, for_good(&answers), deadline).await
         {
             let _ = is_told.send(());
         }
@@ -108,8 +130,8 @@ pub async fn note_request<B: Backend>(
 }
 
 pub fn after_a_request<B: Backend>(wire: &Rc<Wire<B>>, client: &Client) {
-    let Answered { leaving, is_late, left } = &mut *client.deletions.borrow_mut();
-    let is_late = std::mem::take(is_late);
+    let Answered { leaving, is_late, goes_by_ids, left } = &mut *client.deletions.borrow_mut();
+    let (is_late, goes_by_ids) = (std::mem::take(is_late), *goes_by_ids);
     if leaving.is_empty() {
         return;
     }
@@ -141,20 +163,22 @@ pub fn after_a_request<B: Backend>(wire: &Rc<Wire<B>>, client: &Client) {
             return;
         }
         if !is_late && left_at.elapsed() < EXITS_WITHIN {
-            // A proxy that has lost the answer ends its connection in the same way. But a tool has
-            // exited before its script goes on to use the name again.
+            // A tool has exited before its script goes on to use the name again.
             let in_use = each(answers.iter().map(|it| is_in_use_again(backend, it))).await;
-            let heard = zip(&*answers, &in_use).filter_map(|(it, in_use)| (!in_use).then_some(it));
+            let heard = zip(&*answers, &in_use)
+                .filter(|&(it, in_use)| !in_use && (!goes_by_ids || it.deletion.ids.is_some()))
+                .map(|(it, _)| (it.keeper, it.deletion));
             let has_read_all = *has_read_all.lock().await;
             if has_read_all
                 && tell_keepers(backend, heard, repeats_until).await
                 && !in_use.contains(&true)
+                && !goes_by_ids
             {
                 return;
             }
         }
         sleep_until(repeats_until).await;
-        tell_keepers(backend, answers.iter(), repeats_until + REPEATS_WITHIN).await;
+        tell_keepers(backend, for_good(&answers), repeats_until + REPEATS_WITHIN).await;
     };
     spawn_local(select(Box::pin(tell), Box::pin(give_way)));
 }
@@ -169,14 +193,19 @@ async fn is_in_use_again(backend: &impl Backend, answer: &Answer) -> bool {
     !matches!(reply, Reply::Group(Ok(GroupReply::Done)))
 }
 
+/// Without ids, their keepers forget them.
+fn for_good(answers: &[Answer]) -> impl Iterator<Item = (Keeper, Deletion)> {
+    answers.iter().map(|it| (it.keeper, it.deletion.with_ids(None)))
+}
+
 /// True if they have all logged it.
-async fn tell_keepers<'a>(
+async fn tell_keepers(
     backend: &impl Backend,
-    answers: impl Iterator<Item = &'a Answer>,
+    answers: impl Iterator<Item = (Keeper, Deletion)>,
     deadline: Instant,
 ) -> bool {
     let mut by_keeper = BTreeMap::<_, Vec<_>>::new();
-    answers.for_each(|it| by_keeper.entry(it.keeper).or_default().push(it.deletion));
+    answers.for_each(|(keeper, deletion)| by_keeper.entry(keeper).or_default().push(deletion));
     let mut are_told = true;
     for (keeper, deletions) in by_keeper {
         for some in deletions.chunks(ANSWERED_AT_ONCE).map(Vec::from) {

@@ -22,6 +22,7 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use kafka_protocol::messages::ApiKey;
 use tokio::io::{AsyncRead, AsyncWrite};
+use weir_group::CorrelationIds;
 use weir_types::CatalogVersion;
 
 pub use admission::AdmissionControl;
@@ -306,6 +307,8 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             self.queued_others += 1;
             self.has_new_change |= api.changes_something();
             self.has_had_change |= api.changes_something();
+            frame.ids = Some(CorrelationIds::with(self.client.ids.get(), frame.correlation as u32));
+            self.client.ids.set(frame.ids);
             frame.has_asked_in_vain = self.stranded.has_asked_in_vain();
             frame.received = self.unread_since.unwrap_or_else(|| self.received());
             if let Some(kernel) = &self.client.kernel
