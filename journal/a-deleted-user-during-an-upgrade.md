@@ -19,6 +19,18 @@ It gets 41 (7 for records, 15 for groups) if the catalog has no leader for a sec
 **What version 3 still allows.** A broker of the old build checks nothing, so that chaos run can still break the claim. With the fix it did so twice in one run, both times at a broker that had been rolled back to 6cdd8af5.
 A broker that lags serves produces, reads and commits by the rules that it has, since only from version 4 do heartbeats tell of newer ones. `test_nor_does_it_write_before_an_upgrade_is_finished` is expected to fail.
 
-**Still open.** A deletion can come between a change's barrier and the change, which is then made just after it. A user who may alter the cluster, and set its own password in a loop, was back after 3 of 9 deletions, with every broker on the new build.
-`test_a_user_that_keeps_setting_its_password_stays_deleted_before_an_upgrade_is_finished` is expected to fail. No broker's own check can close that gap, and an entry of version 3 cannot name who asked for it.
-A leader of the new build could check against the entries that it has yet to apply, if the name were sent beside the entry. That changes what brokers of version 3 send each other, and was not tried.
+## A deletion between the barrier and the change
+
+**How it showed.** A user who may alter the cluster set its own password in a loop, and was back after 3 of 9 deletions, with every broker on the new build.
+
+**Cause.** The change was authorized before it was in the log, and an entry of version 3 cannot name who asked for it.
+
+**Fix.** Its origin checks the user again before each copy that it sends, and the copy says up to which entry that was. The leader drops it if it has taken a revocation of that user since (`catalog_copy/guard.rs`).
+The upper 16 bits of a proposal's number are a hash of the user. No field is new, and every build only ever compares that number. Without the hash, each revocation of a fleet would hold up all the others for 250 ms.
+
+**Tests.** `test_a_user_that_keeps_setting_its_password_stays_deleted_before_an_upgrade_is_finished`, `test_so_it_does_among_several_brokers` and `a_guarded_copy_says_how_far_its_user_was_checked_and_a_later_revocation_drops_it`.
+
+**Cost.** Before version 4, a change by anybody but `admin` is sent again after 250 ms for each revocation of its user, or of `User:*`, that overtakes it. One that has lost its right on the way gets 41.
+
+**What stays, and why no fix exists.** A leader of the old build takes whatever it is sent: `test_so_it_does_while_the_old_build_leads_the_catalog` is expected to fail.
+New brokers could refuse such changes while it leads, but the user could ask that broker itself, which runs none of this code.

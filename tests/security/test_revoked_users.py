@@ -132,10 +132,6 @@ def test_nor_does_it_before_an_upgrade_is_finished(tmp_path, disks):
 
 
 @pytest.mark.skipif(not PREVIOUS, reason="the earlier commits have not been built")
-@pytest.mark.xfail(
-    raises=pytest.RaisesExc(AssertionError, match="a deleted user is back"),
-    reason="until cluster version 4 a change is authorized before it is in the log; it takes a race to show that",
-)
 def test_a_user_that_keeps_setting_its_password_stays_deleted_before_an_upgrade_is_finished(tmp_path):
     compact, leaver = raw_groups.compact, {"user": "leaver", "password": "back again"}
     salted = hashlib.pbkdf2_hmac("sha256", b"back again", b"salt", 4096)

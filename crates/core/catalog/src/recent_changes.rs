@@ -28,6 +28,10 @@ impl Subject {
         Self::of(3, name.as_bytes())
     }
 
+    pub fn hash_of_user(name: &str) -> u64 {
+        Self::user(name).0
+    }
+
     /// Apart from removals, because the order of two additions does not matter.
     pub(crate) fn acls_added(user: &str) -> Self {
         Self::of(4, user.as_bytes())

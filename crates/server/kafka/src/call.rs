@@ -291,14 +291,17 @@ impl<'a, B: Backend> Call<'a, B> {
     ) -> Result<Result<Outcome, Rejection>, Refusal> {
         let _turn = self.wire.config.fairness.commands.turn(&self.client.user()).await;
         let by = self.client.pass.as_ref().map(|pass| pass.requester());
-        if self.needs_access_barrier() {
+        let command = if self.needs_access_barrier() {
             self.pass_access_barrier().await?;
             if by.as_ref().is_some_and(|by| !self.view().catalog.allows(by, &command)) {
                 // As the catalog itself answers from cluster version 4.
                 return Ok(Err(Rejection::Outdated));
             }
-        }
-        let command = self.view().catalog.requested_by(by, command, seen);
+            // The node takes this envelope off, and checks the user again as it sends the command.
+            Command::Requested { seen, command: Box::new(command), by: by.map(Box::new) }
+        } else {
+            self.view().catalog.requested_by(by, command, seen)
+        };
         match self.wire.backend.ask(Request::Change(command, deadline - Instant::now())).await {
             Reply::Catalog(reply) => reply.inspect(|outcome| {
                 if outcome

@@ -5,6 +5,7 @@
 mod borrowing;
 mod contact;
 pub(crate) mod decoding;
+mod guard;
 mod incarnations;
 pub(crate) mod producer_ids;
 pub(crate) mod proposals;
@@ -21,12 +22,13 @@ use weir_log::{
 use weir_raft::Replica;
 use weir_types::{
     BrokerId, ClusterId, ClusterVersion, Incarnation, LogId, LogIndex, Moment, Position, Term,
-    format,
+    Ticket, format,
 };
 
 use self::borrowing::Borrowing;
 use self::contact::Contact;
 use self::decoding::{Decoding, Ready};
+use self::guard::{Guard, UserTag};
 use self::proposals::{Proposals, Taken};
 use crate::archive_witness::ArchiveWitness;
 use crate::interface::job::BlockingJob;
@@ -242,11 +244,24 @@ impl CatalogCopy {
             || (ends_damage && self.since_checkpoint > 0)
     }
 
+    pub fn propose_for_client(
+        &mut self,
+        now: Moment,
+        until: Option<Moment>,
+        command: Command,
+        ticket: Ticket,
+    ) {
+        let (command, guard) = Guard::unwrap(command, &self.catalog);
+        let deadline = until.unwrap_or(now + proposals::PATIENCE);
+        self.proposals.add(now, deadline, command, Purpose::Client(ticket), guard);
+    }
+
     /// Sends the proposals that are due. Returns whether this broker's own replica took any.
     pub fn forward(&mut self, now: Moment, peers: &PeerTable, out: &mut Output) -> bool {
         let Some(report) = peers.logs.get(&LogId::Catalog) else { return false };
         let Some(leader) = report.leader else { return false };
         let reported = Position { term: report.term, index: report.applied };
+        self.proposals.withdraw_the_revoked(now, &self.catalog);
         let due: Vec<_> = self.proposals.due(now, reported).collect();
         let taken_here = leader == self.me && !due.is_empty();
         for forwarded in due {
@@ -269,7 +284,7 @@ impl CatalogCopy {
 
     /// Proposes a command if we lead its term. If not, its origin will send it again.
     pub fn take(&mut self, forwarded: Forwarded) {
-        let is_new = !self.taken.may_contain(&forwarded);
+        let is_new = !self.taken.may_contain(&forwarded) && !self.taken.has_revoked(&forwarded);
         let Forwarded { term, id, absent_through, entry } = forwarded;
         let leads = self.leading == Some(term) && self.replica.leading() == Some(term);
         if !(leads && is_new && self.replica.fullness() < TAKES_COMMANDS_BELOW) {
@@ -289,6 +304,7 @@ impl CatalogCopy {
         };
         if is_welcome && let Ok(at) = self.replica.propose(entry) {
             self.taken.insert(at.index, id, self.catalog.changes(&command));
+            self.taken.revocations.extend(UserTag::revoked_by(&command).map(|it| (at.index, it)));
         }
     }
 

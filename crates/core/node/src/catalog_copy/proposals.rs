@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_catalog::{Command, Subject};
+use weir_catalog::{Catalog, Command, Subject};
 use weir_types::{BootId, LogIndex, Moment, Position, format};
 
+use super::guard::{self, Guard, UserTag};
 use crate::Refusal;
 use crate::interface::message::Forwarded;
 use crate::interface::message::Proposal;
@@ -18,7 +19,7 @@ use crate::interface::message::ProposalId;
 use crate::interface::shard_event::Purpose;
 
 pub(super) const RESEND_AFTER: Duration = Duration::from_millis(250);
-const PATIENCE: Duration = Duration::from_secs(3);
+pub(super) const PATIENCE: Duration = Duration::from_secs(3);
 /// Every copy of a client's change is one more that could come late. So it takes no second way until
 /// a cut link would have shown as one.
 const CLIENTS_DETOUR_AFTER: Duration = Duration::from_millis(2500);
@@ -36,7 +37,9 @@ pub(crate) struct Proposals {
 }
 
 struct Pending {
+    id: ProposalId,
     entry: Bytes,
+    guard: Option<Box<Guard>>,
     purpose: Purpose,
     /// The term, and how far its log had got beforehand.
     offered_to: Option<Position>,
@@ -68,22 +71,26 @@ impl Proposals {
         // A seed is granted only once, so its claim must not be given up while it may yet succeed.
         let is_claim = matches!(purpose, Purpose::Seed(_));
         let deadline = if is_claim { Moment::NEVER } else { now + PATIENCE };
-        self.propose_until(now, deadline, command, purpose);
+        self.add(now, deadline, command, purpose, None);
     }
 
-    pub fn propose_until(
+    pub(super) fn add(
         &mut self,
         now: Moment,
         deadline: Moment,
         command: Command,
         purpose: Purpose,
+        guard: Option<Guard>,
     ) {
         self.last_number += 1;
-        let id = ProposalId { origin: self.boot_id, number: self.last_number };
+        let number = guard.as_ref().map_or(self.last_number, |it| it.number(self.last_number));
+        let id = ProposalId { origin: self.boot_id, number };
         let entry = format::encode(&Proposal { id, command });
         let is_clients = matches!(purpose, Purpose::Client(_));
         let pending = Pending {
+            id,
             entry,
+            guard: guard.map(Box::new),
             purpose,
             offered_to: None,
             send_at: now,
@@ -92,13 +99,22 @@ impl Proposals {
             overdue_at: (deadline != Moment::NEVER).then(|| now + PATIENCE),
             is_lost_track_of: false,
         };
-        self.pending.insert(id.number, pending);
+        self.pending.insert(self.last_number, pending);
     }
 
     /// It is sent no more, and expires with the next poll.
     pub fn withdraw(&mut self, now: Moment, purpose: Purpose) {
         for pending in self.pending.values_mut().filter(|pending| pending.purpose == purpose) {
             pending.deadline = now;
+        }
+    }
+
+    /// Call it before `due`, with the catalog as of the last entry that was `reached`.
+    pub fn withdraw_the_revoked(&mut self, now: Moment, catalog: &Catalog) {
+        for pending in self.pending.values_mut().filter(|pending| now >= pending.send_at) {
+            if pending.guard.as_ref().is_some_and(|guard| !guard.holds_in(catalog)) {
+                pending.deadline = now;
+            }
         }
     }
 
@@ -110,11 +126,14 @@ impl Proposals {
 
     /// What to send now to a leader, given the last entry that it is known to have applied.
     pub fn due(&mut self, now: Moment, leader: Position) -> impl Iterator<Item = Forwarded> {
-        let (origin, reached) = (self.boot_id, self.reached);
+        let reached = self.reached;
         // News of a leader can be older than the log, and an idle log would never say so again.
         let is_over = leader.term < reached.term;
-        self.pending.iter_mut().filter_map(move |(&number, pending)| {
+        self.pending.values_mut().filter_map(move |pending| {
+            // A leader knows only the revocations of its own term.
+            let is_guarded = pending.guard.is_some();
             if is_over
+                || (is_guarded && reached.term < leader.term)
                 || !(pending.send_at..pending.deadline).contains(&now)
                 || pending.is_lost_track_of
             {
@@ -127,15 +146,18 @@ impl Proposals {
             pending.send_at = now + RESEND_AFTER;
             Some(Forwarded {
                 term: leader.term,
-                id: ProposalId { origin, number },
-                absent_through: offered.index.max(reached.index),
+                id: pending.id,
+                absent_through: match is_guarded {
+                    true => reached.index,
+                    false => offered.index.max(reached.index),
+                },
                 entry: pending.entry.clone(),
             })
         })
     }
 
     pub fn needs_a_detour(&self, now: Moment, id: ProposalId) -> bool {
-        self.pending.get(&id.number).is_some_and(|pending| now >= pending.detour_at)
+        self.pending.get(&guard::serial(id)).is_some_and(|pending| now >= pending.detour_at)
     }
 
     /// This entry was applied, so nothing more of any earlier term will be.
@@ -153,7 +175,7 @@ impl Proposals {
         if id.origin != self.boot_id {
             return None;
         }
-        self.pending.remove(&id.number).map(|pending| pending.purpose)
+        self.pending.remove(&guard::serial(id)).map(|pending| pending.purpose)
     }
 
     /// A checkpoint took the place of entries that may have held our proposals.
@@ -180,6 +202,8 @@ pub(crate) struct Taken {
     in_order: VecDeque<(LogIndex, ProposalId)>,
     /// What those of them changed that change anything.
     changes: VecDeque<(LogIndex, Vec<Subject>)>,
+    /// Whose rights those of them may take away.
+    pub(super) revocations: VecDeque<(LogIndex, UserTag)>,
     forgotten_through: LogIndex,
 }
 
@@ -199,6 +223,14 @@ impl Taken {
         !assumed.is_empty() && later.flat_map(|(_, changed)| changed).any(|it| assumed.contains(it))
     }
 
+    /// Whether its user may have lost rights since its origin checked them.
+    pub fn has_revoked(&self, forwarded: &Forwarded) -> bool {
+        let later = self.revocations.iter().rev();
+        let mut later = later.take_while(|(at, _)| *at > forwarded.absent_through);
+        UserTag::of(forwarded.id)
+            .is_some_and(|user| later.any(|(_, it)| [user, UserTag::Everybody].contains(it)))
+    }
+
     pub fn insert(&mut self, at: LogIndex, id: ProposalId, changes: Vec<Subject>) {
         self.ids.insert(id);
         self.changes.extend((!changes.is_empty()).then_some((at, changes)));
@@ -208,6 +240,7 @@ impl Taken {
         {
             self.ids.remove(&oldest);
             self.changes.pop_front_if(|(changed_at, _)| *changed_at == at);
+            self.revocations.pop_front_if(|(revoked_at, _)| *revoked_at == at);
             self.forgotten_through = at;
         }
     }
@@ -254,6 +287,25 @@ mod tests {
         proposals.reached(at(3, 9));
         assert_eq!(proposals.due(NOW, at(2, 5)).count(), 0);
         assert_eq!(proposals.due(NOW, at(3, 9)).count(), 1);
+    }
+
+    #[test]
+    fn a_guarded_copy_says_how_far_its_user_was_checked_and_a_later_revocation_drops_it() {
+        let (mut proposals, mut taken) = (Proposals::new(BootId(1)), Taken::default());
+        let guard = guard::tests::of("van");
+        proposals.add(NOW, Moment::NEVER, Command::Resume, Purpose::Unwatched, Some(guard));
+        proposals.reached(at(1, 4));
+        assert_eq!(proposals.due(NOW, at(2, 9)).count(), 0, "it may lack a revocation of term 1");
+        proposals.reached(at(2, 6));
+        let copy = proposals.due(NOW, at(2, 9)).next().unwrap();
+        for (index, user, drops) in [(6, "van", false), (7, "lorry", false), (8, "van", true)] {
+            taken.revocations.push_back((LogIndex(index), guard::tests::revocation_of(user)));
+            assert_eq!(taken.has_revoked(&copy), drops);
+        }
+        taken.revocations = [(LogIndex(7), guard::tests::revocation_of("*"))].into();
+        let unguarded = proposing(2).due(NOW, at(2, 1)).next().unwrap();
+        assert!(taken.has_revoked(&copy) && !taken.has_revoked(&unguarded));
+        assert_eq!(proposals.applied(copy.id), Some(Purpose::Unwatched));
     }
 
     #[test]

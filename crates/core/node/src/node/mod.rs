@@ -285,10 +285,8 @@ impl Node {
             self.out.reply(ticket, Reply::Catalog(Err(Refusal::QueueFull)));
         } else if adds_partitions && self.quotas.is_crowded_by_checkpoints() {
             self.out.reply(ticket, Reply::Catalog(Err(Refusal::LogFull)));
-        } else if let Some(until) = until {
-            self.copy.proposals.propose_until(now, until, command, Purpose::Client(ticket));
         } else {
-            self.copy.proposals.propose(now, command, Purpose::Client(ticket));
+            self.copy.propose_for_client(now, until, command, ticket);
         }
     }
 
