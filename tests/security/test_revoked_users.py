@@ -131,8 +131,8 @@ def test_nor_does_it_before_an_upgrade_is_finished(tmp_path, disks):
         delete_through_an_open_connection(cluster, disks)
 
 
-@pytest.mark.skipif(not PREVIOUS, reason="the earlier commits have not been built")
-def test_a_user_that_keeps_setting_its_password_stays_deleted_before_an_upgrade_is_finished(tmp_path):
+def delete_a_user_that_keeps_setting_its_password(tmp_path, brokers, upgraded):
+    """The user and `admin` ask the last broker. The first leads the catalog, unless it is restarted."""
     compact, leaver = raw_groups.compact, {"user": "leaver", "password": "back again"}
     salted = hashlib.pbkdf2_hmac("sha256", b"back again", b"salt", 4096)
     new = compact(b"leaver") + struct.pack(">bi", 1, 4096) + compact(b"salt") + compact(salted) + b"\0"
@@ -150,13 +150,13 @@ def test_a_user_that_keeps_setting_its_password_stays_deleted_before_an_upgrade_
             for _ in range(200):
                 ask(link, set_password)
 
-    with Secured(tmp_path, brokers=1, shards=1, **SETTINGS) as cluster, ThreadPoolExecutor() as pool:
+    with Secured(tmp_path, brokers=brokers, shards=1, **SETTINGS) as cluster, ThreadPoolExecutor() as pool:
         cluster.binary = PREVIOUS
-        (broker,) = cluster.start().brokers
-        cluster.wait_in_sync()
-        broker.kill()
-        broker.command[0] = WEIR
-        broker.restart()
+        for broker in cluster.start().brokers[-upgraded:]:
+            cluster.wait_in_sync()
+            broker.kill()
+            broker.command[0] = WEIR
+            broker.restart()
         cluster.wait_in_sync()
         # Its port listens a moment after it is in sync.
         with wait_until(lambda: try_to_log_in(cluster.login("admin", cluster.admin_password)), "admin to log in") as as_admin:
@@ -171,3 +171,22 @@ def test_a_user_that_keeps_setting_its_password_stays_deleted_before_an_upgrade_
                 if link := try_to_log_in(leaver):
                     link.close()
                     assert not is_deleted, "a deleted user is back"
+
+
+@pytest.mark.skipif(not PREVIOUS, reason="the earlier commits have not been built")
+def test_a_user_that_keeps_setting_its_password_stays_deleted_before_an_upgrade_is_finished(tmp_path):
+    delete_a_user_that_keeps_setting_its_password(tmp_path, brokers=1, upgraded=1)
+
+
+@pytest.mark.skipif(not PREVIOUS, reason="the earlier commits have not been built")
+def test_so_it_does_among_several_brokers(tmp_path):
+    delete_a_user_that_keeps_setting_its_password(tmp_path, brokers=3, upgraded=3)
+
+
+@pytest.mark.skipif(not PREVIOUS, reason="the earlier commits have not been built")
+@pytest.mark.xfail(
+    raises=pytest.RaisesExc(AssertionError, match="a deleted user is back"),
+    reason="a leader of the old build takes whatever it is sent; it takes a race to show that",
+)
+def test_so_it_does_while_the_old_build_leads_the_catalog(tmp_path):
+    delete_a_user_that_keeps_setting_its_password(tmp_path, brokers=3, upgraded=1)
