@@ -17,7 +17,18 @@ It needs nothing of the catalog's leader, which may be of the old build. A broke
 It gets 41 (7 for records, 15 for groups) if the catalog has no leader for a second, where it used to wait, or for a group to succeed. Nothing changes at version 4, or where nobody logs in.
 
 **What version 3 still allows.** A broker of the old build checks nothing, so that chaos run can still break the claim. With the fix it did so twice in one run, both times at a broker that had been rolled back to 6cdd8af5.
-A broker that lags serves produces, reads and commits by the rules that it has, since only from version 4 do heartbeats tell of newer ones. `test_nor_does_it_write_before_an_upgrade_is_finished` is expected to fail.
+
+## Produces and reads at a broker that lags
+
+**How it showed.** A shard's leader was cut off from the catalog's, and a user was deleted. Its open connection went on writing, since only from version 4 do heartbeats tell of newer rules.
+
+**Fix.** They do tell of a newer catalog. Before version 4, an entry that a peer has, and that this broker has lacked for 400 ms, counts as a revocation of everybody. A cluster that never had a user or an ACL is spared.
+
+**Test.** `test_nor_does_it_write_before_an_upgrade_is_finished`.
+
+**Cost.** Availability, until the upgrade is finished. Such a broker holds back everybody but `admin`, and hangs up after 2 s, though it has most likely missed only a seal. It hands its leads to a replica that knows more.
+If there is none and the catalog has no majority, those shards wait for it, as after [a missed denial to everybody](revoking-in-bulk-at-a-lagging-broker.md). That is the lesser harm.
+A deleted user is still served for those 400 ms, and until a heartbeat comes. Without them, clients would be held whenever a heartbeat outran an entry.
 
 ## A deletion between the barrier and the change
 

@@ -78,10 +78,6 @@ def test_it_writes_nothing_once_its_broker_has_heard_of_newer_rules(deleted):
 
 
 @pytest.mark.skipif(not PREVIOUS, reason="the earlier commits have not been built")
-@pytest.mark.xfail(
-    raises=pytest.RaisesExc(AssertionError, match="^a deleted user's record was acknowledged"),
-    reason="heartbeats tell of newer rules only from cluster version 4; on a busy machine the lead may have moved",
-)
 @pytest.mark.parametrize("founder", [PREVIOUS], ids=["at_version_3"])
 def test_nor_does_it_write_before_an_upgrade_is_finished(deleted):
     assert_writes_nothing(deleted)

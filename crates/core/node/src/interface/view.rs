@@ -338,8 +338,10 @@ impl View {
     }
 
     /// Another broker has rules that this one lacks, and they may leave the user with fewer rights.
+    /// Before cluster version 4 nobody says whose.
     pub fn may_be_revoked(&self, user: &str) -> bool {
-        self.own.revocations.may_touch(user, self.catalog.version())
+        !self.catalog.checks_requests()
+            || self.own.revocations.may_touch(user, self.catalog.version())
     }
 
     /// It has gone for seconds without users or ACLs that others have, though the catalog is up. Then
