@@ -8,9 +8,20 @@
 
 **Tests.** `test_while_the_catalog_has_no_leader_it_alone_is_turned_away[in_bulk]`, `a_broker_that_lags_is_told_whose_rights_it_must_doubt`.
 
-**Cost.** Up to 50 KB in the catalog, and in each heartbeat to a broker that lags. One that has missed even more, or a revocation for `User:*`, cannot know who may still write, and serves only `admin`.
+**Cost.** Up to 50 KB in the catalog, and in each heartbeat to a broker that lags. One that has missed even more, or one of everybody, cannot know who may still write, and serves only `admin`.
 It hands its leads to any replica that knows more. If there is none and the catalog has no majority, those shards wait for it, since to go on would let revoked users write.
 
-**What is left.** That breaks P8, by which produces, reads and groups carry on without the catalog's majority. It is the lesser harm, and stays a known issue:
-`test_a_missed_denial_to_everybody_stops_no_producer_that_it_does_not_concern` is expected to fail. A cure would have a peer that is no leader hand over its users and ACLs, and has not been tried.
-To name the denied operation in the heartbeat would pass that test, but a denial of writes to one topic would still stop the writers of every other.
+## A denial for `User:*`
+
+**How it showed.** Reading was denied to everybody. A broker that had missed that hung up on a user who may only write, which breaks P8 while the catalog has no majority.
+
+**Cause.** The catalog noted such a denial as a revocation of everybody, and so too any removal of ACLs that named no user.
+
+**Fix.** It notes the users who have an allowance that the denial meets, by operation and by name. For a removal it notes the users of the allowances that went.
+
+**Tests.** `test_a_missed_denial_to_everybody_stops_no_producer_that_it_does_not_concern` and `a_change_for_everybody_names_only_those_whose_acls_it_meets`.
+
+**Cost.** From cluster version 4, such a denial is compared with every ACL, as such a removal already was. That was not measured.
+
+**What is left,** as a known issue. A broker hears who may have lost rights, and not which. So it still stops everybody if the allowance was for `User:*`, or if over 1,024 users had one: `test_nor_does_one_of_something_that_everybody_was_allowed` is expected to fail.
+It is the lesser harm. A cure would have a peer that is no leader hand over its users and ACLs, and has not been tried.

@@ -101,18 +101,26 @@ def test_while_the_catalog_has_no_leader_it_alone_is_turned_away(tmp_path, ports
     miss_revocations(tmp_path, ports, [f"van-{number}" for number in range(others)])
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="another user was hung up on"),
-    reason="its broker cannot tell what was denied",
-)
 def test_a_missed_denial_to_everybody_stops_no_producer_that_it_does_not_concern(tmp_path, ports):
     miss_revocations(tmp_path, ports, ["*"])
 
 
-def miss_revocations(tmp_path, ports, denied):
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="another user was hung up on"),
+    reason="its broker is told who may have lost rights, and not which",
+)
+def test_nor_does_one_of_something_that_everybody_was_allowed(tmp_path, ports):
+    miss_revocations(tmp_path, ports, ["*"], everybody_reads=True)
+
+
+def miss_revocations(tmp_path, ports, denied, everybody_reads=False):
     with Secured(tmp_path, brokers=5, shards=1, **SETTINGS) as cluster, contextlib.ExitStack() as stack:
         topic = cluster.start().create_topic(1)
+        if everybody_reads:
+            with cluster.logged_in(cluster.brokers[0].kafka, cluster.login("admin", cluster.admin_password)) as link:
+                acl = b"\2" + kafka.string(topic) + b"\3" + kafka.string("User:*") + kafka.string("*") + b"\3\3"
+                assert ask(link, kafka.frame(CREATE_ACLS, 1, raw_groups.array([acl])))[12:14] == bytes(2)
         leaver, stayer = [cluster.add_user(("WRITE", "TOPIC", topic)) for _ in range(2)]
         network = stack.enter_context(relays_between(cluster, ports))
         voters = [cluster.brokers[it] for it in cluster.status()["catalog"]["replicas"]]

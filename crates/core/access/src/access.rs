@@ -111,6 +111,13 @@ impl Access {
         candidates.flatten().filter(|acl| filter.selects(acl))
     }
 
+    /// The users, `*` among them, whose own ACLs allow something that the denial may forbid.
+    pub fn losers_by<'a>(&'a self, denial: &'a Acl) -> impl Iterator<Item = &'a str> {
+        let losing =
+            self.acls.iter().filter(|(_, acls)| acls.iter().any(|it| denial.takes_from(it)));
+        losing.map(|(user, _)| user)
+    }
+
     pub fn operations(&self, user: &str, host: IpAddr, resource: Resource) -> Operations {
         let (kind, name) = match resource {
             Resource::Topic(name) => (ResourceKind::Topic, name),

@@ -113,6 +113,16 @@ impl Acl {
         }
     }
 
+    /// Whether this denial may take away some of what `allowance` gives.
+    pub(crate) fn takes_from(&self, allowance: &Self) -> bool {
+        let given = Operations::under([allowance].into_iter());
+        self.kind == allowance.kind
+            && Operations::under([allowance, self].into_iter()) != given
+            && (self.kind == ResourceKind::Cluster
+                || self.covers_name(&allowance.name)
+                || allowance.covers_name(&self.name))
+    }
+
     fn covers_name(&self, name: &str) -> bool {
         match self.pattern {
             Pattern::Literal => self.name == name || self.name == EVERY,

@@ -1,13 +1,17 @@
 //! The command that changes users and ACLs.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use weir_access::AccessChange;
+use weir_access::{AccessChange, EVERY, Permission};
 use weir_types::CatalogVersion;
 
 use crate::backlog::Reveals;
 use crate::command::Accepted;
 use crate::{Catalog, Outcome, Rejection, Revocations, Subject};
+
+/// A change that takes rights from more users is noted as one for `User:*`.
+const MOST_NAMED: usize = 1024;
 
 impl Catalog {
     pub fn revocations(&self) -> &Revocations {
@@ -19,8 +23,14 @@ impl Catalog {
         change: AccessChange,
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
-        let revoked = change.revoked_user().map(Subject::user);
-        let is_removal = matches!(change, AccessChange::RemoveAcls(_));
+        let mut revoked: BTreeSet<_> = match (&change, change.revoked_user()) {
+            (AccessChange::RemoveAcls(_), _) => BTreeSet::new(),
+            // A broker that misses it need not stop those who were never allowed what it denies.
+            (AccessChange::AddAcl(denial), Some(EVERY)) if self.checks_requests() => {
+                self.access.losers_by(denial).take(MOST_NAMED + 1).map(Subject::user).collect()
+            }
+            (_, user) => user.map(Subject::user).into_iter().collect(),
+        };
         let removed = match change {
             AccessChange::AddAcl(acl) if acl.is_lockout() && self.checks_requests() => {
                 Arc::make_mut(&mut self.access).lock_out(acl);
@@ -28,9 +38,13 @@ impl Catalog {
             }
             change => Arc::make_mut(&mut self.access).apply(change)?,
         };
-        let took_nothing = is_removal && removed.is_empty();
-        if let Some(user) = revoked.filter(|_| self.checks_requests() && !took_nothing) {
-            self.revocations.push(version, user);
+        let allowances = removed.iter().filter(|acl| acl.permission == Permission::Allow);
+        revoked.extend(allowances.map(|acl| Subject::user(&acl.user)));
+        if revoked.len() > MOST_NAMED {
+            revoked = [Subject::user(EVERY)].into();
+        }
+        if self.checks_requests() {
+            revoked.into_iter().for_each(|user| self.revocations.push(version, user));
         }
         Ok(Accepted::Changed(Outcome::AccessChanged(removed), Reveals::Nothing))
     }

@@ -189,6 +189,40 @@ fn a_broker_that_lags_is_told_whose_rights_it_must_doubt() {
 }
 
 #[test]
+fn a_change_for_everybody_names_only_those_whose_acls_it_meets() {
+    use {Operation::*, Pattern::*, Permission::*};
+    let acl = |user: &str, permission, operation, pattern, name: &str| {
+        let (user, name, kind) = (user.into(), name.into(), ResourceKind::Topic);
+        AccessChange::AddAcl(Acl { kind, pattern, name, user, host: None, operation, permission })
+    };
+    let mut catalog = placed(3, 1, 1);
+    for allowance in [
+        acl("van", Allow, Write, Literal, "scans"),
+        acl("clerk", Allow, Read, Prefixed, "pay"),
+        acl("*", Allow, Read, Literal, "news"),
+    ] {
+        catalog.apply(Command::Access(allowance)).unwrap();
+    }
+    let of_scans = Filter { name: Some("scans".into()), ..Filter::default() };
+    for (change, expected) in [
+        (acl("*", Deny, Write, Literal, "routes"), [false, false]),
+        (acl("*", Deny, Read, Literal, "scans"), [false, false]),
+        (acl("*", Deny, Describe, Prefixed, "sc"), [true, false]),
+        (acl("*", Deny, Write, Literal, "*"), [true, false]),
+        (acl("*", Deny, All, Literal, "payroll"), [false, true]),
+        (acl("*", Deny, Read, Prefixed, "p"), [false, true]),
+        (acl("*", Deny, Read, Literal, "news"), [true, true]),
+        (AccessChange::RemoveAcls(of_scans), [true, false]),
+    ] {
+        let mut next = catalog.clone();
+        next.apply(Command::Access(change.clone())).unwrap();
+        let doubted =
+            ["van", "clerk"].map(|it| next.revocations().may_touch(it, catalog.version()));
+        assert_eq!(doubted, expected, "{change:?}");
+    }
+}
+
+#[test]
 fn new_passwords_for_a_whole_fleet_leave_room_for_producers_to_start() {
     let mut stage = Stage::new();
     stage.fill("admin");
