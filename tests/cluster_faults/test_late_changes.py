@@ -293,7 +293,6 @@ def test_nor_does_one_that_gets_more_behind_it_once_its_broker_knows_of_the_late
     assert retention_after_a_thread_has_stalled(start_cluster, patience=0.1) == 3000000
 
 
-@pytest.mark.xfail(raises=UNDONE, reason="the kernel dates only a socket's last bytes; on a busy machine the stall is a long one")
 def test_nor_does_one_that_does_so_in_a_stall_too_short_to_be_noticed(start_cluster):
     assert retention_after_a_thread_has_stalled(start_cluster, patience=0.003, rounds=10) == 3000000
 

@@ -46,6 +46,7 @@ mod pauses;
 mod peers;
 mod poll_coalescing;
 mod pools;
+mod read_through;
 mod security;
 mod settings;
 mod shard_threads;

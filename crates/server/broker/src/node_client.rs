@@ -25,6 +25,7 @@ use weir_types::{BrokerId, CatalogVersion, Offset, PartitionId, RecordTime, Time
 use crate::mailbox::Mailbox;
 use crate::node_handle::NodeHandle;
 use crate::pauses::PauseWatch;
+use crate::read_through::ReadThrough;
 use crate::short_pauses::ShortPauses;
 use crate::{clock, poll_coalescing};
 
@@ -34,6 +35,7 @@ pub(crate) struct NodeClient {
     cold: ColdReader,
     pauses: PauseWatch,
     short_pauses: ShortPauses,
+    read_through: ReadThrough,
 }
 
 /// A copy for this thread alone, so that threads do not fight over one reference count.
@@ -67,11 +69,12 @@ impl NodeClient {
         let (has_mail, is_due) = Default::default();
         let pauses = PauseWatch::start(&Handle::current(), node.clone());
         let short_pauses = ShortPauses::default();
-        tokio::spawn(short_pauses.clone().watch(node.clone()));
+        tokio::spawn(short_pauses.clone().watch());
+        let read_through = ReadThrough::start(node.clone());
         let shared = Rc::new(Shared { node, router: RefCell::new(router), has_mail, is_due });
         spawn_local(post_mail(shared.clone()));
         spawn_local(take_answers(shared.clone(), answers));
-        Self { shared, view, cold, pauses, short_pauses }
+        Self { shared, view, cold, pauses, short_pauses, read_through }
     }
 }
 
@@ -139,8 +142,12 @@ impl Backend for NodeClient {
         self.pauses.received(self.view().catalog.version(), not_before)
     }
 
-    fn version_before_pause(&self) -> Option<CatalogVersion> {
-        self.short_pauses.version_before()
+    fn has_just_paused(&self) -> bool {
+        self.short_pauses.has_just_ended()
+    }
+
+    fn read_through(&self) -> CatalogVersion {
+        self.read_through.version()
     }
 
     fn read_cold(

@@ -11,9 +11,6 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use weir_types::CatalogVersion;
-
-use crate::node_handle::NodeHandle;
 
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(40);
@@ -25,36 +22,32 @@ pub(crate) struct ShortPauses(Arc<Mutex<Looks>>);
 
 impl ShortPauses {
     /// Watches the thread that runs it.
-    pub async fn watch(self, node: NodeHandle) {
+    pub async fn watch(self) {
         loop {
-            // The version first, so that none from after a pause passes for one from before it.
-            let version = node.view().catalog.version();
-            self.0.lock().expect("a panic ends the process").add(Instant::now(), version);
+            self.0.lock().expect("a panic ends the process").add(Instant::now());
             sleep(LOOK_EVERY).await;
         }
     }
 
-    /// `None` unless one has just ended.
-    pub fn version_before(&self) -> Option<CatalogVersion> {
-        self.0.lock().expect("a panic ends the process").before_pause(Instant::now())
+    pub fn has_just_ended(&self) -> bool {
+        self.0.lock().expect("a panic ends the process").show_a_pause(Instant::now())
     }
 }
 
 #[derive(Default)]
-struct Looks(VecDeque<(Instant, CatalogVersion)>);
+struct Looks(VecDeque<Instant>);
 
 impl Looks {
-    fn add(&mut self, now: Instant, version: CatalogVersion) {
+    fn add(&mut self, now: Instant) {
         if self.0.len() == LOOKS_KEPT {
             self.0.pop_front();
         }
-        self.0.push_back((now, version));
+        self.0.push_back(now);
     }
 
-    fn before_pause(&self, now: Instant) -> Option<CatalogVersion> {
-        let ends = self.0.iter().skip(1).map(|&(at, _)| at).chain([now]);
-        zip(&self.0, ends)
-            .find_map(|(&(at, version), end)| (end - at > SHORTEST_PAUSE).then_some(version))
+    fn show_a_pause(&self, now: Instant) -> bool {
+        let ends = self.0.iter().skip(1).copied().chain([now]);
+        zip(&self.0, ends).any(|(&at, end)| end - at > SHORTEST_PAUSE)
     }
 }
 
@@ -67,10 +60,10 @@ mod tests {
         let (start, mut looks) = (Instant::now(), Looks::default());
         let shown = [0, 10, 140, 150, 900, 910, 920, 930, 940, 950].map(|millis| {
             let now = start + Duration::from_millis(millis);
-            let before = looks.before_pause(now);
-            looks.add(now, CatalogVersion(millis));
-            before.map_or(0, |it| it.0)
+            let shows = looks.show_a_pause(now);
+            looks.add(now);
+            u8::from(shows)
         });
-        assert_eq!(shown, [0, 0, 10, 10, 10, 10, 10, 150, 150, 0]);
+        assert_eq!(shown, [0, 0, 1, 1, 1, 1, 1, 1, 1, 0]);
     }
 }

@@ -60,9 +60,14 @@ pub trait Backend: 'static {
         Received { seen: self.view().catalog.version(), at: Some(Instant::now()) }
     }
 
-    /// The catalog's version before this thread stood still for a moment, if it has just done so.
-    fn version_before_pause(&self) -> Option<CatalogVersion> {
-        None
+    /// Whether this thread has just stood still for a moment.
+    fn has_just_paused(&self) -> bool {
+        false
+    }
+
+    /// Bytes that this thread finds now, in a socket that it was waiting on, came after this version.
+    fn read_through(&self) -> CatalogVersion {
+        self.view().catalog.version()
     }
 
     /// Whole batches, from the one that holds `offset`. Ready at the first poll if they are

@@ -61,6 +61,10 @@ pub struct Client {
     /// It had not connected yet at this time.
     pub connected_after: Option<Instant>,
     pub kernel: Option<Box<dyn Kernel>>,
+    /// Its socket was empty when the catalog had this version, so no later request came before that.
+    pub was_empty_on: Cell<CatalogVersion>,
+    /// It has had bytes ever since, on this thread or on an earlier one.
+    pub has_had_bytes: Cell<bool>,
     /// It has closed the connection itself, and had read every answer. Locked until that is known.
     pub has_read_all: Arc<tokio::sync::Mutex<bool>>,
     /// When a change of its was last made promptly.
@@ -94,6 +98,8 @@ impl Client {
             paced_until: Cell::new(None),
             connected_after: None,
             kernel: None,
+            was_empty_on: Cell::default(),
+            has_had_bytes: Cell::new(false),
             has_read_all: Arc::default(),
             progress: Cell::default(),
             deletions: RefCell::default(),

@@ -117,12 +117,16 @@ async fn forward<B: Backend>(
         let (software, has_read_all) = (client.software.clone(), client.has_read_all.clone());
         Box::new(Client { pass, software, admin_moves, has_read_all, ..fresh })
     });
-    let (reply, answered) = oneshot::channel();
+    let ((reply, answered), is_change) = (oneshot::channel(), frame.api.changes_something());
     let _ =
         route.send(Forwarded { frame, account: account.for_another_thread(), client: copy, reply });
     let (copy, response) = answered.await.expect("threads end only with the process");
     client.table_bytes_elsewhere.set(copy.unshared_table_bytes());
     client.elsewhere.set(Some(copy));
+    if is_change {
+        // So this thread has read through its version, and dates nothing that follows the answer before it.
+        yield_now().await;
+    }
     response
 }
 

@@ -45,7 +45,7 @@ impl Api {
     }
 
     /// It could undo or delete something, if it were carried out after its client has gone.
-    pub(super) fn changes_something(self) -> bool {
+    pub(crate) fn changes_something(self) -> bool {
         use Api::*;
         matches!(
             self,

@@ -16,14 +16,13 @@ use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io::ErrorKind;
 use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use kafka_protocol::messages::ApiKey;
 use tokio::io::{AsyncRead, AsyncWrite};
 use weir_group::CorrelationIds;
-use weir_types::CatalogVersion;
 
 pub use admission::AdmissionControl;
 pub use arrival::{Arrival, Role};
@@ -95,8 +94,6 @@ struct Connection<'a, B: Backend, S> {
     last_read_at: Instant,
     /// Since when it may have had bytes to read or to admit. `None` while it waits for a request.
     unread_since: Option<Received>,
-    /// Nothing lay unread when the catalog had this version, so no later request came before it.
-    was_empty_on: CatalogVersion,
     /// It has admitted a change, and has yet to look whether the client is still there.
     has_new_change: bool,
     has_had_change: bool,
@@ -145,7 +142,6 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             turn_began: Instant::now(),
             last_read_at: Instant::now(),
             unread_since: None,
-            was_empty_on: CatalogVersion::default(),
             has_new_change: false,
             has_had_change: false,
             has_lain_unread: false,
@@ -217,7 +213,11 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
 
     fn poll(&mut self, cx: &mut Context) -> Poll<Result<Pause, Closed>> {
         if let Some(pass) = &self.client.pass {
-            ready!(self.old_rules.poll(cx, &self.wire.backend, pass))?;
+            let may_go_on = self.old_rules.poll(cx, &self.wire.backend, pass)?;
+            if may_go_on.is_pending() {
+                self.note_bytes();
+                return Poll::Pending;
+            }
         }
         self.turn_began = Instant::now();
         let turn_ends = self.turn_began + TURN;
@@ -316,13 +316,14 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             {
                 frame.received = frame.received.no_later_than(kernel.last_bytes());
                 // The kernel has dated whatever came behind it, and a long one is read only to its end.
-                let may_have_more_behind = !self.inbox.is_empty() || bytes >= READ_AHEAD_OF_OTHERS;
-                let before_pause = self.wire.backend.version_before_pause();
-                let may_be_older = may_have_more_behind && before_pause.is_some();
-                if let Some(before) = before_pause
-                    && (!self.inbox.is_empty() || kernel.has_unread_bytes())
+                let (has_more, is_long) = (!self.inbox.is_empty(), bytes >= READ_AHEAD_OF_OTHERS);
+                let may_be_older = (has_more || is_long) && self.wire.backend.has_just_paused();
+                // TLS takes more from the kernel than it is asked for.
+                if has_more
+                    || kernel.has_unread_bytes()
+                    || (is_long && self.client.listener.has_tls)
                 {
-                    frame.received.seen = frame.received.seen.min(before.max(self.was_empty_on));
+                    frame.received.seen = frame.received.seen.min(self.client.was_empty_on.get());
                 }
                 // One that is behind other changes has waited for those, unless they have all lain there.
                 self.has_lain_unread = (may_be_older || !frame.received.is_just_now())
@@ -407,7 +408,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         if self.inbox.is_empty()
             && self.client.kernel.as_ref().is_some_and(|it| !it.has_unread_bytes())
         {
-            self.was_empty_on = version;
+            self.client.was_empty_on.set(version);
         }
     }
 
@@ -428,10 +429,19 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         let read = self.read(cx)?;
         if read == Some(Poll::Pending) && self.inbox.is_empty() {
             self.unread_since = None;
+            self.client.has_had_bytes.set(false);
         } else if self.unread_since.is_none() {
             self.unread_since = Some(self.received());
+            self.note_bytes();
         }
         Ok(read.unwrap_or(Poll::Pending))
+    }
+
+    /// From here on, that its thread looks at its sockets does not show that this one is empty.
+    fn note_bytes(&self) {
+        if !self.client.has_had_bytes.replace(true) {
+            self.client.was_empty_on.update(|it| it.max(self.wire.backend.read_through()));
+        }
     }
 
     fn received(&self) -> Received {
@@ -459,7 +469,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         self.role = self.role.or(api.role());
         // Another thread would not know of the pause through which a change may have lain here.
         // Produces and consumers' requests are the load, so those move all the same.
-        let must_stay = api.role().is_none() && self.wire.backend.version_before_pause().is_some();
+        let must_stay = api.role().is_none() && self.wire.backend.has_just_paused();
         self.is_to_move = !(self.belongs_here)(self.role.unwrap_or(Role::Producer)) && !must_stay;
         !self.is_to_move
     }

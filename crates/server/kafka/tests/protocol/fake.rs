@@ -258,8 +258,12 @@ impl Backend for Fake {
         WALL
     }
 
-    fn version_before_pause(&self) -> Option<CatalogVersion> {
-        self.version_before_pause.get()
+    fn has_just_paused(&self) -> bool {
+        self.version_before_pause.get().is_some()
+    }
+
+    fn read_through(&self) -> CatalogVersion {
+        self.version_before_pause.get().unwrap_or(self.view().catalog.version())
     }
 
     fn read_cold(
