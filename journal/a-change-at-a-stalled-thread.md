@@ -27,5 +27,18 @@ librdkafka hands that 41 to its caller. With those stops, two admin clients that
 Neither did before, nor without the stops. Nor did a single client, even one that four threads shared. The fix stays, since the bug deleted records.
 Each client thread wakes a hundred times a second, which took about 0.004 of a core for each on a busy virtual machine. Those answers take one more system call, which was not measured.
 
-**What stays,** as a known issue. A stall of under 40 ms is not noticed: `test_nor_does_one_that_does_so_in_a_stall_too_short_to_be_noticed`. Nothing that a broker sees tells that from a client that had the other change made first, and then sent both requests together.
-By reading, there are three more ways. A produce or a consumer's request ahead of the change may take it to another thread. TLS may have taken the bytes behind a request of over 4 KB from the kernel already. And a change with over 4 KB of slow requests ahead of it may be read only when the pause no longer shows.
+## In a stall of under 40 ms
+
+**How it showed.** The same, with a stall of 6 ms, which no watch noticed. By reading, so it was after a longer one if a produce took the change to another thread, if TLS hid the bytes behind a long one, or if slow requests ahead of it outlasted the five looks.
+
+**Cause.** The date depended on noticing a pause.
+
+**Fix.** It no longer does. A new version of the catalog wakes each client thread, which looks at its sockets and only then counts that version (`broker/read_through.rs`).
+A connection that gets bytes notes the version that its thread has counted, and keeps it until it is empty again, on whichever thread. A change with bytes behind it gets that version, and so does a long one under TLS.
+The watch for short pauses is left only for [changes that delete nothing](a-change-given-up-within-a-second.md).
+
+**Test.** `test_nor_does_one_that_does_so_in_a_stall_too_short_to_be_noticed`. With stalls of about 3 ms, none of 450 rounds undid the later change. The three ways that were found by reading have no test of their own.
+
+**Cost.** Each client thread wakes for each new view, which was not measured. A change that would delete, and has a request behind it, gets 41 if its subject changed through another connection and its thread has not run since.
+On a busy machine, two connections took turns to shorten a retention, each with a request behind. At one broker none of 1,200 was refused. At two brokers 45% were, and 39% before, since one is behind the other.
+Two librdkafka admin clients that did so were never refused. Until a change's answer waited for its thread's look, 21 of 600 were refused at one broker.

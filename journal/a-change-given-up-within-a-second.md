@@ -47,4 +47,15 @@ On two cores that the brokers shared with 48 busy loops, 2 of about 2,000 tries 
   But of 100 changes that two librdkafka admin clients made at once to one setting, 47 failed with 41, which that client hands to its caller. With the present rule none did. So that was not kept either.
   A subject for each setting would not spare those: a broker gets the same bytes at the same times from two clients that race as from one that gives up at once and asks elsewhere.
   Nor may it acknowledge such a change and drop it as overwritten. At a broker that lags, the other change may have been acknowledged before this one was sent.
-- *A change with more behind it, in a pause of under 40 ms.* [Longer ones are now noticed for each thread, and date the change](a-change-at-a-stalled-thread.md).
+  We tried that too. The test passed. But of 100 changes that each followed an acknowledged one at another broker, 12 were acknowledged and never made. With the present rule none was.
+  A change with more behind it is in this case for 40 ms. [One that would delete no longer is](a-change-at-a-stalled-thread.md).
+
+**One rule for both was tried.** A client is known to be waiting only as of the last answer on its connection. So every change was judged by the catalog as it was at that answer, with no threshold.
+Both tests passed, but stock clients failed on three brokers without a fault:
+
+| two librdkafka admin clients | got 41 | with the present rule |
+|---|---|---|
+| take turns to change a setting | 300 of 600 | none |
+| one creates a topic, and then the other deletes it | 100 of 100 | none |
+
+That is the argument above in numbers: the second client's request is what a held one looks like. And whatever a broker does about the milliseconds in its own socket, the network can hold a request for as long unseen.

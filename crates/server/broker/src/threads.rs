@@ -21,6 +21,8 @@ pub(crate) fn dedicated<F: Future<Output = ()>>(
         let parking = coalescing.clone();
         builder.on_thread_park(move || parking.sleep()).on_thread_unpark(move || coalescing.wake());
     }
+    // One look must find every socket that is ready: see `read_through`.
+    builder.max_io_events_per_tick(1 << 16);
     // Looking at the sockets in mid-turn would only break a batch of requests in two.
     let runtime = builder.event_interval(1024).enable_all().build()?;
     let run = move || LocalSet::new().block_on(&runtime, async { main().await });
