@@ -15,12 +15,21 @@ What looks like one of Kafka's tools is left out, since those then failed. That 
   On a direct link `kafka-topics`, `kafka-consumer-groups` and the Streams reset tool still worked. But a proxy acknowledges the byte for a tool that has exited.
   Behind a plain TCP relay that passes on a half close, `kafka-topics --delete` failed on a topic that had been created again, and so did two more runs. Without the byte none failed.
 
+**What was tried for the tools.** The broker kept the socket for two minutes, looked at it every millisecond, and had the log doubt the deletion again if a reset came. The name was used again while the client stood still.
+
+| the repeat came | of 20, obeyed |
+|---|---|
+| 50 ms after the reset | none |
+| at once, as from a client whose pause before a retry is over by then | 12 |
+| 50 ms after it, through a relay that passes on a half close but no reset | 20 |
+
+So it only narrows the race, and holds a socket for two minutes after each such tool. It was not kept.
+
 **What was only considered.**
 
 | cure | what speaks against it |
 |---|---|
 | Wait longer. | A longer pause still gets through, and a script that deletes, creates and deletes within that time is refused. |
 | Send bytes for a while, until a proxy passes the reset on. | A client that wakes in that while resets too, and is obeyed. A script behind a slower proxy is refused. |
-| Keep the socket for two minutes, and doubt the deletion again if a reset comes. | It could work on a direct link. But the log has forgotten the deletion by then, so it takes a new command, which races with the repeat. And a proxy that passes on a half close would never see the broker's. |
 
 **Test.** `test_so_does_one_whose_client_stood_still_before_that_reset`.
