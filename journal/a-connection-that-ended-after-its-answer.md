@@ -28,13 +28,14 @@ That costs a Java program one refusal if it deletes the name again within those 
 **How it showed.** A proxy read the answer, lost it and closed in order. Then the name was used again, and then the repeat came, and was obeyed. A tool that exits ends its connection in the same way.
 
 **Fix, for Java.** We had thought that a repeat and a new client send the same bytes. But Java numbers the requests of all its connections with one counter, which starts at 0.
-So a repeat has a higher correlation id than the deletion, and its connection shares no id with the first one. An orderly end no longer makes the log forget the deletion: it notes that connection's last ids.
+So a repeat has a higher correlation id than the deletion, and its connection shares no id with the first one. An orderly end no longer makes the log forget the deletion: it notes that connection's first id, and its last ones.
 For two minutes the next deletion is made only if its own ids show another client (`group/correlation_ids.rs`). The end after a refusal notes ids in the same way, so any number of answers may be lost.
 
 **Tests.** `test_javas_own_repeats_are_refused_though_a_proxy_ends_each_connection_in_order`, `test_so_it_is_if_the_connection_ends_just_after_that_answer` and `after_an_orderly_end_only_what_may_be_the_same_client_is_refused`.
 
-**Cost.** A new field of cluster version 4, which makes a full table a quarter larger. A Java program's deletions keep their places there for two minutes after it has exited.
-A new client of the same id is refused once, if it deletes the name in that time and had sent more requests before it connected than the first had before it deleted.
+**Cost.** A new field of cluster version 4, which makes a full table half as large again. A Java program's deletions keep their places there for two minutes after it has exited.
+A new client of the same id is refused once, if it deletes the name in that time, after more requests than the first, on a connection that began with another id and shares none of the last 32.
+Those last ids alone were not enough. A program that asked another broker 40 times before it deleted was refused in 15 of 16 runs: `a_program_that_runs_again_is_another_client_however_much_it_asks_of_other_brokers`.
 
 **It was tried for Kafka's tools too,** which all call themselves `adminclient-1`. On three brokers without a fault, each deleted a name 24 times:
 

@@ -5,9 +5,10 @@
 //!
 //! Invariant: it may take two clients for one, but never one for two.
 
-/// Those of a connection's latest requests.
+/// Those of a connection's first request, and of its latest ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CorrelationIds {
+    pub(crate) first: u32,
     pub(crate) last: u32,
     /// Bit n is set if it has had the id that is n below `last`.
     pub(crate) had: u32,
@@ -16,18 +17,22 @@ pub struct CorrelationIds {
 impl CorrelationIds {
     /// Once a connection that has had `earlier` has had `id` too.
     pub fn with(earlier: Option<Self>, id: u32) -> Self {
-        let kept = earlier.filter(|it| it.last < id).map_or(0, |it| it.had_below(id));
-        Self { last: id, had: kept | 1 }
+        match earlier.filter(|it| it.last < id) {
+            Some(it) => Self { first: it.first, last: id, had: it.had_below(id) | 1 },
+            None => Self { first: id, last: id, had: 1 },
+        }
     }
 
     /// Ids that do not rise come from no counter, and show nothing.
     pub fn have_risen(&self) -> bool {
-        self.had > 1
+        self.first < self.last
     }
 
     /// Whether its last request cannot be a repeat of the last of `earlier`.
     pub(crate) fn are_anothers_than(self, earlier: Self) -> bool {
-        self.last <= earlier.last || self.had & earlier.had_below(self.last) != 0
+        self.last <= earlier.last
+            || self.first == earlier.first
+            || self.had & earlier.had_below(self.last) != 0
     }
 
     fn had_below(self, id: u32) -> u32 {
@@ -54,5 +59,12 @@ mod tests {
             assert!(!of(repeat).are_anothers_than(first), "{repeat:?}");
         }
         assert!(first.have_risen() && !of(&[1]).have_risen() && !of(&[1, 1]).have_risen());
+    }
+
+    #[test]
+    fn a_program_that_runs_again_is_another_client_however_much_it_asks_of_other_brokers() {
+        let (first, again) = (of(&[2, 3, 50]), of(&[2, 3, 900]));
+        assert!(first.have_risen() && again.have_risen() && again.are_anothers_than(first));
+        assert!(!of(&[51, 52]).are_anothers_than(first));
     }
 }

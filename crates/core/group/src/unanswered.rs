@@ -131,7 +131,7 @@ impl Unanswered {
 
     /// At least the bytes that it takes in a checkpoint.
     pub(crate) fn weight(&self) -> usize {
-        self.by_subject.len() * 40
+        self.by_subject.len() * 48
     }
 
     /// Of the names, as a split has them.

@@ -12,13 +12,15 @@ impl Format for Deletion {
     fn to_proto(&self) -> Self::Proto {
         let Self { at, subject, user, ids } = *self;
         let correlation_ids = ids.map_or(0, |it| u64::from(it.last) << 32 | u64::from(it.had));
-        proto::Deletion { at_ms: at.to_proto(), subject, user, correlation_ids }
+        let first_id = ids.map_or(0, |it| it.first);
+        proto::Deletion { at_ms: at.to_proto(), subject, user, correlation_ids, first_id }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
-        let proto::Deletion { at_ms, subject, user, correlation_ids: both } = proto;
-        let ids =
-            (both != 0).then_some(CorrelationIds { last: (both >> 32) as u32, had: both as u32 });
+        let proto::Deletion { at_ms, subject, user, correlation_ids: both, first_id: first } =
+            proto;
+        let (last, had) = ((both >> 32) as u32, both as u32);
+        let ids = (both != 0).then_some(CorrelationIds { first, last, had });
         Ok(Self { at: live(at_ms)?, subject, user, ids })
     }
 }

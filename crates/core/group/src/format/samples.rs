@@ -216,7 +216,7 @@ fn unanswered_deletions_are_read_as_they_were_written() {
     assert_eq!(groups.apply(&once), GroupOutcome::Done);
     assert_eq!(decode(&encode(&groups)).as_ref(), Ok(&groups));
     check_sample("group/groups-with-unanswered", &groups);
-    let ids = Some(crate::CorrelationIds { last: 5, had: 0b1101 });
+    let ids = Some(crate::CorrelationIds { first: 2, last: 5, had: 0b1101 });
     let answered = GroupChange::DeletionsAnswered(vec![deleter.of_group("billing").with_ids(ids)]);
     for (name, change) in [("delete-once", once), ("deletions-answered", answered)] {
         check_sample(&format!("group/{name}"), &change);
