@@ -27,7 +27,11 @@ It gets 41 (7 for records, 15 for groups) if the catalog has no leader for a sec
 **Test.** `test_nor_does_it_write_before_an_upgrade_is_finished`.
 
 **Cost.** Availability, until the upgrade is finished. Such a broker holds back everybody but `admin`, and hangs up after 2 s, though it has most likely missed only a seal. It hands its leads to a replica that knows more.
-If there is none and the catalog has no majority, those shards wait for it, as after [a missed denial to everybody](revoking-in-bulk-at-a-lagging-broker.md). That is the lesser harm.
+If there is none and the catalog has no majority, those shards wait for it, as after [a missed denial to everybody](revoking-in-bulk-at-a-lagging-broker.md). So they do if its leader is cut off from all their replicas.
+That breaks P8 for users who were never revoked, and is a known issue: `test_nor_does_the_deletion_of_another_user_before_an_upgrade_is_finished` is expected to fail.
+It is the lesser harm. A heartbeat of version 3 is the same after a seal as after a revocation, so the broker must stop everybody or let a deleted user write.
+Of six brokers, the catalog's leader and one more voter were killed five times amid a stream of changes, and no other broker was left lagging.
+Brokers that restarted during such an outage were, but in four tries each shard that had a majority took a user's records, since one of its replicas had the newest catalog.
 A deleted user is still served for those 400 ms, and until a heartbeat comes. Without them, clients would be held whenever a heartbeat outran an entry.
 
 ## A deletion between the barrier and the change

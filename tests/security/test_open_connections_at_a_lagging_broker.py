@@ -114,14 +114,27 @@ def test_nor_does_one_of_something_that_everybody_was_allowed(tmp_path, ports):
     miss_revocations(tmp_path, ports, ["*"], everybody_reads=True)
 
 
-def miss_revocations(tmp_path, ports, denied, everybody_reads=False):
+@pytest.mark.skipif(not PREVIOUS, reason="the earlier commits have not been built")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="another user was hung up on"),
+    reason="before cluster version 4 its broker is not told what it has missed",
+)
+def test_nor_does_the_deletion_of_another_user_before_an_upgrade_is_finished(tmp_path, ports):
+    miss_revocations(tmp_path, ports, [], founder=PREVIOUS)
+
+
+def miss_revocations(tmp_path, ports, denied, everybody_reads=False, founder=WEIR):
     with Secured(tmp_path, brokers=5, shards=1, **SETTINGS) as cluster, contextlib.ExitStack() as stack:
+        cluster.binary = founder
         topic = cluster.start().create_topic(1)
         if everybody_reads:
             with cluster.logged_in(cluster.brokers[0].kafka, cluster.login("admin", cluster.admin_password)) as link:
                 acl = b"\2" + kafka.string(topic) + b"\3" + kafka.string("User:*") + kafka.string("*") + b"\3\3"
                 assert ask(link, kafka.frame(CREATE_ACLS, 1, raw_groups.array([acl])))[12:14] == bytes(2)
         leaver, stayer = [cluster.add_user(("WRITE", "TOPIC", topic)) for _ in range(2)]
+        for broker in cluster.brokers:
+            broker.command[0] = WEIR
         network = stack.enter_context(relays_between(cluster, ports))
         voters = [cluster.brokers[it] for it in cluster.status()["catalog"]["replicas"]]
         lagging, informed = [it for it in cluster.brokers if it not in voters]
