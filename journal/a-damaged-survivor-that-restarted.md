@@ -11,11 +11,23 @@ That broker went down, and `weir revive` chose the copy with no records, without
 
 **Cost.** `--gone` is needed in that one more case. Nothing that brokers store or send changes.
 
-**Still open.** A broker that has restarted since does not remember that. To it, that voter is like any that was down when the operator decided.
-Of five brokers, the damaged survivor was killed after the dry run, and the broker that was asked restarted. `weir revive --shard 1 --accept-data-loss` then went on from a copy with no records,
-and none of the 1,000 could be read. The runbook has `--gone` given whenever a broker is down, which covers it. `test_nor_is_it_if_the_broker_that_is_asked_has_restarted_too` is expected to fail.
+## The broker that is asked restarts too
 
-**What was tried.** A shard's voter of which the broker remembers nothing must be named. That is two lines, and makes that test pass.
-But it also refuses the plain command to a sole survivor that was started after the others were lost, since that broker knows no more in the one case than in the other.
-`test_a_user_who_is_deleted_after_a_revival_loses_its_connections` revives in that way, and failed. So the cure changes what an ordinary revival needs, and it was not kept.
-To keep on disk what the others last had would spare most of those revivals. That was not tried.
+**How it showed.** Of five brokers, the damaged survivor was killed after the dry run, and the broker that was asked restarted. `weir revive --shard 1 --accept-data-loss` then went on from a copy with no records,
+and none of the 1,000 could be read.
+
+**Cause.** What the others had was only in memory. To a broker that has restarted, that voter was like any that was down when the operator decided.
+
+**What was tried.** Every voter of which the broker remembers nothing must be named. That also refuses the plain command to a sole survivor that was started after the others were lost, which is an ordinary revival.
+
+**Fix.** Such a voter must be named, unless the broker that is asked can know that it never heard of a damaged survivor. The advice does without `--gone` only while a whole voter is up, and that one hears the survivor.
+It stores that fact before it gives the advice, and keeps it until every log has a leader. So the plain command is taken only by a whole voter whose disk has no such note.
+
+Before version 4 no disk can store that, so a shard's revival takes the refusal. The catalog's needs `--gone` already while a damaged best survivor is up. Whoever has counted on that one
+has then named the others, and that command never gives it up. A plain command still does, as it would any lost voter.
+
+**Test.** `test_nor_is_it_if_the_broker_that_is_asked_has_restarted_too`, `test_nor_if_that_broker_has_no_copy_and_never_heard_the_survivor`,
+and `a_damaged_best_copy_of_the_catalog_has_the_lost_named_while_no_disk_can_remember_it`.
+
+**Cost.** One more field in the log's manifest, in cluster version 4. `--gone` is needed in two more cases, both at a broker that has not heard a lost voter since it started:
+if it is no whole voter of that log itself, and for a shard before version 4. The status's command has the flag then.

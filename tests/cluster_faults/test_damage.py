@@ -281,11 +281,6 @@ def test_a_damaged_best_survivor_is_not_given_up_while_it_restarts(start_cluster
     assert f"needs     --gone {lost.id},{damaged.id}," in dry_run
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="^the best survivor would be given up"),
-    reason="a broker that has restarted does not know what those that are down had",
-)
 def test_nor_is_it_if_the_broker_that_is_asked_has_restarted_too(start_cluster):
     lost, damaged, behind = leave_a_damaged_best_survivor(start_cluster(shards=1, settings=LOGS_ALONE))
     damaged.kill()
@@ -294,6 +289,30 @@ def test_nor_is_it_if_the_broker_that_is_asked_has_restarted_too(start_cluster):
     advice = f"shard 0 needs broker {lost.id}, {damaged.id}:.*go on from broker {behind.id}'s copy"
     wait_until(lambda: re.search(advice, troubles_of(behind)), "it to be missed")
     dry_run = weir("revive", "--shard=0", "--dry-run", f"--admin={behind.admin}")
+    assert f"needs     --gone {lost.id},{damaged.id}," in dry_run, "the best survivor would be given up"
+
+
+def test_nor_if_that_broker_has_no_copy_and_never_heard_the_survivor(start_cluster):
+    cluster = start_cluster(brokers=4, shards=1, settings=LOGS_ALONE)
+    cluster.wait_in_sync()
+    status = cluster.status()
+    # Two brokers are stopped first, and only one of them may be a voter of the catalog.
+    voters = sorted(status["shards"][0]["replicas"], key=lambda id: (id not in status["catalog"]["replicas"], id))
+    lost, damaged, behind = (cluster.brokers[id] for id in voters)
+    (asked,) = (it for it in cluster.brokers if it.id not in voters)
+    asked.kill()
+    behind.kill()
+    topic = written(cluster)
+    kill_all(cluster)
+    spoil(damaged, record(topic, 750))
+    damaged.restart()
+    behind.restart()
+    wait_until(lambda: f"go on from broker {damaged.id}'s copy: `weir revive --shard 0 " in troubles_of(behind), "the advice")
+    damaged.kill()
+    asked.restart()
+    advice = f"shard 0 needs broker {lost.id}, {damaged.id}:[^`]*go on from broker {behind.id}'s copy"
+    wait_until(lambda: re.search(advice, troubles_of(asked)), "it to be missed")
+    dry_run = weir("revive", "--shard=0", "--dry-run", f"--admin={asked.admin}")
     assert f"needs     --gone {lost.id},{damaged.id}," in dry_run, "the best survivor would be given up"
 
 

@@ -110,12 +110,13 @@ impl Format for Provenance {
     type Proto = proto::Provenance;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { lineage, fork } = self;
+        let Self { lineage, fork, knows_of_a_damaged_survivor } = *self;
         proto::Provenance {
             cluster: lineage.map_or(0, |it| it.cluster.0),
             generation: lineage.map(|it| it.generation.to_proto()).unwrap_or_default(),
             restored_by: lineage.and_then(|it| it.restored_by).to_proto(),
             fork: fork.to_proto(),
+            knows_of_a_damaged_survivor,
         }
     }
 
@@ -125,6 +126,10 @@ impl Format for Provenance {
             generation: live(proto.generation)?,
             restored_by: live(proto.restored_by)?,
         };
-        Ok(Self { lineage: (proto.cluster != 0).then_some(lineage), fork: live(proto.fork)? })
+        Ok(Self {
+            lineage: (proto.cluster != 0).then_some(lineage),
+            fork: live(proto.fork)?,
+            knows_of_a_damaged_survivor: proto.knows_of_a_damaged_survivor,
+        })
     }
 }

@@ -9,6 +9,8 @@ pub struct Provenance {
     /// Whose logs these are. The catalog says so too, but may be damaged, or have been dropped.
     pub lineage: Option<Lineage>,
     pub fork: Fork,
+    /// A log without a leader had a damaged replica on another broker, with more than this disk's.
+    pub knows_of_a_damaged_survivor: bool,
 }
 
 /// One cluster, and one generation of it.

@@ -12,6 +12,7 @@ use weir_log::Standing;
 use weir_raft::Remains;
 use weir_types::{BrokerId, CatalogVersion, LogId};
 
+use crate::interface::damage_heard::DamageHeard;
 use crate::{BrokerReport, Holding, View};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,17 +114,35 @@ impl View {
         // A sole voter cannot tell whether its disk is from before others were added.
         let is_alone = voters.len() == 1 && !unproven.is_empty();
         if is_lost || (waits && !has_majority) {
+            // Whoever reads this advice may restart the broker at once, and then act on it.
+            if self.own.damage_heard == DamageHeard::BeingStored {
+                return None;
+            }
             let lacks_one = current.len() + unproven.len() >= voters.len() / 2;
+            // A whole voter was up whenever the advice did without `--gone`, so it heard the survivor.
+            let would_remember = matches!(self.own.damage_heard, DamageHeard::NoneBy(me)
+                if current.contains(&me) || unproven.contains(&me));
+            // If no disk can remember that, the operator's command must: it needs `--gone` while the
+            // survivor is still up. That will do for the catalog, which has no records.
+            let rests_on_the_flag =
+                log == LogId::Catalog && self.own.damage_heard == DamageHeard::Unknown;
+            let best = from.and_then(|it| copies.get(&it));
+            let is_best_damaged = best.is_some_and(|it| it.standing == Standing::Incomplete);
             // A voter that would restore the majority was down when the operator decided, and one
             // that was empty was not counted on. A damaged one restores none, and may have most.
             let is_given_up = |&broker: &BrokerId| {
                 let left = self.left_with.get(&(broker, log));
                 let was_empty = left.is_some_and(|it| it.last.is_none());
-                let was_damaged_best = left.is_some_and(|it| {
-                    it.standing == Standing::Incomplete && it.last > newest.and_then(|it| it.last)
-                });
-                let would_mend = !is_beyond_repair && !was_damaged_best;
-                lacks_one && voters.contains(&broker) && (would_mend || was_empty)
+                let may_be_damaged_best =
+                    left.map_or(!would_remember && !rests_on_the_flag, |it| {
+                        it.standing == Standing::Incomplete
+                            && it.last > newest.and_then(|it| it.last)
+                    });
+                let would_mend = !is_beyond_repair && !may_be_damaged_best;
+                lacks_one
+                    && voters.contains(&broker)
+                    && (would_mend || was_empty)
+                    && !(rests_on_the_flag && is_best_damaged)
             };
             let may_miss_a_survivor = !bring_back.iter().all(is_given_up);
             let last_resort = Remedy::Revive { from };

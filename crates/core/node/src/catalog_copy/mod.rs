@@ -100,7 +100,8 @@ pub fn first_changes(me: BrokerId, catalog: &Catalog) -> Vec<(LogId, Change)> {
     let vote = Vote { term: position.term, voted_for: None };
     let mut changes = vec![Change::Upgrade(catalog.cluster_version())];
     if catalog.cluster_version() >= ClusterVersion::FOURTH {
-        let provenance = Provenance { lineage: lineage_of(catalog), fork: Fork::RuledOut };
+        let (lineage, fork) = (lineage_of(catalog), Fork::RuledOut);
+        let provenance = Provenance { lineage, fork, ..Provenance::default() };
         changes.push(Change::Provenance(provenance));
     }
     changes.extend([Change::Reset(checkpoint), Change::Vote(vote), Change::Prove]);

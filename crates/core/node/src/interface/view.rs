@@ -68,6 +68,7 @@ pub struct OwnState {
     pub(crate) catalog_voters_on_disk: BTreeSet<BrokerId>,
     /// The learners that it waits for as the catalog's sole voter. Its copy may not have applied their coming.
     pub(crate) awaited_learners: BTreeSet<BrokerId>,
+    pub(crate) damage_heard: super::damage_heard::DamageHeard,
     pub(crate) stopping: Stopping,
     /// Some peer hears another process under this broker's id.
     pub(crate) is_duplicate: bool,

@@ -69,6 +69,7 @@ fn manifest() -> Manifest {
                 restored_by: Some(BootId(5)),
             }),
             fork: Fork::RuledOut,
+            knows_of_a_damaged_survivor: true,
         },
         boot_id: BootId(4),
         previous: WRITE,
