@@ -80,7 +80,6 @@ async fn a_shard_whose_checkpoint_lacks_a_restored_partition_is_not_taken_for_a_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it ends before its sealed records")] // A known issue.
 async fn a_partition_that_its_shards_checkpoint_lacks_is_restored_to_its_sealed_end() {
     let mut broker = restored_before_a_deletion_is_given_back().await;
     let reply = broker.ask(Request::Lookup(vec![(LAST, Lookup::Bounds)])).await;

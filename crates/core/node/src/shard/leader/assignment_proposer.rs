@@ -81,10 +81,18 @@ impl AssignmentProposer {
     pub fn offer(
         &mut self,
         turn: &Turn,
-        assignment: ShardAssignment,
+        mut assignment: ShardAssignment,
         shard: &Shard,
         replica: &mut Replica,
     ) {
+        // A restored checkpoint lacks a partition whose deletion the catalog has lost, and until the
+        // cluster is resumed no hole says where that ends.
+        if !turn.catalog.is_writable() && turn.catalog.fenced_by().is_none() {
+            for told in assignment.partitions.iter_mut().filter(|it| shard.bounds(it.id).is_none())
+            {
+                told.floor = told.floor.max(turn.catalog.history().sealed_end(told.id));
+            }
+        }
         // A ledger takes a start only as far as its partition's end.
         let is_unsettled = |told: &PartitionAssignment| {
             shard.bounds(told.id).is_some_and(|bounds| bounds.start < told.start)
