@@ -4,8 +4,20 @@
 
 **Cause.** A log whose checkpoint is damaged tells its incarnation by its indexes. A restore keeps the incarnation, but began the log at index 1. So both brokers took their logs for those of an earlier one, and dropped them.
 
-**Fix.** Every first log begins at its incarnation's first index and term. A cluster that an earlier build restored keeps its indexes, until its catalog is next revived or restored, and that is still a known issue: `test_two_damaged_checkpoints_are_repaired_where_an_earlier_build_revived_and_restored`. To cure it, each disk would have to store its log's incarnation outside the checkpoint.
+**Fix.** Every first log begins at its incarnation's first index and term. A cluster that an earlier build restored keeps its indexes, until its catalog is next revived or restored.
 
 **Test.** `test_two_damaged_checkpoints_of_a_restored_catalog_are_repaired`.
 
 **Cost.** None. Every build reads such a log, since a revived one is the same.
+
+## Where an earlier build restored it
+
+**Fix.** Such a log looks like one of the first incarnation. So a broker that has only its indexes to go by does not drop it on hearing of a later one, but looks at that peer's log.
+If that has its proper indexes, the damaged log is an earlier one, and is dropped. If it has the same flaw, the damaged log is of the peer's incarnation, provided that the disk is of the same generation.
+
+From cluster version 4 on, the disk names its generation. Before that, it is enough that the two hold one and the same log of a shard, since a restore begins each in a new incarnation.
+A disk that can show neither might be from before the restore. Its log is never repaired, and is dropped once the catalog has a leader.
+
+**Test.** `test_two_damaged_checkpoints_are_repaired_where_an_earlier_build_revived_and_restored`.
+
+**Cost.** Nothing that is stored or sent changes. Before version 4, a voter that shares no shard with any broker that has the catalog counts as a lost disk.

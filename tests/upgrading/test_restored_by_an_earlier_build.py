@@ -13,11 +13,6 @@ PREVIOUS = os.environ.get("WEIR_PREVIOUS_BIN")
 pytestmark = pytest.mark.skipif(not PREVIOUS, reason="this checkout lacks the earlier commits")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="one disk has a good copy"),
-    reason="that build began the log at an index of incarnation 0",
-)
 def test_two_damaged_checkpoints_are_repaired_where_an_earlier_build_revived_and_restored(start_cluster):
     cluster = start_cluster(binary=PREVIOUS, shards=1, settings=QUICK_SEALS)
     Topic(cluster).write(100)

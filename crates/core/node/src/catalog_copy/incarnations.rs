@@ -25,13 +25,31 @@ pub(super) fn first_position(incarnation: Incarnation) -> Position {
 
 /// Its checkpoint says so too, but may be damaged. The log would then be dropped as an earlier one.
 pub(super) fn of_log(log: &Recovered) -> Incarnation {
-    let incarnation = log.checkpoint.position.index.0 >> INDEX_BITS;
+    of_index(log.checkpoint.position.index)
+}
+
+/// Too low for a log that a build of cluster version 3 or earlier restored: that began at index 1.
+pub(crate) fn of_index(index: LogIndex) -> Incarnation {
+    let incarnation = index.0 >> INDEX_BITS;
     Incarnation(incarnation.try_into().expect("each incarnation's indexes begin with its number"))
 }
 
 impl CatalogCopy {
     pub fn incarnation(&self) -> Incarnation {
         self.incarnation
+    }
+
+    /// Only its indexes speak for its incarnation, and those may be of a log that was restored.
+    pub fn doubts_its_incarnation(&self) -> bool {
+        self.incarnation == Incarnation(0)
+            && self.applied == Position::default()
+            && self.replica.damage().checkpoint
+    }
+
+    /// A peer has shown which incarnation this very log is of.
+    pub fn correct_incarnation(&mut self, incarnation: Incarnation) {
+        assert!(self.doubts_its_incarnation() && incarnation > self.incarnation);
+        self.incarnation = incarnation;
     }
 
     /// The one that peers may hear of.

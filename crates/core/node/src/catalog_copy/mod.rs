@@ -6,7 +6,7 @@ mod borrowing;
 mod contact;
 pub(crate) mod decoding;
 mod guard;
-mod incarnations;
+pub(crate) mod incarnations;
 pub(crate) mod producer_ids;
 pub(crate) mod proposals;
 pub(crate) mod revival;

@@ -20,9 +20,7 @@ use std::sync::Arc;
 use weir_catalog::{Command, Outcome};
 use weir_group::UnansweredSweep;
 use weir_log::{Provenance, Recovered};
-use weir_types::{
-    BrokerId, ClusterVersion, Incarnation, LogId, Moment, ShardId, Term, Ticket, Timestamp,
-};
+use weir_types::{BrokerId, ClusterVersion, LogId, Moment, ShardId, Term, Ticket, Timestamp};
 
 use crate::bucket_check::BucketCheck;
 use crate::catalog_copy::producer_ids::ProducerIds;
@@ -296,14 +294,16 @@ impl Node {
             Body::Replica(..) | Body::Propose(_) | Body::Relayed(_)
                 if self.is_forked() || self.keeps_out(from) => {}
             Body::Replica(LogId::Catalog, incarnation, message) => {
-                self.follow_catalog(now, incarnation);
+                if !self.copy.doubts_its_incarnation() {
+                    self.follow_catalog(now, incarnation);
+                }
                 self.copy.receive(now, from, incarnation, message);
             }
             // The rest of its own log may yet show that those voters came and went.
             Body::Heartbeat(it) if self.copy.is_replaying() && self.shows_a_fork(from, &it) => {}
             Body::Heartbeat(mut heartbeat) => {
                 self.look_for_a_fork(now, from, &heartbeat);
-                self.follow_catalog(now, heartbeat.incarnation);
+                self.hear_of_incarnation(now, &heartbeat);
                 self.doubt_a_superseded_leader(&mut heartbeat);
                 let leads = heartbeat.leading.contains_key(&LogId::Catalog);
                 self.copy.contact.hear(now, &heartbeat.broker, leads);
@@ -321,13 +321,6 @@ impl Node {
             Body::ProbeAnswer(answer) => self.health.detector.on_answer(now, from, answer),
             // The rest are addressed to a shard, unless the log that they name makes no sense.
             Body::Replica(..) | Body::AskEnds(..) | Body::Ends(_) | Body::Unread => {}
-        }
-    }
-
-    fn follow_catalog(&mut self, now: Moment, heard_of: Incarnation) {
-        if heard_of > self.copy.incarnation() && !self.is_forked() {
-            self.copy.follow(now, &self.config, heard_of, &mut self.out);
-            self.copy.replica.set_contacts(self.peers.clone());
         }
     }
 

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use weir_catalog::{Claim, Command};
 use weir_log::Change;
-use weir_types::{CatalogVersion, ClusterVersion, LogId, Moment};
+use weir_types::{CatalogVersion, ClusterVersion, Incarnation, LogId, Moment};
 
 use super::Node;
+use crate::catalog_copy::incarnations;
 use crate::catalog_copy::revival::TRY_AGAIN_AFTER;
 use crate::interface::message::BrokerHeartbeat;
 use crate::interface::shard_event::Purpose;
@@ -63,6 +64,36 @@ impl Node {
                 .is_none_or(|(_, it)| self.out.is_flushed(it)),
             are_closures_unread: self.copy.is_replaying()
                 && self.out.version >= ClusterVersion::FOURTH,
+        }
+    }
+
+    pub(super) fn follow_catalog(&mut self, now: Moment, heard_of: Incarnation) {
+        if heard_of > self.copy.incarnation() && !self.is_forked() {
+            self.copy.follow(now, &self.config, heard_of, &mut self.out);
+            self.copy.replica.set_contacts(self.peers.clone());
+        }
+    }
+
+    /// A log whose checkpoint is damaged may be the very one that the peer has, and needed for its
+    /// majority. It is kept until some heartbeat shows whether it is, or that it is not needed.
+    pub(super) fn hear_of_incarnation(&mut self, now: Moment, heartbeat: &BrokerHeartbeat) {
+        let (later, theirs) = (heartbeat.incarnation, &heartbeat.broker.holdings);
+        if later <= self.copy.incarnation() || !self.copy.doubts_its_incarnation() {
+            return self.follow_catalog(now, later);
+        }
+        let Some(last) = theirs.get(&LogId::Catalog).and_then(|it| it.remains.last) else { return };
+        let was_restored = incarnations::of_index(last.index) < later;
+        // A restore begins every shard in a new incarnation, so no older disk has such a log. And a
+        // disk that knows its lineage is turned away by any other generation.
+        let own = self.peer_table.brokers.get(&self.config.me).map(|it| &it.holdings);
+        let is_shared = |log: &LogId| {
+            matches!(log, LogId::Shard(_, it) if *it > Incarnation(0))
+                && own.is_some_and(|own| own.contains_key(log))
+        };
+        if was_restored && (self.provenance.lineage.is_some() || theirs.keys().any(is_shared)) {
+            self.copy.correct_incarnation(later);
+        } else if !was_restored || heartbeat.leading.contains_key(&LogId::Catalog) {
+            self.follow_catalog(now, later);
         }
     }
 
