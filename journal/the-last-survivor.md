@@ -1,6 +1,6 @@
 # A cluster that is down to its last survivor is not treated as a single broker
 
-The rules for a sole voter turn on how many brokers the cluster was founded with. A drain never takes three brokers down to one, but a revival can.
+The rules for a sole voter turned on how many brokers the cluster was founded with. A drain never takes three brokers down to one, but a revival can.
 
 ## It grows before the archive knows
 
@@ -20,7 +20,11 @@ It also stays the only voter for that long. If its machine restarts meanwhile, e
 
 **How it showed.** The two lost brokers were retired. After a clean stop and a reboot the survivor served nobody, although the bucket was up. P9 has it start by itself.
 
-**Cause.** It still waits for those answers (`expect_peers` in `node/catalog_copy/mod.rs`). Nor can it claim its proof, since no other broker confirms its bucket.
+**Cause.** It still waited for those answers. They are also the guard against a copy of this disk, once the cluster has grown again, so they could not just be left out.
 
-**Still open.** `test_the_last_survivor_starts_by_itself_once_the_others_are_retired` is expected to fail. The status advises `weir vouch`.
-To leave the retired brokers out of that count would take away the only guard against a copy of this disk, once the cluster has grown again. It would need all of a single broker's guards instead (`node/node/strangers.rs`).
+**Fix.** A revived cluster that has one broker left is a single broker, with all of that one's guards (`brokers_to_start` in the catalog, and `node/node/strangers.rs`).
+It listens for strangers, starts only once the archive has nothing newer, remembers that it may have run alone, and stops if it hears that the cluster had grown.
+
+**Test.** `test_the_last_survivor_starts_by_itself_once_the_others_are_retired`, and `test_nor_does_its_old_disk_then_pass_for_the_cluster_that_grew_from_it`.
+
+**Cost.** It is part of cluster version 4. The survivor has a single broker's limits too: it needs the bucket to start, and a rollback of its disk that takes nothing sealed goes unnoticed.

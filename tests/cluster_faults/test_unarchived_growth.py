@@ -8,7 +8,7 @@ import pytest
 
 from cluster import wait_until, weir
 from kits.old_disks import LOGS_ALONE, first_acknowledgement, holds_within, image_of, join, kill_at_once
-from kits.old_disks import put_back, reboot, status_of, troubles_of
+from kits.old_disks import put_back, reboot, status_of, troubles_of, vouch_when_asked
 from survivors import HOLE, follow_the_advice
 from traffic import Topic
 
@@ -208,11 +208,6 @@ def test_the_last_survivors_old_disk_does_not_pass_for_the_cluster_that_grew_fro
     assert offset is None, f"it runs alone, and gives out offset {offset} again"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="it serves nobody"),
-    reason="it waits for answers from as many brokers as the cluster was founded with",
-)
 def test_the_last_survivor_starts_by_itself_once_the_others_are_retired(start_cluster):
     cluster = start_cluster(shards=1, settings=LOGS_ALONE)
     topic = Topic(cluster, partitions=1)
@@ -224,3 +219,43 @@ def test_the_last_survivor_starts_by_itself_once_the_others_are_retired(start_cl
     reboot(cluster, first)
     first.restart()
     assert first_acknowledgement([first], topic.name, 0, b"a record", seconds=6) is not None, "it serves nobody"
+
+
+@pytest.mark.parametrize("the_bucket", ["is up", "is down"])
+def test_nor_does_its_old_disk_then_pass_for_the_cluster_that_grew_from_it(start_cluster, tmp_path, the_bucket):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
+    topic = Topic(cluster, partitions=1)
+    first, lost = revive_on_the_last_disk(cluster)
+    for broker in lost:
+        weir("drain", f"--broker={broker.id}", "--no-wait", f"--admin={first.admin}")
+    wait_until(lambda: len(first.status()["brokers"]) == 1, "the others to be retired")
+    topic.write(100)
+    image = image_of(first, tmp_path / "image")
+    others = [join(cluster), join(cluster)]
+    wait_until(lambda: has_grown(first), "every log to have three voters")
+    topic.write(900)
+
+    kill_at_once(first, *others)
+    reboot(cluster, first, *others)
+    put_back(first, image)
+    cluster.bucket.set_faults(down=the_bucket == "is down")
+    first.restart()
+    assert first_acknowledgement([first], topic.name, 0, b"on a fork", seconds=5) is None, "it runs alone"
+    if the_bucket == "is down":
+        # A false vouch begins a fork, which its disk remembers.
+        vouch_when_asked(first)
+        assert first_acknowledgement([first], topic.name, 0, b"on a fork", seconds=60) is not None
+        first.kill()
+        reboot(cluster, first)
+        for broker in first, *others:
+            broker.restart()
+        wait_until(lambda: "old disk:" in troubles_of(first), "the fork to stop")
+        first.kill()
+        first.wipe()
+        first.restart()
+        cluster.bucket.set_faults(down=False)
+    else:
+        for broker in others:
+            broker.restart()
+    wait_until(lambda: has_grown(first), "the cluster to be whole")
+    assert sum(map(len, topic.read().values())) == topic.count()

@@ -46,6 +46,15 @@ impl Catalog {
         self.cluster_version >= ClusterVersion::FOURTH && (self.founding.brokers == 1 || is_revived)
     }
 
+    /// How many brokers the catalog's sole voter must hear, itself included, unless it has a proof.
+    /// The last survivor of a larger cluster is a single broker once the others are retired.
+    pub fn brokers_to_start(&self) -> u16 {
+        match self.may_rest_on_one_broker() && self.brokers.len() == 1 {
+            true => 1,
+            false => self.founding.brokers,
+        }
+    }
+
     /// It is not enough that the archive knows of some second broker. One that was never given
     /// anything would tell an old disk of the first that it is current. So would one that was chosen as
     /// a voter and never became one, and only the log knows which did.

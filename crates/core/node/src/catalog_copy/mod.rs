@@ -346,10 +346,14 @@ impl CatalogCopy {
         Membership { learners: others.copied().collect(), voters }
     }
 
+    fn expect_peers(&mut self) {
+        self.replica.expect_peers(usize::from(self.catalog.brokers_to_start()).saturating_sub(1));
+    }
+
     fn restore(&mut self, checkpoint: Checkpoint, catalog: Catalog) {
-        self.replica.expect_peers(usize::from(catalog.founding().brokers).saturating_sub(1));
         self.incarnation = catalog.incarnation();
         self.catalog = Arc::new(catalog);
+        self.expect_peers();
         self.borrowing.is_borrowed = false;
         self.checkpoint = checkpoint.state;
         self.applied = checkpoint.position;
@@ -372,6 +376,7 @@ impl CatalogCopy {
         let Proposal { id, command } = format::decode(&entry.data)
             .unwrap_or_else(|error| panic!("catalog entry {} is {error}", entry.position.index));
         let outcome = Arc::make_mut(&mut self.catalog).apply(command);
+        self.expect_peers();
         self.has_news = true;
         let purpose = self.proposals.applied(id)?;
         Some((purpose, Ok(outcome)))

@@ -13,7 +13,7 @@ use std::cmp::Ordering;
 
 use weir_log::Fork;
 use weir_raft::Replica;
-use weir_types::{BrokerId, LogId, Moment, Term};
+use weir_types::{BrokerId, ClusterVersion, Incarnation, LogId, Moment, Term};
 
 use super::Node;
 use crate::interface::message::BrokerHeartbeat;
@@ -44,15 +44,19 @@ impl Node {
     /// a learner is on probation until its log shows that.
     pub(super) fn note_running_alone(&mut self) {
         // Nothing runs on a catalog that cannot be read, which has no founders.
-        let founders = self.copy.catalog.founding().brokers;
+        let catalog = &self.copy.catalog;
+        let founders = catalog.founding().brokers;
         let can_run = self.copy.replica.has_rejoined() && founders > 0;
         let begins = can_run && std::mem::take(&mut self.may_begin_a_fork);
+        // The disk's version counts, since the copy may not have applied the upgrade yet.
+        let may_be_last_survivor =
+            catalog.incarnation() > Incarnation(0) && self.out.version >= ClusterVersion::FOURTH;
         self.provenance.fork = match self.provenance.fork {
             Fork::Found => Fork::Found,
             _ if !self.is_sole_voter() => Fork::RuledOut,
+            _ if begins && catalog.brokers_to_start() == 1 => Fork::Possible,
             // The founder of a larger cluster waits for the others instead, and rejoins by their answers.
-            _ if founders > 1 => Fork::RuledOut,
-            _ if begins => Fork::Possible,
+            _ if founders > 1 && !may_be_last_survivor => Fork::RuledOut,
             unchanged => unchanged,
         };
         if can_run && self.may_have_run_alone() {

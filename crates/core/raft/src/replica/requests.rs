@@ -171,8 +171,8 @@ impl Replica {
     /// The log is meant to grow to this many more brokers. So a disk that says that this replica
     /// is the only voter is not believed until as many have been asked, and know no better.
     pub fn expect_peers(&mut self, peers: usize) {
+        self.is_stirred |= peers != self.raft.orders.expected_peers;
         self.raft.orders.expected_peers = peers;
-        self.is_stirred = true;
     }
 
     /// While this is set, a disk without a proof is not believed that this replica is the only voter.
