@@ -9,9 +9,32 @@ A restore or a revival also dropped every move, with its producers.
 
 **Test.** `tests/reshaping/test_retries_after_a_move.py`. The oracle now fails any run in which one cluster shows a batch at two offsets, unless an eviction explains it or the run began at an older version.
 
-**Before version 4** it still happens. `weir-sim run --from 910118 --seeds 1 --wild meanwhile,revive,snipe` failed with "I2: batch 0 of producer 61441 was reordered".
-At version 1, a partition was handed over to a shard that had lost its majority, and the revival dropped the move. A retry of the batch at offset 241 was then stored beyond the hole.
-With only version 4's rule in `forget_lost_moves` switched on, the same run answered 241. That rule changes how the catalog's log is applied, so it has to wait for the upgrade.
-The oracle excused the second copy when it was read, but not when it was acknowledged. Now it does, if the partition moved before version 4 and a hole lies between the later batch and the retry. That producer then stops.
-
 **Cost.** Cluster version 4. A move is listed for one more seal, and the planner begins no other meanwhile. The partition takes records as early as before.
+
+## Before version 4
+
+**How it showed.** `weir-sim run --from 910118 --seeds 1 --wild meanwhile,revive,snipe` failed with "I2: batch 0 of producer 61441 was reordered".
+At version 1, a partition was handed over to a shard that had lost its majority, and the revival dropped the move. A retry of the batch at offset 241 was then stored beyond the hole.
+
+**Cause.** To keep the move changes how the catalog's log is applied, so that rule has to wait for the upgrade.
+
+**Fix.** Two things need no new rule. The target now seals an arrival before it reports it at every version, since that is only a cut and a later command.
+And a survivor puts the producers of each move that is handed over into the last checkpoint that it seals (`arrivals_at_risk` in the catalog, and `shard/salvage.rs`).
+If its log leaves no uncertain range, it seals an empty one for that, from the shard's newest checkpoint. Any build begins the next incarnation from that.
+
+**Test.** `tests/reshaping/test_retries_after_an_early_move.py`.
+
+**Cost.** No format changes. A move is listed for one more seal before version 4 too, and such a revival takes one more upload, and perhaps a download.
+
+**Still open.** A restore between the hand-over and the target's seal forgets the producers. `test_so_is_it_if_the_cluster_is_restored_in_the_middle_of_that_move` is expected to fail.
+So does a revival on a broker of an earlier build, and any disaster before the next seal of a target that such a broker leads. Nothing in this build can change what those do.
+By reading, so does a `Revive` that is held up on its way for as long as a hand-over takes to be made and archived.
+The simulator's oracle therefore still excuses a retry beyond a hole, if its partition moved before version 4.
+
+| for the restore | against |
+|---|---|
+| Keep the move. | Every build replays the claim, and an earlier one would get another catalog from it. |
+| Seal the arrival just before the claim. | That writes commands in the name of a cluster that may still run, and is not fenced yet. |
+| Write a stand-in and a snapshot after the claim, as `--skip-missing` does. | A restore that is interrupted between the two has dropped the move for good, and a target that never sealed has no checkpoint to replace. It would narrow the bug, and was not built. |
+| Refuse the restore. | Nothing could ever end the move, so all the records would be out of reach. |
+| Refuse the retry. | The ledger must judge as earlier builds do, and they store sequence 0 of an unknown producer. |

@@ -58,6 +58,13 @@ pub enum MoveRole {
     Arriving(Bytes),
 }
 
+/// What a shard's assignment says of a partition that has been handed over to it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Arrival {
+    pub partition: PartitionAssignment,
+    pub role: MoveRole,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PartitionAssignment {
     pub id: PartitionId,

@@ -63,7 +63,7 @@ mod unarchived;
 mod upgrade;
 
 pub use archive::{ArchiveError, ArchiveSegment, Body, Claim, check_is_known};
-pub use assignment::{Amendment, MoveRole, PartitionAssignment, ShardAssignment};
+pub use assignment::{Amendment, Arrival, MoveRole, PartitionAssignment, ShardAssignment};
 pub use broker::{Address, BrokerInfo};
 pub use catalog::{ArchiveEnd, Catalog, Founding};
 pub use command::{Command, FinalSeals, Outcome};

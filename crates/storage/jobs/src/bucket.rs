@@ -136,6 +136,10 @@ impl AdmittedJob {
                 let claimed = claim_proof(bucket, &proofs, stop, boot_id).await;
                 Done(LogId::Catalog, Finished::CleanStopClaimed(claimed))
             }
+            BucketJob::DownloadForSalvage { log, checkpoint } => {
+                let state = download_checkpoint(bucket, &checkpoint).await;
+                Done(log, Finished::ForRevival(ForRevival::Downloaded(state)))
+            }
             BucketJob::DownloadSeed { log, checkpoint } => {
                 Done(log, Finished::SeedDownloaded(download_seed(bucket, &checkpoint).await))
             }

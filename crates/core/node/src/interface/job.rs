@@ -134,6 +134,11 @@ pub enum BucketJob {
         checkpoint: ObjectRef,
         source: Source,
     },
+    /// For a survivor that has to seal something, and has no log that goes on from this checkpoint.
+    DownloadForSalvage {
+        log: LogId,
+        checkpoint: ObjectRef,
+    },
     DownloadSeed {
         log: LogId,
         checkpoint: ObjectRef,
@@ -173,6 +178,7 @@ pub enum ForGroups {
 
 pub enum ForRevival {
     Read(Result<Salvaged, ReadBackError>),
+    Downloaded(Result<Bytes, ReadFailure>),
     Uploaded(Box<Uploaded>),
     Catalog(Result<Box<Catalog>, ArchiveError>),
     Archived(Result<Box<Catalog>, ArchiveError>),

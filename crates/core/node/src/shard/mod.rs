@@ -26,6 +26,7 @@ pub(crate) mod reads;
 pub(crate) mod replica;
 mod revival;
 mod revival_pause;
+mod revival_rest;
 mod seeds;
 mod tombstones;
 mod turn;

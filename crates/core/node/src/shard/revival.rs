@@ -11,15 +11,16 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use weir_catalog::{Command, FinalSeals, Outcome, Rejection, UnarchivedTopics};
-use weir_index::{Attempt, BucketError, FinishedRun, HistoryRejection, Seal, Upload};
-use weir_shard::{Certainty, RangeEnd, Salvage, Salvaged};
+use weir_catalog::{Arrival, Command, FinalSeals, Outcome, Rejection, UnarchivedTopics};
+use weir_index::{Attempt, BucketError, FinishedRun, HistoryRejection, ReadFailure, Seal, Upload};
+use weir_shard::{RangeEnd, Salvaged, Shard};
 use weir_types::{
     CatalogVersion, ClusterVersion, Incarnation, LogId, LogIndex, Moment, Position, ShardId,
 };
 
 use super::placement::is_replaced;
 use super::revival_pause::RevivalPause;
+use super::revival_rest::{Rest, rest_of};
 use crate::Refusal;
 use crate::catalog_copy::revival::{TRY_AGAIN_AFTER, UNSURE_OF_THE_BUCKET};
 use crate::interface::job::{BlockingJob, BucketJob, ForRevival, ReadBackError, Uploaded};
@@ -58,6 +59,8 @@ struct ShardRevival {
     /// Where the recorded history ended at its last proposal.
     recorded: LogIndex,
     seals: FinalSeals,
+    /// The catalog will drop their producers, so the last seal must have them (P3).
+    arrivals: Vec<Arrival>,
     /// As of the last assignment that has been read.
     unarchived: UnarchivedTopics,
     adopted: CatalogVersion,
@@ -71,20 +74,14 @@ struct ShardRevival {
 enum Step {
     #[default]
     Begin,
+    /// The checkpoint at this index.
+    Downloading(LogIndex),
     Read(Rest),
     Reading(Rest),
     Upload(Rest, Salvaged),
     Uploading(Rest, Salvaged),
     Record(Rest, Seal),
     Revive,
-}
-
-/// What is left to seal of the survivor's log.
-struct Rest {
-    from: LogIndex,
-    before: Bytes,
-    committed: LogIndex,
-    last: LogIndex,
 }
 
 impl Revivals {
@@ -119,6 +116,7 @@ impl Revivals {
         let revival = self.by_log.get_mut(&log).expect("a revival outlives its jobs");
         match done {
             ForRevival::Read(range) => revival.read(now, range),
+            ForRevival::Downloaded(state) => revival.downloaded(now, state),
             ForRevival::Uploaded(uploaded) => revival.uploaded(now, *uploaded),
             ForRevival::Catalog(_) | ForRevival::Archived(_) => {
                 unreachable!("that job is the node's")
@@ -152,7 +150,7 @@ impl Revivals {
 impl ShardRevival {
     /// A job is running, whose result must not be taken for a later revival's.
     pub fn is_busy(&self) -> bool {
-        matches!(self.step, Step::Reading(_) | Step::Uploading(..))
+        matches!(self.step, Step::Downloading(_) | Step::Reading(_) | Step::Uploading(..))
     }
 
     /// `name` is one that this broker has never used, nor any other.
@@ -166,8 +164,13 @@ impl ShardRevival {
         // The log itself may have changed too, under a leader that came and went, or by a repair.
         let log_end = replica.and_then(|replica| replica.raft.remains().last);
         let has_changed = log_end != self.log_end && !matches!(self.step, Step::Begin);
-        if (is_outdated || has_changed) && !self.is_busy() {
-            *self = Self { known: recorded, ..Self::default() };
+        // The catalog would reject the `Revive` until then.
+        let Some(arrivals) = turn.catalog.arrivals_at_risk(id) else {
+            self.failure = Some(Rejection::NotArchivedYet.to_string());
+            return;
+        };
+        if (is_outdated || has_changed || arrivals != self.arrivals) && !self.is_busy() {
+            *self = Self { known: recorded, arrivals, ..Self::default() };
         }
         if let Step::Record(_, seal) = &self.step
             && recorded >= seal.range.to
@@ -206,14 +209,13 @@ impl ShardRevival {
                 self.log_end = log_end;
                 let rest = replica.and_then(|replica| rest_of(turn, replica));
                 self.known = rest.as_ref().map_or(recorded, |rest| rest.committed.max(recorded));
-                rest.map_or(Step::Revive, Step::Read)
+                rest.map_or_else(|| self.after_the_log(turn, log, None), Step::Read)
             }
             // A log that lacks the last recorded entry is behind it, or was replaced from there on.
-            Step::Read(rest) if rest.from >= rest.last || recorded > rest.committed => Step::Revive,
-            Step::Read(rest) => {
-                turn.out.start(BlockingJob::Salvage { log, range: rest.next_range(incarnation) });
-                Step::Reading(rest)
+            Step::Read(rest) if rest.from >= rest.last || recorded > rest.committed => {
+                self.after_the_log(turn, log, Some(rest))
             }
+            Step::Read(rest) => self.begin_reading(turn, log, rest),
             Step::Upload(rest, range) if range.to.index <= recorded.max(rest.from) => {
                 Step::Read(rest.after(&range))
             }
@@ -244,8 +246,44 @@ impl ShardRevival {
                 self.revive(turn, id, incarnation);
                 Step::Revive
             }
-            busy @ (Step::Reading(_) | Step::Uploading(..)) => busy,
+            busy @ (Step::Downloading(_) | Step::Reading(_) | Step::Uploading(..)) => busy,
         };
+    }
+
+    fn begin_reading(&self, turn: &mut Turn, log: LogId, rest: Rest) -> Step {
+        let LogId::Shard(_, incarnation) = log else { unreachable!("it is a shard's") };
+        let range = rest.next_range(incarnation, &self.arrivals);
+        turn.out.start(BlockingJob::Salvage { log, range });
+        Step::Reading(rest)
+    }
+
+    /// The arrivals go with the uncertain range. If the log had none, they get an empty one.
+    fn after_the_log(&self, turn: &mut Turn, log: LogId, rest: Option<Rest>) -> Step {
+        if self.arrivals.is_empty() || self.seals.uncertain.is_some() {
+            return Step::Revive;
+        }
+        let LogId::Shard(id, _) = log else { unreachable!("it is a shard's") };
+        let end = self.seals.committed.as_ref().map_or(self.recorded, |seal| seal.range.to);
+        let before = match (rest.filter(|it| it.from == end), turn.catalog.history().checkpoint(id))
+        {
+            (Some(rest), _) => rest.before,
+            (None, None) => Shard::first_checkpoint(),
+            (None, Some(checkpoint)) => {
+                turn.out.transfer(BucketJob::DownloadForSalvage { log, checkpoint });
+                return Step::Downloading(end);
+            }
+        };
+        self.begin_reading(turn, log, Rest::nothing_after(end, before))
+    }
+
+    fn downloaded(&mut self, now: Moment, state: Result<Bytes, ReadFailure>) {
+        let Step::Downloading(at) = std::mem::take(&mut self.step) else {
+            unreachable!("a revival outlives its jobs")
+        };
+        match state {
+            Ok(state) => self.step = Step::Read(Rest::nothing_after(at, state)),
+            Err(failure) => self.fail(now, &failure),
+        }
     }
 
     pub fn read(&mut self, now: Moment, range: Result<Salvaged, ReadBackError>) {
@@ -314,38 +352,4 @@ impl ShardRevival {
         self.try_at = now + TRY_AGAIN_AFTER;
         self.failure = Some(error.to_string());
     }
-}
-
-impl Rest {
-    fn next_range(&self, incarnation: Incarnation) -> Salvage {
-        let (through, certainty) = match self.from < self.committed {
-            true => (self.committed, Certainty::Committed),
-            false => (self.last, Certainty::Uncertain(incarnation.next().first_term())),
-        };
-        Salvage { from: self.from, before: self.before.clone(), through, certainty }
-    }
-
-    fn after(self, range: &Salvaged) -> Self {
-        let last = if range.end == RangeEnd::Damage { range.to.index } else { self.last };
-        Self { from: range.to.index, before: range.after.clone(), last, ..self }
-    }
-}
-
-/// A replica hears of a commit after it has the entry, so others may know of more than it does.
-fn rest_of(turn: &Turn, replica: &ShardReplica) -> Option<Rest> {
-    let (log, raft) = (replica.log(), &replica.raft);
-    let (checkpoint, own) = (raft.checkpoint()?, raft.remains());
-    let last = own.last?;
-    let holdings = turn.view.brokers.values().filter_map(|report| report.holdings.get(&log));
-    let recorded = turn.catalog.history().last_recorded(replica.id);
-    let commits = holdings.map(|it| it.remains.committed).chain(recorded);
-    let held = commits.filter(|&it| raft.holds(it)).map(|it| it.index);
-
-    // A log that ends in a leader's term, or a later one, agrees with all that the leader had
-    // committed (Raft §5.4).
-    let report = turn.view.logs.get(&log).filter(|report| report.term <= last.term);
-    let proven = held.chain(report.map(|report| report.applied));
-    let committed = proven.fold(own.committed.index, Ord::max).min(last.index);
-    let before = checkpoint.state.clone();
-    Some(Rest { from: checkpoint.position.index, before, committed, last: last.index })
 }

@@ -159,9 +159,6 @@ impl Mover {
         self.arrivals.retain(|(partition, id), _| {
             catalog.moves().get(partition).is_some_and(|it| it.id == *id)
         });
-        if turn.out.version < ClusterVersion::FOURTH {
-            return;
-        }
         let arrived = catalog.moves().iter().filter(|&(&partition, it)| {
             it.to == self.here
                 && it.producers.is_some()
@@ -181,14 +178,8 @@ impl Mover {
         }
     }
 
-    fn is_arrival_sealed(
-        &self,
-        turn: &Turn,
-        shard: &Shard,
-        arrival: (PartitionId, MoveId),
-    ) -> bool {
-        turn.out.version < ClusterVersion::FOURTH
-            || self.arrivals.get(&arrival).is_some_and(|&cut| cut <= shard.sealed_through())
+    fn is_arrival_sealed(&self, shard: &Shard, arrival: (PartitionId, MoveId)) -> bool {
+        self.arrivals.get(&arrival).is_some_and(|&cut| cut <= shard.sealed_through())
     }
 
     fn tell_the_catalog(&mut self, turn: &mut Turn, shard: &Shard, reads: &mut Reads) {
@@ -229,7 +220,7 @@ impl Mover {
                 }
                 None if is_handed_over
                     && shard.placement_epoch(partition) == catalog.placement_epoch(partition)
-                    && self.is_arrival_sealed(turn, shard, (partition, id)) =>
+                    && self.is_arrival_sealed(shard, (partition, id)) =>
                 {
                     Some(CatalogCommand::Arrived { partition, id })
                 }
