@@ -13,12 +13,13 @@ PREVIOUS = os.environ.get("WEIR_PREVIOUS_BIN")
 pytestmark = pytest.mark.skipif(not PREVIOUS, reason="this checkout lacks the earlier commits")
 
 
-def test_two_damaged_checkpoints_are_repaired_where_an_earlier_build_revived_and_restored(start_cluster):
-    cluster = start_cluster(binary=PREVIOUS, shards=1, settings=QUICK_SEALS)
+def revived_and_restored(cluster):
+    """By the earlier build. The brokers are then of this one."""
     Topic(cluster).write(100)
     cluster.wait_sealed()
-    replace_disks(*cluster.brokers[:2])
-    follow_the_advice(cluster.brokers[2])
+    voters = [cluster.brokers[id] for id in cluster.status()["catalog"]["replicas"]]
+    replace_disks(*voters[: len(voters) // 2 + 1])
+    follow_the_advice(voters[-1])
     cluster.wait_in_sync()
     kill_at_once(*cluster.brokers)
     for broker in cluster.brokers:
@@ -28,9 +29,13 @@ def test_two_damaged_checkpoints_are_repaired_where_an_earlier_build_revived_and
         broker.command[0] = WEIR
         broker.restart()
     cluster.wait_in_sync()
-    cluster.wait_for_all(lambda status: len(status["catalog"]["in_sync"]) == 3, "three voters")
+    cluster.wait_for_all(lambda status: len(status["catalog"]["in_sync"]) == len(voters), "all the voters")
+    return cluster
 
-    cluster_id, (*damaged, sound) = cluster.status()["cluster"], cluster.brokers
+
+def assert_is_repaired(cluster, damaged):
+    status, sound = cluster.status(), next(it for it in cluster.brokers if it not in damaged)
+    cluster_id, voters = status["cluster"], len(status["catalog"]["replicas"])
     kill_at_once(*cluster.brokers)
     for broker in damaged:
         spoil_the_catalogs_checkpoint(broker.data_dir, cluster_id)
@@ -38,6 +43,11 @@ def test_two_damaged_checkpoints_are_repaired_where_an_earlier_build_revived_and
         broker.restart()
 
     def is_whole():
-        return (status := status_of(sound)) and len(status["catalog"]["in_sync"]) == 3
+        return (status := status_of(sound)) and len(status["catalog"]["in_sync"]) == voters
 
     assert holds_within(15, is_whole), f"one disk has a good copy, and yet: {sound.status()['troubles']}"
+
+
+def test_two_damaged_checkpoints_are_repaired_where_an_earlier_build_revived_and_restored(start_cluster):
+    cluster = revived_and_restored(start_cluster(binary=PREVIOUS, shards=1, settings=QUICK_SEALS))
+    assert_is_repaired(cluster, damaged=cluster.brokers[:2])
