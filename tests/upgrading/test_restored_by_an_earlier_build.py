@@ -5,7 +5,7 @@ import os
 import pytest
 
 from cluster import WEIR, weir
-from kits.old_disks import QUICK_SEALS, holds_within, kill_at_once, spoil_the_catalogs_checkpoint, status_of
+from kits.old_disks import QUICK_SEALS, holds_within, kill_at_once, reboot, spoil_the_catalogs_checkpoint, status_of
 from survivors import follow_the_advice, replace_disks
 from traffic import Topic
 
@@ -51,3 +51,40 @@ def assert_is_repaired(cluster, damaged):
 def test_two_damaged_checkpoints_are_repaired_where_an_earlier_build_revived_and_restored(start_cluster):
     cluster = revived_and_restored(start_cluster(binary=PREVIOUS, shards=1, settings=QUICK_SEALS))
     assert_is_repaired(cluster, damaged=cluster.brokers[:2])
+
+
+BEFORE_VERSION_4 = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="^one disk has a good copy"),
+    reason="before cluster version 4, only a shared shard shows that a disk is not from before the restore",
+)
+
+
+@pytest.mark.parametrize("version", [pytest.param(3, marks=BEFORE_VERSION_4), 4])
+def test_so_are_those_of_voters_that_share_no_shard_with_a_whole_copy(start_cluster, version):
+    cluster = revived_and_restored(start_cluster(binary=PREVIOUS, brokers=7, shards=1, settings=QUICK_SEALS))
+    if version == 4:
+        weir("resume", f"--admin={cluster.brokers[0].admin}")
+        weir("upgrade", "finish", f"--admin={cluster.brokers[0].admin}")
+        cluster.wait_for_all(lambda status: status["cluster_version"] == 4, "the upgrade")
+        cluster.wait_in_sync()
+    status = cluster.status()
+    holders, voters = status["shards"][0]["replicas"], status["catalog"]["replicas"]
+    assert len(voters) == 5 and set(holders) < set(voters), status
+    assert_is_repaired(cluster, damaged=[cluster.brokers[id] for id in holders])
+
+
+def test_one_such_voter_does_not_hold_up_the_others_after_a_power_cut(start_cluster):
+    cluster = revived_and_restored(start_cluster(binary=PREVIOUS, brokers=7, shards=1, settings=QUICK_SEALS))
+    status = cluster.status()
+    damaged = min(set(status["catalog"]["replicas"]) - set(status["shards"][0]["replicas"]))
+    kill_at_once(*cluster.brokers)
+    reboot(cluster, *cluster.brokers)
+    spoil_the_catalogs_checkpoint(cluster.brokers[damaged].data_dir, status["cluster"])
+    for broker in cluster.brokers:
+        broker.restart()
+
+    def is_whole():
+        return (status := status_of(cluster.brokers[damaged])) and len(status["catalog"]["in_sync"]) == 5
+
+    assert holds_within(40, is_whole), "the others wait for its answer"

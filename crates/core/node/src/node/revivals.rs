@@ -29,6 +29,9 @@ pub(super) struct Chores {
     abandoned_since: Option<Moment>,
 }
 
+/// Meanwhile this broker answers no other voter, and one that has no proof needs every answer.
+const KEEPS_A_DOUBTFUL_LOG: Duration = Duration::from_secs(5);
+
 impl Node {
     pub(super) fn mind_revivals(&mut self, now: Moment) {
         self.copy.holds_changes = self.peer_table.is_anybody_reviving(LogId::Catalog);
@@ -75,14 +78,14 @@ impl Node {
     }
 
     /// A log whose checkpoint is damaged may be the very one that the peer has, and needed for its
-    /// majority. It is kept until some heartbeat shows whether it is, or that it is not needed.
+    /// majority. It is kept a while, for some heartbeat to show whether it is, or that it is not needed.
     pub(super) fn hear_of_incarnation(&mut self, now: Moment, heartbeat: &BrokerHeartbeat) {
         let (later, theirs) = (heartbeat.incarnation, &heartbeat.broker.holdings);
         if later <= self.copy.incarnation() || !self.copy.doubts_its_incarnation() {
             return self.follow_catalog(now, later);
         }
-        let Some(last) = theirs.get(&LogId::Catalog).and_then(|it| it.remains.last) else { return };
-        let was_restored = incarnations::of_index(last.index) < later;
+        let last = theirs.get(&LogId::Catalog).and_then(|it| it.remains.last);
+        let was_restored = last.map(|it| incarnations::of_index(it.index) < later);
         // A restore begins every shard in a new incarnation, so no older disk has such a log. And a
         // disk that knows its lineage is turned away by any other generation.
         let own = self.peer_table.brokers.get(&self.config.me).map(|it| &it.holdings);
@@ -90,9 +93,14 @@ impl Node {
             matches!(log, LogId::Shard(_, it) if *it > Incarnation(0))
                 && own.is_some_and(|own| own.contains_key(log))
         };
-        if was_restored && (self.provenance.lineage.is_some() || theirs.keys().any(is_shared)) {
+        if was_restored == Some(true)
+            && (self.provenance.lineage.is_some() || theirs.keys().any(is_shared))
+        {
             self.copy.correct_incarnation(later);
-        } else if !was_restored || heartbeat.leading.contains_key(&LogId::Catalog) {
+        } else if was_restored == Some(false)
+            || heartbeat.leading.contains_key(&LogId::Catalog)
+            || now >= *self.keeps_doubtful_log_until.get_or_insert(now + KEEPS_A_DOUBTFUL_LOG)
+        {
             self.follow_catalog(now, later);
         }
     }
