@@ -28,3 +28,17 @@ It listens for strangers, starts only once the archive has nothing newer, rememb
 **Test.** `test_the_last_survivor_starts_by_itself_once_the_others_are_retired`, and `test_nor_does_its_old_disk_then_pass_for_the_cluster_that_grew_from_it`.
 
 **Cost.** It is part of cluster version 4. The survivor has a single broker's limits too: it needs the bucket to start, and a rollback of its disk that takes nothing sealed goes unnoticed.
+
+## It takes the retired brokers back
+
+**How it showed.** The survivor grew by `weir drain --undo`. Its disk from before that ran alone on a false vouch, and went on serving when the other two returned.
+
+**Cause.** A fork was told by voters that it had never heard of, and it had heard of the retired.
+
+**Fix.** A retired broker is kept from the logs until its heartbeat is heard, as a stranger is. That shows a fork if it names a retired voter and has committed an entry that this log lacks, or if it is of a later incarnation.
+The name alone is not enough, since a broker that was retired while it was away may still take itself for a voter.
+By reading, a fork whose catalog has been checkpointed beyond the others' log cannot compare, and is stopped only by the bucket.
+
+**Test.** `test_its_fork_stops_too_if_the_cluster_grew_by_taking_the_retired_brokers_back`.
+
+**Cost.** None.

@@ -259,3 +259,37 @@ def test_nor_does_its_old_disk_then_pass_for_the_cluster_that_grew_from_it(start
             broker.restart()
     wait_until(lambda: has_grown(first), "the cluster to be whole")
     assert sum(map(len, topic.read().values())) == topic.count()
+
+
+def test_its_fork_stops_too_if_the_cluster_grew_by_taking_the_retired_brokers_back(start_cluster, tmp_path):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
+    topic = Topic(cluster, partitions=1)
+    first, others = revive_on_the_last_disk(cluster)
+    for broker in others:
+        weir("drain", f"--broker={broker.id}", "--no-wait", f"--admin={first.admin}")
+    wait_until(lambda: len(first.status()["brokers"]) == 1, "the others to be retired")
+    wait_until(lambda: first.status()["catalog"]["replicas"] == [first.id], "its log to do without them")
+    topic.write(100)
+    image = image_of(first, tmp_path / "image")
+    for broker in others:
+        weir("drain", "--undo", f"--broker={broker.id}", f"--admin={first.admin}")
+        broker.restart()
+    wait_until(lambda: has_grown(first), "every log to have three voters")
+    topic.write(900)
+
+    kill_at_once(*cluster.brokers)
+    reboot(cluster, *cluster.brokers)
+    put_back(first, image)
+    cluster.bucket.set_faults(down=True)
+    first.restart()
+    vouch_when_asked(first)
+    assert first_acknowledgement([first], topic.name, 0, b"on a fork", seconds=60) is not None
+    for broker in others:
+        broker.restart()
+    assert holds_within(20, lambda: "old disk:" in troubles_of(first)), "the fork goes on beside the cluster"
+    first.kill()
+    first.wipe()
+    first.restart()
+    cluster.bucket.set_faults(down=False)
+    wait_until(lambda: has_grown(first), "the cluster to be whole")
+    assert sum(map(len, topic.read().values())) == topic.count()

@@ -12,7 +12,7 @@
 use std::cmp::Ordering;
 
 use weir_log::Fork;
-use weir_raft::Replica;
+use weir_raft::{Remains, Replica};
 use weir_types::{BrokerId, ClusterVersion, Incarnation, LogId, Moment, Term};
 
 use super::Node;
@@ -83,6 +83,20 @@ impl Node {
             && !self.copy.replica.latest_membership().learners.contains(&broker)
     }
 
+    /// It may have been taken back since this disk was copied, as a last survivor's peers often are.
+    fn has_left(&self, broker: BrokerId) -> bool {
+        self.copy.catalog.is_retired(broker)
+            && !self.copy.replica.latest_membership().learners.contains(&broker)
+    }
+
+    /// A retired broker's disk may still name it as a voter, but has committed only what this log has.
+    fn went_on_with_the_retired(&self, theirs: &Remains) -> bool {
+        let own = &self.copy.replica;
+        theirs.voters.iter().any(|&it| self.has_left(it))
+            && own.checkpoint().is_some_and(|it| it.position.index < theirs.committed.index)
+            && !own.holds(theirs.committed)
+    }
+
     /// A mute replica takes nobody in anyway, and needs the newcomers' answers to get its voice.
     fn may_not_grow(&self) -> bool {
         self.may_have_run_alone()
@@ -91,9 +105,12 @@ impl Node {
     }
 
     pub(super) fn keeps_out(&self, broker: BrokerId) -> bool {
+        let is_unheard = !self.peer_table.brokers.contains_key(&broker);
         self.goes_alone()
-            && self.is_stranger(broker)
-            && (self.may_not_grow() || !self.peer_table.brokers.contains_key(&broker))
+            && match self.is_stranger(broker) {
+                true => self.may_not_grow() || is_unheard,
+                false => is_unheard && self.has_left(broker),
+            }
     }
 
     pub(super) fn trouble_with_newcomers(&self) -> Option<String> {
@@ -110,9 +127,12 @@ impl Node {
             && (self.may_have_run_alone() || self.copy.elected_in().is_some())
             && match heartbeat.incarnation.cmp(&self.copy.incarnation()) {
                 Ordering::Less => false,
-                Ordering::Equal => voters.any(|&it| self.is_stranger(it)),
+                Ordering::Equal => {
+                    voters.any(|&it| self.is_stranger(it))
+                        || theirs.is_some_and(|it| self.went_on_with_the_retired(&it.remains))
+                }
                 // Strangers have revived the catalog. To follow it would drop that log, but no shard's.
-                Ordering::Greater => self.is_stranger(from),
+                Ordering::Greater => self.is_stranger(from) || self.has_left(from),
             }
     }
 
