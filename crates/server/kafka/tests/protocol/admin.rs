@@ -14,7 +14,7 @@ use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::*;
 use tokio::time::{Instant, sleep};
 use weir_catalog::{Address, BrokerInfo, Command, Outcome};
-use weir_kafka::{Listener, Wire, WireConfig};
+use weir_kafka::{Listener, Probed, Wire, WireConfig};
 use weir_node::{Found, Refusal, Reply, Request};
 use weir_types::{BrokerId, Offset, Term};
 
@@ -216,6 +216,7 @@ async fn a_new_topic_is_answered_for_once_every_broker_that_follows_the_catalog_
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn metadata_sends_nobody_to_a_broker_that_is_down() {
     let fake = Fake::new();
+    fake.probed.set(Probed::Down);
     fake.edit(|view| view.brokers.remove(&BrokerId(0)));
     let wire = Wire::new(fake, WireConfig { me: BrokerId(2), ..WireConfig::default() });
     let response = Client::on(&wire).call(&MetadataRequest::default().with_topics(None), 12).await;

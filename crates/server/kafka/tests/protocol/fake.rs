@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 use tokio::time::sleep;
 use weir_catalog::{Address, BrokerInfo, Catalog, Command, Founding, Outcome, Rejection};
 use weir_group::*;
-use weir_kafka::{Backend, ConnectionId};
+use weir_kafka::{Backend, ConnectionId, Probed};
 use weir_node::*;
 use weir_types::*;
 
@@ -42,6 +42,8 @@ pub struct State {
     pub cold_read: RefCell<(Duration, Option<Vec<Bytes>>)>,
     pub cold_search: Cell<Option<Option<RecordTime>>>,
     pub version_before_pause: Cell<Option<CatalogVersion>>,
+    /// What answers at the port for clients of a broker that is not heard.
+    pub probed: Cell<Probed>,
 }
 
 impl Deref for Fake {
@@ -112,6 +114,7 @@ impl Fake {
             cold_read: RefCell::default(),
             cold_search: Cell::new(Some(None)),
             version_before_pause: Cell::new(None),
+            probed: Cell::new(Probed::Running),
         }));
         fake.create("scans", &[]);
         fake
@@ -252,6 +255,10 @@ impl Backend for Fake {
         let (sender, receiver) = oneshot::channel();
         self.asked.borrow_mut().push_back((request, sender));
         receiver.map(|reply| reply.expect("the test dropped a request")).boxed_local()
+    }
+
+    fn probed(&self, _silent: BrokerId) -> Probed {
+        self.probed.get()
     }
 
     fn wall(&self) -> Timestamp {
