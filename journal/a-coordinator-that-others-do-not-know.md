@@ -9,15 +9,18 @@ The coordinator answers for an older topic within milliseconds, so that is rare.
 
 We had blamed the cut-off broker for [hanging up](clients-of-a-broker-that-is-cut-off.md). But none of those 53 had been hung up on, and all had been told 15.
 
-**Fix.** None is kept. Two were tried, with the same 240 consumers.
+**Fix.** While a broker knows no leader of a shard, it probes its silent peers' ports for clients (`broker/silent_peers.rs`). Metadata v12 lists each of that shard's replicas unless its probe has failed,
+and if there is such a one, FindCoordinator tells librdkafka 14, at which it keeps the coordinator that it has (`kafka/quirks/unheard_coordinators.rs`). Two other cures were tried, with 240 consumers each.
 
 | tried | failed | why it was not kept |
 |---|---|---|
 | a broker that is cut off never hangs up | 90 | It does not help. |
-| while a broker knows no leader of a shard, Metadata v12 lists all of that shard's replicas, and FindCoordinator tells librdkafka 14 | 0 | See below. |
+| list all of such a shard's replicas, with no probe | 0 | It lists dead brokers for as long as one shard lacks its majority. Calls that ask every broker would [fail or wait](stock-clients.md), against P8. |
 
-The second is a cure, of about 15 lines in `kafka/metadata.rs` and `kafka/groups/find_coordinator.rs`. But one broker cannot tell such a cut from the loss of a shard's majority, so it lists dead and silent brokers for the whole of that outage.
-Calls that ask every broker, such as listing groups, would then [fail or wait for a timeout](stock-clients.md), where P8 promises that the other shards carry on. That cost was not measured, and the fault tests were not all run with it.
-A next attempt could list only those whose port for clients answers. Today a broker probes those ports only while it is itself cut off (`broker/silent_peers.rs`).
+**Cost.** A broker that has just fallen silent stays listed until its first probe has ended, for a second or two, if it may lead a shard whose leader is unknown. During such an outage every broker
+connects to each silent peer once or twice a second.
 
-**Test.** `test_librdkafka_outlasts_a_coordinator_whose_catalog_is_behind`, which is expected to fail now and then. With an older topic only this error is excused.
+**What is left.** If the cut takes in the ports for clients too, as seen from the other brokers but not from the client, the coordinator looks dead. The consumer then [loses it](a-question-lost-with-its-connection.md) as if it were.
+
+**Tests.** `test_librdkafka_outlasts_a_coordinator_whose_catalog_is_behind` and `test_librdkafka_skips_no_record_for_having_been_told_to_wait`, which no longer excuse this error,
+and `a_silent_broker_that_may_coordinate_is_not_denied_unless_its_port_is_silent_too`.

@@ -9,5 +9,6 @@ and librdkafka is told so by UNSTABLE_OFFSET_COMMIT on each partition, after whi
 
 **Tests.** `test_librdkafka_outlasts_a_coordinator_whose_catalog_is_behind`, `librdkafka_is_told_to_wait_for_offsets_in_the_way_that_it_always_repeats`.
 
-**What is left.** The first test still fails often for a topic that the copy lacks, and rarely for any other, and is marked so: librdkafka [drops a coordinator that another broker does not know](a-coordinator-that-others-do-not-know.md).
-With `isolation.level=read_uncommitted` librdkafka's request is like its admin client's, so for a topic that the copy lacks its application can still see 14, though [it then asks again](an-unstable-offset-taken-for-none.md).
+The first also showed that librdkafka [drops a coordinator that another broker does not know](a-coordinator-that-others-do-not-know.md).
+
+**What is left.** With `isolation.level=read_uncommitted` librdkafka's request is like its admin client's, so for a topic that the copy lacks its application can still see 14, though [it then asks again](an-unstable-offset-taken-for-none.md).

@@ -97,7 +97,7 @@ impl Acceptor {
         tokio::spawn(acceptor.clone().watch_evictions());
         tokio::spawn(acceptor.clone().hang_up_when_told());
         tokio::spawn(acceptor.clone().hang_up_on_deleted_users());
-        tokio::spawn(silent_peers::probe_while_cut_off(acceptor.node.clone()));
+        tokio::spawn(silent_peers::probe_while_in_doubt(acceptor.node.clone()));
         try_join_all(ports.into_iter().map(|port| acceptor.clone().accept_on(port))).await.map(drop)
     }
 

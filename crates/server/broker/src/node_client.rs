@@ -135,7 +135,7 @@ impl Backend for NodeClient {
     }
 
     fn probed(&self, silent: BrokerId) -> Probed {
-        self.shared.node.probed.borrow().get(&silent).copied().unwrap_or(Probed::Down)
+        self.shared.node.probed.borrow().get(&silent).copied().unwrap_or(Probed::NotYet)
     }
 
     fn received(&self, not_before: Option<Instant>) -> Received {

@@ -23,7 +23,7 @@ pub(crate) struct NodeHandle {
     pub clock: Clock,
     pub views: watch::Receiver<Arc<View>>,
     pub versions: Versions,
-    /// Empty unless this broker is cut off. See `silent_peers`.
+    /// Empty unless this broker is cut off, or knows no leader of a shard. See `silent_peers`.
     pub probed: watch::Sender<BTreeMap<BrokerId, Probed>>,
     /// Why this broker must not join its peers. The process then ends.
     pub unsupported: watch::Sender<Option<String>>,

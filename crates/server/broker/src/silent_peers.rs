@@ -1,5 +1,6 @@
 //! A broker that is cut off tries its peers' ports for clients, to tell whether they are simply down.
 //! Then its clients have nowhere to go, and some would end if they were sent away.
+//! So does one that knows no leader of a shard, since clients may have found one among those peers.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -17,6 +18,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 use weir_catalog::Address;
 use weir_kafka::Probed;
+use weir_node::View;
 
 use crate::node_handle::NodeHandle;
 use crate::security::cryptography;
@@ -26,12 +28,16 @@ const AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// Version 0 of the request, which needs no login.
 const API_VERSIONS: &[u8] = &[0, 0, 0, 10, 0, 18, 0, 0, 0, 0, 0, 0, 0, 0];
 
-pub(crate) async fn probe_while_cut_off(node: NodeHandle) {
+pub(crate) async fn probe_while_in_doubt(node: NodeHandle) {
+    let is_in_doubt = |view: &View| {
+        let mut shards = view.catalog.shards().keys();
+        view.is_cut_off(node.me) || shards.any(|&it| view.may_lead_unheard(it).next().is_some())
+    };
     loop {
-        if !node.view().is_cut_off(node.me) {
+        if !is_in_doubt(&node.view()) {
             node.probed.send_replace(BTreeMap::new());
         }
-        let view = node.wait_for(|view| view.is_cut_off(node.me)).await;
+        let view = node.wait_for(is_in_doubt).await;
         let silent = view.catalog.brokers().iter().filter(|&(&id, _)| !view.is_up(id));
         let probes = silent.map(|(&id, it)| probe(&it.kafka).map(move |found| (id, found)));
         let probes = join_all(probes);

@@ -17,6 +17,8 @@ pub struct ConnectionId(pub u64);
 /// What was found at another broker's port for clients. The later, the likelier it is to serve them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Probed {
+    /// It has just fallen silent, and its first probe has not ended.
+    NotYet,
     Down,
     /// Its machine is off, or this port is behind a cut too.
     Unreachable,
@@ -49,7 +51,7 @@ pub trait Backend: 'static {
 
     fn wall(&self) -> Timestamp;
 
-    /// Of a broker that this one is cut off from.
+    /// Of a broker that this one does not hear, while it is cut off or knows no leader of a shard.
     fn probed(&self, _silent: BrokerId) -> Probed {
         Probed::Running
     }

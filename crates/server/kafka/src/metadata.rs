@@ -23,6 +23,7 @@ use crate::codec::{LONGEST_TOPIC_NAME, Writer};
 use crate::codes::{self, Code};
 use crate::names::{self, topic_by_uuid, topic_uuid};
 use crate::quirks::stranded::{leader_to_try, may_lead};
+use crate::quirks::unheard_coordinators;
 use crate::response::{Response, finish};
 use crate::{Backend, Closed, Listener, leaders};
 
@@ -79,7 +80,8 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
         another_to_try: &|shard| guess.filter(|_| !may_lead(call.wire, &view, shard).is_empty()),
         shards: BTreeMap::new(),
     };
-    answer.cluster(me, leaders::controller(call.wire, &view, &call.client.listener));
+    let controller = leaders::controller(call.wire, &view, &call.client.listener);
+    answer.cluster(me, controller, &unheard_coordinators::of_any_shard(call.wire, &view));
     match asked {
         None => {
             let can_see = |name| call.client.can(&view, Operation::Describe, Resource::Topic(name));
@@ -200,13 +202,14 @@ struct EncodedShard {
 }
 
 impl Answer<'_> {
-    fn cluster(&mut self, me: BrokerId, controller: BrokerId) {
+    fn cluster(&mut self, me: BrokerId, controller: BrokerId, may_coordinate: &[BrokerId]) {
         let Self { writer, version, view, listener, .. } = self;
         if *version >= 3 {
             writer.i32(0); // Throttle time.
         }
         // The librdkafka that needs lingering speaks v12. KafkaJS, at v6, is stalled by it.
-        let lingers = |id| *version >= 12 && view.lingering.contains(&id);
+        let lingers =
+            |id| *version >= 12 && (view.lingering.contains(&id) || may_coordinate.contains(&id));
         // Clients forget whoever is not listed, and would then have only this broker to ask.
         let is_cut_off = view.is_cut_off(me);
         let is_heard_of = |id| view.hearsay.values().any(|leader| leader.broker == id);

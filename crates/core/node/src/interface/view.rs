@@ -237,6 +237,13 @@ impl View {
         self.hearsay.get(&log).copied().filter(|_| self.leader(shard).is_none())
     }
 
+    /// The shard's replicas that this broker does not hear, unless it knows who leads.
+    pub fn may_lead_unheard(&self, shard: ShardId) -> impl Iterator<Item = BrokerId> {
+        let is_led = self.leader(shard).is_some_and(|it| self.is_up(it.broker))
+            || self.leader_by_hearsay(shard).is_some();
+        self.replicas(shard).iter().copied().filter(move |&it| !is_led && !self.is_up(it))
+    }
+
     pub(crate) fn leader_of(&self, log: LogId) -> Option<Leader> {
         let report = self.logs.get(&log)?;
         Some(Leader { broker: report.leader?, term: report.term })

@@ -7,6 +7,7 @@
 //! | `kafkajs` | KafkaJS | skip records after it seeks back, report a reset that was refused, or keep to a follower that refuses it |
 //! | `stranded` | most | ask a broker that is cut off who leads, and never another |
 //! | `pipelining` | sarama, KafkaJS | fail sends or write duplicates, if refused by a partition that does not know it |
+//! | `unheard_coordinators` | librdkafka | leave partitions unread, if another broker denies its coordinator |
 //! | `unstable_offsets` | librdkafka | leave partitions unread, if told that its coordinator is loading or has moved |
 
 pub mod gaps;
@@ -14,4 +15,5 @@ pub mod hang_ups;
 pub mod kafkajs;
 pub mod pipelining;
 pub mod stranded;
+pub mod unheard_coordinators;
 pub mod unstable_offsets;

@@ -21,4 +21,5 @@ mod racks;
 mod security;
 mod stranded;
 mod tables;
+mod unheard_coordinators;
 mod versions;
