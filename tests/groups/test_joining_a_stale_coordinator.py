@@ -12,27 +12,9 @@ from kits import any_request as wire
 from kits.single_links import SMALL, between, relays_between, take_the_catalog_from, within
 from traffic import Topic
 
-# A broker on the other side of the cut knows no coordinator, and librdkafka then drops the one that it has.
-LOSES_IT = pytest.mark.xfail(
-    strict=False,
-    raises=AssertionError,
-    reason="librdkafka gives up offsets that it waits for if it loses its coordinator after its assignment has changed",
-)
-# With an older topic that is rare, and any other error fails the test.
-RARELY_LOSES_IT = pytest.mark.xfail(
-    strict=False,
-    raises=pytest.RaisesExc(AssertionError, match="the application saw Failed to fetch committed offsets.*Broker transport failure"),
-    reason=LOSES_IT.kwargs["reason"],
-)
-
 
 @pytest.mark.parametrize(
-    ("reads", "isolation"),
-    [
-        pytest.param("older", "read_committed", marks=RARELY_LOSES_IT),
-        pytest.param("older", "read_uncommitted", marks=RARELY_LOSES_IT),
-        pytest.param("newer", "read_committed", marks=LOSES_IT),
-    ],
+    ("reads", "isolation"), [("older", "read_committed"), ("older", "read_uncommitted"), ("newer", "read_committed")]
 )
 def test_librdkafka_outlasts_a_coordinator_whose_catalog_is_behind(start_cluster, ports, reads, isolation):
     cluster = start_cluster(brokers=5, shards=5, settings=SMALL)
@@ -118,6 +100,5 @@ def test_librdkafka_skips_no_record_for_having_been_told_to_wait(start_cluster, 
                 for partition in topic.partitions:
                     consumer.incremental_assign([TopicPartition(topic.name, partition)])
                     poll(), poll()
-        # Now and then it loses its coordinator. It then says so and reads nothing, which is the known issue above.
-        is_over = lambda: poll() or len(read) == topic.count() or any("transport failure" in it for it in errors)
+        is_over = lambda: poll() or len(read) == topic.count()
         assert within(30, is_over), f"it has read {len(read)} of {topic.count()} records, and saw {errors or 'no error'}"
