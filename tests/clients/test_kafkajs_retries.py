@@ -18,6 +18,7 @@ pytestmark = pytest.mark.weir_only
 
 TOPIC = "scans"
 TICK = [{"value": "tick", "partition": 0}]
+IN_DOUBT = "KafkaJSProtocolError: The broker received a duplicate sequence number"
 
 
 class Scene:
@@ -29,8 +30,11 @@ class Scene:
     def begin(self, messages):
         print(json.dumps(messages), file=self.producer.stdin, flush=True)
 
+    def outcome(self):
+        return self.producer.stdout.readline().strip()
+
     def await_acknowledgements(self, count=1):
-        assert [self.producer.stdout.readline().strip() for _ in range(count)] == ["acknowledged"] * count
+        assert [self.outcome() for _ in range(count)] == ["acknowledged"] * count
 
     def send(self, messages):
         self.begin(messages)
@@ -126,14 +130,7 @@ def test_kafkajs_does_not_run_out_of_retries_while_the_old_leader_has_a_send(sta
     assert scene.stored() == {"tick": 4}
 
 
-LIKE_A_RETRY = pytest.mark.xfail(
-    strict=False,
-    raises=pytest.RaisesExc(AssertionError, match="is not stored"),
-    reason="it is the very request that a retry after a lost answer would be",
-)
-
-
-@pytest.mark.parametrize("connection", ["kept", *(pytest.param(it, marks=LIKE_A_RETRY) for it in ["broken", "left"])])
+@pytest.mark.parametrize("connection", ["kept", "broken", "left"])
 def test_kafkajs_loses_no_record_that_it_sends_under_the_sequence_of_a_like_one(start_scene, connection):
     scene = start_scene(brokers=3, first_retry_ms=5000)
     old = scene.begin_and_lose("answer", [{"value": "tock", "partition": 0}])
@@ -147,18 +144,30 @@ def test_kafkajs_loses_no_record_that_it_sends_under_the_sequence_of_a_like_one(
     # It takes back one sequence number, and gives that to a new send before it retries the old one.
     time.sleep(1)
     scene.begin(TICK)
-    scene.await_acknowledgements(2)
+    outcomes = [scene.outcome(), scene.outcome()]
+    if connection != "kept" and IN_DOUBT in outcomes:
+        # It is the very request that a retry would be. The application is told so, and sends it again.
+        outcomes.remove(IN_DOUBT)
+        scene.send(TICK)
+    assert set(outcomes) == {"acknowledged"}
     assert scene.stored()["tick"] == 3, "an acknowledged record is not stored"
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="the send failed"),
+    reason="to acknowledge it could lose a record",
+)
 def test_a_retry_of_kafkajs_is_stored_once_at_a_new_leader(start_scene):
-    """Its requests at that leader are just those of the send that is lost above, once its connection is broken."""
+    """Its requests at that leader are just those of the new send above, once its connection is broken."""
     scene = start_scene(brokers=3)
     scene.send([{"value": "tock", "partition": 0}])
     scene.move_to_another_leader()
     scene.begin_and_lose("answer", TICK).hang_up()
-    scene.await_acknowledgements()
+    outcome = scene.outcome()
     assert scene.stored() == {"tick": 2, "tock": 1}
+    assert outcome in ("acknowledged", IN_DOUBT)
+    assert outcome == "acknowledged", "the send failed"
 
 
 @pytest.mark.xfail(
