@@ -315,7 +315,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A duplicate was acknowledged with the retry's time](the-time-of-a-duplicate.md).
 - [A retry whose records had other times was stored twice](a-retry-with-other-times.md).
 - [KafkaJS lost a record to a like one that had overtaken it](kafkajs-overtakes-at-a-new-leader.md).
-- [KafkaJS lost a record under the numbers of an acknowledged one, or ran out of retries](kafkajs-reuses-acknowledged-numbers.md). And what no broker can fix.
+- [KafkaJS lost a record under the numbers of an acknowledged one, or ran out of retries](kafkajs-reuses-acknowledged-numbers.md). And when its retry must be refused.
 - [One skipped batch cost KafkaJS its idempotence for good](kafkajs-skipped-once.md).
 - [KafkaJS with an id from before the upgrade was refused for good](kafkajs-with-an-old-id.md).
 - [A partition with over 8,192 producers could not be moved](moving-many-producers.md).

@@ -17,20 +17,32 @@ And if A had never arrived, B was [asked to retry](kafkajs-overtakes-at-a-new-le
 **Cost.** After either sign a true retry is stored twice. A producer that awaits each send meets that only if an answer takes longer than its timeout, on a connection that survives, while the leader is new.
 Every fingerprint gives two of its 32 bits to the signs. A connection of KafkaJS's remembers a number for each partition, up to 4,096.
 
-## What no broker can fix
+## Where there is no sign
 
-In each row, the brokers get the same requests on the same connections, and write the same answers. They cannot know which answers arrived.
+**How it showed.** C was still lost if the connection that had acknowledged B was broken, or the leader changed again.
 
-| what the brokers see | it may be | or it may be | Weir |
-|---|---|---|---|
-| A at the old leader. B at the new one, whose connection then breaks. B's bytes again, on a new connection. | B's retry. It must be dropped. | C, as above. It must be stored. | drops it |
-| A batch in partition 0, and a broken connection. The same record in partition 1, under that one's next sequence. | A retry, for which the partitioner has chosen anew. | A second send, after the first was acknowledged. | stores it |
-| InitProducerId v1, and then Produce v7 with leader epoch 0 and a gap, or old numbers. | KafkaJS, which never sends the missing numbers and so would be refused for good. | Another client, which expects error 45. | stores it |
+**Cause.** The brokers see A at the old leader, B at the new one, and B's bytes again on another connection. That is B's retry if B's answer was lost, and C if A's was. They cannot know which answer arrived.
+To drop it loses C, and to store it repeats B.
 
-So in each row one of two histories breaks a promise, whatever the broker does. The first row's are `test_a_retry_of_kafkajs_is_stored_once_at_a_new_leader` and the `[broken]` case of the test above. The second row has `test_a_retry_that_kafkajs_sends_to_another_partition_is_stored_once`.
+**Fix.** It is neither dropped nor stored, but refused with DUPLICATE_SEQUENCE_NUMBER, at which KafkaJS fails the send. A retriable code would not do: the same request would come again, for ever if A is like B too.
 
-Only there can the choice lose a record. It takes overlapping sends, two like batches in a row, a change of leader, a lost answer, and then a fault on the other connection or a second change of leader (the case `[left]`). A third leader cannot know that B's answer arrived either. The other choice was reasoned about and rejected:
-to be sure, every repeat within ten minutes of a change of leader would have to be stored. KafkaJS repeats a whole request when one partition of it has a new leader, so rolling restarts would give duplicates to producers that await each send.
+KafkaJS's next number is the count of its records that are acknowledged or in flight. So it comes back to an acknowledged batch only if another was in flight, at another broker, when that one was numbered.
+A partition therefore remembers whether each batch was stored within ten minutes of a change of leader. The doubt stays with the batch, since C may come at any time.
+
+| a batch like a stored one | is |
+|---|---|
+| which is not in doubt | a duplicate. So is the retry after a first failover. |
+| whose request this connection saw fail, for another partition's sake | a duplicate. That is the usual retry in a rolling restart. |
+| which this connection acknowledged, or refused as in doubt | stored. So an application that sends it again gets through. |
+| any other | refused |
+
+**Tests.** The `[broken]` and `[left]` cases of the test above, `a_batch_that_a_new_leader_stored_stays_in_doubt_under_later_ones_and_in_a_checkpoint` and `a_batch_that_comes_again_says_what_its_connection_was_told`.
+
+**Cost.** A true retry of a batch in doubt fails, though the batch is stored once. That takes a lost answer, or a second failover, within ten minutes of a change of leader. The last assertion of
+`test_a_retry_of_kafkajs_is_stored_once_at_a_new_leader` is expected to fail. To store such a retry instead would have repeated records in silence, for producers that await each send too.
+
+**What is left.** KafkaJS can also have a batch at another broker with no change of leader, if a broker that is cut off has [guessed wrong](kafkajs-and-a-guessed-leader.md), or if its `requestTimeout` is over ten minutes.
+`no_like_batch_is_lost_if_a_retry_was_at_a_broker_that_never_led` is expected to fail. The true leader then sees just what it sees of any lost answer.
 
 **Kafka, as a control,** on one broker. The real KafkaJS had its record stored twice, as in the second row. Of batches that were made by hand, one under a stored batch's numbers was acknowledged and dropped,
 even on the same connection and even with other records. A gap got 45.

@@ -73,6 +73,9 @@ pub enum Refusal {
     /// The batch starts before the producer's next, but is not one that the shard remembers, or has
     /// other records than that one.
     StaleSequence,
+    /// The batch is like a stored one, but its producer reuses sequences, and may have sent it as
+    /// another. To acknowledge it could lose it, and to store it could repeat the first.
+    MayBeNoRetry,
     /// The batch is not the first of its producer, which is new here or has been forgotten. It is
     /// taken if it is sent again with none before it.
     UnknownProducer,
@@ -110,7 +113,9 @@ impl Refusal {
             Self::CatchingUp => "catching_up",
             Self::UnknownPartition => "unknown_partition",
             Self::OutOfRange => "out_of_range",
-            Self::OutOfOrder | Self::Overtaking | Self::StaleSequence => "out_of_order",
+            Self::OutOfOrder | Self::Overtaking | Self::StaleSequence | Self::MayBeNoRetry => {
+                "out_of_order"
+            }
             Self::UnknownProducer => "unknown_producer",
             Self::StaleProducerEpoch => "stale_producer_epoch",
         }

@@ -87,7 +87,8 @@ impl Batch {
 /// broker write anew for each attempt, and compressed bytes, which may differ when they are made again.
 /// The records' own times are left out too, since a client may date a record when it builds the attempt.
 ///
-/// The last two bits are no part of the hash. They take the batch's [`Reuse`] to every replica.
+/// The last two bits are no part of the hash. They take the batch's [`Reuse`] to every replica. In a
+/// batch that a partition remembers, they say instead whether its numbers may be reused once acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Fingerprint(pub NonZeroU32);
 
@@ -95,7 +96,9 @@ pub struct Fingerprint(pub NonZeroU32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reuse {
     Possible = 0b01,
-    /// A batch with these numbers has been acknowledged on the same connection.
+    /// The same connection's last request had a batch with these numbers stored, and failed all the same.
+    OfFailed = 0b10,
+    /// The same connection has been told that a batch with these numbers is stored.
     OfAcknowledged = 0b11,
 }
 
@@ -123,9 +126,23 @@ impl Fingerprint {
 
     #[inline]
     pub fn reuse(self) -> Option<Reuse> {
-        [Reuse::Possible, Reuse::OfAcknowledged]
+        [Reuse::Possible, Reuse::OfFailed, Reuse::OfAcknowledged]
             .into_iter()
             .find(|&it| it as u32 == self.0.get() & Self::REUSE)
+    }
+
+    /// As a partition remembers it.
+    #[must_use]
+    #[inline]
+    pub fn remembered(self, is_in_doubt: bool) -> Self {
+        let Some(_) = self.reuse() else { return self };
+        let hash = NonZeroU32::new(self.0.get() & !Self::REUSE).unwrap_or(NonZeroU32::MIN);
+        Self(hash).noting(Some(if is_in_doubt { Reuse::OfAcknowledged } else { Reuse::Possible }))
+    }
+
+    /// Of one that is [`remembered`](Self::remembered).
+    pub fn is_in_doubt(self) -> bool {
+        self.reuse() == Some(Reuse::OfAcknowledged)
     }
 
     /// What a batch with this fingerprint and this id is judged by.

@@ -79,6 +79,9 @@ pub fn produce(refusal: Refusal) -> (Code, Option<&'static str>) {
         Refusal::UnknownPartition => (Code::UnknownTopicOrPartition, None),
         Refusal::OutOfRange => (Code::OffsetOutOfRange, None),
         Refusal::OutOfOrder | Refusal::StaleSequence => (Code::OutOfOrderSequenceNumber, None),
+        // KafkaJS fails the send at this one. A client that was only taken for it reuses no sequence,
+        // and rightly reads it as "stored".
+        Refusal::MayBeNoRetry => (Code::DuplicateSequenceNumber, None),
         // UNKNOWN_PRODUCER_ID ends aiokafka and can end librdkafka. Every client retries this one,
         // and franz-go does not first wait for new metadata, as it does after NOT_ENOUGH_REPLICAS.
         Refusal::UnknownProducer => (
@@ -134,6 +137,7 @@ macro_rules! about_producers {
         Refusal::OutOfOrder
             | Refusal::Overtaking
             | Refusal::StaleSequence
+            | Refusal::MayBeNoRetry
             | Refusal::TooLarge
             | Refusal::UnknownProducer
             | Refusal::StaleProducerEpoch

@@ -4,7 +4,7 @@ use weir_catalog::TimestampType;
 use weir_node::{Appended, Refusal};
 use weir_types::{BatchView, Offset, PartitionId, Timestamp};
 
-use super::{Part, Produce, TOPIC_IDS_FROM, Valid};
+use super::{Part, Produce, TOPIC_IDS_FROM};
 use crate::api::Api;
 use crate::call::Client;
 use crate::codec::{Writer, put_size};
@@ -91,14 +91,22 @@ impl Produce {
     }
 
     fn note_acknowledgements(&self, results: &[Result<Appended, Refusal>], client: &Client) {
-        if results.len() < self.parts.len() || results.iter().any(Result::is_err) {
-            return;
-        }
-        for part in &self.parts {
-            if let Ok(Valid { topic, is_from_kafkajs: true, .. }) = part.validity {
-                let to = PartitionId::new(topic, part.index.cast_unsigned());
-                client.acknowledged.note(to, &self.frame.bytes[part.batch.clone()]);
-            }
+        // KafkaJS goes by the first error alone, and sends everything again if that is retriable.
+        let all_are_valid = results.len() == self.parts.len();
+        let first_refusal = results.iter().find_map(|it| it.err());
+        let valid = self.parts.iter().filter_map(|part| Some((part, part.validity.ok()?)));
+        for ((part, valid), result) in valid.zip(results).filter(|((_, it), _)| it.is_from_kafkajs)
+        {
+            let is_told = match result {
+                Ok(_) => all_are_valid && first_refusal.is_none(),
+                // The send fails. What the application sends next is another, however like it is.
+                Err(Refusal::MayBeNoRetry) if all_are_valid && first_refusal == result.err() => {
+                    true
+                }
+                Err(_) => continue,
+            };
+            let to = PartitionId::new(valid.topic, part.index.cast_unsigned());
+            client.acknowledged.note(to, &self.frame.bytes[part.batch.clone()], is_told);
         }
     }
 

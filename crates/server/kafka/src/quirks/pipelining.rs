@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 
 use kafka_protocol::messages::{ApiVersionsRequest, InitProducerIdRequest};
 use weir_catalog::Catalog;
-use weir_types::{BatchView, PartitionId, Pipelining, Reuse};
+use weir_types::{BatchView, PartitionId, Pipelining, Reuse, Sequence};
 
 /// KafkaJS stops at this version of Produce.
 const KAFKAJS_PRODUCE: i16 = 7;
@@ -46,29 +46,39 @@ pub fn reuse(
     if id.pipelining() != Pipelining::ReusesSequences && !catalog.is_old_producer(id) {
         return None;
     }
-    let is_acknowledged = acknowledged.0.borrow().get(&to) > Some(&sequence.first);
-    Some(if is_acknowledged { Reuse::OfAcknowledged } else { Reuse::Possible })
+    Some(match acknowledged.0.borrow().get(&to) {
+        Some(&Told::StoredUpTo(end)) if end > sequence.first => Reuse::OfAcknowledged,
+        Some(&Told::FailedAt(first)) if first == sequence.first => Reuse::OfFailed,
+        _ => Reuse::Possible,
+    })
 }
 
-/// For each partition, the sequence number after the last that KafkaJS was told is stored. Each of its
-/// producers has connections of its own.
+/// For each partition, what KafkaJS was told of its last batch that is stored. Each of its producers has
+/// connections of its own.
 #[derive(Default)]
-pub struct Acknowledged(RefCell<BTreeMap<PartitionId, i32>>);
+pub struct Acknowledged(RefCell<BTreeMap<PartitionId, Told>>);
+
+enum Told {
+    StoredUpTo(i32),
+    /// Another part of its request was refused, and KafkaJS then takes all of it for failed.
+    FailedAt(i32),
+}
 
 impl Acknowledged {
-    /// Only for a request that has succeeded as a whole. KafkaJS sends all of any other again.
-    pub fn note(&self, to: PartitionId, batch: &[u8]) {
+    /// Only for a batch that is stored. `is_told` is whether KafkaJS will learn that from the answer.
+    pub fn note(&self, to: PartitionId, batch: &[u8], is_told: bool) {
         let Some(batch) = BatchView::first_of(batch) else { return };
-        let Some(sequence) = batch.sequence() else { return };
-        let mut ends = self.0.borrow_mut();
-        if ends.len() < MOST_PARTITIONS || ends.contains_key(&to) {
-            ends.insert(to, sequence.first.saturating_add_unsigned(batch.record_count()));
+        let Some(Sequence { first, .. }) = batch.sequence() else { return };
+        let end = first.saturating_add_unsigned(batch.record_count());
+        let mut all = self.0.borrow_mut();
+        if all.len() < MOST_PARTITIONS || all.contains_key(&to) {
+            all.insert(to, if is_told { Told::StoredUpTo(end) } else { Told::FailedAt(first) });
         }
     }
 
     /// A tree's nodes are about half full.
     pub fn bytes(&self) -> usize {
-        self.0.borrow().len() * 2 * size_of::<(PartitionId, i32)>()
+        self.0.borrow().len() * 2 * size_of::<(PartitionId, Told)>()
     }
 }
 

@@ -18,6 +18,7 @@ mod offsets;
 mod pauses;
 mod produce;
 mod racks;
+mod reused_sequences;
 mod security;
 mod stranded;
 mod tables;

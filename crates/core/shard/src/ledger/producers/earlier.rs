@@ -11,7 +11,7 @@ use std::sync::Arc;
 use weir_types::{Offset, ProducerId, Sequence, UNSEALED_OFFSET_LIMIT};
 
 use super::Uptime;
-use super::producer::{Content, Producer, Table, newest_to_evict, retain};
+use super::producer::{Content, FirstCopy, Producer, Table, newest_to_evict, retain};
 
 /// Every duplicate is looked for under each of them.
 const MOST_LEADERS: usize = 32;
@@ -32,9 +32,9 @@ pub(crate) struct Snapshot {
 }
 
 impl Snapshot {
-    pub fn find(&self, batch: Sequence, content: Content) -> Option<(Offset, i32)> {
-        let (base, earlier_by) = self.before.get(&batch.producer)?.find(batch, content)?;
-        Some((moved(base, &self.moved_from), earlier_by))
+    pub fn find(&self, batch: Sequence, content: Content) -> Option<FirstCopy> {
+        let copy = self.before.get(&batch.producer)?.find(batch, content)?;
+        Some(FirstCopy { base: moved(copy.base, &self.moved_from), ..copy })
     }
 
     pub fn keep_batches(&mut self, is_kept: impl Fn(Offset) -> bool) {
@@ -81,7 +81,7 @@ impl EarlierLeaders {
         true
     }
 
-    pub fn find(&self, batch: Sequence, content: Content) -> Option<(Offset, i32)> {
+    pub fn find(&self, batch: Sequence, content: Content) -> Option<FirstCopy> {
         self.0.iter().find_map(|change| change.find(batch, content))
     }
 

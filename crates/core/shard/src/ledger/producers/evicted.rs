@@ -12,7 +12,7 @@ use weir_types::{Offset, ProducerId, Sequence};
 
 use super::Uptime;
 use super::earlier::Snapshot;
-use super::producer::{Content, Producer};
+use super::producer::{Content, FirstCopy, Producer};
 
 /// A generation takes rows for so many seconds, or until it has its part of all that are allowed.
 /// Every batch of an unknown producer is looked for in each.
@@ -38,7 +38,7 @@ impl Evicted {
         self.keep_only(most);
     }
 
-    pub fn find(&self, batch: Sequence, content: Content) -> Option<(Offset, i32)> {
+    pub fn find(&self, batch: Sequence, content: Content) -> Option<FirstCopy> {
         self.0.iter().find_map(|generation| generation.find(batch, content))
     }
 

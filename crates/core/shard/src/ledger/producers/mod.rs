@@ -32,7 +32,8 @@ use self::earlier::EarlierLeaders;
 use self::evicted::Evicted;
 use self::gaps::Gaps;
 pub(crate) use self::producer::precedes;
-use self::producer::{Age, Content, Producer, Table, newest_to_evict, retain};
+use self::producer::{Age, Content, FirstCopy, Producer, Table, newest_to_evict, retain};
+use self::reuse::remembered;
 use super::LONGEST_AGE;
 use super::eviction::Rows;
 use crate::Refusal;
@@ -100,7 +101,7 @@ impl Producers {
             && (producer.epoch, producer.next) == (batch.epoch, batch.first)
             && Some(producer.base) >= self.leader_began
         {
-            producer.remember(content, base, now);
+            producer.remember(remembered(content, &self.earlier), base, now);
             // Were it evicted, a gap that has closed would pass for a batch that it has yet to send again.
             if self.gaps.len() > 0 && content.fingerprint.is_some() {
                 self.passed_over(batch.producer, rows);
@@ -127,7 +128,7 @@ impl Producers {
         {
             self.earlier.keep(id, producer, now);
             self.gaps.remove(id);
-            producer.remember(content, base, now);
+            producer.remember(remembered(content, &self.earlier), base, now);
             return SequenceCheck::New;
         }
         // Before cluster version 4 an id said nothing of its producer, and a batch had no fingerprint.
@@ -138,8 +139,8 @@ impl Producers {
         {
             return self.admit_with_reuse(batch, content, base, now);
         }
-        if let Some(duplicate) = self.find(batch, content) {
-            return duplicate;
+        if let Some(copy) = self.find(batch, content) {
+            return SequenceCheck::Duplicate(copy.base, copy.earlier_by);
         }
         let is_unknown = known.is_none();
         let refusal = match known {
@@ -178,12 +179,11 @@ impl Producers {
         snapshots.filter_map(|it| it.before.get(&batch.producer)).any(|row| row.lacks(batch))
     }
 
-    fn find(&self, batch: Sequence, content: Content) -> Option<SequenceCheck> {
+    fn find(&self, batch: Sequence, content: Content) -> Option<FirstCopy> {
         let recent = self.known.get(&batch.producer).and_then(|it| it.find(batch, content));
-        let (base, earlier_by) = recent
+        recent
             .or_else(|| self.earlier.find(batch, content))
-            .or_else(|| self.evicted.find(batch, content))?;
-        Some(SequenceCheck::Duplicate(base, earlier_by))
+            .or_else(|| self.evicted.find(batch, content))
     }
 
     /// Whether a producer that is not known has shown that it will send nothing before this batch.

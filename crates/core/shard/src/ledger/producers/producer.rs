@@ -82,6 +82,16 @@ pub(crate) struct Producer {
     pub steps_back: [u32; REMEMBERED - 1],
 }
 
+/// A stored batch that has the sequence and the records of a later one.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct FirstCopy {
+    pub base: Offset,
+    /// How many milliseconds earlier the broker dated it.
+    pub earlier_by: i32,
+    /// The later one need not be its retry. See `reuse`.
+    pub is_in_doubt: bool,
+}
+
 #[derive(Clone, Copy, Debug)]
 struct Written {
     first: i32,
@@ -144,15 +154,19 @@ impl Producer {
         u32::from(self.overlaps_for).saturating_sub(now.0.saturating_sub(self.last_seen.0)) as u16
     }
 
-    /// Where this very batch went, if it is one of the last five, and how many milliseconds earlier
-    /// the broker dated it then. No batch of a producer whose sends overlap is known to be the same.
-    pub fn find(&self, batch: Sequence, content: Content) -> Option<(Offset, i32)> {
+    /// This very batch, if it is one of the last five. No batch of a producer whose sends overlap is
+    /// known to be the same.
+    pub fn find(&self, batch: Sequence, content: Content) -> Option<FirstCopy> {
         let is_same = |it: &Written| it.first == batch.first && it.content.is_same_as(content);
         let copy = self
             .recent()
             .find(is_same)
             .filter(|_| self.epoch == batch.epoch && self.overlaps_for == 0)?;
-        Some((copy.base, copy.content.millis_before(content)))
+        Some(FirstCopy {
+            base: copy.base,
+            earlier_by: copy.content.millis_before(content),
+            is_in_doubt: copy.content.fingerprint.is_some_and(Fingerprint::is_in_doubt),
+        })
     }
 
     /// Whether a restore lost this batch, but kept a later one.

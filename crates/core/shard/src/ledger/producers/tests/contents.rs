@@ -4,6 +4,8 @@ use weir_types::{Reuse, Timestamp};
 
 use super::*;
 
+const IN_DOUBT: SequenceCheck = Refused(Refusal::MayBeNoRetry);
+
 impl Partition {
     fn of(pipelining: Pipelining) -> Self {
         Self { id: ProducerId(7).issue(pipelining, None).0, ..Self::default() }
@@ -83,7 +85,49 @@ fn acknowledged_numbers_that_come_again_are_a_retry_only_if_no_other_leader_can_
     assert_eq!([partition.says(0, "a"), again(&mut partition, 0)], [New, duplicate(Offset(0))]);
     partition.change_leader();
     assert_eq!([partition.says(1, "a"), again(&mut partition, 1)], [New; 2]);
-    assert_eq!(partition.says(1, "a"), duplicate(Offset(2)), "a retry on another connection");
+    assert_eq!(partition.says(1, "a"), IN_DOUBT, "it may be a retry on another connection");
+}
+
+#[test]
+fn a_batch_that_a_new_leader_stored_stays_in_doubt_under_later_ones_and_in_a_checkpoint() {
+    let mut partition = Partition::of(Pipelining::ReusesSequences);
+    assert_eq!(partition.says(0, "a"), New);
+    partition.change_leader();
+    assert_eq!(partition.says(0, "a"), duplicate(Offset(0)), "nothing was in flight before it");
+    assert_eq!([1, 2, 2].map(|first| partition.says(first, "a")), [New, New, IN_DOUBT]);
+    partition.change_leader();
+    partition.wait(RETRIES_LAST + 1);
+    partition.producers =
+        weir_types::format::decode(&weir_types::format::encode(&partition.producers)).unwrap();
+    assert_eq!([1, 2].map(|first| partition.says(first, "a")), [IN_DOUBT; 2]);
+    assert_eq!([3, 3].map(|first| partition.says(first, "a")), [New, duplicate(Offset(3))]);
+}
+
+#[test]
+fn so_does_the_first_that_it_sees_of_a_producer() {
+    let mut partition = Partition::of(Pipelining::ReusesSequences);
+    partition.change_leader();
+    assert_eq!([1, 1].map(|first| partition.says(first, "a")), [New, IN_DOUBT]);
+}
+
+#[test]
+fn a_batch_in_doubt_has_its_retry_known_if_this_leader_saw_its_request_fail() {
+    let mut partition = Partition::of(Pipelining::ReusesSequences);
+    let again = |it: &mut Partition| it.says_with(Some(Reuse::OfFailed), 0, "a");
+    partition.change_leader();
+    assert_eq!([partition.says(0, "a"), again(&mut partition)], [New, duplicate(Offset(0))]);
+    partition.change_leader();
+    assert_eq!(again(&mut partition), IN_DOUBT);
+}
+
+#[test]
+#[should_panic(expected = "it is lost")] // A known issue.
+fn no_like_batch_is_lost_if_a_retry_was_at_a_broker_that_never_led() {
+    let mut partition = Partition::of(Pipelining::ReusesSequences);
+    // The first one's answer is lost, and its retry is at another broker while the second is acknowledged.
+    assert_eq!([partition.says(0, "a"), partition.says(1, "b")], [New; 2]);
+    // That retry fails. A new send gets the last number, and a new connection.
+    assert_ne!(partition.says(1, "b"), duplicate(Offset(1)), "it is lost");
 }
 
 #[test]
