@@ -81,7 +81,7 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
         shards: BTreeMap::new(),
     };
     let controller = leaders::controller(call.wire, &view, &call.client.listener);
-    answer.cluster(me, controller, &unheard_coordinators::of_any_shard(call.wire, &view));
+    answer.cluster(me, controller, &unheard_coordinators::to_list(call.wire, &view));
     match asked {
         None => {
             let can_see = |name| call.client.can(&view, Operation::Describe, Resource::Topic(name));

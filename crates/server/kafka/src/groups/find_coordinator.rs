@@ -5,12 +5,10 @@ use kafka_protocol::messages::{FindCoordinatorRequest, FindCoordinatorResponse};
 use kafka_protocol::protocol::StrBytes;
 use weir_access::{Operation, Resource};
 use weir_node::View;
-use weir_types::ShardId;
 
 use super::each_group;
 use crate::call::{Call, text};
 use crate::codes::{self, Code};
-use crate::quirks::pipelining::Software;
 use crate::quirks::stranded::coordinator_to_try;
 use crate::quirks::unheard_coordinators;
 use crate::{Backend, leaders};
@@ -50,8 +48,8 @@ fn coordinator<B: Backend>(call: &Call<B>, view: &View, kind: i8, key: StrBytes)
             let leader =
                 shard.and_then(|it| leaders::leader_to_name(view, it).or_else(|| another(it)));
             let leader = leader.and_then(|leader| call.client.listener.endpoint(view, leader));
-            leader
-                .ok_or_else(|| (why_none(call, view, shard), "the group's shard has no leader yet"))
+            let code = unheard_coordinators::not_known(call.client.software.get());
+            leader.ok_or((code, "the group's shard has no leader yet"))
         }
         TRANSACTION => Err((
             codes::transaction_coordinator(call.version()),
@@ -72,13 +70,4 @@ fn coordinator<B: Backend>(call: &Call<B>, view: &View, kind: i8, key: StrBytes)
             .with_error_code(code.code())
             .with_error_message(Some(text(message))),
     }
-}
-
-/// "Load in progress" makes librdkafka ask again, and keep the coordinator that it has meanwhile.
-fn why_none<B: Backend>(call: &Call<B>, view: &View, shard: Option<ShardId>) -> Code {
-    let may_have_one = |it| unheard_coordinators::of_shard(call.wire, view, it).next().is_some();
-    if call.client.software.get() == Software::Librdkafka && shard.is_some_and(may_have_one) {
-        return Code::CoordinatorLoadInProgress;
-    }
-    Code::CoordinatorNotAvailable
 }

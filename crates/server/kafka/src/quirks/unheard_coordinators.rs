@@ -8,19 +8,24 @@
 //! every listed broker would otherwise fail for as long as one shard lacks its majority (P8).
 
 use weir_node::View;
-use weir_types::{BrokerId, ShardId};
+use weir_types::BrokerId;
 
+use super::pipelining::Software;
+use crate::codes::Code;
 use crate::{Backend, Probed, Wire};
 
-pub fn of_shard<B: Backend>(
-    wire: &Wire<B>,
-    view: &View,
-    shard: ShardId,
-) -> impl Iterator<Item = BrokerId> {
+/// The silent brokers that Metadata still lists.
+pub fn to_list<B: Backend>(wire: &Wire<B>, view: &View) -> Vec<BrokerId> {
     let may_run = |&id: &_| matches!(wire.backend.probed(id), Probed::NotYet | Probed::Running);
-    view.may_lead_unheard(shard).filter(may_run)
+    view.catalog.shards().keys().flat_map(|&it| view.may_lead_unheard(it)).filter(may_run).collect()
 }
 
-pub fn of_any_shard<B: Backend>(wire: &Wire<B>, view: &View) -> Vec<BrokerId> {
-    view.catalog.shards().keys().flat_map(|&shard| of_shard(wire, view, shard)).collect()
+/// What FindCoordinator says of a shard whose leader is not known. That need not wait for a silent
+/// broker: a leader that is cut off steps down before it has missed its peers.
+pub fn not_known(software: Software) -> Code {
+    match software {
+        // It asks again, and keeps the coordinator that it has meanwhile.
+        Software::Librdkafka => Code::CoordinatorLoadInProgress,
+        _ => Code::CoordinatorNotAvailable,
+    }
 }

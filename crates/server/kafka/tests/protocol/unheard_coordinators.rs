@@ -6,12 +6,12 @@ use crate::client::Client;
 use crate::fake::Fake;
 
 #[tokio::test(flavor = "local", start_paused = true)]
-async fn a_silent_broker_that_may_coordinate_is_not_denied_unless_its_port_is_silent_too() {
+async fn a_silent_broker_that_may_coordinate_is_listed_unless_its_port_is_silent_too() {
     for (software, probed, expected) in [
         ("librdkafka", Probed::NotYet, (3, 14)),
         ("librdkafka", Probed::Running, (3, 14)),
-        ("librdkafka", Probed::Unreachable, (2, 15)),
-        ("librdkafka", Probed::Down, (2, 15)),
+        ("librdkafka", Probed::Unreachable, (2, 14)),
+        ("librdkafka", Probed::Down, (2, 14)),
         ("apache-kafka-java", Probed::Running, (3, 15)),
     ] {
         let fake = Fake::new();
