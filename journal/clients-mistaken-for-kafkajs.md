@@ -12,3 +12,13 @@ sarama needs no such check. It is known only by naming itself, and is spared onl
 **Test.** `tests/clients/test_mistaken_for_kafkajs.py`, and "a misnumbered batch is refused" in `tests/chaos`.
 
 **Cost.** Under such an id a fingerprint has 31 bits of hash. A client that sends exactly what KafkaJS sends, in both requests, is still taken for it: one case of `test_a_client_that_only_begins_like_kafkajs_has_gaps_and_repeats_refused` is expected to fail.
+
+**No broker can cure that.** Two narrower rules were built. Each made that case pass, and neither was kept:
+
+| KafkaJS's gap is refused with 45 | what it broke |
+|---|---|
+| always | A send that overtook another at a change of leader failed. So did `test_kafkajs_loses_no_record_to_a_like_one_that_overtook_it`. |
+| unless the leader is new | A request that KafkaJS had given up came late, and left a gap. Its next sends failed (`test_kafkajs_carries_on_after_a_late_request_has_left_a_gap`). |
+
+KafkaJS takes a refused batch's numbers back, so it offers the same gap for as long as it runs. Another client can send those very requests, and keep offering its gap too.
+A broker that ever takes the one takes the other, and one that never does has ended KafkaJS's producer for good, after one late request.

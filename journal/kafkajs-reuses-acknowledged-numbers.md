@@ -43,6 +43,20 @@ A partition therefore remembers whether each batch was stored within ten minutes
 
 **What is left.** KafkaJS can also have a batch at another broker with no change of leader, if a broker that is cut off has [guessed wrong](kafkajs-and-a-guessed-leader.md), or if its `requestTimeout` is over ten minutes.
 `no_like_batch_is_lost_if_a_retry_was_at_a_broker_that_never_led` is expected to fail. The true leader then sees just what it sees of any lost answer.
+So the only cure is to doubt every batch. That was tried: the plain retry after one broken connection then failed its send (`test_a_retry_whose_records_have_other_times_is_stored_once`).
+That would leave KafkaJS no idempotence at all, and applications that send again after an error would repeat records at every failover. It was not kept.
+
+## A retry to another partition
+
+KafkaJS chooses a partition anew for each attempt at a record without a key, and gives it that partition's next number. `test_a_retry_that_kafkajs_sends_to_another_partition_is_stored_once` is expected to fail, and no broker can pass it:
+
+1. A record is stored in partition 0, and its answer is lost. The retry goes to partition 1.
+2. The same record is stored in partition 0, and acknowledged. The application sends it again, and it goes to partition 1.
+
+The requests are the same, and the second history must store both (`test_a_like_send_that_goes_to_another_partition_is_stored_too`). Nor can both be refused as above. The brokers need see no fault at all:
+KafkaJS times out on a connection that stays open, and the other partition may have another leader. And it deals a send's records out afresh, so no batch need be like an earlier one.
+So a healthy cluster would have to refuse any record without a key that its producer has sent before, to any partition. Applications that repeat a value could then not run.
+
 
 **Kafka, as a control,** on one broker. The real KafkaJS had its record stored twice, as in the second row. Of batches that were made by hand, one under a stored batch's numbers was acknowledged and dropped,
 even on the same connection and even with other records. A gap got 45.

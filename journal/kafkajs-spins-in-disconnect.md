@@ -11,3 +11,5 @@ and which [makes KafkaJS's consumer run out of retries](stock-clients.md).
 **Test.** `tests/clients/test_kafkajs_disconnects.py`.
 
 **Cost.** None in the broker.
+
+**What is left.** An application still meets it: `test_kafkajs_disconnects_just_as_it_learns_that_a_broker_has_left` is expected to fail. The loop sends no request, so no answer can end it.

@@ -14,4 +14,5 @@ That needs no memory of the client. Those that do not name themselves as librdka
 **Cost.** librdkafka's `committed` now waits for the new coordinator, where it failed at once. If the assignment changes while the request is under way, the application still sees the error, though librdkafka then asks again.
 
 **What is left.** librdkafka's admin client [crashes at that answer](stock-clients.md#two-faults-that-are-the-clients-own), before this fix and after, as it does on Kafka:
-`test_librdkafkas_admin_client_outlives_a_change_of_coordinator`. It remembers the coordinator, so any other refusal would probably keep it at the wrong broker. That was not tried, nor was passing its request on to the coordinator.
+`test_librdkafkas_admin_client_outlives_a_change_of_coordinator`. Hanging up was tried in its place, and so were the codes 14 and 7. None crashed it. But it remembers the coordinator, so after the first two each later call came to the same broker and failed too.
+And its request is like that of a consumer which reads uncommitted, and which needs the 16. What is left to try is to pass its request on to the coordinator. No broker passes on a group's requests today.

@@ -112,6 +112,7 @@ test closed its client. Waiting as long would leave one broker with two shards f
 So the test asked for what no broker can give. For aiokafka it now waits until every shard is back with its preferred broker and a commit has
 landed there. Then it goes on as before: more records, the close, and the last commit, which only the close sends.
 Twelve at a time, the old test hung in 2 runs of 18. In both, the client's last log line gave up on the broker that was handing shards back. The new one hung in none of 78.
+The hang itself is a known issue, and `test_aiokafka_stops_just_after_its_coordinator_has_died` is expected to fail.
 
 ## A topic created again under an idempotent producer
 

@@ -16,3 +16,16 @@ So the loss is KafkaJS's. Its retry skips every broker that has taken its part o
 
 **It takes no change of leader.** The retry also chooses partitions anew for records without a key, and drops those that now fall to such a broker. With nothing but broken connections,
 31 of 5,173 such records were missing on Weir, and 14 of 4,543 on Kafka. None was missing where partitions were named. [The advice](../docs/clients.md#kafkajs) now says so.
+
+**It is a known issue all the same,** since the application was told that they were saved. `test_a_send_to_two_brokers_that_succeeds_has_all_its_records_stored` is expected to fail.
+
+**A cure that failed.** KafkaJS remembers who has answered by its object for that broker, and makes a new one if the broker's rack changes. So Metadata v6 was made to give each broker a rack that changed with the partitions that it led.
+The test was run with each of three brokers taking the first part:
+
+| that broker | outcome |
+|---|---|
+| one that KafkaJS had learnt of | Nothing was lost, but the first part was stored twice, in spite of idempotence. |
+| another such | The send failed. |
+| the one at which KafkaJS had begun | The record was lost as before. KafkaJS keeps that object whatever Metadata says. |
+
+**No refusal can cure it.** If the second part never arrives, the brokers see one part, which they acknowledge, and then a request for Metadata. That is all that they see of any healthy send, too.

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import subprocess
+import threading
 import time
 from collections import Counter
 
@@ -12,6 +13,7 @@ import pytest
 from cluster import ROOT, SMALL_LOG, wait_until, weir
 from kits import record_requests as wire
 from proxy import put_proxies_before
+from raw_kafka import PRODUCE
 from test_kafkajs_sequences import MODULES, stored_values
 
 pytestmark = pytest.mark.weir_only
@@ -59,8 +61,11 @@ class Scene:
         cluster = self.cluster
         unfit = {self.leader().id} | {broker.id for broker, proxy in self.proxies.items() if proxy is not_behind}
         other = next(shard["id"] for shard in cluster.status()["shards"] if shard["leader"] not in unfit)
-        weir("move", f"--dir={cluster.dir}", f"--topic={TOPIC}", "--partition=0", f"--to={other}")
-        cluster.wait_for_all(lambda status: not status["moves"], "the move to end")
+        self.move(0, to=other)
+
+    def move(self, partition, to):
+        weir("move", f"--dir={self.cluster.dir}", f"--topic={TOPIC}", f"--partition={partition}", f"--to={to}")
+        self.cluster.wait_for_all(lambda status: not status["moves"], "the move to end")
 
     def break_connections(self):
         """Those to the present leader."""
@@ -153,6 +158,30 @@ def test_kafkajs_loses_no_record_that_it_sends_under_the_sequence_of_a_like_one(
     assert scene.stored()["tick"] == 3, "an acknowledged record is not stored"
 
 
+def test_kafkajs_carries_on_after_a_late_request_has_left_a_gap(start_scene):
+    """It need never send the missing numbers, so no gap of its can be refused, even under one leader."""
+    scene = start_scene(first_retry_ms=3000)
+    is_held, may_pass = threading.Event(), threading.Event()
+
+    def hold_one(api):
+        if api == PRODUCE and not is_held.is_set():
+            is_held.set()
+            may_pass.wait()
+
+    scene.proxies[scene.leader()].before_request = hold_one
+    scene.begin([{"value": "late"}])
+    assert is_held.wait(60)
+    scene.break_connections()
+    scene.begin(TICK * 3)
+    wait_until(lambda: scene.stored()["tick"] == 4, "the next send to be stored")
+    may_pass.set()
+    wait_until(lambda: scene.stored()["late"], "the late request to be stored")
+    scene.begin(TICK)
+    scene.begin(TICK)
+    scene.await_acknowledgements(4)
+    assert scene.stored()["tick"] == 6
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=pytest.RaisesExc(AssertionError, match="the send failed"),
@@ -180,3 +209,29 @@ def test_a_retry_that_kafkajs_sends_to_another_partition_is_stored_once(start_sc
     scene.begin_and_lose("answer", [{"value": "without a key"}]).hang_up()
     scene.await_acknowledgements()
     assert scene.stored(partitions=2)["without a key"] == 1, "it is stored twice"
+
+
+def test_a_like_send_that_goes_to_another_partition_is_stored_too(start_scene):
+    """The broker gets just the requests of the retry above."""
+    scene = start_scene(partitions=2)
+    scene.send([{"value": "without a key"}])
+    scene.break_connections()
+    scene.send([{"value": "without a key"}])
+    assert scene.stored(partitions=2)["without a key"] == 2
+
+
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="is not stored"),
+    reason="its retry skips a broker that has taken a part of the send",
+)
+def test_a_send_to_two_brokers_that_succeeds_has_all_its_records_stored(start_scene):
+    scene = start_scene(brokers=3, partitions=2)
+    scene.move(0, to=1)
+    scene.move(1, to=0)
+    scene.send(TICK + [{"value": "tick", "partition": 1}])
+    old = scene.begin_and_lose("request", [{"value": "lost", "partition": 0}, {"value": "taken", "partition": 1}])
+    scene.move(0, to=0)
+    old.hang_up()
+    scene.await_acknowledgements()
+    assert scene.stored(partitions=2)["lost"] == 1, "a record of a send that succeeded is not stored"
