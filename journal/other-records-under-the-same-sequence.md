@@ -15,7 +15,7 @@ whole request. Its next batch to a partition had the sequence and the count of a
 
 **Cost.** Cluster version 4. Each idempotent batch is hashed once, and takes four more bytes in the log and in a checkpoint. With [the times](the-time-of-a-duplicate.md), a row in memory grows from 64 to 104 bytes.
 
-**What is left.** KafkaJS's sequence numbers do not name its batches, so [some cases cannot be told from their twins](kafkajs-reuses-acknowledged-numbers.md#what-no-broker-can-fix).
+**What is left.** KafkaJS's sequence numbers do not name its batches, so [some cases cannot be told from their twins](kafkajs-reuses-acknowledged-numbers.md#where-there-is-no-sign).
 
 Every client's id from before cluster version 4 carries on, and [so does KafkaJS's](kafkajs-with-an-old-id.md):
 `tests/clients/test_producers_through_an_upgrade.py`.
