@@ -41,6 +41,15 @@ A partition therefore remembers whether each batch was stored within ten minutes
 **Cost.** A true retry of a batch in doubt fails, though the batch is stored once. That takes a lost answer, or a second failover, within ten minutes of a change of leader. The last assertion of
 `test_a_retry_of_kafkajs_is_stored_once_at_a_new_leader` is expected to fail. To store such a retry instead would have repeated records in silence, for producers that await each send too.
 
+Twenty producers awaited each send through six restarts, ten seconds apart. None saw the error in 18 such restarts, clean or by `kill -9`, with logs in memory. With the followers paused for 150 ms before
+each kill, so that batches were in flight, 17 sends failed in six. Each was stored once, and no later send was lost or repeated (`test_kafkajs_carries_on_after_a_retry_was_refused`). Before the fix none failed.
+
+**It can also repeat a batch.** If a send spans brokers, KafkaJS heeds only the first error. Where that is another broker's and retriable, it sends the refused batch again, which is then stored.
+`test_a_retry_at_a_new_leader_is_stored_once_though_another_broker_fails_too` passed before the fix, and is expected to fail. That request is just what the application's next like send would be.
+To drop it would lose that send. To refuse it again would stop for good any application that sends again after an error, or whose records are all alike, since KafkaJS never passes those numbers.
+
+Both costs are met more often than the loss was. The fix stays, because an error or a repeated record can be mended, and a record that is lost in silence cannot.
+
 **What is left.** KafkaJS can also have a batch at another broker with no change of leader, if a broker that is cut off has [guessed wrong](kafkajs-and-a-guessed-leader.md), or if its `requestTimeout` is over ten minutes.
 `no_like_batch_is_lost_if_a_retry_was_at_a_broker_that_never_led` is expected to fail. The true leader then sees just what it sees of any lost answer.
 So the only cure is to doubt every batch. That was tried: the plain retry after one broken connection then failed its send (`test_a_retry_whose_records_have_other_times_is_stored_once`).
@@ -57,6 +66,5 @@ The requests are the same, and the second history must store both (`test_a_like_
 KafkaJS times out on a connection that stays open, and the other partition may have another leader. And it deals a send's records out afresh, so no batch need be like an earlier one.
 So a healthy cluster would have to refuse any record without a key that its producer has sent before, to any partition. Applications that repeat a value could then not run.
 
-
-**Kafka, as a control,** on one broker. The real KafkaJS had its record stored twice, as in the second row. Of batches that were made by hand, one under a stored batch's numbers was acknowledged and dropped,
+**Kafka, as a control,** on one broker. The real KafkaJS had its record stored twice by a retry to another partition. Of batches that were made by hand, one under a stored batch's numbers was acknowledged and dropped,
 even on the same connection and even with other records. A gap got 45.

@@ -18,6 +18,7 @@ So the loss is KafkaJS's. Its retry skips every broker that has taken its part o
 31 of 5,173 such records were missing on Weir, and 14 of 4,543 on Kafka. None was missing where partitions were named. [The advice](../docs/clients.md#kafkajs) now says so.
 
 **It is a known issue all the same,** since the application was told that they were saved. `test_a_send_to_two_brokers_that_succeeds_has_all_its_records_stored` is expected to fail.
+It is not rare. Ten producers that wrote to all three brokers in each send dropped 100 to 120 of about 330,000 records in six restarts, clean or not. Each such partition was missing from the send's result.
 
 **A cure that failed.** KafkaJS remembers who has answered by its object for that broker, and makes a new one if the broker's rack changes. So Metadata v6 was made to give each broker a rack that changed with the partitions that it led.
 The test was run with each of three brokers taking the first part:

@@ -199,6 +199,50 @@ def test_a_retry_of_kafkajs_is_stored_once_at_a_new_leader(start_scene):
     assert outcome == "acknowledged", "the send failed"
 
 
+@pytest.mark.parametrize("value", ["tick", "another"])
+def test_kafkajs_carries_on_after_a_retry_was_refused(start_scene, value):
+    """It gives the refused batch's numbers to the next, which may be just like it."""
+    scene = start_scene(brokers=3)
+    scene.move_to_another_leader()
+    scene.begin_and_lose("answer", TICK).hang_up()
+    assert scene.outcome() in ("acknowledged", IN_DOUBT)
+    for _ in range(3):
+        scene.send([{"value": value, "partition": 0}])
+    assert scene.stored() == Counter(["tick"] * 2 + [value] * 3)
+
+
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="stored twice"),
+    reason="it overlooks the refusal, and its next retry is the very request that a new send would be",
+)
+def test_a_retry_at_a_new_leader_is_stored_once_though_another_broker_fails_too(start_scene):
+    scene = start_scene(brokers=3, partitions=2, first_retry_ms=2000)
+    scene.move_to_another_leader()
+    new = scene.proxies[scene.leader()]
+    shard, other = next(
+        (it["id"], proxy)
+        for it in scene.cluster.status()["shards"]
+        for broker, proxy in scene.proxies.items()
+        if broker.id == it["leader"] and proxy is not new
+    )
+    scene.move(1, to=shard)
+    failures = [ConnectionResetError()] * 2
+
+    def fail_twice(api):
+        if api == PRODUCE and failures:
+            with other.closed():
+                pass
+            raise failures.pop()
+
+    other.before_request = fail_twice
+    # KafkaJS heeds only the error that comes first.
+    new.before_request = lambda api: time.sleep(0.3 if api == PRODUCE else 0)
+    scene.begin_and_lose("answer", [{"value": "once", "partition": 0}, {"value": "other", "partition": 1}]).hang_up()
+    assert scene.outcome() in ("acknowledged", IN_DOUBT)
+    assert scene.stored()["once"] == 1, "it is stored twice"
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=pytest.RaisesExc(AssertionError, match="stored twice"),
