@@ -6,8 +6,6 @@ import contextlib
 import struct
 import time
 
-import pytest
-
 from chaos.network import Network
 from cluster import wait_until
 from kits.single_links import SMALL, relays_between, within
@@ -69,7 +67,6 @@ def a_bit_of_the_id_flipped(wire, receiver):
     wire.damage = lambda *_: None
 
 
-@pytest.mark.xfail(raises=pytest.RaisesExc(AssertionError, match="^no write"), reason="no checksum covers a frame's length")
 def test_a_frame_whose_length_is_damaged_costs_only_its_connection(start_cluster, ports):
     cluster = start_cluster(shards=1, settings=SMALL)
     with relays_between(cluster, ports, BadWire) as wire:
@@ -87,7 +84,6 @@ def test_a_frame_whose_length_is_damaged_costs_only_its_connection(start_cluster
         assert is_served, f"no write in 40 s, though two brokers are up: {cluster.status()['troubles']}"
 
 
-@pytest.mark.xfail(raises=pytest.RaisesExc(AssertionError, match="^a topic"), reason="no checksum covers a greeting")
 def test_a_greeting_whose_id_is_damaged_lets_no_voter_answer_for_another(start_cluster, ports):
     cluster = start_cluster(shards=1, settings=SMALL)
     with relays_between(cluster, ports, BadWire) as wire:

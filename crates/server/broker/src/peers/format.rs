@@ -2,23 +2,60 @@
 //!
 //! Invariant: every build reads every other's greeting. So whatever the cluster version, it is
 //! written in the first format, and only gains fields that an older build may ignore.
+//!
+//! All later messages are taken to come from the broker that a greeting names, so it ends in a checksum.
 
 use bytes::Bytes;
 use weir_log::Lineage;
 use weir_proto::broker as proto;
-use weir_types::format::{Decoded, Format, decode_versioned, encode_versioned, live, required};
-use weir_types::{ClusterVersion, Medium};
+use weir_types::format::{
+    Decoded, Format, Undecodable, decode_versioned, encode, encode_versioned, live, required,
+};
+use weir_types::{ClusterVersion, Medium, crc32c};
 
 use super::duplicates::Process;
 use super::greeting::Greeting;
 
 impl Greeting {
     pub fn encode(&self) -> Bytes {
-        encode_versioned(ClusterVersion::FIRST.format_of(Medium::Peers), self)
+        let fields = encode_versioned(ClusterVersion::FIRST.format_of(Medium::Peers), self);
+        [&fields[..], &checksum_field(crc32c(&fields))].concat().into()
     }
 
     pub fn decode(bytes: &[u8]) -> Decoded<Self> {
-        decode_versioned(Medium::Peers, bytes)
+        let unchecked: Unchecked = decode_versioned(Medium::Peers, bytes)?;
+        let fields = match unchecked.0.checksum {
+            Some(checksum) => covered_by(checksum, bytes),
+            // An earlier build writes no field that this one lacks. Such a field is a damaged checksum.
+            None => Some(bytes).filter(|_| 1 + encode(&unchecked).len() == bytes.len()),
+        };
+        decode_versioned(Medium::Peers, fields.ok_or(Undecodable::Malformed)?)
+    }
+}
+
+/// `checksum` as Protocol Buffers write it: the tag of field 22, and four bytes.
+fn checksum_field(checksum: u32) -> Vec<u8> {
+    [&[0xb5, 0x01], &checksum.to_le_bytes()[..]].concat()
+}
+
+/// The bytes before that checksum, if it is theirs.
+fn covered_by(checksum: u32, bytes: &[u8]) -> Option<&[u8]> {
+    let field = checksum_field(checksum);
+    let end = bytes.windows(field.len()).rposition(|window| window == field)?;
+    Some(&bytes[..end]).filter(|fields| crc32c(fields) == checksum)
+}
+
+struct Unchecked(proto::Greeting);
+
+impl Format for Unchecked {
+    type Proto = proto::Greeting;
+
+    fn to_proto(&self) -> Self::Proto {
+        self.0.clone()
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self(proto))
     }
 }
 
@@ -34,6 +71,7 @@ impl Format for Greeting {
             peer_addresses: others.to_proto(),
             heard_processes: incumbents.to_proto(),
             build: build.clone(),
+            checksum: None,
         }
     }
 
@@ -116,7 +154,32 @@ mod tests {
     }
 
     #[test]
+    fn no_two_flipped_bits_make_a_greeting_say_something_else() {
+        let process = Process { boot_id: BootId(4), address: "b:9093".into(), is_ready: true };
+        let greeting = Greeting {
+            lineage: None,
+            broker: BrokerId(2),
+            process,
+            others: [(BrokerId(0), "a:9093".into())].into(),
+            incumbents: [].into(),
+            build: Some("0.1.0 (0123abcd)".into()),
+        };
+        let bytes = greeting.encode();
+        for (one, other) in (0..8 * bytes.len()).flat_map(|a| (0..=a).map(move |b| (a, b))) {
+            let mut damaged = bytes.to_vec();
+            for bit in std::collections::BTreeSet::from([one, other]) {
+                damaged[bit / 8] ^= 1 << (bit % 8);
+            }
+            if let Ok(read) = Greeting::decode(&damaged) {
+                assert_eq!(read.encode(), bytes, "bits {one} and {other}");
+            }
+        }
+    }
+
+    #[test]
     fn a_frames_header_keeps_its_encoding() {
-        check_sample_bytes("broker/frame-header", &frame::header(&["two".into(), "parts".into()]));
+        let parts = ["two".into(), "parts".into()];
+        check_sample_bytes("broker/frame-header", &frame::bare_header(&parts));
+        check_sample_bytes("broker/announced-frame-header", &frame::header(&parts));
     }
 }

@@ -1,7 +1,11 @@
 //! Messages on a peer socket: a length, a checksum and the bytes.
 //!
 //! TCP's own checksum lets about one corrupt packet in 65,000 through, and a follower would store
-//! what it was sent.
+//! what it was sent. A checksum is read only after the bytes that the length asks for, so since cluster
+//! version 4 an empty frame announces each length.
+//!
+//! Invariant: waiting for a length that was not announced earns no receipts. So a damaged one costs its
+//! connection, and does not swallow the next 512 MiB.
 
 use std::io;
 
@@ -17,7 +21,14 @@ const HEADER: usize = 8;
 const LARGEST: usize = 512 << 20;
 const READ_SIZES: std::ops::RangeInclusive<usize> = (4 << 10)..=(1 << 20);
 
+/// What comes before a message since cluster version 4.
 pub(super) fn header(parts: &[Bytes]) -> Bytes {
+    let bare = bare_header(parts);
+    [&[0; 4], &bare[..4], &bare].concat().into()
+}
+
+/// Without the announcement, which an earlier build would take for damage.
+pub(super) fn bare_header(parts: &[Bytes]) -> Bytes {
     let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
     parts.iter().for_each(|part| digest.update(part));
     let size = parts.iter().map(Bytes::len).sum::<usize>() as u32;
@@ -39,21 +50,24 @@ impl<F: Fn() -> bool> FrameReader<F> {
         &mut self,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     ) -> io::Result<Bytes> {
-        let (mut size, mut checksum) = (0, 0);
-        // An empty frame only asks for a receipt.
-        while (size, checksum) == (0, 0) {
-            self.fill(stream, HEADER).await?;
+        let (mut announced, mut size, mut checksum) = (0, 0, 0);
+        // An empty frame has the next one's length in place of a checksum, or only asks for a receipt.
+        while size == 0 {
+            announced = checksum as usize;
+            self.fill(stream, HEADER, true).await?;
             (size, checksum) = (self.buffer.get_u32_le() as usize, self.buffer.get_u32_le());
         }
         if size > LARGEST {
             return Err(io::ErrorKind::InvalidData.into());
         }
+        if announced != 0 && announced != size {
+            return Err(corrupted());
+        }
         self.last_size = size;
-        self.fill(stream, size).await?;
+        self.fill(stream, size, announced == size).await?;
         let frame = self.buffer.split_to(size).freeze();
         if crc32c(&frame) != checksum {
-            tracing::warn!("a message from a peer was corrupted on its way; check the network");
-            return Err(io::ErrorKind::InvalidData.into());
+            return Err(corrupted());
         }
         Ok(frame)
     }
@@ -62,6 +76,7 @@ impl<F: Fn() -> bool> FrameReader<F> {
         &mut self,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
         size: usize,
+        earns_receipts: bool,
     ) -> io::Result<()> {
         while self.buffer.len() < size {
             // Room for a frame like the last lets most arrive in one read, and never be moved.
@@ -75,8 +90,59 @@ impl<F: Fn() -> bool> FrameReader<F> {
             if stream.read_buf(&mut self.buffer).await? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
-            self.receipts.note_bytes(stream).await;
+            if earns_receipts {
+                self.receipts.note_bytes(stream).await;
+            }
         }
         Ok(())
+    }
+}
+
+fn corrupted() -> io::Error {
+    tracing::warn!("a message from a peer was corrupted on its way; check the network");
+    io::ErrorKind::InvalidData.into()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::io::AsyncWriteExt;
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+    use crate::peers::receipts::watch;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flipped_bit_in_a_header_ends_a_busy_connection_or_does_no_harm() {
+        let body = [Bytes::from_static(&[7; 30])];
+        for header in [header(&body), bare_header(&body), bare_header(&[])] {
+            let is_ping = header.iter().all(|&byte| byte == 0);
+            for bit in 0..8 * header.len() {
+                let mut first = [&header[..], if is_ping { &[] } else { &body[0] }].concat();
+                first[bit / 8] ^= 1 << (bit % 8);
+                let (dialler, mut receiver) = tokio::io::duplex(1024);
+                let (reader, mut writer) = tokio::io::split(dialler);
+                let write = async {
+                    writer.write_all(&first).await.unwrap();
+                    loop {
+                        sleep(Duration::from_millis(500)).await;
+                        let next = [super::header(&body), body[0].clone()].concat();
+                        writer.write_all(&next).await.unwrap();
+                    }
+                };
+                let mut frames = FrameReader::new(Receipts::new(|| true));
+                let outcome = async {
+                    tokio::select! {
+                        _ = write => {}
+                        _ = watch(reader, || true, || ()) => {}
+                        read = frames.next(&mut receiver) => {
+                            assert!(read.ok().is_none_or(|frame| frame == body[0]));
+                        }
+                    }
+                };
+                timeout(Duration::from_secs(15), outcome).await.expect("it is still waiting");
+            }
+        }
     }
 }

@@ -83,7 +83,8 @@ impl Link {
                 && answered == to
             {
                 peers.shared.node.tell(Event::PeerUp(to));
-                let traffic = self.clone().carry(stream, peers.shared.node.clone());
+                let traffic =
+                    self.clone().carry(stream, peers.shared.node.clone(), peers.names_build(to));
                 let why = peers.carry(to, traffic).await;
                 tracing::debug!(peer = %to, ?lane, "lost a connection: {why}");
                 peers.shared.node.tell(Event::PeerClosed(to));
@@ -97,27 +98,39 @@ impl Link {
     }
 
     /// Writes the queue to `stream` until that breaks, and returns why it did.
-    async fn carry(self: Arc<Self>, stream: Socket, node: NodeHandle) -> io::Error {
+    async fn carry(self: Arc<Self>, stream: Socket, node: NodeHandle, is_new: bool) -> io::Error {
         let (reader, writer) = tokio::io::split(stream);
         // The peer writes only receipts here, so a read waits until the socket ends. That is how a
         // follower learns within a millisecond that its leader's process has died.
         let ping = || self.queue.post([Vec::new()]);
         let reading = receipts::watch(reader, || receipts::are_on(&node), ping);
+        // A build that is too old for the cluster must read one message, to learn so.
+        let header = |message: &[Bytes]| {
+            if is_new && receipts::are_on(&node) {
+                frame::header(message)
+            } else {
+                frame::bare_header(message)
+            }
+        };
         tokio::select! {
             biased;
-            Err(error) = self.write_queue(writer) => error,
+            Err(error) = self.write_queue(writer, header) => error,
             error = reading => error,
         }
     }
 
-    async fn write_queue(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<()> {
+    async fn write_queue(
+        &self,
+        mut writer: impl AsyncWrite + Unpin,
+        header: impl Fn(&[Bytes]) -> Bytes,
+    ) -> io::Result<()> {
         let (mut messages, mut parts) = (Vec::new(), VecDeque::new());
         loop {
             self.queue.arrival().await;
             self.queue.take(&mut messages);
             let _taken = Taken { link: self, bytes: messages.iter().map(|it| size(it)).sum() };
             for message in messages.drain(..) {
-                parts.push_back(frame::header(&message));
+                parts.push_back(header(&message));
                 parts.extend(message.into_iter().filter(|part| !part.is_empty()));
             }
             while !parts.is_empty() {

@@ -6,6 +6,7 @@
 //! Every message carries that, so the other end knows it a moment later.
 //!
 //! Invariant: bytes earn a receipt, and not whole frames, so a link that is merely slow is never given up.
+//! That takes a length which can be trusted (`frame`).
 
 use std::io;
 use std::time::Duration;
