@@ -18,11 +18,6 @@ impl Peers {
         Ok(())
     }
 
-    /// No build that knows only cluster version 3 does.
-    pub(super) fn names_build(&self, broker: BrokerId) -> bool {
-        self.shared.builds.borrow().get(&broker).is_some_and(Option::is_some)
-    }
-
     /// For those that were let in before this broker's catalog said what they run.
     pub(super) fn drop_early_builds(&self, view: &View) {
         self.shared.builds.borrow_mut().retain(|&broker, named| {

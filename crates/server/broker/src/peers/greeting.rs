@@ -37,6 +37,8 @@ pub(super) struct Greeting {
     pub incumbents: BTreeMap<BrokerId, Process>,
     /// `None` from an earlier build, of which only the catalog says which it is.
     pub build: Option<String>,
+    /// Exactly the builds that write one can read the announcement of a `frame`'s length.
+    pub has_checksum: bool,
 }
 
 pub(super) async fn connect(address: &str) -> io::Result<TcpStream> {
@@ -134,6 +136,7 @@ mod tests {
             others: BTreeMap::new(),
             incumbents: BTreeMap::new(),
             build: None,
+            has_checksum: true,
         };
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let stream = connect(&listener.local_addr().unwrap().to_string()).await.unwrap();

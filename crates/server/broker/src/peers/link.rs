@@ -83,8 +83,8 @@ impl Link {
                 && answered == to
             {
                 peers.shared.node.tell(Event::PeerUp(to));
-                let traffic =
-                    self.clone().carry(stream, peers.shared.node.clone(), peers.names_build(to));
+                let is_new = peers.shared.known.borrow()[&to].reads_announcements;
+                let traffic = self.clone().carry(stream, peers.shared.node.clone(), is_new);
                 let why = peers.carry(to, traffic).await;
                 tracing::debug!(peer = %to, ?lane, "lost a connection: {why}");
                 peers.shared.node.tell(Event::PeerClosed(to));
@@ -104,7 +104,7 @@ impl Link {
         // follower learns within a millisecond that its leader's process has died.
         let ping = || self.queue.post([Vec::new()]);
         let reading = receipts::watch(reader, || receipts::are_on(&node), ping);
-        // A build that is too old for the cluster must read one message, to learn so.
+        // An earlier build must be able to read us, or neither end learns that they cannot run together.
         let header = |message: &[Bytes]| {
             if is_new && receipts::are_on(&node) {
                 frame::header(message)

@@ -90,6 +90,8 @@ struct Peer {
     addresses: Addresses,
     /// Each connection that the peer has dialled holds a clone.
     callers: Rc<()>,
+    /// As its last greeting showed.
+    reads_announcements: bool,
     /// The process that was last let in under its id, and since when.
     process: watch::Sender<Option<(Process, Instant)>>,
 }
@@ -200,6 +202,7 @@ impl Peers {
             others,
             incumbents: self.incumbents(),
             build: Some(self.shared.build.clone()),
+            has_checksum: true,
         };
         let theirs = greeting::exchange(stream, side, &ours).await?;
         if ours.process.boot_id == theirs.process.boot_id {
@@ -211,6 +214,8 @@ impl Peers {
         self.refuse_early_build(&theirs)?;
 
         self.meet(theirs.broker, &theirs.process.address, Source::Itself);
+        let note = |peer: &mut Peer| peer.reads_announcements = theirs.has_checksum;
+        self.shared.known.borrow_mut().entry(theirs.broker).and_modify(note);
         self.make_incumbent(theirs.broker, theirs.process);
         for (broker, address) in &theirs.others {
             self.meet(*broker, address, Source::Broker(theirs.broker));
