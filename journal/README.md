@@ -416,7 +416,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [With a short `balance.after`, leads chased every burst](leads-that-chased-every-burst.md).
 - [While a broker stayed down, every burst moved leads or partitions](bursts-while-a-broker-stays-down.md).
 - [Room that the catalog and a shard both held](room-granted-twice.md).
-- [Logs that have filled a shared disk give none of it back](logs-that-keep-a-shared-disk-full.md).
+- [Logs that had filled a shared disk gave none of it back](logs-that-keep-a-shared-disk-full.md).
 - [A crash cost a new shard's replica its vote](a-seed-that-lost-its-vote.md).
 - [Two seeds that could pass for more than they were](seeds-that-outlived-their-reason.md).
 - [A move that an outage of the bucket catches](a-move-caught-by-an-outage.md).

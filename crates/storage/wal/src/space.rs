@@ -60,11 +60,15 @@ impl Segments {
     }
 
     /// How many not to give up. On a short disk what is not needed goes back, since brokers may share
-    /// it, but not to someone who is taking all there is.
+    /// it. A full one gets only what should have been left to others: see [`FullDisk`].
     pub fn kept(&self, wanted: usize) -> usize {
-        let gives_back = self.attainable() < self.limit && !self.is_disk_full();
+        let kept = match self.is_disk_full() {
+            _ if self.attainable() == self.limit => self.limit,
+            true => self.without_what_others_are_due(),
+            false => 2 * wanted,
+        };
         // Above a lowered capacity, it keeps what the entries that empty the log need.
-        if gives_back { self.limit.min(2 * wanted) } else { self.limit }.max(wanted.min(self.owned))
+        kept.min(self.limit).max(wanted.min(self.owned))
     }
 
     pub fn space(&self, live: LiveBytes, kept: usize) -> Space {
@@ -101,8 +105,43 @@ impl Segments {
         (self.disk_free.saturating_add(self.owned as u64 * self.size) / 16).min(1 << 30)
     }
 
+    fn without_what_others_are_due(&self) -> usize {
+        self.owned.saturating_sub(self.left_to_others().div_ceil(self.size) as usize)
+    }
+
     fn is_disk_full(&self) -> bool {
         self.disk_free < self.left_to_others() / 4
+    }
+}
+
+/// Bounds what a log loses to someone who is taking all there is.
+///
+/// It cannot tell such a process from other logs, which grew at the same moment and are waiting for it
+/// in turn. So it gives a little back once, and more only if that stays free.
+#[derive(Default)]
+pub struct FullDisk {
+    floor: Option<usize>,
+    looks_with_room: u32,
+}
+
+/// Ten seconds.
+const LOOKS_UNTIL_NOBODY_TAKES: u32 = 40;
+
+impl FullDisk {
+    /// How many segments to keep, however few are needed.
+    pub fn floor(&mut self, segments: &Segments) -> usize {
+        if segments.is_disk_full() {
+            self.floor.get_or_insert(segments.without_what_others_are_due().min(segments.limit));
+            self.looks_with_room = 0;
+        }
+        self.floor.unwrap_or(0)
+    }
+
+    pub fn count_a_look(&mut self, segments: &Segments) {
+        self.looks_with_room = if segments.is_disk_full() { 0 } else { self.looks_with_room + 1 };
+        if self.looks_with_room >= LOOKS_UNTIL_NOBODY_TAKES {
+            *self = Self::default();
+        }
     }
 }
 
@@ -153,9 +192,8 @@ pub fn index_interval(segment_size: usize) -> u64 {
 mod tests {
     use super::*;
 
-    /// A known issue, so it is expected to fail. Each of three such logs waits for the others.
+    /// Each of three such logs would wait for the others.
     #[test]
-    #[should_panic(expected = "the disk stays full")]
     fn an_empty_log_gives_back_some_of_a_shared_disk_that_the_logs_have_filled() {
         let (size, owned) = (5 << 19, 21);
         let full =
@@ -163,5 +201,19 @@ mod tests {
         let wanted = full.wanted(LiveBytes::default(), 0);
         assert!(Segments { disk_free: size, ..full }.kept(wanted) < owned);
         assert!(full.kept(wanted) < owned, "the disk stays full");
+    }
+
+    #[test]
+    fn a_full_disk_gets_only_what_the_log_does_not_want() {
+        let size = 1 << 20;
+        let full = Segments {
+            size,
+            write_overhead: 8192,
+            owned: 8,
+            out_of_use: 0,
+            limit: 99,
+            disk_free: 0,
+        };
+        assert_eq!([7, 8, 20].map(|wanted| full.kept(wanted)), [7, 8, 8]);
     }
 }

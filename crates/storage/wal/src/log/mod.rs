@@ -46,6 +46,7 @@ pub struct Log {
     damaged: BTreeSet<StreamId>,
     /// The room that a `Reserve` has asked for.
     asked: u64,
+    full_disk: space::FullDisk,
     /// As the last `KeepRoom` said.
     kept_room: u64,
     failed: bool,
@@ -90,6 +91,7 @@ impl Log {
             growing: BTreeMap::new(),
             damaged: BTreeSet::new(),
             asked: 0,
+            full_disk: space::FullDisk::default(),
             kept_room: 0,
             failed: false,
         };

@@ -17,7 +17,9 @@ impl Log {
     pub fn look_at_disk(&mut self) -> Result<(), LogError> {
         // Whoever still lacks room asks again.
         self.asked -= self.asked.div_ceil(8);
-        self.unless_failed(|log| log.writer.look_at_disk())
+        self.unless_failed(|log| log.writer.look_at_disk())?;
+        self.full_disk.count_a_look(&self.writer.segments());
+        Ok(())
     }
 
     /// Makes one segment if the log should own more, and says whether it did.
@@ -25,7 +27,7 @@ impl Log {
         let (segments, live) = (self.writer.segments(), self.live());
         let asked = self.asked.max(self.kept_room.saturating_sub(live.entries));
         let wanted = segments.wanted(live, asked);
-        self.writer.segments_kept = segments.kept(wanted);
+        self.writer.segments_kept = segments.kept(wanted).max(self.full_disk.floor(&segments));
         let in_use = segments.owned - self.writer.volume.segment_map().empty().len();
         self.writer.has_spread = in_use > 3 * wanted;
         Ok(segments.owned < wanted && self.writer.grow()?)

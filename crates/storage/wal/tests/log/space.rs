@@ -204,3 +204,45 @@ fn a_start_reads_little_more_than_is_live_however_large_the_log_has_been() {
     assert!(read < disk.used_bytes() / 8, "{read} of {} bytes", disk.used_bytes());
     assert_eq!(read_all(&log, A, 1..=100), entries(A, 1, 1..=100, 10));
 }
+
+/// A log that had a backlog when its disk filled, and has drained since. Says how large it was.
+fn drained_on_a_full_disk() -> (MemoryDisk, Log, u64) {
+    let (disk, mut log) = seeded();
+    churn(&mut log, 1..=200, 200, tidy);
+    let largest = disk.used_bytes();
+    disk.set_size(largest);
+    log.look_at_disk().unwrap();
+    tidy(&mut log);
+    assert_eq!(disk.used_bytes(), largest, "it needs all that it has");
+    log.write(&[(B, Change::Truncate(checkpoint(195, 100)))]).unwrap();
+    (disk, log, largest)
+}
+
+#[test]
+fn a_drained_log_gives_back_a_full_disk_that_nobody_else_is_taking() {
+    let (disk, mut log, largest) = drained_on_a_full_disk();
+    tidy(&mut log);
+    assert!(!log.space().is_disk_full);
+    for _ in 0..50 {
+        log.look_at_disk().unwrap();
+        tidy(&mut log);
+    }
+    assert!(disk.used_bytes() < largest / 2, "{} of {largest}", disk.used_bytes());
+    assert_eq!(read_all(&open(&disk).0, B, 196..=200), entries(B, 1, 196..=200, 2000));
+}
+
+#[test]
+fn whoever_takes_all_there_is_gets_only_a_sixteenth_of_the_log() {
+    let (disk, mut log, largest) = drained_on_a_full_disk();
+    for look in 1..=200 {
+        log.look_at_disk().unwrap();
+        tidy(&mut log);
+        if look % 8 == 0 {
+            disk.set_size(disk.used_bytes());
+        }
+    }
+    assert!(disk.used_bytes() > largest / 8 * 7, "{} of {largest}", disk.used_bytes());
+    append(&mut log, B, 1, 201..=300, 2000);
+    churn(&mut log, 301..=1000, 100, tidy);
+    assert_eq!(read_all(&open(&disk).0, B, 901..=1000), entries(B, 1, 901..=1000, 2000));
+}
