@@ -2,8 +2,6 @@
 
 import re
 
-import pytest
-
 import raw_kafka
 from cluster import http, wait_until, weir
 from small_disk import cluster_on_small_disk
@@ -46,11 +44,6 @@ def wait_until_all_is_well(cluster):
     cluster.wait_for_all(lambda status: not status["troubles"], "every trouble to end")
 
 
-class KeptFull(AssertionError):
-    """A known issue: logs that have filled a shared disk to the last give none of it back."""
-
-
-@pytest.mark.xfail(strict=False, raises=KeptFull, reason="now and then they fill it, and each takes the others for a hog")
 def test_brokers_that_share_a_small_disk_ride_out_an_outage_of_the_bucket(tmp_path):
     settings = QUICK | {"log.capacity": "256MiB"}
     with cluster_on_small_disk(tmp_path, 160, shards=2, settings=settings) as (cluster, disk):
@@ -65,15 +58,7 @@ def test_brokers_that_share_a_small_disk_ride_out_an_outage_of_the_bucket(tmp_pa
             least_free = disk.free_bytes()
             cluster.bucket.set_faults()
             topic.wait_for_progress()
-        try:
-            wait_until_all_is_well(cluster)
-        except AssertionError as failure:
-            troubles = [trouble for status in cluster.statuses() for trouble in status["troubles"]]
-            is_kept_full = troubles and all(re.search("disk: it has [01] MiB free", it) for it in troubles)
-            if "every trouble to end" not in str(failure) or not is_kept_full or disk.free_bytes() >= 2 << 20:
-                raise
-            topic.check()
-            raise KeptFull(troubles) from failure
+        wait_until_all_is_well(cluster)
         topic.check()
         wait_until(lambda: disk.free_bytes() > least_free, "the logs to give space back")
 
