@@ -148,7 +148,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A drain left the catalog with a dead voter, or without a zone](voters-dropped-one-by-one.md).
 - [The runbook for a full log stopped at the first broker](the-gate-in-an-outage.md).
 - [A rolling restart went on past a broker that alone uploaded too slowly](the-gate-and-one-slow-broker.md).
-- [A broker whose large PUTs alone fail keeps its leads](a-broker-whose-large-puts-fail.md).
+- [A broker whose large PUTs alone failed kept its leads](a-broker-whose-large-puts-fail.md).
 - [A thin link lost a limping broker's resets](a-reset-that-a-thin-link-lost.md).
 - [After half of the brokers were lost, nothing was rebuilt](repairs-after-half-were-lost.md).
 - [A cluster that shrank kept a fourth voter](a-fourth-voter.md).

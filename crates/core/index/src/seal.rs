@@ -60,7 +60,7 @@ pub struct Pace {
     pub over: Duration,
 }
 
-/// What an upload's runs have learned about its objects. Only the next run looks inside.
+/// What an upload's runs have learned about its objects.
 #[derive(Clone, Debug, Default)]
 pub struct Progress {
     /// An object is absent until a PUT of it has ended in some other way than a refusal.
@@ -68,6 +68,8 @@ pub struct Progress {
     /// Puts PUTs and listings in order.
     pub ticks: u64,
     pub last_listing: Option<UploadListing>,
+    /// The size of the largest object whose PUT has failed, in a way that its size could explain.
+    pub largest_failed: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug)]

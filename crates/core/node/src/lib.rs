@@ -51,7 +51,7 @@ mod shard;
 
 pub use advice::{Advice, Remedy};
 pub use catalog_copy::first_changes;
-pub use interface::bucket_check::{BucketReport, BucketStanding};
+pub use interface::bucket_check::{BucketReport, BucketStanding, TrialReport};
 pub use interface::cluster_time::ClusterTime;
 pub use interface::config::{NodeConfig, PlanRules};
 pub use interface::event::Event;

@@ -53,6 +53,10 @@ impl Landings {
             let fate = Fate::UnknownSince(self.tick());
             self.state().fates.insert(key.kind, fate);
         }
+        if matches!(sent, Err(BucketError::Unavailable(_) | BucketError::Denied(_))) {
+            let largest = &mut self.state().largest_failed;
+            *largest = Some(closed.object.size()).max(*largest);
+        }
         confirm(bucket, closed, sent).await?;
         self.state().fates.insert(key.kind, Fate::Landed(closed.object));
         Ok(())

@@ -1,6 +1,7 @@
 //! Makes the requests by which a broker learns whether its bucket is the cluster's (I13), and those
 //! that show `weir restore` that it is running.
 
+use bytes::Bytes;
 use tokio::time::timeout;
 use weir_archive::{BucketHeartbeat, RollCall, check_holds_archive, look_for_a_claim};
 use weir_bucket::{Bucket, retry};
@@ -8,6 +9,11 @@ use weir_catalog::{ArchiveError, Catalog};
 use weir_index::BucketError;
 use weir_node::job::{CheckJob, Checked, Marker};
 use weir_types::Timestamp;
+
+/// How the name of a trial's object begins, among its broker's markers.
+const TRIAL: &str = "trial-";
+/// S3's limit. The size comes from another broker.
+const LARGEST_PUT: u64 = 5 << 30;
 
 pub(crate) async fn run(job: CheckJob, bucket: &dyn Bucket, wall: Timestamp) -> Checked {
     match job {
@@ -20,6 +26,7 @@ pub(crate) async fn run(job: CheckJob, bucket: &dyn Bucket, wall: Timestamp) -> 
             let _ = delete_earlier_markers(bucket, marker).await;
             Checked::MarkersDeleted
         }
+        CheckJob::Trial(marker, bytes) => Checked::Trial(trial(bucket, marker, bytes, wall).await),
         CheckJob::LookForAClaim(catalog) => {
             Checked::Claim(catalog.archive_end().claim, look_for_a_claim(bucket, &catalog).await)
         }
@@ -69,6 +76,30 @@ async fn write_marker(bucket: &dyn Bucket, marker: Marker) -> Result<(), BucketE
     }
 }
 
+/// One try, since the node compares how each fares.
+async fn trial(
+    bucket: &dyn Bucket,
+    marker: Marker,
+    bytes: u64,
+    wall: Timestamp,
+) -> Result<(), BucketError> {
+    const PIECE: u64 = 1 << 16;
+    // A new key, since a bucket may refuse one that is taken before it has read the body.
+    let prefix = format!("{}{TRIAL}", directory_of(marker));
+    let key = format!("{prefix}{:016x}-{}", marker.boot_id.0, wall.0);
+    let zeros = Bytes::from(vec![0; PIECE as usize]);
+    let starts = (0..bytes.min(LARGEST_PUT)).step_by(PIECE as usize);
+    let pieces = starts.map(|at| zeros.slice(..PIECE.min(bytes - at) as usize));
+    let outcome = bucket.create(&key, pieces.collect()).await;
+    // One that failed may land all the same. What this leaves goes with the next trial or process.
+    let listed = bucket.list(&prefix, None).await.unwrap_or_default();
+    let keys = Vec::from_iter(listed.into_iter().map(|listed| listed.key));
+    if !keys.is_empty() {
+        let _ = bucket.delete(&keys).await;
+    }
+    outcome
+}
+
 async fn has_marker(bucket: &dyn Bucket, marker: Marker) -> Result<bool, BucketError> {
     let key = key_of(marker);
     match retry(|| bucket.get(&key, None)).await {
@@ -83,7 +114,8 @@ async fn delete_earlier_markers(bucket: &dyn Bucket, marker: Marker) -> Result<(
     let listed = retry(|| bucket.list(&directory, None)).await?;
     let mut keys = Vec::from_iter(listed.into_iter().map(|listed| listed.key));
     let is_a_boot_id = |name: &str| name.len() == 16 && u64::from_str_radix(name, 16).is_ok();
-    keys.retain(|key| *key != key_of(marker) && is_a_boot_id(&key[directory.len()..]));
+    let is_ours = |name: &str| is_a_boot_id(name) || name.starts_with(TRIAL);
+    keys.retain(|key| *key != key_of(marker) && is_ours(&key[directory.len()..]));
     if keys.is_empty() { Ok(()) } else { retry(|| bucket.delete(&keys)).await }
 }
 

@@ -1,8 +1,12 @@
 //! A broker's standing is not settled for good: it goes on comparing its bucket with the others'.
 
-use weir_types::{BootId, Moment};
+use weir_catalog::Catalog;
+use weir_types::{BootId, ClusterVersion, Moment};
 
 use super::{BucketCheck, RETRY_WRONG_AFTER, Stage};
+use crate::interface::bucket_check::CheckJob;
+use crate::interface::job::BucketJob;
+use crate::output::Output;
 use crate::peer_table::PeerTable;
 use crate::{BucketReport, BucketStanding};
 
@@ -25,10 +29,38 @@ impl BucketCheck {
         self.is(BucketStanding::Unconfirmed) && self.aside.is_alone()
     }
 
+    /// Others can seal, and it cannot.
+    pub fn stands_aside(&self) -> bool {
+        self.aside.is_aside() || self.trials.is_aside()
+    }
+
+    /// `failed_upload` is the size of a PUT that holds up one of this broker's shards.
+    pub fn try_large_puts(
+        &mut self,
+        now: Moment,
+        failed_upload: Option<u64>,
+        catalog: &Catalog,
+        peer_table: &PeerTable,
+        out: &mut Output,
+    ) {
+        // A trial ends with a deletion, which a cluster that is read-only must not make.
+        let may_try = out.version >= ClusterVersion::FOURTH
+            && catalog.is_writable()
+            && self.may_write(peer_table)
+            && self.is_in_reach(now);
+        let others = peer_table.brokers.iter().filter(|&(&id, _)| id != self.me);
+        let others = others.filter_map(|(&id, it)| Some((id, it.bucket.trial?))).collect();
+        self.trials.failed_upload = failed_upload;
+        if let Some(bytes) = self.trials.poll(now, may_try, &others) {
+            out.transfer(BucketJob::Check(CheckJob::Trial(self.marker(catalog), bytes)));
+        }
+    }
+
     /// For a broker that has no other [`Self::trouble`].
     pub fn trouble_with_reach(&self) -> Option<String> {
         let effect = match self.aside.is_aside() {
             true => ", and leads nothing that another can",
+            false if self.trials.is_aside() => return self.trials.trouble(),
             false => self.has_yet_to_reach_it().then_some("")?,
         };
         let why = self.signs_of_life.failure.as_ref().map(|error| format!(": {error}"));

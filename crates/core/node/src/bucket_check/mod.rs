@@ -17,6 +17,7 @@ mod signs_of_life;
 mod standing_aside;
 #[cfg(test)]
 mod tests;
+mod trials;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,6 +30,7 @@ use self::answering::Answering;
 use self::claims::Claims;
 use self::signs_of_life::SignsOfLife;
 use self::standing_aside::StandingAside;
+use self::trials::Trials;
 use crate::interface::bucket_check::CheckJob;
 use crate::interface::bucket_check::Checked;
 use crate::interface::bucket_check::Marker;
@@ -69,6 +71,7 @@ pub(crate) struct BucketCheck {
     claims: Claims,
     signs_of_life: SignsOfLife,
     pub aside: StandingAside,
+    trials: Trials,
     /// The report has changed, and should be announced at once.
     pub has_news: bool,
 }
@@ -112,6 +115,7 @@ impl BucketCheck {
             claims: Claims::default(),
             signs_of_life: SignsOfLife::default(),
             aside: StandingAside::default(),
+            trials: Trials::default(),
             has_news: false,
         }
     }
@@ -163,7 +167,7 @@ impl BucketCheck {
             let asker = peer_table.brokers.get(&question.marker.broker).map(|it| &it.bucket);
             asker.is_some_and(|it| it.standing != BucketStanding::Confirmed)
         });
-        BucketReport { is_in_reach, answers, ..self.report.clone() }
+        BucketReport { is_in_reach, answers, trial: self.trials.report(), ..self.report.clone() }
     }
 
     pub fn trouble(&self) -> Option<String> {
@@ -267,6 +271,7 @@ impl BucketCheck {
                 self.has_news = true;
             }
             Checked::MarkersDeleted => {}
+            Checked::Trial(outcome) => self.trials.finished(now, outcome),
             Checked::Claim(of, found) => self.claims.looked(now, of, found),
             Checked::RollCall(outcome) => self.signs_of_life.answered(now, outcome),
             Checked::Heartbeat { is_written } => self.signs_of_life.wrote(now, is_written),

@@ -61,7 +61,7 @@ const OTHER: BrokerId = BrokerId(1);
 fn other(standing: BucketStanding) -> BrokerReport {
     let marker = Marker { cluster: ClusterId(1), broker: OTHER, boot_id: BootId(3) };
     let question = Some(Question { marker, round: 1 });
-    let bucket = BucketReport { standing, is_in_reach: true, question, answers: Vec::new() };
+    let bucket = BucketReport { standing, is_in_reach: true, question, ..Default::default() };
     BrokerReport { bucket, ..BrokerReport::default() }
 }
 

@@ -15,6 +15,7 @@ use crate::BucketReport;
 use crate::Traffic;
 use crate::interface::bucket_check::Marker;
 use crate::interface::bucket_check::Question;
+use crate::interface::bucket_check::TrialReport;
 use crate::interface::message::{BrokerHeartbeat, ClockReading};
 use crate::{BrokerReport, BucketStanding, GroupRoom, Holding, Leader, LogReport};
 
@@ -243,7 +244,7 @@ impl Format for BucketReport {
     type Proto = proto::BucketReport;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { standing, is_in_reach, question, answers } = self;
+        let Self { standing, is_in_reach, question, answers, trial } = self;
         let answers = answers.iter().map(|&(question, is_found)| proto::MarkerAnswer {
             query: Some(question.to_proto()),
             is_found,
@@ -253,6 +254,11 @@ impl Format for BucketReport {
             is_in_reach: *is_in_reach,
             query: question.to_proto(),
             answers: answers.collect(),
+            trial: trial.map(|TrialReport { bytes, landed_in_a_row, asks }| proto::TrialReport {
+                bytes,
+                landed_in_a_row,
+                asks,
+            }),
         }
     }
 
@@ -262,6 +268,9 @@ impl Format for BucketReport {
             is_in_reach: proto.is_in_reach,
             question: live(proto.query)?,
             answers: each(proto.answers, |it| Ok((required(it.query)?, it.is_found)))?,
+            trial: proto.trial.map(|proto::TrialReport { bytes, landed_in_a_row, asks }| {
+                TrialReport { bytes, landed_in_a_row, asks }
+            }),
         })
     }
 }

@@ -64,6 +64,7 @@ fn heartbeat(standing: BucketStanding) -> BrokerHeartbeat {
             is_in_reach: true,
             question: Some(question),
             answers: vec![(question, true)],
+            trial: Some(crate::TrialReport { bytes: 5 << 20, landed_in_a_row: 2, asks: true }),
         },
         troubles: vec!["disk: it has 0 MiB free".into()],
         holdings: [(

@@ -13,6 +13,8 @@ pub enum CheckJob {
     /// Looks for another broker's marker.
     Peer(Question),
     DeleteEarlierMarkers(Marker),
+    /// Puts an object of this size beside the marker, and deletes it.
+    Trial(Marker, u64),
     LookForAClaim(Arc<Catalog>),
     AnswerRollCall {
         cluster: ClusterId,
@@ -35,6 +37,7 @@ pub enum Checked {
     /// `None` if the bucket gave no answer.
     Peer(Question, Option<bool>),
     MarkersDeleted,
+    Trial(Result<(), BucketError>),
     /// With the claim that began the catalog for which it looked.
     Claim(ArchiveSegmentNumber, Result<Option<Claim>, ArchiveError>),
     RollCall(Result<(), BucketError>),
@@ -75,6 +78,18 @@ pub struct BucketReport {
     pub(crate) question: Option<Question>,
     /// Whether this broker found each marker that is asked about.
     pub(crate) answers: Vec<(Question, bool)>,
+    /// Its last one, while it makes any. Since cluster version 4.
+    pub trial: Option<TrialReport>,
+}
+
+/// How a PUT fared that was as large as one which failed in some broker's upload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TrialReport {
+    pub bytes: u64,
+    /// Zero if the last one failed.
+    pub landed_in_a_row: u32,
+    /// The others are to try that size too.
+    pub asks: bool,
 }
 
 impl BucketReport {

@@ -32,6 +32,8 @@ pub(crate) struct ReplicaStatus {
     /// The brokers whose answers or votes it waits for.
     pub awaited: Vec<BrokerId>,
     pub has_met_a_voter: bool,
+    /// The size of the largest PUT that has failed in an upload which it is still trying.
+    pub failed_put: Option<u64>,
     /// It is mute, and would not be if the proof of the last clean stop were claimed.
     pub awaits_clean_stop: bool,
     /// It leads as a stand-in, and the preferred leader is ready to take over.

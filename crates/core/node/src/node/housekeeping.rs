@@ -38,6 +38,9 @@ impl Node {
         self.plan(now);
         self.bucket_check.decides_alone = self.is_archived_alone();
         self.bucket_check.poll(now, &self.copy.catalog, &self.peer_table, &mut self.out);
+        let failed_put = self.shard_replicas().filter_map(|it| it.failed_put).max();
+        let (catalog, peers) = (&self.copy.catalog, &self.peer_table);
+        self.bucket_check.try_large_puts(now, failed_put, catalog, peers, &mut self.out);
         self.transfer_leadership_if_unfit(now);
         self.scrub(now);
     }

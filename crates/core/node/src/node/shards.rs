@@ -124,7 +124,7 @@ impl Node {
             stopping: self.stopping,
             is_duplicate: self.duplicate,
             is_bucket_confirmed: self.bucket_check.may_write(&self.peer_table),
-            alone_has_wrong_bucket: self.bucket_check.aside.is_aside()
+            alone_has_wrong_bucket: self.bucket_check.stands_aside()
                 || (self.bucket_check.is(BucketStanding::Wrong)
                     && reports().any(|it| it.bucket.standing != BucketStanding::Wrong)),
             has_yet_to_reach_bucket: self.bucket_check.has_yet_to_reach_it(),

@@ -114,6 +114,7 @@ impl ShardMachine {
             follows: replica.raft.leader().filter(|_| replica.raft.caught_up()),
             awaited: replica.raft.awaited(),
             has_met_a_voter: replica.raft.has_met_a_voter(),
+            failed_put: replica.failed_put(),
             awaits_clean_stop: self.clean_stop.is_some_and(|it| replica.raft.awaits_claim_of(it)),
             would_transfer_to_preferred: self.placement.due_preferred_leader(&turn).is_some(),
         });

@@ -206,6 +206,10 @@ impl ShardLeader {
         self.sealing.unsealed_for(now)
     }
 
+    pub fn failed_put(&self, shard: &Shard) -> Option<u64> {
+        self.sealing.failed_put(shard)
+    }
+
     pub fn trouble(&self, shard: &Shard, fullness: f64) -> Option<String> {
         let effect = (fullness > Room::SLOW_FROM).then(|| {
             format!("its log is {:.0}% full, so producers are held back", fullness * 100.0)

@@ -28,6 +28,8 @@ pub(crate) struct Sealing {
     stalls: BTreeMap<LogIndex, Stall>,
     /// Why the last upload failed, and the cut that ends its range.
     failure: Option<(LogIndex, BucketError)>,
+    /// The size of the largest PUT that has failed in each upload that has yet to succeed.
+    failed_puts: BTreeMap<LogIndex, u64>,
 }
 
 /// Tells an upload that is stuck on some key from one that only waits for the bucket.
@@ -59,8 +61,8 @@ impl Stall {
 impl Sealing {
     pub fn new(turn: &Turn, term: Term, shard: &Shard) -> Self {
         let sealer = Sealer::new(turn.now, turn.config.seal, shard);
-        let (unfinished, stalls) = Default::default();
-        Self { sealer, term, uploads: 0, unfinished, stalls, failure: None }
+        let (unfinished, stalls, failed_puts) = Default::default();
+        Self { sealer, term, uploads: 0, unfinished, stalls, failure: None, failed_puts }
     }
 
     pub fn cut_if_due(
@@ -102,6 +104,7 @@ impl Sealing {
         let recorded = turn.catalog.recorded_end(id).max(oldest.from);
         self.unfinished.retain(|&to, _| to > recorded);
         self.stalls.retain(|&to, _| to > recorded);
+        self.failed_puts.retain(|&to, _| to > recorded);
         let class = |topic| turn.catalog.retention_class(topic);
         while let Some(step) = self.sealer.poll(turn.now, shard, tail, recorded, class) {
             match step {
@@ -131,6 +134,10 @@ impl Sealing {
 
     pub fn uploaded(&mut self, now: Moment, Uploaded { mut upload, seal }: Uploaded) {
         let to = upload.range.to;
+        match upload.progress.largest_failed.filter(|_| seal.is_err()) {
+            Some(bytes) => self.failed_puts.insert(to, bytes),
+            None => self.failed_puts.remove(&to),
+        };
         if !matches!(seal, Ok(_) | Err(BucketError::AlreadyExists)) {
             if self.stalls.entry(to).or_default().gives_up(&upload.progress) {
                 (upload.attempt, upload.progress) = (self.next_attempt(), Progress::default());
@@ -146,6 +153,11 @@ impl Sealing {
     pub fn failure(&self, shard: &Shard) -> Option<&BucketError> {
         let (to, error) = self.failure.as_ref()?;
         shard.range(*to).map(|_| error)
+    }
+
+    pub fn failed_put(&self, shard: &Shard) -> Option<u64> {
+        let unsealed = self.failed_puts.iter().filter(|&(&to, _)| shard.range(to).is_some());
+        unsealed.map(|(_, &bytes)| bytes).max()
     }
 
     pub fn unsealed_for(&self, now: Moment) -> Duration {

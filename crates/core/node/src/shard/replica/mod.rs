@@ -265,6 +265,10 @@ impl ShardReplica {
         }
     }
 
+    pub fn failed_put(&self) -> Option<u64> {
+        self.leader.as_ref()?.failed_put(&self.shard)
+    }
+
     /// This broker no longer holds the replica.
     pub fn close(mut self, turn: &mut Turn) {
         self.step_down(turn);
