@@ -23,5 +23,8 @@ The cost is that a rollout of a bad proxy in a cluster with one leader is stoppe
 
 The local bucket was also made to serve capped PUTs in turn. No broker then stood aside, but waits of 20 s remained, and it would change the faults of other tests. It was not kept.
 
-**Still open.** Beside a leader that has nothing to upload, timeouts hold the gate, and so they do on a sole leader that was itself restarted. The status is then the same as behind a bad proxy,
-and only [a trial object](a-broker-whose-large-puts-fail.md) could tell them apart. `it_passes_uploads_that_time_out_beside_a_leader_with_nothing_to_upload` is expected to fail.
+**An idle leader.** Beside a leader that had nothing to upload, timeouts still held the gate, and so they did on a sole leader that was itself restarted. The status was the same as behind a bad proxy.
+From cluster version 4 it also says how each broker's [trial PUT](a-broker-whose-large-puts-fail.md) has fared. A leader's timeouts pass if the trials have failed at every broker that is in reach,
+or if its own has landed and every other leader is troubled or idle. `it_passes_uploads_that_time_out_beside_a_leader_with_nothing_to_upload` shows it, now with the trials in its status:
+without them, that status is one which `it_stops_at_a_broker_whose_large_puts_alone_fail` must refuse.
+The gate opens only once the trials have ended, which for two that are swallowed in turn takes one to five minutes. A proxy that takes one large PUT and chokes on many passes, if no other leader is uploading.

@@ -32,11 +32,16 @@ fn is_of_a_slow_bucket(status: &Status, trouble: &str) -> bool {
     let Some(&leader) = leaders.iter().find(|&&it| is_from(it)) else { return false };
     let troubled = leaders.iter().filter(|&&it| is_troubled(status, it)).count();
     let is_in_reach = |broker| status.broker(broker).is_some_and(|it| it.reaches_bucket);
+    let is_behind = says(trouble, &["sealing is behind", "the bucket is throttling"]);
+    let has_timed_out = trouble.contains("the bucket is unavailable")
+        && says(trouble, &["timed out", "no answer in time"]);
+    if (is_behind || has_timed_out) && is_in_reach(status.me) && is_cleared(status, leader) {
+        return true;
+    }
     // Only leaders upload. One that alone is slow at it still reaches the bucket.
     if !is_in_reach(status.me) || 2 * troubled <= leaders.len() {
         return false;
     }
-    let is_behind = says(trouble, &["sealing is behind", "the bucket is throttling"]);
     if is_behind && trouble.contains("producers are held back") {
         return true;
     }
@@ -45,9 +50,21 @@ fn is_of_a_slow_bucket(status: &Status, trouble: &str) -> bool {
     let mut others = status.brokers.iter().filter(|it| it.up && it.id != status.me);
     let is_slow_for_all = troubled == leaders.len()
         && others.any(|it| leaders.contains(&it.id) || !it.reaches_bucket);
-    let has_timed_out = trouble.contains("the bucket is unavailable")
-        && says(trouble, &["timed out", "no answer in time"]);
     is_slow_for_all && (is_behind || (has_timed_out && is_in_reach(leader)))
+}
+
+/// Whether the trial PUTs show that this leader's uploads do not fail for want of a way to the bucket.
+fn is_cleared(status: &Status, leader: BrokerId) -> bool {
+    match status.broker(leader).and_then(|it| it.trial_landed) {
+        None => false,
+        // Its way takes objects of that size. It may still be narrower than that of a leader who does well.
+        Some(true) => status.shards.iter().all(|it| {
+            it.unsealed_bytes == Some(0) || it.log.leader.is_some_and(|id| is_troubled(status, id))
+        }),
+        Some(false) => {
+            status.brokers.iter().all(|it| it.trial_landed == Some(false) || !it.reaches_bucket)
+        }
+    }
 }
 
 fn is_troubled(status: &Status, broker: BrokerId) -> bool {
@@ -123,11 +140,36 @@ mod tests {
         }
     }
 
-    /// A known issue, so it is expected to fail. It looks like two brokers behind a bad proxy.
+    /// Whether each broker's trial has landed. A leader that is well has nothing to upload.
+    fn after_trials(landed: [Option<bool>; 3], shards: &[&str]) -> Status {
+        let mut status = status(ALL, shards);
+        status.brokers.iter_mut().zip(landed).for_each(|(it, landed)| it.trial_landed = landed);
+        for (shard, trouble) in status.shards.iter_mut().zip(shards) {
+            shard.unsealed_bytes = Some(trouble.len() as u64);
+        }
+        status
+    }
+
+    const LANDED: Option<bool> = Some(true);
+    const FAILED: Option<bool> = Some(false);
+
     #[test]
-    #[should_panic(expected = "the restart is held up")]
     fn it_passes_uploads_that_time_out_beside_a_leader_with_nothing_to_upload() {
-        assert!(may_go_on(&status(ALL, &[TIMED_OUT, TIMED_OUT, ""])), "the restart is held up");
+        for shards in [&[TIMED_OUT, TIMED_OUT, ""][..], &[TIMED_OUT, "", ""], &[TIMED_OUT]] {
+            for trials in [[FAILED; 3], [LANDED, LANDED, None]] {
+                assert!(may_go_on(&after_trials(trials, shards)), "the restart is held up");
+            }
+        }
+    }
+
+    #[test]
+    fn it_stops_unless_the_trials_show_that_the_bucket_is_at_fault() {
+        for trials in [[None; 3], [FAILED, FAILED, None], [FAILED, FAILED, LANDED]] {
+            assert!(!may_go_on(&after_trials(trials, &[TIMED_OUT, TIMED_OUT, ""])), "{trials:?}");
+        }
+        let mut status = after_trials([LANDED, None, None], &[TIMED_OUT, ""]);
+        status.shards[1].unsealed_bytes = Some(5000);
+        assert!(!may_go_on(&status), "another leader uploads, and does well");
     }
 
     #[test]

@@ -97,6 +97,9 @@ pub struct BrokerStatus {
     pub ready: bool,
     /// The bucket has answered it in the last few seconds, and is not known to be the wrong one.
     pub reaches_bucket: bool,
+    /// While some broker's upload fails: whether this one's last trial PUT of that size has landed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trial_landed: Option<bool>,
     pub draining: bool,
     pub kafka: String,
     pub admin: String,
@@ -132,6 +135,8 @@ impl Status {
             up: view.is_up(id),
             ready: view.brokers.get(&id).is_some_and(|report| report.ready),
             reaches_bucket: view.brokers.get(&id).is_some_and(|report| report.bucket.is_in_reach),
+            trial_landed: (view.brokers.get(&id).and_then(|report| report.bucket.trial))
+                .map(|trial| trial.landed_in_a_row > 0),
             draining: catalog.is_draining(id),
             kafka: info.kafka.to_string(),
             admin: format!("http://{}", info.admin),
