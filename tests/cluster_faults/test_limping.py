@@ -11,8 +11,6 @@ import threading
 import time
 from pathlib import Path
 
-import pytest
-
 import raw_kafka
 from chaos.network import Network, put_relays_between
 from cluster import wait_until
@@ -114,8 +112,6 @@ def losing_packets(connection):
     connection.setsockopt(socket.SOL_SOCKET, SO_DETACH_FILTER, 0)
 
 
-# Not strict: a broker that stalls between its log's line and the reset sends that over the mended link.
-@pytest.mark.xfail(strict=False, raises=(AssertionError, OSError), reason="the end of the stream and the reset are each sent only once")
 def test_a_client_learns_of_the_hang_up_once_a_link_that_lost_it_is_mended(start_cluster, ports):
     cluster = start_cluster(shards=3)
     victim, witness, _ = cluster.brokers

@@ -22,6 +22,9 @@ use weir_process::sockets;
 use crate::connection_slots::LastHeard;
 use crate::versions::LastRead;
 
+/// A link with a wrong MTU loses only what is larger: QUIC relies on the same (RFC 9000 §14).
+const SMALL_PACKET: usize = 1200;
+
 /// `T` is what lies under TLS: a [`Tcp`], perhaps with a buffer.
 pub(crate) enum Socket<T = Tcp> {
     Plain(Tcp),
@@ -95,8 +98,15 @@ impl Drop for Tcp {
         if self.must_reset.as_ref().is_some_and(|it| it.load(Ordering::Relaxed))
             && let Some(stream) = &self.stream
         {
-            // A reset is sent only once, on a link that may lose it. The end of the stream goes
-            // first, as a second chance. If these fail the socket is closed in the usual way.
+            // A reset is sent only once, on a link that may lose it. The end of the stream is sent
+            // until it arrives, but behind whatever is stuck.
+            let fd = stream.as_raw_fd();
+            if sockets::unacknowledged_bytes(fd) <= SMALL_PACKET && sockets::reset_after_its_end(fd)
+            {
+                return;
+            }
+            // The end goes first even so, as a second chance. If these fail the socket is closed in
+            // the usual way.
             let socket = socket2::SockRef::from(stream);
             let _ = socket.shutdown(std::net::Shutdown::Write);
             let _ = socket.set_linger(Some(Duration::ZERO));
@@ -208,5 +218,48 @@ mod tests {
             std::thread::yield_now();
         }
         assert!(client.write(&[0]).is_err(), "the reset");
+    }
+
+    /// Whether a client that sends nothing more is reset once its link is mended. The broker had this much
+    /// on its way to it, and had not read its last request.
+    #[cfg(target_os = "linux")]
+    async fn is_reset_after_a_loss(answers: usize) -> bool {
+        use std::io::Write;
+
+        use tokio::io::AsyncWriteExt;
+
+        const KEEP_NOTHING: socket2::SockFilter = socket2::SockFilter::new(6, 0, 0, 0);
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut served = Tcp::new(listener.accept().await.unwrap().0);
+        client.write_all(b"a request").unwrap();
+        while sockets::unacknowledged_bytes(client.as_raw_fd()) > 0 {
+            std::thread::yield_now();
+        }
+        socket2::SockRef::from(&client).attach_filter(&[KEEP_NOTHING]).unwrap();
+        served.write_all(&vec![0; answers]).await.unwrap();
+        served.must_reset = Some(Arc::new(true.into()));
+        drop(served);
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        socket2::SockRef::from(&client).detach_filter().unwrap();
+        (0..500).any(|_| {
+            std::thread::sleep(Duration::from_millis(10));
+            client.take_error().unwrap().is_some()
+        })
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_hang_up_that_a_link_has_lost_is_sent_again() {
+        assert!(is_reset_after_a_loss(0).await);
+        assert!(is_reset_after_a_loss(SMALL_PACKET).await);
+    }
+
+    /// A known issue, so it is expected to fail.
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    #[should_panic(expected = "the client waits")]
+    async fn a_hang_up_behind_a_large_answer_is_sent_again() {
+        assert!(is_reset_after_a_loss(8000).await, "the client waits");
     }
 }

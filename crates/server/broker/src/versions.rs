@@ -83,7 +83,7 @@ impl Kernel for ClientSocket {
 
     fn has_read_all(&self) -> Option<bool> {
         let is_orderly = sockets::has_ended_in_order(self.socket)?;
-        Some(is_orderly && !sockets::has_unacknowledged_bytes(self.socket))
+        Some(is_orderly && sockets::unacknowledged_bytes(self.socket) == 0)
     }
 }
 

@@ -43,18 +43,39 @@ pub fn has_ended_in_order(_socket: RawFd) -> Option<bool> {
     Some(true)
 }
 
-/// Whether the other end has yet to acknowledge some of what was written. A reset does not change that.
+/// How much of what was written the other end has yet to acknowledge. A reset does not change that.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "neither std nor rustix wraps SIOCOUTQ")]
-pub fn has_unacknowledged_bytes(socket: RawFd) -> bool {
+pub fn unacknowledged_bytes(socket: RawFd) -> usize {
     let mut bytes: libc::c_int = 0;
     // SAFETY: the call writes one int, and leaves it alone if it fails.
     unsafe { libc::ioctl(socket, libc::TIOCOUTQ, &raw mut bytes) };
-    bytes > 0
+    bytes as usize
 }
 
 #[cfg(not(target_os = "linux"))]
-pub fn has_unacknowledged_bytes(_socket: RawFd) -> bool {
+pub fn unacknowledged_bytes(_socket: RawFd) -> usize {
+    0
+}
+
+/// Has the kernel end this socket in order once it is closed, and reset it as soon as that end is
+/// acknowledged. Unlike a reset, the end is sent again if it is lost. False if it cannot.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "neither std nor rustix wraps TCP_LINGER2")]
+pub fn reset_after_its_end(socket: RawFd) -> bool {
+    let (never, size): (libc::c_int, _) = (-1, size_of::<libc::c_int>() as libc::socklen_t);
+    let (level, option) = (libc::IPPROTO_TCP, libc::TCP_LINGER2);
+    // SAFETY: the first call only reads `size` bytes of `never`. With MSG_TRUNC, TCP writes nothing.
+    unsafe {
+        let is_set = libc::setsockopt(socket, level, option, (&raw const never).cast(), size) == 0;
+        // A socket that is closed with unread bytes is reset at once, so they are thrown away.
+        libc::recv(socket, std::ptr::null_mut(), 1 << 30, libc::MSG_TRUNC | libc::MSG_DONTWAIT);
+        is_set
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn reset_after_its_end(_socket: RawFd) -> bool {
     false
 }
 
