@@ -27,4 +27,4 @@ The local bucket was also made to serve capped PUTs in turn. No broker then stoo
 From cluster version 4 it also says how each broker's [trial PUT](a-broker-whose-large-puts-fail.md) has fared. A leader's timeouts pass if the trials have failed at every broker that is in reach,
 or if its own has landed and every other leader is troubled or idle. `it_passes_uploads_that_time_out_beside_a_leader_with_nothing_to_upload` shows it, now with the trials in its status:
 without them, that status is one which `it_stops_at_a_broker_whose_large_puts_alone_fail` must refuse.
-The gate opens only once the trials have ended, which for two that are swallowed in turn takes one to five minutes. A proxy that takes one large PUT and chokes on many passes, if no other leader is uploading.
+The gate opens only once the trials have ended, which for two that are swallowed in turn takes one to five minutes. A broker that falls out of reach meanwhile must make another after its pause, which can take ten more. A proxy that takes one large PUT and chokes on many passes, if no other leader is uploading.

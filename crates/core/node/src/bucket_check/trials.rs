@@ -18,8 +18,12 @@ use crate::interface::bucket_check::TrialReport;
 /// It doubles with each trial, since they take bandwidth that uploads may be short of.
 const FIRST_PAUSE: Duration = Duration::from_secs(2);
 const LONGEST_PAUSE: Duration = Duration::from_secs(32);
-/// With fewer, a bucket that fails half of everybody's requests would often move leads.
+/// On a slow bucket the pause is at least so many times as long as the trial was.
+const RESTS_FOR: u32 = 3;
 const TURNS: u32 = 3;
+/// Once another's trial has failed too. A bucket that fails PUTs at random would soon give three.
+const TURNS_IN_DOUBT: u32 = 10;
+const DOUBTS_FOR: Duration = Duration::from_secs(600);
 
 #[derive(Default)]
 pub(crate) struct Trials {
@@ -29,14 +33,17 @@ pub(crate) struct Trials {
     next_at: Moment,
     /// What a trial that is under way will count for: nothing, if the bucket was lost meanwhile.
     under_way: Option<u64>,
+    began_at: Moment,
     pause: Duration,
+    /// Another's trial has failed lately, so the bucket may be at fault.
+    doubts_until: Moment,
     last: Option<TrialReport>,
     witnesses: BTreeMap<BrokerId, Witness>,
     /// The size that it cannot put, and why.
     aside: Option<(u64, BucketError)>,
 }
 
-/// Another broker, none of whose trials has failed since this one's began to.
+/// Another broker, whose last trials have landed while this one's failed.
 struct Witness {
     landed_in_a_row: u32,
     /// How many trials began here after a further one had landed there.
@@ -51,6 +58,13 @@ impl Trials {
         is_in_reach: bool,
         others: &BTreeMap<BrokerId, TrialReport>,
     ) -> Option<u64> {
+        if others.values().any(|it| it.landed_in_a_row == 0) {
+            self.doubts_until = now + DOUBTS_FOR;
+        }
+        // Trials that crowd each other out of a slow bucket must not outlast the upload.
+        if now < self.doubts_until && self.failed_upload.is_none() {
+            self.last = self.last.map(|it| TrialReport { asks: false, ..it });
+        }
         let asked = others.values().chain(&self.last).filter(|it| it.asks).map(|it| it.bytes);
         let wanted = asked.chain(self.failed_upload).max();
         let wanted = self.aside.as_ref().map(|&(bytes, _)| bytes).or(wanted);
@@ -72,23 +86,29 @@ impl Trials {
                 seen.landed_in_a_row = other.landed_in_a_row;
             }
         }
-        (self.next_at, self.under_way) = (Moment::NEVER, Some(bytes));
+        (self.began_at, self.next_at, self.under_way) = (now, Moment::NEVER, Some(bytes));
         Some(bytes)
     }
 
     pub fn finished(&mut self, now: Moment, outcome: Result<(), BucketError>) {
         self.pause = (2 * self.pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);
-        self.next_at = now + self.pause;
+        let is_in_doubt = now < self.doubts_until;
+        // One that alone fails, as behind a proxy that swallows its PUTs, takes nothing from the bucket.
+        let fails_alone = !is_in_doubt || self.witnesses.values().any(|it| it.turns > 0);
+        let rests = outcome.is_ok() || !fails_alone;
+        let rest = if rests { RESTS_FOR * (now - self.began_at) } else { Duration::ZERO };
+        self.next_at = now + self.pause.max(rest);
         let Some(bytes) = self.under_way.take() else { return };
         let Err(error) = outcome else {
             let landed_in_a_row = self.last.map_or(0, |it| it.landed_in_a_row).saturating_add(1);
             self.last = Some(TrialReport { bytes, landed_in_a_row, asks: false });
             return (self.witnesses, self.aside) = Default::default();
         };
+        let turns = if is_in_doubt { TURNS_IN_DOUBT } else { TURNS };
         // SlowDown is the bucket's own word, so the PUT got there.
         if error == BucketError::Throttled {
             self.witnesses.clear();
-        } else if self.witnesses.values().any(|it| it.turns >= TURNS) {
+        } else if self.witnesses.values().any(|it| it.turns >= turns) {
             self.aside = Some((bytes, error));
         }
         // If one that only helped were to ask too, they would keep each other trying for good.
@@ -187,6 +207,66 @@ mod tests {
     fn a_broker_whose_own_trials_fail_now_and_then_is_no_witness() {
         let fails = |id, second: u64| id == 0 || second % 64 < 32;
         assert_eq!(Story { uploads: 0..2000, fails, hangs: 0, out_of_reach: 0..0 }.run().0, [0; 0]);
+    }
+
+    #[test]
+    fn a_bucket_that_fails_large_puts_at_random_does_not_keep_moving_leads() {
+        for (seed, percent) in (0..20).flat_map(|seed| [30, 50, 70].map(|it| (seed, it))) {
+            let fails = |id: usize, second: u64| {
+                let mixed =
+                    (seed << 32 | second << 1 | id as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+                (mixed ^ mixed >> 32).wrapping_mul(0xd6e8_feb8_6659_fd93) / (u64::MAX / 100)
+                    < percent
+            };
+            let (aside, _) = Story { uploads: 0..2000, fails, hangs: 0, out_of_reach: 0..0 }.run();
+            // Until a trial has failed elsewhere, nothing tells bad luck from a proxy.
+            assert!(aside.iter().all(|&it| it < 300), "{seed} {percent}: {aside:?}");
+        }
+    }
+
+    #[test]
+    fn a_second_broker_behind_the_proxy_only_takes_longer() {
+        let mut it = Trials { failed_upload: Some(BYTES), ..Trials::default() };
+        let aside_at = (0..2000).find(|&second| {
+            let now = Moment::START + Duration::from_secs(second.into());
+            let report =
+                |landed_in_a_row| TrialReport { bytes: BYTES, landed_in_a_row, asks: false };
+            let others = [(BrokerId(1), report(0)), (BrokerId(2), report(1 + second / 32))];
+            if it.poll(now, true, &others.into()).is_some() {
+                it.finished(now, Err(BucketError::Unavailable("reset".into())));
+            }
+            it.is_aside()
+        });
+        assert!(aside_at.is_some_and(|it| it < 400), "{aside_at:?}");
+    }
+
+    /// In how many of 10,000 seconds a trial is under way, if each takes 100.
+    fn busy(failed_upload: Option<u64>, asks: bool, outcome: Result<(), BucketError>) -> usize {
+        let other = TrialReport { bytes: BYTES, landed_in_a_row: 0, asks };
+        let (mut it, mut ends) = (Trials { failed_upload, ..Trials::default() }, None);
+        let is_busy = |&second: &u64| {
+            let now = Moment::START + Duration::from_secs(second);
+            if ends.take_if(|at| *at == second).is_some() {
+                it.finished(now, outcome.clone());
+            }
+            ends =
+                ends.or(it.poll(now, true, &[(BrokerId(1), other)].into()).map(|_| second + 100));
+            ends.is_some()
+        };
+        (0..10_000).filter(is_busy).count()
+    }
+
+    #[test]
+    fn trials_leave_most_of_a_slow_bucket_to_the_uploads() {
+        let timed_out = Err(BucketError::Unavailable("no answer in time".into()));
+        for busy in [
+            busy(Some(BYTES), false, Ok(())),
+            busy(None, true, Ok(())),
+            busy(None, true, timed_out.clone()),
+            busy(Some(BYTES), true, timed_out),
+        ] {
+            assert!((1..=2500).contains(&busy), "{busy}");
+        }
     }
 
     #[test]
