@@ -27,6 +27,9 @@ pub(crate) async fn run(job: CheckJob, bucket: &dyn Bucket, wall: Timestamp) -> 
             Checked::MarkersDeleted
         }
         CheckJob::Trial(marker, bytes) => Checked::Trial(trial(bucket, marker, bytes, wall).await),
+        CheckJob::DeleteTrials(marker) => {
+            Checked::TrialsDeleted { is_done: delete_trials(bucket, marker).await.is_ok() }
+        }
         CheckJob::LookForAClaim(catalog) => {
             Checked::Claim(catalog.archive_end().claim, look_for_a_claim(bucket, &catalog).await)
         }
@@ -85,19 +88,22 @@ async fn trial(
 ) -> Result<(), BucketError> {
     const PIECE: u64 = 1 << 16;
     // A new key, since a bucket may refuse one that is taken before it has read the body.
-    let prefix = format!("{}{TRIAL}", directory_of(marker));
-    let key = format!("{prefix}{:016x}-{}", marker.boot_id.0, wall.0);
+    let key = format!("{}{TRIAL}{:016x}-{}", directory_of(marker), marker.boot_id.0, wall.0);
     let zeros = Bytes::from(vec![0; PIECE as usize]);
     let starts = (0..bytes.min(LARGEST_PUT)).step_by(PIECE as usize);
     let pieces = starts.map(|at| zeros.slice(..PIECE.min(bytes - at) as usize));
     let outcome = bucket.create(&key, pieces.collect()).await;
-    // One that failed may land all the same. What this leaves goes with the next trial or process.
-    let listed = bucket.list(&prefix, None).await.unwrap_or_default();
-    let keys = Vec::from_iter(listed.into_iter().map(|listed| listed.key));
-    if !keys.is_empty() {
-        let _ = bucket.delete(&keys).await;
+    // One that failed may land all the same. The node has what this leaves deleted later.
+    if outcome != Err(BucketError::Throttled) {
+        let _ = delete_trials(bucket, marker).await;
     }
     outcome
+}
+
+async fn delete_trials(bucket: &dyn Bucket, marker: Marker) -> Result<(), BucketError> {
+    let listed = bucket.list(&format!("{}{TRIAL}", directory_of(marker)), None).await?;
+    let keys = Vec::from_iter(listed.into_iter().map(|listed| listed.key));
+    if keys.is_empty() { Ok(()) } else { bucket.delete(&keys).await }
 }
 
 async fn has_marker(bucket: &dyn Bucket, marker: Marker) -> Result<bool, BucketError> {

@@ -54,6 +54,9 @@ impl BucketCheck {
         if let Some(bytes) = self.trials.poll(now, may_try, &others) {
             out.transfer(BucketJob::Check(CheckJob::Trial(self.marker(catalog), bytes)));
         }
+        if may_try && self.trials.begins_sweep(now) {
+            out.transfer(BucketJob::Check(CheckJob::DeleteTrials(self.marker(catalog))));
+        }
     }
 
     /// For a broker that has no other [`Self::trouble`].

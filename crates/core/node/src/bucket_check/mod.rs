@@ -272,6 +272,7 @@ impl BucketCheck {
             }
             Checked::MarkersDeleted => {}
             Checked::Trial(outcome) => self.trials.finished(now, outcome),
+            Checked::TrialsDeleted { is_done } => self.trials.swept(now, is_done),
             Checked::Claim(of, found) => self.claims.looked(now, of, found),
             Checked::RollCall(outcome) => self.signs_of_life.answered(now, outcome),
             Checked::Heartbeat { is_written } => self.signs_of_life.wrote(now, is_written),

@@ -41,6 +41,8 @@ pub(crate) struct Trials {
     witnesses: BTreeMap<BrokerId, Witness>,
     /// The size that it cannot put, and why.
     aside: Option<(u64, BucketError)>,
+    /// A trial's object may land late, or its deletion fail. `NEVER` while a sweep is under way.
+    sweep_at: Option<Moment>,
 }
 
 /// Another broker, whose last trials have landed while this one's failed.
@@ -98,6 +100,7 @@ impl Trials {
         let rests = outcome.is_ok() || !fails_alone;
         let rest = if rests { RESTS_FOR * (now - self.began_at) } else { Duration::ZERO };
         self.next_at = now + self.pause.max(rest);
+        self.sweep_at = Some(self.next_at + LONGEST_PAUSE);
         let Some(bytes) = self.under_way.take() else { return };
         let Err(error) = outcome else {
             let landed_in_a_row = self.last.map_or(0, |it| it.landed_in_a_row).saturating_add(1);
@@ -105,16 +108,33 @@ impl Trials {
             return (self.witnesses, self.aside) = Default::default();
         };
         let turns = if is_in_doubt { TURNS_IN_DOUBT } else { TURNS };
-        // SlowDown is the bucket's own word, so the PUT got there.
-        if error == BucketError::Throttled {
+        // SlowDown is the bucket's own word, so the PUT got there, and nobody need add to the requests.
+        let is_throttled = error == BucketError::Throttled;
+        if is_throttled {
             self.witnesses.clear();
         } else if self.witnesses.values().any(|it| it.turns >= turns) {
             self.aside = Some((bytes, error));
         }
         // If one that only helped were to ask too, they would keep each other trying for good.
         let is_concerned = self.failed_upload.is_some() || self.last.is_some_and(|it| it.asks);
-        let asks = is_concerned && self.aside.is_none();
+        let asks = is_concerned && self.aside.is_none() && !is_throttled;
         self.last = Some(TrialReport { bytes, landed_in_a_row: 0, asks });
+    }
+
+    /// Whether to delete what the trials have left, now that they are over.
+    pub fn begins_sweep(&mut self, now: Moment) -> bool {
+        let is_due = self.next_at != Moment::NEVER && self.sweep_at.is_some_and(|at| now >= at);
+        if is_due {
+            self.sweep_at = Some(Moment::NEVER);
+        }
+        is_due
+    }
+
+    pub fn swept(&mut self, now: Moment, is_done: bool) {
+        // Otherwise a trial has ended meanwhile, and needs a sweep of its own.
+        if self.sweep_at == Some(Moment::NEVER) {
+            self.sweep_at = (!is_done).then(|| now + LONGEST_PAUSE);
+        }
     }
 
     pub fn report(&self) -> Option<TrialReport> {
@@ -267,6 +287,25 @@ mod tests {
         ] {
             assert!((1..=2500).contains(&busy), "{busy}");
         }
+    }
+
+    #[test]
+    fn a_throttled_broker_asks_nobody_else_to_try() {
+        let mut it = Trials { failed_upload: Some(BYTES), ..Trials::default() };
+        assert!(it.poll(Moment::START, true, &BTreeMap::new()).is_some());
+        it.finished(Moment::START, Err(BucketError::Throttled));
+        assert!(!it.report().unwrap().asks);
+    }
+
+    #[test]
+    fn what_trials_have_left_is_swept_until_that_succeeds() {
+        let mut it = Trials::default();
+        it.finished(Moment::START, Ok(()));
+        let sweeps = (0..1000).filter(|&second| {
+            let now = Moment::START + Duration::from_secs(second);
+            it.begins_sweep(now).then(|| it.swept(now, second > 90)).is_some()
+        });
+        assert_eq!(Vec::from_iter(sweeps), [34, 66, 98]);
     }
 
     #[test]

@@ -15,6 +15,7 @@ pub enum CheckJob {
     DeleteEarlierMarkers(Marker),
     /// Puts an object of this size beside the marker, and deletes it.
     Trial(Marker, u64),
+    DeleteTrials(Marker),
     LookForAClaim(Arc<Catalog>),
     AnswerRollCall {
         cluster: ClusterId,
@@ -38,6 +39,9 @@ pub enum Checked {
     Peer(Question, Option<bool>),
     MarkersDeleted,
     Trial(Result<(), BucketError>),
+    TrialsDeleted {
+        is_done: bool,
+    },
     /// With the claim that began the catalog for which it looked.
     Claim(ArchiveSegmentNumber, Result<Option<Claim>, ArchiveError>),
     RollCall(Result<(), BucketError>),
