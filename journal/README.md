@@ -135,6 +135,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Checking the promises from outside, with real clients and faults](chaos.md).
 - [Checking the promises at full load](checking-at-full-load.md). Digests in place of records, and machines in place of relays.
 - [Long waits in chaos runs](long-waits-in-chaos-runs.md). Which are the harness's, and how near the tests come to their limits.
+- [A dead member lasted three sessions](a-dead-member-and-three-sessions.md).
 - [The load generator](load-generator.md). Two million checked records a second.
 - [The local bucket: fast, and polite to the logs](local-bucket.md).
 - [Why the disk delays threads that never touch it](wandering-threads.md).
@@ -322,6 +323,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A partition with over 8,192 producers could not be moved](moving-many-producers.md).
 - [At the fleet's rate, one lost answer made a duplicate](retries-of-evicted-producers.md).
 - [Evicted producers took three times a broker's `memory`](evicted-producers-and-memory.md).
+- [A partition whose share of the producers was none](a-share-of-no-producers.md).
 - [The simulated librdkafka kept a batch that had failed](a-simulated-client-that-kept-a-failed-batch.md).
 - [Plain clients were taken for KafkaJS, and lost idempotence](clients-mistaken-for-kafkajs.md).
 - [KafkaJS's consumer never returned from `disconnect`](kafkajs-spins-in-disconnect.md).

@@ -56,6 +56,42 @@ fn a_dead_consumer_is_put_out_however_often_the_coordinator_changes() {
     assert_eq!(ann.owned.count(), 4);
 }
 
+/// The time from a member's death until it is put out. The coordinator first changes just before
+/// its session ends, and then after each `reign`.
+fn outlives_its_death_by(reign: Duration) -> Duration {
+    const STEP: Duration = Duration::from_millis(100);
+    let mut stage = with_scans(4);
+    let [mut ann, mut bob] = ["ann", "bob"].map(|id| Client::new(id, &["scans"]));
+    converge(&mut stage, [&mut ann, &mut bob]);
+    let (mut dead_for, mut change) = (Duration::ZERO, SESSION - 5 * SECOND);
+    while described(&mut stage).members.len() == 2 && dead_for < 10 * SESSION {
+        if dead_for >= change {
+            stage.fail_over();
+            change += reign;
+        }
+        ann.ask(&mut stage).unwrap();
+        stage.wait(STEP);
+        dead_for += STEP;
+    }
+    dead_for
+}
+
+#[test]
+#[should_panic(expected = "with reigns of")] // A known issue.
+fn a_dead_member_is_put_out_within_about_two_sessions_of_its_death() {
+    for tenths in (42..450).step_by(9) {
+        let reign = SECOND * tenths / 10;
+        let time = outlives_its_death_by(reign);
+        assert!(time <= 2 * SESSION + 8 * SECOND, "{time:?} with reigns of {reign:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "never put out")] // A known issue.
+fn so_it_is_if_no_coordinator_lasts_four_seconds() {
+    assert!(outlives_its_death_by(3 * SECOND) < 10 * SESSION, "it is never put out");
+}
+
 #[test]
 fn a_member_that_misses_several_coordinators_in_a_row_keeps_its_place() {
     let (mut stage, pair) = a_pair();

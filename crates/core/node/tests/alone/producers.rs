@@ -72,6 +72,66 @@ async fn a_flood_of_producers_on_one_topic_evicts_none_of_anothers() {
     assert_eq!(broker.produce_as(0, 0, 0).await, Ok(Offset(0)), "a retry is still a duplicate");
 }
 
+/// Its partitions are more than its half of the bound.
+async fn with_a_wide_topic() -> (Broker, Vec<PartitionId>) {
+    let mut broker = Broker::found().await;
+    broker.create("parcels", 6_000).await;
+    broker.jobs_hang = true;
+    (broker, (0..6_000).map(|index| PartitionId::new(TopicId(1), index)).collect())
+}
+
+/// Each sends its batch of that sequence. Returns the answer to the first.
+async fn offer(
+    broker: &mut Broker,
+    first: i32,
+    pairs: impl Iterator<Item = (u64, PartitionId)>,
+) -> Result<Offset, Refusal> {
+    let batch = |(id, partition)| {
+        let sequence = Sequence { producer: ProducerId(id), epoch: 0, first };
+        (partition, BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build())
+    };
+    let reply = broker.ask(Request::Produce(pairs.map(batch).collect())).await;
+    let Reply::Produced(results) = reply else { panic!("{reply:?}") };
+    results[0].map(|appended| appended.base)
+}
+
+#[tokio::test]
+#[should_panic(expected = "a retry is still a duplicate")] // A known issue.
+async fn a_partition_of_a_wide_topic_keeps_its_only_producer() {
+    let (mut broker, parcels) = with_a_wide_topic().await;
+    arrive_at(&mut broker, parcels.iter().map(|&it| (0, it))).await;
+    arrive(&mut broker, 1..6_000).await;
+    let retry = offer(&mut broker, 0, [(0, parcels[0])].into_iter()).await;
+    assert_eq!(retry, Ok(Offset(0)), "a retry is still a duplicate");
+
+    let written = broker.written.len();
+    broker.run().await;
+    assert_eq!(broker.written.len(), written, "an idle shard went on writing");
+}
+
+#[tokio::test]
+#[should_panic(expected = "left: Err(UnknownProducer)")] // A known issue.
+async fn an_unknown_producer_of_a_wide_topic_gets_in_while_others_flood_the_shard() {
+    let (mut broker, parcels) = with_a_wide_topic().await;
+    let mut answer = offer(&mut broker, 7, parcels.iter().map(|&it| (0, it))).await;
+    for crowd in 1..=2 {
+        let strangers = (crowd * 6_000..(crowd + 1) * 6_000).map(|id| (id, SCANS));
+        assert_eq!(offer(&mut broker, 7, strangers).await, Err(Refusal::UnknownProducer));
+        answer = offer(&mut broker, 7, [(0, parcels[0])].into_iter()).await;
+    }
+    assert_eq!(answer, Ok(Offset(0)));
+}
+
+#[tokio::test]
+#[should_panic(expected = "stored twice")] // A known issue.
+async fn a_retry_is_stored_once_however_many_producers_came_since_its_batch() {
+    let mut broker = Broker::found().await;
+    broker.jobs_hang = true;
+    arrive(&mut broker, 0..11_000).await;
+    let retry = broker.produce_as(0, 0, 0).await;
+    assert!(!retry.is_ok_and(|base| base != Offset(0)), "it is stored twice");
+}
+
 #[tokio::test(start_paused = true)]
 async fn on_a_short_disk_a_hand_over_of_many_producers_gets_into_the_catalogs_log() {
     let (disk, target) = (founded_disk(), ShardId(1));

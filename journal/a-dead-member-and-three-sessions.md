@@ -1,0 +1,15 @@
+# A dead member lasted three sessions
+
+**How it showed.** In a chaos run with seed 953003 a dead member's partitions went unread for 107 s, where two sessions and a take-over are 105. The coordinator changed thirteen times. [Earlier runs came near that](long-waits-in-chaos-runs.md).
+
+**Cause.** Two losses add up. The first change begins the member's session afresh, which costs up to one session. And [the roll call](sessions-across-coordinators.md) logged what was left only after 4, 8, 16 and 32 s,
+so each later change forgot up to half of a reign, which costs up to another. That run lost 23 s to the first and 42 s to the second and to elections.
+
+**This is still open.** Logging the time more often should cure it.
+
+**Test.** `a_dead_member_is_put_out_within_about_two_sessions_of_its_death`.
+
+## Coordinators that never last four seconds
+
+A live member may take three seconds to come, so nobody is called absent, or put out, in a reign's first four. While no reign is longer, a dead member stays.
+Counting such reigns could put out a live member that each of them just missed. That has not been tried. `so_it_is_if_no_coordinator_lasts_four_seconds` is expected to fail.
