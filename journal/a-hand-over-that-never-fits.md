@@ -12,6 +12,9 @@ It also proposes to cancel once the catalog has not taken the hand-over for 10 s
 
 **Cost.** A field in the heartbeat, from cluster version 4. A move may be called off after a long outage of the catalog.
 
+**Later.** The first of those tests passed by luck. Just after the catalog's log was truncated, its limit still counted what had been dropped, so a hand-over that came in that instant got in, beyond the catalog's share.
+A few more bytes in each seal made it come just then. The limit is now set again at the truncation.
+
 **Still open.** A target whose disk fills after the check, or that has announced nothing, can still lack the room. The status then says so, and the partition is back once there is room.
 `a_partition_outlasts_a_target_whose_whole_share_shrinks_below_its_producers` shows it. A hand-over cannot be taken back, and to forget the producers would store their retries twice.
 To let the assignment exceed the shard's share was tried, and passes that test. It was not kept: that limit is what ensures room for the checkpoint, without which the whole shard could not be sealed (I11).

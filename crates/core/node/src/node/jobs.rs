@@ -10,7 +10,11 @@ impl Node {
     pub(super) fn finished(&mut self, now: Moment, Done(log, finished): Done) {
         match finished {
             Finished::Freed => {}
-            Finished::CatalogEncoded(at, state) => self.copy.encoded(at, state, &mut self.out),
+            Finished::CatalogEncoded(at, state) => {
+                self.copy.encoded(at, state, &mut self.out);
+                // Its limit counted what has just been dropped, which would be room beyond its share.
+                self.quotas.share_with_catalog(&mut self.copy.replica);
+            }
             Finished::CatalogDecoded(at, catalog) => self.copy.decoded(at, catalog),
             Finished::CleanStopClaimed(claimed) => self.clean_stop_claimed(now, claimed),
             Finished::Checked(checked) => {
