@@ -8,4 +8,4 @@
 
 **Test.** `test_a_longer_log_that_a_fork_has_sealed_over_is_read_but_takes_no_record`.
 
-**Cost.** None to a log that can be sealed. [Two logs that were cut at the same index in the same term](two-logs-that-were-cut-alike.md) are not told apart.
+**Cost.** None to a log that can be sealed. [Two logs that were cut at the same index in the same term](two-logs-that-were-cut-alike.md) were not told apart at first.

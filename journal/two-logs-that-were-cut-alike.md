@@ -1,24 +1,41 @@
-# Two diverged logs that were cut alike are taken for one
+# Two diverged logs that were cut alike were taken for one
 
-**How it shows.** It was found by reading, and then by a test that joins one fork's catalog to the other's shard. The first had sealed offsets 0 and 1, and the second had acknowledged another record at 0.
-Both had cut at the same index, in the same term. The shard took that history for its own, said nothing, and acknowledged a new record at offset 1. This is still open.
+**How it showed.** It was found by reading, and then by a test that joins one fork's catalog to the other's shard. The first had sealed offsets 0 and 1, and the second had acknowledged another record at 0.
+Both had cut at the same index, in the same term. The shard took that history for its own, said nothing, and acknowledged a new record at offset 1.
 
-**Cause.** [A log knows its history](a-log-that-could-never-be-sealed.md) by the index and the term of its last cut. That is enough only while a term has one leader.
+**Cause.** [A log knew its history](a-log-that-could-never-be-sealed.md) by the index and the term of its last cut. That is enough only while a term has one leader.
 
 **What it takes.** A fork must have sealed. So a disk from when the cluster had one broker has run alone, against a bucket that did not know of the growth: an old copy, or one that was down while a cluster grew before cluster version 4.
-Or else two disks were rolled back at once, or a vouch was false. And then both numbers must agree, which is likeliest in a cluster that is almost idle.
+Or else two disks were rolled back at once, or a vouch was false.
 
-**What was tried.** The replica also compared each partition's end in that range with the catalog's. That cured the test, and 20 seeds of `--reshaping --wild meanwhile,wrecks` passed. It was not kept, for two reasons that were only read.
-Forks that wrote equally many records still look alike. And the catalog's end is the partition's, not the range's: it is further on if the partition has since moved away and back.
-A replica that applies that cut late would then call a sound log diverged, and take no records for good.
+**Fix.** The ledger keeps a *digest* of its log: a CRC-64 that runs over every command and its position. Each range notes it at its cut, the seal repeats it, and the catalog keeps the last.
+A replica whose own differs there has diverged. It takes no records, drops nothing, seals nothing and says so, as if it had been cut elsewhere.
+A revival seals nothing of it. That is refused if it has records beyond the history's end. At first it was refused without any too, which could hold up the revival of old disks that had only held elections.
 
-**What was tried next.** Each replica compared the last recorded range with what the catalog holds of *this shard*: where its seals end in each partition, the range's size, and its newest timestamps.
-That changed no format, and told the forks apart unless their records agreed in number, size and time. It was taken out again, because it stopped a sound shard.
-It took a ledger that ends before the shard's seals in some partition for a fork's. But [a restored one can](a-restored-partition-that-its-checkpoint-lacks.md), until it is resumed.
-If a group committed before that, the seal raised the alarm, and the leader then never logged the resumption. The shard took no records, and its status advised a revival.
-Leaving out partitions that have no unsealed records might cure that case, and was not tried: the comparison runs for every seal, any case that is overlooked stops a shard, and the fork is very rare.
+A sound log always agrees, because the digest follows from the log alone (I1). It begins at the first assignment that asks for it, which the upgrade to version 4 brings, and anew in each incarnation.
+It runs on from range to range, since a replica may be shown only the last of several seals.
 
-**What a cure needs.** Each cut would carry a random number of its leader's, which the seal repeats. That changes the shard's log, its checkpoint, the catalog and the archive.
+**Three ways round the comparison** came to light with it. They were open to a log that was cut elsewhere too.
 
-**Tests.** `nor_does_one_that_was_cut_at_the_same_index_and_term_as_the_fork`, which is expected to fail. With one more entry the same story passes: `a_log_that_was_cut_elsewhere_than_a_forks_history_takes_no_record`.
-`a_shard_whose_checkpoint_lacks_a_restored_partition_is_not_taken_for_a_fork` fails with the second attempt, and passes without it.
+| a replica that | did this | and now |
+|---|---|---|
+| applies its log from the disk, or is damaged | skipped to the bucket's checkpoint if it had an entry of that index and term, which erased the difference | holds that checkpoint until its leader announces that it has found the log sealed so far |
+| applies its log from the disk | dropped its earlier ranges as sealed, before it had reached the cut that differs | drops them once it has reached that cut, or as its own assignments say |
+| seals for a full log that has no leader | did not ask whether it had diverged | asks |
+
+**What was tried before.** Twice, a replica compared the range with what the catalog already knew: its partitions' ends, and then also its size and newest timestamps. Forks that wrote equally much still looked alike.
+And it stopped a sound shard, since [a restored ledger](a-restored-partition-that-its-checkpoint-lacks.md) can end before its shard's seals. A random number in each cut was not taken either: a new leader's first entry cuts too, and has no room for one.
+
+**Cost.** Every replica reads each entry once more, for the CRC. The assignment, the checkpoint, the seal, the catalog and the heartbeat each have one more field, from cluster version 4.
+A replica that is behind skips what is sealed a heartbeat later, and not at all while its shard has no leader.
+
+**Tests.** `nor_does_one_that_was_cut_at_the_same_index_and_term_as_the_fork`, and all of `crates/core/node/tests/alone/forks.rs`.
+`a_shard_whose_checkpoint_lacks_a_restored_partition_is_not_taken_for_a_fork` holds the case that the earlier attempts broke.
+
+## What is left
+
+**Before cluster version 4** no seal has a digest, and none can: a broker of the old build would drop it from its catalog and its checkpoints. What those formats do hold is what the two earlier attempts compared.
+`nor_does_one_that_was_cut_like_a_fork_before_cluster_version_4` is expected to fail.
+
+**A damaged log that has no leader** still takes the bucket's checkpoint. If the damage covers the entries in which the two logs differ, that disk is the same as a sound one with the same damage.
+To refuse both would stop every shard whose copies are all damaged in what is sealed, though the bucket has all of it. `nor_does_one_that_is_damaged_where_it_differs_and_has_no_leader` is expected to fail.

@@ -34,6 +34,8 @@ pub struct ShardAssignment {
     /// The catalog has been revived. A partition that was given back after an upgrade may have higher
     /// leader epochs than before, and is the same partition for all that.
     pub may_shift_epochs: bool,
+    /// From here on the shard keeps a digest of its log, which its seals repeat. Since cluster version 4.
+    pub keeps_log_digest: bool,
     /// `None` for a whole one, as the catalog gives them. Since cluster version 4.
     pub amends: Option<Amendment>,
 }
@@ -90,6 +92,7 @@ impl Catalog {
             unarchived: self.unarchived_topics(),
             may_shift_epochs: self.revival.is_some()
                 && self.cluster_version >= ClusterVersion::FOURTH,
+            keeps_log_digest: self.cluster_version >= ClusterVersion::FOURTH,
             amends: None,
         }
     }

@@ -34,6 +34,8 @@ impl Catalog {
         }
         if self.cluster_version < ClusterVersion::FOURTH && to >= ClusterVersion::FOURTH {
             self.old_producers_end = self.next_producer;
+            // Each shard must hear that it is to keep a digest of its log.
+            self.assignments_version = version;
         }
         self.cluster_version = to;
         self.forget_changes(version);

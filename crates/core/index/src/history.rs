@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use weir_types::{Generation, LogIndex, Offset, PartitionId, Position, ShardId, Term};
+use weir_types::{Generation, LogDigest, LogIndex, Offset, PartitionId, Position, ShardId, Term};
 
 use crate::table::Table;
 use crate::{Attempt, Extent, ObjectKey, ObjectRef, RangeName, Seal};
@@ -32,6 +32,8 @@ pub(crate) struct ShardHistory {
     pub checkpoint: Option<ObjectRef>,
     /// Of the entry at which that was taken.
     pub last_term: Term,
+    /// Of the log through that entry.
+    pub log_digest: Option<LogDigest>,
     /// Earlier checkpoints that no sweep has deleted yet, oldest first.
     pub superseded: VecDeque<ObjectKey>,
     pub roots: Vec<Root>,
@@ -127,6 +129,11 @@ impl History {
         Some(Position { term: history.last_term, index: history.checkpoint?.key.range.to })
     }
 
+    /// That of the log whose range was recorded last, at the recorded end.
+    pub fn log_digest(&self, shard: ShardId) -> Option<LogDigest> {
+        self.shards.get(&shard)?.log_digest
+    }
+
     /// The shard's state at its recorded end.
     pub fn checkpoint(&self, shard: ShardId) -> Option<ObjectRef> {
         self.shards.get(&shard)?.checkpoint
@@ -170,7 +177,7 @@ impl History {
         self.extend_holdings(holdings);
 
         let shard = Arc::make_mut(self.shards.entry(range.shard).or_default());
-        shard.last_term = seal.last_term;
+        (shard.last_term, shard.log_digest) = (seal.last_term, seal.log_digest);
         if let Some(old) = shard.checkpoint.replace(seal.checkpoint) {
             shard.superseded.push_back(old.key);
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_types::{Term, Timestamp};
+use weir_types::{LogDigest, Term, Timestamp};
 
 use crate::{Attempt, BucketError, Extent, Kind, Layout, ObjectRef, RangeName, Table};
 
@@ -14,6 +14,8 @@ pub struct Seal {
     pub range: RangeName,
     /// Of the range's last entry.
     pub last_term: Term,
+    /// Of the log through that entry, if the shard kept one by then.
+    pub log_digest: Option<LogDigest>,
     pub checkpoint: ObjectRef,
     /// All that the shard had acknowledged by this time is in this range or an earlier one. Only
     /// the leader that proposed the cut knows it.
@@ -38,6 +40,7 @@ impl Seal {
 pub struct Upload {
     pub range: RangeName,
     pub last_term: Term,
+    pub log_digest: Option<LogDigest>,
     pub attempt: Attempt,
     /// Its place in the broker's queue of uploads, which it gets at its first run and then keeps.
     pub rank: Option<u64>,
@@ -49,7 +52,8 @@ pub struct Upload {
 
 impl Upload {
     pub fn new(range: RangeName, last_term: Term, attempt: Attempt) -> Self {
-        Self { range, last_term, attempt, rank: None, layout: None, progress: Progress::default() }
+        let (log_digest, rank, layout, progress) = Default::default();
+        Self { range, last_term, log_digest, attempt, rank, layout, progress }
     }
 }
 

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use weir_catalog::{Arrival, UnarchivedTopics};
 use weir_log::Entry;
 use weir_types::format::Undecodable;
-use weir_types::{CatalogVersion, LogIndex, Position, Term, UNSEALED_OFFSET_LIMIT};
+use weir_types::{CatalogVersion, LogDigest, LogIndex, Position, Term, UNSEALED_OFFSET_LIMIT};
 
 use crate::{AppendOutcome, Appended, Applied, Contents, Shard};
 
@@ -37,6 +37,8 @@ pub enum Certainty {
 
 pub struct Salvaged {
     pub to: Position,
+    /// Of the whole log through `to`.
+    pub log_digest: Option<LogDigest>,
     pub end: RangeEnd,
     pub contents: Contents,
     /// The checkpoint at `to`.
@@ -101,8 +103,9 @@ impl Salvage {
         let mut ledger = shard.copy_ledger();
         self.arrivals.iter().for_each(|arrival| ledger.0.take_in(arrival));
         let (after, unarchived) = (ledger.encode(), shard.unarchived_topics().clone());
-        let adopted = shard.adopted();
-        Ok(Salvaged { to: last, end, contents: contents.finish(), after, unarchived, adopted })
+        let (adopted, log_digest, contents) =
+            (shard.adopted(), shard.log_digest(), contents.finish());
+        Ok(Salvaged { to: last, log_digest, end, contents, after, unarchived, adopted })
     }
 }
 

@@ -14,7 +14,7 @@ use weir_group::{GroupOutcome, Groups};
 use weir_log::{Entry, EntryKind, footprint};
 use weir_types::format::Undecodable;
 use weir_types::{
-    CatalogVersion, Header, LogIndex, Offset, PartitionId, Position, Stripped, format,
+    CatalogVersion, Header, LogDigest, LogIndex, Offset, PartitionId, Position, Stripped, format,
 };
 
 use crate::command::{self, Decoded};
@@ -39,6 +39,8 @@ pub struct Shard {
 pub struct Range {
     pub from: LogIndex,
     pub to: Position,
+    /// Of the whole log through `to`.
+    pub log_digest: Option<LogDigest>,
     pub record_bytes: u64,
     /// How long it took to fill. Only the sealer's own cuts say.
     pub age: Option<Duration>,
@@ -103,7 +105,7 @@ impl Shard {
     /// its own first assignment, which says how many offsets to skip.
     pub fn first_checkpoint_after(sealed: &[u8]) -> Result<Bytes, Undecodable> {
         let mut ledger: Ledger = format::decode(sealed)?;
-        ledger.writable = false;
+        (ledger.writable, ledger.log_digest) = (false, None);
         Ok(format::encode(&ledger))
     }
 
@@ -124,7 +126,7 @@ impl Shard {
         self.follow(entry, |id, header, outcome| judged(id, &records.next(header), outcome))
     }
 
-    /// Likewise, for a replica that keeps no records. It reads only the entry's table.
+    /// Likewise, for a replica that keeps no records. It parses only the entry's table.
     pub fn follow(
         &mut self,
         entry: &Entry,
@@ -135,6 +137,8 @@ impl Shard {
             self.open.count_term_or_membership();
             return Ok(Applied::Nothing);
         }
+        self.ledger.log_digest =
+            self.log_digest().map(|it| it.followed_by(entry.position, &entry.data));
         Ok(match command::decode(&entry.data)? {
             Decoded::Batches(body) => {
                 self.open.saved += body.plain_size().saturating_sub(entry.data.len()) as u64;
@@ -221,7 +225,8 @@ impl Shard {
         let OpenRange { from, record_bytes, .. } =
             std::mem::replace(&mut self.open, OpenRange::after(to.index));
         let age = Some(age).filter(|age| !age.is_zero());
-        self.unsealed.push_back(Range { from, to, record_bytes, age, spans });
+        let log_digest = self.log_digest();
+        self.unsealed.push_back(Range { from, to, log_digest, record_bytes, age, spans });
         Applied::Cut(to.index)
     }
 
@@ -328,6 +333,10 @@ impl Shard {
 
     pub fn newest_archived_topic(&self) -> Option<weir_types::TopicId> {
         self.topics().iter().copied().rfind(|id| !self.ledger.unarchived.contains_key(id))
+    }
+
+    pub(crate) fn log_digest(&self) -> Option<LogDigest> {
+        self.ledger.log_digest
     }
 
     pub fn is_writable(&self) -> bool {

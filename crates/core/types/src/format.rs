@@ -138,7 +138,7 @@ integers!(i16 as i32, i32 as i32, i64 as i64);
 format_as_inner! {
     Offset(u64), LogIndex(u64), Term(u64), LeaderEpoch(u64), BrokerId(u16), ShardId(u16),
     TopicId(u32), ProducerId(u64), ClusterId(u64), Generation(u32), Incarnation(u32),
-    CatalogVersion(u64), BootId(u64), Timestamp(i64), ClusterVersion(u32),
+    CatalogVersion(u64), BootId(u64), Timestamp(i64), ClusterVersion(u32), LogDigest(u64),
 }
 
 macro_rules! sequences {

@@ -66,6 +66,7 @@ fn next_seal(history: &History, shard: ShardId, partitions: u32, ranges: u64) ->
         cut_at: None,
         range,
         last_term: Default::default(),
+        log_digest: None,
         checkpoint: object(Kind::Checkpoint),
         table,
     }

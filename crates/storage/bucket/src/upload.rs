@@ -78,8 +78,9 @@ impl Run<'_> {
         data.sort_by_key(|(object, _)| object.key);
         let (objects, extents): (Vec<_>, Vec<_>) = data.into_iter().unzip();
         let table = Table::new(objects, extents.concat()).expect("every chunk holds a record");
-        let Upload { range, last_term, .. } = *self.upload;
-        Ok(Seal { range, last_term, checkpoint: checkpoint?, cut_at: None, table: table.into() })
+        let Upload { range, last_term, log_digest, .. } = *self.upload;
+        let (checkpoint, table) = (checkpoint?, table.into());
+        Ok(Seal { range, last_term, log_digest, checkpoint, cut_at: None, table })
     }
 
     async fn put_data(

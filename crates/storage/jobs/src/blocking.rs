@@ -22,7 +22,7 @@ pub fn run_blocking(job: BlockingJob, reader: &LogReader) -> Done {
         BlockingJob::Salvage { log, range } => {
             let through = range.through;
             let range = range.run(|from| read_up_to_damage(reader, log, from, through));
-            Done(log, Finished::ForRevival(ForRevival::Read(range)))
+            Done(log, Finished::ForRevival(ForRevival::Read(Box::new(range))))
         }
         BlockingJob::Scrub { log, from, bytes } => {
             Done(log, Finished::Scrubbed(reader.scrub(log, from, bytes)))

@@ -28,6 +28,7 @@ impl Format for ShardAssignment {
             move_roles,
             unarchived,
             may_shift_epochs,
+            keeps_log_digest,
             amends,
         } = self;
         let (log_start_offset, floor_offset) = (partitions.iter())
@@ -50,6 +51,7 @@ impl Format for ShardAssignment {
             moves: move_roles.iter().map(pack_move_role).collect(),
             unarchived_topics: pack_unarchived_topics(unarchived),
             may_shift_epochs: *may_shift_epochs,
+            keeps_log_digest: *keeps_log_digest,
             amends: amends.to_proto(),
         }
     }
@@ -78,6 +80,7 @@ impl Format for ShardAssignment {
             move_roles: proto.moves.into_iter().map(unpack_move_role).collect::<Decoded<_>>()?,
             unarchived: unpack_unarchived_topics(proto.unarchived_topics)?,
             may_shift_epochs: proto.may_shift_epochs,
+            keeps_log_digest: proto.keeps_log_digest,
             amends: live(proto.amends)?,
         })
     }

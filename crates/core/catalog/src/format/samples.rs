@@ -347,6 +347,7 @@ fn an_assignment_keeps_its_encoding() {
         move_roles: [(id, MoveRole::Leaving(MOVE)), (PARTITION, arriving)].into(),
         unarchived: [(TopicId(2), None), (TOPIC, Some(outline()))].into(),
         may_shift_epochs: true,
+        keeps_log_digest: true,
         amends: None,
     };
     check_sample("catalog/shard-assignment", &assignment);

@@ -56,10 +56,11 @@ impl Format for ShardHistory {
     type Proto = proto::ShardHistory;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { checkpoint, last_term, superseded, roots } = self;
+        let Self { checkpoint, last_term, log_digest, superseded, roots } = self;
         proto::ShardHistory {
             checkpoint: checkpoint.to_proto(),
             last_term: last_term.to_proto(),
+            log_digest: log_digest.to_proto(),
             superseded_checkpoints: superseded.to_proto(),
             roots: roots.iter().map(encode).collect(),
         }
@@ -69,6 +70,7 @@ impl Format for ShardHistory {
         Ok(Self {
             checkpoint: live(proto.checkpoint)?,
             last_term: live(proto.last_term)?,
+            log_digest: live(proto.log_digest)?,
             superseded: live(proto.superseded_checkpoints)?,
             roots: proto.roots.into_iter().map(|root| decode(&root)).collect::<Decoded<_>>()?,
         })
@@ -120,11 +122,12 @@ impl Format for Seal {
     type Proto = proto::Seal;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { range, last_term, checkpoint, cut_at, table } = self;
+        let Self { range, last_term, log_digest, checkpoint, cut_at, table } = self;
         proto::Seal {
             range: Some(range.to_proto()),
             checkpoint: Some(checkpoint.to_proto()),
             last_term: last_term.to_proto(),
+            log_digest: log_digest.to_proto(),
             cut_at: cut_at.to_proto(),
             table: Some(table.to_proto()),
         }
@@ -135,6 +138,7 @@ impl Format for Seal {
             range: required(proto.range)?,
             checkpoint: required(proto.checkpoint)?,
             last_term: live(proto.last_term)?,
+            log_digest: live(proto.log_digest)?,
             cut_at: live(proto.cut_at)?,
             table: required(proto.table)?,
         })

@@ -20,6 +20,7 @@ const RANGE: RangeName = RangeName {
     from: LogIndex(5_000),
     to: LogIndex(6_000),
 };
+const DIGEST: LogDigest = LogDigest(0x0123_4567_89ab_cdef);
 const PLACE: Place = Place { position: 700, length: 80, checksum: 0xdead_beef };
 
 fn object(kind: Kind) -> ObjectRef {
@@ -60,6 +61,7 @@ fn history() -> History {
     let shard = ShardHistory {
         checkpoint: Some(object(Kind::Checkpoint)),
         last_term: Term(9),
+        log_digest: Some(DIGEST),
         superseded: [object(Kind::Checkpoint).key].into(),
         roots: vec![root(INDEX), root(DATA)],
     };
@@ -79,8 +81,9 @@ fn history() -> History {
 fn what_the_catalog_holds_and_is_told_keeps_its_encoding() {
     check_sample("tier/history", &history());
     let (checkpoint, cut_at) = (object(Kind::Checkpoint), Some(Timestamp(1_800_000_010_000)));
-    let (last_term, table) = (Term(9), root(DATA).table);
-    check_sample("tier/seal", &Seal { range: RANGE, last_term, checkpoint, cut_at, table });
+    let (last_term, log_digest, table) = (Term(9), Some(DIGEST), root(DATA).table);
+    let seal = Seal { range: RANGE, last_term, log_digest, checkpoint, cut_at, table };
+    check_sample("tier/seal", &seal);
     let inputs: Vec<RootName> = vec![object(Kind::Index(1)).key.into()];
     check_sample("tier/fold", &Fold { inputs: inputs.clone(), root: root(INDEX) });
     let swept = Swept {

@@ -96,6 +96,7 @@ impl Format for LogReport {
             traffic,
             groups,
             quota,
+            sealed,
         } = self;
         proto::LogReport {
             leader: leader.to_proto(),
@@ -108,6 +109,7 @@ impl Format for LogReport {
             unsealed_ms: *unsealed_ms,
             fullness: *fullness,
             quota_bytes: *quota,
+            sealed_index: sealed.to_proto(),
             traffic: traffic.to_proto(),
             groups: groups.map(|it| proto::GroupRoom { bytes: it.bytes, limit: it.limit }),
         }
@@ -125,6 +127,7 @@ impl Format for LogReport {
             unsealed_ms: proto.unsealed_ms,
             fullness: proto.fullness,
             quota: proto.quota_bytes,
+            sealed: live(proto.sealed_index)?,
             traffic: live(proto.traffic)?,
             groups: proto.groups.map(|it| GroupRoom { bytes: it.bytes, limit: it.limit }),
         })

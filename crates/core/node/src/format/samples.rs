@@ -88,6 +88,7 @@ fn heartbeat(standing: BucketStanding) -> BrokerHeartbeat {
         unsealed_ms: 1200,
         fullness: 0.25,
         quota: None,
+        sealed: Some(LogIndex(800)),
         groups: Some(crate::GroupRoom { bytes: 700, limit: 1 << 20 }),
         traffic: Some(Traffic {
             rate: 9000,

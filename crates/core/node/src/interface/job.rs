@@ -177,7 +177,7 @@ pub enum ForGroups {
 }
 
 pub enum ForRevival {
-    Read(Result<Salvaged, ReadBackError>),
+    Read(Box<Result<Salvaged, ReadBackError>>),
     Downloaded(Result<Bytes, ReadFailure>),
     Uploaded(Box<Uploaded>),
     Catalog(Result<Box<Catalog>, ArchiveError>),

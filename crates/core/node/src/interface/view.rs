@@ -177,6 +177,8 @@ pub struct LogReport {
     pub groups: Option<GroupRoom>,
     /// Likewise. It is what `fullness` is a share of, so a short disk lowers it.
     pub quota: Option<u64>,
+    /// Likewise. The leader has found its own log sealed this far, and not another.
+    pub sealed: Option<LogIndex>,
 }
 
 /// What a shard's groups and their offsets take of its checkpoint, and the most that they may.

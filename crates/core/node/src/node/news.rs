@@ -147,7 +147,9 @@ impl Node {
         let shards = self.shard_replicas().filter_map(|it| Some((it.log, it.report.clone()?)));
         let mut reports = BTreeMap::from_iter(shards);
         if self.out.version < ClusterVersion::FOURTH {
-            reports.values_mut().for_each(|report| (report.groups, report.quota) = (None, None));
+            for report in reports.values_mut() {
+                (report.groups, report.quota, report.sealed) = (None, None, None);
+            }
         }
         // A superseded catalog takes no command, so it is treated as one that has no leader.
         if let Some(term) = self.copy.leading.filter(|_| !self.copy.catalog.is_superseded()) {

@@ -115,7 +115,7 @@ impl Revivals {
     pub fn finished(&mut self, now: Moment, log: LogId, done: ForRevival) {
         let revival = self.by_log.get_mut(&log).expect("a revival outlives its jobs");
         match done {
-            ForRevival::Read(range) => revival.read(now, range),
+            ForRevival::Read(range) => revival.read(now, *range),
             ForRevival::Downloaded(state) => revival.downloaded(now, state),
             ForRevival::Uploaded(uploaded) => revival.uploaded(now, *uploaded),
             ForRevival::Catalog(_) | ForRevival::Archived(_) => {
@@ -217,7 +217,19 @@ impl ShardRevival {
             }
             Step::Read(rest) => self.begin_reading(turn, log, rest),
             Step::Upload(rest, range) if range.to.index <= recorded.max(rest.from) => {
-                Step::Read(rest.after(&range))
+                let is_of_another_log = range.to.index == recorded
+                    && recorded > rest.from
+                    && range.log_digest != turn.catalog.history().log_digest(id);
+                Step::Read(Rest { has_diverged: is_of_another_log, ..rest.after(&range) })
+            }
+            // The history is another log's. None of this one may follow it, and only records are a loss.
+            Step::Upload(rest, range) if rest.has_diverged || rest.from < recorded => {
+                if range.contents.runs(|topic| turn.catalog.retention_class(topic)).is_empty() {
+                    Step::Read(Rest { has_diverged: true, ..rest.after(&range) })
+                } else {
+                    self.fail(turn.now, &DOES_NOT_CONTINUE);
+                    Step::Upload(rest, range)
+                }
             }
             // The other brokers could not read what this one put into another bucket (I13).
             waiting @ Step::Upload(..) if !turn.view.own.is_bucket_confirmed => {
@@ -230,6 +242,7 @@ impl ShardRevival {
                 let begin = || {
                     let attempt = Attempt(name | SURVIVORS_ATTEMPT);
                     let upload = Upload::new(of, range.to.term, attempt);
+                    let upload = Upload { log_digest: range.log_digest, ..upload };
                     (upload, range.contents.runs(|topic| turn.catalog.retention_class(topic)))
                 };
                 let (upload, runs) = self.unfinished.get_or_insert_with(begin).clone();
@@ -264,8 +277,8 @@ impl ShardRevival {
         }
         let LogId::Shard(id, _) = log else { unreachable!("it is a shard's") };
         let end = self.seals.committed.as_ref().map_or(self.recorded, |seal| seal.range.to);
-        let before = match (rest.filter(|it| it.from == end), turn.catalog.history().checkpoint(id))
-        {
+        let rest = rest.filter(|it| it.from == end && !it.has_diverged);
+        let before = match (rest, turn.catalog.history().checkpoint(id)) {
             (Some(rest), _) => rest.before,
             (None, None) => Shard::first_checkpoint(),
             (None, Some(checkpoint)) => {
@@ -348,7 +361,7 @@ impl ShardRevival {
         turn.out.propose(command, Purpose::Revival(log));
     }
 
-    fn fail(&mut self, now: Moment, error: &dyn std::error::Error) {
+    fn fail(&mut self, now: Moment, error: &dyn std::fmt::Display) {
         self.try_at = now + TRY_AGAIN_AFTER;
         self.failure = Some(error.to_string());
     }

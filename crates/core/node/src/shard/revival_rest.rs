@@ -14,11 +14,13 @@ pub(super) struct Rest {
     pub before: Bytes,
     pub committed: LogIndex,
     pub last: LogIndex,
+    /// What came before it is not what the catalog has recorded.
+    pub has_diverged: bool,
 }
 
 impl Rest {
     pub fn nothing_after(at: LogIndex, checkpoint: Bytes) -> Self {
-        Self { from: at, before: checkpoint, committed: at, last: at }
+        Self { from: at, before: checkpoint, committed: at, last: at, has_diverged: false }
     }
 
     pub fn next_range(&self, incarnation: Incarnation, arrivals: &[Arrival]) -> Salvage {
@@ -52,5 +54,6 @@ pub(super) fn rest_of(turn: &Turn, replica: &ShardReplica) -> Option<Rest> {
     let proven = held.chain(report.map(|report| report.applied));
     let committed = proven.fold(own.committed.index, Ord::max).min(last.index);
     let before = checkpoint.state.clone();
-    Some(Rest { from: checkpoint.position.index, before, committed, last: last.index })
+    let (from, last) = (checkpoint.position.index, last.index);
+    Some(Rest { from, before, committed, last, has_diverged: false })
 }

@@ -32,6 +32,8 @@ pub struct Broker {
     replies: BTreeMap<Ticket, Reply>,
     /// No upload ends, and no read of the log.
     pub jobs_hang: bool,
+    /// A shard's log gives back one entry in a turn.
+    pub reads_slowly: bool,
     /// The claim of a clean stop gets no answer, but the test's.
     pub claims_hang: bool,
     /// No flush ends from the first that writes to this log.
@@ -177,6 +179,7 @@ impl Broker {
             sent: Vec::new(),
             replies: BTreeMap::new(),
             jobs_hang: false,
+            reads_slowly: false,
             claims_hang: false,
             flushes_hang_at: None,
             held_catalog_flushes: None,
@@ -222,7 +225,12 @@ impl Broker {
         if self.jobs_hang {
             return;
         }
-        for (owner, job) in round.blocking_jobs {
+        for (owner, mut job) in round.blocking_jobs {
+            if let job::BlockingJob::Entries { log: LogId::Shard(..), from, through, .. } = &mut job
+                && self.reads_slowly
+            {
+                *through = *from;
+            }
             self.node.post(self.now, owner.done(run_blocking(job, &self.log.reader())));
         }
         for (owner, mut job) in round.bucket_jobs {

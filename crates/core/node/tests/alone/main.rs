@@ -2,6 +2,7 @@
 
 mod broker;
 mod checkpoints;
+mod forks;
 mod gaps;
 mod large_groups;
 mod moves;

@@ -32,6 +32,7 @@ impl Format for Ledger {
             uptime,
             odd_millis,
             allowance,
+            log_digest,
         } = self;
         let mut partitions = Vec::from_iter(partitions);
         partitions.sort_unstable_by_key(|&(id, _)| id);
@@ -45,6 +46,7 @@ impl Format for Ledger {
             groups: Some(groups.to_proto()),
             uptime_millis: u64::from(uptime.0) * 1000 + u64::from(*odd_millis),
             allowance: Some(allowance.to_proto()),
+            log_digest: log_digest.to_proto(),
         }
     }
 
@@ -64,6 +66,7 @@ impl Format for Ledger {
             uptime: Uptime((proto.uptime_millis / 1000).try_into().map_err(|_| Malformed)?),
             odd_millis: (proto.uptime_millis % 1000) as u16,
             allowance: required(proto.allowance)?,
+            log_digest: live(proto.log_digest)?,
         };
         ledger.count_producers();
         Ok(ledger)

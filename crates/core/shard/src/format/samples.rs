@@ -46,6 +46,7 @@ fn adopt(version: u64, sealed: u64, leaving: u32) -> ShardCommand {
         move_roles: (1..=leaving).map(leaves).collect(),
         unarchived: [(TopicId(5), None)].into(),
         may_shift_epochs: false,
+        keeps_log_digest: false,
         amends: None,
     })
 }
@@ -173,6 +174,24 @@ fn evicted_producers_keep_their_encoding() {
     let producers = format::decode::<Producers>(&producers).unwrap();
     assert_eq!(producers.evicted.0.len(), 1);
     check_sample("shard/evicted-producers", &producers);
+}
+
+#[test]
+fn the_digest_of_a_log_is_worked_out_as_it_was() {
+    let ShardCommand::Adopt(assignment) = adopt(43, 4, 0) else { unreachable!() };
+    let begin = ShardCommand::Adopt(ShardAssignment { keeps_log_digest: true, ..assignment });
+    let mut shard = shard();
+    assert_eq!(shard.log_digest(), None);
+    apply(&mut shard, 15, begin.encode());
+    apply(&mut shard, 16, batches(0, &[(9, 3, 1, 2)]));
+    apply(&mut shard, 17, cut(2000).encode());
+    let checkpoint = shard.copy_ledger().encode();
+    check_sample_bytes("shard/checkpoint-with-digest", &checkpoint);
+
+    let digest_in = |checkpoint| Shard::restore(LogIndex(17), checkpoint).unwrap().log_digest();
+    assert_eq!(digest_in(Shard::first_checkpoint_after(&checkpoint).unwrap()), None);
+    assert_eq!(digest_in(checkpoint), shard.range(LogIndex(17)).unwrap().log_digest);
+    assert!(shard.log_digest().is_some());
 }
 
 #[test]

@@ -17,8 +17,8 @@ use rustc_hash::FxHashMap;
 use weir_catalog::{Arrival, PlacementEpoch, ShardAssignment, UnarchivedTopics};
 use weir_group::Groups;
 use weir_types::{
-    CatalogVersion, Fingerprint, Header, LogIndex, Offset, PartitionId, Sequence, TopicId,
-    UNSEALED_OFFSET_LIMIT, format,
+    CatalogVersion, Fingerprint, Header, LogDigest, LogIndex, Offset, PartitionId, Sequence,
+    TopicId, UNSEALED_OFFSET_LIMIT, format,
 };
 
 use self::allowance::Allowance;
@@ -58,6 +58,8 @@ pub(crate) struct Ledger {
     /// What the ranges' ages have come to beyond whole seconds.
     pub odd_millis: u16,
     pub allowance: Allowance,
+    /// `None` until an assignment asks for it, so that it begins at the same entry on every replica.
+    pub log_digest: Option<LogDigest>,
 }
 
 impl Ledger {
@@ -226,6 +228,9 @@ impl Ledger {
         }
         self.adopted = assignment.version;
         self.writable = assignment.writable;
+        if assignment.keeps_log_digest {
+            self.log_digest.get_or_insert_default();
+        }
         self.allowance.sealed(assignment.sealed);
         self.outgoing_moves.adopt(&assignment.move_roles, assignment.sealed);
         self.adopt_partitions(&assignment);

@@ -35,6 +35,7 @@ fn an_upload_is_hastened_once_when_the_log_is_to_be_short() {
     let mut sealer = Sealer::new(Moment::START, RULES, &shard);
     (sealer.has_time, sealer.keeps_log_short) = (true, true);
     let inherited = Range {
+        log_digest: None,
         from: LogIndex(0),
         to: Position { term: Term(1), index: LogIndex(9) },
         record_bytes: 96_000_000,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use weir_catalog::{Catalog, Command as CatalogCommand};
 use weir_index::{Attempt, BucketError, Fate, Progress, RangeName, Upload};
 use weir_raft::Replica;
-use weir_shard::{Room, SealStep, Sealer, Shard, Tail};
+use weir_shard::{Range, Room, SealStep, Sealer, Shard, Tail};
 use weir_types::{Incarnation, LogIndex, Moment, ShardId, Term};
 
 use crate::interface::job::{BucketJob, Uploaded};
@@ -115,7 +115,7 @@ impl Sealing {
                     let cut_at = self.sealer.cut_at(to).filter(|_| turn.catalog.is_writable());
                     turn.out.transfer(BucketJob::Upload {
                         term: self.term,
-                        upload: self.upload_of(name, range.to.term),
+                        upload: self.upload_of(name, range),
                         runs,
                         filling: self.sealer.filling(range),
                         since_cut: cut_at.map(|cut| turn.now - cut),
@@ -165,9 +165,11 @@ impl Sealing {
     }
 
     /// An upload that failed goes on under the same names, so that what has landed counts.
-    fn upload_of(&mut self, range: RangeName, last_term: Term) -> Upload {
-        let unfinished = self.unfinished.remove(&range.to);
-        unfinished.unwrap_or_else(|| Upload::new(range, last_term, self.next_attempt()))
+    fn upload_of(&mut self, name: RangeName, range: &Range) -> Upload {
+        self.unfinished.remove(&name.to).unwrap_or_else(|| Upload {
+            log_digest: range.log_digest,
+            ..Upload::new(name, range.to.term, self.next_attempt())
+        })
     }
 
     /// A term has one leader, so no one else can ever use this attempt's names.
@@ -177,18 +179,21 @@ impl Sealing {
     }
 }
 
-/// Whether the bucket's history ends where this log has no cut, and so came from another log, such as
-/// an old disk's. Nothing of this one can then be sealed, and nothing of it may be dropped as sealed.
+/// Whether the bucket's history ends where this log has no cut, or after other entries than it has. It
+/// then came from another log, such as an old disk's. Nothing of this one can be sealed, and nothing of
+/// it may be dropped as sealed.
 pub(crate) fn has_diverged(
     catalog: &Catalog,
     id: ShardId,
     incarnation: Incarnation,
     shard: &Shard,
 ) -> bool {
-    catalog.history().last_recorded(id).is_some_and(|end| {
+    let history = catalog.history();
+    history.last_recorded(id).is_some_and(|end| {
+        let is_recorded = |it: &Range| it.to == end && it.log_digest == history.log_digest(id);
         shard.sealed_through() < end.index
             && end.index <= shard.last_cut()
-            && shard.range(end.index).is_none_or(|range| range.to != end)
+            && !shard.range(end.index).is_some_and(is_recorded)
             && catalog.shards().get(&id).is_some_and(|it| it.incarnation == incarnation)
     })
 }

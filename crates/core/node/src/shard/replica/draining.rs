@@ -53,6 +53,7 @@ impl ShardReplica {
     pub(super) fn seal_if_nobody_leads(&mut self, turn: &mut Turn) {
         let (log, shard) = (self.log(), &self.shard);
         let is_needed = self.leader.is_none()
+            && !self.has_diverged
             && (self.raft.is_full() || self.raft.leading().is_some())
             && turn.view.leader_of(log).is_none()
             && turn

@@ -2,7 +2,8 @@
 //! are sealed. The replica asks its peers meanwhile, but theirs may be damaged or gone.
 //!
 //! A replica that applies its log from the disk takes it too, and so skips what has been sealed. The disk
-//! may give entries back more slowly than they come, and it would then never catch up.
+//! may give entries back more slowly than they come, and it would then never catch up. Only the entries
+//! that it skips could show that the checkpoint is another log's, so it waits for its leader's word.
 //!
 //! Invariant (I6): it takes only a checkpoint that is sealed, at an entry that the replica is
 //! sure to hold. So the log drops nothing that an assignment would not have it drop.
@@ -13,7 +14,7 @@ use bytes::Bytes;
 use weir_catalog::Catalog;
 use weir_index::{ObjectRef, ReadFailure};
 use weir_shard::Shard;
-use weir_types::{Moment, Position};
+use weir_types::{ClusterVersion, Moment, Position};
 
 use super::ShardReplica;
 use crate::interface::job::BucketJob;
@@ -26,12 +27,15 @@ const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 pub(super) struct CheckpointDownload {
     due: Moment,
     pub failure: Option<ReadFailure>,
+    /// It has been downloaded, and has yet to be taken.
+    held: Option<(Source, Bytes)>,
 }
 
 impl ShardReplica {
     pub(super) fn download_checkpoint_if_it_helps(&mut self, turn: &mut Turn) {
+        self.take_the_downloaded_checkpoint(turn);
         let is_well = self.raft.damage().is_empty() && !self.raft.is_applying_from_disk();
-        if is_well || turn.now < self.download.due {
+        if is_well || turn.now < self.download.due || self.download.held.is_some() {
             return;
         }
         self.download.due = turn.now + TRY_AGAIN_AFTER;
@@ -44,10 +48,32 @@ impl ShardReplica {
             return;
         }
         let Some(checkpoint) = checkpoint else {
-            return self.checkpoint_downloaded(turn.now, source, Ok(Shard::first_checkpoint()));
+            self.download.failure = None;
+            return self.raft.replace_checkpoint(source.at, Shard::first_checkpoint());
         };
         self.download.due = Moment::NEVER;
         turn.out.transfer(BucketJob::DownloadCheckpoint { log: self.log(), checkpoint, source });
+    }
+
+    /// The leader's word comes a heartbeat late. So the checkpoint waits for it, and not the download:
+    /// on a busy shard that word would never be of the newest.
+    fn take_the_downloaded_checkpoint(&mut self, turn: &Turn) {
+        let Some((source, state)) = self.download.held.take() else { return };
+        if !self.raft.may_replace_checkpoint(source.at) || self.has_diverged {
+            return;
+        }
+        let leaders_word = turn.view.logs.get(&self.log()).and_then(|report| report.sealed);
+        // A damaged log may have no other way to go on, and no leader until it has.
+        let has_nobody_to_ask =
+            !self.raft.damage().is_empty() && turn.view.leader_of(self.log()).is_none();
+        let may_take = source.is_seed
+            || leaders_word >= Some(source.at.index)
+            || has_nobody_to_ask
+            || turn.out.version < ClusterVersion::FOURTH;
+        match may_take {
+            true => self.raft.replace_checkpoint(source.at, state),
+            false => self.download.held = Some((source, state)),
+        }
     }
 
     /// The newest, if it would mend some damage or spare some reading. The first seed of all has no object.
@@ -76,9 +102,9 @@ impl ShardReplica {
         source: Source,
         state: Result<Bytes, ReadFailure>,
     ) {
-        self.download = CheckpointDownload { due: now + TRY_AGAIN_AFTER, failure: None };
+        self.download = CheckpointDownload { due: now + TRY_AGAIN_AFTER, ..Default::default() };
         match state {
-            Ok(state) => self.raft.replace_checkpoint(source.at, state),
+            Ok(state) => self.download.held = Some((source, state)),
             Err(failure) => self.download.failure = Some(failure),
         }
     }

@@ -183,7 +183,7 @@ impl ShardReplica {
         self.apply_committed(turn);
         self.step_down_if_outdated(turn);
         self.has_diverged = has_diverged(turn.catalog, self.id, self.incarnation, &self.shard);
-        if !self.has_diverged {
+        if !self.has_diverged && !self.has_yet_to_compare(turn) {
             self.drop_sealed_ranges(turn);
         }
         self.seal_if_nobody_leads(turn);
@@ -227,6 +227,7 @@ impl ShardReplica {
             unsealed_ms: leader.unsealed_for(now).as_millis() as u64,
             groups: Some(leader.coordination.room(&self.shard)),
             quota: Some(self.raft.smallest_quota()),
+            sealed: Some(self.shard.sealed_through()),
             traffic: leader.gauge.traffic.clone(),
             ..LogReport::of(now, config.me, leader.term, &self.raft)
         })
@@ -287,6 +288,14 @@ impl ShardReplica {
                 self.raft.leading().map(|term| (term, self.raft.request_read_index()));
             self.step_down(turn);
         }
+    }
+
+    /// Only the last recorded cut can show whose the history is, and it is still on its way from the disk.
+    /// The log's own assignments drop what is sealed meanwhile.
+    fn has_yet_to_compare(&self, turn: &Turn) -> bool {
+        self.raft.is_applying_from_disk()
+            && self.raft.damage().is_empty()
+            && turn.catalog.recorded_end(self.id) > self.shard.last_cut()
     }
 
     /// A leader that was deposed sees the same, but no quorum confirms it.
