@@ -146,11 +146,6 @@ def test_an_early_build_that_names_itself_is_refused_too(start_cluster, tmp_path
     cluster.wait_in_sync()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="runs beside"),
-    reason="only its commit tells an early build",
-)
 def test_an_early_build_that_does_not_know_its_commit_is_refused_too(start_cluster, tmp_path):
     nameless = tmp_path / "weir-without-a-commit"
     nameless.write_bytes(Path(LATER).read_bytes().replace(COMMIT.encode(), b"unknown "))

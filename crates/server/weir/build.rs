@@ -7,7 +7,8 @@ fn main() {
     // For a build from an archive of the source.
     println!("cargo::rerun-if-env-changed=WEIR_COMMIT");
     let commit = std::env::var("WEIR_COMMIT").ok().or_else(checked_out);
-    println!("cargo::rustc-env=BUILT_FROM={}", commit.as_deref().unwrap_or("unknown commit"));
+    // Early builds said "unknown commit", and are refused by those words.
+    println!("cargo::rustc-env=BUILT_FROM={}", commit.as_deref().unwrap_or("no commit"));
 }
 
 fn checked_out() -> Option<String> {

@@ -28,18 +28,30 @@ struct Builds {
 
 /// Git abbreviates a commit to no less.
 const COMMIT_DIGITS: usize = 7;
+/// What a build without git's history called itself, until version 4 was finished. Such a one may be
+/// early, and is taken for that in these versions. Not in version 3, whose last build is the one that
+/// clusters are upgraded from, often as an image that has no name.
+const NAMELESS: &str = "(unknown ";
+const NAMELESS_IS_EARLY_IN: [ClusterVersion; 2] = [ClusterVersion::SECOND, ClusterVersion::FOURTH];
 
 impl Catalog {
-    /// The build that this broker last ran, if that is from before the cluster's version was finished.
-    /// It cannot read all that a later one writes.
+    /// The build that this broker last ran, if that is or may be from before the cluster's version was
+    /// finished. It cannot read all that a later one writes.
     pub fn early_build(&self, broker: BrokerId) -> Option<&str> {
         let info = self.brokers.get(&broker)?;
-        self.early(info).map(|_| &*info.build)
+        let is_early = info.knows == self.cluster_version && self.is_early(&info.build);
+        is_early.then_some(&info.build)
     }
 
-    /// Likewise for a build that a peer has named itself.
-    pub fn is_early_build(&self, build: &str) -> bool {
+    /// Likewise for a build that knows no later version than the cluster's.
+    fn is_early(&self, build: &str) -> bool {
         self.listed(build).is_some()
+            || (build.contains(NAMELESS) && NAMELESS_IS_EARLY_IN.contains(&self.cluster_version))
+    }
+
+    /// Likewise for a build that a peer has named itself. Only those that know version 4 do.
+    pub fn is_early_build(&self, build: &str) -> bool {
+        self.cluster_version >= ClusterVersion::FOURTH && self.is_early(build)
     }
 
     /// The cluster version, as far as this rule goes.

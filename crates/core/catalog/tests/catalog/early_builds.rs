@@ -33,3 +33,34 @@ fn the_rules_are_those_of_the_build_that_most_brokers_have_registered() {
     assert!(of_builds([early, early, finished]).apply(creation()).is_err());
     assert!(of_builds([early, finished, finished]).apply(creation()).is_ok());
 }
+
+/// Whether a cluster of this `version` refuses a broker that `knows` that one, by its registration.
+fn refuses(version: ClusterVersion, knows: ClusterVersion, build: &str) -> bool {
+    let mut catalog = Catalog::found(Founding { version, ..founding(1, 3, 1) });
+    let info = BrokerInfo { build: build.into(), knows, ..Default::default() };
+    catalog.apply(Command::Register { broker: BrokerId(0), info }).unwrap();
+    catalog.early_build(BrokerId(0)).is_some()
+}
+
+const NAMELESS: &str = "0.1.0 (unknown commit)";
+
+#[test]
+fn a_nameless_build_is_refused_only_in_a_version_that_it_may_not_have_finished() {
+    let [first, second, third, fourth] = [1, 2, 3, 4].map(ClusterVersion);
+    assert!(refuses(second, second, NAMELESS) && refuses(fourth, fourth, NAMELESS));
+    assert!(!refuses(first, first, NAMELESS) && !refuses(second, third, NAMELESS));
+    assert!(!refuses(fourth, fourth, "0.1.0 (no commit)"));
+
+    let in_its_greeting = |version| {
+        Catalog::found(Founding { version, ..founding(1, 3, 1) }).is_early_build(NAMELESS)
+    };
+    assert!(in_its_greeting(fourth) && !in_its_greeting(second));
+}
+
+/// This is all that such a build says of itself, and the last build of that version says the same.
+#[test]
+#[should_panic(expected = "it runs beside an early build")] // A known issue.
+fn a_nameless_early_build_of_version_3_is_refused_too() {
+    let third = ClusterVersion::THIRD;
+    assert!(refuses(third, third, NAMELESS), "it runs beside an early build");
+}

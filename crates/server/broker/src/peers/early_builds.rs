@@ -46,8 +46,8 @@ impl Peers {
             "run one build on all, or copy the records to a new cluster"
         };
         let trouble = format!(
-            "broker {broker} runs {build}, from before cluster version {version} was finished, and \
-             to run beside it is not supported; {advice}"
+            "broker {broker} runs {build}, which is taken to be from before cluster version {version} \
+             was finished, and to run beside it is not supported; {advice}"
         );
         if !self.shared.has_served.get() {
             self.shared.node.unsupported.send_replace(Some(trouble.clone()));
