@@ -17,4 +17,13 @@ Runs without such a stand-in are checked as before.
 **What is left.** The check does not see why a lead moved, so an election that the preferred leader happens to win would pass for that one transfer.
 And on short disks it can still fail as the old one did. Of about 115 runs that were made to have short disks and this outage, one failed under both:
 `--from 961041 --growing --wild bucketless`, with `disk_percent` 40 and the twist made to choose the outage. As that ended, a preferred leader gave its lead away in one transfer.
-No broker stood aside. The rules for a short disk or a full log are the likely cause, but the trace does not give the reason.
+No broker stood aside.
+
+**Why that lead moved.** The seed was replayed at 73064716 with each transfer's reason and each grant printed. The reason was `DiskShort`. That leader had the shortest disk, and three replicas on it.
+In 38 s without a bucket they had filled 131,549 of the 144,764 bytes for its shards, mostly the two others, beyond their shares. So the quiet shard's quota fell from 48 KB to 24,954 bytes, while both followers had 49,924 or more.
+A leader with under half of what the shard could have without it [hands over](a-disk-that-fills.md), and it did, once. That doubled the shard's room, and is what the rule is for.
+
+Of 150 more runs that were forced in the same way, from seed 961000, two failed, and both by a `DiskShort` transfer. In one the lead came home 5 s later.
+
+So the system is right, and the check asks too much of a disk that the outage fills. It is left as it is: it cannot see a transfer's reason, and to pass over every lead on a short disk would make it weaker.
+If a run fails so, print the reason in `Leader::transfer_leadership`.
