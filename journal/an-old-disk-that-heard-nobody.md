@@ -21,3 +21,15 @@ Take a single broker that lost power, and a copy of its disk from that moment wh
 both have a new boot id, and neither hears a peer or the bucket. So whatever starts the one starts the other. P8 had brokers start without the bucket, and P1 and P9 that an old disk loses nothing. Here only one can hold, and data comes first.
 
 **Still open.** So P8 is broken for such a broker, and `test_a_single_broker_that_lost_power_starts_without_the_bucket` is expected to fail. A clean stop cannot be spared either: a copy of the stopped disk has the same proof, and only the bucket knows that it is spent.
+
+Nor does any change of format help, for each place in which the difference could be kept fails:
+
+| where | why not |
+|---|---|
+| on the disk | The copy was made before the growth, and has whatever the disk had then. |
+| beside it, on its machine | The mark is that, and a power cut takes it. One that outlived a power cut would be on a disk, which can be copied too. |
+| in the time that has passed | A lease on the bucket, with growth waiting for its end, would let it start within that lease. But it needs a clock that a restored machine cannot turn back, and ends long before most outages do. |
+| in what it serves | An acknowledgement may be lost, and even a read may give an end that the cluster has passed. |
+| in a promise never to grow | That is a vouch, given beforehand. |
+
+To start it is safe only on the operator's word, and `weir vouch` is that.
