@@ -20,4 +20,4 @@ We tried keeping a sole broker the only voter until its peers' registration was 
 
 **Tests.** `test_an_old_disk_that_has_been_told_so_takes_no_record_after_a_restart`, `test_a_sole_brokers_old_disk_that_never_ran_alone_catches_up_by_itself`, `weir-sim run --growing`.
 
-**Cost.** A copy of a single broker's disk that was made after a restart still has to be wiped, since [the archive cannot rule a fork out](a-fork-that-the-archive-ruled-out.md). So does one from before cluster version 4, unless its term shows that it has run only once.
+**Cost.** A copy of a single broker's disk that was made between two restarts still has to be wiped, since [the archive cannot rule a fork out](a-fork-that-the-archive-ruled-out.md). So does one from before cluster version 4, unless its term shows that it has run only once.

@@ -232,11 +232,6 @@ def test_a_sole_brokers_old_disk_that_never_ran_alone_catches_up_by_itself(start
     assert_it_rejoins_unaided(first)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="it asks to be wiped"),
-    reason="nothing tells a sole broker's restart before the cluster grew from one after",
-)
 def test_so_does_one_that_was_rebooted_while_it_really_was_alone(start_cluster, tmp_path):
     cluster = start_cluster(brokers=1, shards=1, settings=QUICK_SEALS)
     (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
@@ -255,6 +250,51 @@ def test_so_does_one_that_was_rebooted_while_it_really_was_alone(start_cluster, 
     put_back(first, image)
     first.restart()
     assert_it_rejoins_unaided(first)
+
+
+def grow_after_a_restart(start_cluster, tmp_path, is_copied_before_it):
+    """The first broker is then down, and has its old disk again."""
+    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
+    (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
+    first.kill()
+    first.restart()
+    topic.write(100)
+    image = image_of(first, tmp_path / "image")
+    if is_copied_before_it:
+        first.kill()
+        first.restart()
+    join(cluster), join(cluster)
+    wait_until(lambda: all(map(is_whole, cluster.brokers)), "every log to have three voters")
+    first.kill()
+    reboot(cluster, first)
+    put_back(first, image)
+    return cluster, topic
+
+
+def test_but_one_that_has_run_alone_since_then_stops(start_cluster, tmp_path):
+    cluster, topic = grow_after_a_restart(start_cluster, tmp_path, is_copied_before_it=False)
+    first, *others = cluster.brokers
+    kill_at_once(*others)
+    cluster.bucket.set_faults(down=True)
+    first.restart()
+    vouch_when_asked(first)
+    assert first_acknowledgement([first], topic.name, 0, b"on a fork", seconds=60) is not None
+    first.kill()
+    reboot(cluster, first)
+    for broker in [*others, first]:
+        broker.restart()
+    assert holds_within(30, lambda: "old disk:" in troubles_of(first)), f"it goes on: {troubles_of(first)}"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="it asks to be wiped"),
+    reason="the cluster may have gone on from an earlier copy than this one",
+)
+def test_an_old_disk_from_before_the_last_restart_alone_catches_up_too(start_cluster, tmp_path):
+    cluster, _ = grow_after_a_restart(start_cluster, tmp_path, is_copied_before_it=True)
+    cluster.brokers[0].restart()
+    assert_it_rejoins_unaided(cluster.brokers[0])
 
 
 def put_back_the_first_broker(start_cluster, tmp_path):

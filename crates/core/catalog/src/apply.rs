@@ -113,6 +113,7 @@ impl Catalog {
                 true => Ok(Accepted::DONE),
                 false => Ok(Accepted::Unchanged),
             },
+            Command::GrowsIn(boot) => Ok(self.note_growth_in(boot)),
             Command::FreeNames { through } => Ok(self.free_names(through)),
             Command::GrowTopic { name, partitions, validate_only } => {
                 self.grow_topic(&name, partitions, validate_only, version)

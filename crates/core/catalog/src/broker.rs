@@ -62,4 +62,6 @@ pub(crate) struct Roles {
     pub retired: BTreeMap<BrokerId, BrokerInfo>,
     /// The last command that added a broker to a cluster that was founded with one, or was revived.
     pub grown_at: Option<weir_types::CatalogVersion>,
+    /// From the last [`crate::Command::GrowsIn`].
+    pub grown_in: Option<weir_types::BootId>,
 }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use weir_types::{BrokerId, CatalogVersion, ClusterVersion};
+use weir_types::{BootId, BrokerId, CatalogVersion, ClusterVersion};
 
 use crate::command::Accepted;
 use crate::{BrokerInfo, Catalog, Rejection, placement};
@@ -62,6 +62,18 @@ impl Catalog {
         let is_new = Arc::make_mut(&mut self.brokers).insert(broker, info).is_none();
         if is_new && self.brokers.len() > 1 && self.may_rest_on_one_broker() {
             Arc::make_mut(&mut self.roles).grown_at = Some(version);
+        }
+    }
+
+    /// The boot of its only voter in which it took in others, if that was a restart.
+    pub fn grown_in(&self) -> Option<BootId> {
+        self.roles.grown_in
+    }
+
+    pub(crate) fn note_growth_in(&mut self, boot: BootId) -> Accepted {
+        match Arc::make_mut(&mut self.roles).grown_in.replace(boot) == Some(boot) {
+            true => Accepted::Unchanged,
+            false => Accepted::DONE,
         }
     }
 

@@ -149,6 +149,8 @@ pub enum Command {
     },
     /// A broker's: their clients will not send these again.
     DeletionsAnswered(Vec<weir_group::Deletion>),
+    /// The only voter's, which has been restarted: it takes in others in this boot. Since cluster version 4.
+    GrowsIn(BootId),
     /// The leader's: every shard has logged the deletions up to this version, so their names may be
     /// used again.
     FreeNames {

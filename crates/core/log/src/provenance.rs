@@ -11,6 +11,8 @@ pub struct Provenance {
     pub fork: Fork,
     /// A log without a leader had a damaged replica on another broker, with more than this disk's.
     pub knows_of_a_damaged_survivor: bool,
+    /// While a fork is possible, the last boot in which it began to run alone.
+    pub ran_alone_in: Option<BootId>,
 }
 
 /// One cluster, and one generation of it.

@@ -332,16 +332,22 @@ impl Format for Roles {
     type Proto = proto::Roles;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { voters, draining, retired, grown_at } = self;
+        let Self { voters, draining, retired, grown_at, grown_in } = self;
         let (voters, draining) = (voters.to_proto(), draining.to_proto());
-        let grown_at_version = grown_at.to_proto();
-        proto::Roles { voters, draining, retired: retired.to_proto(), grown_at_version }
+        let (grown_at_version, grown_in_boot) = (grown_at.to_proto(), grown_in.to_proto());
+        proto::Roles {
+            voters,
+            draining,
+            retired: retired.to_proto(),
+            grown_at_version,
+            grown_in_boot,
+        }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         let (voters, draining) = (live(proto.voters)?, live(proto.draining)?);
-        let grown_at = live(proto.grown_at_version)?;
-        Ok(Self { voters, draining, retired: live(proto.retired)?, grown_at })
+        let (grown_at, grown_in) = (live(proto.grown_at_version)?, live(proto.grown_in_boot)?);
+        Ok(Self { voters, draining, retired: live(proto.retired)?, grown_at, grown_in })
     }
 }
 

@@ -83,6 +83,7 @@ impl Format for Command {
                     deletions: deletions.to_proto(),
                 })
             }
+            Self::GrowsIn(boot) => Kind::GrowsIn(boot.to_proto()),
             Self::FreeNames { through } => {
                 Kind::FreeNames(FreeNames { through_version: through.to_proto() })
             }
@@ -225,6 +226,7 @@ impl Format for Command {
                 Self::DeleteTopicOnce { name: it.name, deletion: required(it.deletion)? }
             }
             Kind::DeletionsAnswered(it) => Self::DeletionsAnswered(live(it.deletions)?),
+            Kind::GrowsIn(boot) => Self::GrowsIn(live(boot)?),
             Kind::FreeNames(it) => Self::FreeNames { through: live(it.through_version)? },
             Kind::Access(it) => Self::Access(live(it)?),
 

@@ -25,8 +25,16 @@ impl Format for BrokerHeartbeat {
     type Proto = proto::BrokerHeartbeat;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { broker, incarnation, leading, awaited, clock, heard_leaders, open_incarnations } =
-            self;
+        let Self {
+            broker,
+            incarnation,
+            leading,
+            awaited,
+            clock,
+            heard_leaders,
+            open_incarnations,
+            grown_in,
+        } = self;
         let leading = leading.iter().map(|(log, report)| proto::LedLog {
             log: Some(log.to_proto()),
             report: Some(report.to_proto()),
@@ -47,6 +55,7 @@ impl Format for BrokerHeartbeat {
             awaited: awaited.collect(),
             clock: clock.to_proto(),
             open_incarnations: open_incarnations.to_proto(),
+            grown_in_boot: grown_in.to_proto(),
             heard_leaders: heard_leaders.collect(),
         }
     }
@@ -59,6 +68,7 @@ impl Format for BrokerHeartbeat {
             awaited: each(proto.awaited, |it| Ok((required(it.log)?, live(it.broker)?)))?,
             clock: live(proto.clock)?,
             open_incarnations: live(proto.open_incarnations)?,
+            grown_in: live(proto.grown_in_boot)?,
             heard_leaders: each(proto.heard_leaders, |it| {
                 Ok((required(it.log)?, Leader { broker: live(it.broker)?, term: live(it.term)? }))
             })?,

@@ -81,6 +81,8 @@ pub(crate) struct BrokerHeartbeat {
     pub clock: Option<ClockReading>,
     /// By its copy of the catalog, for those whose copies are behind.
     pub open_incarnations: BTreeMap<ShardId, Incarnation>,
+    /// Likewise, for an old disk of the first broker. See [`weir_catalog::Catalog::grown_in`].
+    pub grown_in: Option<BootId>,
 }
 
 /// A broker's time of day.

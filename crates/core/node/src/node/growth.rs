@@ -7,11 +7,12 @@
 //! Invariant (P1): no log has a second voter while an old disk of the first broker could pass for the
 //! cluster, and seal its own records in place of theirs.
 
-use weir_catalog::Catalog;
-use weir_types::{BrokerId, LogId};
+use weir_catalog::{Catalog, Command};
+use weir_types::{BrokerId, LogId, Moment};
 
 use super::Node;
 use crate::interface::message::Body;
+use crate::interface::shard_event::Purpose;
 
 impl Node {
     fn leads_alone(&self) -> bool {
@@ -31,6 +32,18 @@ impl Node {
         let is_new = |it: BrokerId| it != self.config.me && !self.copy.catalog.has_heard_of(it);
         let heard = self.peer_table.brokers.keys().copied();
         heard.filter(|&it| is_open && is_new(it) && !self.keeps_out(it)).collect()
+    }
+
+    /// So that a copy of this disk from this boot can learn that it is no fork. See [`super::strangers`].
+    pub(super) fn name_the_boot_that_grows(&mut self, now: Moment) {
+        let (boot, catalog) = (self.config.boot_id, &self.copy.catalog);
+        let is_due = self.leads_alone()
+            && self.provenance.ran_alone_in == Some(boot)
+            && catalog.grown_in() != Some(boot)
+            && (catalog.brokers().len() > 1 || !self.applicants().is_empty());
+        if is_due && !self.copy.proposals.has(Purpose::Growth) {
+            self.copy.proposals.propose(now, Command::GrowsIn(boot), Purpose::Growth);
+        }
     }
 
     /// Whether this comes too early from a newcomer, which will send it again.

@@ -32,6 +32,7 @@ impl Node {
         self.reserve_producer_ids(now);
         self.free_names(now);
         self.sweep_unanswered(now);
+        self.name_the_boot_that_grows(now);
         self.follow_placement();
         self.mind_revivals(now);
         self.ask_for_room();

@@ -364,7 +364,7 @@ impl Node {
                 let LogId::Shard(id, _) = log else { unreachable!("a shard proposed it") };
                 self.out.tell_shard(id, ShardEvent::Settled(purpose, Box::new(outcome)));
             }
-            Purpose::Plan | Purpose::Seal | Purpose::Unwatched => {}
+            Purpose::Plan | Purpose::Growth | Purpose::Seal | Purpose::Unwatched => {}
         }
     }
 

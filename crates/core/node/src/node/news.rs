@@ -112,6 +112,7 @@ impl Node {
                 true => self.copy.catalog.open_incarnations(),
                 false => BTreeMap::new(),
             },
+            grown_in: self.copy.catalog.grown_in(),
             clock: self.clocks.own().filter(|_| self.out.version >= ClusterVersion::FOURTH),
             heard_leaders: match self.out.version >= ClusterVersion::FOURTH {
                 true => self.peer_table.leaders_other_than(self.config.me),

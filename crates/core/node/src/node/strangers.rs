@@ -4,6 +4,8 @@
 //! that did not know of them. Its logs have then gone another way than theirs, perhaps in higher terms. So whenever it
 //! begins to run alone, it stores that a fork is possible, until its own log has other voters. The
 //! archive cannot rule that out, since the cluster may have grown while the bucket was down.
+//! Only the strangers can: their catalog names the boot in which it took them in. A disk that has not run
+//! alone since that boot holds the beginning of their own logs.
 //!
 //! Invariant (P9): it neither tells a stranger what it leads nor lets it near a log, until the
 //! stranger's heartbeat shows a newcomer. If that shows voters that it does not know, it stops.
@@ -59,6 +61,11 @@ impl Node {
             _ if founders > 1 && !may_be_last_survivor => Fork::RuledOut,
             unchanged => unchanged,
         };
+        match self.provenance.fork {
+            Fork::RuledOut => self.provenance.ran_alone_in = None,
+            _ if begins => self.provenance.ran_alone_in = Some(self.config.boot_id),
+            Fork::Possible | Fork::Found => {}
+        }
         if can_run && self.may_have_run_alone() {
             self.copy.witness.ask_despite_the_proof();
         }
@@ -136,13 +143,23 @@ impl Node {
             }
     }
 
+    fn is_from_the_boot_that_grew(&self, heartbeat: &BrokerHeartbeat) -> bool {
+        self.provenance.fork == Fork::Possible
+            && self.may_begin_a_fork
+            && self.copy.replica.is_mute()
+            && heartbeat.incarnation == self.copy.incarnation()
+            && heartbeat.grown_in.is_some_and(|it| self.provenance.ran_alone_in == Some(it))
+    }
+
     pub(super) fn look_for_a_fork(
         &mut self,
         now: Moment,
         from: BrokerId,
         heartbeat: &BrokerHeartbeat,
     ) {
-        if self.shows_a_fork(from, heartbeat) {
+        if self.is_from_the_boot_that_grew(heartbeat) {
+            self.provenance.fork = Fork::RuledOut;
+        } else if self.shows_a_fork(from, heartbeat) {
             (self.provenance.fork, self.copy.has_news, self.announce_at) = (Fork::Found, true, now);
         }
     }

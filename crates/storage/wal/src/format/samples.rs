@@ -70,6 +70,7 @@ fn manifest() -> Manifest {
             }),
             fork: Fork::RuledOut,
             knows_of_a_damaged_survivor: true,
+            ran_alone_in: Some(BootId(3)),
         },
         boot_id: BootId(4),
         previous: WRITE,
