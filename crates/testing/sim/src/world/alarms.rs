@@ -31,7 +31,9 @@ fn may_be_true(world: &World, machine: &Machine, trouble: &str) -> bool {
     let (plan, counts, oracle) = (&world.plan, world.counts.borrow(), world.oracle.borrow());
     let has_wrong_bucket = machine.wrong_bucket.borrow().is_some();
     let victims = world.victims.borrow();
-    let may_all_be_harmed = counts.disasters > 0 || plan.acts.contains(&Act::Rot);
+    // Brokers that do not wait for fsync all lose writes with the power, and are right to say so.
+    let may_all_be_harmed =
+        counts.disasters > 0 || plan.acts.contains(&Act::Rot) || !plan.waits_for_fsync;
     let began_small = plan.founded_with.unwrap_or(plan.brokers) < 3;
     if says(&OF_AN_OBJECT) {
         has_wrong_bucket
