@@ -146,7 +146,7 @@ const EARLY: &[Builds] = &[
         e936dddc 7a61790c 35334fbc
         ",
     },
-    // From 320837c7 through f2a8a717. What these lack has not been told apart.
+    // From 320837c7 through 3be0ac8f. What these lack has not been told apart.
     Builds {
         version: ClusterVersion::FOURTH,
         lack: &[],
@@ -190,7 +190,23 @@ const EARLY: &[Builds] = &[
         749a2d38 745585a3 f0ff55ac e85c1825 fdf6bb0b ea1f6873 ae87dfdb 7c00dce3 b96f3ab6 6ca23607
         9ab7eda0 aa4e176f 06d66cc2 6f0d4053 44394337 a9b92fb0 4755b385 bd6be9f9 505f4acf c2032e0f
         0f90a58d 5d1cf5f1 0afd81c0 9f846cbb 7668f7ea baa329ee 653d535d 9dc78032 236adcd7 80cb8932
-        8c243a90 1d49971e 71d5ef69 6d0533d2 925d8333 0d9866bf e6d47bdf d04a98d1 f2a8a717
+        8c243a90 1d49971e 71d5ef69 6d0533d2 925d8333 0d9866bf e6d47bdf d04a98d1 f2a8a717 bd778f3e
+        7eb2d940 f8c0de35 494177d3 556095ea e7f7d7d7 cbd59953 0d66bc86 144abfb2 9be14b81 deb9f3ad
+        1e2931d4 982632e7 bd28e831 af6557ec df0f82d9 df21ce0e e2f26555 1d97b166 dce9a8de d705b5a8
+        bb67a8b3 18541e07 f24205cb 5e7c3107 cdd7b055 c793a675 f975e67b f52d46a4 b8fdc8cb 79017654
+        0e14870f 126645a9 f99bf083 7000c297 a515bba2 d179103e 47efe4fb 85956a3c 60885855 053539a0
+        18e63ae0 597f8602 7512081a b036f41b 99fd65ce 7b36793c 8c117a9d b05b3639 35bb29df b7e594e6
+        73064716 53f0ee5f f00c164b de9a0088 ae3d23f7 b5ed0920 d3969dfb ab428dc0 88a6a3f1 f67aaa27
+        463e4571 52277349 a37dd3a8 e6061120 7c924279 1b56b95d c07fb464 c6ab0b29 1bde1e90 c13f6c84
+        4a790577 390f3798 43bf0124 37748304 4a330d31 7b34eb22 df4c8f06 dc06093a d321e184 30d22453
+        f29a2978 bb9caea2 dc7884ca 828444b4 f14d6f4f 0378ae40 a093dc7a 2f69be8e 5b65bac5 e4f30ade
+        12feccb9 11d06395 2e13dcd5 3c05c5bd 12c59bb6 6b7eb273 f51cd210 b964fe66 975c4a28 2a603826
+        a11d047c 340fe92d 57fc8899 919ec93c 68c5d418 2c9bd71d 806904ab d6b442f6 f80d2e5f 7c7042a8
+        54798c79 5c24f498 9162baf2 f042dc92 15cef4da ee71d71d 5aaa3a7c 865eb160 c1f32321 42ac8534
+        9144a880 03889b6b e93aad28 e964397e 8c4e34b3 a9f39778 2a9f9e6e c65e6a51 d84b3efb b21f5aa7
+        74686c64 db53789b 8ad546a5 ebd9df6f 8e8e289c 27762ffc f12eb1fe 7add934a 21362a37 06e79a88
+        298c85e9 01a58ec4 cd8e1f5e 58824a95 e82913f3 c3d9dc43 52b854a4 3c68e8ed ea4e7887 f73e08d1
+        934a1656 7f4f56a5 5e586441 cde31db9 611f73d4 9bbb0d24 2ba1575e f4cdfeb1 3be0ac8f
         ",
     },
 ];
