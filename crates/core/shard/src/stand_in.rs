@@ -59,7 +59,12 @@ impl StandIn {
                 && own.placement_epoch.moves == donated.placement_epoch.moves
             {
                 let end = sealed_end(id);
-                donated.producers.keep_batches(|base| base < end && !is_in_a_hole(id, base));
+                let is_kept = |base| base < end && !is_in_a_hole(id, base);
+                // A producer whose last batch is taken back would seem to have skipped that one.
+                if !donated.producers.known.values().all(|it| is_kept(it.base)) {
+                    donated.producers.records_lost(end.min(donated.open.end));
+                }
+                donated.producers.keep_batches(is_kept);
                 own.producers = donated.producers;
                 known.insert(id, Known { end: donated.open.end, epoch: None });
             }

@@ -172,3 +172,49 @@ fn of_a_flood_of_producers_only_the_latest_are_recalled() {
     assert!((450_000..=500_000).contains(&ledger.producer_rows.temporary));
     assert_eq!([0, 599_999].map(|id| first_copy(&ledger, id, 0)), [None, Some(599_999)]);
 }
+
+/// A producer's batch at each offset, of which the copy lacks the `lost`. The donor knows the first
+/// `known`. Returns the sequence numbers that are stored when it sends its last five again, in order.
+fn stored_again(batches: u64, known: u64, lost: impl Fn(u64) -> bool) -> Vec<u64> {
+    let mut donor = with_scans();
+    assert!((0..known).all(|first| takes(&mut donor, 7, first as i32)));
+    let told = |version, floor| {
+        let (start, placement_epoch) = Default::default();
+        let scans = PartitionAssignment { id: SCANS, start, floor, placement_epoch };
+        ShardAssignment { writable: true, partitions: vec![scans], ..assignment(version, &[0]) }
+    };
+    let kept = || (0..batches).filter(|&it| !lost(it));
+    let (donor, end) = (format::encode(&donor), Offset(kept().last().map_or(0, |it| it + 1)));
+    let mut stand_in =
+        StandIn::new(told(2, end), |_| end, |_, at| lost(at.0), Some(&donor)).unwrap();
+    for base in kept() {
+        let mut bytes = batch_of(ProducerId(7), base as i32, b"").bytes().to_vec();
+        stamp(&mut bytes, Offset(base), LeaderEpoch(1));
+        stand_in.recall(SCANS, BatchView::first_of(&bytes).unwrap(), ClusterVersion::FOURTH);
+    }
+    let mut ledger: Ledger = format::decode(&stand_in.encode()).unwrap();
+    ledger.adopt(told(3, end + 8 * HOLE));
+
+    let mut is_stored = |first| {
+        let batch = batch_of(ProducerId(7), first as i32, b"");
+        let answer =
+            |_| match ledger.append(SCANS, &batch.clone().strip().header, batch.fingerprint()) {
+                AppendOutcome::Appended(..) => Some(true),
+                AppendOutcome::Duplicate(_) => Some(false),
+                _ => None,
+            };
+        (0..3).find_map(answer).expect("it is refused for good")
+    };
+    // The answers to those retries are lost too.
+    let last = batches - 5..batches;
+    last.clone().chain(last).filter(|&first| is_stored(first)).collect()
+}
+
+#[test]
+fn only_lost_batches_are_stored_again_wherever_the_donor_ends_among_the_holes() {
+    for (holes, known) in (0..1 << 8).flat_map(|holes| (0..=8).map(move |known| (holes, known))) {
+        let lost = |at: u64| holes >> at & 1 == 1;
+        let expected = Vec::from_iter((3..8).filter(|&it| lost(it)));
+        assert_eq!(stored_again(8, known, lost), expected, "{holes:08b}, {known} known");
+    }
+}
