@@ -70,13 +70,16 @@ impl EarlierLeaders {
         }
     }
 
-    /// Remembers a row only for the sake of its retries. Returns whether there was room.
+    /// Remembers a row only for the sake of its retries, if need be in place of its producer's oldest.
+    /// Returns whether there was room.
     pub fn set_aside(&mut self, id: ProducerId, row: &Producer) -> bool {
         let has_room = |it: &Snapshot| it.moved_from.is_empty() && !it.before.contains_key(&id);
         if !self.0.iter().any(has_room) && self.0.len() < MOST_LEADERS {
             self.0.push(Snapshot::default());
         }
-        let Some(change) = self.0.iter_mut().rfind(|it| has_room(it)) else { return false };
+        let unmoved = self.0.iter_mut().rev().filter(|it| it.moved_from.is_empty());
+        let change = unmoved.min_by_key(|it| it.before.get(&id).map(|row| row.base));
+        let Some(change) = change else { return false };
         Arc::make_mut(&mut change.before).insert(id, row.clone());
         true
     }

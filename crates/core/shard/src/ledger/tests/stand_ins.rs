@@ -218,3 +218,8 @@ fn only_lost_batches_are_stored_again_wherever_the_donor_ends_among_the_holes() 
         assert_eq!(stored_again(8, known, lost), expected, "{holes:08b}, {known} known");
     }
 }
+
+#[test]
+fn so_it_is_after_more_holes_than_leaders_are_remembered() {
+    assert_eq!(stored_again(101, 0, |at| at % 2 == 1), [97, 99]);
+}
