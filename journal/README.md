@@ -372,6 +372,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A deletion that only a snapshot showed](a-deletion-that-only-a-snapshot-showed.md).
 - [A second restore used up the leader epochs](a-restore-that-used-up-the-epochs.md).
 - [Revivals that looked like a restore had their offsets used again](revivals-that-looked-like-a-restore.md).
+- [Nine restores from copies used up nearly all leader epochs](skipped-epochs-that-compounded.md).
 - [An object that one partition lacked cost every topic its newer records](an-object-that-one-partition-lacked.md).
 - [A late index object over a salvaged range stopped a restore](a-late-index-over-a-salvaged-range.md).
 - [A second restore gave too late a time for an object that was older than both snapshots](a-late-object-older-than-both-snapshots.md).

@@ -21,5 +21,4 @@ No source freezes before its move is archived, so a segment has at most one hand
 `the_epoch_rises_if_a_partition_moved_through_nine_revived_shards` shows it at version 3, and `so_it_does_through_more_than_are_skipped_as_unseen` with 24 shards at version 4.
 
 That costs more incarnations than the seven, if a restore is given up that had itself given up revivals, and many segments are missing. It never takes over half of those that are left.
-It also compounds, if each copy lacks the snapshots of all earlier restores but has their seals. With 16 shards, one revival before each restore and 16 segments missing, restores in a row went on at incarnations 9, 33, 297 and 1,181, and the ninth at 2,037 of 2,048.
-With their snapshots in the copies, each took 9. From about incarnation 512 on, producer ids have also outgrown the 38 bits that leave room for their owner.
+[At first it also compounded](skipped-epochs-that-compounded.md).

@@ -136,7 +136,8 @@ pub async fn restore_what_has_arrived(
     boot_id: BootId,
 ) -> Result<Catalog, ArchiveError> {
     crate::prepare_claim(bucket, &arrived.catalog).await?;
-    let claim = Body::Claim { brokers, by: boot_id, from_a_copy: Some(arrived.now) };
+    let (from_a_copy, given_up) = (Some(arrived.now), arrived.segments_given_up);
+    let claim = Body::Claim { brokers, by: boot_id, from_a_copy, given_up };
     let mut catalog = claim_if_unchanged(Archive(bucket), arrived.catalog.clone(), claim).await?;
     write_stand_ins(bucket, &mut catalog, &arrived.stand_ins, Attempt(boot_id.0)).await?;
     arrived.set_times_back(&mut catalog);

@@ -92,7 +92,7 @@ pub async fn restore(
     boot_id: BootId,
 ) -> Result<Catalog, ArchiveError> {
     let (archive, body) =
-        (Archive(bucket), Body::Claim { brokers, by: boot_id, from_a_copy: None });
+        (Archive(bucket), Body::Claim { brokers, by: boot_id, from_a_copy: None, given_up: 0 });
     loop {
         match try_restore(archive, &body).await {
             Err(ArchiveError::Overtaken { segment }) => archive.give_notice(segment).await?,
@@ -116,7 +116,7 @@ pub async fn restore_if_unchanged(
     brokers: u16,
     boot_id: BootId,
 ) -> Result<Catalog, ArchiveError> {
-    let claim = Body::Claim { brokers, by: boot_id, from_a_copy: None };
+    let claim = Body::Claim { brokers, by: boot_id, from_a_copy: None, given_up: 0 };
     claim_if_unchanged(Archive(bucket), checked, claim).await
 }
 

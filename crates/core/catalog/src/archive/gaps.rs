@@ -1,6 +1,7 @@
 //! What a restore does to a catalog whose bucket lacks some of the archive.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use weir_index::ObjectRef;
@@ -27,7 +28,8 @@ impl Catalog {
         now: Timestamp,
     ) {
         assert!(self.is_archived(), "a snapshot's own backlog is in the segments that follow it");
-        let unread = end.0.saturating_sub(self.archive.next_segment.0) - later.len() as u64;
+        let first = self.archive.next_segment;
+        let unread = end.0.saturating_sub(first.0) - later.len() as u64;
         let commands = Vec::from_iter(later.iter().flat_map(|it| it.commands()));
         let through = later.last().map(|last| last.through()).unwrap_or_default();
         let through = through.max(self.archive.through).max(newest.archive.through);
@@ -74,6 +76,7 @@ impl Catalog {
         let doubtful = among(u32::MAX) - revivals;
         // Epochs are not, so only as many are skipped as one partition can have met.
         let met = among(1 + most_moves(&commands, unread as u32)).saturating_sub(revivals);
+        let met = met.min(most_revivals_met(later, first.0..end.0));
         for _ in 0..revivals {
             self.make_holes(|_, _| true, 1, self.version);
             self.skip_incarnation();
@@ -157,6 +160,30 @@ fn most_moves(commands: &[Command], unread: u32) -> u32 {
         }
     }
     unread + moves.into_values().max().unwrap_or(0)
+}
+
+/// How many revivals in these segments, of which `later` can be read, can have raised one partition's epoch
+/// beyond what a later incarnation shows.
+///
+/// No seed is granted before its revival is archived, so an unread segment hides one. And a restore has
+/// outdone all that it gave up, so to count those again would multiply each restore's skip in the next.
+fn most_revivals_met(later: &[&ArchiveSegment], all: Range<u64>) -> u32 {
+    let mut revivals = BTreeMap::from_iter(all.map(|number| (number, 1)));
+    let mut outdone = Vec::new();
+    for segment in later {
+        let number = segment.number.0;
+        if let Body::Claim { given_up, .. } = segment.body {
+            outdone.push(number.saturating_sub(given_up)..number);
+        }
+        let commands = Vec::from_iter(segment.commands());
+        let read = commands.iter().filter(|it| matches!(it, Command::Revive { .. }));
+        revivals.insert(number, read.count() as u32);
+        // Only now is it known how far that restore skipped.
+        if commands.iter().any(|it| matches!(it, Command::ClaimSeed { .. } | Command::Seal(_))) {
+            outdone.drain(..).for_each(|range| revivals.retain(|it, _| !range.contains(it)));
+        }
+    }
+    revivals.into_values().sum()
 }
 
 impl ArchiveSegment {

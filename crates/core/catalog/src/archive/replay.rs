@@ -24,7 +24,7 @@ impl Catalog {
                     check_is_known(self.cluster_version)?;
                 }
             }
-            Body::Claim { brokers, by, from_a_copy } => {
+            Body::Claim { brokers, by, from_a_copy, .. } => {
                 match from_a_copy {
                     Some(at) => self.begin_generation_from_a_copy(brokers, by, at),
                     None => self.begin_generation(brokers, by),

@@ -41,6 +41,8 @@ pub enum Body {
         /// When it was restored, if the bucket may not show the last disasters. Since cluster
         /// version 4, to which it upgrades.
         from_a_copy: Option<Timestamp>,
+        /// How many of the segments just before it that restore did not replay.
+        given_up: u64,
     },
     /// Begins the catalog's next incarnation, with voters from among the brokers that are `up`.
     Revival {

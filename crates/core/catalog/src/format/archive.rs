@@ -38,12 +38,13 @@ impl Format for ArchiveSegment {
                     carried_over_through: Some(through.to_proto()),
                 })
             }
-            Body::Claim { brokers, by, from_a_copy } => {
+            Body::Claim { brokers, by, from_a_copy, given_up } => {
                 archive_segment::Body::Restore(archive_segment::Restore {
                     broker_count: brokers.to_proto(),
                     claimant: by.to_proto(),
                     from_a_copy: from_a_copy.is_some(),
                     time_ms: from_a_copy.map_or(0, |at| at.0),
+                    segments_given_up: given_up.to_proto(),
                 })
             }
             Body::Revival { up, by } => archive_segment::Body::Revive(archive_segment::Revive {
@@ -73,6 +74,7 @@ impl Format for ArchiveSegment {
                 brokers: live(it.broker_count)?,
                 by: live(it.claimant)?,
                 from_a_copy: it.from_a_copy.then_some(Timestamp(it.time_ms)),
+                given_up: it.segments_given_up,
             },
             archive_segment::Body::Revive(it) => {
                 Body::Revival { up: live(it.live_brokers)?, by: live(it.claimant)? }

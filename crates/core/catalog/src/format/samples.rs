@@ -372,10 +372,10 @@ fn every_segment_keeps_its_encoding() {
             "carried-over",
             Body::CarriedOver { commands: vec![applied(56)], through: CatalogVersion(41) },
         ),
-        ("restore", Body::Claim { brokers: 4, by, from_a_copy: None }),
+        ("restore", Body::Claim { brokers: 4, by, from_a_copy: None, given_up: 0 }),
         (
             "restore-from-a-copy",
-            Body::Claim { brokers: 4, by, from_a_copy: Some(Timestamp(1 << 41)) },
+            Body::Claim { brokers: 4, by, from_a_copy: Some(Timestamp(1 << 41)), given_up: 3 },
         ),
         ("revive", Body::Revival { up: brokers([0, 2]), by }),
     ] {

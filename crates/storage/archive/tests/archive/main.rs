@@ -14,6 +14,7 @@ mod late_objects_and_disasters;
 mod moves;
 mod ownership;
 mod recall;
+mod repeated_restores;
 mod revival;
 mod skip_by_time;
 mod splits;
