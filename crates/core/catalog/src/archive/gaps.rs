@@ -70,13 +70,16 @@ impl Catalog {
         }
 
         // A partition may have moved from one revived shard to the next.
-        let among = |shards_met| self.revivals_among(&commands, newest, shards_met);
-        let revivals = among(if self.generation > first_generation { 1 } else { u32::MAX });
+        let rises = self.rises(&commands, newest);
+        let among = |shards_met| revivals_among(&commands, &rises, shards_met);
+        let most = rises.iter().max().unwrap_or(&0) + most_revivals_met(later, first.0..end.0);
+        let was_restored = self.generation > first_generation;
+        let revivals = if was_restored { among(1).min(most) } else { among(u32::MAX) };
         // What was put down to a restore may have been revivals too, and offsets are plentiful.
         let doubtful = among(u32::MAX) - revivals;
         // Epochs are not, so only as many are skipped as one partition can have met.
-        let met = among(1 + most_moves(&commands, unread as u32)).saturating_sub(revivals);
-        let met = met.min(most_revivals_met(later, first.0..end.0));
+        let met =
+            among(1 + most_moves(&commands, unread as u32)).min(most).saturating_sub(revivals);
         for _ in 0..revivals {
             self.make_holes(|_, _| true, 1, self.version);
             self.skip_incarnation();
@@ -90,9 +93,8 @@ impl Catalog {
         (self.archive.next_segment, self.archive.through) = (end, through);
     }
 
-    /// Of shards. The `Revive` itself may be in a segment that cannot be read. The rise that all shards
-    /// share counts once for each of `shards_met`.
-    fn revivals_among(&self, commands: &[Command], newest: &Self, shards_met: u32) -> u32 {
+    /// By how many incarnations each shard is shown to have risen.
+    fn rises(&self, commands: &[Command], newest: &Self) -> Vec<u32> {
         let shown = (0..).map(ShardId).zip(newest.progress.iter().map(|it| it.incarnation));
         let mut highest = BTreeMap::from_iter(shown);
         for command in commands {
@@ -110,14 +112,7 @@ impl Catalog {
             None => self.progress.iter().map(|it| it.incarnation).min().unwrap_or_default(),
         };
         let rises = highest.into_iter().filter_map(|(shard, it)| it.0.checked_sub(own(shard).0));
-        let rises = Vec::from_iter(rises);
-        // A restore raises every shard by what came before it. To count that for each shard could
-        // use up all leader epochs at once.
-        let shared = rises.iter().copied().min().unwrap_or(0);
-        let own: u32 = rises.iter().map(|rise| rise - shared).sum();
-        let counted = own + shared * shards_met.min(rises.len() as u32);
-        let read = commands.iter().filter(|it| matches!(it, Command::Revive { .. })).count();
-        counted.max(read as u32)
+        rises.collect()
     }
 
     /// Raises the log starts to those of `latest`, whose deletions may have reached the bucket.
@@ -148,6 +143,18 @@ impl Catalog {
         assert!(self.shards.is_empty(), "a seed would go on naming the lost checkpoint");
         Arc::make_mut(&mut self.history).replace_checkpoint(stand_in);
     }
+}
+
+/// Of shards. The `Revive` itself may be in a segment that cannot be read. The rise that all shards
+/// share counts once for each of `shards_met`.
+fn revivals_among(commands: &[Command], rises: &[u32], shards_met: u32) -> u32 {
+    // A restore raises every shard by what came before it. To count that for each shard could
+    // use up all leader epochs at once.
+    let shared = rises.iter().copied().min().unwrap_or(0);
+    let own: u32 = rises.iter().map(|rise| rise - shared).sum();
+    let counted = own + shared * shards_met.min(rises.len() as u32);
+    let read = commands.iter().filter(|it| matches!(it, Command::Revive { .. })).count();
+    counted.max(read as u32)
 }
 
 /// How often one partition can have moved. No source freezes before its move is archived, so each of

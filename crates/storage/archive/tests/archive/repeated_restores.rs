@@ -86,3 +86,23 @@ async fn yet_the_epoch_rises_if_a_partition_meets_every_revival_of_each() {
         }
     }
 }
+
+/// Its last seal is of an earlier generation, so the others' rise looks like each one's own.
+#[tokio::test(start_paused = true)]
+async fn so_they_do_if_a_shard_has_sealed_nothing_since_an_earlier_restore() {
+    let (mut old, scans) = found();
+    for restores in 1..=9 {
+        let late = [apply_and_archive(&old, Command::ReserveProducerIds).await];
+        for _ in 0..3 {
+            revive(&old, SHARD).await;
+        }
+        for shard in (0..=SHARDS - restores).map(ShardId) {
+            old.seal(shard, 1).await;
+        }
+        let new = restored_without(&old, &late).await;
+        assert!(new.first_epoch(scans) > old.first_epoch(scans));
+        let incarnation = new.first_epoch(scans).0 / Incarnation::TERMS;
+        assert!(incarnation <= 30 * u64::from(restores), "{incarnation} after {restores}");
+        old = new;
+    }
+}
