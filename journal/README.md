@@ -378,6 +378,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A second restore gave too late a time for an object that was older than both snapshots](a-late-object-older-than-both-snapshots.md).
 - [A batch that a restore kept was stored twice if its retry followed that of a lost one](a-retry-that-followed-a-lost-batch.md).
 - [Retries were stored twice if a stand-in's donor ended in a hole](a-donor-that-ended-in-a-hole.md).
+- [librdkafka reported a batch as delivered that a restore had lost](a-later-retry-that-acknowledged-a-lost-batch.md).
 - [A restore from a copy lost every group's offsets](a-stand-in-without-groups.md).
 - [A restore from a copy left a group where no request reached it](a-group-out-of-reach-after-a-restore.md).
 - [A restore from a copy could leave a group in two shards](a-group-in-two-shards-after-a-restore.md).

@@ -60,3 +60,36 @@ def test_a_producer_that_retries_in_order_has_no_batch_that_was_kept_stored_twic
     for number in [*range(1, 6), *range(1, 8)]:
         send(number)
     assert list(topic.read()[0].values()) == [0, 2, 5, 1, 3, 4, 6, 7]
+
+
+@pytest.mark.parametrize("lacks_checkpoints", [False, True])
+def test_no_retry_is_acknowledged_ahead_of_that_of_a_lost_batch(start_cluster, lacks_checkpoints):
+    """librdkafka would report the lost one as delivered too, and never send it again."""
+    cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
+    (broker,) = cluster.brokers
+    topic = Topic(cluster, partitions=1)
+    producer = wait_until(lambda: new_producer(broker), "a producer id")
+
+    def is_taken(number):
+        batch = kafka.batch(kafka.record(topic.value_of(number, topic.record_size)), sequence=(*producer, number))
+        return kafka.produce(broker, topic.name, 0, batch) == 0
+
+    objects = []
+    for number in range(5):
+        before = set(cluster.bucket.files())
+        wait_until(lambda number=number: is_taken(number), "the batch to be taken")
+        wait_until(lambda number=number: cluster.verify()["records"] > number, "its seal")
+        objects.append(set(cluster.bucket.files()) - before)
+
+    late = objects[1] | objects[3]
+    restore_without(cluster, lambda: [*late, *cluster.bucket.files("*.checkpoint")] if lacks_checkpoints else late)
+    weir("resume", f"--admin={broker.admin}")
+    in_flight = list(range(6))
+
+    def all_are_acknowledged():
+        newest = max(filter(is_taken, in_flight), default=-1)
+        in_flight[:] = [number for number in in_flight if number > newest]
+        return not in_flight
+
+    wait_until(all_are_acknowledged, "the retries to be taken")
+    assert list(topic.read()[0].values()) == [0, 2, 4, 1, 3, 5]

@@ -139,10 +139,17 @@ impl Producers {
         {
             return self.admit_with_reuse(batch, content, base, now);
         }
+        let is_unknown = known.is_none();
         if let Some(copy) = self.find(batch, content) {
+            // librdkafka takes this answer for that of every earlier batch too, and never sends those again.
+            if is_unknown && pipelining == Pipelining::Several && self.follows_a_lost_one(batch) {
+                if self.gaps.falls_short(batch) || !self.is_oldest(batch, base, now) {
+                    return SequenceCheck::Refused(Refusal::UnknownProducer);
+                }
+                self.gaps.remove(id);
+            }
             return SequenceCheck::Duplicate(copy.base, copy.earlier_by);
         }
-        let is_unknown = known.is_none();
         let refusal = match known {
             Some(producer) if producer.epoch > batch.epoch => Some(Refusal::StaleProducerEpoch),
             Some(producer) if producer.epoch == batch.epoch => {
@@ -175,8 +182,15 @@ impl Producers {
 
     /// Whether a restore from a copy lost this batch, but kept a later one.
     fn was_lost(&self, batch: Sequence) -> bool {
-        let snapshots = self.earlier.0.iter().chain(&self.evicted.0);
-        snapshots.filter_map(|it| it.before.get(&batch.producer)).any(|row| row.lacks(batch))
+        self.former_rows(batch.producer).any(|row| row.lacks(batch))
+    }
+
+    fn follows_a_lost_one(&self, batch: Sequence) -> bool {
+        self.former_rows(batch.producer).any(|row| row.lacks_one_before(batch))
+    }
+
+    fn former_rows(&self, id: ProducerId) -> impl Iterator<Item = &Producer> {
+        self.earlier.0.iter().chain(&self.evicted.0).filter_map(move |it| it.before.get(&id))
     }
 
     fn find(&self, batch: Sequence, content: Content) -> Option<FirstCopy> {

@@ -171,11 +171,20 @@ impl Producer {
 
     /// Whether a restore lost this batch, but kept a later one.
     pub fn lacks(&self, batch: Sequence) -> bool {
-        let is_lost = |it: Written| it.content.fingerprint == Some(Fingerprint::OF_NO_BATCH);
         let spans = |it: Written| {
             wrapped(batch.first.wrapping_sub(it.first)).cast_unsigned() < it.content.count
         };
-        self.epoch == batch.epoch && self.recent().any(|it| is_lost(it) && spans(it))
+        self.epoch == batch.epoch && self.lost().any(spans)
+    }
+
+    /// Whether a restore lost a batch that may be in flight ahead of this one.
+    pub fn lacks_one_before(&self, batch: Sequence) -> bool {
+        let last = |it: Written| wrapped(it.first.wrapping_add_unsigned(it.content.count - 1));
+        self.epoch == batch.epoch && self.lost().any(|it| precedes(last(it), batch.first))
+    }
+
+    fn lost(&self) -> impl Iterator<Item = Written> {
+        self.recent().filter(|it| it.content.fingerprint == Some(Fingerprint::OF_NO_BATCH))
     }
 
     /// Where the oldest of its last five batches went, if it has written so many.
