@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use weir_types::{Fingerprint, Offset, Pipelining, Sequence};
+use weir_types::{Fingerprint, Offset, Pipelining, Reuse, Sequence};
 
 use super::producer::{Content, Producer};
 use super::reuse::OVERLAP_LASTS;
@@ -10,8 +10,13 @@ use super::{Producers, Uptime};
 
 impl Producers {
     /// Remembers a batch that went to `base`. It was judged then, and is not judged again.
-    pub fn recall(&mut self, batch: Sequence, content: Content, base: Offset, now: Uptime) {
+    pub fn recall(&mut self, batch: Sequence, mut content: Content, base: Offset, now: Uptime) {
         let id = batch.producer;
+        if id.pipelining() == Pipelining::ReusesSequences {
+            // No record says how new its leader was.
+            let in_doubt = |it: Fingerprint| it.noting(Some(Reuse::Possible)).remembered(true);
+            content.fingerprint = content.fingerprint.map(in_doubt);
+        }
         // The batch before it was not read, so nothing shows that none was skipped.
         let may_skip = batch.first != 0 && !self.known.contains_key(&id);
         let overlaps_for = match content.fingerprint {

@@ -223,3 +223,15 @@ fn only_lost_batches_are_stored_again_wherever_the_donor_ends_among_the_holes() 
 fn so_it_is_after_more_holes_than_leaders_are_remembered() {
     assert_eq!(stored_again(101, 0, |at| at % 2 == 1), [97, 99]);
 }
+
+/// The old leader stored the first, and lost its answer. KafkaJS then takes back the numbers of the second.
+#[test]
+fn a_recalled_batch_of_kafkajs_is_not_acknowledged_again() {
+    let kafkajs = ProducerId(7).issue(Pipelining::ReusesSequences, None);
+    let sealed: [Sealed; 2] = [(0, 1, 0, b"other"), (1, 2, 1, b"")];
+    let mut ledger = recalled_of(|_| kafkajs, None, &sealed, ClusterVersion::FOURTH);
+    let batch = batch_of(kafkajs, 1, b"");
+    let fingerprint = batch.fingerprint().map(|it| it.noting(Some(Reuse::Possible)));
+    let outcome = ledger.append(SCANS, &batch.strip().header, fingerprint);
+    assert!(matches!(outcome, AppendOutcome::Refused(Refusal::MayBeNoRetry)), "{outcome:?}");
+}
