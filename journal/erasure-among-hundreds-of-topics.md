@@ -28,3 +28,23 @@ Two such shards would outrun deletion, and then no topic's records would leave i
 **Tried again** once [deletion grew with the shards](deletion-behind-many-shards.md), with no bound on the topics that lie apart. One shard with a log of 128 MiB and the slow bucket above took a byte for each of 600 topics four times a second,
 and was offered 20 MB/s for another. In one run of 40 s each, objects rose from 7,318 to 31,212, and the large topic fell from 19 MB/s to 10. So sealing needs the bound too, and it stays.
 [Only a new format](erasure-beside-a-lengthened-neighbour.md) would cure this.
+
+**Tried a third time,** with every expiring topic apart and one of two ways to keep deletion level with sealing. One shard with a log of 128 MiB and 3 s of retention took a byte for each of 2,000 topics
+up to twice a second, and was offered 20 MB/s for another. One run of 45 s each, on a busy machine:
+
+| | the bucket | PUTs | acknowledged, MB/s |
+|---|---|---|---|
+| with the bound | sound | 11,945 | 20 |
+| | slow | 11,412 | 20 |
+| sealing is held to 128 objects a second | sound | 5,773 | 8.9 |
+| | slow | 4,808 | 7.2 |
+| deletion has no limit on its rate | sound | 84,614 | 20 |
+| | slow | 30,538 | 20 |
+
+With the first way, a trickle takes over half of the shard's throughput from everybody else, and more with more topics.
+
+The second did better. Over three minutes, deletion kept up with one shard, in either bucket. But with five shards, 5,000 topics and the slow bucket, the objects that were held rose from 10,000 to 36,000 in the last 90 s.
+The rate of PUTs rose too, so that run does not prove that they would grow for ever. Nothing bounds them, though: every shard sends 128 PUTs at once for each range, while five shards share one DELETE at a time.
+A backlog there makes every topic's erasure late. And one shard made 1,300 objects a second, where the search for orphans lists 1,000 for the whole cluster.
+
+Neither was kept, and both bring back what `test_thousands_of_small_topics_do_not_take_a_put_each` forbids. The second would need deletion and the search for orphans to scale with sealing.
