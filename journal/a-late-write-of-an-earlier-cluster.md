@@ -7,7 +7,7 @@ By reading, the cluster also stops archiving when it reaches that number, and a 
 
 **Cause.** Objects of records name their cluster in their keys, but the archive's segments and snapshots do not.
 
-**What was weighed.** None of these was built.
+**What was weighed.** The first and the last were built, and neither was kept.
 
 | option | against |
 |---|---|
@@ -19,6 +19,20 @@ By reading, the cluster also stops archiving when it reaches that number, and a 
 The search for running brokers also goes by the newest segment, so it would ask the wrong cluster. A refusal that the operator can mend at once is better, so it was not kept.
 
 Nor can the cluster delete the stranger's segment and fill that number. That DELETE could land late too, and take its own.
+
+**Tried again,** with the id in the keys. If a cluster was founded at version 4, every key of its archive but the first segment's ended with its id, and a reader without a catalog learned that from the first segment.
+The test below passed. But 828444b4 called version 4 released, so its buckets and its binary may be in use, and the change broke with both:
+
+| | what happened |
+|---|---|
+| The new build reads a bucket that 828444b4 founded. | It looks for keys with an id. `weir verify` found no records, and said to move the cluster's own newest segment out of the prefix. Brokers did not start. |
+| 828444b4 reads a bucket that the new build founded. | It passes over keys that are not numbers, and sees only the founding. `weir verify` checked 0 records and said that nothing was wrong. A restore gave an empty cluster, which after `weir resume` **deleted the records as orphans**. |
+
+A field in the founding that says which keys it uses would mend the first. It does nothing for the second, since 828444b4 skips a field that it does not know: with one added to the first segment by hand, the records were deleted all the same.
+By reading, a broker that was rolled back would also drop that field from its checkpoints, and so forget which keys are its cluster's. Either fault is worse than this bug, in which a restore names the object to remove.
+
+So new keys need a founding that every earlier build refuses to read, in the bucket and on disk. A new cluster version gives that. An encoding that is made to fail in version 4's earlier builds might, and was not built.
+Clusters that were founded before it would keep their keys, and this bug.
 
 **What was fixed.** A plain restore and `weir verify` now name the stranger's segment, and say to move it away. They used to ask for segments that never existed. That costs two reads when one is missing.
 `a_late_object_of_another_cluster_is_named_and_nothing_of_it_is_restored` holds it.
