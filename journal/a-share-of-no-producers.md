@@ -7,7 +7,10 @@ The shard had 2,200 pairs of producer and partition for a bound of 400. A second
 Such a partition sets aside five times nothing, so any lost answer makes a duplicate. It also loses count of an unknown producer's attempts at each eviction, and so may never take its batch.
 With the default bound that takes hundreds of crowded topics on a shard. With a small log's bound of 10,000, a few are enough.
 
-**This is still open.** A few rows for each partition, whatever the bound, should cure it.
+**Fix.** No partition is cut below two rows of each kind. The leader puts the numbers in the log, so no format changes. While those rows alone exceed the bound, it plans again only after a sixteenth more have come.
+With it that seed's partitions took records evenly and none stalled. But twelve still stored a batch twice, all sent in the three seconds before one fault. That is taken for the limit below, so `--evict` with `--rate` still fails.
+
+**Cost.** A shard can exceed its bound by two rows of each kind for each partition, by ten that are set aside, and by that sixteenth.
 
 **Tests.** `a_partition_of_a_wide_topic_keeps_its_only_producer` and `an_unknown_producer_of_a_wide_topic_gets_in_while_others_flood_the_shard`.
 

@@ -96,7 +96,6 @@ async fn offer(
 }
 
 #[tokio::test]
-#[should_panic(expected = "a retry is still a duplicate")] // A known issue.
 async fn a_partition_of_a_wide_topic_keeps_its_only_producer() {
     let (mut broker, parcels) = with_a_wide_topic().await;
     arrive_at(&mut broker, parcels.iter().map(|&it| (0, it))).await;
@@ -110,7 +109,6 @@ async fn a_partition_of_a_wide_topic_keeps_its_only_producer() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "left: Err(UnknownProducer)")] // A known issue.
 async fn an_unknown_producer_of_a_wide_topic_gets_in_while_others_flood_the_shard() {
     let (mut broker, parcels) = with_a_wide_topic().await;
     let mut answer = offer(&mut broker, 7, parcels.iter().map(|&it| (0, it))).await;

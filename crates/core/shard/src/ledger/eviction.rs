@@ -2,6 +2,7 @@
 //!
 //! Invariant: rows are taken from whoever holds most, first among topics and then among a topic's
 //! partitions. So a topic that is within an even share of the bound loses none to another's flood.
+//! No partition is cut below `LEAST_ROWS`, even if its topic has more partitions than its share has rows.
 
 use std::cmp::Reverse;
 use std::iter::Sum;
@@ -13,6 +14,9 @@ use weir_types::PartitionId;
 /// no more once they have this many, and the rest wait for the next.
 const ROWS_AT_ONCE: usize = 1 << 14;
 const PARTITIONS_AT_ONCE: usize = 256;
+/// With none, a partition would take every retry for new, and lose count of an unknown producer's attempts
+/// for good. Of the gaps it keeps the oldest and the newest.
+const LEAST_ROWS: usize = 2;
 pub(crate) const NO_LIMIT: usize = u32::MAX as usize;
 
 /// A count of rows about producers. A producer has them in each partition that it writes to.
@@ -58,7 +62,8 @@ fn shares(held: &[(PartitionId, Rows)], count: fn(Rows) -> usize, most: usize) -
     }
     // Evicting looks at all of a partition's rows, so it makes room for many newcomers at once.
     let shares = level(&totals, most - most / 16);
-    topics.iter().zip(shares).flat_map(|(counts, share)| level(counts, share)).collect()
+    let kept = topics.iter().zip(shares).flat_map(|(counts, share)| level(counts, share));
+    kept.zip(topics.iter().flatten()).map(|(kept, &has)| kept.max(has.min(LEAST_ROWS))).collect()
 }
 
 /// Cuts the largest counts down to the same size, give or take one, so that all add up to `most`.

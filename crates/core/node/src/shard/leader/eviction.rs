@@ -26,6 +26,8 @@ pub(super) fn producers_within(quota: u64) -> u64 {
 pub(super) struct Eviction {
     /// From the proposal until it is applied.
     is_proposed: bool,
+    /// Each partition keeps a few rows, whatever the bound. While those exceed it, so many need no plan.
+    tolerated: usize,
 }
 
 impl Eviction {
@@ -34,7 +36,10 @@ impl Eviction {
         let room = quota / QUOTA_PER_PRODUCER;
         let most = (producers_within(quota) as usize).min(turn.config.max_producers);
         let rows = shard.producer_rows();
-        if rows.known.max(rows.temporary) > most && !self.is_proposed && replica.takes_proposals() {
+        let rows = rows.known.max(rows.temporary);
+        if rows <= most {
+            self.tolerated = 0;
+        } else if rows > self.tolerated && !self.is_proposed && replica.takes_proposals() {
             // The room is for two rows a producer. Evicted ones get what the bound leaves of that,
             // rounded up.
             let spare = (2 * room).div_ceil(most as u64).saturating_sub(2);
@@ -45,6 +50,10 @@ impl Eviction {
                 0
             };
             let plan = shard.plan_eviction(most);
+            if plan.is_empty() {
+                self.tolerated = rows + most / 16;
+                return;
+            }
             let command = ShardCommand::EvictProducers { plan, evicted_per_known };
             self.is_proposed = replica.propose(command.encode()).is_ok();
         }
