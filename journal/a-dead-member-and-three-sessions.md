@@ -5,7 +5,10 @@
 **Cause.** Two losses add up. The first change begins the member's session afresh, which costs up to one session. And [the roll call](sessions-across-coordinators.md) logged what was left only after 4, 8, 16 and 32 s,
 so each later change forgot up to half of a reign, which costs up to another. That run lost 23 s to the first and 42 s to the second and to elections.
 
-**This is still open.** Logging the time more often should cure it.
+**Fix.** The time is logged every second, and after the first eight each time the reign has grown by an eighth. The entry is the same, so no format changes.
+The first change still gives a whole session, which is what spares live members a rebalance. With reigns of over four seconds, a member that died 40 s before it is out within 98 s of its death.
+
+**Cost.** About twenty small entries for a group with a dead member, where there were four.
 
 **Test.** `a_dead_member_is_put_out_within_about_two_sessions_of_its_death`.
 

@@ -25,6 +25,6 @@ the lead goes home after 3 s, so reigns lasted 3 s and 4.4 s. That version also 
 
 **What it costs.** A group whose members come within four seconds costs one look after each change. Slower members cost a few entries. Both take only the time that requests leave.
 
-**What it leaves.** It takes a reign of four seconds to notice an absence, since live members beat every three, and another to put the member out. Up to half of each reign is forgotten. So a dead member lasts for the reign in which it died,
+**What it leaves.** It takes a reign of four seconds to notice an absence, since live members beat every three, and another to put the member out. Up to half of each reign was forgotten, and [now a second or a ninth is](a-dead-member-and-three-sessions.md). So a dead member lasts for the reign in which it died,
 and about two sessions more at worst. An absent member that comes in a reign's last 100 ms is not logged as present. It keeps what was left, or four seconds, in which to come again.
 The rebalance timeout, for a member that beats but does not rejoin or revoke, still begins afresh with each coordinator.

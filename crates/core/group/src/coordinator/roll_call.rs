@@ -24,6 +24,8 @@ use crate::{Absences, ChangeId, Delays, GroupChange, GroupReply, Groups, limits}
 /// A live member has come by then, with the usual heartbeats. No coordinator gives a member less.
 const GRACE: Duration = limits::HEARTBEAT_INTERVAL.saturating_add(Duration::from_secs(1));
 const BETWEEN_CALLS: Duration = Duration::from_secs(1);
+/// A successor knows nothing of the time since the last entry. That is a second, or this part of a reign.
+const FORGOTTEN_PART: u32 = 8;
 /// Members that come one after another are logged together.
 const AFTER_A_REQUEST: Duration = Duration::from_millis(100);
 
@@ -194,7 +196,7 @@ impl Coordinator {
         }
         let logs_times = call.log_times_at <= now;
         if logs_times {
-            call.log_times_at = now + (now - call.loaded_at);
+            call.log_times_at = now + BETWEEN_CALLS.max((now - call.loaded_at) / FORGOTTEN_PART);
         }
         let absent = stored.member_ids().filter_map(|id| Some((id, live.absent_until(id)? - now)));
         let absent = Vec::from_iter(absent);

@@ -77,7 +77,6 @@ fn outlives_its_death_by(reign: Duration) -> Duration {
 }
 
 #[test]
-#[should_panic(expected = "with reigns of")] // A known issue.
 fn a_dead_member_is_put_out_within_about_two_sessions_of_its_death() {
     for tenths in (42..450).step_by(9) {
         let reign = SECOND * tenths / 10;
