@@ -7,17 +7,29 @@ The shard had 2,200 pairs of producer and partition for a bound of 400. A second
 Such a partition sets aside five times nothing, so any lost answer makes a duplicate. It also loses count of an unknown producer's attempts at each eviction, and so may never take its batch.
 With the default bound that takes hundreds of crowded topics on a shard. With a small log's bound of 10,000, a few are enough.
 
-**Fix.** No partition is cut below two rows of each kind. The leader puts the numbers in the log, so no format changes. While those rows alone exceed the bound, it plans again only after a sixteenth more have come.
-With it that seed's partitions took records evenly and none stalled. But twelve still stored a batch twice, all sent in the three seconds before one fault. That is taken for the limit below, so `--evict` with `--rate` still fails.
+**Fix.** No partition is cut below two rows of each kind. The leader puts the numbers in the log, so no format changes. If those rows keep the shard over its bound, and a plan finds nothing to evict, it plans again only after a sixteenth more have come.
+With it that seed's partitions took records evenly and none stalled. But twelve still stored a batch twice, all sent in the three seconds before one fault. That is the limit below, so `--evict` with `--rate` still fails.
 
 **Cost.** A shard can exceed its bound by two rows of each kind for each partition, by ten that are set aside, and by that sixteenth.
+Its checkpoints grow with them, so a log needs some hundreds of bytes more for each partition. While it stays over the bound and new producers never pause, each eviction follows the last at once.
 
 **Tests.** `a_partition_of_a_wide_topic_keeps_its_only_producer` and `an_unknown_producer_of_a_wide_topic_gets_in_while_others_flood_the_shard`.
 
 ## A retry can outlast any share
 
 A partition sets aside five evicted rows for each that it may know, and none in a small log. Beyond that a retry is stored twice, and [bounded memory can only choose between that and refusing newcomers](forgotten-producers.md#why-an-eviction-can-still-duplicate).
-No such refusal has been tried. A disaster brings it nearer: every row becomes one of an earlier leader, and those give way to the gaps of unknown producers without being set aside.
-That was found by reading, after a run with a bound of 400 stored 35 batches twice that were sent in the seconds before a revival.
+No such refusal has been tried.
+
+That seed was run again with a build that noted each row that an eviction dropped. Before its revival thirteen batches were stored twice, twelve of them sent in the three seconds before a one-way cut and a loss of power.
+Each partition could know two producers and set ten rows aside. In all thirteen, the row that ended with the batch was pushed out of those ten, 5 to 16 s after it was sent.
 
 `a_retry_is_stored_once_however_many_producers_came_since_its_batch` is expected to fail.
+
+## After a disaster, half the bound is enough
+
+Every row becomes one of an earlier leader, and each producer that comes back adds a gap until it is let in. Both kinds share one bound, the gaps come first, and the rows that give way are not set aside.
+So a shard that never exceeded its bound can forget a batch that was kept, and store its retry. That same run stored thirteen more batches twice, all sent in the three seconds before its disaster. The row of each was dropped from those of earlier leaders, 11 to 13 s later.
+
+**This is still open, and no cure has been tried.** Setting those rows aside like evicted ones should move the limit, but changes how a log is applied. So would a bound of their own for the gaps.
+
+`a_retry_after_a_disaster_is_stored_once_though_the_other_producers_come_back_first` is expected to fail.

@@ -204,3 +204,17 @@ fn a_long_range_does_not_make_a_batch_at_its_end_too_old_to_be_retried() {
     target.cut(LogIndex(1), long);
     assert_eq!(duplicate_of(&mut target, 5), Some(Offset(5)));
 }
+
+/// The shard never knows more producers than its bound of 16.
+#[test]
+#[should_panic(expected = "stored twice")] // A known issue.
+fn a_retry_after_a_disaster_is_stored_once_though_the_other_producers_come_back_first() {
+    let mut ledger = with_scans();
+    assert!((7..=18).all(|producer| takes(&mut ledger, producer, 0)));
+    ledger.skip_a_hole([(SCANS, Offset(12))].into_iter());
+    assert!((8..=18).all(|producer| !takes(&mut ledger, producer, 1)));
+    assert_eq!(duplicate_of(&mut ledger, 0), Some(Offset(0)));
+
+    ledger.evict_producers(&ledger.plan_eviction(16), 5);
+    assert!(!takes(&mut ledger, 7, 0), "it is stored twice");
+}
