@@ -1,11 +1,13 @@
 """Damaged checkpoints of the catalog are repaired from a peer (P1), whichever build restored the cluster."""
 
 import os
+import time
 
 import pytest
 
-from cluster import WEIR, weir
+from cluster import WEIR, wait_until, weir
 from kits.old_disks import QUICK_SEALS, holds_within, kill_at_once, reboot, spoil_the_catalogs_checkpoint, status_of
+from kits.old_disks import troubles_of
 from survivors import follow_the_advice, replace_disks
 from traffic import Topic
 
@@ -88,3 +90,24 @@ def test_one_such_voter_does_not_hold_up_the_others_after_a_power_cut(start_clus
         return (status := status_of(cluster.brokers[damaged])) and len(status["catalog"]["in_sync"]) == 5
 
     assert holds_within(40, is_whole), "the others wait for its answer"
+
+
+def test_a_peer_that_has_no_log_does_not_make_a_voter_drop_its_own(start_cluster):
+    cluster = revived_and_restored(start_cluster(binary=PREVIOUS, shards=1, settings=QUICK_SEALS))
+    (damaged, emptied, whole), cluster_id = cluster.brokers, cluster.status()["cluster"]
+    kill_at_once(*cluster.brokers)
+    emptied.wipe()
+    for broker in whole, emptied:
+        broker.restart()
+    # The empty broker learns of the catalog's incarnation, but there is no leader to copy from.
+    wait_until(lambda: "the catalog needs broker" in troubles_of(emptied), "it to hear the whole copy")
+    whole.kill()
+    spoil_the_catalogs_checkpoint(damaged.data_dir, cluster_id)
+    damaged.restart()
+    time.sleep(7)
+    whole.restart()
+
+    def is_whole():
+        return (status := status_of(whole)) and len(status["catalog"]["in_sync"]) == 3
+
+    assert holds_within(40, is_whole), f"the log that could be repaired was dropped: {troubles_of(whole)}"

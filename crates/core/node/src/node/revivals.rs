@@ -84,8 +84,9 @@ impl Node {
         if later <= self.copy.incarnation() || !self.copy.doubts_its_incarnation() {
             return self.follow_catalog(now, later);
         }
-        let last = theirs.get(&LogId::Catalog).and_then(|it| it.remains.last);
-        let was_restored = last.map(|it| incarnations::of_index(it.index) < later);
+        // A peer without a log shows nothing, and has no vote that waits for this broker's answer.
+        let Some(last) = theirs.get(&LogId::Catalog).and_then(|it| it.remains.last) else { return };
+        let was_restored = incarnations::of_index(last.index) < later;
         // A restore begins every shard in a new incarnation, so no older disk has such a log. And a
         // disk that knows its lineage is turned away by any other generation.
         let own = self.peer_table.brokers.get(&self.config.me).map(|it| &it.holdings);
@@ -93,11 +94,9 @@ impl Node {
             matches!(log, LogId::Shard(_, it) if *it > Incarnation(0))
                 && own.is_some_and(|own| own.contains_key(log))
         };
-        if was_restored == Some(true)
-            && (self.provenance.lineage.is_some() || theirs.keys().any(is_shared))
-        {
+        if was_restored && (self.provenance.lineage.is_some() || theirs.keys().any(is_shared)) {
             self.copy.correct_incarnation(later);
-        } else if was_restored == Some(false)
+        } else if !was_restored
             || heartbeat.leading.contains_key(&LogId::Catalog)
             || now >= *self.keeps_doubtful_log_until.get_or_insert(now + KEEPS_A_DOUBTFUL_LOG)
         {
