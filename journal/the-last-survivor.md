@@ -37,8 +37,11 @@ It listens for strangers, starts only once the archive has nothing newer, rememb
 
 **Fix.** A retired broker is kept from the logs until its heartbeat is heard, as a stranger is. That shows a fork if it names a retired voter and has committed an entry that this log lacks, or if it is of a later incarnation.
 The name alone is not enough, since a broker that was retired while it was away may still take itself for a voter.
-By reading, a fork whose catalog has been checkpointed beyond the others' log cannot compare, and is stopped only by the bucket.
+
+A fork whose catalog was checkpointed beyond the others' log could not compare, and went on serving. 36 restarts were enough. So the catalog now keeps the version of its last retirement.
+A voter is removed from the log before it is retired. So a whole copy that has reached that version, and still names a retired voter, is of another history.
+By reading, a fork that itself retires a broker at a version beyond the others', and then takes a checkpoint, is still stopped only by the bucket.
 
 **Test.** `test_its_fork_stops_too_if_the_cluster_grew_by_taking_the_retired_brokers_back`.
 
-**Cost.** None.
+**Cost.** One more field in the catalog, in cluster version 4.

@@ -160,7 +160,7 @@ impl Catalog {
             Command::Drain(broker) => self.drain(broker),
             Command::Undrain(broker) => self.undrain(broker, version),
             Command::Upgrade { to } => self.upgrade(to, version),
-            Command::Retire(broker) => self.retire(broker),
+            Command::Retire(broker) => self.retire(broker, version),
             Command::AddShards { total, among } => self.add_shards(total, &among, version),
             Command::SplitGroups { incarnation, split } => {
                 self.record_group_split(incarnation, split)

@@ -64,4 +64,6 @@ pub(crate) struct Roles {
     pub grown_at: Option<weir_types::CatalogVersion>,
     /// From the last [`crate::Command::GrowsIn`].
     pub grown_in: Option<weir_types::BootId>,
+    /// The last command that retired a broker of such a cluster.
+    pub shrunk_at: Option<weir_types::CatalogVersion>,
 }

@@ -90,6 +90,11 @@ impl Catalog {
         &self.roles.retired
     }
 
+    /// Whether a copy at `version` has applied every retirement. False if the last one has no date.
+    pub fn is_after_the_retirements(&self, version: CatalogVersion) -> bool {
+        self.roles.shrunk_at.is_some_and(|at| at <= version)
+    }
+
     /// It should have a replica of some shard, or a vote in the catalog.
     pub fn relies_on(&self, broker: BrokerId) -> bool {
         self.roles.voters.contains(&broker)
@@ -143,11 +148,17 @@ impl Catalog {
         Ok(Accepted::DONE)
     }
 
-    pub(crate) fn retire(&mut self, broker: BrokerId) -> Result<Accepted, Rejection> {
+    pub(crate) fn retire(
+        &mut self,
+        broker: BrokerId,
+        version: CatalogVersion,
+    ) -> Result<Accepted, Rejection> {
         if !self.is_draining(broker) || self.relies_on(broker) {
             return Err(Rejection::NotDrained(broker));
         }
+        let shrunk_at = self.may_rest_on_one_broker().then_some(version);
         let roles = Arc::make_mut(&mut self.roles);
+        roles.shrunk_at = shrunk_at;
         roles.draining.remove(&broker);
         roles.retired.extend(Arc::make_mut(&mut self.brokers).remove_entry(&broker));
         Ok(Accepted::DONE)

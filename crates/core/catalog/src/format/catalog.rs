@@ -332,7 +332,7 @@ impl Format for Roles {
     type Proto = proto::Roles;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { voters, draining, retired, grown_at, grown_in } = self;
+        let Self { voters, draining, retired, grown_at, grown_in, shrunk_at } = self;
         let (voters, draining) = (voters.to_proto(), draining.to_proto());
         let (grown_at_version, grown_in_boot) = (grown_at.to_proto(), grown_in.to_proto());
         proto::Roles {
@@ -341,13 +341,15 @@ impl Format for Roles {
             retired: retired.to_proto(),
             grown_at_version,
             grown_in_boot,
+            shrunk_at_version: shrunk_at.to_proto(),
         }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         let (voters, draining) = (live(proto.voters)?, live(proto.draining)?);
         let (grown_at, grown_in) = (live(proto.grown_at_version)?, live(proto.grown_in_boot)?);
-        Ok(Self { voters, draining, retired: live(proto.retired)?, grown_at, grown_in })
+        let shrunk_at = live(proto.shrunk_at_version)?;
+        Ok(Self { voters, draining, retired: live(proto.retired)?, grown_at, grown_in, shrunk_at })
     }
 }
 

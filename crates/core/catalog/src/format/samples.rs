@@ -168,6 +168,7 @@ fn catalog() -> Catalog {
             retired,
             grown_at: Some(CatalogVersion(21)),
             grown_in: Some(BootId(3)),
+            shrunk_at: Some(CatalogVersion(23)),
         }),
         shards: Arc::new([(ShardId(0), shard.clone()), (SHARD, shard)].into()),
         progress: Arc::new(vec![progress; 2]),

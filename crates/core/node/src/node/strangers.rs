@@ -13,9 +13,9 @@
 
 use std::cmp::Ordering;
 
-use weir_log::Fork;
+use weir_log::{Fork, Standing};
 use weir_raft::{Remains, Replica};
-use weir_types::{BrokerId, ClusterVersion, Incarnation, LogId, Moment, Term};
+use weir_types::{BrokerId, CatalogVersion, ClusterVersion, Incarnation, LogId, Moment, Term};
 
 use super::Node;
 use crate::interface::message::BrokerHeartbeat;
@@ -97,11 +97,19 @@ impl Node {
     }
 
     /// A retired broker's disk may still name it as a voter, but has committed only what this log has.
-    fn went_on_with_the_retired(&self, theirs: &Remains) -> bool {
+    /// Nor has it applied that retirement, which comes after the voter's removal in the log.
+    fn went_on_with_the_retired(&self, theirs: &Remains, applied: CatalogVersion) -> bool {
         let own = &self.copy.replica;
+        let Some(checkpoint) = own.checkpoint() else { return false };
         theirs.voters.iter().any(|&it| self.has_left(it))
-            && own.checkpoint().is_some_and(|it| it.position.index < theirs.committed.index)
-            && !own.holds(theirs.committed)
+            && match checkpoint.position.index < theirs.committed.index {
+                true => !own.holds(theirs.committed),
+                // The catalog beside an incomplete log may be borrowed from the archive.
+                false => {
+                    theirs.standing != Standing::Incomplete
+                        && self.copy.catalog.is_after_the_retirements(applied)
+                }
+            }
     }
 
     /// A mute replica takes nobody in anyway, and needs the newcomers' answers to get its voice.
@@ -135,8 +143,10 @@ impl Node {
             && match heartbeat.incarnation.cmp(&self.copy.incarnation()) {
                 Ordering::Less => false,
                 Ordering::Equal => {
+                    let applied = heartbeat.broker.catalog_version;
                     voters.any(|&it| self.is_stranger(it))
-                        || theirs.is_some_and(|it| self.went_on_with_the_retired(&it.remains))
+                        || theirs
+                            .is_some_and(|it| self.went_on_with_the_retired(&it.remains, applied))
                 }
                 // Strangers have revived the catalog. To follow it would drop that log, but no shard's.
                 Ordering::Greater => self.is_stranger(from) || self.has_left(from),
