@@ -261,7 +261,8 @@ def test_nor_does_its_old_disk_then_pass_for_the_cluster_that_grew_from_it(start
     assert sum(map(len, topic.read().values())) == topic.count()
 
 
-def test_its_fork_stops_too_if_the_cluster_grew_by_taking_the_retired_brokers_back(start_cluster, tmp_path):
+@pytest.mark.parametrize("restarts", [0, 36])
+def test_its_fork_stops_too_if_the_cluster_grew_by_taking_the_retired_brokers_back(start_cluster, tmp_path, restarts):
     cluster = start_cluster(shards=1, settings=LOGS_ALONE)
     topic = Topic(cluster, partitions=1)
     first, others = revive_on_the_last_disk(cluster)
@@ -284,6 +285,11 @@ def test_its_fork_stops_too_if_the_cluster_grew_by_taking_the_retired_brokers_ba
     first.restart()
     vouch_when_asked(first)
     assert first_acknowledgement([first], topic.name, 0, b"on a fork", seconds=60) is not None
+    # So many terms make the fork's catalog take a checkpoint, at an index that the others have not reached.
+    for _ in range(restarts):
+        first.kill()
+        first.restart()
+        wait_until(lambda: (status := status_of(first)) and status["catalog"]["leader"] == first.id, "a new term")
     for broker in others:
         broker.restart()
     assert holds_within(20, lambda: "old disk:" in troubles_of(first)), "the fork goes on beside the cluster"
