@@ -219,6 +219,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [`weir status --wait` held up a restart while the bucket was slow](an-upload-that-timed-out-at-the-gate.md).
 - [A shard was revived from nothing while its survivor restarted](a-survivor-that-restarted.md).
 - [A damaged best survivor could still be given up while it restarted](a-damaged-survivor-that-restarted.md).
+- [A survivor was given up if a lost voter returned just as it went down](a-lost-voter-that-returned.md).
 - [Two troubles named no command, and no broker](troubles-that-named-nothing.md).
 - [The README's first command warned of a variable that nobody had set](a-warning-of-the-builds-own-variable.md).
 - [A lead went back to its preferred leader as an outage of the bucket ended](a-lead-that-went-home-after-an-outage.md).

@@ -23,14 +23,14 @@ and none of the 1,000 could be read.
 **Fix.** Such a voter must be named, unless the broker that is asked can know that it never heard of a damaged survivor. The advice does without `--gone` only while a whole voter is up, and that one hears the survivor.
 It stores that fact before it gives the advice, and keeps it until every log has a leader. So the plain command is taken only by a whole voter whose disk has no such note.
 
-Before version 4 no disk can store that, so a shard's revival takes the refusal. The catalog's needs `--gone` already while a damaged best survivor is up. Whoever has counted on that one
+Before version 4 no disk can store that. A shard's revival takes the refusal, [now at every version](a-lost-voter-that-returned.md). Before version 4 the catalog's needs `--gone` already while a damaged best survivor is up. Whoever has counted on that one
 has then named the others, and that command never gives it up.
 
 **Test.** `test_nor_is_it_if_the_broker_that_is_asked_has_restarted_too`, `test_nor_if_that_broker_has_no_copy_and_never_heard_the_survivor`,
 and `a_damaged_best_copy_of_the_catalog_has_the_lost_named_while_no_disk_can_remember_it`.
 
 **Cost.** One more field in the log's manifest, in cluster version 4. `--gone` is needed in two more cases, both at a broker that has not heard a lost voter since it started:
-if it is no whole voter of that log itself, and for a shard before version 4. The status's command has the flag then.
+if it is no whole voter of that log itself, and for a shard. The status's command has the flag then.
 
 **Still open.** Before version 4, a plain `weir revive --catalog` at a broker that has restarted still gives that survivor up, as it would any lost voter. `test_nor_is_the_catalogs_before_version_4` is expected to fail.
 The refusal that a shard gets was tried. It also refuses a sole survivor that was started after the others were lost, whose disk is the same, and so broke the ordinary revival of a catalog at that version.

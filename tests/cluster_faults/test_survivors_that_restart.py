@@ -3,6 +3,8 @@
 import re
 import subprocess
 
+import pytest
+
 from cluster import WEIR, wait_until, weir
 from kits.old_disks import LOGS_ALONE, troubles_of
 from survivors import replace_disks
@@ -83,3 +85,50 @@ def test_a_shard_whose_every_machine_is_gone_is_revived_as_the_status_advises(st
 
     command = wait_until(advised, "the advice")[1].split()
     assert "serves again" in weir(*command, "--accept-data-loss", f"--admin={asked.admin}")
+
+
+@pytest.mark.parametrize("brokers", [3, 4])
+def test_a_survivor_is_not_given_up_if_a_lost_voter_returns_just_as_it_goes_down(start_cluster, brokers):
+    cluster = start_cluster(brokers=brokers, shards=1, settings=LOGS_ALONE)
+    topic = Topic(cluster, partitions=1)
+    cluster.wait_in_sync()
+    lost, best, behind = replicas = [cluster.brokers[id] for id in sorted(cluster.status()["shards"][0]["replicas"])]
+    # A broker without a replica hears it all. The voter that returns has heard nothing.
+    witnesses = [it for it in cluster.brokers if it not in replicas]
+    behind.kill()
+    topic.write(100)
+    lost.kill()
+    advice = f"go on from broker {best.id}'s copy: `weir revive --shard 0 --dry-run`"
+    wait_until(lambda: all(advice in troubles_of(it) for it in [best, *witnesses]), "the advice, without --gone")
+    best.kill()
+    behind.restart()
+    asked = [behind, *witnesses][-1]
+    advice = f"shard 0 needs broker {lost.id}, {best.id}:[^`]*go on from broker {behind.id}'s copy"
+    wait_until(lambda: re.search(advice, troubles_of(asked)), "it to be missed")
+    dry_run = weir("revive", "--shard=0", "--dry-run", f"--admin={asked.admin}")
+    assert f"needs     --gone {lost.id},{best.id}," in dry_run, "the best survivor would be given up"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="^the best survivor would be given up"),
+    reason="the voter that returns looks like a sole survivor that was started after the others were lost",
+)
+def test_nor_is_the_catalogs_if_a_lost_voter_returns_just_then(start_cluster):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
+    lost, best, behind = cluster.brokers
+    cluster.wait_in_sync()
+    cluster.bucket.set_faults(down=True)
+    behind.kill()
+    wait_until(lambda: best.status()["catalog"]["leader"] in (lost.id, best.id), "a leader")
+    weir("topic", "create", "kept-by-the-survivor", f"--bootstrap={best.kafka}")
+    lost.kill()
+    advice = f"go on from broker {best.id}'s copy: `weir revive --catalog --dry-run`"
+    wait_until(lambda: advice in troubles_of(best), "the advice, without --gone")
+    best.kill()
+    cluster.bucket.set_faults()
+    behind.restart()
+    advice = f"catalog needs broker {lost.id}, {best.id}:[^`]*go on from broker {behind.id}'s copy"
+    wait_until(lambda: re.search(advice, troubles_of(behind)), "it to be missed")
+    dry_run = weir("revive", "--catalog", "--dry-run", f"--admin={behind.admin}")
+    assert f"needs     --gone {lost.id},{best.id}," in dry_run, "the best survivor would be given up"

@@ -126,6 +126,10 @@ impl View {
             // survivor is still up. That will do for the catalog, which has no records.
             let rests_on_the_flag =
                 log == LogId::Catalog && self.own.damage_heard == DamageHeard::Unknown;
+            // One that was not heard beside the whole copies that are up may have been the survivor
+            // while those were down.
+            let must_name_the_unheard =
+                log != LogId::Catalog || !(would_remember || rests_on_the_flag);
             let best = from.and_then(|it| copies.get(&it));
             let is_best_damaged = best.is_some_and(|it| it.standing == Standing::Incomplete);
             // A voter that would restore the majority was down when the operator decided, and one
@@ -133,12 +137,10 @@ impl View {
             let is_given_up = |&broker: &BrokerId| {
                 let left = self.left_with.get(&(broker, log));
                 let was_empty = left.is_some_and(|it| it.last.is_none());
-                let may_be_damaged_best =
-                    left.map_or(!would_remember && !rests_on_the_flag, |it| {
-                        it.standing == Standing::Incomplete
-                            && it.last > newest.and_then(|it| it.last)
-                    });
-                let would_mend = !is_beyond_repair && !may_be_damaged_best;
+                let may_be_best = left.map_or(must_name_the_unheard, |it| {
+                    it.standing == Standing::Incomplete && it.last > newest.and_then(|it| it.last)
+                });
+                let would_mend = !is_beyond_repair && !may_be_best;
                 lacks_one
                     && voters.contains(&broker)
                     && (would_mend || was_empty)

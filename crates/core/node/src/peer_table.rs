@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use weir_log::Standing;
 use weir_raft::Remains;
 use weir_types::{BrokerId, CatalogVersion, Incarnation, LogId, Moment, ShardId};
 
@@ -43,6 +44,7 @@ pub(crate) struct PeerTable {
 
 impl PeerTable {
     pub fn hear(&mut self, now: Moment, from: BrokerId, heartbeat: BrokerHeartbeat) {
+        self.forget_who_left_in_its_absence(from, &heartbeat.broker);
         self.last_heard.insert(from, now);
         self.awaited_by.insert(from, heartbeat.awaited);
         self.heard_by.insert(from, heartbeat.heard_leaders);
@@ -71,6 +73,27 @@ impl PeerTable {
                 self.has_news |= headline(known) != headline(&report);
                 *known = report;
             }
+        }
+    }
+
+    /// A replica that left while a whole one was away may be the survivor that an operator chose.
+    fn forget_who_left_in_its_absence(&mut self, from: BrokerId, report: &BrokerReport) {
+        let is_whole = |it: &Remains| it.standing != Standing::Incomplete;
+        let was_beside = |other: BrokerId, log| match self.brokers.get(&from) {
+            Some(known) => known.holdings.get(&log).is_some_and(|it| is_whole(&it.remains)),
+            None => {
+                self.left_with.get(&(from, log)).is_some_and(is_whole)
+                    && self.last_heard[&from] > self.last_heard[&other]
+            }
+        };
+        let missed = self.left_with.iter().filter(|&(&(other, log), left)| {
+            log != LogId::Catalog
+                && left.last.is_some()
+                && report.holdings.get(&log).is_some_and(|it| is_whole(&it.remains))
+                && !was_beside(other, log)
+        });
+        for key in Vec::from_iter(missed.map(|(&key, _)| key)) {
+            self.left_with.remove(&key);
         }
     }
 

@@ -45,7 +45,8 @@ pub struct View {
     /// before they have connected to another broker. A silent broker does not linger, because
     /// trying it would cost a client a timeout.
     pub lingering: BTreeSet<BrokerId>,
-    /// What each replica that is down had, when it was last heard.
+    /// What each replica that is down had, when it was last heard. A shard's copy is left out once a
+    /// whole one has come up that was away when it left.
     pub left_with: BTreeMap<(BrokerId, LogId), Remains>,
     /// The leaders that a peer hears, and this broker has not heard for seconds. They are only for
     /// directing clients, who may well reach them.
