@@ -142,7 +142,7 @@ def test_replicas_that_return_to_a_closed_shard_call_its_revival_off(stall, star
 
     # The last step waits until the closure is on the survivor's disk.
     stall(survivor)
-    scene.command = scene.begin_the_revival()
+    scene.command = scene.begin_the_revival(f"--gone {scene.returning.id},{scene.other.id}")
     within(3, lambda: "has closed it" in str(survivor.status()["troubles"]))
     for broker in away:
         broker.restart()

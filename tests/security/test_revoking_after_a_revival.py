@@ -60,7 +60,8 @@ def test_a_user_who_is_deleted_after_a_revival_loses_its_connections(tmp_path, l
             cluster.bucket.set_faults()
             survivor.restart()
             wait_until(lambda: (status_of(survivor) or {}).get("advice"), "the survivor's advice")
-            weir("revive", "--catalog", "--shard=0", "--accept-data-loss", f"--admin={survivor.admin}", *cluster.secret_flags)
+            revive = ["revive", "--catalog", "--shard=0", "--gone=0,1", "--accept-data-loss"]
+            weir(*revive, f"--admin={survivor.admin}", *cluster.secret_flags)
             assert delete_user(cluster, survivor, leaver)[0] == 0
 
             other.restart()
