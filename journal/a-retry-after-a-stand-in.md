@@ -23,6 +23,8 @@ So does a batch of KafkaJS whose predecessor was not read, since it may follow a
 `nor_are_like_ones_of_kafkajs_if_the_batch_before_a_gap_was_not_read`. Such a producer's true retry is stored twice, as it was before. The two look the same, and that does less harm.
 Every other batch of KafkaJS that is recalled is in doubt, as one is that a new leader stored, since no record says how new its leader was. Otherwise like records under its numbers would be acknowledged and not stored:
 `a_recalled_batch_of_kafkajs_is_not_acknowledged_again`. Its true retry is then refused too.
+At first that missed KafkaJS with an id from before cluster version 4, which says nothing of its client. So every recalled batch is marked, and only KafkaJS's rule reads the mark:
+`nor_is_one_whose_id_is_from_before_version_4_though_another_clients_is`.
 
 It does not read ninety days. A shard expects retries for ten minutes, so it stops ten minutes before the partition's newest record. Producers choose those times, so it reads at least the partition's last 64 ranges, and at most 1,024.
 An object that is lost is passed over.

@@ -12,11 +12,10 @@ impl Producers {
     /// Remembers a batch that went to `base`. It was judged then, and is not judged again.
     pub fn recall(&mut self, batch: Sequence, mut content: Content, base: Offset, now: Uptime) {
         let id = batch.producer;
-        if id.pipelining() == Pipelining::ReusesSequences {
-            // No record says how new its leader was.
-            let in_doubt = |it: Fingerprint| it.noting(Some(Reuse::Possible)).remembered(true);
-            content.fingerprint = content.fingerprint.map(in_doubt);
-        }
+        // No record says how new its leader was, and an id from before cluster version 4 does not say
+        // whether it is KafkaJS's. Only a batch that is taken for that client's heeds the doubt.
+        let in_doubt = |it: Fingerprint| it.noting(Some(Reuse::Possible)).remembered(true);
+        content.fingerprint = content.fingerprint.map(in_doubt);
         // The batch before it was not read, so nothing shows that none was skipped.
         let may_skip = batch.first != 0 && !self.known.contains_key(&id);
         let overlaps_for = match content.fingerprint {

@@ -235,3 +235,16 @@ fn a_recalled_batch_of_kafkajs_is_not_acknowledged_again() {
     let outcome = ledger.append(SCANS, &batch.strip().header, fingerprint);
     assert!(matches!(outcome, AppendOutcome::Refused(Refusal::MayBeNoRetry)), "{outcome:?}");
 }
+
+#[test]
+fn nor_is_one_whose_id_is_from_before_version_4_though_another_clients_is() {
+    let mut ledger = recalled(None, &[(0, 1, 0, b"other"), (1, 2, 1, b"")], ClusterVersion::FOURTH);
+    let batch = batch_of(ProducerId(7), 1, b"");
+    let mut outcome = |reuse| {
+        let fingerprint = batch.fingerprint().map(|it| it.noting(reuse));
+        ledger.append(SCANS, &batch.clone().strip().header, fingerprint)
+    };
+    let of_kafkajs = outcome(Some(Reuse::Possible));
+    assert!(matches!(of_kafkajs, AppendOutcome::Refused(Refusal::MayBeNoRetry)), "{of_kafkajs:?}");
+    assert!(matches!(outcome(None), AppendOutcome::Duplicate(_)));
+}
