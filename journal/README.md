@@ -375,6 +375,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [Revivals that looked like a restore had their offsets used again](revivals-that-looked-like-a-restore.md).
 - [Nine restores from copies used up nearly all leader epochs](skipped-epochs-that-compounded.md).
 - [An object that one partition lacked cost every topic its newer records](an-object-that-one-partition-lacked.md).
+- [A restore from a copy leaves holes among the records that it keeps](narrow-holes.md).
 - [A late index object over a salvaged range stopped a restore](a-late-index-over-a-salvaged-range.md).
 - [A second restore gave too late a time for an object that was older than both snapshots](a-late-object-older-than-both-snapshots.md).
 - [A batch that a restore kept was stored twice if its retry followed that of a lost one](a-retry-that-followed-a-lost-batch.md).
