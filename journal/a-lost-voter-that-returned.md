@@ -15,3 +15,7 @@ For shards this takes the place of [the note of a damaged survivor](a-damaged-su
 
 **Still open.** A plain `weir revive --catalog` gives up its survivor in this way, and with it the changes that were not archived. `test_nor_is_the_catalogs_if_a_lost_voter_returns_just_then` is expected to fail.
 The voter that returns looks just like a sole survivor that was started after the others were lost. To refuse both would cure it. That [was tried](a-damaged-survivor-that-restarted.md), and broke the ordinary revival of a catalog, whose command would have to change.
+
+A shard's survivor is still given up if it falls silent, with its sockets open, less than 1.5 s before the voter returns. It counts as up for that long, so a broker that hears both takes them to have been up together.
+With the third voter's disk replaced, the plain command then lost all of 100 acknowledged records. `test_nor_is_a_shards_if_it_has_only_just_fallen_silent` is expected to fail.
+No cure has been tried. One would be to note when each whole copy came up, and to forget a replica that is missed if it was last heard before that.

@@ -132,3 +132,36 @@ def test_nor_is_the_catalogs_if_a_lost_voter_returns_just_then(start_cluster):
     wait_until(lambda: re.search(advice, troubles_of(behind)), "it to be missed")
     dry_run = weir("revive", "--catalog", "--dry-run", f"--admin={behind.admin}")
     assert f"needs     --gone {lost.id},{best.id}," in dry_run, "the best survivor would be given up"
+
+
+@pytest.mark.xfail(
+    strict=False,  # On a busy machine the voter may return only when the survivor is already missed.
+    raises=pytest.RaisesExc(AssertionError, match="^the best survivor would be given up"),
+    reason="a silent broker counts as up for 1.5 s, so it seems to have been heard beside the voter that returns",
+)
+def test_nor_is_a_shards_if_it_has_only_just_fallen_silent(start_cluster):
+    cluster = start_cluster(brokers=6, shards=2, settings=LOGS_ALONE)
+    cluster.wait_in_sync()
+    status = cluster.status()
+    voters = status["catalog"]["replicas"]
+    shard = next(it for it in status["shards"] if not set(it["replicas"]) & set(voters))
+    asked, id = cluster.brokers[voters[0]], shard["id"]
+    emptied, best, behind = (cluster.brokers[it] for it in shard["replicas"])
+    topic = Topic(cluster, partitions=2)
+    topic.keep_to_shard(shard)
+    behind.kill()
+    topic.write(100)
+    replace_disks(emptied)
+
+    def is_advised(survivor):
+        return f"broker {survivor.id}'s copy: `weir revive --shard {id} " in troubles_of(asked)
+
+    wait_until(lambda: is_advised(best), "the advice")
+    best.pause()
+    try:
+        behind.restart()
+        wait_until(lambda: is_advised(behind), "it to be missed")
+        dry_run = weir("revive", f"--shard={id}", "--dry-run", f"--admin={asked.admin}")
+    finally:
+        best.resume()
+    assert "needs     --gone" in dry_run, "the best survivor would be given up"
