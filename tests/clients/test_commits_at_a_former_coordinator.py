@@ -14,11 +14,6 @@ pytestmark = pytest.mark.weir_only
 CONSUMERS = 60
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=pytest.RaisesExc(AssertionError, match="have not committed"),
-    reason="it fails its own retry whenever it connects to the coordinator, and then drops that again",
-)
 def test_librdkafka_commits_soon_after_its_coordinator_has_handed_over(start_cluster):
     cluster = start_cluster(shards=1, settings=SMALL_LOG)
     cluster.wait_in_sync()

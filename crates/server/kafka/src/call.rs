@@ -21,6 +21,7 @@ use crate::fetcher::{Backlog, Redirects, Session};
 use crate::frame::Frame;
 use crate::names::NamedTopic;
 use crate::pass::Pass;
+use crate::quirks::awaited_coordinators::AwaitedCoordinators;
 use crate::quirks::kafkajs::{AdminMoves, Presence, Rewinds};
 use crate::quirks::pipelining::{Acknowledged, Software};
 use crate::received::Received;
@@ -45,6 +46,7 @@ pub struct Client {
     pub redirects: RefCell<Redirects>,
     /// A member has been given its partitions on this connection.
     pub is_assigned: Cell<bool>,
+    pub awaited_coordinators: AwaitedCoordinators,
     pub rewinds: Rewinds,
     pub presence: Presence,
     pub admin_moves: AdminMoves,
@@ -87,6 +89,7 @@ impl Client {
             backlog: RefCell::default(),
             redirects: RefCell::default(),
             is_assigned: Cell::new(false),
+            awaited_coordinators: AwaitedCoordinators::default(),
             rewinds: Rewinds::default(),
             presence: Presence::new(),
             admin_moves: AdminMoves::default(),

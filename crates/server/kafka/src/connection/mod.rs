@@ -305,6 +305,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         } else {
             let (api, bytes) = (frame.api, frame.bytes.len());
             self.queued_others += 1;
+            self.client.awaited_coordinators.note_queued(api);
             self.has_new_change |= api.changes_something();
             self.has_had_change |= api.changes_something();
             frame.ids = Some(CorrelationIds::with(self.client.ids.get(), frame.correlation as u32));
@@ -372,6 +373,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 Queued::Other(..) if busy && turn_is_over() => break,
                 Queued::Other(api, running) => running.poll_unpin(cx)?.map(|response| {
                     self.queued_others -= 1;
+                    self.client.awaited_coordinators.note_answered(*api);
                     self.response_queue.push(response, *api == Api::Fetch);
                 }),
             };

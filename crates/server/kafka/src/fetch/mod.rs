@@ -153,7 +153,8 @@ fn readable<'a, B>(
 
 /// Gives the parts their records: first from the node, then from the bucket.
 async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], mut limits: Limits) {
-    if parts.iter().any(Part::needs_action) {
+    let awaited = &call.client.awaited_coordinators;
+    if parts.iter().any(Part::needs_action) || awaited.any() {
         // The client has to act on that, and should not learn of it half a second late.
         limits.deadline = Instant::now();
     }
@@ -165,7 +166,14 @@ async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], mut limits: Li
         return;
     }
     let keeps_up = call.client.ends_told.get() == sum(parts, |served| served.asked.offset);
-    let answers = call.ask_fetch(Fetch { keeps_up, ..limits.fetch(partitions) }).await;
+    let asked = Fetch { keeps_up, ..limits.fetch(partitions) };
+    let may_wait = !asked.max_wait.is_zero();
+    let answers = tokio::select! {
+        biased;
+        answers = call.ask_fetch(asked) => answers,
+        // Only the node can say where the partitions end, so it is asked again.
+        () = awaited.until_any(), if may_wait => return Box::pin(fill(call, parts, limits)).await,
+    };
     take_warm(call, parts, answers);
     call.client.ends_told.set(sum(parts, |served| served.end));
     if parts.iter().any(Part::is_cold) {

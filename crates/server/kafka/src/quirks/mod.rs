@@ -2,6 +2,7 @@
 //!
 //! | module | client | what it would do |
 //! |---|---|---|
+//! | `awaited_coordinators` | librdkafka | drop one coordinator after another, if it learns of each only after a fetch's wait |
 //! | `gaps` | librdkafka | write duplicates, if a batch behind a refused one were called out of order |
 //! | `hang_ups` | librdkafka, if old or under another name | leave partitions unread, if told that its coordinator has moved |
 //! | `kafkajs` | KafkaJS | skip records after it seeks back, report a reset that was refused, or keep to a follower that refuses it |
@@ -10,6 +11,7 @@
 //! | `unheard_coordinators` | librdkafka | leave partitions unread, if another broker denies its coordinator |
 //! | `unstable_offsets` | librdkafka | leave partitions unread, if told that its coordinator is loading or has moved |
 
+pub mod awaited_coordinators;
 pub mod gaps;
 pub mod hang_ups;
 pub mod kafkajs;

@@ -3,7 +3,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use kafka_protocol::messages::fetch_request::ForgottenTopic;
 use kafka_protocol::messages::fetch_response::PartitionData;
-use kafka_protocol::messages::{FetchRequest, FetchResponse};
+use kafka_protocol::messages::{
+    FetchRequest, FetchResponse, FindCoordinatorRequest, FindCoordinatorResponse,
+};
 use tokio::time::{Instant, timeout};
 use weir_catalog::{Command, Rejection};
 use weir_kafka::{Backend, Wire, WireConfig};
@@ -358,4 +360,27 @@ async fn a_partition_that_has_no_room_for_another_batch_is_not_read_on() {
     serve(&fake, vec![cold()]).await;
     let response = timeout(SLOW, client.receive()).await.expect("it was read on");
     assert!(said(&response) == [(0, 0, 90, records)]);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_fetch_stops_waiting_for_a_client_that_asks_for_its_coordinator() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    let wait_of = |request| match request {
+        Request::Fetch(asked) => asked.max_wait,
+        other => panic!("{other:?}"),
+    };
+    let patient = fetch(&[(0, 90)]).with_max_wait_ms(20_000).with_min_bytes(1);
+    // The second time shows that a question ends no wait once it has been answered.
+    for _ in 0..2 {
+        client.send(&patient, 12).await;
+        let (asked, waiting) = fake.next().await;
+        assert!(wait_of(asked) > Duration::from_secs(19));
+
+        client.send(&FindCoordinatorRequest::default().with_key("billing".into()), 2).await;
+        let asked_again = fake.answer(Reply::Fetched(vec![tail(&[])])).await;
+        assert!(waiting.is_closed() && wait_of(asked_again).is_zero());
+        assert_eq!(said(&client.receive().await), [(0, 0, 90, Bytes::new())]);
+        assert_eq!(client.receive::<FindCoordinatorResponse>().await.error_code, 0);
+    }
 }
