@@ -115,17 +115,23 @@ impl ConsumerGroup {
     /// Returns the member's fence. A commit that crossed a change of the member's epoch still counts
     /// for what the member owns, as in KIP-1251.
     pub fn permit_commit(
-        &self,
+        &mut self,
+        now: Moment,
         caller: Option<&Caller>,
         mut partitions: impl Iterator<Item = PartitionId>,
     ) -> Result<TopicIdFence, GroupRefusal> {
         let caller = caller.ok_or(GroupRefusal::UnknownMember)?;
         let member = self.check_epoch(caller)?;
-        if member.epoch.0 == caller.generation.0 || partitions.all(|it| member.owns(it)) {
-            Ok(member.fence)
-        } else {
-            Err(GroupRefusal::StaleEpoch)
+        if member.epoch.0 != caller.generation.0 && !partitions.all(|it| member.owns(it)) {
+            return Err(GroupRefusal::StaleEpoch);
         }
+        let member = self.members.get_mut(caller.member.as_str()).expect("it was identified");
+        // It lives, and has found this coordinator. franz-go's heartbeats back off for up to 5 s, and so
+        // can miss one coordinator after another. Only heartbeats renew the session from here on.
+        if member.is_absent {
+            (member.is_absent, member.session_ends) = (false, now + self.session_timeout);
+        }
+        Ok(member.saved.fence)
     }
 
     /// A request from before the member's fence moved may be about an earlier topic of the same name.

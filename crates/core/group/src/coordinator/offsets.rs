@@ -24,7 +24,8 @@ impl Coordinator {
                 live.fence(caller)
             }
             Some(LiveGroup::Consumer(live)) => {
-                live.permit_commit(caller, commit.offsets.iter().map(|(partition, _)| *partition))?
+                let partitions = commit.offsets.iter().map(|(partition, _)| *partition);
+                live.permit_commit(now, caller, partitions)?
             }
             None if caller.is_some() => return Err(GroupRefusal::UnknownMember),
             None => TopicIdFence::NONE,

@@ -92,6 +92,26 @@ fn so_it_is_if_no_coordinator_lasts_four_seconds() {
 }
 
 #[test]
+fn a_consumer_whose_heartbeats_miss_each_coordinator_keeps_its_place_while_its_commits_arrive() {
+    let mut stage = with_scans(4);
+    let mut ann = Client::new("ann", &["scans"]);
+    converge(&mut stage, [&mut ann]);
+    let is_refused = |stage: &mut Stage, second: u32| {
+        let commit = commit(Some(&ann.caller()), &[(SCANS, second.into())]);
+        second.is_multiple_of(5) && stage.ask_in_turn(commit) != accepted()
+    };
+    assert_eq!(unrest(&mut stage, is_refused), None);
+
+    // Under one coordinator, commits are no substitute for heartbeats.
+    stage.fail_over();
+    let end = (300..400).position(|second| {
+        stage.wait(SECOND);
+        is_refused(&mut stage, second)
+    });
+    assert!(matches!(end, Some(45..=50)), "{end:?}");
+}
+
+#[test]
 fn a_member_that_misses_several_coordinators_in_a_row_keeps_its_place() {
     let (mut stage, pair) = a_pair();
     let is_refused = |stage: &mut Stage, it| stage.heartbeat(it) != GroupReply::Done;
