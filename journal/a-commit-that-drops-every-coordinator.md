@@ -3,11 +3,21 @@
 **How it showed.** `test_a_change_of_coordinator_costs_no_rebalance_and_a_members_death_costs_its_session` failed once in ten runs on a busy machine: a record was read twice.
 In a loop of its rounds, 7 hand-overs in about 170 left a member silent until its session of 15 s had ended. So they did before librdkafka was [told 14](a-coordinator-that-others-do-not-know.md).
 
-**Cause,** by the client's debug log (2.16). The former coordinator refuses a commit with NOT_COORDINATOR. librdkafka drops it, asks who is next, and queues the commit again. In each turn that was logged, the answer
-came 130 to 500 ms later, probably behind a fetch. The client then set the right coordinator, and within the same millisecond failed its queued commit with "Broker transport failure".
-For that it dropped the coordinator again. It went on so twice a second, with no commit or heartbeat answered, until the coordinator changed once more.
+**Cause,** by the client's debug log (2.16). The former coordinator refuses a commit with NOT_COORDINATOR. librdkafka drops it, asks who is next, and queues the commit again after 100 ms.
+The question lay behind a fetch that waited 500 ms for records. When the answer came, the client gave its coordinator's connection the new address, which fails whatever is queued there with "Broker transport failure".
+For that it dropped the coordinator again. By then its next fetch was waiting, so the next answer was just as late. A retry that was never sent does not count, so it went on twice a second, with no commit or heartbeat answered.
 
-**It is open,** and no cure has been tried. Kafka was not run as a control. Two things are worth trying. The former coordinator could tell librdkafka's commit 14, so that a heartbeat moves it instead.
-Or a FindCoordinator could end the wait of a fetch that is ahead of it on its connection.
+**Fix.** A fetch stops waiting once a FindCoordinator is queued behind it on its connection (`kafka/quirks/awaited_coordinators.rs`). The answer then comes before the commit is queued again.
+If a busy machine makes one answer late, the next has a fresh chance. Telling the commit 14 instead was not tried: a commit that fails with its connection enters the same loop. Kafka was not run as a control.
 
-**Test.** `test_librdkafka_commits_soon_after_its_coordinator_has_handed_over` is expected to fail. Of its 60 consumers, 5 to 10 had not committed after ten seconds.
+| build | consumers that had not committed after 10 s, of 300 |
+|---|---|
+| before librdkafka was told 14 | 41 |
+| after that | 18 |
+| with this fix | 0 |
+
+The first test had [a second way to fail](heartbeats-that-miss-each-coordinator.md).
+
+**Cost.** Such a fetch is answered early, perhaps with less than `fetch.min.bytes`, and the node is asked twice for it. A fetch that is forwarded from a producer's connection still waits.
+
+**Tests.** `test_librdkafka_commits_soon_after_its_coordinator_has_handed_over` and `a_fetch_stops_waiting_for_a_client_that_asks_for_its_coordinator`.
