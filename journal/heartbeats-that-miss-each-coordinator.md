@@ -11,4 +11,4 @@ died or handed over. Its commits meanwhile looked the coordinator up, and reache
 **Cost.** A member that commits and never beats keeps its partitions for as long as each coordinator is replaced within a session, as in Kafka. A member that has nothing to commit is not helped:
 it is put out once coordinators have waited for it for a whole session, 45 s by default.
 
-**Test.** `a_consumer_whose_heartbeats_miss_each_coordinator_keeps_its_place_while_its_commits_arrive`.
+**Test.** `a_consumer_whose_heartbeats_miss_each_coordinator_keeps_its_place_while_its_commits_arrive`. Rounds with a rebalance: 8 of 69 with neither fix, 5 of 64 with the one for librdkafka, and 0 of 105 with both.
