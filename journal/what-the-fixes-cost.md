@@ -28,7 +28,7 @@ A later series, with more of the fixes:
 That is 0.55 ms at the median, 1.9 ms at p99, and 9% more processor time. The untimed first runs had a p99 of 10.7 and 16.4 ms.
 There are 3.5 times as many PUTs. The likely cause is that expiring topics now lie apart in small ranges too, such as those of this 4 GB log.
 
-The last series, on a noisier day. Only `restore --skip-missing` has changed since:
+A later series, on a noisier day:
 
 | | 6cdd8af5 | 43bf0124 |
 |---|---|---|
@@ -40,5 +40,17 @@ The last series, on a noisier day. Only `restore --skip-missing` has changed sin
 
 That is 0.7 ms at the median, about 3 ms at p99, and 16% more of the brokers' processor time. The untimed first runs had a p99 of 11.1 and 13.3 ms.
 Just after it, on a still noisier machine, af6557ec took 13% more processor time than 6cdd8af5, and its median was 11.0 ms against 8.7. So the share varies with the machine.
+
+The last series, with a digest of each shard's log and with announced lengths between brokers:
+
+| | 6cdd8af5 | 63e1ff87 |
+|---|---|---|
+| ack p50, ms | 6.1, 6.0, 6.2, 6.0 | 6.7, 7.0, 6.5, 6.7 |
+| ack p99, ms | 12.5, 19.3, 12.8, 9.1 | 20.9, 14.0, 10.1, 13.8 |
+| ack p99.9, ms | 21.8, 27.6, 20.0, 10.7 | 28.7, 21.0, 13.4, 22.6 |
+| MB/s a core | 18.8, 19.3, 18.3, 18.8 | 17.2, 15.5, 17.1, 16.9 |
+| PUTs in a run | 468, 474, 469, 469 | 1,654, 1,653, 1,653, 1,652 |
+
+That is 0.65 ms at the median and 13% more processor time, both within what the earlier series found. The untimed first runs had a p99 of 18.1 and 29.5 ms.
 
 What a fix costs in availability or in formats is in its own entry.
