@@ -146,7 +146,7 @@ const EARLY: &[Builds] = &[
         e936dddc 7a61790c 35334fbc
         ",
     },
-    // From 320837c7 through 3be0ac8f. What these lack has not been told apart.
+    // From 320837c7 through 23a397ea. What these lack has not been told apart.
     Builds {
         version: ClusterVersion::FOURTH,
         lack: &[],
@@ -206,7 +206,9 @@ const EARLY: &[Builds] = &[
         9144a880 03889b6b e93aad28 e964397e 8c4e34b3 a9f39778 2a9f9e6e c65e6a51 d84b3efb b21f5aa7
         74686c64 db53789b 8ad546a5 ebd9df6f 8e8e289c 27762ffc f12eb1fe 7add934a 21362a37 06e79a88
         298c85e9 01a58ec4 cd8e1f5e 58824a95 e82913f3 c3d9dc43 52b854a4 3c68e8ed ea4e7887 f73e08d1
-        934a1656 7f4f56a5 5e586441 cde31db9 611f73d4 9bbb0d24 2ba1575e f4cdfeb1 3be0ac8f
+        934a1656 7f4f56a5 5e586441 cde31db9 611f73d4 9bbb0d24 2ba1575e f4cdfeb1 3be0ac8f 75560da8
+        b297354a fcef712d fbdad553 7e60680b 95129d7a 280b4c18 1a9a30bc 5bfba918 fbb5a28d 41d82293
+        9f8a6ac2 2e098355 d32ab6aa 483fb063 f8136c05 ae71a49e 93ab96fa 63e1ff87 23a397ea
         ",
     },
 ];
