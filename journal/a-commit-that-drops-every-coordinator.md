@@ -18,6 +18,9 @@ If a busy machine makes one answer late, the next has a fresh chance. Telling th
 
 The first test had [a second way to fail](heartbeats-that-miss-each-coordinator.md).
 
-**Cost.** Such a fetch is answered early, perhaps with less than `fetch.min.bytes`, and the node is asked twice for it. A fetch that is forwarded from a producer's connection still waits.
+**The fix had a bug.** It ended every fetch's wait, so a consumer that merely asked for its coordinator got less than `fetch.min.bytes`. `test_a_few_sealed_records_wait_until_new_ones_make_up_min_bytes` failed now and then.
+Now only a fetch without a minimum ends early, as `a_question_for_the_coordinator_does_not_release_less_than_min_bytes` shows. For the others the loop is still open. To answer them early and without records is untried.
+
+**Cost.** Such a fetch is answered early, and the node is asked twice for it. A fetch that is forwarded from a producer's connection still waits.
 
 **Tests.** `test_librdkafka_commits_soon_after_its_coordinator_has_handed_over` and `a_fetch_stops_waiting_for_a_client_that_asks_for_its_coordinator`.

@@ -96,6 +96,11 @@ struct Limits {
 }
 
 impl Limits {
+    /// Whether any records are enough, so that an early answer has either enough or none.
+    fn may_end_early(self) -> bool {
+        self.min_bytes <= 1
+    }
+
     fn fetch(self, partitions: Vec<FetchPartition>) -> Fetch {
         let max_wait = self.deadline.saturating_duration_since(Instant::now());
         Fetch {
@@ -154,7 +159,7 @@ fn readable<'a, B>(
 /// Gives the parts their records: first from the node, then from the bucket.
 async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], mut limits: Limits) {
     let awaited = &call.client.awaited_coordinators;
-    if parts.iter().any(Part::needs_action) || awaited.any() {
+    if parts.iter().any(Part::needs_action) || (limits.may_end_early() && awaited.any()) {
         // The client has to act on that, and should not learn of it half a second late.
         limits.deadline = Instant::now();
     }
@@ -167,12 +172,12 @@ async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], mut limits: Li
     }
     let keeps_up = call.client.ends_told.get() == sum(parts, |served| served.asked.offset);
     let asked = Fetch { keeps_up, ..limits.fetch(partitions) };
-    let may_wait = !asked.max_wait.is_zero();
+    let may_end_early = limits.may_end_early() && !asked.max_wait.is_zero();
     let answers = tokio::select! {
         biased;
         answers = call.ask_fetch(asked) => answers,
         // Only the node can say where the partitions end, so it is asked again.
-        () = awaited.until_any(), if may_wait => return Box::pin(fill(call, parts, limits)).await,
+        () = awaited.until_any(), if may_end_early => return Box::pin(fill(call, parts, limits)).await,
     };
     take_warm(call, parts, answers);
     call.client.ends_told.set(sum(parts, |served| served.end));

@@ -1,4 +1,5 @@
-//! A fetch stops waiting for records once a FindCoordinator is queued behind it.
+//! A fetch stops waiting for records once a FindCoordinator is queued behind it, unless it has asked
+//! for a minimum of bytes.
 //!
 //! When a commit fails at its coordinator, librdkafka drops that, asks for the next, and queues the commit
 //! again after 100 ms. If the answer comes later than that, the client fails the queued commit as it connects,

@@ -384,3 +384,27 @@ async fn a_fetch_stops_waiting_for_a_client_that_asks_for_its_coordinator() {
         assert_eq!(client.receive::<FindCoordinatorResponse>().await.error_code, 0);
     }
 }
+
+/// How long the node is asked to wait anew, if a FindCoordinator comes behind a fetch with `min_bytes`.
+async fn new_wait_for_a_minimum() -> Option<Duration> {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    client.send(&fetch(&[(0, 90)]).with_max_wait_ms(20_000).with_min_bytes(50_000), 12).await;
+    let _waiting = fake.next().await;
+    client.send(&FindCoordinatorRequest::default().with_key("billing".into()), 2).await;
+    match timeout(Duration::from_secs(5), fake.next()).await.ok()? {
+        (Request::Fetch(asked), _) => Some(asked.max_wait),
+        (other, _) => panic!("{other:?}"),
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_question_for_the_coordinator_does_not_release_less_than_min_bytes() {
+    assert_eq!(new_wait_for_a_minimum().await, None);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+#[should_panic(expected = "waits behind the fetch")] // A known issue.
+async fn a_client_with_a_minimum_of_bytes_learns_of_its_coordinator_at_once() {
+    assert!(new_wait_for_a_minimum().await.is_some(), "its question waits behind the fetch");
+}
