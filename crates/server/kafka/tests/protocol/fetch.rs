@@ -392,7 +392,8 @@ async fn new_wait_for_a_minimum() -> Option<Duration> {
     client.send(&fetch(&[(0, 90)]).with_max_wait_ms(20_000).with_min_bytes(50_000), 12).await;
     let _waiting = fake.next().await;
     client.send(&FindCoordinatorRequest::default().with_key("billing".into()), 2).await;
-    match timeout(Duration::from_secs(5), fake.next()).await.ok()? {
+    crate::fake::settle().await;
+    match fake.asked.borrow_mut().pop_front()? {
         (Request::Fetch(asked), _) => Some(asked.max_wait),
         (other, _) => panic!("{other:?}"),
     }
