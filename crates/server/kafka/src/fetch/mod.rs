@@ -44,7 +44,8 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let reader_rack = ReaderRack::of(&call.view(), me, rack.as_deref());
     let may_follow = reader_rack == ReaderRack::Same && call.view().may_serve_as_follower(me);
     let min_bytes = request.min_bytes.min(max_bytes);
-    let limits = Limits { min_bytes, max_bytes, deadline, may_follow };
+    let limits =
+        Limits { min_bytes, max_bytes, deadline, may_follow, may_end_early: min_bytes <= 1 };
 
     let is_like_kafkajs =
         kafkajs::is_its_fetch(call.client.software.get(), call.version(), request.session_epoch);
@@ -93,14 +94,11 @@ struct Limits {
     max_bytes: usize,
     deadline: Instant,
     may_follow: bool,
+    /// Any records are enough for the client, so an early answer has either enough or none.
+    may_end_early: bool,
 }
 
 impl Limits {
-    /// Whether any records are enough, so that an early answer has either enough or none.
-    fn may_end_early(self) -> bool {
-        self.min_bytes <= 1
-    }
-
     fn fetch(self, partitions: Vec<FetchPartition>) -> Fetch {
         let max_wait = self.deadline.saturating_duration_since(Instant::now());
         Fetch {
@@ -159,7 +157,7 @@ fn readable<'a, B>(
 /// Gives the parts their records: first from the node, then from the bucket.
 async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], mut limits: Limits) {
     let awaited = &call.client.awaited_coordinators;
-    if parts.iter().any(Part::needs_action) || (limits.may_end_early() && awaited.any()) {
+    if parts.iter().any(Part::needs_action) || (limits.may_end_early && awaited.any()) {
         // The client has to act on that, and should not learn of it half a second late.
         limits.deadline = Instant::now();
     }
@@ -172,7 +170,7 @@ async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], mut limits: Li
     }
     let keeps_up = call.client.ends_told.get() == sum(parts, |served| served.asked.offset);
     let asked = Fetch { keeps_up, ..limits.fetch(partitions) };
-    let may_end_early = limits.may_end_early() && !asked.max_wait.is_zero();
+    let may_end_early = limits.may_end_early && !asked.max_wait.is_zero();
     let answers = tokio::select! {
         biased;
         answers = call.ask_fetch(asked) => answers,
