@@ -51,7 +51,7 @@ def stay_without_the_bucket(nemesis):
 def links_stay_cut(nemesis):
     """One or two links stay cut while other faults come and go.
 
-    No progress is asked for meanwhile, since the README's known issues include several ways in which one link stops it.
+    Progress is asked for only once they are mended.
     """
     one = nemesis.a_leader()
     links = both_ways([one], nemesis.random.sample(nemesis.others(one), nemesis.random.randint(1, 2)))
