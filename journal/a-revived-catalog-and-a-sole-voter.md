@@ -1,6 +1,6 @@
 # A revived catalog let a shard's old disk run alone
 
-**How it showed.** In an attack on [the fix for growth](growth-that-the-archive-did-not-know-of.md). A single broker got two more. The bucket went down once their registrations were archived, and three disks acknowledged 900 records.
+**How it showed.** In a test of [the fix for growth](growth-that-the-archive-did-not-know-of.md). A single broker got two more. The bucket went down once their registrations were archived, and three disks acknowledged 900 records.
 The first broker was then started alone on its old disk, and its catalog was revived, as the status advised. The shard gave out offset 100 again. When the others came back it overwrote their logs, and nobody had a trouble (P1, P3).
 
 **Cause.** A shard's sole voter waited only for the replicas that the catalog wanted. The command that had placed them was never archived, so the revived catalog wanted none.

@@ -1,6 +1,6 @@
 # A second broker that held nothing let a cluster grow unarchived
 
-**How it showed.** In an attack on [the fix for growth](growth-that-the-archive-did-not-know-of.md). A second broker died as it joined. Two more joined while the bucket was down, and acknowledged 900 records.
+**How it showed.** In a test of [the fix for growth](growth-that-the-archive-did-not-know-of.md). A second broker died as it joined. Two more joined while the bucket was down, and acknowledged 900 records.
 The first broker's old disk then asked the second, which knew no better, and gave out their offsets again. It did so too if the second had been retired, and was taken back during the outage.
 
 **Cause.** Only the registration that made one broker two had to be archived. To undo a drain is no registration.

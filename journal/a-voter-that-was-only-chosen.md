@@ -1,6 +1,6 @@
 # A voter that was only chosen let a cluster grow unarchived, or stopped its growth
 
-**How it showed.** In an attack on [the fix for joiners](a-second-broker-that-held-nothing.md). A single broker's catalog chose a second voter while a third broker's registration waited for the bucket.
+**How it showed.** In a test of [the fix for joiners](a-second-broker-that-held-nothing.md). A single broker's catalog chose a second voter while a third broker's registration waited for the bucket.
 The second died before it was promoted. Then either of these followed.
 
 - Two more joined during an outage of the bucket, and acknowledged 900 records. The first broker's old disk asked the second and the third, which knew no better, and gave out offset 100 again (P1).

@@ -6,7 +6,7 @@ acknowledgement, and clients met 740,000 "not leader" answers.
 **Why the disk was slow.** `fio` showed it. The benchmark machine's virtual disk takes 2.2 GB/s of overwrites for as
 long as one likes, if they stay within about 11 GB. Blocks that it has never seen go in at 1.8 GB/s for the first 14 GB,
 and at 490 MB/s from then on. So a log that is *in use* over more than a few GB, or half a minute of the bucket's
-400 MB/s, slows every write on the machine. That is this machine's quirk, but real disks slow down too.
+400 MB/s, slows every write on the machine. That is that machine's quirk, but real disks slow down too.
 
 **Why slow became stuck.** Three rules, each right alone:
 

@@ -1,6 +1,6 @@
 # Two seeds that could pass for more than they were
 
-**How it showed.** In an attack on [the fix for seeds](a-seed-that-lost-its-vote.md), as the writes of one broker. Neither was followed as far as a lost record.
+**How it showed.** In a test of [the fix for seeds](a-seed-that-lost-its-vote.md), as the writes of one broker. Neither was followed as far as a lost record.
 
 | the seed | cause | fix |
 |---|---|---|

@@ -6,7 +6,7 @@ sentence for each shard. An operator with 4,000 partitions and 1,200 groups need
 ## Where a search runs
 Only the last of these was built.
 
-1. **In the browser.** It would need every group's offsets each second: 24,000 of them for the customer, and millions at the limits.
+1. **In the browser.** It would need every group's offsets each second: 24,000 of them for the parcel carrier, and millions at the limits.
 2. **At the shards,** a request for each keystroke. That puts a stranger's pace on the threads that acknowledge.
 3. **In one survey** that the answering broker takes of all brokers, about once a second and only while somebody looks. Every list is a filter, a sort and
    100 rows at most of that. Its lock is held while answering, so all lookers together take one of the admin port's two threads, and probes keep the other.
