@@ -3,9 +3,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kafka_protocol::messages::fetch_request::ForgottenTopic;
 use kafka_protocol::messages::fetch_response::PartitionData;
-use kafka_protocol::messages::{
-    FetchRequest, FetchResponse, FindCoordinatorRequest, FindCoordinatorResponse,
-};
+use kafka_protocol::messages::{FetchRequest, FetchResponse};
 use tokio::time::{Instant, timeout};
 use weir_catalog::{Command, Rejection};
 use weir_kafka::{Backend, Wire, WireConfig};
@@ -23,7 +21,7 @@ fn partitions(response: &FetchResponse) -> Vec<&PartitionData> {
 }
 
 /// The index, error code, high watermark and records of each partition.
-fn said(response: &FetchResponse) -> Vec<(i32, i16, i64, Bytes)> {
+pub fn said(response: &FetchResponse) -> Vec<(i32, i16, i64, Bytes)> {
     let assignment = |p: &PartitionData| {
         (p.partition_index, p.error_code, p.high_watermark, p.records.clone().unwrap())
     };
@@ -314,7 +312,7 @@ async fn a_consumer_that_closes_its_session_is_not_kept_waiting() {
     assert!(began.elapsed() < SLOW);
 }
 
-fn batch_at(offset: u64, size: usize) -> Bytes {
+pub fn batch_at(offset: u64, size: usize) -> Bytes {
     let mut bytes = batch(size).to_vec();
     stamp(&mut bytes, Offset(offset), LeaderEpoch(1));
     bytes.into()
@@ -360,52 +358,4 @@ async fn a_partition_that_has_no_room_for_another_batch_is_not_read_on() {
     serve(&fake, vec![cold()]).await;
     let response = timeout(SLOW, client.receive()).await.expect("it was read on");
     assert!(said(&response) == [(0, 0, 90, records)]);
-}
-
-#[tokio::test(flavor = "local", start_paused = true)]
-async fn a_fetch_stops_waiting_for_a_client_that_asks_for_its_coordinator() {
-    let fake = Fake::by_hand();
-    let mut client = Client::of(&fake);
-    let wait_of = |request| match request {
-        Request::Fetch(asked) => asked.max_wait,
-        other => panic!("{other:?}"),
-    };
-    let patient = fetch(&[(0, 90)]).with_max_wait_ms(20_000).with_min_bytes(1);
-    // The second time shows that a question ends no wait once it has been answered.
-    for _ in 0..2 {
-        client.send(&patient, 12).await;
-        let (asked, waiting) = fake.next().await;
-        assert!(wait_of(asked) > Duration::from_secs(19));
-
-        client.send(&FindCoordinatorRequest::default().with_key("billing".into()), 2).await;
-        let asked_again = fake.answer(Reply::Fetched(vec![tail(&[])])).await;
-        assert!(waiting.is_closed() && wait_of(asked_again).is_zero());
-        assert_eq!(said(&client.receive().await), [(0, 0, 90, Bytes::new())]);
-        assert_eq!(client.receive::<FindCoordinatorResponse>().await.error_code, 0);
-    }
-}
-
-/// How long the node is asked to wait anew, if a FindCoordinator comes behind a fetch with `min_bytes`.
-async fn new_wait_for_a_minimum() -> Option<Duration> {
-    let fake = Fake::by_hand();
-    let mut client = Client::of(&fake);
-    client.send(&fetch(&[(0, 90)]).with_max_wait_ms(20_000).with_min_bytes(50_000), 12).await;
-    let _waiting = fake.next().await;
-    client.send(&FindCoordinatorRequest::default().with_key("billing".into()), 2).await;
-    crate::fake::settle().await;
-    match fake.asked.borrow_mut().pop_front()? {
-        (Request::Fetch(asked), _) => Some(asked.max_wait),
-        (other, _) => panic!("{other:?}"),
-    }
-}
-
-#[tokio::test(flavor = "local", start_paused = true)]
-async fn a_question_for_the_coordinator_does_not_release_less_than_min_bytes() {
-    assert_eq!(new_wait_for_a_minimum().await, None);
-}
-
-#[tokio::test(flavor = "local", start_paused = true)]
-#[should_panic(expected = "waits behind the fetch")] // A known issue.
-async fn a_client_with_a_minimum_of_bytes_learns_of_its_coordinator_at_once() {
-    assert!(new_wait_for_a_minimum().await.is_some(), "its question waits behind the fetch");
 }

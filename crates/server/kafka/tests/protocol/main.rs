@@ -5,6 +5,7 @@
 mod access_barrier;
 mod admin;
 mod admission;
+mod awaited_coordinators;
 mod backlogs;
 mod bad_input;
 mod client;

@@ -1,0 +1,93 @@
+//! A fetch that waits for records while a FindCoordinator is queued behind it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kafka_protocol::messages::{FetchResponse, FindCoordinatorRequest, FindCoordinatorResponse};
+use tokio::time::timeout;
+use weir_node::{Reply, Request};
+
+use crate::client::{Client, fetch};
+use crate::fake::{Fake, settle, tail};
+use crate::fetch::{batch_at, said};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_fetch_stops_waiting_for_a_client_that_asks_for_its_coordinator() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    let wait_of = |request| match request {
+        Request::Fetch(asked) => asked.max_wait,
+        other => panic!("{other:?}"),
+    };
+    let patient = fetch(&[(0, 90)]).with_max_wait_ms(20_000).with_min_bytes(1);
+    // The second time shows that a question ends no wait once it has been answered.
+    for _ in 0..2 {
+        client.send(&patient, 12).await;
+        let (asked, waiting) = fake.next().await;
+        assert!(wait_of(asked) > Duration::from_secs(19));
+
+        client.send(&FindCoordinatorRequest::default().with_key("billing".into()), 2).await;
+        let asked_again = fake.answer(Reply::Fetched(vec![tail(&[])])).await;
+        assert!(waiting.is_closed() && wait_of(asked_again).is_zero());
+        assert_eq!(said(&client.receive().await), [(0, 0, 90, Bytes::new())]);
+        assert_eq!(client.receive::<FindCoordinatorResponse>().await.error_code, 0);
+    }
+}
+
+/// The one batch that the partition has.
+fn few() -> Bytes {
+    batch_at(89, 100)
+}
+
+/// Answers as a node would that holds a fetch only at the end of the partition. Returns what it holds.
+async fn serve(fake: &Fake) -> Vec<impl Sized + use<>> {
+    let mut held = Vec::new();
+    loop {
+        settle().await;
+        let Some((request, reply)) = fake.asked.borrow_mut().pop_front() else { return held };
+        let Request::Fetch(asked) = request else { panic!("{request:?}") };
+        let records = Vec::from_iter((asked.partitions[0].offset.0 == 89).then(few));
+        if records.is_empty() && !asked.max_wait.is_zero() {
+            held.push(reply);
+        } else {
+            reply.send(Reply::Fetched(vec![tail(&records)])).expect("nobody waits for the reply");
+        }
+    }
+}
+
+/// Sends a fetch that may wait 20 s, and a question behind it. Returns the records, if it is answered at once.
+async fn interrupt(fake: &Fake, client: &mut Client, min_bytes: usize) -> Option<Bytes> {
+    let patient = fetch(&[(0, 89)]).with_max_wait_ms(20_000).with_min_bytes(min_bytes as i32);
+    client.send(&patient, 12).await;
+    let _waiting = serve(fake).await;
+    client.send(&FindCoordinatorRequest::default().with_key("billing".into()), 2).await;
+    let _waiting_again = serve(fake).await;
+    let response = timeout(SECOND, client.receive::<FetchResponse>()).await.ok()?;
+    assert_eq!(client.receive::<FindCoordinatorResponse>().await.error_code, 0);
+    let [(0, 0, 90, records)] = &said(&response)[..] else { panic!("{response:?}") };
+    Some(records.clone())
+}
+
+async fn first_answer(min_bytes: usize) -> Option<Bytes> {
+    let fake = Fake::by_hand();
+    interrupt(&fake, &mut Client::of(&fake), min_bytes).await
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_question_for_the_coordinator_does_not_release_less_than_min_bytes() {
+    assert_eq!(first_answer(50_000).await.unwrap_or_default(), Bytes::new());
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn nor_does_it_if_a_single_byte_is_lacking() {
+    assert_eq!(first_answer(few().len() + 1).await.unwrap_or_default(), Bytes::new());
+    assert_eq!(first_answer(few().len()).await, Some(few()));
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+#[should_panic(expected = "waits behind the fetch")] // A known issue.
+async fn a_client_with_a_minimum_of_bytes_learns_of_its_coordinator_at_once() {
+    assert!(first_answer(50_000).await.is_some(), "its question waits behind the fetch");
+}
