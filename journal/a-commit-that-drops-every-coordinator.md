@@ -19,8 +19,17 @@ If a busy machine makes one answer late, the next has a fresh chance. Telling th
 The first test had [a second way to fail](heartbeats-that-miss-each-coordinator.md).
 
 **The fix had a bug.** It ended every fetch's wait, so a consumer that merely asked for its coordinator got less than `fetch.min.bytes`. `test_a_few_sealed_records_wait_until_new_ones_make_up_min_bytes` failed now and then.
-Now only a fetch without a minimum ends early, as `a_question_for_the_coordinator_does_not_release_less_than_min_bytes` shows. For the others the loop is still open. To answer them early and without records is untried.
+For a while only a fetch without a minimum ended early, which left the loop open for the others.
 
-**Cost.** Such a fetch is answered early, and the node is asked twice for it. A fetch that is forwarded from a producer's connection still waits.
+**With a minimum of bytes.** Now every fetch ends early, and one that has too few bytes is answered with no records. The client asks again at the same offsets, so nothing can be skipped.
+That alone would starve a consumer whose group has no coordinator, since it asks for one more often than its wait ends. So the connection's next fetch keeps the deadline of the one whose records were left out.
 
-**Tests.** `test_librdkafka_commits_soon_after_its_coordinator_has_handed_over` and `a_fetch_stops_waiting_for_a_client_that_asks_for_its_coordinator`.
+| with `fetch.min.bytes` of 50,000 | before | after |
+|---|---|---|
+| consumers that had not committed after 10 s, of 360 | 76 | 0 |
+
+Of 600 new consumers of three small sealed records, none got them early. `test_a_few_sealed_records_wait_until_new_ones_make_up_min_bytes` passed 30 times of 30.
+
+**Cost.** Such a fetch is answered early, and the node is asked twice for it. Records that are left out are read again, perhaps from the bucket. A fetch that is forwarded from a producer's connection still waits.
+
+**Tests.** `test_librdkafka_commits_soon_after_its_coordinator_has_handed_over`, with and without a minimum, and `crates/server/kafka/tests/protocol/awaited_coordinators.rs`.

@@ -14,7 +14,8 @@ pytestmark = pytest.mark.weir_only
 CONSUMERS = 60
 
 
-def test_librdkafka_commits_soon_after_its_coordinator_has_handed_over(start_cluster):
+@pytest.mark.parametrize("min_bytes", [1, 50_000])
+def test_librdkafka_commits_soon_after_its_coordinator_has_handed_over(start_cluster, min_bytes):
     cluster = start_cluster(shards=1, settings=SMALL_LOG)
     cluster.wait_in_sync()
     weir("topic", "create", "scans", "--partitions=1", f"--bootstrap={cluster.bootstrap}")
@@ -27,7 +28,8 @@ def test_librdkafka_commits_soon_after_its_coordinator_has_handed_over(start_clu
             committed.update((group, it.offset) for it in partitions if not error and not it.error)
 
         settings = {"bootstrap.servers": cluster.bootstrap, "group.id": group, "on_commit": on_commit, "log_level": 0}
-        consumer = stack.enter_context(contextlib.closing(Consumer(settings | {"enable.auto.commit": False})))
+        settings |= {"enable.auto.commit": False, "fetch.min.bytes": min_bytes}
+        consumer = stack.enter_context(contextlib.closing(Consumer(settings)))
         # Its question for the coordinator may then wait behind a fetch.
         consumer.assign([TopicPartition("scans", 0, 2)])
         return consumer

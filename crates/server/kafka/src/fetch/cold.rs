@@ -56,7 +56,7 @@ pub(super) async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], lim
         biased;
         () = poll_fn(|cx| poll_reads(cx, &mut reads, parts, &mut portions)) => return,
         () = sleep_until(limits.deadline) => return,
-        () = call.client.awaited_coordinators.until_any(), if limits.may_end_early => return,
+        () = call.client.awaited_coordinators.until_any() => return,
         answers = warm_news => answers,
     };
     take_warm(call, parts, answers);

@@ -18,10 +18,14 @@ use crate::call::Call;
 
 /// With no records at all, the fetch has already waited as long as it could.
 pub(super) fn falls_short(parts: &[Part], limits: Limits) -> bool {
+    is_too_few(parts, limits) && has_room(parts, limits)
+}
+
+/// Whether there are records, but fewer than the client wants while its wait lasts.
+pub(super) fn is_too_few(parts: &[Part], limits: Limits) -> bool {
     (1..limits.min_bytes).contains(&record_bytes(parts))
         && Instant::now() < limits.deadline
         && !parts.iter().any(Part::needs_action)
-        && has_room(parts, limits)
 }
 
 /// Whether the response, and each of its partitions, could take another batch as large as those that

@@ -37,15 +37,15 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let began = Instant::now();
     let mut request = memory::decode(call).await?;
     let max_wait = if request.only_ends_a_session() { Duration::ZERO } else { request.max_wait };
-    let deadline = began + max_wait.min(LONGEST_WAIT);
+    let awaited = &call.client.awaited_coordinators;
+    let deadline = awaited.resume_wait(began + max_wait.min(LONGEST_WAIT));
     let room = call.account.for_response();
     let max_bytes = request.max_bytes.min(call.wire.config.fetch_bytes).min(room);
     let (me, rack) = (call.wire.config.me, request.rack.take());
     let reader_rack = ReaderRack::of(&call.view(), me, rack.as_deref());
     let may_follow = reader_rack == ReaderRack::Same && call.view().may_serve_as_follower(me);
     let min_bytes = request.min_bytes.min(max_bytes);
-    let limits =
-        Limits { min_bytes, max_bytes, deadline, may_follow, may_end_early: min_bytes <= 1 };
+    let limits = Limits { min_bytes, max_bytes, deadline, may_follow };
 
     let is_like_kafkajs =
         kafkajs::is_its_fetch(call.client.software.get(), call.version(), request.session_epoch);
@@ -68,6 +68,11 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     call.client.backlog.borrow().give(call, &mut parts, limits);
     if min_bytes::falls_short(&parts, limits) {
         Box::pin(min_bytes::read_on(call, &mut parts, limits)).await;
+    }
+    if awaited.any() && min_bytes::is_too_few(&parts, limits) {
+        // The client will ask for these again, and wait for the rest then.
+        parts.iter_mut().flat_map(|part| &mut part.outcome).for_each(|it| it.records.clear());
+        awaited.suspend_wait(deadline);
     }
     if rack.is_some() && parts.iter().any(|part| part.outcome.is_err()) {
         Box::pin(racks::send_back(call, &mut parts, deadline)).await;
@@ -94,8 +99,6 @@ struct Limits {
     max_bytes: usize,
     deadline: Instant,
     may_follow: bool,
-    /// Any records are enough for the client, so an early answer has either enough or none.
-    may_end_early: bool,
 }
 
 impl Limits {
@@ -157,7 +160,7 @@ fn readable<'a, B>(
 /// Gives the parts their records: first from the node, then from the bucket.
 async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], mut limits: Limits) {
     let awaited = &call.client.awaited_coordinators;
-    if parts.iter().any(Part::needs_action) || (limits.may_end_early && awaited.any()) {
+    if parts.iter().any(Part::needs_action) || awaited.any() {
         // The client has to act on that, and should not learn of it half a second late.
         limits.deadline = Instant::now();
     }
@@ -170,12 +173,12 @@ async fn fill<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], mut limits: Li
     }
     let keeps_up = call.client.ends_told.get() == sum(parts, |served| served.asked.offset);
     let asked = Fetch { keeps_up, ..limits.fetch(partitions) };
-    let may_end_early = limits.may_end_early && !asked.max_wait.is_zero();
+    let may_wait = !asked.max_wait.is_zero();
     let answers = tokio::select! {
         biased;
         answers = call.ask_fetch(asked) => answers,
         // Only the node can say where the partitions end, so it is asked again.
-        () = awaited.until_any(), if may_end_early => return Box::pin(fill(call, parts, limits)).await,
+        () = awaited.until_any(), if may_wait => return Box::pin(fill(call, parts, limits)).await,
     };
     take_warm(call, parts, answers);
     call.client.ends_told.set(sum(parts, |served| served.end));

@@ -1,36 +1,56 @@
-//! A fetch stops waiting for records once a FindCoordinator is queued behind it, unless it has asked
-//! for a minimum of bytes.
+//! A fetch stops waiting for records once a FindCoordinator is queued behind it. If it has less than its
+//! minimum of bytes by then, it is answered with no records.
 //!
 //! When a commit fails at its coordinator, librdkafka drops that, asks for the next, and queues the commit
 //! again after 100 ms. If the answer comes later than that, the client fails the queued commit as it connects,
 //! and so drops the new coordinator too. By then its next fetch is waiting, ahead of its next question.
 //! It would go on like that, with no commit or heartbeat, until its session had ended.
+//!
+//! Invariant: a client gets too few bytes no sooner for asking, and no later however often it asks.
 
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::task::Poll;
 
+use tokio::time::Instant;
+
 use crate::api::Api;
 
-/// Counts one connection's FindCoordinator requests that have been read and not answered.
+/// Of one connection.
 #[derive(Default)]
-pub struct AwaitedCoordinators(Cell<usize>);
+pub struct AwaitedCoordinators {
+    /// The FindCoordinator requests that have been read and not answered.
+    count: Cell<usize>,
+    /// When the records that the last fetch left out are due.
+    suspended_until: Cell<Option<Instant>>,
+}
 
 impl AwaitedCoordinators {
     pub fn note_queued(&self, api: Api) {
-        self.0.update(|it| it + usize::from(api == Api::FindCoordinator));
+        self.count.update(|it| it + usize::from(api == Api::FindCoordinator));
     }
 
     pub fn note_answered(&self, api: Api) {
-        self.0.update(|it| it - usize::from(api == Api::FindCoordinator));
+        self.count.update(|it| it - usize::from(api == Api::FindCoordinator));
     }
 
     pub fn any(&self) -> bool {
-        self.0.get() > 0
+        self.count.get() > 0
     }
 
     /// It needs no waker: a connection polls its first request whenever it has queued another.
     pub async fn until_any(&self) {
         poll_fn(|_| if self.any() { Poll::Ready(()) } else { Poll::Pending }).await;
+    }
+
+    /// A fetch has left out records that it would have given at `deadline`.
+    pub fn suspend_wait(&self, deadline: Instant) {
+        self.suspended_until.set(Some(deadline));
+    }
+
+    /// The deadline of the next fetch. With a fresh wait each time, a client whose group has no
+    /// coordinator would never get those records.
+    pub fn resume_wait(&self, own: Instant) -> Instant {
+        self.suspended_until.take().map_or(own, |earlier| earlier.min(own))
     }
 }

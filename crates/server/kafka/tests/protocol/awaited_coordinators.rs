@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kafka_protocol::messages::{FetchResponse, FindCoordinatorRequest, FindCoordinatorResponse};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use weir_node::{Reply, Request};
 
 use crate::client::{Client, fetch};
@@ -87,7 +87,32 @@ async fn nor_does_it_if_a_single_byte_is_lacking() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
-#[should_panic(expected = "waits behind the fetch")] // A known issue.
 async fn a_client_with_a_minimum_of_bytes_learns_of_its_coordinator_at_once() {
     assert!(first_answer(50_000).await.is_some(), "its question waits behind the fetch");
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_client_that_keeps_asking_gets_a_few_records_when_its_first_wait_is_over() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    // The second time shows that the next records wait as long.
+    for _ in 0..2 {
+        for _ in 0..3 {
+            assert_eq!(interrupt(&fake, &mut client, 50_000).await, Some(Bytes::new()));
+            sleep(7 * SECOND).await;
+        }
+        assert_eq!(interrupt(&fake, &mut client, 50_000).await, Some(few()));
+    }
+}
+
+/// The node would have held such a fetch, although reading on does not.
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn too_few_records_are_left_out_though_there_is_no_room_for_as_many_again() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    client.send(&fetch(&[(0, 89)]).with_max_wait_ms(20_000).with_min_bytes(1 << 20), 12).await;
+    let _waiting = fake.next().await;
+    client.send(&FindCoordinatorRequest::default().with_key("billing".into()), 2).await;
+    fake.answer(Reply::Fetched(vec![tail(&[batch_at(89, 600 << 10)])])).await;
+    assert!(said(&client.receive().await) == [(0, 0, 90, Bytes::new())]);
 }
