@@ -48,12 +48,28 @@ each kill, so that batches were in flight, 17 sends failed in six. Each was stor
 `test_a_retry_at_a_new_leader_is_stored_once_though_another_broker_fails_too` passed before the fix, and is expected to fail. That request is just what the application's next like send would be.
 To drop it would lose that send. To refuse it again would stop for good any application that sends again after an error, or whose records are all alike, since KafkaJS never passes those numbers.
 
+Both ways of refusing it again were built, and run against the real KafkaJS.
+
+| a batch in doubt is refused | the retry above | `test_kafkajs_carries_on_after_a_retry_was_refused[tick]` |
+|---|---|---|
+| twice, and then stored | is stored once | fails: a new send gets the error, and is not stored |
+| always | is stored once | fails: of 100 new sends to a sound cluster, all failed and none was stored |
+
+No rule passes both tests. In each the leader stores a batch, refuses it on a new connection, and then gets it once more on that one. One test needs that stored, and the other needs it not to be.
+What differs is a request that never reached another broker. KafkaJS does ask for Metadata before its retry, but of any broker, and an application may pause as long as a retry does.
+Any fixed count of refusals is overlooked if the other broker fails as often. And each further one tells a new send that it is a duplicate, though it is not stored. So neither was kept.
+
 Both costs are met more often than the loss was. The fix stays, because an error or a repeated record can be mended, and a record that is lost in silence cannot.
 
 **What is left.** KafkaJS can also have a batch at another broker with no change of leader, if a broker that is cut off has [guessed wrong](kafkajs-and-a-guessed-leader.md), or if its `requestTimeout` is over ten minutes.
 `no_like_batch_is_lost_if_a_retry_was_at_a_broker_that_never_led` is expected to fail. The true leader then sees just what it sees of any lost answer.
-So the only cure is to doubt every batch. That was tried: the plain retry after one broken connection then failed its send (`test_a_retry_whose_records_have_other_times_is_stored_once`).
+So the only cure at the partition is to doubt every batch. That was tried: the plain retry after one broken connection then failed its send (`test_a_retry_whose_records_have_other_times_is_stored_once`).
 That would leave KafkaJS no idempotence at all, and applications that send again after an error would repeat records at every failover. It was not kept.
+
+To remove the cause was tried too: a broker that is cut off guessed no leader. KafkaJS then never left it, though the majority had leaders, and wrote nothing until the tests were ended at 100 s.
+`test_a_client_produces_and_reads_past_a_broker_that_is_cut_off[kafkajs]` and `test_kafkajs_drops_no_records_when_it_is_sent_away` both failed. One fault would stop a producer, to prevent a loss that takes four. It was not kept.
+
+One thing was not built: to doubt batches also while any broker is silent or cut off, and for ten minutes after. Every restart would then bring the error above, and the repeats that come of it, to every partition of the cluster.
 
 ## A retry to another partition
 
