@@ -15,4 +15,9 @@ The first change still gives a whole session, which is what spares live members 
 ## Coordinators that never last four seconds
 
 A live member may take three seconds to come, so nobody is called absent, or put out, in a reign's first four. While no reign is longer, a dead member stays.
-Counting such reigns could put out a live member that each of them just missed. That has not been tried. `so_it_is_if_no_coordinator_lasts_four_seconds` is expected to fail.
+`so_it_is_if_no_coordinator_lasts_four_seconds` is expected to fail.
+
+To count such reigns was tried: the roll was called after one second, and a successor gave only what was left. That put the dead member out. But a coordinator cannot know that its reign will be short,
+and after a second a live member looks like a dead one. So healthy groups were logged as absent at each change, and `nothing_is_logged_of_a_healthy_group_or_before_the_cluster_version_allows_it` failed.
+The two tests with reigns of 3 s and 4 s failed too, by putting a member out a second sooner than they allow.
+Every failover would log entries for most groups just as the shard recovers, and a live member that was logged as absent could be left no time to find its coordinator. It was not kept.
