@@ -340,6 +340,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A backlog stopped draining after a damaged entry was repaired](a-checkpoint-from-before-the-log.md).
 - [A damaged range that the leader had in memory was not sealed](records-in-memory-without-a-checkpoint.md).
 - [One broker lost its way to the bucket, and stopped every producer](one-broker-loses-the-bucket.md).
+- [A very tight throttle moves leads](leads-under-a-tight-throttle.md).
 - [A lead moved as the archive caught up after an outage of the bucket](a-seal-that-waited-for-the-archive.md).
 - [Two buckets were confirmed at once](two-confirmed-buckets.md).
 - [A broker that came and went interrupted everybody's sealing](a-marker-that-was-forgotten.md).
