@@ -22,7 +22,7 @@ The first test had [a second way to fail](heartbeats-that-miss-each-coordinator.
 For a while only a fetch without a minimum ended early, which left the loop open for the others.
 
 **With a minimum of bytes.** Now every fetch ends early, and one that has too few bytes is answered with no records. The client asks again at the same offsets, so nothing can be skipped.
-That alone would starve a consumer whose group has no coordinator, since it asks for one more often than its wait ends. So the connection's next fetch keeps the deadline of the one whose records were left out.
+That alone would starve a consumer whose group has no coordinator, since it asks for one more often than its wait ends. So the connection's later fetches keep the deadline of the one whose records were left out. At first only the next one did, which [was not enough](sealed-records-left-out-without-end.md).
 
 | with `fetch.min.bytes` of 50,000 | before | after |
 |---|---|---|
@@ -30,6 +30,6 @@ That alone would starve a consumer whose group has no coordinator, since it asks
 
 Of 600 new consumers of three small sealed records, none got them early. `test_a_few_sealed_records_wait_until_new_ones_make_up_min_bytes` passed 30 times of 30.
 
-**Cost.** Such a fetch is answered early, and the node is asked twice for it. Records that are left out are read again, perhaps from the bucket. A fetch that is forwarded from a producer's connection still waits.
+**Cost.** Such a fetch is answered early, and the node is asked twice for it. Records that are left out are read again, perhaps from the bucket, which can take 10 s more while `cold.memory` is short. A fetch that is forwarded from a producer's connection still waits.
 
 **Tests.** `test_librdkafka_commits_soon_after_its_coordinator_has_handed_over`, with and without a minimum, and `crates/server/kafka/tests/protocol/awaited_coordinators.rs`.

@@ -38,13 +38,14 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let mut request = memory::decode(call).await?;
     let max_wait = if request.only_ends_a_session() { Duration::ZERO } else { request.max_wait };
     let awaited = &call.client.awaited_coordinators;
-    let deadline = awaited.resume_wait(began + max_wait.min(LONGEST_WAIT));
+    let (deadline, min_bytes) =
+        awaited.resume_wait(began + max_wait.min(LONGEST_WAIT), request.min_bytes);
     let room = call.account.for_response();
     let max_bytes = request.max_bytes.min(call.wire.config.fetch_bytes).min(room);
     let (me, rack) = (call.wire.config.me, request.rack.take());
     let reader_rack = ReaderRack::of(&call.view(), me, rack.as_deref());
     let may_follow = reader_rack == ReaderRack::Same && call.view().may_serve_as_follower(me);
-    let min_bytes = request.min_bytes.min(max_bytes);
+    let min_bytes = min_bytes.min(max_bytes);
     let limits = Limits { min_bytes, max_bytes, deadline, may_follow };
 
     let is_like_kafkajs =
@@ -79,6 +80,9 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     }
     if memory::keep_within_the_room(call, &mut parts) == memory::Kept::Nothing {
         Box::pin(sleep_until(deadline.min(Instant::now() + memory::ASK_AGAIN_AFTER))).await;
+    }
+    if parts.iter().any(|part| !part.records().is_empty()) {
+        awaited.note_records_given();
     }
     call.client.backlog.borrow_mut().read_ahead(call, &parts, limits, began);
     parts.iter_mut().for_each(Part::lead_out_of_a_hole);

@@ -6,7 +6,7 @@
 //! and so drops the new coordinator too. By then its next fetch is waiting, ahead of its next question.
 //! It would go on like that, with no commit or heartbeat, until its session had ended.
 //!
-//! Invariant: a client gets too few bytes no sooner for asking, and no later however often it asks.
+//! Invariant: records are left out only until the deadline of the first fetch that left them out.
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -21,8 +21,8 @@ use crate::api::Api;
 pub struct AwaitedCoordinators {
     /// The FindCoordinator requests that have been read and not answered.
     count: Cell<usize>,
-    /// When the records that the last fetch left out are due.
-    suspended_until: Cell<Option<Instant>>,
+    /// When the records that were left out are due.
+    due: Cell<Option<Instant>>,
 }
 
 impl AwaitedCoordinators {
@@ -45,12 +45,21 @@ impl AwaitedCoordinators {
 
     /// A fetch has left out records that it would have given at `deadline`.
     pub fn suspend_wait(&self, deadline: Instant) {
-        self.suspended_until.set(Some(deadline));
+        self.due.set(Some(deadline));
     }
 
-    /// The deadline of the next fetch. With a fresh wait each time, a client whose group has no
-    /// coordinator would never get those records.
-    pub fn resume_wait(&self, own: Instant) -> Instant {
-        self.suspended_until.take().map_or(own, |earlier| earlier.min(own))
+    /// The deadline and the minimum of bytes of a later fetch. With a fresh wait each time, a client
+    /// whose group has no coordinator would never get those records.
+    pub fn resume_wait(&self, deadline: Instant, min_bytes: usize) -> (Instant, usize) {
+        match self.due.get() {
+            None => (deadline, min_bytes),
+            Some(due) if Instant::now() < due => (deadline.min(due), min_bytes),
+            Some(_) => (deadline, min_bytes.min(1)),
+        }
+    }
+
+    /// Only records end the wait: those that were left out may take many fetches to be read again.
+    pub fn note_records_given(&self) {
+        self.due.set(None);
     }
 }

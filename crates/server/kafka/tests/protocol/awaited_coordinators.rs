@@ -8,7 +8,7 @@ use tokio::time::{sleep, timeout};
 use weir_node::{Reply, Request};
 
 use crate::client::{Client, fetch};
-use crate::fake::{Fake, settle, tail};
+use crate::fake::{Fake, cold, settle, tail};
 use crate::fetch::{batch_at, said};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -115,4 +115,45 @@ async fn too_few_records_are_left_out_though_there_is_no_room_for_as_many_again(
     client.send(&FindCoordinatorRequest::default().with_key("billing".into()), 2).await;
     fake.answer(Reply::Fetched(vec![tail(&[batch_at(89, 600 << 10)])])).await;
     assert!(said(&client.receive().await) == [(0, 0, 90, Bytes::new())]);
+}
+
+/// As [`interrupt`], for sealed records that take this long to read.
+async fn interrupt_cold(fake: &Fake, client: &mut Client, delay: Duration) -> Bytes {
+    fake.cold_read.replace((delay, Some(vec![few()])));
+    client.send(&fetch(&[(0, 89)]).with_max_wait_ms(20_000).with_min_bytes(50_000), 12).await;
+    fake.answer(Reply::Fetched(vec![cold()])).await;
+    let _waiting = serve(fake).await;
+    client.send(&FindCoordinatorRequest::default().with_key("billing".into()), 2).await;
+    let _waiting_again = serve(fake).await;
+    let response = timeout(SECOND, client.receive()).await.expect("it still waits");
+    client.receive::<FindCoordinatorResponse>().await;
+    said(&response).remove(0).3
+}
+
+/// In a busy cache, records that were left out are gone by the next fetch.
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn records_that_were_left_out_stay_due_while_they_are_read_from_the_bucket_again() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    for pause in [7 * SECOND, 14 * SECOND] {
+        for delay in [Duration::ZERO, 5 * SECOND] {
+            assert_eq!(interrupt_cold(&fake, &mut client, delay).await, Bytes::new());
+        }
+        sleep(pause).await;
+    }
+    assert_eq!(interrupt_cold(&fake, &mut client, 5 * SECOND).await, Bytes::new());
+    assert_eq!(interrupt_cold(&fake, &mut client, Duration::ZERO).await, few());
+    assert_eq!(interrupt_cold(&fake, &mut client, Duration::ZERO).await, Bytes::new());
+}
+
+/// The client may have been given other partitions meanwhile, and must not spin on those.
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_fetch_with_nothing_to_give_waits_though_records_are_overdue() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    assert_eq!(interrupt(&fake, &mut client, 50_000).await, Some(Bytes::new()));
+    sleep(21 * SECOND).await;
+    client.send(&fetch(&[(1, 90)]).with_max_wait_ms(20_000).with_min_bytes(50_000), 12).await;
+    let (Request::Fetch(asked), _waiting) = fake.next().await else { panic!("not a fetch") };
+    assert!(asked.min_bytes > 0 && asked.max_wait > 19 * SECOND);
 }
