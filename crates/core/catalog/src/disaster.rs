@@ -75,6 +75,7 @@ impl Catalog {
     pub(crate) fn begin_generation_from_a_copy(&mut self, brokers: u16, by: BootId, at: Timestamp) {
         let is_upgraded = self.cluster_version < ClusterVersion::FOURTH;
         self.cluster_version = self.cluster_version.max(ClusterVersion::FOURTH);
+        self.stagger_ids_by_time(at);
         self.skip_ids_by_time(at);
         self.begin_generation(brokers, by);
         self.skip_unseen_disasters(at);

@@ -12,6 +12,8 @@ use std::sync::Arc;
 use weir_types::{Offset, ProducerId, Timestamp, TopicId};
 
 use crate::Catalog;
+use crate::backlog::MAX_UNARCHIVED_COMMANDS;
+use crate::command::PRODUCER_ID_BLOCK;
 
 /// The start of 2026.
 const ORIGIN: Timestamp = Timestamp(1_767_225_600_000);
@@ -23,13 +25,24 @@ const MILLISECONDS_PER_PRODUCER_ID: u64 = 1 << 3;
 const MILLISECONDS_PER_TOPIC_ID: u64 = 1 << 10;
 
 impl Catalog {
-    /// Before any other skip, so that those come on top.
+    /// Before the skips for disasters, so that those come on top.
     pub(crate) fn skip_ids_by_time(&mut self, now: Timestamp) {
         let producer = ProducerId(milliseconds(now) / MILLISECONDS_PER_PRODUCER_ID);
         self.next_producer = self.next_producer.max(producer);
         let topics = Arc::make_mut(&mut self.topics);
         let topic = TopicId((milliseconds(now) / MILLISECONDS_PER_TOPIC_ID) as u32);
         topics.next_id = topics.next_id.max(topic);
+    }
+
+    /// Ids that an earlier restore has left ahead of the time would be the same in two restores. So the
+    /// time moves them too, but by less than `skip_unarchived_ids` does, or they would not last.
+    pub(crate) fn stagger_ids_by_time(&mut self, now: Timestamp) {
+        let most = u64::from(MAX_UNARCHIVED_COMMANDS);
+        let producers = milliseconds(now) / MILLISECONDS_PER_PRODUCER_ID;
+        self.next_producer = self.next_producer + producers % (most * PRODUCER_ID_BLOCK);
+        let topics = Arc::make_mut(&mut self.topics);
+        topics.next_id =
+            topics.next_id + (milliseconds(now) / MILLISECONDS_PER_TOPIC_ID % most) as u32;
     }
 
     /// It takes effect at the resumption, and in each partition that is added.

@@ -34,14 +34,19 @@ impl Catalog {
         let through = later.last().map(|last| last.through()).unwrap_or_default();
         let through = through.max(self.archive.through).max(newest.archive.through);
 
-        // A restore that is among them has skipped by its own time, which may be unknown.
+        // A restore that is among them has skipped by its own time, which may be unknown. With none,
+        // to skip on top of the time would put the ids ahead of a later restore's.
         let claims = later.iter().filter_map(|it| match it.body {
             Body::Claim { from_a_copy, .. } => Some((it.generation, from_a_copy)),
             _ => None,
         });
         let claims = BTreeMap::from_iter(claims);
         let latest = claims.values().flatten().copied().fold(now, Timestamp::max);
-        self.skip_ids_by_time(latest);
+        let last = later.last().map_or(newest.generation, |it| it.generation);
+        let last_generation = last.max(newest.generation);
+        if last_generation > self.generation {
+            self.skip_ids_by_time(latest);
+        }
         let most = unread as u32 * MAX_COMMANDS as u32 + commands.len() as u32;
         let topics = Arc::make_mut(&mut self.topics);
         topics.next_id = topics.next_id + most;
@@ -58,14 +63,15 @@ impl Catalog {
             if may_have_resumed {
                 self.resume(self.version);
             }
-            let last = later.last().map_or(newest.generation, |it| it.generation);
-            if last.max(newest.generation) <= self.generation {
+            if last_generation <= self.generation {
                 break;
             }
             self.begin_generation(self.founding.brokers, BootId(0));
             // A claim that cannot be read may have been from a copy.
             if claims.get(&self.generation).is_none_or(Option::is_some) {
                 self.skip_unseen_disasters(latest);
+                // It has staggered its ids by less than this.
+                self.skip_unarchived_ids();
             }
         }
 

@@ -49,6 +49,40 @@ async fn a_restore_of_which_nothing_has_arrived_has_no_offset_or_id_used_again()
     assert_eq!(second.read(scans).await.len(), 3);
 }
 
+/// That restore has left the ids far ahead of the time.
+#[tokio::test(start_paused = true)]
+async fn nor_are_the_ids_of_a_cluster_that_was_itself_restored_from_a_copy() {
+    for hours in (1..48).step_by(5) {
+        let (original, _) = sealed(2).await;
+        let began = original.wall().unwrap();
+        let old = resumed(restored_at(&original, began).await).await;
+        let (put_back, now) = (copy(&old), began + hours * HOUR);
+        let first = resumed(restored_at(&old, now).await).await;
+        put_back(&old);
+        let second = resumed(restored_at(&old, now + 5 * HOUR).await).await;
+        let [ids, others] = [&first, &second].map(|it| producer_ids(it).start);
+        assert!(ids.abs_diff(others) > 2_000_000, "producer ids are given out twice");
+        let [id, other] = [&first, &second].map(|it| it.topic("newer", 1, &[]).0);
+        assert!(id.abs_diff(other) > 15_000, "topic ids are given out twice");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn ids_rise_though_the_first_restore_gave_up_segments() {
+    let (mut old, _) = sealed(2).await;
+    old.config.segments_per_snapshot = 1000;
+    let (put_back, now, mut segments) = (copy(&old), old.wall().unwrap(), Vec::new());
+    for _ in 0..5 {
+        segments.push(apply_and_archive(&old, Command::ReserveProducerIds).await);
+    }
+    segments[..4].iter().for_each(|key| lose(&old, key, 0));
+    let first = resumed(restored_at(&old, now).await).await;
+    put_back(&old);
+    let second = resumed(restored_at(&old, now + HOUR).await).await;
+    assert!(producer_ids(&second).start > producer_ids(&first).end, "producer ids are lower");
+    assert!(second.topic("newer", 1, &[]) > first.topic("newer", 1, &[]), "topic ids are lower");
+}
+
 #[tokio::test(start_paused = true)]
 async fn nor_have_any_number_of_revivals() {
     let (old, _) = sealed(2).await;
@@ -136,5 +170,17 @@ async fn the_epoch_rises_after_a_restore_of_which_nothing_has_arrived() {
 #[should_panic(expected = "are lower")]
 async fn offsets_rise_though_the_second_restore_comes_within_minutes_of_a_revival() {
     let ([first, second], _) = two_restores(1, HOUR / 6).await;
+    assert!(floor(&second, 0) > floor(&first, 0), "they are lower");
+}
+
+/// Likewise. The second run cannot know that the first was never resumed.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "are lower")]
+async fn offsets_rise_though_the_first_restore_was_run_twice() {
+    let (old, _) = sealed(2).await;
+    let (put_back, now) = (copy(&old), old.wall().unwrap());
+    let first = resumed(restored_at(&restored_at(&old, now).await, now).await).await;
+    put_back(&old);
+    let second = resumed(restored_at(&old, now + HOUR).await).await;
     assert!(floor(&second, 0) > floor(&first, 0), "they are lower");
 }
