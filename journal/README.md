@@ -373,6 +373,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A revival that only a snapshot showed](a-revival-that-only-a-snapshot-showed.md).
 - [A restore from a copy that was older than a revival](a-copy-older-than-a-revival.md).
 - [Two restores from like copies gave out the same ids, if those were ahead of the time](ids-ahead-of-the-time.md).
+- [A segment that had just been pruned was called missing](a-pruned-segment-called-missing.md).
 - [Before version 4, one revival that a copy lacks had its offsets used again](an-unseen-revival-before-version-4.md).
 - [A deletion that only a snapshot showed](a-deletion-that-only-a-snapshot-showed.md).
 - [A second restore used up the leader epochs](a-restore-that-used-up-the-epochs.md).

@@ -73,11 +73,18 @@ impl Archive<'_> {
         }
     }
 
-    /// It is never pruned.
+    /// It is never pruned. But the one that was listed may be, if later ones come before it is read.
     pub async fn newest_segment(self) -> Result<Option<ArchiveSegment>, ArchiveError> {
-        match self.segments(ArchiveSegmentNumber::FIRST).await?.pop() {
-            Some(newest) => self.existing_segment(newest).await.map(Some),
-            None => Ok(None),
+        let mut gone = None;
+        loop {
+            let listed = self.segments(ArchiveSegmentNumber::FIRST).await?.pop();
+            let Some(newest) = listed.filter(|&it| Some(it) > gone) else {
+                return gone.map_or(Ok(None), |number| Err(Self::missing(number)));
+            };
+            match self.segment(newest).await? {
+                None => gone = Some(newest),
+                found => return Ok(found),
+            }
         }
     }
 

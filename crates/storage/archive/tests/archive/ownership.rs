@@ -1,8 +1,9 @@
 //! Whose bucket it is, whether its cluster is running, and what may be deleted from it.
 
+use std::pin::pin;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use weir_archive::{
     BucketHeartbeat, LATELY, RollCall, check_holds_archive, check_not_lately_running,
     check_not_running, claim_unused, rehearse_restore, restore, verify,
@@ -44,6 +45,28 @@ async fn the_archives_end_exposes_an_empty_bucket_another_clusters_and_an_old_co
     assert_eq!(check_holds_archive(&cluster.bucket, &other).await, foreign);
     let refusal = check_holds_archive(&old_copy, &catalog).await;
     assert!(matches!(refusal, Err(ArchiveError::OldCopy { .. })), "{refusal:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_that_is_pruned_while_a_broker_stands_still_is_not_called_missing() {
+    let (cluster, _) = sealed(2).await;
+    let (bucket, lagging) = (&cluster.bucket, cluster.now());
+    let go_on = async || {
+        let _maintenance = cluster.maintenance();
+        cluster.seal(SHARD, 60).await;
+        settle().await;
+    };
+    go_on().await;
+
+    let (mut check, gets) = (pin!(check_holds_archive(bucket, &lagging)), bucket.counts().gets);
+    bucket.set_faults(Faults { latency_p50: Duration::from_secs(1), ..Faults::default() });
+    // It looks for its own last segment, lists the others, and then asks for the newest.
+    while bucket.counts().gets < gets + 2 {
+        assert!(timeout(Duration::from_millis(10), &mut check).await.is_err());
+    }
+    bucket.set_faults(Faults::default());
+    go_on().await;
+    assert_eq!(check.await, Ok(()));
 }
 
 #[tokio::test(start_paused = true)]
