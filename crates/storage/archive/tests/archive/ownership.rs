@@ -70,6 +70,20 @@ async fn a_segment_that_is_pruned_while_a_broker_stands_still_is_not_called_miss
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_newest_segment_that_is_lost_before_it_is_read_is_called_missing_at_once() {
+    let (cluster, _) = sealed(2).await;
+    let (bucket, newest) = (&cluster.bucket, cluster.keys("slots/").pop().unwrap());
+    let (mut owner, gets) = (pin!(weir_archive::owner(bucket)), bucket.counts().gets);
+    bucket.set_faults(Faults { latency_p50: Duration::from_secs(1), ..Faults::default() });
+    while bucket.counts().gets == gets {
+        assert!(timeout(Duration::from_millis(10), &mut owner).await.is_err());
+    }
+    bucket.replace(&newest, None);
+    assert_eq!(owner.await, Err(ArchiveError::Missing { key: newest }));
+    assert_eq!(bucket.counts().gets, gets + 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn of_two_clusters_that_are_founded_on_one_bucket_at_once_one_is_refused() {
     let (bucket, latency) = (MemoryBucket::new(1), Duration::from_millis(50));
     bucket.set_faults(Faults { latency_p50: latency, latency_p99: latency, ..Faults::default() });

@@ -83,6 +83,39 @@ async fn ids_rise_though_the_first_restore_gave_up_segments() {
     assert!(second.topic("newer", 1, &[]) > first.topic("newer", 1, &[]), "topic ids are lower");
 }
 
+/// Whatever the two clocks add, as many disasters as ever may lie unseen between the two.
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_is_given_up_leaves_the_next_its_whole_margin_of_ids() {
+    for hours in (1..48).step_by(5) {
+        let (original, _) = sealed(2).await;
+        let began = original.wall().unwrap();
+        let mut old = resumed(restored_at(&original, began).await).await;
+        old.config.segments_per_snapshot = 1000;
+        let late = apply_and_archive(&old, Command::ReserveProducerIds).await;
+        let (snapshots, now) = (old.keys("snapshots/"), began + hours * HOUR);
+        let first = restored_at(&old, now).await;
+        let newer = first.keys("snapshots/").into_iter().filter(|key| !snapshots.contains(key));
+        newer.for_each(|key| lose(&first, &key, 0));
+        lose(&first, &late, 0);
+        let second = restored_at(&first, now + 20 * HOUR).await;
+        let [id, next] = [&first, &second].map(|it| it.now().next_topic_id().0);
+        assert!(next - id >= 8 << 17, "{next} is too near to {id}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_clock_uses_up_the_ids_in_a_hundred_restores() {
+    for now in [i64::MIN, 1_767_225_600_000 + (1 << 40) - 1, i64::MAX] {
+        let mut cluster = sealed(2).await.0;
+        for _ in 0..100 {
+            cluster = restored_at(&cluster, Timestamp(now)).await;
+        }
+        let cluster = resumed(cluster).await;
+        assert!(producer_ids(&cluster).end < 1 << 40);
+        assert!(cluster.topic("newer", 1, &[]).0 < 5 << 28);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn nor_have_any_number_of_revivals() {
     let (old, _) = sealed(2).await;
