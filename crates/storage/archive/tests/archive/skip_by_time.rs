@@ -129,6 +129,20 @@ async fn nor_have_any_number_of_revivals() {
     assert!(floor(&resumed(new).await, 0) >= floor(&old, 0) + UNSEALED_OFFSET_LIMIT);
 }
 
+/// This is why a restore that is run twice skips so far.
+#[tokio::test(start_paused = true)]
+async fn nor_have_revivals_after_a_restore_of_which_only_the_resumption_is_missing() {
+    let (old, _) = sealed(2).await;
+    let now = old.wall().unwrap();
+    let first = restored_at(&old, now).await;
+    let put_back = copy(&first);
+    let first = resumed(first).await;
+    revive(&first).await;
+    put_back(&first);
+    let second = resumed(restored_at(&first, now + HOUR / 6).await).await;
+    assert!(floor(&second, 0) >= floor(&first, 0) + UNSEALED_OFFSET_LIMIT);
+}
+
 /// If its claim is there, even a clock that is behind does no harm.
 #[tokio::test(start_paused = true)]
 async fn what_the_copy_shows_of_a_restore_is_skipped_though_no_time_has_passed() {
