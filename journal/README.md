@@ -244,6 +244,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [librdkafka gives up on offsets if it loses its coordinator while it asks](a-question-lost-with-its-connection.md).
 - [librdkafka keeps dropping its new coordinator after a commit at the former one](a-commit-that-drops-every-coordinator.md).
 - [Sealed records were left out again and again](sealed-records-left-out-without-end.md).
+- [Two consumers on one connection share one deadline](two-consumers-and-one-deadline.md).
 - [franz-go's heartbeats miss one coordinator after another](heartbeats-that-miss-each-coordinator.md).
 - [A leave was answered, but not logged](a-leave-that-was-not-logged.md).
 - [One new topic ended a large pattern group](a-new-topic-that-ended-a-group.md).

@@ -6,7 +6,8 @@
 //! and so drops the new coordinator too. By then its next fetch is waiting, ahead of its next question.
 //! It would go on like that, with no commit or heartbeat, until its session had ended.
 //!
-//! Invariant: records are left out only until the deadline of the first fetch that left them out.
+//! Invariant: records are left out only until the deadline of the first fetch that left some out since the
+//! connection last gave any.
 
 use std::cell::Cell;
 use std::future::poll_fn;

@@ -157,3 +157,18 @@ async fn a_fetch_with_nothing_to_give_waits_though_records_are_overdue() {
     let (Request::Fetch(asked), _waiting) = fake.next().await else { panic!("not a fetch") };
     assert!(asked.min_bytes > 0 && asked.max_wait > 19 * SECOND);
 }
+
+#[tokio::test(flavor = "local", start_paused = true)]
+#[should_panic(expected = "still left out")] // A known issue.
+async fn records_stay_due_though_another_consumer_on_the_connection_is_given_some() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    for _ in 0..3 {
+        assert_eq!(interrupt(&fake, &mut client, 50_000).await, Some(Bytes::new()));
+        client.send(&fetch(&[(1, 89)]), 12).await;
+        serve(&fake).await;
+        assert_eq!(said(&client.receive().await), [(1, 0, 90, few())]);
+        sleep(7 * SECOND).await;
+    }
+    assert_eq!(interrupt(&fake, &mut client, 50_000).await, Some(few()), "still left out");
+}
