@@ -239,6 +239,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A broker that was behind took a shard while the catalog was down](a-coordinator-behind-the-catalog.md).
 - [librdkafka left partitions unread at a coordinator that was behind](offsets-from-a-coordinator-that-is-behind.md).
 - [librdkafka drops a coordinator that another broker does not know](a-coordinator-that-others-do-not-know.md).
+- [An election was an error to the applications of an old librdkafka](an-old-librdkafka-at-an-election.md).
 - [librdkafka skipped records after it was told to wait for their offset](an-unstable-offset-taken-for-none.md).
 - [librdkafka left partitions unread after asking a former coordinator](offsets-from-a-former-coordinator.md).
 - [librdkafka gives up on offsets if it loses its coordinator while it asks](a-question-lost-with-its-connection.md).

@@ -19,7 +19,7 @@ And FindCoordinator tells librdkafka 14 in place of 15, at which it keeps the co
 | say 14 only while a replica is silent | 25 of 440 | The old leader steps down before it has missed its peers, and says 15 in between. |
 
 **Cost.** A broker that has just fallen silent stays listed until its first probe has ended, for a second or two, if it may lead a shard whose leader is unknown. During such an outage every broker
-connects to each silent peer once or twice a second. By its source, an old librdkafka that names itself may report that 14 to its application, once, and carry on.
+connects to each silent peer once or twice a second. librdkafka before 2.0 passed that 14 on to its application, so it is [still told 15](an-old-librdkafka-at-an-election.md).
 
 **What is left.** If the cut takes in the ports for clients too, as seen from the other brokers but not from the client, the coordinator looks dead. The consumer then [loses it](a-question-lost-with-its-connection.md) as if it were.
 

@@ -35,7 +35,7 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let only_group = request.group_id.clone();
     let requires_stable = request.require_stable;
     let mut response = fetch_groups(call, request).await;
-    if call.client.software.get() == Software::Librdkafka
+    if matches!(call.client.software.get(), Software::Librdkafka | Software::OldLibrdkafka)
         && call.version() >= unstable_offsets::FIRST_VERSION
     {
         unstable_offsets::tell_to_ask_again(&mut response, requires_stable);

@@ -98,6 +98,8 @@ pub enum Software {
     Java,
     FranzGo,
     Librdkafka,
+    /// Before release 2.0.
+    OldLibrdkafka,
     Other,
 }
 
@@ -109,8 +111,12 @@ impl Software {
             (_, "kafka-python") => Self::KafkaPython,
             (_, "apache-kafka-java") => Self::Java,
             (_, "kgo") => Self::FranzGo,
-            (_, "librdkafka") => Self::Librdkafka,
-            (_, name) if name.starts_with("confluent-kafka-") => Self::Librdkafka,
+            (_, name) if name == "librdkafka" || name.starts_with("confluent-kafka-") => {
+                // A binding whose releases have numbers of their own puts the library's last.
+                let release = request.client_software_version.rsplit("rdkafka-").next();
+                let is_old = release.is_some_and(|it| it.starts_with("1."));
+                if is_old { Self::OldLibrdkafka } else { Self::Librdkafka }
+            }
             _ => Self::Other,
         }
     }
@@ -128,6 +134,7 @@ impl Software {
             | Self::Java
             | Self::FranzGo
             | Self::Librdkafka
+            | Self::OldLibrdkafka
             | Self::Other => Pipelining::Several,
         }
     }

@@ -24,7 +24,8 @@ pub fn to_list<B: Backend>(wire: &Wire<B>, view: &View) -> Vec<BrokerId> {
 /// broker: a leader that is cut off steps down before it has missed its peers.
 pub fn not_known(software: Software) -> Code {
     match software {
-        // It asks again, and keeps the coordinator that it has meanwhile.
+        // It asks again, and keeps the coordinator that it has meanwhile. An old one would pass this
+        // code on to its application.
         Software::Librdkafka => Code::CoordinatorLoadInProgress,
         _ => Code::CoordinatorNotAvailable,
     }
