@@ -256,6 +256,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A retired or stalled broker served by its old rules for ever](a-retired-broker-that-serves.md).
 - [A restarted broker obeyed users who had been deleted](old-access-rules-at-a-start.md).
 - [A deleted user could change topics until an upgrade was finished](a-deleted-user-during-an-upgrade.md).
+- [Revocations for everybody held each other up until an upgrade was finished](revocations-that-held-each-other-up.md).
 - [Old disks gave out sealed offsets again](old-disks-and-the-archive.md).
 - [An old disk from a time with one voter led alone](a-sole-voters-old-disk.md).
 - [An old disk that heard nobody acknowledged records that were lost](an-old-disk-that-heard-nobody.md).

@@ -45,7 +45,7 @@ The upper 16 bits of a proposal's number are a hash of the user. No field is new
 
 **Tests.** `test_a_user_that_keeps_setting_its_password_stays_deleted_before_an_upgrade_is_finished`, `test_so_it_does_among_several_brokers` and `a_guarded_copy_says_how_far_its_user_was_checked_and_a_later_revocation_drops_it`.
 
-**Cost.** Before version 4, a change by anybody but `admin` is sent again after 250 ms for each revocation of its user, or of `User:*`, that overtakes it. One that has lost its right on the way gets 41.
+**Cost.** Before version 4, a change by anybody but `admin` is sent again after 250 ms for each revocation of its user, or of `User:*`, that overtakes it and [may bear on it](revocations-that-held-each-other-up.md). One that has lost its right on the way gets 41.
 
 **What stays, and why no fix exists.** A leader of the old build takes whatever it is sent: `test_so_it_does_while_the_old_build_leads_the_catalog` is expected to fail.
 New brokers could refuse such changes while it leads, but the user could ask that broker itself, which runs none of this code.

@@ -6,10 +6,11 @@
 //!
 //! Invariant: if both run this build, no change comes after an entry that takes away the right to it.
 
-use weir_access::{EVERY, Requester};
+use weir_access::{AccessChange, EVERY, Requester, ResourceKind};
 use weir_catalog::{Catalog, Command, Subject};
+use weir_types::format;
 
-use crate::interface::message::ProposalId;
+use crate::interface::message::{Forwarded, Proposal, ProposalId};
 
 const SERIAL_BITS: u32 = 48;
 
@@ -20,9 +21,16 @@ pub(super) struct Guard {
 
 /// Two users who share one only cause a copy to be sent again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum UserTag {
+enum UserTag {
     Everybody,
     One(u16),
+}
+
+/// A change that may take rights away.
+pub(super) struct Revocation {
+    of: UserTag,
+    /// It touches only ACLs on topics or on groups.
+    spares_the_cluster: bool,
 }
 
 impl Guard {
@@ -47,15 +55,34 @@ impl Guard {
 
 impl UserTag {
     /// `None` if it has no guard.
-    pub fn of(id: ProposalId) -> Option<Self> {
+    fn of(id: ProposalId) -> Option<Self> {
         Some((id.number >> SERIAL_BITS) as u16).filter(|&it| it != 0).map(Self::One)
     }
+}
 
-    pub fn revoked_by(command: &Command) -> Option<Self> {
+impl Revocation {
+    pub fn by(command: &Command) -> Option<Self> {
         let Command::Access(change) = command.bare() else { return None };
-        change
-            .revoked_user()
-            .map(|it| if it == EVERY { Self::Everybody } else { Self::One(hash(it)) })
+        let user = change.revoked_user()?;
+        let kind = match change {
+            AccessChange::AddAcl(acl) => Some(acl.kind),
+            AccessChange::RemoveAcls(filter) => filter.kind,
+            AccessChange::Passwords { .. } | AccessChange::Relock(_) => None,
+        };
+        Some(Self {
+            of: if user == EVERY { UserTag::Everybody } else { UserTag::One(hash(user)) },
+            spares_the_cluster: matches!(kind, Some(ResourceKind::Topic | ResourceKind::Group)),
+        })
+    }
+
+    /// Whether it may take away the right that this copy's guard checked.
+    pub fn bears_on(&self, copy: &Forwarded) -> bool {
+        // A change of users or ACLs needs Alter on the cluster, and nothing else.
+        let changes_access = || {
+            matches!(format::decode(&copy.entry), Ok(Proposal { command: Command::Access(_), .. }))
+        };
+        UserTag::of(copy.id).is_some_and(|user| [user, UserTag::Everybody].contains(&self.of))
+            && !(self.spares_the_cluster && changes_access())
     }
 }
 
@@ -69,7 +96,10 @@ fn hash(user: &str) -> u16 {
 
 #[cfg(test)]
 pub(super) mod tests {
-    use weir_access::{Access, AccessChange, Filter, Gate, Secret};
+    use weir_access::{
+        Access, Acl, Filter, Gate, Mechanism, Operation, Pattern, Permission, Secret,
+    };
+    use weir_types::{BootId, LogIndex, Term};
 
     use super::*;
 
@@ -80,8 +110,48 @@ pub(super) mod tests {
         Guard { by: Requester { principal, host: [127, 0, 0, 1].into() }, command: Command::Resume }
     }
 
-    pub fn revocation_of(user: &str) -> UserTag {
+    pub fn revocation_of(user: &str) -> Revocation {
         let filter = Filter { user: Some(user.into()), ..Filter::default() };
-        UserTag::revoked_by(&Command::Access(AccessChange::RemoveAcls(filter))).unwrap()
+        Revocation::by(&Command::Access(AccessChange::RemoveAcls(filter))).unwrap()
+    }
+
+    #[test]
+    fn only_a_change_of_access_passes_a_revocation_and_only_one_that_spares_the_cluster() {
+        use ResourceKind::*;
+        let removal =
+            |kind| Command::Access(AccessChange::RemoveAcls(Filter { kind, ..Filter::default() }));
+        let denial = |kind| {
+            Command::Access(AccessChange::AddAcl(Acl {
+                kind,
+                pattern: Pattern::Literal,
+                name: EVERY.into(),
+                user: EVERY.into(),
+                host: None,
+                operation: Operation::All,
+                permission: Permission::Deny,
+            }))
+        };
+        let deletion = Command::Access(AccessChange::Passwords {
+            user: "van".into(),
+            credentials: [(Mechanism::Sha256, None)].into(),
+        });
+        let copy_of = |command| {
+            let id = ProposalId { origin: BootId(1), number: of("van").number(1) };
+            let entry = format::encode(&Proposal { id, command });
+            Forwarded { term: Term(1), id, absent_through: LogIndex(0), entry }
+        };
+        for (command, spares_the_cluster) in [
+            (denial(Topic), true),
+            (denial(Group), true),
+            (removal(Some(Topic)), true),
+            (denial(Cluster), false),
+            (removal(Some(Cluster)), false),
+            (removal(None), false),
+            (deletion, false),
+        ] {
+            let revocation = Revocation::by(&command).unwrap();
+            assert!(revocation.bears_on(&copy_of(Command::DeleteTopic { name: "scans".into() })));
+            assert_eq!(revocation.bears_on(&copy_of(denial(Topic))), !spares_the_cluster);
+        }
     }
 }

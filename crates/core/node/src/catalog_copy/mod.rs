@@ -28,7 +28,7 @@ use weir_types::{
 use self::borrowing::Borrowing;
 use self::contact::Contact;
 use self::decoding::{Decoding, Ready};
-use self::guard::{Guard, UserTag};
+use self::guard::{Guard, Revocation};
 use self::proposals::{Proposals, Taken};
 use crate::archive_witness::ArchiveWitness;
 use crate::interface::job::BlockingJob;
@@ -305,7 +305,7 @@ impl CatalogCopy {
         };
         if is_welcome && let Ok(at) = self.replica.propose(entry) {
             self.taken.insert(at.index, id, self.catalog.changes(&command));
-            self.taken.revocations.extend(UserTag::revoked_by(&command).map(|it| (at.index, it)));
+            self.taken.revocations.extend(Revocation::by(&command).map(|it| (at.index, it)));
         }
     }
 

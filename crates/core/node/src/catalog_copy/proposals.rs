@@ -11,7 +11,7 @@ use bytes::Bytes;
 use weir_catalog::{Catalog, Command, Subject};
 use weir_types::{BootId, LogIndex, Moment, Position, format};
 
-use super::guard::{self, Guard, UserTag};
+use super::guard::{self, Guard, Revocation};
 use crate::Refusal;
 use crate::interface::message::Forwarded;
 use crate::interface::message::Proposal;
@@ -203,7 +203,7 @@ pub(crate) struct Taken {
     /// What those of them changed that change anything.
     changes: VecDeque<(LogIndex, Vec<Subject>)>,
     /// Whose rights those of them may take away.
-    pub(super) revocations: VecDeque<(LogIndex, UserTag)>,
+    pub(super) revocations: VecDeque<(LogIndex, Revocation)>,
     forgotten_through: LogIndex,
 }
 
@@ -227,8 +227,7 @@ impl Taken {
     pub fn has_revoked(&self, forwarded: &Forwarded) -> bool {
         let later = self.revocations.iter().rev();
         let mut later = later.take_while(|(at, _)| *at > forwarded.absent_through);
-        UserTag::of(forwarded.id)
-            .is_some_and(|user| later.any(|(_, it)| [user, UserTag::Everybody].contains(it)))
+        later.any(|(_, revocation)| revocation.bears_on(forwarded))
     }
 
     pub fn insert(&mut self, at: LogIndex, id: ProposalId, changes: Vec<Subject>) {

@@ -11,6 +11,7 @@ mod placement;
 mod producers;
 mod reading;
 mod restores;
+mod revocations;
 mod room;
 mod stale_catalog;
 mod survivor;

@@ -1,0 +1,43 @@
+//! Changes that take rights away, by a user who could lose its own, before cluster version 4.
+
+use weir_access::{Access, AccessChange, Filter, Gate, Requester, ResourceKind, Secret};
+use weir_catalog::{Catalog, Command, Founding};
+use weir_node::*;
+use weir_types::*;
+use weir_wal::MemoryDisk;
+
+use crate::broker::*;
+
+#[tokio::test(start_paused = true)]
+async fn many_revocations_on_topics_do_not_hold_each_other_up() {
+    remove_for_everybody(Some(ResourceKind::Topic)).await;
+}
+
+/// Each drops the copies of those behind it, since it may take their user's rights too.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the last took")] // A known issue.
+async fn nor_do_revocations_that_may_bear_on_the_cluster() {
+    remove_for_everybody(None).await;
+}
+
+async fn remove_for_everybody(kind: Option<ResourceKind>) {
+    const TOGETHER: usize = 32;
+    let (disk, version) = (MemoryDisk::new(1), ClusterVersion::THIRD);
+    let founding = Founding { cluster: ClusterId(1), brokers: 1, shards: 1, replicas: 1, version };
+    open(&disk, BootId(1)).0.write(&first_changes(ME, &Catalog::found(founding))).unwrap();
+    let mut broker = Broker::start(disk, BootId(2)).await;
+
+    let gate = Gate::new(Secret::new(&"s".repeat(32)).unwrap(), None, &[]);
+    let mut principal = gate.anonymous(&Access::default());
+    principal.is_super = true;
+    let by = Requester { principal, host: [127, 0, 0, 1].into() };
+    let seen = broker.view.as_ref().unwrap().catalog.version();
+    let removal = || {
+        let filter = Filter { kind, ..Filter::default() };
+        let command = Box::new(Command::Access(AccessChange::RemoveAcls(filter)));
+        Request::Catalog(Command::Requested { seen, command, by: Some(Box::new(by.clone())) })
+    };
+    (1..TOGETHER).for_each(|_| broker.tell(removal()));
+    let turns = broker.turns_to_answer(removal()).await;
+    assert!(turns <= 4 * TOGETHER, "the last took {turns} turns of 10 ms");
+}
