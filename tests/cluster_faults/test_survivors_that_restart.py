@@ -134,11 +134,6 @@ def test_nor_is_the_catalogs_if_a_lost_voter_returns_just_then(start_cluster):
     assert f"needs     --gone {lost.id},{best.id}," in dry_run, "the best survivor would be given up"
 
 
-@pytest.mark.xfail(
-    strict=False,  # On a busy machine the voter may return only when the survivor is already missed.
-    raises=pytest.RaisesExc(AssertionError, match="^the best survivor would be given up"),
-    reason="a silent broker counts as up for 1.5 s, so it seems to have been heard beside the voter that returns",
-)
 def test_nor_is_a_shards_if_it_has_only_just_fallen_silent(start_cluster):
     cluster = start_cluster(brokers=6, shards=2, settings=LOGS_ALONE)
     cluster.wait_in_sync()

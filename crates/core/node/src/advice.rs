@@ -126,19 +126,23 @@ impl View {
             // survivor is still up. That will do for the catalog, which has no records.
             let rests_on_the_flag =
                 log == LogId::Catalog && self.own.damage_heard == DamageHeard::Unknown;
-            // One that was not heard beside the whole copies that are up may have been the survivor
-            // while those were down.
+            // One that this broker never heard may have been the survivor before it started.
             let must_name_the_unheard =
                 log != LogId::Catalog || !(would_remember || rests_on_the_flag);
             let best = from.and_then(|it| copies.get(&it));
             let is_best_damaged = best.is_some_and(|it| it.standing == Standing::Incomplete);
+            // While a copy that is up was away, any voter may have been the survivor, and have more.
+            let kept_up = self.kept_up.get(&log);
+            let is_any_behind =
+                current.iter().chain(&unproven).any(|id| kept_up.is_none_or(|it| !it.contains(id)));
             // A voter that would restore the majority was down when the operator decided, and one
             // that was empty was not counted on. A damaged one restores none, and may have most.
             let is_given_up = |&broker: &BrokerId| {
                 let left = self.left_with.get(&(broker, log));
                 let was_empty = left.is_some_and(|it| it.last.is_none());
                 let may_be_best = left.map_or(must_name_the_unheard, |it| {
-                    it.standing == Standing::Incomplete && it.last > newest.and_then(|it| it.last)
+                    let has_more = it.last > newest.and_then(|it| it.last);
+                    is_any_behind || (it.standing == Standing::Incomplete && has_more)
                 });
                 let would_mend = !is_beyond_repair && !may_be_best;
                 lacks_one

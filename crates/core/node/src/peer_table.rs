@@ -6,13 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use weir_log::Standing;
 use weir_raft::Remains;
 use weir_types::{BrokerId, CatalogVersion, Incarnation, LogId, Moment, ShardId};
 
 use crate::interface::message::BrokerHeartbeat;
 use crate::links::{Breaks, Cuts, Links};
-use crate::{BrokerReport, BucketStanding, Health, Leader, LogReport};
+use crate::{BrokerReport, BucketStanding, Health, Holding, Leader, LogReport};
 
 pub(crate) const BROKER_HEARTBEAT_EVERY: Duration = Duration::from_millis(200);
 const DOWN_AFTER: Duration = Duration::from_millis(1500);
@@ -28,6 +27,8 @@ pub(crate) struct PeerTable {
     pub lingering: BTreeSet<BrokerId>,
     /// See [`View::left_with`](crate::View::left_with).
     pub left_with: BTreeMap<(BrokerId, LogId), Remains>,
+    /// See [`View::kept_up`](crate::View::kept_up).
+    pub kept_up: BTreeMap<LogId, BTreeSet<BrokerId>>,
     /// See [`View::hearsay`](crate::View::hearsay).
     pub hearsay: BTreeMap<LogId, Leader>,
     pub health: Health,
@@ -44,7 +45,7 @@ pub(crate) struct PeerTable {
 
 impl PeerTable {
     pub fn hear(&mut self, now: Moment, from: BrokerId, heartbeat: BrokerHeartbeat) {
-        self.forget_who_left_in_its_absence(from, &heartbeat.broker);
+        self.leave_the_absent_behind(from, &heartbeat.broker);
         self.last_heard.insert(from, now);
         self.awaited_by.insert(from, heartbeat.awaited);
         self.heard_by.insert(from, heartbeat.heard_leaders);
@@ -71,29 +72,22 @@ impl PeerTable {
                 // A script may be waiting for "nothing is unsealed" before it destroys the disks.
                 let headline = |r: &LogReport| (r.leader, r.term, r.unsealed_bytes == 0);
                 self.has_news |= headline(known) != headline(&report);
+                let in_sync = report.in_sync.iter().filter(|it| self.brokers.contains_key(it));
+                self.kept_up.entry(log).or_default().extend(in_sync);
                 *known = report;
             }
         }
     }
 
-    /// A replica that left while a whole one was away may be the survivor that an operator chose.
-    fn forget_who_left_in_its_absence(&mut self, from: BrokerId, report: &BrokerReport) {
-        let is_whole = |it: &Remains| it.standing != Standing::Incomplete;
-        let was_beside = |other: BrokerId, log| match self.brokers.get(&from) {
-            Some(known) => known.holdings.get(&log).is_some_and(|it| is_whole(&it.remains)),
-            None => {
-                self.left_with.get(&(from, log)).is_some_and(is_whole)
-                    && self.last_heard[&from] > self.last_heard[&other]
+    /// A voter that is heard while another is away may go on without it, or be left as the survivor.
+    fn leave_the_absent_behind(&mut self, from: BrokerId, report: &BrokerReport) {
+        for (log, Holding { remains, .. }) in &report.holdings {
+            if remains.last.is_some()
+                && remains.voters.contains(&from)
+                && let Some(voters) = self.kept_up.get_mut(log)
+            {
+                voters.retain(|voter| *voter == from || self.brokers.contains_key(voter));
             }
-        };
-        let missed = self.left_with.iter().filter(|&(&(other, log), left)| {
-            log != LogId::Catalog
-                && left.last.is_some()
-                && report.holdings.get(&log).is_some_and(|it| is_whole(&it.remains))
-                && !was_beside(other, log)
-        });
-        for key in Vec::from_iter(missed.map(|(&key, _)| key)) {
-            self.left_with.remove(&key);
         }
     }
 

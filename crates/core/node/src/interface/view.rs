@@ -45,9 +45,10 @@ pub struct View {
     /// before they have connected to another broker. A silent broker does not linger, because
     /// trying it would cost a client a timeout.
     pub lingering: BTreeSet<BrokerId>,
-    /// What each replica that is down had, when it was last heard. A shard's copy is left out once a
-    /// whole one has come up that was away when it left.
+    /// What each replica that is down had, when it was last heard.
     pub left_with: BTreeMap<(BrokerId, LogId), Remains>,
+    /// The voters that a leader has called in sync, unless another was since heard in their absence.
+    pub kept_up: BTreeMap<LogId, BTreeSet<BrokerId>>,
     /// The leaders that a peer hears, and this broker has not heard for seconds. They are only for
     /// directing clients, who may well reach them.
     pub hearsay: BTreeMap<LogId, Leader>,

@@ -52,6 +52,7 @@ impl Node {
             brokers: self.peer_table.brokers.clone(),
             lingering: self.peer_table.lingering.clone(),
             left_with: self.peer_table.left_with.clone(),
+            kept_up: self.peer_table.kept_up.clone(),
             hearsay: self.peer_table.hearsay.clone(),
             health: self.peer_table.health.clone(),
             time: self.clocks.agreed(self.can_compare_clocks()),

@@ -105,6 +105,7 @@ impl Fake {
                 brokers,
                 lingering: Default::default(),
                 left_with: Default::default(),
+                kept_up: Default::default(),
                 hearsay: Default::default(),
                 own: Default::default(),
             })),
