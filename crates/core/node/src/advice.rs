@@ -26,6 +26,10 @@ pub struct Advice {
     /// counted on that broker's copy, and has to name the brokers that are gone.
     #[serde(default)]
     pub may_miss_a_survivor: bool,
+    /// The best survivor may have what the bucket lacks. No other broker can know that an operator
+    /// has counted on it, so the advised command says who is lost, though it would do without.
+    #[serde(default)]
+    pub counts_on_a_survivor: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,7 +156,8 @@ impl View {
             };
             let may_miss_a_survivor = !bring_back.iter().all(is_given_up);
             let last_resort = Remedy::Revive { from };
-            Some(Advice { log, bring_back, last_resort, may_miss_a_survivor })
+            let counts_on_a_survivor = from.is_some_and(|it| self.may_outdo_the_bucket(it, log));
+            Some(Advice { log, bring_back, last_resort, may_miss_a_survivor, counts_on_a_survivor })
         } else if waits && current.len() <= voters.len() / 2 {
             Some(Advice::to_vouch(log, missing, unproven))
         } else if is_alone && !bring_back.is_empty() {
@@ -169,9 +174,19 @@ impl View {
         let holdings = self.brokers.values().flat_map(|report| report.holdings.values());
         let voters = BTreeSet::from_iter(holdings.flat_map(|it| &it.remains.voters).copied());
         let bring_back = self.missing_holders(LogId::Catalog, &voters);
-        let (last_resort, may_miss_a_survivor) =
-            (Remedy::Revive { from: None }, !bring_back.is_empty());
-        Some(Advice { log: LogId::Catalog, bring_back, last_resort, may_miss_a_survivor })
+        Some(Advice {
+            log: LogId::Catalog,
+            may_miss_a_survivor: !bring_back.is_empty(),
+            bring_back,
+            last_resort: Remedy::Revive { from: None },
+            counts_on_a_survivor: false,
+        })
+    }
+
+    fn may_outdo_the_bucket(&self, survivor: BrokerId, log: LogId) -> bool {
+        log != LogId::Catalog
+            || !self.catalog.is_archived()
+            || self.brokers[&survivor].catalog_version > self.catalog.version()
     }
 
     /// Of the brokers that are down, those that may have the log.
@@ -212,7 +227,18 @@ impl View {
 
 impl Advice {
     fn to_vouch(log: LogId, bring_back: Vec<BrokerId>, unproven: Vec<BrokerId>) -> Self {
-        Self { log, bring_back, last_resort: Remedy::Vouch(unproven), may_miss_a_survivor: false }
+        Self {
+            log,
+            bring_back,
+            last_resort: Remedy::Vouch(unproven),
+            may_miss_a_survivor: false,
+            counts_on_a_survivor: false,
+        }
+    }
+
+    /// Whether the advised command has [`Self::gone_flag`].
+    pub fn names_the_lost(&self) -> bool {
+        self.may_miss_a_survivor || (self.counts_on_a_survivor && !self.bring_back.is_empty())
     }
 
     /// The flag of `weir revive` that gives up every broker that is down and may have the log.
@@ -248,7 +274,7 @@ impl fmt::Display for Advice {
             ),
             Remedy::Revive { from } => {
                 let from = from.map_or("the bucket".into(), |id| format!("broker {id}'s copy"));
-                let which = match self.may_miss_a_survivor {
+                let which = match self.names_the_lost() {
                     true => format!("{which} {}", self.gone_flag()),
                     false => which,
                 };

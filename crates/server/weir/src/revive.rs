@@ -68,6 +68,14 @@ pub async fn run(args: Args) -> Result<()> {
             println!("  needs     {flag}, if each of these is gone for good");
         } else if args.is_in_earnest() {
             revive(&admin, &status, target, from).await?;
+        } else if let Some(advice) = target.advice(&status).filter(|it| it.names_the_lost())
+            && args.gone.is_empty()
+            && args.from.is_none()
+        {
+            let flag = advice.gone_flag();
+            println!(
+                "  add       {flag}, so that broker {from} is waited for if it goes down first"
+            );
         }
     }
     ensure!(

@@ -71,7 +71,13 @@ fn a_lost_shard_gets_advice_though_a_retired_broker_never_took_its_seed() {
     let last_resort = Remedy::Revive { from: None };
     assert_eq!(
         view.advice(),
-        [Advice { log, bring_back: Vec::new(), last_resort, may_miss_a_survivor: false }]
+        [Advice {
+            log,
+            bring_back: Vec::new(),
+            last_resort,
+            may_miss_a_survivor: false,
+            counts_on_a_survivor: false
+        }]
     );
 }
 
