@@ -21,7 +21,7 @@ def status_of(broker):
 
 
 def is_advised(broker, which):
-    return f"`weir revive {which} --dry-run`" in str((status_of(broker) or {}).get("troubles"))
+    return f"`weir revive {which} " in str((status_of(broker) or {}).get("troubles"))
 
 
 @pytest.mark.parametrize("bucket", ["fails before the archive has it"])

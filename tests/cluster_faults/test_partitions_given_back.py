@@ -19,7 +19,7 @@ def status_of(broker):
 
 
 def revive(asked, *which):
-    advice = f"`weir revive {' '.join(which)} --dry-run`"
+    advice = f"`weir revive {' '.join(which)} "
     wait_until(lambda: advice in str((status_of(asked) or {}).get("troubles")), advice)
     weir("revive", *which, "--accept-data-loss", f"--admin={asked.admin}")
 

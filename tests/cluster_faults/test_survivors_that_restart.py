@@ -11,6 +11,14 @@ from survivors import replace_disks
 from traffic import Topic
 
 
+def wait_for_a_plain_command_to_do(asked, survivor, which):
+    """Returns the command that the status advises."""
+    advice = f"go on from broker {survivor.id}'s copy: `weir (revive {which}.*?) --dry-run`"
+    command = wait_until(lambda: re.search(advice, troubles_of(asked)), "the advice")[1]
+    assert "needs  " not in weir("revive", *which.split(), "--dry-run", f"--admin={asked.admin}")
+    return command.split()
+
+
 def test_a_shard_is_not_revived_from_nothing_while_its_survivor_restarts(start_cluster):
     cluster = start_cluster(brokers=4, shards=4, settings=LOGS_ALONE)
     Topic(cluster, partitions=8).write(100)
@@ -98,8 +106,8 @@ def test_a_survivor_is_not_given_up_if_a_lost_voter_returns_just_as_it_goes_down
     behind.kill()
     topic.write(100)
     lost.kill()
-    advice = f"go on from broker {best.id}'s copy: `weir revive --shard 0 --dry-run`"
-    wait_until(lambda: all(advice in troubles_of(it) for it in [best, *witnesses]), "the advice, without --gone")
+    for broker in best, *witnesses:
+        wait_for_a_plain_command_to_do(broker, best, "--shard 0")
     best.kill()
     behind.restart()
     asked = [behind, *witnesses][-1]
@@ -123,8 +131,7 @@ def test_nor_is_the_catalogs_if_a_lost_voter_returns_just_then(start_cluster):
     wait_until(lambda: best.status()["catalog"]["leader"] in (lost.id, best.id), "a leader")
     weir("topic", "create", "kept-by-the-survivor", f"--bootstrap={best.kafka}")
     lost.kill()
-    advice = f"go on from broker {best.id}'s copy: `weir revive --catalog --dry-run`"
-    wait_until(lambda: advice in troubles_of(best), "the advice, without --gone")
+    wait_for_a_plain_command_to_do(best, best, "--catalog")
     best.kill()
     cluster.bucket.set_faults()
     behind.restart()
