@@ -6,6 +6,7 @@ import subprocess
 import pytest
 
 from cluster import WEIR, wait_until, weir
+from kits.late_commands import relays_between
 from kits.old_disks import LOGS_ALONE, troubles_of
 from survivors import replace_disks
 from traffic import Topic
@@ -117,12 +118,14 @@ def test_a_survivor_is_not_given_up_if_a_lost_voter_returns_just_as_it_goes_down
     assert f"needs     --gone {lost.id},{best.id}," in dry_run, "the best survivor would be given up"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="^the best survivor would be given up"),
-    reason="the voter that returns looks like a sole survivor that was started after the others were lost",
-)
-def test_nor_is_the_catalogs_if_a_lost_voter_returns_just_then(start_cluster):
+def advised_or_plain(reason):
+    gives_it_up = pytest.RaisesExc(AssertionError, match="^the best survivor would be given up")
+    plain = pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=gives_it_up, reason=reason))
+    return pytest.mark.parametrize("is_as_advised", [True, plain], ids=["as_advised", "plain"])
+
+
+@advised_or_plain("the voter that returns looks like a sole survivor that was started after the others were lost")
+def test_nor_is_the_catalogs_if_a_lost_voter_returns_just_then(start_cluster, is_as_advised):
     cluster = start_cluster(shards=1, settings=LOGS_ALONE)
     lost, best, behind = cluster.brokers
     cluster.wait_in_sync()
@@ -131,13 +134,14 @@ def test_nor_is_the_catalogs_if_a_lost_voter_returns_just_then(start_cluster):
     wait_until(lambda: best.status()["catalog"]["leader"] in (lost.id, best.id), "a leader")
     weir("topic", "create", "kept-by-the-survivor", f"--bootstrap={best.kafka}")
     lost.kill()
-    wait_for_a_plain_command_to_do(best, best, "--catalog")
+    advised = wait_for_a_plain_command_to_do(best, best, "--catalog")
     best.kill()
     cluster.bucket.set_faults()
     behind.restart()
     advice = f"catalog needs broker {lost.id}, {best.id}:[^`]*go on from broker {behind.id}'s copy"
     wait_until(lambda: re.search(advice, troubles_of(behind)), "it to be missed")
-    dry_run = weir("revive", "--catalog", "--dry-run", f"--admin={behind.admin}")
+    command = advised if is_as_advised else ["revive", "--catalog"]
+    dry_run = weir(*command, "--dry-run", f"--admin={behind.admin}")
     assert f"needs     --gone {lost.id},{best.id}," in dry_run, "the best survivor would be given up"
 
 
@@ -166,4 +170,23 @@ def test_nor_is_a_shards_if_it_has_only_just_fallen_silent(start_cluster):
         dry_run = weir("revive", f"--shard={id}", "--dry-run", f"--admin={asked.admin}")
     finally:
         best.resume()
+    assert "needs     --gone" in dry_run, "the best survivor would be given up"
+
+
+@advised_or_plain("to a voter that was cut off, the others look as if they were lost together")
+def test_nor_is_a_shards_at_a_voter_that_was_only_cut_off(start_cluster, ports, is_as_advised):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
+    with relays_between(cluster, ports) as network:
+        topic = Topic(cluster, partitions=1)
+        best, lost, behind = (cluster.brokers[id] for id in cluster.status()["shards"][0]["replicas"])
+        with network.cut(way for it in (best, lost) for way in [(it.id, behind.id), (behind.id, it.id)]):
+            topic.write(100)
+            lost.kill()
+            advised = wait_for_a_plain_command_to_do(best, best, "--shard 0")
+            assert f"add       {' '.join(advised[3:])}," in weir("revive", "--shard=0", "--dry-run", f"--admin={best.admin}")
+            best.kill()
+            advice = f"shard 0 needs broker [^`]*go on from broker {behind.id}'s copy"
+            wait_until(lambda: re.search(advice, troubles_of(behind)), "both to be missed")
+            command = advised if is_as_advised else ["revive", "--shard=0"]
+            dry_run = weir(*command, "--dry-run", f"--admin={behind.admin}")
     assert "needs     --gone" in dry_run, "the best survivor would be given up"
