@@ -34,3 +34,4 @@ if it is no whole voter of that log itself, and for a shard. The status's comman
 
 **Still open.** Before version 4, a plain `weir revive --catalog` at a broker that has restarted still gives that survivor up, as it would any lost voter. `test_nor_is_the_catalogs_before_version_4` is expected to fail.
 The refusal that a shard gets was tried. It also refuses a sole survivor that was started after the others were lost, whose disk is the same, and so broke the ordinary revival of a catalog at that version.
+[It was tried again](a-lost-voter-that-returned.md#still-open), with the same result. The command that the status advises is safe.

@@ -6,16 +6,51 @@ The same command then chose that copy, with a warning, and without waiting or as
 **Cause.** [A voter that would restore the majority](a-survivor-that-restarted.md) need not be named, since nobody revives a log while it is up. But it would restore one only with the voters that are up now.
 Those may have been down when the operator decided.
 
-**Fix.** A shard's voter must be named unless the broker that is asked has heard it beside every whole copy that is up. So when a whole copy comes up, a broker forgets what those had that left in its absence.
-For shards this takes the place of [the note of a damaged survivor](a-damaged-survivor-that-restarted.md).
+**First fix.** A shard's voter had to be named unless the broker that was asked had heard it beside every whole copy that was up. For shards this took the place of [the note of a damaged survivor](a-damaged-survivor-that-restarted.md).
+But a silent broker counts as up for 1.5 s, so one that had just lost power seemed to have been beside the voter that returned. The plain command then lost all of 100 acknowledged records.
+Nor does it help to have been up together, if the survivor goes before the other has caught up.
 
-**Test.** `test_a_survivor_is_not_given_up_if_a_lost_voter_returns_just_as_it_goes_down`, at the voter that returns and at a broker without a replica.
+**Fix.** There are two parts.
 
-**Cost.** `weir revive --shard` needs `--gone` if the survivor, or the broker that is asked, was started after the others were lost. The status's command has the flag then. Nothing that brokers store or send changes.
+- A voter that was heard leaving must be named, unless a leader has called every whole copy that is up in sync since that copy was last away. Such a copy has what any earlier survivor had committed,
+  and beside it no whole voter can have been a sole survivor since. This holds for the catalog too. A shard's voter that was never heard must be named in any case.
+- The advised command names the lost in `--gone` whenever its survivor may have more than the bucket: always for a shard, and for the catalog while a change is not archived. A dry run without the flag says to add it.
+  That command never gives up a broker that it does not name, whoever is asked, and however late. The plain one is still taken there.
 
-**Still open.** A plain `weir revive --catalog` gives up its survivor in this way, and with it the changes that were not archived. `test_nor_is_the_catalogs_if_a_lost_voter_returns_just_then` is expected to fail.
-The voter that returns looks just like a sole survivor that was started after the others were lost. To refuse both would cure it. That [was tried](a-damaged-survivor-that-restarted.md), and broke the ordinary revival of a catalog, whose command would have to change.
+**Tests.** `test_a_survivor_is_not_given_up_if_a_lost_voter_returns_just_as_it_goes_down`, `test_nor_is_a_shards_if_it_has_only_just_fallen_silent`, and
+`a_survivor_is_not_given_up_for_a_voter_that_was_up_beside_it_but_had_not_caught_up`. For the advice, the `as_advised` cases of the first two tests under "Still open".
 
-A shard's survivor is still given up if it falls silent, with its sockets open, less than 1.5 s before the voter returns. It counts as up for that long, so a broker that hears both takes them to have been up together.
-With the third voter's disk replaced, the plain command then lost all of 100 acknowledged records. `test_nor_is_a_shards_if_it_has_only_just_fallen_silent` is expected to fail.
-No cure has been tried. One would be to note when each whole copy came up, and to forget a replica that is missed if it was last heard before that.
+**Cost.** `weir revive --shard` needs `--gone` if the survivor has not caught up since it was last away, or the broker that is asked was started after the others were lost. So does `--catalog` in the first case, at a broker that heard the others leave.
+The advice in the status has one more field, `counts_on_a_survivor`. Nothing that brokers store or send each other changes.
+
+## Why a shard's sole survivor that starts late is refused
+
+The plain command used to work there, and `test_a_user_who_is_deleted_after_a_revival_loses_its_connections` used it. It cannot work again and keep every survivor. Take voters A, B and C, where C is killed and the bucket goes down.
+
+| | ordinary | loses records |
+|---|---|---|
+| 1 | | A and B acknowledge records. |
+| 2 | A and B are lost. | A is lost. The operator reads that B survives, and then B restarts. |
+| 3 | The bucket and C come back, and C is given the plain command. | The same. |
+
+C's disk, its copy of the catalog, the bucket and all that C hears are the same in both. A and B could leave word only in the bucket, and must acknowledge records while that is down.
+So C does the same in both, and it refuses. The refusal gives the flag with which the ordinary revival goes through.
+
+## Still open
+
+A plain command, where the advice had `--gone`, can still give up the survivor. Each of these is expected to fail.
+
+| test | the history | looks just like |
+|---|---|---|
+| `test_nor_is_a_shards_at_a_voter_that_was_only_cut_off[plain]` | C is cut off instead of killed, and is asked without having restarted. | A and B were lost together, with C in sync: the most ordinary revival. |
+| `test_nor_is_the_catalogs_if_a_lost_voter_returns_just_then[plain]` | The one above, with changes to the catalog for records. | The ordinary one above. |
+| `test_nor_is_the_catalogs_before_version_4` | [B is damaged, and C forgets that in a restart.](a-damaged-survivor-that-restarted.md) | The same. |
+
+Only the operator knows which it is, so only the command can say. The one cure left is to refuse both, and that was built in two forms. They were run against the reproductions of earlier bugs, which give the documented command, of which 42 passed.
+
+- A voter of the catalog that was never heard must be named, as a shard's must. That cured both of the catalog's tests, and broke 6 reproductions, in which a voter that was away revives the catalog alone.
+- Every broker that is down must be named. That includes the first, and broke 11 more.
+
+Neither was kept, since the documented command has to go on working for an ordinary revival. The catalog differs from a shard in that it gives up no record, and P1 already allows it to lack what was not archived.
+
+To have only those voters named that fell silent was not built. It would refuse the revival after any loss of power, and a firewall that resets connections looks like two processes that ended.
