@@ -46,7 +46,7 @@ A plain command, where the advice had `--gone`, can still give up the survivor. 
 | `test_nor_is_the_catalogs_if_a_lost_voter_returns_just_then[plain]` | The one above, with changes to the catalog for records. | The ordinary one above. |
 | `test_nor_is_the_catalogs_before_version_4` | [B is damaged, and C forgets that in a restart.](a-damaged-survivor-that-restarted.md) | The same. |
 
-Only the operator knows which it is, so only the command can say. The one cure left is to refuse both, and that was built in two forms. They were run against the reproductions of earlier bugs, which give the documented command, of which 42 passed.
+Where the two look alike, only the command can say which it is. The cure is then to refuse both, and that was built in two forms. They were run against the reproductions of earlier bugs, which give the documented command, of which 42 passed.
 
 - A voter of the catalog that was never heard must be named, as a shard's must. That cured both of the catalog's tests, and broke 6 reproductions, in which a voter that was away revives the catalog alone.
 - Every broker that is down must be named. That includes the first, and broke 11 more.
