@@ -313,7 +313,7 @@ impl Shard {
         self.ledger.evicted_rows
     }
 
-    /// The next step toward holding at most so many of each kind of row.
+    /// The next step toward holding at most so many known producers, and twice as many rows in all.
     pub fn plan_eviction(&self, most: usize) -> Vec<(PartitionId, Rows)> {
         self.ledger.plan_eviction(most)
     }

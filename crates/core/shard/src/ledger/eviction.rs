@@ -22,6 +22,7 @@ pub(crate) const NO_LIMIT: usize = u32::MAX as usize;
 /// A count of rows about producers. A producer has them in each partition that it writes to.
 ///
 /// The two kinds are bounded apart, or a change of leader would evict the producers that are retrying.
+/// Temporary ones may also take the room that known ones leave.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Rows {
     /// Each has a producer's last five batches.
@@ -32,8 +33,10 @@ pub struct Rows {
 
 /// The partitions that are to evict next, and what each may keep. `held` is sorted by partition.
 pub(super) fn plan(held: &[(PartitionId, Rows)], most: usize) -> Vec<(PartitionId, Rows)> {
-    let [known, temporary] = [|rows: Rows| rows.known, |rows: Rows| rows.temporary]
-        .map(|count| shares(held, count, most));
+    // After a disaster every row is temporary, and each producer adds a gap as it comes back.
+    let unused = most.saturating_sub(held.iter().map(|(_, rows)| rows.known).sum());
+    let known = shares(held, |rows| rows.known, most);
+    let temporary = shares(held, |rows| rows.temporary, most.saturating_add(unused));
     let kept = known.into_iter().zip(temporary).map(|(known, temporary)| Rows { known, temporary });
     let mut over: Vec<_> = held.iter().zip(kept).filter(|((_, has), kept)| has != kept).collect();
     over.sort_by_key(|((_, has), kept)| Reverse(has.total() - kept.total()));
@@ -79,6 +82,11 @@ fn level(counts: &[usize], most: usize) -> Vec<usize> {
 }
 
 impl Rows {
+    /// The lowest bound that they are within.
+    pub fn least_bound(self) -> usize {
+        self.known.max(self.total().div_ceil(2))
+    }
+
     fn total(self) -> usize {
         self.known + self.temporary
     }

@@ -207,7 +207,6 @@ fn a_long_range_does_not_make_a_batch_at_its_end_too_old_to_be_retried() {
 
 /// The shard never knows more producers than its bound of 16.
 #[test]
-#[should_panic(expected = "stored twice")] // A known issue.
 fn a_retry_after_a_disaster_is_stored_once_though_the_other_producers_come_back_first() {
     let mut ledger = with_scans();
     assert!((7..=18).all(|producer| takes(&mut ledger, producer, 0)));

@@ -35,8 +35,7 @@ impl Eviction {
         let quota = replica.smallest_wanted_quota();
         let room = quota / QUOTA_PER_PRODUCER;
         let most = (producers_within(quota) as usize).min(turn.config.max_producers);
-        let rows = shard.producer_rows();
-        let rows = rows.known.max(rows.temporary);
+        let rows = shard.producer_rows().least_bound();
         if rows <= most {
             self.tolerated = 0;
         } else if rows > self.tolerated && !self.is_proposed && replica.takes_proposals() {

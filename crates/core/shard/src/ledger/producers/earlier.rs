@@ -96,12 +96,17 @@ impl EarlierLeaders {
         self.0.iter().map(|change| change.before.len()).sum()
     }
 
-    pub fn keep_only(&mut self, most: usize) {
+    /// Returns the rows that gave way.
+    pub fn keep_only(&mut self, most: usize) -> Self {
         let ages = self.0.iter().flat_map(|it| it.before.iter().map(|(&id, row)| (row.base, id)));
-        let Some(age) = newest_to_evict(ages, self.len(), most) else { return };
-        for change in &mut self.0 {
+        let Some(age) = newest_to_evict(ages, self.len(), most) else { return Self::default() };
+        let split = |change: &mut Snapshot| {
+            let mut oldest = change.clone();
+            retain(&mut oldest.before, |id, row| (row.base, id) <= age);
             retain(&mut change.before, |id, row| (row.base, id) > age);
-        }
+            oldest
+        };
+        Self(self.0.iter_mut().map(split).collect())
     }
 
     pub fn expire(&mut self, now: Uptime) {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use weir_types::{Offset, ProducerId, Sequence};
 
 use super::Uptime;
-use super::earlier::Snapshot;
+use super::earlier::{EarlierLeaders, Snapshot};
 use super::producer::{Content, FirstCopy, Producer};
 
 /// A generation takes rows for so many seconds, or until it has its part of all that are allowed.
@@ -35,6 +35,15 @@ impl Evicted {
             Arc::make_mut(&mut newest.before).extend(rows);
             self.0.push(newest);
         }
+        self.keep_only(most);
+    }
+
+    /// Takes rows that gave way among those of earlier leaders. They join no generation, which may have
+    /// other batches of the same producers.
+    pub fn add_earlier(&mut self, mut rows: EarlierLeaders, most: usize) {
+        // A generation goes whole, so one that is too large would leave nothing.
+        rows.keep_only(most);
+        self.0.extend(rows.0.into_iter().filter(|it| !it.before.is_empty()));
         self.keep_only(most);
     }
 

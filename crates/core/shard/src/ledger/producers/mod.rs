@@ -303,7 +303,8 @@ impl Producers {
     }
 
     /// Of the known producers that must go, those that may yet retry are set aside for that:
-    /// up to `evicted_per_known` for each that may stay.
+    /// up to `evicted_per_known` for each that may stay. So are the rows of earlier leaders, since
+    /// after a disaster nothing else tells a retry from a new batch.
     pub fn evict(&mut self, most: Rows, evicted_per_known: u8, now: Uptime) {
         if let Some(age) = self.newest_to_evict(most.known) {
             let may_retry = self.known.iter().filter(|&(&id, producer)| {
@@ -312,7 +313,13 @@ impl Producers {
             let rows = may_retry.map(|(&id, producer)| (id, producer.clone())).collect();
             self.evicted.add(rows, now, most.known * usize::from(evicted_per_known));
         }
-        self.keep_only(most);
+        let earlier = self.keep_only(most);
+        if evicted_per_known > 0 {
+            // A shard can have twice as many temporary rows as known ones. A small share of them
+            // takes away no room that is in use.
+            let room = most.temporary.saturating_mul(evicted_per_known.into()).div_ceil(2);
+            self.evicted.add_earlier(earlier, room.max(self.evicted.len()));
+        }
     }
 
     fn newest_to_evict(&self, most: usize) -> Option<Age> {
@@ -320,11 +327,12 @@ impl Producers {
         newest_to_evict(ages, self.known.len(), most)
     }
 
-    pub fn keep_only(&mut self, most: Rows) {
+    /// Returns the rows of earlier leaders that gave way.
+    pub fn keep_only(&mut self, most: Rows) -> EarlierLeaders {
         if let Some(age) = self.newest_to_evict(most.known) {
             retain(&mut self.known, |id, producer| (producer.base, id) > age);
         }
         self.gaps.keep_only(most.temporary);
-        self.earlier.keep_only(most.temporary - self.gaps.len());
+        self.earlier.keep_only(most.temporary - self.gaps.len())
     }
 }

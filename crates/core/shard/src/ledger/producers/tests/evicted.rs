@@ -42,3 +42,15 @@ fn an_evicted_row_lasts_for_as_long_as_retries_do_and_follows_its_batch_past_a_h
     partition.wait(RETRIES_LAST);
     assert!(partition.producers.evicted.0.is_empty());
 }
+
+#[test]
+fn rows_of_earlier_leaders_that_give_way_take_no_more_room_and_the_newest_stay() {
+    let mut partition = Partition::default();
+    partition.is_flooded_by(110);
+    partition.write(0..1);
+    partition.is_flooded_by(5);
+    partition.producers.records_lost(partition.end + UNSEALED_OFFSET_LIMIT);
+    partition.producers.evict(Rows { known: 120, temporary: 4 }, 5, partition.now);
+    assert_eq!((partition.producers.earlier.len(), partition.producers.evicted.len()), (4, 10));
+    assert_eq!(partition.send(0, 1), duplicate(Offset(110)));
+}
