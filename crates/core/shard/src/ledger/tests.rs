@@ -205,15 +205,37 @@ fn a_long_range_does_not_make_a_batch_at_its_end_too_old_to_be_retried() {
     assert_eq!(duplicate_of(&mut target, 5), Some(Offset(5)));
 }
 
-/// The shard never knows more producers than its bound of 16.
+/// The shard never knows more producers than its bound of 16. A small log sets no rows aside.
 #[test]
 fn a_retry_after_a_disaster_is_stored_once_though_the_other_producers_come_back_first() {
-    let mut ledger = with_scans();
-    assert!((7..=18).all(|producer| takes(&mut ledger, producer, 0)));
-    ledger.skip_a_hole([(SCANS, Offset(12))].into_iter());
-    assert!((8..=18).all(|producer| !takes(&mut ledger, producer, 1)));
-    assert_eq!(duplicate_of(&mut ledger, 0), Some(Offset(0)));
+    for (last, evicted_per_known) in [(18, 5), (18, 0), (22, 0)] {
+        let mut ledger = with_scans();
+        assert!((7..=last).all(|producer| takes(&mut ledger, producer, 0)));
+        ledger.skip_a_hole([(SCANS, Offset(last - 6))].into_iter());
+        for is_let_in in [false, false, true] {
+            assert!((8..=last).all(|producer| takes(&mut ledger, producer, 1) == is_let_in));
+            ledger.evict_producers(&ledger.plan_eviction(16), evicted_per_known);
+            assert_eq!(duplicate_of(&mut ledger, 0), Some(Offset(0)), "it is stored twice");
+        }
+    }
+}
 
-    ledger.evict_producers(&ledger.plan_eviction(16), 5);
-    assert!(!takes(&mut ledger, 7, 0), "it is stored twice");
+/// Its rows of an earlier leader and the gaps are more than it may hold.
+#[test]
+fn so_it_is_if_the_leader_had_lately_changed_and_its_row_gives_way() {
+    for (saved_from, base) in [(31, Offset(0)), (0, Offset(UNSEALED_OFFSET_LIMIT))] {
+        let mut ledger = with_scans();
+        assert!((7..=22).all(|producer| takes(&mut ledger, producer, 0)));
+        ledger.leader_changed();
+        assert!((8..=22).all(|producer| takes(&mut ledger, producer, 1)));
+        ledger.skip_a_hole([(SCANS, Offset(saved_from))].into_iter());
+        assert!((8..=22).all(|producer| !takes(&mut ledger, producer, 2)));
+
+        let (plan, mut before_version_4) = (ledger.plan_eviction(16), ledger.clone());
+        before_version_4.evict_producers(&plan, 0);
+        assert_eq!(before_version_4.evicted_rows, 0);
+        ledger.evict_producers(&plan, 5);
+        assert_eq!(ledger.producer_rows, Rows { known: 0, temporary: 30 });
+        assert_eq!(duplicate_of(&mut read_back(&ledger), 0), Some(base), "it is stored twice");
+    }
 }
