@@ -111,6 +111,8 @@ async fn a_partition_of_a_wide_topic_keeps_its_only_producer() {
 #[tokio::test]
 async fn an_unknown_producer_of_a_wide_topic_gets_in_while_others_flood_the_shard() {
     let (mut broker, parcels) = with_a_wide_topic().await;
+    // The gaps would otherwise have the room of the known producers too.
+    arrive(&mut broker, 20_000..30_000).await;
     let mut answer = offer(&mut broker, 7, parcels.iter().map(|&it| (0, it))).await;
     for crowd in 1..=2 {
         let strangers = (crowd * 6_000..(crowd + 1) * 6_000).map(|id| (id, SCANS));
