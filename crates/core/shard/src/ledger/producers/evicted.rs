@@ -19,7 +19,7 @@ use super::producer::{Content, FirstCopy, Producer};
 const GENERATION_LASTS: u32 = 60;
 const PARTS: usize = 12;
 
-/// Oldest first.
+/// In the order in which they give way.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Evicted(pub Vec<Snapshot>);
 
@@ -38,13 +38,12 @@ impl Evicted {
         self.keep_only(most);
     }
 
-    /// Takes rows that gave way among those of earlier leaders. They join no generation, which may have
+    /// Takes rows that gave way among those of earlier leaders. They get only the room that is free, and are
+    /// the first to go, so they cost no evicted producer its row. They join no generation, which may have
     /// other batches of the same producers.
     pub fn add_earlier(&mut self, mut rows: EarlierLeaders, most: usize) {
-        // A generation goes whole, so one that is too large would leave nothing.
-        rows.keep_only(most);
-        self.0.extend(rows.0.into_iter().filter(|it| !it.before.is_empty()));
-        self.keep_only(most);
+        rows.keep_only(most.saturating_sub(self.len()));
+        self.0.splice(..0, rows.0.into_iter().filter(|it| !it.before.is_empty()));
     }
 
     pub fn find(&self, batch: Sequence, content: Content) -> Option<FirstCopy> {

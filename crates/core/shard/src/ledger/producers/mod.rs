@@ -315,10 +315,9 @@ impl Producers {
         }
         let earlier = self.keep_only(most);
         if evicted_per_known > 0 {
-            // A shard can have twice as many temporary rows as known ones. A small share of them
-            // takes away no room that is in use.
+            // A shard can have twice as many temporary rows as known ones.
             let room = most.temporary.saturating_mul(evicted_per_known.into()).div_ceil(2);
-            self.evicted.add_earlier(earlier, room.max(self.evicted.len()));
+            self.evicted.add_earlier(earlier, room);
         }
     }
 

@@ -54,3 +54,19 @@ fn rows_of_earlier_leaders_that_give_way_take_no_more_room_and_the_newest_stay()
     assert_eq!((partition.producers.earlier.len(), partition.producers.evicted.len()), (4, 10));
     assert_eq!(partition.send(0, 1), duplicate(Offset(110)));
 }
+
+/// Its producer is still known, so the retry of such a row's batch could at worst be refused.
+#[test]
+fn a_row_of_an_earlier_leader_pushes_out_none_that_was_evicted() {
+    let mut partition = Partition::default();
+    partition.write(0..1);
+    partition.is_flooded_by(700);
+    partition.id = 5000;
+    for sequence in 0..20 {
+        partition.producers.leader_changed(partition.end);
+        partition.write(sequence..sequence + 1);
+        partition.producers.evict(Rows { known: 200, temporary: 2 }, 5, partition.now);
+    }
+    partition.id = 0;
+    assert_eq!(partition.send(0, 1), duplicate(Offset(0)));
+}
