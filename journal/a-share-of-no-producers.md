@@ -25,11 +25,18 @@ Each partition could know two producers and set ten rows aside. In all thirteen,
 
 `a_retry_is_stored_once_however_many_producers_came_since_its_batch` is expected to fail.
 
-## After a disaster, half the bound is enough
+## After a disaster, half the bound was enough
 
-Every row becomes one of an earlier leader, and each producer that comes back adds a gap until it is let in. Both kinds share one bound, the gaps come first, and the rows that give way are not set aside.
-So a shard that never exceeded its bound can forget a batch that was kept, and store its retry. That same run stored thirteen more batches twice, all sent in the three seconds before its disaster. The row of each was dropped from those of earlier leaders, 11 to 13 s later.
+**Cause.** Every row becomes one of an earlier leader, and each producer that comes back adds a gap until it is let in. Both kinds shared one bound, the gaps came first, and the rows that gave way were not set aside.
+So a shard that never exceeded its bound could forget a batch that was kept, and store its retry. That same run stored thirteen more batches twice, all sent in the three seconds before its disaster. The row of each was dropped from those of earlier leaders, 11 to 13 s later.
 
-**This is still open, and no cure has been tried.** Setting those rows aside like evicted ones should move the limit, but changes how a log is applied. So would a bound of their own for the gaps.
+**Fix.** Temporary rows may take the room that known ones leave. A producer that comes back has a gap or is known, and never both, so a whole bound of them fits beside their old rows.
+The leader puts the numbers in the log, so that holds at every version and in any log. Rows of earlier leaders that still give way are set aside like evicted ones, and keep their place beyond a revival's hole.
 
-`a_retry_after_a_disaster_is_stored_once_though_the_other_producers_come_back_first` is expected to fail.
+**Tests.** `a_retry_after_a_disaster_is_stored_once_though_the_other_producers_come_back_first`, `so_it_is_if_the_leader_had_lately_changed_and_its_row_gives_way` and `rows_of_earlier_leaders_that_give_way_take_no_more_room_and_the_newest_stay`.
+
+**Cost.** To set them aside changes how an eviction is applied, so it needs cluster version 4. No format changes. Known and temporary rows together are still at most twice the bound.
+The rows that are set aside push out the oldest that were, and each such eviction adds generations, in which an unknown producer's batch is looked for.
+
+**Still open.** A small log sets nothing aside, nor does any before version 4. If its leader changed within ten minutes before the disaster, a producer can have three rows, and there is room for two.
+That is the limit above, reached sooner. `a_retry_after_a_change_of_leader_and_a_disaster_is_stored_once_in_a_small_log` is expected to fail.

@@ -220,22 +220,30 @@ fn a_retry_after_a_disaster_is_stored_once_though_the_other_producers_come_back_
     }
 }
 
-/// Its rows of an earlier leader and the gaps are more than it may hold.
+/// Its rows of an earlier leader and the gaps are more than it may hold, so the oldest give way.
+fn evicted_after_a_change_of_leader_and_a_disaster(saved_from: u64, per_known: u8) -> Ledger {
+    let mut ledger = with_scans();
+    assert!((7..=22).all(|producer| takes(&mut ledger, producer, 0)));
+    ledger.leader_changed();
+    assert!((8..=22).all(|producer| takes(&mut ledger, producer, 1)));
+    ledger.skip_a_hole([(SCANS, Offset(saved_from))].into_iter());
+    assert!((8..=22).all(|producer| !takes(&mut ledger, producer, 2)));
+    ledger.evict_producers(&ledger.plan_eviction(16), per_known);
+    read_back(&ledger)
+}
+
 #[test]
 fn so_it_is_if_the_leader_had_lately_changed_and_its_row_gives_way() {
     for (saved_from, base) in [(31, Offset(0)), (0, Offset(UNSEALED_OFFSET_LIMIT))] {
-        let mut ledger = with_scans();
-        assert!((7..=22).all(|producer| takes(&mut ledger, producer, 0)));
-        ledger.leader_changed();
-        assert!((8..=22).all(|producer| takes(&mut ledger, producer, 1)));
-        ledger.skip_a_hole([(SCANS, Offset(saved_from))].into_iter());
-        assert!((8..=22).all(|producer| !takes(&mut ledger, producer, 2)));
-
-        let (plan, mut before_version_4) = (ledger.plan_eviction(16), ledger.clone());
-        before_version_4.evict_producers(&plan, 0);
-        assert_eq!(before_version_4.evicted_rows, 0);
-        ledger.evict_producers(&plan, 5);
+        let mut ledger = evicted_after_a_change_of_leader_and_a_disaster(saved_from, 5);
+        assert_eq!(duplicate_of(&mut ledger, 0), Some(base), "it is stored twice");
         assert_eq!(ledger.producer_rows, Rows { known: 0, temporary: 30 });
-        assert_eq!(duplicate_of(&mut read_back(&ledger), 0), Some(base), "it is stored twice");
     }
+}
+
+#[test]
+#[should_panic(expected = "stored twice")] // A known issue.
+fn a_retry_after_a_change_of_leader_and_a_disaster_is_stored_once_in_a_small_log() {
+    let mut ledger = evicted_after_a_change_of_leader_and_a_disaster(31, 0);
+    assert!(!takes(&mut ledger, 7, 0), "it is stored twice");
 }
