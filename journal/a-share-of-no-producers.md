@@ -18,12 +18,24 @@ Its checkpoints grow with them, so a log needs some hundreds of bytes more for e
 ## A retry can outlast any share
 
 A partition sets aside five evicted rows for each that it may know, and none in a small log. Beyond that a retry is stored twice, and [bounded memory can only choose between that and refusing newcomers](forgotten-producers.md#why-an-eviction-can-still-duplicate).
-No such refusal has been tried.
 
 That seed was run again with a build that noted each row that an eviction dropped. Before its revival thirteen batches were stored twice, twelve of them sent in the three seconds before a one-way cut and a loss of power.
 Each partition could know two producers and set ten rows aside. In all thirteen, the row that ended with the batch was pushed out of those ten, 5 to 16 s after it was sent.
 
 `a_retry_is_stored_once_however_many_producers_came_since_its_batch` is expected to fail.
+
+**Two refusals were built, and both failed.** A partition noted the highest id and the newest record's time among the rows that it forgot, and for ten minutes refused retriably what might be a retry of those.
+Each passed that test, and each stopped producers that had had an answer to every batch.
+
+| it refused an unknown producer's batch | how that failed |
+|---|---|
+| if its id was no higher | Java's sends expired after 120 s, in `test_a_producer_carries_on_after_it_was_evicted`. |
+| if its records were also no newer | An evicted producer with old records was still refused at its fiftieth attempt. `test_a_fleet_that_is_many_times_the_bound_carries_on`, which takes 11 s, had not ended after 150. |
+
+**No refusal can keep P3.** That promises an evicted producer which has had every answer that its next batch is taken after a retry or two, and P8 that this goes on without the bucket.
+Let many producers each store batch 0, and some of them batch 1 too, whose answers are lost. Let all that be sealed and truncated, and the bucket go down.
+There are more such sets of producers than a bounded broker has states, so two of them leave the same state, and some producer is in only one. It now sends batch 1, three times.
+In one history that must be stored, and in the other it must not. To refuse in both breaks that promise, and so does making newcomers wait for room, since an evicted producer is a newcomer.
 
 ## After a disaster, half the bound was enough
 

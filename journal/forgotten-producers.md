@@ -67,7 +67,7 @@ ever missing when the second arrived. Now they lose requests too, and most often
 ## Why an eviction can still duplicate
 
 A retry is the same bytes as a first attempt. Only a memory of the first tells them apart, and a client may retry for minutes. So a shard that meets more new pairs in that time than it
-can remember must either make some producers wait, or take some retries for new. All of these were only reasoned about.
+can remember must either make some producers wait, or take some retries for new. These were reasoned about, and [two refusals have since been built](a-share-of-no-producers.md#a-retry-can-outlast-any-share).
 
 | option | verdict |
 |---|---|
