@@ -37,3 +37,14 @@ It keeps the latest 500,000 pairs of producer and partition, or as many as the d
 **Cost.** The restore takes longer, after its claim. With a donor that is a seal or two old, it reads those ranges. With none, it reads ten minutes of the shard, 32 extents at a time, and inflates the idempotent batches on one thread.
 From a local bucket, 327 MB that inflated to 1 GB took 1.9 s. So at 300 MB/s on nine shards, by reckoning, each such shard adds 20 GB and two minutes or more.
 As many extents as that, 36,000 of 444 partitions, took 126 s from a bucket whose median latency was 30 ms. Shards are read in turn, so nine without any checkpoint take about twenty minutes. No format changes.
+
+## A batch that lies beyond what is recalled
+
+**How it shows.** A van sends a record that is dated an hour ago, and never hears the answer. Seventy more ranges are sealed, and a copy with no checkpoint is restored. The van's retry is stored twice.
+`test_a_retry_is_stored_once_however_far_back_its_batch_lies_in_a_copy_with_no_checkpoint` is expected to fail.
+
+**Cause.** The index dates an extent only by its records, so that batch seems too old to be retried. The bounds of 1,024 ranges and of 500,000 pairs do the same to records of any date.
+
+**Still open.** A restore that reads every range was built. It passes that test, and fails `with_no_checkpoint_it_reads_the_last_ten_minutes_but_not_all_history`.
+At two minutes for each ten of a shard, ninety days would keep the cluster down for eighteen days a shard. Always to read 1,024 ranges would only move the limit, at about half an hour for each busy shard.
+Nor can the retry be refused: to a shard that has not read its batch it looks like that of a lost one, which must be stored.
