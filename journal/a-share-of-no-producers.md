@@ -45,6 +45,8 @@ So a shard that never exceeded its bound could forget a batch that was kept, and
 **Fix.** Temporary rows may take the room that known ones leave. A producer that comes back has a gap or is known, and never both, so a whole bound of them fits beside their old rows.
 The leader puts the numbers in the log, so that holds at every version and in any log. Rows of earlier leaders that still give way are set aside like evicted ones, and keep their place beyond a revival's hole.
 
+With it that seed stored no batch twice across a disaster. It stored three twice before any hole, which is the limit above.
+
 **Tests.** `a_retry_after_a_disaster_is_stored_once_though_the_other_producers_come_back_first`, `so_it_is_if_the_leader_had_lately_changed_and_its_row_gives_way` and `rows_of_earlier_leaders_that_give_way_take_no_more_room_and_the_newest_stay`.
 
 **Cost.** To set them aside changes how an eviction is applied, so it needs cluster version 4. No format changes. Known and temporary rows together are still at most twice the bound.
