@@ -43,14 +43,16 @@ In one history that must be stored, and in the other it must not. To refuse in b
 So a shard that never exceeded its bound could forget a batch that was kept, and store its retry. That same run stored thirteen more batches twice, all sent in the three seconds before its disaster. The row of each was dropped from those of earlier leaders, 11 to 13 s later.
 
 **Fix.** Temporary rows may take the room that known ones leave. A producer that comes back has a gap or is known, and never both, so a whole bound of them fits beside their old rows.
-The leader puts the numbers in the log, so that holds at every version and in any log. Rows of earlier leaders that still give way are set aside like evicted ones, and keep their place beyond a revival's hole.
+The leader puts the numbers in the log, so that holds at every version and in any log. Rows of earlier leaders that still give way are set aside in the room that evicted ones leave, and keep their place beyond a revival's hole.
+
+At first they pushed out the oldest evicted rows, a whole generation at a time. So a few changes of leader in a crowded shard stored retries twice that had been known before. They are now the first to go.
 
 With it that seed stored no batch twice across a disaster. It stored three twice before any hole, which is the limit above.
 
-**Tests.** `a_retry_after_a_disaster_is_stored_once_though_the_other_producers_come_back_first`, `so_it_is_if_the_leader_had_lately_changed_and_its_row_gives_way` and `rows_of_earlier_leaders_that_give_way_take_no_more_room_and_the_newest_stay`.
+**Tests.** `a_retry_after_a_disaster_is_stored_once_though_the_other_producers_come_back_first`, `so_it_is_if_the_leader_had_lately_changed_and_its_row_gives_way`, `rows_of_earlier_leaders_that_give_way_take_no_more_room_and_the_newest_stay` and `a_row_of_an_earlier_leader_pushes_out_none_that_was_evicted`.
 
 **Cost.** To set them aside changes how an eviction is applied, so it needs cluster version 4. No format changes. Known and temporary rows together are still at most twice the bound.
-The rows that are set aside push out the oldest that were, and each such eviction adds generations, in which an unknown producer's batch is looked for.
+By reckoning, a shard can set aside up to twice as many rows as before, if some partitions hold evicted ones and others those of earlier leaders. Each such eviction adds generations, in which an unknown producer's batch is looked for.
 
 **Still open.** A small log sets nothing aside, nor does any before version 4. If its leader changed within ten minutes before the disaster, a producer can have three rows, and there is room for two.
-That is the limit above, reached sooner. `a_retry_after_a_change_of_leader_and_a_disaster_is_stored_once_in_a_small_log` is expected to fail.
+Nor has a partition room for them while it is full of evicted rows. That is the limit above, reached sooner. `a_retry_after_a_change_of_leader_and_a_disaster_is_stored_once_in_a_small_log` is expected to fail.

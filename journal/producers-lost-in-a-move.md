@@ -35,6 +35,16 @@ The simulator's oracle excuses a retry beyond a hole only if its partition moved
 |---|---|
 | Keep the move. | Every build replays the claim, and an earlier one would get another catalog from it. |
 | Seal the arrival just before the claim. | That writes commands in the name of a cluster that may still run, and is not fenced yet. |
-| Write a stand-in and a snapshot after the claim, as `--skip-missing` does. | A restore that is interrupted between the two has dropped the move for good, and a target that never sealed has no checkpoint to replace. It would narrow the bug, and was not built. |
-| Refuse the restore. | Nothing could ever end the move, so all the records would be out of reach. |
+| Write a stand-in and a snapshot after the claim, as `--skip-missing` does. | It was built and taken out again, as told below. |
+| Let every such claim finish the upgrade. | An upgrade can be rolled back until `weir upgrade finish`, and a plain restore must not end that. |
+| Begin no move before version 4. | An earlier build still begins them, and its bucket is what this one may have to restore. And an upgrade may stay unfinished for any time, in which `weir move` would fail, and added shards would get no partitions. |
+| Refuse the restore. | The bucket alone must always do for a plain restore, and only `--skip-missing` would be left, which ends the way back. |
 | Refuse the retry. | The ledger must judge as earlier builds do, and they store sequence 0 of an unknown producer. |
+
+**The attempt.** After its claim, the restore uploaded a copy of the target's checkpoint with the arrivals in it, and then a snapshot that named the copy.
+That passed the test, also over a second restore by either build. It did nothing for a target that had never sealed, or if the restore was interrupted between its claim and the snapshot.
+
+It also made a bug of its own. A rival restore that reads the archive just before that snapshot, and claims the next segment, goes on with the original checkpoint.
+Its cluster deletes the copy as an orphan, while the newest snapshot still names it. Until that shard seals again, `weir verify` fails, and the bucket lacks a checkpoint that a plain restore needs.
+That came in 13 of 258 races between two restores that began up to 0.9 s apart. By reading, the loss of that one snapshot does the same, the other way round.
+A plain restore must give just what a replay of its claim gives, so the attempt was taken out.
