@@ -47,11 +47,13 @@ The leader puts the numbers in the log, so that holds at every version and in an
 
 At first they pushed out the oldest evicted rows, a whole generation at a time. So a few changes of leader in a crowded shard stored retries twice that had been known before. They are now the first to go.
 
-With it that seed stored no batch twice across a disaster. It stored three twice before any hole, which is the limit above.
+That seed still fails, but in two runs it stored no batch twice across a disaster. The first stored three twice before any hole, which were not traced. The second noted each row that was dropped, and stored five twice.
+All five were one producer's, in flight at a loss of power. Ten seconds after each was stored, later evictions pushed its row out of the ten that its partition sets aside, and the retry came within two more. That is the limit above.
 
 **Tests.** `a_retry_after_a_disaster_is_stored_once_though_the_other_producers_come_back_first`, `so_it_is_if_the_leader_had_lately_changed_and_its_row_gives_way`, `rows_of_earlier_leaders_that_give_way_take_no_more_room_and_the_newest_stay` and `a_row_of_an_earlier_leader_pushes_out_none_that_was_evicted`.
 
 **Cost.** To set them aside changes how an eviction is applied, so it needs cluster version 4. No format changes. Known and temporary rows together are still at most twice the bound.
+A shard with few producers can come nearer to that: with 2,500 and ten restarts, the checkpoint of a 16 MiB log grew to 739 KiB, where it had been 475.
 By reckoning, a shard can set aside up to twice as many rows as before, if some partitions hold evicted ones and others those of earlier leaders. Each such eviction adds generations, in which an unknown producer's batch is looked for.
 
 **Still open.** A small log sets nothing aside, nor does any before version 4. If its leader changed within ten minutes before the disaster, a producer can have three rows, and there is room for two.
