@@ -22,22 +22,28 @@ async fn nor_do_revocations_that_may_bear_on_the_cluster() {
 
 async fn remove_for_everybody(kind: Option<ResourceKind>) {
     const TOGETHER: usize = 32;
+    let mut broker = before_the_fourth_version().await;
+    (1..TOGETHER).for_each(|_| broker.tell(by_a_user(&broker, removal(kind))));
+    let turns = broker.turns_to_answer(by_a_user(&broker, removal(kind))).await;
+    assert!(turns <= 4 * TOGETHER, "the last took {turns} turns of 10 ms");
+}
+
+async fn before_the_fourth_version() -> Broker {
     let (disk, version) = (MemoryDisk::new(1), ClusterVersion::THIRD);
     let founding = Founding { cluster: ClusterId(1), brokers: 1, shards: 1, replicas: 1, version };
     open(&disk, BootId(1)).0.write(&first_changes(ME, &Catalog::found(founding))).unwrap();
-    let mut broker = Broker::start(disk, BootId(2)).await;
+    Broker::start(disk, BootId(2)).await
+}
 
+fn removal(kind: Option<ResourceKind>) -> Command {
+    Command::Access(AccessChange::RemoveAcls(Filter { kind, ..Filter::default() }))
+}
+
+fn by_a_user(broker: &Broker, command: Command) -> Request {
     let gate = Gate::new(Secret::new(&"s".repeat(32)).unwrap(), None, &[]);
     let mut principal = gate.anonymous(&Access::default());
     principal.is_super = true;
-    let by = Requester { principal, host: [127, 0, 0, 1].into() };
+    let by = Some(Box::new(Requester { principal, host: [127, 0, 0, 1].into() }));
     let seen = broker.view.as_ref().unwrap().catalog.version();
-    let removal = || {
-        let filter = Filter { kind, ..Filter::default() };
-        let command = Box::new(Command::Access(AccessChange::RemoveAcls(filter)));
-        Request::Catalog(Command::Requested { seen, command, by: Some(Box::new(by.clone())) })
-    };
-    (1..TOGETHER).for_each(|_| broker.tell(removal()));
-    let turns = broker.turns_to_answer(removal()).await;
-    assert!(turns <= 4 * TOGETHER, "the last took {turns} turns of 10 ms");
+    Request::Catalog(Command::Requested { seen, command: Box::new(command), by })
 }
