@@ -20,6 +20,27 @@ async fn nor_do_revocations_that_may_bear_on_the_cluster() {
     remove_for_everybody(None).await;
 }
 
+/// Whenever its copy is sent again, another of them has been taken and not yet applied.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the topic was not created")] // A known issue.
+async fn nor_does_a_stream_of_them_hold_up_the_creation_of_a_topic() {
+    let mut broker = before_the_fourth_version().await;
+    let Request::Catalog(creation) = creation("scans", 1) else { unreachable!() };
+    let mut earlier = Vec::new();
+    for turn in 0..200 {
+        broker.tell(by_a_user(&broker, removal(Some(ResourceKind::Topic))));
+        if turn == 10 {
+            broker.tell(by_a_user(&broker, creation.clone()));
+        }
+        // Each flush ends a turn late, so the next has begun by then.
+        broker.held_catalog_flushes = Some(Vec::new());
+        broker.turn().await;
+        earlier = broker.held_catalog_flushes.replace(earlier).unwrap();
+        broker.release_the_catalog();
+    }
+    assert!(broker.view.unwrap().catalog.topic("scans").is_some(), "the topic was not created");
+}
+
 async fn remove_for_everybody(kind: Option<ResourceKind>) {
     const TOGETHER: usize = 32;
     let mut broker = before_the_fourth_version().await;
