@@ -40,8 +40,22 @@ The name alone is not enough, since a broker that was retired while it was away 
 
 A fork whose catalog was checkpointed beyond the others' log could not compare, and went on serving. 36 restarts were enough. So the catalog now keeps the version of its last retirement.
 A voter is removed from the log before it is retired. So a whole copy that has reached that version, and still names a retired voter, is of another history.
-By reading, a fork that itself retires a broker at a version beyond the others', and then takes a checkpoint, is still stopped only by the bucket.
 
 **Test.** `test_its_fork_stops_too_if_the_cluster_grew_by_taking_the_retired_brokers_back`.
 
 **Cost.** One more field in the catalog, in cluster version 4.
+
+## The fork takes them back itself
+
+**How it showed.** On real brokers, in two ways, each after a false vouch and with the bucket down. `weir drain --undo` was run on the fork for both retired brokers, as an operator would who finds them retired again.
+Or one was taken back and retired anew, at a version beyond the others', and the fork then took a checkpoint. Either way it went on serving beside the cluster.
+
+**Cause.** A fork knows the cluster by the brokers that it has retired, and by when it did. It could change both.
+
+**Fix.** A sole voter that has asked the archive about its disk changes neither until that has answered for it (`would_hide_a_fork`). Newcomers already waited for the same answer.
+
+**Test.** `test_nor_can_its_fork_take_them_back_itself_and_so_forget_that_they_were_retired`. Both ways begin with the command that it sees refused.
+
+**Cost.** After a vouch, a sole broker refuses `weir drain --undo` of a retired broker, and puts off a retirement, until it can read the bucket. It could not have grown before that anyway.
+
+The test also showed a price of the commit hint. If the survivor loses power within about a second of the last retirement, its disk does not show that as committed, and it asks for `weir vouch` as it did before.

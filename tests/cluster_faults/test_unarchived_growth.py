@@ -299,3 +299,38 @@ def test_its_fork_stops_too_if_the_cluster_grew_by_taking_the_retired_brokers_ba
     cluster.bucket.set_faults(down=False)
     wait_until(lambda: has_grown(first), "the cluster to be whole")
     assert sum(map(len, topic.read().values())) == topic.count()
+
+
+def test_nor_can_its_fork_take_them_back_itself_and_so_forget_that_they_were_retired(start_cluster, tmp_path):
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
+    first, others = revive_on_the_last_disk(cluster)
+    for broker in others:
+        weir("drain", f"--broker={broker.id}", "--no-wait", f"--admin={first.admin}")
+    wait_until(lambda: len(first.status()["brokers"]) == 1, "the others to be retired")
+    wait_until(lambda: first.status()["catalog"]["replicas"] == [first.id], "its log to do without them")
+    take_back = lambda it, **how: weir("drain", "--undo", f"--broker={it.id}", f"--admin={first.admin}", **how)
+    leads = lambda: (status := status_of(first)) and status["catalog"]["leader"] == first.id
+    # A disk that is current takes them back after a restart too.
+    first.kill(signal.SIGTERM)
+    reboot(cluster, first)
+    first.restart()
+    wait_until(leads, "it to lead")
+    Topic(cluster, partitions=1).write(100)
+    image = image_of(first, tmp_path / "image")
+    for broker in others:
+        take_back(broker)
+        broker.restart()
+    wait_until(lambda: has_grown(first), "every log to have three voters")
+
+    kill_at_once(*cluster.brokers)
+    reboot(cluster, *cluster.brokers)
+    put_back(first, image)
+    cluster.bucket.set_faults(down=True)
+    first.restart()
+    vouch_when_asked(first)
+    wait_until(leads, "the fork to lead")
+    for broker in others:
+        assert "its disk is current" in take_back(broker, succeeds=False)
+    for broker in others:
+        broker.restart()
+    assert holds_within(20, lambda: "old disk:" in troubles_of(first)), "the fork goes on beside the cluster"

@@ -119,6 +119,11 @@ pub enum Rejection {
          that every shard has a leader that hears the catalog's"
     )]
     AwaitsShards,
+    #[error(
+        "the cluster's only broker takes no other back until the bucket has shown that its disk is \
+         current; see that it can read the bucket"
+    )]
+    DiskUnconfirmed,
 }
 
 impl Rejection {
@@ -135,6 +140,7 @@ impl Rejection {
                 | Self::Superseded
                 | Self::RevivalCalledOff
                 | Self::AwaitsShards
+                | Self::DiskUnconfirmed
         )
     }
 }

@@ -250,6 +250,7 @@ pub fn catalog(rejection: &Rejection) -> Code {
         | Rejection::Superseded
         | Rejection::RevivalCalledOff
         | Rejection::AwaitsShards
+        | Rejection::DiskUnconfirmed
         | Rejection::Outdated
         | Rejection::NameHeldBack(_)
         | Rejection::TooManyUnanswered

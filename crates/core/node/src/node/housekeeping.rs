@@ -148,6 +148,9 @@ impl Node {
     fn plan(&mut self, now: Moment) {
         if self.planner.is_due(now) && !self.copy.proposals.has(Purpose::Plan) {
             for step in self.planner.plan(now, &self.view()) {
+                if self.would_hide_a_fork(&step) {
+                    continue;
+                }
                 tracing::info!(?step, "planned");
                 self.copy.proposals.propose(now, step, Purpose::Plan);
             }

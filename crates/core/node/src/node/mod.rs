@@ -17,7 +17,7 @@ mod version;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use weir_catalog::{Command, Outcome};
+use weir_catalog::{Command, Outcome, Rejection};
 use weir_group::UnansweredSweep;
 use weir_log::{Provenance, Recovered};
 use weir_types::{BrokerId, ClusterVersion, LogId, Moment, ShardId, Term, Ticket, Timestamp};
@@ -286,6 +286,8 @@ impl Node {
             self.out.reply(ticket, Reply::Catalog(Err(Refusal::QueueFull)));
         } else if adds_partitions && self.quotas.is_crowded_by_checkpoints() {
             self.out.reply(ticket, Reply::Catalog(Err(Refusal::LogFull)));
+        } else if self.would_hide_a_fork(&command) {
+            self.out.reply(ticket, Reply::Catalog(Ok(Err(Rejection::DiskUnconfirmed))));
         } else {
             self.copy.propose_for_client(now, until, command, ticket);
         }

@@ -13,6 +13,7 @@
 
 use std::cmp::Ordering;
 
+use weir_catalog::Command;
 use weir_log::{Fork, Standing};
 use weir_raft::{Remains, Replica};
 use weir_types::{BrokerId, CatalogVersion, ClusterVersion, Incarnation, LogId, Moment, Term};
@@ -117,6 +118,21 @@ impl Node {
         self.may_have_run_alone()
             && !self.copy.replica.is_mute()
             && !self.copy.witness.is_satisfied()
+    }
+
+    /// A fork knows the cluster by the brokers that it has retired, and by when it did. So it changes
+    /// neither until the archive has shown that it is none.
+    pub(super) fn would_hide_a_fork(&self, command: &Command) -> bool {
+        let (catalog, witness) = (&self.copy.catalog, &self.copy.witness);
+        let changes_the_retired = match command.bare() {
+            Command::Undrain(broker) => catalog.is_retired(*broker),
+            Command::Retire(_) => true,
+            _ => false,
+        };
+        changes_the_retired
+            && catalog.may_rest_on_one_broker()
+            && self.is_sole_voter()
+            && (witness.is_unheard() || witness.objects())
     }
 
     pub(super) fn keeps_out(&self, broker: BrokerId) -> bool {
