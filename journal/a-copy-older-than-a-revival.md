@@ -41,18 +41,31 @@ So it helped, but in that form it was not kept:
 | topic id | about 1 a second | 2³⁰ |
 
 So no clock can take offsets beyond what JavaScript counts. S3 also refuses a machine whose clock is 15 minutes off.
-Each topic keeps that offset. A partition that is added starts so much higher, in a hole of its own, so that its epochs do not rise with it.
+Each topic keeps that offset. A partition that is added starts so much higher, in a hole of its own, so that its epochs do not rise by 2²⁰ for each 2³² of that.
 If the copy shows an earlier restore but not its claim, that is skipped as if it had been just now.
 
 **Tests.** That one, and `crates/storage/archive/tests/archive/skip_by_time.rs`.
 
 **Cost.** After `--skip-missing`, offsets have 15 or 16 digits for good. A field in the claim and one in each topic, from cluster version 4.
 
-**Still open.** Two restores from like copies differ only in their clocks. A refusal would have to hit every restore from a copy, since none can tell that it is the second.
+**Epochs by the time.** They were first left out, since 31 bits have no room for a step of 2²⁰ at any useful pace. But then the second restore began at the very epoch of the first, so one election there made it fall.
+Epochs now rise by one for each 2,048 ms. That is added to the shift of each partition of a topic, present or added later, as far as the topic's offset by the time has risen. So every other skip stays whole, and restores in a row do not add up.
+A restored shard keeps a partition whose shift alone has changed, with its producers, as a revived catalog's shards already did (`may_shift_epochs`).
 
-- A revival skips 2³², which is 18 minutes of the clock, and a further restore from a copy eight times that. A restore that comes sooner, and sees none of them, goes on lower, and may in time reach offsets that were used. So does one whose clock is behind the first's, and ids that a revival of the catalog skipped take up to 50 days.
-  A faster rise would not last within 53 bits. `offsets_rise_though_the_second_restore_comes_within_minutes_of_a_revival` is expected to fail.
-- Epochs cannot go by the time. The first restore's may rise by 2²⁰ in each incarnation, and 31 bits have room for one such step in six days over the same years. `the_epoch_rises_after_a_restore_of_which_nothing_has_arrived` is expected to fail.
+**Tests.** `the_epoch_rises_after_a_restore_of_which_nothing_has_arrived`, and the two after it.
+
+**Cost.** The first such restore takes 15 of the 2,048 incarnations for each year since 2026, and no clock takes over 512. The catalog, assignments and checkpoints then list a shift for every partition. No format changes.
+
+**Still open, and why no fix exists.** Two restores from like copies differ only in their clocks. A refusal would have to hit every restore from a copy, since none can tell that it is the second.
+
+- If the second's clock reads what the first's did, they are given the very same, so no rule can put the second higher. That goes for offsets, ids and epochs.
+- With true clocks, the second must be above all that the first did meanwhile, of which it sees nothing. Each revival there skips 2³² offsets and 2²⁰ epochs, and takes seconds.
+  To outrun even one a minute, offsets would pass 2⁵³ in four years, and epochs would be used up in 34 hours. So at any pace that lasts, a revival is ahead of the clock for a while.
+  At this one that is 18 minutes for offsets, 25 days for epochs, and up to 50 days for the ids that a revival of the catalog skips. A further restore from a copy counts as eight, and a move as 35 minutes of epochs.
+- Twice the pace was tried for offsets. That cured the test's ten minutes, and let a wrong clock take offsets to 2⁵³, so `no_clock_takes_offsets_near_the_end_of_what_javascript_can_count` failed.
+- What remains is to hold the first cluster back until the clock has caught up. That would keep a shard down for those 25 days, or 18 minutes for offsets alone, and do nothing about a clock that is behind. It was not built.
+
+`offsets_rise_though_the_second_restore_comes_within_minutes_of_a_revival` and `the_epoch_rises_though_the_second_restore_comes_within_days_of_a_revival` are expected to fail.
 
 **The hole's width is a known issue too.** D8 of tests/PROMISES.md says that a partition continues 2³² after its last kept record, and that a second disaster reuses nothing. Both cannot hold here.
 By the first, a revival went on 2³² after the sealed end. A copy with no trace of it has the same sealed end, so by the first again its restore goes on at that very offset. The second was kept, since it is about data.

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use weir_types::{
-    CatalogVersion, ClusterVersion, Incarnation, LogIndex, Offset, PartitionId, ShardId, TopicId,
+    CatalogVersion, ClusterVersion, Generation, Incarnation, LogIndex, Offset, PartitionId,
+    ShardId, TopicId,
 };
 
 use crate::{Catalog, Move, MoveId, PlacementEpoch, UnarchivedTopics};
@@ -31,8 +32,8 @@ pub struct ShardAssignment {
     pub move_roles: BTreeMap<PartitionId, MoveRole>,
     /// What the shard would have to give back if the catalog were lost now. Nearly always empty.
     pub unarchived: UnarchivedTopics,
-    /// The catalog has been revived. A partition that was given back after an upgrade may have higher
-    /// leader epochs than before, and is the same partition for all that.
+    /// The catalog has been revived or restored. A partition that was given back after an upgrade, or
+    /// restored from a copy, may have higher leader epochs than before, and is the same for all that.
     pub may_shift_epochs: bool,
     /// From here on the shard keeps a digest of its log, which its seals repeat. Since cluster version 4.
     pub keeps_log_digest: bool,
@@ -90,7 +91,7 @@ impl Catalog {
             partitions: self.partition_assignments(shard),
             move_roles: self.move_roles(shard),
             unarchived: self.unarchived_topics(),
-            may_shift_epochs: self.revival.is_some()
+            may_shift_epochs: (self.revival.is_some() || self.generation > Generation(0))
                 && self.cluster_version >= ClusterVersion::FOURTH,
             keeps_log_digest: self.cluster_version >= ClusterVersion::FOURTH,
             amends: None,

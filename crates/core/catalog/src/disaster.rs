@@ -13,7 +13,7 @@
 //!
 //! A copy of the bucket is further behind, and may have no trace of a disaster whose successor took
 //! records. So a restore from one skips each number as if there had been `UNSEEN_DISASTERS` more.
-//! It skips offsets and ids by the time as well (`skip_by_time`).
+//! It skips each by the time as well (`skip_by_time`).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -87,7 +87,7 @@ impl Catalog {
     /// For a generation that has just begun. Offsets are skipped only when it is resumed, since until
     /// then the latest offset says where the restored records end.
     pub(crate) fn skip_unseen_disasters(&mut self, at: Timestamp) {
-        self.skip_offsets_by_time(at);
+        self.skip_offsets_and_epochs_by_time(at);
         // An earlier restore's count stays: the copy may lack just its resumption.
         self.unseen_disasters += UNSEEN_DISASTERS;
         (0..UNSEEN_DISASTERS).for_each(|_| self.skip_incarnation());

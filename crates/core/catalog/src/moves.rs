@@ -40,6 +40,10 @@ impl PlacementEpoch {
             if version >= ClusterVersion::THIRD { first.0 / UNSEALED_OFFSET_LIMIT } else { 0 };
         Self { shift: EpochShift((holes * Incarnation::TERMS).cast_signed()), ..Self::default() }
     }
+
+    pub(crate) fn raised_by(self, epochs: u64) -> Self {
+        Self { shift: EpochShift(self.shift.0.saturating_add_unsigned(epochs)), ..self }
+    }
 }
 
 /// Makes a partition's leader epoch of its shard's term, so that it rises across a move to a shard

@@ -1,8 +1,8 @@
 //! Where a restore from a copy of the bucket goes on, at the least.
 //!
 //! The copy may have no trace of an earlier restore from another copy, and no count of disasters can
-//! tell the two apart. The time can. So offsets and ids go on from a point that rises with it, faster
-//! than a cluster uses them. Leader epochs have too few bits for that.
+//! tell the two apart. The time can. So offsets, ids and leader epochs go on from a point that rises
+//! with it, faster than a cluster uses them until its next disaster.
 //!
 //! Invariant: whatever the clock says, this leaves most of each kind of number. For offsets that is
 //! of the 2⁵³ which a JavaScript client can count.
@@ -11,9 +11,9 @@ use std::sync::Arc;
 
 use weir_types::{Offset, ProducerId, Timestamp, TopicId};
 
-use crate::Catalog;
 use crate::backlog::MAX_UNARCHIVED_COMMANDS;
 use crate::command::PRODUCER_ID_BLOCK;
+use crate::{Catalog, Topic};
 
 /// The start of 2026.
 const ORIGIN: Timestamp = Timestamp(1_767_225_600_000);
@@ -21,6 +21,8 @@ const ORIGIN: Timestamp = Timestamp(1_767_225_600_000);
 const MOST_MILLISECONDS: i64 = 1 << 40;
 /// Four million a second, and a disaster's hole in 18 minutes.
 const OFFSETS_PER_MILLISECOND: u64 = 1 << 12;
+/// One in two seconds, and so a quarter of them by 2060.
+const OFFSETS_PER_EPOCH: u64 = OFFSETS_PER_MILLISECOND << 11;
 const MILLISECONDS_PER_PRODUCER_ID: u64 = 1 << 3;
 const MILLISECONDS_PER_TOPIC_ID: u64 = 1 << 10;
 
@@ -45,14 +47,24 @@ impl Catalog {
             topics.next_id + (milliseconds(now) / MILLISECONDS_PER_TOPIC_ID % most) as u32;
     }
 
-    /// It takes effect at the resumption, and in each partition that is added.
-    pub(crate) fn skip_offsets_by_time(&mut self, now: Timestamp) {
+    /// For offsets it takes effect at the resumption, and for both in each partition that is added.
+    pub(crate) fn skip_offsets_and_epochs_by_time(&mut self, now: Timestamp) {
         let offset = Offset(milliseconds(now) * OFFSETS_PER_MILLISECOND);
         let topics = Arc::make_mut(&mut self.topics);
         for id in topics.ids().to_vec() {
             let topic = topics.get_mut(id).expect("its id is listed");
+            let before = topic.epochs_skipped_by_time();
             topic.unseen_offsets_end = topic.unseen_offsets_end.max(offset);
+            let more = topic.epochs_skipped_by_time() - before;
+            topic.placement_epochs.iter_mut().for_each(|it| *it = it.raised_by(more));
         }
+    }
+}
+
+impl Topic {
+    /// Every one of its partitions has so many on top of all else, so no other skip is undone by it.
+    pub(crate) fn epochs_skipped_by_time(&self) -> u64 {
+        self.unseen_offsets_end.0 / OFFSETS_PER_EPOCH
     }
 }
 

@@ -141,7 +141,8 @@ impl Topics {
         for &(shard, first) in partitions.iter().skip(topic.shards.len()) {
             *self.partitions_on.entry(shard).or_default() += 1;
             topic.shards.push(shard);
-            topic.placement_epochs.push(PlacementEpoch::first(first, version));
+            let epoch = PlacementEpoch::first(first, version);
+            topic.placement_epochs.push(epoch.raised_by(topic.epochs_skipped_by_time()));
             topic
                 .numberings
                 .push(Numbering::starting_at(first).raised_by(topic.unseen_offsets_end));
@@ -174,7 +175,8 @@ impl Topics {
             load.of_all += 1;
             self.partitions_on.insert(load.shard, load.of_all);
             topic.shards.push(load.shard);
-            topic.placement_epochs.push(PlacementEpoch::first(topic.fresh_start, version));
+            let epoch = PlacementEpoch::first(topic.fresh_start, version);
+            topic.placement_epochs.push(epoch.raised_by(topic.epochs_skipped_by_time()));
             let numbering = Numbering::starting_at(topic.fresh_start);
             topic.numberings.push(numbering.raised_by(topic.unseen_offsets_end));
         }

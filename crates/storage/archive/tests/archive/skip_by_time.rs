@@ -204,11 +204,36 @@ async fn a_partition_that_is_added_after_both_restores_uses_no_offset_again() {
     assert!(second.first_epoch(partition).0 < 1 << 25, "the time uses up no epochs");
 }
 
+#[tokio::test(start_paused = true)]
+async fn the_epoch_rises_after_a_restore_of_which_nothing_has_arrived() {
+    let ([first, second], scans) = two_restores(0, HOUR).await;
+    assert!(second.first_epoch(scans) > first.first_epoch(scans), "it did not rise");
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_that_of_a_partition_that_is_added_after_both() {
+    let (both, scans) = two_restores(0, HOUR).await;
+    both.iter().for_each(|it| drop(it.apply(grow("scans", 2)).unwrap()));
+    let [first, second] = both.map(|it| it.first_epoch(PartitionId::new(scans.topic, 1)));
+    assert!(second > first + 1000, "it did not rise beyond the first's elections");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_clock_takes_much_over_a_quarter_of_the_epochs_however_often_it_is_asked() {
+    let (mut cluster, scans) = sealed(2).await;
+    for now in [i64::MAX, i64::MIN, i64::MAX] {
+        let before = cluster.first_epoch(scans);
+        cluster = resumed(restored_at(&cluster, Timestamp(now)).await).await;
+        let after = cluster.first_epoch(scans);
+        assert!(before < after && after.0 < (1 << 29) + (1 << 26), "from {before} to {after}");
+    }
+}
+
 /// A known issue, so it is expected to fail.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "did not rise")]
-async fn the_epoch_rises_after_a_restore_of_which_nothing_has_arrived() {
-    let ([first, second], scans) = two_restores(0, HOUR).await;
+async fn the_epoch_rises_though_the_second_restore_comes_within_days_of_a_revival() {
+    let ([first, second], scans) = two_restores(1, 24 * HOUR).await;
     assert!(second.first_epoch(scans) > first.first_epoch(scans), "it did not rise");
 }
 
