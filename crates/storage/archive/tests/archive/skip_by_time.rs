@@ -201,7 +201,7 @@ async fn a_partition_that_is_added_after_both_restores_uses_no_offset_again() {
     let ([_, second], partition) = (both, PartitionId::new(scans.topic, 1));
     second.seal(SHARD, 1).await;
     assert!(second.read(partition).await.into_keys().eq([added(&second)]));
-    assert!(second.first_epoch(partition).0 < 1 << 25, "the time uses up no epochs");
+    assert!(second.first_epoch(partition).0 < 1 << 25, "its hole uses up the epochs");
 }
 
 #[tokio::test(start_paused = true)]
