@@ -8,11 +8,11 @@ use std::collections::VecDeque;
 use weir_catalog::Command;
 use weir_health::Activity;
 use weir_log::{Change, Checkpoint, Entry};
-use weir_raft::{DamageNews, Effect, Replica, WriteId};
+use weir_raft::{DamageNews, Effect, RaftEvent, Replica, WriteId};
 use weir_types::{BrokerId, ClusterVersion, DAMAGE, Incarnation, LogId, Moment, ShardId, Ticket};
 
 use crate::interface::message::{Body, Relayed};
-use crate::interface::outbox::ReplySlot;
+use crate::interface::outbox::{ReplySlot, Transfer};
 use crate::interface::shard_event::Purpose;
 use crate::{
     Address, Answers, Appended, Envelope, Event, Refusal, RouterId, ShardEvent, ShardNews,
@@ -179,7 +179,13 @@ impl Output {
                 }
                 Effect::Restore(checkpoint) => committed.push(Committed::Restore(checkpoint)),
                 Effect::Apply(entry) => committed.push(Committed::Apply(entry)),
-                Effect::Tell(term, event) => tracing::info!(%log, %term, "{event}"),
+                Effect::Tell(term, event) => {
+                    tracing::info!(%log, %term, "{event}");
+                    if let RaftEvent::Transferring { to, why } = event {
+                        let quota = replica.smallest_quota();
+                        self.outbox.transfer = Some(Transfer { log, term, to, why, quota });
+                    }
+                }
             }
         }
         self.effects = effects;

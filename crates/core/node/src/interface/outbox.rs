@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use weir_log::Change;
-use weir_types::ShardId;
-use weir_types::{BrokerId, LogId, Ticket};
+use weir_raft::TransferReason;
+use weir_types::{BrokerId, LogId, ShardId, Term, Ticket};
 
 use crate::{
     AnyMachine, Appended, BlockingJob, BucketJob, Envelope, PeerMessage, Refusal, Reply,
@@ -27,6 +27,19 @@ pub struct Outbox {
     pub answers: Vec<(RouterId, Answers)>,
     pub blocking_jobs: Vec<BlockingJob>,
     pub bucket_jobs: Vec<BucketJob>,
+    /// The last that its replica began. Nothing is to be done about it: a simulator checks the reason.
+    pub transfer: Option<Transfer>,
+}
+
+/// A leadership transfer, in the term that it is to end.
+#[derive(Clone, Copy, Debug)]
+pub struct Transfer {
+    pub log: LogId,
+    pub term: Term,
+    pub to: BrokerId,
+    pub why: TransferReason,
+    /// What the log could grow to until then.
+    pub quota: u64,
 }
 
 /// Changes for the log, to be made durable in order, and after those of earlier flushes.
