@@ -14,8 +14,8 @@ Runs without such a stand-in are checked as before.
 
 **Test.** That seed passes. With a broker that stands aside at once, and not after 15 s, it fails with "an outage of the bucket has made broker 2 stand aside".
 
-**What is left.** The check does not see why a lead moved, so an election that the preferred leader happens to win would pass for that one transfer.
-And on short disks it can still fail as the old one did. Of about 115 runs that were made to have short disks and this outage, one failed under both:
+**What that left.** The check did not see why a lead moved, so an election that the preferred leader happened to win would pass for that one transfer.
+And on short disks it could still fail as the old one did. Of about 115 runs that were made to have short disks and this outage, one failed under both:
 `--from 961041 --growing --wild bucketless`, with `disk_percent` 40 and the twist made to choose the outage. As that ended, a preferred leader gave its lead away in one transfer.
 No broker stood aside.
 
@@ -25,5 +25,16 @@ A leader with under half of what the shard could have without it [hands over](a-
 
 Of 150 more runs that were forced in the same way, from seed 961000, two failed, and both by a `DiskShort` transfer. In one the lead came home 5 s later.
 
-So the system is right, and the check asks too much of a disk that the outage fills. It is left as it is: it cannot see a transfer's reason, and to pass over every lead on a short disk would make it weaker.
-If a run fails so, print the reason in `Leader::transfer_leadership`.
+So the system is right, and the check asked too much of a disk that the outage fills. Seed 961025 still showed it: 17 s into the outage, a leader whose disk was 90% full handed over, once.
+
+**The check now sees each transfer's reason**, which the outbox names. On short disks, each new term of a shard must come of a transfer in the term before, be led by that transferee, and be one of these:
+
+| reason | passes if |
+|---|---|
+| `DiskShort` | that broker's disk is 80% full by the simulator's own count, the shard's quota then rises by three quarters or more, and that broker has not done so before |
+| `Preferred` | it goes to the preferred leader, and that has not lost the bucket |
+
+In two ways it is stricter than before. An election that the preferred leader happens to win no longer passes. And no broker may stand aside in any run that has short disks. Runs without them are checked as before.
+With a broker that stands aside at once, it failed 16 forced seeds of 16.
+
+**Test.** `a_lead_may_leave_a_short_disk_that_an_outage_of_the_bucket_fills` is seed 961025.
