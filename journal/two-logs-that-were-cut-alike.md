@@ -34,8 +34,33 @@ A replica that is behind skips what is sealed a heartbeat later, and not at all 
 
 ## What is left
 
-**Before cluster version 4** no seal has a digest, and none can: a broker of the old build would drop it from its catalog and its checkpoints. What those formats do hold is what the two earlier attempts compared.
+**Before cluster version 4** no seal has a field for a digest: a broker of the old build would drop it from its catalog and its checkpoints. What those formats do hold is what the two earlier attempts compared.
+A third attempt put 20 bits of a digest of the range alone into the number of the upload's attempt, which every build keeps as part of the objects' names.
+
+| with | a fork of one range | one of five | one that differs only before its last range |
+|---|---|---|---|
+| that alone | not told | not told | not told |
+| that, and no skipping to the bucket's checkpoint | told | told | not told |
+
+Alone it failed, because a replica that restarts skips to the checkpoint before it has compared, and version 3's heartbeat has no leader's word to wait for.
+The second form helped, but was held back. Without that skip a replica whose disk is slower than its shard never catches up, which would harm sound clusters. It changes what version 3 stores.
+And it tells nothing of a fork that the old build sealed, which is the one that such a cluster runs. Of that only the records themselves could tell, if each replica read every range back from the bucket before it dropped it.
+Finishing the upgrade is the cure.
 `nor_does_one_that_was_cut_like_a_fork_before_cluster_version_4` is expected to fail.
 
 **A damaged log that has no leader** still takes the bucket's checkpoint. If the damage covers the entries in which the two logs differ, that disk is the same as a sound one with the same damage.
 To refuse both would stop every shard whose copies are all damaged in what is sealed, though the bucket has all of it. `nor_does_one_that_is_damaged_where_it_differs_and_has_no_leader` is expected to fail.
+
+That refusal was then built, for clusters that were founded with one broker or whose catalog was revived. A damaged replica dropped nothing, and waited for a peer's copy, a leader's word or a revival.
+It cured the test, and was undone, because it lost records where there was no fork:
+
+- A cluster had grown from one broker to three. One follower was 100 records behind. All three were killed when a seal was recorded but not yet archived, and one entry of that range was damaged on each.
+- Without the refusal, the shard went on by itself with all 1,400 records, in both runs.
+- With it, the shard stopped in both. No replica could show anything beyond the damage, so all seemed equal, and the status advised a revival from the one that was behind. In one run that lost the 100 acknowledged records.
+
+To rank survivors by what follows the damage might have mended that, and was not built. The shard would still have stopped, and two ways to the fork's history would still have been open:
+
+- **The revival itself** takes the bucket's checkpoint, and no fix exists for that. Take two survivors, each damaged in all the entries that the history covers. One had the history's entries there, and the other had others.
+  Their disks, their catalogs and their buckets are the same, byte for byte. The first must be revived with all its later records (P1), and there is no further command that a refusal could wait for.
+- **A checkpoint that is damaged on every replica** is replaced by the bucket's. The digest up to there was in it, so the entries after it prove nothing.
+  To wait there too stopped a shard that had no fork and had lost no entry, against P1: `weir-sim run --from 8100088 --seeds 1 --growing --rotting` was stuck for good.
