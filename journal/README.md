@@ -224,6 +224,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [The README's first command warned of a variable that nobody had set](a-warning-of-the-builds-own-variable.md).
 - [A lead went back to its preferred leader as an outage of the bucket ended](a-lead-that-went-home-after-an-outage.md).
 - [A simulated producer went back to an earlier leader](a-simulated-producer-that-went-back.md).
+- [A missing marker that its broker cannot write again stops the others' sealing](a-missing-marker-that-nobody-can-write.md).
 - [A shard took records that it could never seal](a-log-that-could-never-be-sealed.md).
 - [Two diverged logs that were cut alike were taken for one](two-logs-that-were-cut-alike.md).
 - [A restored partition that its shard's checkpoint lacks looks empty](a-restored-partition-that-its-checkpoint-lacks.md).

@@ -97,6 +97,24 @@ async fn one_missing_marker_stops_the_writing_and_blames_no_bucket() {
     assert!(check.trouble().unwrap().ends_with("is asking the others again"));
 }
 
+/// A known issue, so it is expected to fail. Such a broker cannot write its marker again.
+#[tokio::test]
+#[should_panic(expected = "it stops sealing")]
+async fn the_missing_marker_of_a_broker_that_has_lost_the_bucket_stops_no_other() {
+    let (mut check, catalog, mut peer_table) = survivor().await;
+    let (catalog, mut report) = (Arc::new(catalog), other(BucketStanding::Confirmed));
+    report.bucket.is_in_reach = false;
+    let missing = Checked::Peer(report.bucket.question.unwrap(), Some(false));
+    check.stand(BucketStanding::Confirmed, None);
+    check.stage = Stage::Resting { until: Moment::NEVER };
+    peer_table.brokers.insert(OTHER, report);
+    check.poll(Moment::START, &catalog, &peer_table, &mut Output::for_test());
+    check.finished(Moment::START, missing, &catalog, &peer_table);
+    check.compare_with_the_others(Moment::START, &peer_table);
+
+    assert!(check.may_write(&peer_table), "it stops sealing");
+}
+
 /// Maintenance begins afresh whenever its broker may not write, if only for a moment.
 #[tokio::test]
 async fn a_peer_that_comes_and_goes_does_not_interrupt_writing() {
