@@ -332,6 +332,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [At the fleet's rate, one lost answer made a duplicate](retries-of-evicted-producers.md).
 - [Evicted producers took three times a broker's `memory`](evicted-producers-and-memory.md).
 - [A partition whose share of the producers was none](a-share-of-no-producers.md).
+- [Evicted rows beyond their bound after a disaster](evicted-rows-after-a-disaster.md).
 - [The simulated librdkafka kept a batch that had failed](a-simulated-client-that-kept-a-failed-batch.md).
 - [Plain clients were taken for KafkaJS, and lost idempotence](clients-mistaken-for-kafkajs.md).
 - [KafkaJS's consumer never returned from `disconnect`](kafkajs-spins-in-disconnect.md).

@@ -46,6 +46,7 @@ So a shard that never exceeded its bound could forget a batch that was kept, and
 The leader puts the numbers in the log, so that holds at every version and in any log. Rows of earlier leaders that still give way are set aside in the room that evicted ones leave, and keep their place beyond a revival's hole.
 
 At first they pushed out the oldest evicted rows, a whole generation at a time. So a few changes of leader in a crowded shard stored retries twice that had been known before. They are now the first to go.
+If a partition has no evicted rows yet, the next ones may join such a generation and go with it. That moves where generations end, and a row is still sure of about eleven twelfths of the room.
 
 That seed still fails, but in two runs it stored no batch twice across a disaster. The first stored three twice before any hole, which were not traced. The second noted each row that was dropped, and stored five twice.
 All five were one producer's, in flight at a loss of power. Ten seconds after each was stored, later evictions pushed its row out of the ten that its partition sets aside, and the retry came within two more. That is the limit above.
@@ -54,7 +55,9 @@ All five were one producer's, in flight at a loss of power. Ten seconds after ea
 
 **Cost.** To set them aside changes how an eviction is applied, so it needs cluster version 4. No format changes. Known and temporary rows together are still at most twice the bound.
 A shard with few producers can come nearer to that: with 2,500 and ten restarts, the checkpoint of a 16 MiB log grew to 739 KiB, where it had been 475.
-By reckoning, a shard can set aside up to twice as many rows as before, if some partitions hold evicted ones and others those of earlier leaders. Each such eviction adds generations, in which an unknown producer's batch is looked for.
+By reckoning, a shard can set aside up to twice as many rows as before, if some partitions hold evicted ones and others those of earlier leaders. In random histories of up to 16 partitions the most rose by under 3%. Each such eviction adds generations, in which an unknown producer's batch is looked for.
 
 **Still open.** A small log sets nothing aside, nor does any before version 4. If its leader changed within ten minutes before the disaster, a producer can have three rows, and there is room for two.
-Nor has a partition room for them while it is full of evicted rows. That is the limit above, reached sooner. `a_retry_after_a_change_of_leader_and_a_disaster_is_stored_once_in_a_small_log` is expected to fail.
+`a_retry_after_a_change_of_leader_and_a_disaster_is_stored_once_in_a_small_log` is expected to fail.
+Nor has a partition room for them while it is full of evicted rows, even if all of those are older. The first form of the fix made room, and cost evicted producers their rows, as told above. To give way by age was not tried.
+`a_retry_after_a_change_of_leader_and_a_disaster_is_stored_once_though_many_were_evicted` is expected to fail.

@@ -247,3 +247,53 @@ fn a_retry_after_a_change_of_leader_and_a_disaster_is_stored_once_in_a_small_log
     let mut ledger = evicted_after_a_change_of_leader_and_a_disaster(31, 0);
     assert!(!takes(&mut ledger, 7, 0), "it is stored twice");
 }
+
+/// Each of these new producers writes a batch, in a shard with a bound of 16.
+fn flood(ledger: &mut Ledger, id: PartitionId, producers: std::ops::Range<u64>) {
+    for producer in producers.map(ProducerId) {
+        let sequence = Sequence { producer, epoch: 0, first: 0 };
+        let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build();
+        ledger.append(id, &batch.strip().header, batch.fingerprint());
+        ledger.evict_producers(&ledger.plan_eviction(16), 5);
+    }
+}
+
+/// All of them were evicted before the batch came.
+#[test]
+#[should_panic(expected = "stored twice")] // A known issue.
+fn a_retry_after_a_change_of_leader_and_a_disaster_is_stored_once_though_many_were_evicted() {
+    let [in_the_control, is_stored] = [0, 200].map(|others| {
+        let mut ledger = with_scans();
+        flood(&mut ledger, SCANS, 100..100 + others);
+        flood(&mut ledger, SCANS, 7..22);
+        ledger.leader_changed();
+        assert!((8..22).all(|producer| takes(&mut ledger, producer, 1)));
+        ledger.skip_a_hole([(SCANS, Offset(others + 29))].into_iter());
+        assert!((8..22).all(|producer| !takes(&mut ledger, producer, 2)));
+        ledger.evict_producers(&ledger.plan_eviction(16), 5);
+        takes(&mut ledger, 7, 0)
+    });
+    assert!(!in_the_control);
+    assert!(!is_stored, "it is stored twice");
+}
+
+#[test]
+#[should_panic(expected = "too many are set aside")] // A known issue.
+fn evicted_rows_stay_within_their_bound_if_producers_go_to_another_partition_after_a_disaster() {
+    let [in_the_control, set_aside] = [false, true].map(|has_disaster| {
+        let (start, floor, placement_epoch) = Default::default();
+        let ids = [SCANS, PartitionId { index: 1, ..SCANS }];
+        let partitions = ids.map(|id| PartitionAssignment { id, start, floor, placement_epoch });
+        let partitions = partitions.into();
+        let mut ledger = Ledger::default();
+        ledger.adopt(ShardAssignment { writable: true, partitions, ..assignment(1, &[0]) });
+        flood(&mut ledger, ids[0], 0..200);
+        if has_disaster {
+            ledger.skip_a_hole([(SCANS, Offset(200))].into_iter());
+        }
+        flood(&mut ledger, ids[1], 200..400);
+        ledger.evicted_rows
+    });
+    assert!(in_the_control <= 5 * 16);
+    assert!(set_aside <= 5 * 16, "too many are set aside: {set_aside}");
+}
