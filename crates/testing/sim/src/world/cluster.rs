@@ -136,7 +136,7 @@ impl Cluster {
     }
 }
 
-fn has_three_of_each_log(catalog: &Catalog) -> bool {
+pub fn has_three_of_each_log(catalog: &Catalog) -> bool {
     catalog.voters().len() >= 3 && catalog.shards().values().all(|info| info.replicas.len() >= 3)
 }
 
