@@ -25,5 +25,24 @@ and `test_a_peer_that_has_no_log_does_not_make_a_voter_drop_its_own`.
 
 **Cost.** Nothing that is stored or sent changes. A start with such a voter can take 5 s longer.
 
-**Still open.** Before version 4, a voter that shares no shard with a whole copy that it hears in that time counts as a lost disk, since nothing else on it names its generation.
+## A whole copy that started late
+
+**How it showed.** Three voters of five had damaged checkpoints. The one whole copy that shared a shard with two of them started 7 s after the rest. By then all three had dropped their logs, and the catalog had lost its majority.
+
+**Fix.** The 5 s begin only once every voter is up. Until then, whoever needs every answer waits for the missing voter anyway, and the status says to start that one, or else to revive.
+
+**Test.** `test_voters_keep_their_logs_while_the_whole_copy_that_shares_their_shard_is_down`, which also revives without that voter.
+
+**Cost.** None.
+
+**Still open.** Before version 4, a voter that shares no shard with any whole voter counts as a lost disk, since nothing else on it names its generation.
 If most voters do, the catalog has to be revived, without the unarchived changes that only their logs had. `test_so_are_those_of_voters_that_share_no_shard_with_a_whole_copy[3]` is expected to fail.
+
+Disks from before the restore look just the same to themselves and to their peers, and to repair those would let them outvote the restored catalog. The first attempt above refused both for good, and stopped a catalog. The other cures were only reasoned about:
+
+| cure | against |
+|---|---|
+| Keep such a log for as long as its vote is needed. | With every voter up, no other voter is left to speak for it. Only a revival ends the wait, and that gives up the same changes. |
+| Have the whole copy say which incarnation each shard is in. | Version 3's heartbeat is frozen, and version 4 does not need it. |
+| Read that from the archive. | After a restore from a copy, an old disk's broker may still have the old bucket, which would speak for it. |
+| Go by the catalog version that a shard has adopted. | A restore skips no versions, so an old disk may have a higher one. |

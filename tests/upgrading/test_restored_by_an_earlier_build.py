@@ -111,3 +111,28 @@ def test_a_peer_that_has_no_log_does_not_make_a_voter_drop_its_own(start_cluster
         return (status := status_of(whole)) and len(status["catalog"]["in_sync"]) == 3
 
     assert holds_within(40, is_whole), f"the log that could be repaired was dropped: {troubles_of(whole)}"
+
+
+@pytest.mark.parametrize("fate", ["comes_late", "is_gone"])
+def test_voters_keep_their_logs_while_the_whole_copy_that_shares_their_shard_is_down(start_cluster, fate):
+    cluster = revived_and_restored(start_cluster(binary=PREVIOUS, brokers=7, shards=1, settings=QUICK_SEALS))
+    status = cluster.status()
+    holders, voters = status["shards"][0]["replicas"], status["catalog"]["replicas"]
+    late, *damaged, whole = (cluster.brokers[id] for id in sorted(voters, key=lambda id: id not in holders))
+    kill_at_once(*cluster.brokers)
+    for broker in damaged:
+        spoil_the_catalogs_checkpoint(broker.data_dir, status["cluster"])
+    for broker in cluster.brokers:
+        if broker is not late:
+            broker.restart()
+    wait_until(lambda: f"the catalog needs broker {late.id}" in troubles_of(whole), "the advice")
+    if fate == "comes_late":
+        time.sleep(7)
+        late.restart()
+    else:
+        weir("revive", "--catalog", f"--gone={late.id}", "--accept-data-loss", f"--admin={whole.admin}")
+
+    def are_back():
+        return (status := status_of(whole)) and {it.id for it in damaged} <= set(status["catalog"]["in_sync"])
+
+    assert holds_within(40, are_back), f"logs that could be repaired were dropped: {troubles_of(whole)}"

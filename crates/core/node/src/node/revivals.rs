@@ -85,7 +85,10 @@ impl Node {
             return self.follow_catalog(now, later);
         }
         // A peer without a log shows nothing, and has no vote that waits for this broker's answer.
-        let Some(last) = theirs.get(&LogId::Catalog).and_then(|it| it.remains.last) else { return };
+        let Some(remains) = theirs.get(&LogId::Catalog).map(|it| &it.remains) else { return };
+        let Some(last) = remains.last else { return };
+        // A voter that is down may yet show it, and whoever needs every answer waits for that one too.
+        let are_all_up = remains.voters.iter().all(|it| self.peer_table.brokers.contains_key(it));
         let was_restored = incarnations::of_index(last.index) < later;
         // A restore begins every shard in a new incarnation, so no older disk has such a log. And a
         // disk that knows its lineage is turned away by any other generation.
@@ -98,7 +101,8 @@ impl Node {
             self.copy.correct_incarnation(later);
         } else if !was_restored
             || heartbeat.leading.contains_key(&LogId::Catalog)
-            || now >= *self.keeps_doubtful_log_until.get_or_insert(now + KEEPS_A_DOUBTFUL_LOG)
+            || (are_all_up
+                && now >= *self.keeps_doubtful_log_until.get_or_insert(now + KEEPS_A_DOUBTFUL_LOG))
         {
             self.follow_catalog(now, later);
         }
