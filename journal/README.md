@@ -340,6 +340,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A refused copy of a stored batch held its producer up](a-refused-copy-of-a-stored-batch.md).
 - [Copies from abandoned connections overtook an unknown producer's oldest batch](copies-that-overtake-an-unknown-producer.md).
 - [A move and a disaster forgot a partition's producers](producers-lost-in-a-move.md).
+- [A revival that a move overtook forgot the partition's producers](a-revival-that-a-move-overtook.md).
 - [A shard without a leader was said to have nothing unsealed](unknown-is-not-nothing.md).
 - [A consumer with one busy partition got nothing from its sealed ones](a-busy-partition-beside-a-sealed-one.md).
 - [A bucket that was throttled by bandwidth stopped sealing altogether](a-narrow-bucket.md).

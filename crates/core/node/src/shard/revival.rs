@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use weir_catalog::{Arrival, Command, FinalSeals, Outcome, Rejection, UnarchivedTopics};
+use weir_catalog::{Arrival, Command, FinalSeals, Move, Outcome, Rejection, UnarchivedTopics};
 use weir_index::{Attempt, BucketError, FinishedRun, HistoryRejection, ReadFailure, Seal, Upload};
 use weir_shard::{RangeEnd, Salvaged, Shard};
 use weir_types::{
@@ -349,6 +349,17 @@ impl ShardRevival {
         {
             let by = turn.config.me;
             return self.propose(turn, log, Command::CloseShard { shard, incarnation, by });
+        }
+        // Before version 4, a `Revive` that such a hand-over overtook would drop its producers (P3).
+        if turn.catalog.cluster_version() < ClusterVersion::FOURTH {
+            let is_coming = |it: &Move| it.to == shard && it.producers.is_none();
+            let coming = turn.catalog.moves().iter().filter(|(_, it)| is_coming(it));
+            let cancel =
+                |(&partition, it): (_, &Move)| Command::CancelMove { partition, id: it.id };
+            let cancellations = Vec::from_iter(coming.map(cancel));
+            if !cancellations.is_empty() {
+                return cancellations.into_iter().for_each(|it| self.propose(turn, log, it));
+            }
         }
         let brokers = turn.catalog.brokers().keys().copied();
         let is_fit = |&it: &_| turn.view.is_ready(it) && !turn.catalog.is_draining(it);
