@@ -225,8 +225,10 @@ pub fn group(refusal: &GroupRefusal) -> Code {
         // Kafka's own answer when KIP-848 is switched off. Clients give up, or fall back, at once.
         GroupRefusal::NeedsUpgrade => Code::UnsupportedVersion,
         GroupRefusal::UnknownGroup | GroupRefusal::HasClassicMembers => Code::GroupIdNotFound,
-        // It is in use again. At REQUEST_TIMED_OUT, franz-go would ask once more by itself.
-        GroupRefusal::NotEmpty | GroupRefusal::MayBeRepeated(_) => Code::NonEmptyGroup,
+        GroupRefusal::NotEmpty => Code::NonEmptyGroup,
+        // It says nothing of the group, nor of what became of the first copy. At REQUEST_TIMED_OUT,
+        // franz-go would ask once more by itself.
+        GroupRefusal::MayBeRepeated(_) => Code::UnknownServerError,
         GroupRefusal::Subscribed => Code::GroupSubscribedToTopic,
         GroupRefusal::MetadataTooLarge => Code::OffsetMetadataTooLarge,
         GroupRefusal::Backward => Code::PolicyViolation,
