@@ -276,6 +276,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A deletion that its client repeated](a-deletion-that-its-client-repeated.md).
 - [A repeated deletion of a group, and one after thousands of other changes](deletions-that-may-be-repeated.md).
 - [An empty group was said to have members](an-empty-group-that-was-called-in-use.md).
+- [A member that commits as an outsider can give a new topic the old one's offset](a-member-that-commits-as-an-outsider.md).
 - [Repeated deletions that the table missed](repeats-that-the-table-missed.md).
 - [A connection that ended just after a deletion's answer](a-connection-that-ended-after-its-answer.md).
 - [A Java client that stands still as it closes has its deletion obeyed twice](a-client-that-stood-still-as-it-closed.md).

@@ -115,6 +115,35 @@ fn an_expelled_member_cannot_commit_as_an_outsider_while_its_session_would_have_
     assert_eq!(stage.ask(commit(None, &[(recreated, 4)])), accepted());
 }
 
+/// aiokafka forgets its id when it is told that it is no member, and then commits its positions.
+fn commits_as_an_outsider_after(put_out: impl Fn(&mut Stage, &Caller, PartitionId)) {
+    let mut stage = Stage::new();
+    stage.coordinator.set_version(ClusterVersion::FOURTH);
+    let member = take(&mut stage, newcomer(), &["scans"]);
+    let recreated = stage.topics.create("scans");
+    put_out(&mut stage, &member, recreated);
+    stage.ask(commit(None, &[(recreated, 900)]));
+    assert_ne!(stage.committed(recreated), Some(900), "the old topic's position was stored");
+}
+
+#[test]
+#[should_panic(expected = "the old topic's position was stored")] // A known issue.
+fn nor_can_it_commit_as_an_outsider_at_the_next_coordinator() {
+    commits_as_an_outsider_after(|stage, member, recreated| {
+        stage.ask(commit(Some(member), &[(recreated, 900)]));
+        stage.fail_over();
+    });
+}
+
+#[test]
+#[should_panic(expected = "the old topic's position was stored")] // A known issue.
+fn nor_can_a_member_whose_session_ran_out() {
+    commits_as_an_outsider_after(|stage, member, _| {
+        stage.wait(10 * SESSION);
+        assert_eq!(stage.heartbeat(member), refused(UnknownMember));
+    });
+}
+
 #[test]
 fn members_are_told_that_they_are_expelled_once_the_next_coordinator_would_know_it() {
     let mut stage = Stage::new();
