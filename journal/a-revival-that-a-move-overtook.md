@@ -10,7 +10,7 @@
 
 **Cost.** No format changes. Such a move has to be asked for again.
 
-**Still open.** A move can also be begun, handed over and archived while the `Revive` is held. That takes a `weir move` to the very shard that is being revived.
+**Still open.** A move can also be begun, handed over and archived while the `Revive` is held. That takes a move to the very shard that is being revived.
 The case `[afterwards]` of that test still fails with the fix, and is expected to. Two more cures were only reasoned about:
 
 | cure | against |
