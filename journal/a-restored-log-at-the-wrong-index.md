@@ -29,20 +29,21 @@ and `test_a_peer_that_has_no_log_does_not_make_a_voter_drop_its_own`.
 
 **How it showed.** Three voters of five had damaged checkpoints. The one whole copy that shared a shard with two of them started 7 s after the rest. By then all three had dropped their logs, and the catalog had lost its majority.
 
-**Fix.** The 5 s begin only once every voter is up. Until then, whoever needs every answer waits for the missing voter anyway, and the status says to start that one, or else to revive.
+**Fix.** The 5 s begin only once every voter is up, and a silent one is awaited for a minute. The status says to start it, or else to revive.
+At first it was awaited for good. That stopped a catalog after a power cut, if only the link between it and the damaged voter was down: the others heard both, and needed both answers.
 
-**Test.** `test_voters_keep_their_logs_while_the_whole_copy_that_shares_their_shard_is_down`, which also revives without that voter.
+**Test.** `test_voters_keep_their_logs_while_the_whole_copy_that_shares_their_shard_is_down`, which also revives without that voter, and `test_nor_does_it_for_long_if_it_alone_cannot_hear_another_voter`.
 
-**Cost.** None.
+**Cost.** With such a link, that start takes a minute.
 
-**Still open.** Before version 4, a voter that shares no shard with any whole voter counts as a lost disk, since nothing else on it names its generation.
+**Still open.** Before version 4, a voter that shares no shard with any whole voter that it hears in that time counts as a lost disk, since nothing else on it names its generation.
 If most voters do, the catalog has to be revived, without the unarchived changes that only their logs had. `test_so_are_those_of_voters_that_share_no_shard_with_a_whole_copy[3]` is expected to fail.
 
 Disks from before the restore look just the same to themselves and to their peers, and to repair those would let them outvote the restored catalog. The first attempt above refused both for good, and stopped a catalog. The other cures were only reasoned about:
 
 | cure | against |
 |---|---|
-| Keep such a log for as long as its vote is needed. | With every voter up, no other voter is left to speak for it. Only a revival ends the wait, and that gives up the same changes. |
+| Keep such a log for as long as its vote is needed. | With every voter up, no other voter is left to speak for it. Only a revival ends the wait, and that gives up the same changes. For a silent voter, see above. |
 | Have the whole copy say which incarnation each shard is in. | Version 3's heartbeat is frozen, and version 4 does not need it. |
 | Read that from the archive. | After a restore from a copy, an old disk's broker may still have the old bucket, which would speak for it. |
 | Go by the catalog version that a shard has adopted. | A restore skips no versions, so an old disk may have a higher one. |

@@ -6,6 +6,7 @@ import time
 import pytest
 
 from cluster import WEIR, wait_until, weir
+from kits.late_commands import relays_between
 from kits.old_disks import QUICK_SEALS, holds_within, kill_at_once, reboot, spoil_the_catalogs_checkpoint, status_of
 from kits.old_disks import troubles_of
 from survivors import follow_the_advice, replace_disks
@@ -90,6 +91,25 @@ def test_one_such_voter_does_not_hold_up_the_others_after_a_power_cut(start_clus
         return (status := status_of(cluster.brokers[damaged])) and len(status["catalog"]["in_sync"]) == 5
 
     assert holds_within(40, is_whole), "the others wait for its answer"
+
+
+def test_nor_does_it_for_long_if_it_alone_cannot_hear_another_voter(start_cluster, ports):
+    cluster = revived_and_restored(start_cluster(binary=PREVIOUS, brokers=7, shards=1, settings=QUICK_SEALS))
+    with relays_between(cluster, ports) as network:
+        status = cluster.status()
+        holders, voters = status["shards"][0]["replicas"], status["catalog"]["replicas"]
+        damaged, unheard = sorted(set(voters) - set(holders))
+        kill_at_once(*cluster.brokers)
+        reboot(cluster, *cluster.brokers)
+        spoil_the_catalogs_checkpoint(cluster.brokers[damaged].data_dir, status["cluster"])
+
+        def has_a_leader():
+            return (status := status_of(cluster.brokers[holders[0]])) and status["catalog"]["leader"] is not None
+
+        with network.cut([(damaged, unheard), (unheard, damaged)]):
+            for broker in cluster.brokers:
+                broker.restart()
+            assert holds_within(100, has_a_leader), "the others wait for its answer"
 
 
 def test_a_peer_that_has_no_log_does_not_make_a_voter_drop_its_own(start_cluster):

@@ -31,6 +31,8 @@ pub(super) struct Chores {
 
 /// Meanwhile this broker answers no other voter, and one that has no proof needs every answer.
 const KEEPS_A_DOUBTFUL_LOG: Duration = Duration::from_secs(5);
+/// A voter that it does not hear may yet speak for the log. But the others may hear that one well.
+const AWAITS_A_SILENT_VOTER: Duration = Duration::from_secs(60);
 
 impl Node {
     pub(super) fn mind_revivals(&mut self, now: Moment) {
@@ -87,8 +89,10 @@ impl Node {
         // A peer without a log shows nothing, and has no vote that waits for this broker's answer.
         let Some(remains) = theirs.get(&LogId::Catalog).map(|it| &it.remains) else { return };
         let Some(last) = remains.last else { return };
-        // A voter that is down may yet show it, and whoever needs every answer waits for that one too.
         let are_all_up = remains.voters.iter().all(|it| self.peer_table.brokers.contains_key(it));
+        let latest = now + if are_all_up { KEEPS_A_DOUBTFUL_LOG } else { AWAITS_A_SILENT_VOTER };
+        let until = self.keeps_doubtful_log_until.map_or(latest, |it| it.min(latest));
+        self.keeps_doubtful_log_until = Some(until);
         let was_restored = incarnations::of_index(last.index) < later;
         // A restore begins every shard in a new incarnation, so no older disk has such a log. And a
         // disk that knows its lineage is turned away by any other generation.
@@ -99,11 +103,7 @@ impl Node {
         };
         if was_restored && (self.provenance.lineage.is_some() || theirs.keys().any(is_shared)) {
             self.copy.correct_incarnation(later);
-        } else if !was_restored
-            || heartbeat.leading.contains_key(&LogId::Catalog)
-            || (are_all_up
-                && now >= *self.keeps_doubtful_log_until.get_or_insert(now + KEEPS_A_DOUBTFUL_LOG))
-        {
+        } else if !was_restored || heartbeat.leading.contains_key(&LogId::Catalog) || now >= until {
             self.follow_catalog(now, later);
         }
     }
