@@ -153,6 +153,8 @@ def test_voters_keep_their_logs_while_the_whole_copy_that_shares_their_shard_is_
         weir("revive", "--catalog", f"--gone={late.id}", "--accept-data-loss", f"--admin={whole.admin}")
 
     def are_back():
-        return (status := status_of(whole)) and {it.id for it in damaged} <= set(status["catalog"]["in_sync"])
+        # A revival chooses its voters anew, and only those are listed as in sync.
+        if (status := status_of(whole)) and len(status["catalog"]["in_sync"]) == len(voters):
+            return {it.id for it in damaged} <= {it["id"] for it in status["brokers"] if it["ready"]}
 
     assert holds_within(40, are_back), f"logs that could be repaired were dropped: {troubles_of(whole)}"
