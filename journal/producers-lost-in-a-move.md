@@ -28,7 +28,7 @@ If its log leaves no uncertain range, it seals an empty one for that, from the s
 
 **Still open.** A restore between the hand-over and the target's seal forgets the producers. `test_so_is_it_if_the_cluster_is_restored_in_the_middle_of_that_move` is expected to fail.
 So does a revival on a broker of an earlier build, and any disaster before the next seal of a target that such a broker leads. Nothing in this build can change what those do.
-By reading, so does a `Revive` that is held up on its way for as long as a hand-over takes to be made and archived.
+So can [a `Revive` that is held up on its way](a-revival-that-a-move-overtook.md).
 The simulator's oracle excuses a retry beyond a hole only if its partition moved before version 4 and the cluster was then restored. It no longer does after a revival.
 
 | for the restore | against |
