@@ -53,4 +53,12 @@ Where the two look alike, only the command can say which it is. The cure is then
 
 Neither was kept, since the documented command has to go on working for an ordinary revival. The catalog differs from a shard in that it gives up no record, and P1 already allows it to lack what was not archived.
 
-To have only those voters named that fell silent was not built. It would refuse the revival after any loss of power, and a firewall that resets connections looks like two processes that ended.
+Two narrower rules were built for a shard. Each cured a history, and each was undone because it also refused the ordinary revival now and then: A and B are killed, and the documented command goes to C.
+
+| the rule | it cured | it also refused |
+|---|---|---|
+| A voter that fell silent with its socket open must be named. | C is cut off. | If C stalled for 0.3 s as the others were killed, on busy cores: 15 of 96 runs, and none of 48 without the rule. |
+| With that, a voter that its leader reports out of sync has not kept up. | C is paused instead, and then reads what has waited. | If C stalled for a second as the others were killed, even without that load: 3 of 4 runs, and none of 4 with the first rule alone. |
+
+In each of those 15, C had not missed both half a second after the kills. By reading, a broker's last heartbeat and the news of its closed socket come by different connections. If the heartbeat is taken last, the killed broker is up again, and then falls silent.
+The first rule could allow for that, which was not built. It would still refuse the revival after any loss of power. And with both rules, C still gave up B if its connections had been reset, as by a firewall: that looks like two processes that ended.
