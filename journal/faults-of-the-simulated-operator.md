@@ -1,4 +1,4 @@
-# Three runs that failed by the simulated operator's fault
+# Two runs that failed by the simulated operator's fault
 
 Each showed in a plan that `scripts/seeds` does not have. No broker was changed for them. The seeds give other runs once the broker changes.
 
@@ -20,15 +20,4 @@ At 38.2 s one of the two fell deaf for good. The run had taken it for a minority
 
 **Fix.** `choose_a_minority` demands three replicas of every shard first, as it did of the catalog. A planner that adds none now fails the run.
 
-## A learner whose disk could not hold the backlog
-
-**How it showed.** Seed 91000827 of `--reshaping --lopsided --wild big,full,latency` was stuck before every log was whole. One shard had four replicas in sync, and a learner that never got its vote.
-
-**Cause.** A shard's seals are recorded one after another. With ranges of 4 KiB on a slow network, they did not gain on the clients in a minute, and 270 KB were unsealed at its end. The learner had a disk of 420 KB for four shards.
-A voter needs room for the whole log, so it was rightly not promoted. Its status said to grow the disk, and the operator did not.
-
-Two changes to that very run show it. With the disk grown at 25 s it passes, and so it does with slower clients from 40 s on.
-
-**Fix.** The operator grows a disk if the status says so, a shard has had three others in sync without it for 30 s, and the backlog is larger than an even share of the whole disk. A shard that needs the replica gets no such help.
-
-**Cost.** The real limit stays, and docs/operations.md now has it: a move to a broker with a short disk waits while the unsealed log does not fit there.
+A third run was at first put down to the operator too, and was [a bug](a-repair-that-waits-for-a-short-disk.md).

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use weir_catalog::Command;
+use weir_types::BrokerId;
 
 use super::recovery;
 use crate::faults::reshaping::{order, take_back};
@@ -33,4 +34,17 @@ pub async fn lose_a_broker(world: &Rc<World>, is_drained: bool) {
     };
     world.eventually("the cluster does without a broker", is_done).await;
     world.counts.borrow_mut().brokers_replaced += 1;
+}
+
+/// The shard is on brokers 1 to 3 of five. Broker 5 has room, whether or not broker 4 has.
+pub async fn repair_with_a_disk_of(world: &Rc<World>, size: u64) {
+    let (cluster, lost) = (world.cluster(), BrokerId(3));
+    cluster.machine(BrokerId(4)).disk.set_size(size);
+    // Meanwhile the log grows, if sealing is slower than the clients.
+    world.rest(10_000..=10_000).await;
+    cluster.machine(lost).kill(world, &cluster);
+    let is_done = async || {
+        cluster.catalog().filter(|it| !it.relies_on(lost) && cluster.has_what_it_wants(it))
+    };
+    world.eventually("the shard has three replicas again", is_done).await;
 }
