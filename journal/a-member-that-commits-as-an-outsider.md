@@ -1,20 +1,29 @@
 # A member that commits as an outsider can give a new topic the old one's offset
 
-**How it showed.** In the coordinator's scripted tests, with the requests that [aiokafka was seen to send](recreated-topics.md#what-we-got-wrong). A member is told that it is unknown, forgets its id, and commits its positions without one.
-The empty group stored the old topic's offset for the new one, in two cases: if the member's session had run out, and if the coordinator changed after it was put out. P7 had kept this as a limit, but the group skips records.
+**How it showed.** With aiokafka 0.15. It read 100 records, and its topic was deleted and created again. Told that it was unknown, it forgot its id, and committed its positions without one.
+The empty group stored them for the new topic, and so would skip that many records. That happened if its session had run out, and if the coordinator changed after it was put out.
 
-**Cause.** The fence that binds outsiders is set only by an expulsion, lasts one session, and is only in the coordinator's memory.
+**Cause.** The [fence that binds outsiders](recreated-topics.md#what-we-got-wrong) is set only by an expulsion, lasts one session, and is only in the coordinator's memory.
 
-**Tried.** The group's metadata logged that fence, a new coordinator loaded it, and a session that ran out set it too.
+**Tried first.** The group's metadata logged that fence, and a session that ran out set it too. That cured the change of coordinator. It failed for the session: the member can stand still for longer than any fence lasts.
 
-| case | outcome |
-|---|---|
-| The coordinator changes. | At first it failed: a group with no members and no offsets is dropped, and the fence with it. It passed once the metadata was saved again after the expulsion's commit. |
-| The session ran out. | It failed. The member can stand still for longer than any fence lasts. |
+**Fix.** aiokafka is never told that it is no member, so it keeps its id, and any coordinator refuses its commits (`kafka/quirks/forgotten_ids.rs`). Nothing more is stored, and no outsider is refused.
 
-It was held back, though no other test of the coordinator failed. It changes what every replica stores, for the rarer case alone, and by reading the member can still be answered before that second save is in the log.
+- Its heartbeat, sync and commit get REBALANCE_IN_PROGRESS in place of UNKNOWN_MEMBER_ID or ILLEGAL_GENERATION. It is eager, so it gives up its partitions all the same.
+- Its join under an id that is unknown is taken as a newcomer's.
+- With that alone, a program that kept committing still stored the old positions in some runs. A commit that it sends behind its sync has the new generation. So after such a join,
+  its commits on that connection are refused until it asks for the group's offsets or joins again.
 
-**Still open.** Once a member has stood still for long enough, its commit is just what a tool or a consumer that uses `assign` sends, so only a fence that never ends would stop it.
-After any consumer's crash, that would refuse them every topic that is created later. A fence for only the names that the member held would spare most of them, but has not been built: an empty group would have to keep those names.
+It is told by its ApiVersions v0 together with the version of each request, since it often comes back on a new connection.
 
-**Tests.** `nor_can_a_member_whose_session_ran_out` and `nor_can_it_commit_as_an_outsider_at_the_next_coordinator` are expected to fail.
+**Cost.** What it had read when it was put out is read again, as with other clients. A commit just as it comes back can cost one more rebalance. If that join's answer is lost, the group waits out a session for a member that nobody is.
+
+**Still open, and no fix exists.** aiokafka also leaves by itself, when its program has not polled for `max_poll_interval_ms`. It then forgets its id whatever it is answered, and the program's next `commit()` is an outsider's. Take two histories:
+
+1. The program reads to offset 100 and stalls, and aiokafka leaves. The topic is created again. The program commits 100.
+2. The program reads to offset 100 and unsubscribes, and aiokafka leaves. The topic is created again. The program assigns itself the partition, and commits 100 on purpose, as a tool does.
+
+The coordinator gets the same requests in both, after any time and any number of times. So a fence that ends, by time or by count, lets the first through. One that never ends, even if only for the names that the member held,
+refuses the second for good, and with it every consumer that uses `assign` in that group on the new topic. That fence was therefore not built.
+
+**Tests.** `tests/clients/test_aiokafka_put_out.py`, where `test_a_member_that_left_for_being_idle_gives_a_new_topic_no_old_position` is expected to fail, and `kafka/tests/protocol/forgotten_ids.rs`.

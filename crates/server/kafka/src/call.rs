@@ -22,6 +22,7 @@ use crate::frame::Frame;
 use crate::names::NamedTopic;
 use crate::pass::Pass;
 use crate::quirks::awaited_coordinators::AwaitedCoordinators;
+use crate::quirks::forgotten_ids::Readmission;
 use crate::quirks::kafkajs::{AdminMoves, Presence, Rewinds};
 use crate::quirks::pipelining::{Acknowledged, Software};
 use crate::received::Received;
@@ -47,6 +48,7 @@ pub struct Client {
     /// A member has been given its partitions on this connection.
     pub is_assigned: Cell<bool>,
     pub awaited_coordinators: AwaitedCoordinators,
+    pub readmission: Readmission,
     pub rewinds: Rewinds,
     pub presence: Presence,
     pub admin_moves: AdminMoves,
@@ -90,6 +92,7 @@ impl Client {
             redirects: RefCell::default(),
             is_assigned: Cell::new(false),
             awaited_coordinators: AwaitedCoordinators::default(),
+            readmission: Readmission::default(),
             rewinds: Rewinds::default(),
             presence: Presence::new(),
             admin_moves: AdminMoves::default(),

@@ -10,14 +10,14 @@ use kafka_protocol::messages::offset_delete_response::{
     OffsetDeleteResponsePartition, OffsetDeleteResponseTopic,
 };
 use kafka_protocol::messages::{
-    OffsetCommitRequest, OffsetCommitResponse, OffsetDeleteRequest, OffsetDeleteResponse,
+    ApiKey, OffsetCommitRequest, OffsetCommitResponse, OffsetDeleteRequest, OffsetDeleteResponse,
 };
 use weir_access::Operation;
 use weir_group::{Commit, Committed, GroupRefusal, GroupRequest, Reset, limits};
 use weir_types::{Offset, PartitionId};
 
-use super::ask_each;
 use super::membership::{caller, same_client};
+use super::{ask_each, code_for_member};
 use crate::admin::{deadline, repeated_deletions};
 use crate::call::Call;
 use crate::codes::{self, Code};
@@ -64,7 +64,11 @@ async fn commit_each<B: Backend>(
     }
     let client = is_kafkajs.then(|| (call.client.user(), same_client(call, &head.group)));
 
-    let (mut codes, parts) = split(call, &request, is_kafkajs);
+    let (mut codes, mut parts) = split(call, &request, is_kafkajs);
+    if is_member && call.client.readmission.refuses_commits() {
+        codes.fill(Code::RebalanceInProgress.code());
+        parts.clear();
+    }
     for part in parts {
         let offsets = part.offsets.iter().map(|(place, (partition, _))| (*place, *partition));
         let resets = part.resets.iter().map(|(place, (partition, _))| (*place, *partition));
@@ -95,7 +99,11 @@ async fn commit_each<B: Backend>(
     }
     // A member has consumed all before its offset, so success is the truth. A tool would take
     // success for a rewind that did not happen.
-    let mut codes = codes.into_iter().map(|it| if is_member && it == backward() { 0 } else { it });
+    let mut codes = codes.into_iter().map(|code| match is_member {
+        true if code == backward() => 0,
+        true => code_for_member(call, ApiKey::OffsetCommit, code),
+        false => code,
+    });
     let topics = request.topics.into_iter().map(|topic| {
         let partitions = topic.partitions.iter().zip(&mut codes).map(|(asked, code)| {
             OffsetCommitResponsePartition::default()

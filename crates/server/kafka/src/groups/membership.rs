@@ -5,8 +5,8 @@ use std::hash::Hash;
 use kafka_protocol::messages::join_group_response::JoinGroupResponseMember;
 use kafka_protocol::messages::leave_group_response::MemberResponse;
 use kafka_protocol::messages::{
-    HeartbeatRequest, HeartbeatResponse, JoinGroupRequest, JoinGroupResponse, LeaveGroupRequest,
-    LeaveGroupResponse, SyncGroupRequest, SyncGroupResponse,
+    ApiKey, HeartbeatRequest, HeartbeatResponse, JoinGroupRequest, JoinGroupResponse,
+    LeaveGroupRequest, LeaveGroupResponse, SyncGroupRequest, SyncGroupResponse,
 };
 use kafka_protocol::protocol::StrBytes;
 use weir_group::{
@@ -14,14 +14,16 @@ use weir_group::{
     Leave, Leaver, Protocol, SyncGroup,
 };
 
-use super::{ask, ask_each, authorize};
+use super::{ask, ask_each, authorize, code_for_member};
 use crate::call::{Call, mismatched, text};
 use crate::codec::millis;
+use crate::quirks::forgotten_ids::is_aiokafka;
 use crate::quirks::kafkajs::Presence;
 use crate::{Backend, codes};
 
 pub async fn join<B: Backend>(call: &Call<'_, B>, request: JoinGroupRequest) -> JoinGroupResponse {
     forget_seeks(call);
+    call.client.readmission.end_if_assigned();
     call.client.admin_moves.joins(&request.group_id, call.version());
     let session_timeout = millis(request.session_timeout_ms);
     let protocols = request.protocols.into_iter();
@@ -43,11 +45,25 @@ pub async fn join<B: Backend>(call: &Call<'_, B>, request: JoinGroupRequest) -> 
             .map(|p| Protocol { name: p.name.to_string(), metadata: p.metadata })
             .collect(),
     };
+    // aiokafka is not sent away to forget its id. It gets the next one together with its generation.
+    let is_aiokafka = is_aiokafka(call.client.software.get(), ApiKey::JoinGroup, call.version());
+    let as_newcomer = (is_aiokafka && join.member.is_some()).then(|| Join {
+        member: None,
+        member_id_required: false,
+        ..join.clone()
+    });
     let join = GroupRequest::Join(join);
     if let Err(forbidden) = authorize(call, &join) {
         return JoinGroupResponse::default().with_error_code(forbidden.code());
     }
-    let (code, member) = match call.ask_group(join).await {
+    let mut reply = call.ask_group(join).await;
+    if let (Ok(GroupReply::Refused(GroupRefusal::UnknownMember)), Some(join)) =
+        (&reply, as_newcomer)
+    {
+        call.client.readmission.begin();
+        reply = call.ask_group(GroupRequest::Join(join)).await;
+    }
+    let (code, member) = match reply {
         Ok(GroupReply::Joined(joined)) if !call.has_room_for(joined.bytes()) => {
             (codes::TOO_MUCH_UNREAD, text(joined.member))
         }
@@ -96,13 +112,18 @@ pub async fn sync<B: Backend>(call: &Call<'_, B>, request: SyncGroupRequest) -> 
         }
         Ok(GroupReply::Synced(synced)) => {
             call.client.is_assigned.set(true);
+            call.client.readmission.note_assignment();
             SyncGroupResponse::default()
                 .with_protocol_type(Some(text(synced.protocol_type)))
                 .with_protocol_name(Some(text(synced.protocol)))
                 .with_assignment(synced.assignment)
         }
         Ok(other) => mismatched(other),
-        Err(code) => SyncGroupResponse::default().with_error_code(code.code()),
+        Err(code) => SyncGroupResponse::default().with_error_code(code_for_member(
+            call,
+            ApiKey::SyncGroup,
+            code.code(),
+        )),
     }
 }
 
@@ -116,7 +137,8 @@ pub async fn heartbeat<B: Backend>(
         caller: caller(&request.member_id, &request.group_instance_id, request.generation_id),
     };
     let reply = ask(call, GroupRequest::Heartbeat(heartbeat)).await;
-    HeartbeatResponse::default().with_error_code(codes::of(reply))
+    let code = code_for_member(call, ApiKey::Heartbeat, codes::of(reply));
+    HeartbeatResponse::default().with_error_code(code)
 }
 
 pub async fn leave<B: Backend>(

@@ -16,6 +16,7 @@ mod re2;
 use std::cell::Cell;
 
 use futures::future::join_all;
+use kafka_protocol::messages::ApiKey;
 use weir_access::{Operation, Resource};
 use weir_group::{Deletion, GroupRefusal, GroupReply, GroupRequest};
 
@@ -24,6 +25,7 @@ use crate::admin::repeated_deletions;
 use crate::answered::{Answer, Deleted, Keeper};
 use crate::call::{Call, mismatched};
 use crate::codes::{self, Code};
+use crate::quirks::forgotten_ids;
 
 /// How many of the groups that one request names are put to their coordinators at a time.
 const GROUPS_AT_ONCE: usize = 64;
@@ -73,6 +75,10 @@ async fn ask<B: Backend>(call: &Call<'_, B>, request: GroupRequest) -> Result<Gr
         GroupReply::Refused(refusal) => Err(codes::group(&refusal)),
         reply => Ok(reply),
     }
+}
+
+fn code_for_member<B: Backend>(call: &Call<B>, api: ApiKey, code: i16) -> i16 {
+    forgotten_ids::code_for_member(call.client.software.get(), api, call.version(), code)
 }
 
 /// A group has no version, so a deletion that is late or repeated would take later commits.

@@ -31,6 +31,7 @@ type Asked = Option<Vec<(TopicName, Vec<i32>)>>;
 
 pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let request: OffsetFetchRequest = call.decode().await?;
+    call.client.readmission.end_if_assigned();
     // Before v8 a request names one group, and its code is that of the whole response.
     let only_group = request.group_id.clone();
     let requires_stable = request.require_stable;

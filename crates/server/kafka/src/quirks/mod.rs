@@ -3,6 +3,7 @@
 //! | module | client | what it would do |
 //! |---|---|---|
 //! | `awaited_coordinators` | librdkafka | drop one coordinator after another, if it learns of each only after a fetch's wait |
+//! | `forgotten_ids` | aiokafka | commit its old positions as an outsider, if told that it is no member |
 //! | `gaps` | librdkafka | write duplicates, if a batch behind a refused one were called out of order |
 //! | `hang_ups` | librdkafka, if old or under another name | leave partitions unread, if told that its coordinator has moved |
 //! | `kafkajs` | KafkaJS | skip records after it seeks back, report a reset that was refused, or keep to a follower that refuses it |
@@ -12,6 +13,7 @@
 //! | `unstable_offsets` | librdkafka | leave partitions unread, if told that its coordinator is loading or has moved |
 
 pub mod awaited_coordinators;
+pub mod forgotten_ids;
 pub mod gaps;
 pub mod hang_ups;
 pub mod kafkajs;

@@ -93,6 +93,8 @@ pub enum Software {
     /// It has sent no ApiVersions, or only in the version that is KafkaJS's last.
     #[default]
     Unnamed,
+    /// As aiokafka and kafka-go do. That version has no name in it.
+    GreetsInV0,
     Sarama,
     KafkaPython,
     Java,
@@ -106,6 +108,7 @@ pub enum Software {
 impl Software {
     pub fn of(version: i16, request: &ApiVersionsRequest) -> Self {
         match (version, request.client_software_name.as_str()) {
+            (0, _) => Self::GreetsInV0,
             (2, _) => Self::Unnamed,
             (_, "sarama") => Self::Sarama,
             (_, "kafka-python") => Self::KafkaPython,
@@ -130,6 +133,7 @@ impl Software {
             Self::Sarama => Pipelining::OneAtATime,
             Self::Unnamed if is_kafkajs => Pipelining::ReusesSequences,
             Self::Unnamed
+            | Self::GreetsInV0
             | Self::KafkaPython
             | Self::Java
             | Self::FranzGo

@@ -11,6 +11,7 @@ mod bad_input;
 mod client;
 mod fake;
 mod fetch;
+mod forgotten_ids;
 mod gaps;
 mod groups;
 mod memory;

@@ -1,0 +1,170 @@
+"""aiokafka forgets its id when it hears that it is no member, and then commits as an outsider.
+
+If its topic has been created again meanwhile, that must not give the new one the old position.
+"""
+
+import contextlib
+import signal
+import subprocess
+import sys
+import time
+
+import pytest
+from test_recreated_topics import replace
+
+from cluster import SMALL_LOG, Cluster, wait_until
+from stock import LIBRDKAFKA
+from topic import Topic
+
+pytestmark = pytest.mark.weir_only
+
+# It reads 100 records. Then it runs each line of its input, and prints the outcome.
+CONSUMER = """
+import asyncio, sys
+from aiokafka import AIOKafkaConsumer, ConsumerRebalanceListener, TopicPartition
+from aiokafka.errors import CommitFailedError
+
+class Listener(ConsumerRebalanceListener):
+    def on_partitions_assigned(self, assigned):
+        pass
+
+    async def on_partitions_revoked(self, revoked):
+        if revoked:
+            await commit()
+
+async def commit(offsets=None):
+    try:
+        await consumer.commit(offsets)
+        return "taken"
+    except CommitFailedError:
+        return "refused"
+
+async def first_offset():
+    return (await consumer.getone()).offset
+
+async def main():
+    global consumer
+    settings = {"bootstrap_servers": bootstrap, "group_id": group, "auto_offset_reset": "earliest"}
+    consumer = AIOKafkaConsumer(**settings | eval(more))
+    consumer.subscribe([topic], listener=Listener() if listens else None)
+    async with consumer:
+        for _ in range(100):
+            await consumer.getone()
+        print("read", flush=True)
+        while line := await asyncio.to_thread(sys.stdin.readline):
+            outcome = eval(line)
+            print(await outcome if asyncio.iscoroutine(outcome) else outcome, flush=True)
+
+bootstrap, topic, group, more, listens = sys.argv[1:]
+asyncio.run(main())
+"""
+BRIEF = {"session_timeout_ms": 6000, "heartbeat_interval_ms": 500, "auto_commit_interval_ms": 600_000}
+# Or the consumer could create the topic itself, in the moment when there is none.
+SETTINGS = SMALL_LOG | {"topics.auto_create": "false"}
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("weir"), settings=SETTINGS) as cluster:
+        yield cluster.start()
+
+
+@pytest.fixture
+def topic(cluster):
+    with Topic(cluster.bootstrap).create() as topic:
+        yield topic
+
+
+@contextlib.contextmanager
+def reader(topic, settings, listens=False):
+    topic.produce(LIBRDKAFKA)
+    job = [topic.bootstrap, topic.name, topic.group, repr(settings), "yes" if listens else ""]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen([sys.executable, "-c", CONSUMER, *job], **pipes) as consumer:
+        try:
+            assert consumer.stdout.readline() == "read\n"
+            yield consumer
+        finally:
+            consumer.kill()
+
+
+def run(consumer, line):
+    print(line, file=consumer.stdin, flush=True)
+    return consumer.stdout.readline().strip()
+
+
+def replace_with_a_longer_one(topic):
+    replace(topic)
+    topic.produce(LIBRDKAFKA, count=400)
+
+
+def outlast_its_session(topic, consumer):
+    consumer.send_signal(signal.SIGSTOP)
+    wait_until(lambda: not topic.observer.describe_group(topic.group).members, "its session to run out")
+    replace_with_a_longer_one(topic)
+    consumer.send_signal(signal.SIGCONT)
+
+
+def check_no_position_is_stored(topic):
+    assert not topic.committed(), "the old topic's position was stored"
+
+
+@pytest.mark.parametrize("instance", [None, "till"])
+def test_a_member_whose_session_ran_out_gives_a_new_topic_no_old_position(topic, instance):
+    with reader(topic, BRIEF | {"group_instance_id": instance}, listens=True) as consumer:
+        outlast_its_session(topic, consumer)
+        topic.wait_for_members(1)
+        check_no_position_is_stored(topic)
+
+
+def test_nor_does_one_that_keeps_committing_as_it_joins_again(topic):
+    with reader(topic, BRIEF | {"enable_auto_commit": False}) as consumer:
+        outlast_its_session(topic, consumer)
+        deadline = time.monotonic() + 60
+        while run(consumer, "commit()") == "refused":
+            assert time.monotonic() < deadline, "it is refused for good"
+        check_no_position_is_stored(topic)
+        # It goes on in the new topic, from the start.
+        assert run(consumer, "first_offset()") == "0"
+        wait_until(lambda: run(consumer, "commit()") == "taken", "its commit")
+
+
+def test_nor_does_one_that_was_put_out_by_the_last_coordinator(start_cluster):
+    cluster = start_cluster(shards=1, settings=SETTINGS)
+    cluster.wait_in_sync()
+    # Only its commit can tell it that the topic is another.
+    settings = {"enable_auto_commit": False, "session_timeout_ms": 200_000, "heartbeat_interval_ms": 60_000}
+    with Topic(cluster.bootstrap).create() as topic, reader(topic, settings) as consumer:
+        # This holds it between the refusal and its next commit, as a slow listener would.
+        run(consumer, "setattr(consumer._coordinator, 'request_rejoin', lambda: None)")
+        replace_with_a_longer_one(topic)
+        assert run(consumer, "commit()") == "refused"
+        old = cluster.leader()
+        old.kill()
+        cluster.wait_for_all(lambda status: status["shards"][0]["leader"] not in (None, old.id), "another leader")
+        run(consumer, "commit()")
+        check_no_position_is_stored(topic)
+
+
+def test_one_that_assigns_itself_the_new_topic_commits_for_it(topic):
+    with reader(topic, BRIEF | {"enable_auto_commit": False}) as consumer:
+        outlast_its_session(topic, consumer)
+        topic.wait_for_members(1)
+        run(consumer, "consumer.unsubscribe()")
+        wait_until(lambda: not topic.observer.describe_group(topic.group).members, "it to leave")
+        run(consumer, "consumer.assign([TopicPartition(topic, 0)])")
+        wait_until(lambda: run(consumer, "commit({TopicPartition(topic, 0): 7})") == "taken", "its commit")
+        assert topic.committed() == {0: 7}
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="the old topic's position was stored"),
+    reason="having left, it commits just as a consumer that uses `assign` does",
+)
+def test_a_member_that_left_for_being_idle_gives_a_new_topic_no_old_position(topic):
+    with reader(topic, BRIEF | {"enable_auto_commit": False, "max_poll_interval_ms": 6000}) as consumer:
+        wait_until(lambda: not topic.observer.describe_group(topic.group).members, "it to leave")
+        replace_with_a_longer_one(topic)
+        run(consumer, "commit()")
+        check_no_position_is_stored(topic)
