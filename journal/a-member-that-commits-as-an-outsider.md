@@ -7,16 +7,18 @@ The empty group stored them for the new topic, and so would skip that many recor
 
 **Tried first.** The group's metadata logged that fence, and a session that ran out set it too. That cured the change of coordinator. It failed for the session: the member can stand still for longer than any fence lasts.
 
-**Fix.** aiokafka is never told that it is no member, so it keeps its id, and any coordinator refuses its commits (`kafka/quirks/forgotten_ids.rs`). Nothing more is stored, and no outsider is refused.
+**Fix.** aiokafka is never told that it is no member, so it keeps its generation, and any coordinator refuses its commits (`kafka/quirks/forgotten_ids.rs`). Nothing more is stored, and no outsider is refused.
 
 - Its heartbeat, sync and commit get REBALANCE_IN_PROGRESS in place of UNKNOWN_MEMBER_ID or ILLEGAL_GENERATION. It is eager, so it gives up its partitions all the same.
-- Its join under an id that is unknown is taken as a newcomer's.
+- Its join under an id that is unknown gets MEMBER_ID_REQUIRED with the empty id, at which it joins as a newcomer. At first the broker took that very join for a newcomer's.
+  But if the answer was lost, a static member came back under its old id, and was fenced by itself for good.
 - With that alone, a program that kept committing still stored the old positions in some runs. A commit that it sends behind its sync has the new generation. So after such a join,
   its commits on that connection are refused until it asks for the group's offsets or joins again.
 
 It is told by its ApiVersions v0 together with the version of each request, since it often comes back on a new connection.
+The refusal after its join is kept by the connection. So, by reading, a commit behind its sync can still pass if that connection is lost in the middle of the join.
 
-**Cost.** What it had read when it was put out is read again, as with other clients. A commit just as it comes back can cost one more rebalance. If that join's answer is lost, the group waits out a session for a member that nobody is.
+**Cost.** What it had read when it was put out is read again, as with other clients. A commit just as it comes back can cost one more rebalance.
 
 **Still open, and no fix exists.** aiokafka also leaves by itself, when its program has not polled for `max_poll_interval_ms`. It then forgets its id whatever it is answered, and the program's next `commit()` is an outsider's. Take two histories:
 

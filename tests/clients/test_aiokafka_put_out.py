@@ -22,7 +22,7 @@ pytestmark = pytest.mark.weir_only
 CONSUMER = """
 import asyncio, sys
 from aiokafka import AIOKafkaConsumer, ConsumerRebalanceListener, TopicPartition
-from aiokafka.errors import CommitFailedError
+from aiokafka.errors import CommitFailedError, KafkaConnectionError
 
 class Listener(ConsumerRebalanceListener):
     def on_partitions_assigned(self, assigned):
@@ -41,6 +41,16 @@ async def commit(offsets=None):
 
 async def first_offset():
     return (await consumer.getone()).offset
+
+def lose_the_next_admission():
+    client, send = consumer._client, consumer._client.send
+    async def losing(*args, **named):
+        answer = await send(*args, **named)
+        if hasattr(answer, "leader_id") and not answer.error_code:
+            client.send = send
+            raise KafkaConnectionError()
+        return answer
+    client.send = losing
 
 async def main():
     global consumer
@@ -144,6 +154,14 @@ def test_nor_does_one_that_was_put_out_by_the_last_coordinator(start_cluster):
         cluster.wait_for_all(lambda status: status["shards"][0]["leader"] not in (None, old.id), "another leader")
         run(consumer, "commit()")
         check_no_position_is_stored(topic)
+
+
+def test_a_static_member_comes_back_though_the_answer_to_its_join_is_lost(topic):
+    with reader(topic, BRIEF | {"enable_auto_commit": False, "group_instance_id": "till"}) as consumer:
+        run(consumer, "lose_the_next_admission()")
+        outlast_its_session(topic, consumer)
+        topic.wait_for_members(1)
+        assert run(consumer, "asyncio.wait_for(first_offset(), 60)") == "0"
 
 
 def test_one_that_assigns_itself_the_new_topic_commits_for_it(topic):

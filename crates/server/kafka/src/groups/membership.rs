@@ -45,29 +45,24 @@ pub async fn join<B: Backend>(call: &Call<'_, B>, request: JoinGroupRequest) -> 
             .map(|p| Protocol { name: p.name.to_string(), metadata: p.metadata })
             .collect(),
     };
-    // aiokafka is not sent away to forget its id. It gets the next one together with its generation.
-    let is_aiokafka = is_aiokafka(call.client.software.get(), ApiKey::JoinGroup, call.version());
-    let as_newcomer = (is_aiokafka && join.member.is_some()).then(|| Join {
-        member: None,
-        member_id_required: false,
-        ..join.clone()
-    });
     let join = GroupRequest::Join(join);
     if let Err(forbidden) = authorize(call, &join) {
         return JoinGroupResponse::default().with_error_code(forbidden.code());
     }
-    let mut reply = call.ask_group(join).await;
-    if let (Ok(GroupReply::Refused(GroupRefusal::UnknownMember)), Some(join)) =
-        (&reply, as_newcomer)
-    {
-        call.client.readmission.begin();
-        reply = call.ask_group(GroupRequest::Join(join)).await;
-    }
-    let (code, member) = match reply {
+    let is_aiokafka = is_aiokafka(call.client.software.get(), ApiKey::JoinGroup, call.version());
+    let (code, member) = match call.ask_group(join).await {
         Ok(GroupReply::Joined(joined)) if !call.has_room_for(joined.bytes()) => {
             (codes::TOO_MUCH_UNREAD, text(joined.member))
         }
         Ok(GroupReply::Joined(joined)) => return welcome(joined, call.version()),
+        // Given the empty id, aiokafka joins again as a newcomer. It keeps its generation meanwhile,
+        // so its commits are still a member's.
+        Ok(GroupReply::Refused(GroupRefusal::UnknownMember))
+            if is_aiokafka && !request.member_id.is_empty() =>
+        {
+            call.client.readmission.begin();
+            (codes::Code::MemberIdRequired, StrBytes::default())
+        }
         Ok(GroupReply::Refused(refusal)) => match (codes::group(&refusal), refusal) {
             (code, GroupRefusal::MemberIdRequired(member)) => (code, text(member)),
             (code, _) => (code, request.member_id),

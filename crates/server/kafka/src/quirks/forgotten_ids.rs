@@ -34,7 +34,7 @@ pub fn code_for_member(software: Software, api: ApiKey, version: i16, code: i16)
 }
 
 /// A member that was put out comes back as a newcomer, whose fence admits every topic. A commit that
-/// it sends while its sync is on its way has the new generation, but the old positions.
+/// it sends behind its join or its sync has the new id, but the old positions.
 #[derive(Default)]
 pub struct Readmission(Cell<Stage>);
 
@@ -62,7 +62,7 @@ impl Readmission {
 
     /// Told of a rebalance, it joins again, so this never lasts.
     pub fn refuses_commits(&self) -> bool {
-        self.0.get() == Stage::Assigned
+        self.0.get() != Stage::Over
     }
 
     fn step(&self, from: Stage, to: Stage) {

@@ -1,8 +1,8 @@
 //! aiokafka is never told that it is no member. Everybody else is.
 
 use kafka_protocol::messages::*;
-use weir_group::{GroupCall, GroupRefusal, GroupReply, GroupRequest, Joined, Synced};
-use weir_node::{Reply, Request};
+use weir_group::{GroupRefusal, GroupReply, Joined, Synced};
+use weir_node::Reply;
 
 use crate::client::{Client, name};
 use crate::fake::Fake;
@@ -60,12 +60,11 @@ async fn aiokafka_comes_back_as_a_newcomer_and_commits_only_once_it_has_dropped_
     let mut client = greeting_in(0, &fake).await;
     client.send(&join(), 5).await;
     fake.answer(Reply::Group(Ok(UNKNOWN))).await;
-    let Request::Group(_, GroupCall { request: GroupRequest::Join(second), .. }) =
-        fake.answer(Reply::Group(Ok(joined()))).await
-    else {
-        panic!()
-    };
-    assert_eq!((second.member, second.member_id_required), (None, false));
+    let answer = client.receive::<JoinGroupResponse>().await;
+    assert_eq!((answer.error_code, answer.member_id.as_str()), (79, ""));
+    assert_eq!(code_of_commit((&mut client, &fake), 1, None).await, 27);
+    client.send(&join().with_member_id(name("")), 5).await;
+    fake.answer(Reply::Group(Ok(joined()))).await;
     assert_eq!(client.receive::<JoinGroupResponse>().await.member_id.as_str(), "new");
 
     client.send(&SyncGroupRequest::default().with_group_id(name("billing")), 3).await;
