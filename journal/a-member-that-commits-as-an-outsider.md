@@ -20,6 +20,9 @@ The refusal after its join is kept by the connection. So, by reading, a commit b
 
 **Cost.** What it had read when it was put out is read again, as with other clients. A commit just as it comes back can cost one more rebalance.
 
+**Still open for old releases.** aiokafka 0.14 and 0.15 pass the tests, and 0.12 fails both cases. It commits in version 2, as other clients that greet in v0 do, so it is not told apart, and its refused commit still makes it forget its id.
+The rule was not widened to those clients, which were not tried with it. The coordinator's `nor_can_a_member_whose_session_ran_out` and `nor_can_it_commit_as_an_outsider_at_the_next_coordinator` script that commit, and are expected to fail.
+
 **Still open, and no fix exists.** aiokafka also leaves by itself, when its program has not polled for `max_poll_interval_ms`. It then forgets its id whatever it is answered, and the program's next `commit()` is an outsider's. Take two histories:
 
 1. The program reads to offset 100 and stalls, and aiokafka leaves. The topic is created again. The program commits 100.
