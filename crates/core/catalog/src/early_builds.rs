@@ -146,7 +146,7 @@ const EARLY: &[Builds] = &[
         e936dddc 7a61790c 35334fbc
         ",
     },
-    // From 320837c7 through 23a397ea. What these lack has not been told apart.
+    // From 320837c7 through 89572023. What these lack has not been told apart.
     Builds {
         version: ClusterVersion::FOURTH,
         lack: &[],
@@ -208,7 +208,13 @@ const EARLY: &[Builds] = &[
         298c85e9 01a58ec4 cd8e1f5e 58824a95 e82913f3 c3d9dc43 52b854a4 3c68e8ed ea4e7887 f73e08d1
         934a1656 7f4f56a5 5e586441 cde31db9 611f73d4 9bbb0d24 2ba1575e f4cdfeb1 3be0ac8f 75560da8
         b297354a fcef712d fbdad553 7e60680b 95129d7a 280b4c18 1a9a30bc 5bfba918 fbb5a28d 41d82293
-        9f8a6ac2 2e098355 d32ab6aa 483fb063 f8136c05 ae71a49e 93ab96fa 63e1ff87 23a397ea
+        9f8a6ac2 2e098355 d32ab6aa 483fb063 f8136c05 ae71a49e 93ab96fa 63e1ff87 23a397ea 849b017a
+        e6cc3605 da66128e a220f264 c5fec330 f8ba49f6 fcd30d60 70897b58 0d459b8f a257819a f45e42ef
+        dd4e5bfe 3622ef4f 8a922255 8d3e56db 77bbe617 d77512e9 964a6ff3 dc7dbd57 e5ca4514 bb2e516e
+        50f4d85b 38807dad cb5cf8e2 4e3dced8 1261c35f 74c90953 6317c7ca dce33ac4 67868356 2e2d8c2e
+        5c6d920c 9ae05fda 68de7c7d 8b11374d 86037c33 b884263b a2edd970 be33416d e23dfb7e fb7c93da
+        596e669a 0ac3f583 28b7c407 dc5e7d00 02712630 6c7fd55c 14563eae 776f7885 337ae2d7 8bfac7dc
+        1df39f8e 1cfc9308 6167a86e bca5fd09 89572023
         ",
     },
 ];
