@@ -59,5 +59,25 @@ By reckoning, a shard can set aside up to twice as many rows as before, if some 
 
 **Still open.** A small log sets nothing aside, nor does any before version 4. If its leader changed within ten minutes before the disaster, a producer can have three rows, and there is room for two.
 `a_retry_after_a_change_of_leader_and_a_disaster_is_stored_once_in_a_small_log` is expected to fail.
-Nor has a partition room for them while it is full of evicted rows, even if all of those are older. The first form of the fix made room, and cost evicted producers their rows, as told above. To give way by age was not tried.
+Nor has a partition room for them while it is full of evicted rows, even if all of those are older. The first form of the fix made room, and cost evicted producers their rows, as told above.
 `a_retry_after_a_change_of_leader_and_a_disaster_is_stored_once_though_many_were_evicted` is expected to fail.
+
+### Dropping the oldest rows first was built, and stores other retries twice
+
+Set-aside rows gave way one by one, by the offset of their last batch, whichever kind they were. No format changed. Each of three forms cured that test.
+But a full room can take a row only by dropping another, and a batch that is older can still be retried. So each form stored retries twice that are known today, and none was kept.
+
+The table compares them with today's rule. The third column is for a bound of 16, with 74 evicted producers whose retries are known today.
+The last two are for 60 random histories with a bound of 64 and no disaster, in which today's rule knew a stored batch at 617,702 probes.
+
+| form | the shard's other unit tests | evicted producers that lost their row | probes lost | probes gained |
+|---|---|---|---|---|
+| in the room that is in use | `a_row_of_an_earlier_leader_pushes_out_none_that_was_evicted` fails | 25, to three changes of leader | 15,448 | 33,572 |
+| in the whole room of the known producers | pass | 25, to three changes of leader | 13,392 | 34,339 |
+| likewise, but a row whose producer is still known takes only free room | pass | 12, to a change of leader and a disaster | 4,208 | 23,594 |
+
+With up to one disaster in each history, they lost 23,509, 20,167 and 8,110 of 637,369, and gained 43,715, 44,760 and 30,013.
+So by count each knows more batches than it forgets, and what it forgets is older. But the first two cost evicted producers their rows with no disaster at all, while the bug needs one. The third loses fewer, and adds a rule to the one that it was to replace.
+All three look at every set-aside row of a partition whenever its room overflows, which generations are there to avoid. That cost was not measured, and no cluster ran them.
+
+`changes_of_leader_and_a_disaster_cost_no_evicted_producer_its_row_though_the_room_is_full` passes today, and fails with each form.

@@ -277,6 +277,27 @@ fn a_retry_after_a_change_of_leader_and_a_disaster_is_stored_once_though_many_we
     assert!(!is_stored, "it is stored twice");
 }
 
+/// To drop the oldest rows first cures the test above, and breaks this one.
+#[test]
+fn changes_of_leader_and_a_disaster_cost_no_evicted_producer_its_row_though_the_room_is_full() {
+    for (changes, has_disaster) in [(3, false), (1, true)] {
+        let mut ledger = with_scans();
+        flood(&mut ledger, SCANS, 100..300);
+        flood(&mut ledger, SCANS, 7..22);
+        for first in 1..=changes {
+            ledger.leader_changed();
+            assert!((8..22).all(|producer| takes(&mut ledger, producer, first)));
+            ledger.evict_producers(&ledger.plan_eviction(16), 5);
+        }
+        if has_disaster {
+            ledger.skip_a_hole([(SCANS, Offset(229))].into_iter());
+            assert!((8..22).all(|producer| !takes(&mut ledger, producer, 2)));
+            ledger.evict_producers(&ledger.plan_eviction(16), 5);
+        }
+        assert!((230..300).all(|producer| !takes(&mut ledger, producer, 0)), "one is stored twice");
+    }
+}
+
 #[test]
 #[should_panic(expected = "too many are set aside")] // A known issue.
 fn evicted_rows_stay_within_their_bound_if_producers_go_to_another_partition_after_a_disaster() {
