@@ -34,7 +34,7 @@ At first it was awaited for good. That stopped a catalog after a power cut, if o
 
 **Test.** `test_voters_keep_their_logs_while_the_whole_copy_that_shares_their_shard_is_down`, which also revives without that voter, and `test_nor_does_it_for_long_if_it_alone_cannot_hear_another_voter`.
 
-**Cost.** With such a link, that start takes a minute.
+**Cost.** With such a link, that start takes a minute. At version 4 it does only if the damaged voter has been down since before the upgrade was finished, so that its disk is still of version 3.
 
 **Still open.** Before version 4, a voter that shares no shard with any whole voter that it hears in that time counts as a lost disk, since nothing else on it names its generation.
 If most voters do, the catalog has to be revived, without the unarchived changes that only their logs had. `test_so_are_those_of_voters_that_share_no_shard_with_a_whole_copy[3]` is expected to fail.
