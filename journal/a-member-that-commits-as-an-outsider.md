@@ -16,11 +16,21 @@ The empty group stored them for the new topic, and so would skip that many recor
   its commits on that connection are refused until it asks for the group's offsets or joins again.
 
 It is told by its ApiVersions v0 together with the version of each request, since it often comes back on a new connection.
-The refusal after its join is kept by the connection. So, by reading, a commit behind its sync can still pass if that connection is lost in the middle of the join.
+kafka-python 2.3 falls back to that greeting after one that failed, and its join and sync are then taken for aiokafka's. It is eager too. Made to greet so, it came back each time that it was put out.
 
 **Cost.** What it had read when it was put out is read again, as with other clients. A commit just as it comes back can cost one more rebalance.
+So can the first commit, however late, of a program that seeks in its listener and so never asks for the group's offsets. That commit fails.
 
-**Still open for old releases.** aiokafka 0.14 and 0.15 pass the tests, and 0.12 fails both cases. It commits in version 2, as other clients that greet in v0 do, so it is not told apart, and its refused commit still makes it forget its id.
+**Still open for a commit that overlaps the rejoin.** `commit()` takes the positions when it is called, and the id and generation only when it is sent. The old positions are stored, as they were before the fix, in three cases:
+
+1. The connection is lost in the middle of the join. Only that connection knew that the newcomer had been a member.
+2. The program calls `committed()` behind the sync, and then commits. That request for offsets ends the refusal.
+3. The commit waits behind others until the member has asked for the offsets.
+
+No fix exists for the third. The coordinator gets the same from a member that joins, asks for the offsets, and commits that position of the new topic on purpose.
+No cure was tried for the other two, and it would leave the third. For the first, every aiokafka that joins would have to be refused so, and each that seeks would then lose its first commit.
+
+**Still open for old releases.** aiokafka 0.13 to 0.15 pass the tests, and 0.12 fails both cases. It commits in version 2, as other clients that greet in v0 do, so it is not told apart, and its refused commit still makes it forget its id.
 The rule was not widened to those clients, which were not tried with it. The coordinator's `nor_can_a_member_whose_session_ran_out` and `nor_can_it_commit_as_an_outsider_at_the_next_coordinator` script that commit, and are expected to fail.
 
 **Still open, and no fix exists.** aiokafka also leaves by itself, when its program has not polled for `max_poll_interval_ms`. It then forgets its id whatever it is answered, and the program's next `commit()` is an outsider's. Take two histories:
@@ -31,4 +41,4 @@ The rule was not widened to those clients, which were not tried with it. The coo
 The coordinator gets the same requests in both, after any time and any number of times. So a fence that ends, by time or by count, lets the first through. One that never ends, even if only for the names that the member held,
 refuses the second for good, and with it every consumer that uses `assign` in that group on the new topic. That fence was therefore not built.
 
-**Tests.** `tests/clients/test_aiokafka_put_out.py`, where `test_a_member_that_left_for_being_idle_gives_a_new_topic_no_old_position` is expected to fail, and `kafka/tests/protocol/forgotten_ids.rs`.
+**Tests.** `tests/clients/test_aiokafka_put_out.py`, where `test_a_member_that_left_for_being_idle_gives_a_new_topic_no_old_position` and `test_a_commit_that_overlaps_a_rejoin_gives_a_new_topic_no_old_position` are expected to fail, and `kafka/tests/protocol/forgotten_ids.rs`.

@@ -52,6 +52,34 @@ def lose_the_next_admission():
         return answer
     client.send = losing
 
+def commit_behind_the_next_sync(mishap):
+    client, send = consumer._client, consumer._client.send
+    client.outcome = asyncio.get_running_loop().create_future()
+    async def commit_behind():
+        if mishap == "asks":
+            _, outcome = await asyncio.gather(consumer.committed(TopicPartition(topic, 0)), commit())
+        elif mishap == "waits":
+            # This holds it up, as other commits that are ahead of it would.
+            async with consumer._coordinator._commit_lock:
+                waiting = asyncio.create_task(commit())
+                await consumer.getone()
+            outcome = await waiting
+        else:
+            outcome = await commit()
+        client.outcome.set_result(outcome)
+    async def sending(node, request, **named):
+        if type(request).__name__.startswith("SyncGroup"):
+            client.send = send
+            client.committing = asyncio.create_task(commit_behind())
+        answer = await send(node, request, **named)
+        if mishap == "reconnects" and hasattr(answer, "leader_id") and not answer.member_id:
+            client._conns[node, named["group"]].close()
+        return answer
+    client.send = sending
+
+async def outcome_behind():
+    return await asyncio.wait_for(consumer._client.outcome, 60)
+
 async def main():
     global consumer
     settings = {"bootstrap_servers": bootstrap, "group_id": group, "auto_offset_reset": "earliest"}
@@ -137,6 +165,28 @@ def test_nor_does_one_that_keeps_committing_as_it_joins_again(topic):
         # It goes on in the new topic, from the start.
         assert run(consumer, "first_offset()") == "0"
         wait_until(lambda: run(consumer, "commit()") == "taken", "its commit")
+
+
+def commit_behind_its_sync(topic, mishap):
+    with reader(topic, BRIEF | {"enable_auto_commit": False}) as consumer:
+        run(consumer, f"commit_behind_the_next_sync({mishap!r})")
+        outlast_its_session(topic, consumer)
+        assert run(consumer, "outcome_behind()") in ("taken", "refused")
+        check_no_position_is_stored(topic)
+
+
+def test_nor_does_one_that_commits_just_behind_its_sync(topic):
+    commit_behind_its_sync(topic, mishap=None)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="the old topic's position was stored"),
+    reason="only one connection refuses it, and only until the group's offsets are asked for",
+)
+@pytest.mark.parametrize("mishap", ["reconnects", "asks", "waits"])
+def test_a_commit_that_overlaps_a_rejoin_gives_a_new_topic_no_old_position(topic, mishap):
+    commit_behind_its_sync(topic, mishap)
 
 
 def test_nor_does_one_that_was_put_out_by_the_last_coordinator(start_cluster):
