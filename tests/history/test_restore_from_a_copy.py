@@ -10,7 +10,7 @@ import subprocess
 import time
 
 import pytest
-from confluent_kafka import KafkaException
+from confluent_kafka import KafkaError, KafkaException
 
 import raw_kafka as kafka
 from cluster import WEIR, wait_until, weir
@@ -34,6 +34,22 @@ def segments(bucket):
 
 def the_last_checkpoint(bucket):
     return bucket.files("*.checkpoint")[-1]
+
+
+def commit_during_a_split(topic, group, offset):
+    """A name that a shard passes on gets NOT_COORDINATOR until the catalog has the split too.
+    librdkafka gives up after three tries in a third of a second, and leaves the rest to its caller."""
+
+    def is_taken():
+        try:
+            topic.commit(group, offset)
+        except KafkaException as refusal:
+            if refusal.args[0].code() != KafkaError.NOT_COORDINATOR:
+                raise
+            return False
+        return True
+
+    wait_until(is_taken, f"a coordinator for {group}", 10)
 
 
 @pytest.mark.parametrize("late", [the_last_segment_but_one, the_last_checkpoint])
@@ -157,7 +173,7 @@ def test_shards_that_were_added_since_a_late_object_cost_no_group_its_offsets(st
     newer = (f"newer-{number}" for number in itertools.count())
 
     def has_passed_a_group_on():
-        topic.commit(next(newer), 5)
+        commit_during_a_split(topic, next(newer), 5)
         return any(shard["group_bytes"] for shard in cluster.status()["shards"][1:])
 
     wait_until(has_passed_a_group_on, "a group on the new shard")
@@ -195,7 +211,7 @@ def test_a_split_that_is_given_up_leaves_no_group_that_is_listed_and_out_of_reac
 
     def add_shard(number):
         def has_a_group():
-            topic.commit(next(newer), 1)
+            commit_during_a_split(topic, next(newer), 1)
             return any(shard["group_bytes"] for shard in cluster.status()["shards"][number:])
 
         weir("add-shards", f"--total={number + 1}", f"--admin={cluster.brokers[0].admin}")
@@ -212,7 +228,7 @@ def test_a_split_that_is_given_up_leaves_no_group_that_is_listed_and_out_of_reac
     admin.delete_consumer_groups([group])[group].result()
     seal()
     add_shard(2)
-    topic.commit(group, 2)
+    commit_during_a_split(topic, group, 2)
     seal()
 
     for process in [cluster.bucket, *cluster.brokers]:
