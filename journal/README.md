@@ -469,6 +469,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A producer outlived its test, and created a topic in another](a-producer-that-outlived-its-test.md).
 - [A test's full disk did not stay full](a-full-disk-that-did-not-stay-full.md).
 - [A start misread a log whose entries a repair had moved](a-repair-that-moved-entries.md).
+- [A test's commit met a split, and librdkafka gave up](a-commit-during-a-split.md).
 
 ## Old words for Raft and the disk
 
