@@ -103,7 +103,7 @@ impl Args {
 }
 
 /// A log may lack a leader only for an election, and advice only until its brokers have been heard.
-/// A survivor may be down only for a restart.
+/// A survivor may be down only for a restart. And a catalog that was just revived hands on its lead.
 async fn settled_status(admin: &Admin, target: Target, args: &Args) -> Result<Status> {
     let began = Instant::now();
     loop {
@@ -111,9 +111,14 @@ async fn settled_status(admin: &Admin, target: Target, args: &Args) -> Result<St
         let is_over = began.elapsed() >= SETTLES_WITHIN;
         let awaits_survivor = args.is_in_earnest() && args.overlooks(&status, target).is_some();
         let is_advised = target.advice(&status).is_some() && !awaits_survivor;
+        // Only a dry run can do without the catalog, so only that need not wait for one that is lost.
+        let is_settled = match target.awaits_catalog(&status) {
+            true => !args.is_in_earnest() && Target(None).advice(&status).is_some(),
+            false => is_advised,
+        };
         if target.of(&status)?.0.leader.is_some() {
             bail!("{target} has a leader, and needs no revival");
-        } else if is_over || is_advised || target.awaits_catalog(&status) {
+        } else if is_over || is_settled {
             return Ok(status);
         }
         tokio::time::sleep(LOOK_EVERY).await;
