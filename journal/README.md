@@ -445,7 +445,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A move that an outage of the bucket catches](a-move-caught-by-an-outage.md).
 - [A hole that came after the simulator's oracle expected it](a-hole-that-came-after-its-era.md).
 - [Two runs that failed by the simulated operator's fault](faults-of-the-simulated-operator.md).
-- [A repair that waits for a short disk](a-repair-that-waits-for-a-short-disk.md), which is open.
+- [A repair that waits for a short disk](a-repair-that-waits-for-a-short-disk.md), which is fixed in part.
 - [A revived catalog was not recognised once it had pruned its archive](a-claim-before-pruned-segments.md).
 - [A lead swung between a short disk and an old copy of the catalog](a-lead-between-a-short-disk-and-an-old-catalog.md).
 - [A sole voter's good disk called itself old](a-good-disk-that-called-itself-old.md).

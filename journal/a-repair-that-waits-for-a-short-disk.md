@@ -9,11 +9,25 @@ A repair meets the same. One of a shard's three brokers dies, and of two spares 
 still had two replicas 60 s later, with a `repair.after` of 2 s, and the other spare held none. With room on both, all 16 pass.
 
 **Cause.** A learner is rightly not promoted until it has room for the whole log, and its disk does not slow the producers. But `best_spare` goes by racks and counts of replicas,
-and knows nothing of disks. `must_leave` takes a choice back only if that broker is gone or draining. So the wait lasts as long as the backlog.
+and knows nothing of disks. `must_leave` takes a choice back only if that broker is gone or draining. So the wait lasted as long as the backlog.
 
 By reading, such a copy also counts as under way. Leads and partitions are not balanced meanwhile, and four such copies hold up the repairs of other shards.
 
-**Not fixed, and no fix was built.** No record is lost, and the status names the disk. Free or grow it: the seed above passes then, as it does with slower clients.
-The planner would have to learn each broker's room, and to give up a learner that does not fit, without swinging between spares when none does.
+**Fix, in part.** A broker's heartbeat already says when its disk is short, so no format changes. If a shard lacks a voter that is to stay, and its newcomer still says so
+and has no vote ten seconds after it first did, the planner takes another spare (`planner/short_disks.rs`). A voter is never passed over.
 
-**Tests.** `a_repair_passes_over_a_spare_whose_disk_cannot_hold_the_log` is expected to fail. `a_shard_is_repaired_while_sealing_is_behind` is the same with room.
+A broker stops saying so once it has dropped the log. So every broker remembers who has said it, until the shard has the voters that it wants. Each spare is tried once,
+and if none fits, the last keeps the replica. Only a leader of the catalog that was restarted meanwhile may try them once more.
+
+**Cost.** A newcomer on a short disk that was merely slow is passed over too, and its copy is begun again elsewhere. The planner goes by the first words of a message, `quotas::SHORT_DISK`.
+
+**What is left.** No record is lost in any of these. Free or grow the disk.
+
+- A move of a shard that lacks no voter still waits, so the seed above still fails. If a step of spreading were taken back it would be planned again, and the replica would flap.
+- A spare in a more crowded rack is not taken, since one rack could then hold every copy of an acknowledged record.
+- By reading, a broker says nothing until its shards fill half of their room or the disk is full. One large log among small ones can be too much for its share before that.
+
+To mend the first and the last, heartbeats would have to carry each broker's room.
+
+**Tests.** `a_repair_passes_over_a_spare_whose_disk_cannot_hold_the_log` failed before the fix. `a_repair_or_a_drain_tries_each_short_spare_once` shows that nothing flaps.
+`spreading_passes_over_a_spare_with_a_short_disk` and `a_repair_passes_over_a_short_disk_for_a_spare_in_a_more_crowded_rack` are expected to fail.

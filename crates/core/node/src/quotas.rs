@@ -35,6 +35,8 @@ const ROOM_FOR_ELECTIONS: u64 = 3;
 const LACK_LASTS_RENEWALS: u32 = 20;
 /// A short disk is worth a word once the shards have filled this share of it.
 const SHORT_MATTERS_FROM: f64 = 0.5;
+/// How that word begins. The planner goes by it, also in the heartbeats of other builds.
+pub(crate) const SHORT_DISK: &str = "disk: it has";
 
 pub(crate) fn for_catalog(log_capacity: u64) -> u64 {
     catalogs_share(quota_pool(log_capacity))
@@ -297,7 +299,7 @@ impl Quotas {
         let matters = is_disk_full || used as f64 > shards_share(pool) as f64 * SHORT_MATTERS_FROM;
         if short_at.is_some() && matters {
             return Some(format!(
-                "disk: it has {free} MiB free, so the log can take only {} of the {capacity} MiB of \
+                "{SHORT_DISK} {free} MiB free, so the log can take only {} of the {capacity} MiB of \
                  log.capacity, and holds producers back sooner; free some space, or grow the disk",
                 size >> 20
             ));

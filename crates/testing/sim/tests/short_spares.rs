@@ -39,9 +39,8 @@ fn a_shard_is_repaired_while_sealing_is_behind() {
     repair_with_a_spare_disk_of(2 * LOG_CAPACITY, 2);
 }
 
-/// About two seeds in three fail, and the first of them ends the test.
+/// In about two seeds of three, the log never fits on the first spare.
 #[test]
-#[should_panic(expected = "stuck before the shard has three replicas again")] // A known issue.
 fn a_repair_passes_over_a_spare_whose_disk_cannot_hold_the_log() {
     repair_with_a_spare_disk_of(LOG_CAPACITY * 2 / 5, 16);
 }

@@ -9,6 +9,7 @@
 mod leaders;
 mod load;
 mod replicas;
+mod short_disks;
 #[cfg(test)]
 mod tests;
 
@@ -20,6 +21,7 @@ use weir_types::{BrokerId, LogId, Moment};
 
 use self::load::Balancer;
 use self::replicas::Layout;
+use self::short_disks::ShortDisks;
 use crate::PlanRules;
 use crate::{LogReport, View};
 
@@ -59,6 +61,7 @@ pub(crate) struct Planner {
     /// Whether each broker is ready, and since when. Kept by every broker, so that the loss of the
     /// catalog's leader does not start the wait for a repair again.
     readiness: BTreeMap<BrokerId, (bool, Moment)>,
+    short_disks: ShortDisks,
     balancer: Balancer,
     /// The sum of how far the shards are sealed, and until when its last rise counts.
     sealed: Option<(u64, Moment)>,
@@ -83,6 +86,7 @@ impl Planner {
             plan_at: Moment::START,
             leading_since: None,
             readiness: BTreeMap::new(),
+            short_disks: ShortDisks::default(),
             balancer: Balancer::default(),
             sealed: None,
         }
@@ -97,6 +101,7 @@ impl Planner {
         self.plan_at = now + PLAN_EVERY;
         let health = self.health(now, view);
         let is_sealing = self.is_sealing(now, view);
+        self.short_disks.note(now, view);
         let leads = view.caught_up && view.catalog_leader() == Some(self.me);
         self.leading_since = leads.then(|| self.leading_since.unwrap_or(now));
         if self.leading_since.is_none_or(|since| now - since < LISTEN_FIRST) || view.misses_half() {
@@ -105,7 +110,7 @@ impl Planner {
         }
 
         let mut layout = Layout::of(view, &health);
-        layout.repair(is_sealing);
+        layout.repair(is_sealing, &self.short_disks);
         if !health.is_unsteady {
             layout.spread();
         }

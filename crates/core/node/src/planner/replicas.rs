@@ -11,6 +11,7 @@ use weir_catalog::Command;
 use weir_types::{BrokerId, LogId};
 
 use super::BrokerStates;
+use super::short_disks::{ShortDisks, voters_of};
 use crate::{Holding, LogReport, View, quotas};
 
 /// Each copies the unsealed tail of a shard, beside the live traffic.
@@ -70,7 +71,7 @@ impl<'a> Layout<'a> {
 
     /// While nothing is sealed, a broker that has taken on too much stays so. Its voters could then store
     /// no entry, and a shard that had a majority would lose its leader.
-    pub fn repair(&mut self, is_sealing: bool) {
+    pub fn repair(&mut self, is_sealing: bool, short_disks: &ShortDisks) {
         for at in 0..self.logs.len() {
             let log = &self.logs[at];
             if self.copies_under_way() >= REPAIRS_AT_ONCE && !self.is_copying(log) {
@@ -88,6 +89,11 @@ impl<'a> Layout<'a> {
                 && (is_sealing || self.has_room(spare, log))
             {
                 self.replace(at, out, Some(spare));
+            } else if let Some(short) = short_disks.overdue(log.id)
+                && let Some(spare) = self.second_choice(log, short, short_disks)
+                && (is_sealing || self.has_room(spare, log))
+            {
+                self.replace(at, Some(short), Some(spare));
             }
         }
         self.retire_the_drained();
@@ -163,6 +169,29 @@ impl<'a> Layout<'a> {
             let has_the_log = log.report.in_sync.contains(&spare);
             (self.rack_mates(log, out, spare), Reverse(has_the_log), self.held(spare))
         })
+    }
+
+    /// Who may stand in for a newcomer with a short disk, in a rack that is no more crowded. Only a
+    /// log that lacks a voter gets one: a step of spreading would be planned again if it were undone.
+    fn second_choice(
+        &self,
+        log: &PlannedLog,
+        short: BrokerId,
+        short_disks: &ShortDisks,
+    ) -> Option<BrokerId> {
+        let voters = voters_of(self.view, log.id)?;
+        let stays = |&&it: &&BrokerId| {
+            !self.health.gone.contains(&it) && !self.view.catalog.is_draining(it)
+        };
+        if voters.iter().filter(stays).count() >= log.size {
+            return None;
+        }
+        let rack_mates = |of| self.rack_mates(log, Some(short), of);
+        let spares = self.health.fit.iter().copied().filter(|it| !log.wanted.contains(it));
+        spares
+            .filter(|&it| short_disks.may_fit(self.view, log.id, it))
+            .filter(|&it| rack_mates(it) <= rack_mates(short))
+            .min_by_key(|&it| (rack_mates(it), self.held(it)))
     }
 
     /// Whether that log and those that the broker has would each fit in a share, with one more to share.

@@ -1,0 +1,88 @@
+//! Newcomers whose disks cannot hold the log.
+
+use weir_log::Standing;
+use weir_raft::Remains;
+
+use super::*;
+use crate::Holding;
+use crate::quotas::SHORT_DISK;
+
+/// Returns the brokers that the only shard is given, in order. A `short` one says so only while it
+/// has the log, and never gets its vote.
+fn newcomers(stage: &mut Stage, short: &[u16]) -> Vec<u16> {
+    let wanted = |stage: &Stage| stage.catalog.shards()[&ShardId(0)].replicas.clone();
+    let (mut voters, mut newcomers) = (BTreeSet::from_iter(wanted(stage)), Vec::new());
+    for _ in 0..10 * REPAIR_AFTER {
+        stage.now = stage.now + Duration::from_secs(1);
+        let (mut view, before) = (stage.view(), wanted(stage));
+        let stuck = before.iter().find(|it| short.contains(&it.0) && !voters.contains(it));
+        if stuck.is_none() {
+            voters = before.iter().copied().collect();
+        }
+        for broker in before.iter().filter(|it| short.contains(&it.0)) {
+            view.brokers.get_mut(broker).unwrap().troubles.push(format!("{SHORT_DISK} 0 MiB free"));
+        }
+        let (&log, report) = view.logs.iter_mut().find(|it| *it.0 != LogId::Catalog).unwrap();
+        report.in_sync.retain(|it| !short.contains(&it.0));
+        report.members = Vec::from_iter(&voters | &before.iter().copied().collect());
+        let remains = Remains {
+            voters: voters.clone(),
+            standing: Standing::Unproven,
+            committed: Default::default(),
+            last: None,
+            cut_off: 0,
+            is_beyond_repair: false,
+        };
+        let holding = Holding { remains, unsealed_bytes: 0, former_voters: BTreeSet::new() };
+        view.brokers.get_mut(&report.leader.unwrap()).unwrap().holdings.insert(log, holding);
+        for step in stage.planner.plan(stage.now, &view) {
+            stage.catalog.apply(step).unwrap();
+        }
+        newcomers.extend(wanted(stage).iter().filter(|it| !before.contains(it)).map(|it| it.0));
+    }
+    newcomers
+}
+
+/// The shard is on brokers 0 to 2, each in its own rack. The spares follow, in these racks.
+fn with_spares_in(racks: &[u16]) -> Stage {
+    let mut stage = Stage::new(3, 3, 1);
+    (3..).zip(racks).for_each(|(broker, &rack)| stage.join(broker, rack));
+    stage
+}
+
+#[test]
+fn a_repair_or_a_drain_tries_each_short_spare_once() {
+    for (short, tried) in [(&[3][..], &[3, 4][..]), (&[3, 4], &[3, 4, 5]), (&[3, 4, 5], &[3, 4, 5])]
+    {
+        let mut repaired = with_spares_in(&[2, 2, 2]);
+        repaired.down.insert(2);
+        assert_eq!(newcomers(&mut repaired, short), tried);
+
+        let mut drained = with_spares_in(&[2, 2, 2]);
+        drained.catalog.apply(Command::Drain(BrokerId(2))).unwrap();
+        assert_eq!(newcomers(&mut drained, short), tried);
+    }
+}
+
+#[test]
+fn a_voter_that_lags_on_a_short_disk_is_not_passed_over() {
+    let mut stage = with_spares_in(&[2, 1]);
+    stage.down.insert(2);
+    assert_eq!(newcomers(&mut stage, &[1, 3]), [3]);
+}
+
+#[test]
+#[should_panic(expected = "it waits for the short disk")] // A known issue.
+fn a_repair_passes_over_a_short_disk_for_a_spare_in_a_more_crowded_rack() {
+    let mut stage = with_spares_in(&[2, 1]);
+    stage.down.insert(2);
+    assert_ne!(newcomers(&mut stage, &[3]), [3], "it waits for the short disk");
+}
+
+#[test]
+#[should_panic(expected = "it waits for the short disk")] // A known issue.
+fn spreading_passes_over_a_spare_with_a_short_disk() {
+    let mut stage = Stage::new(3, 2, 1);
+    (3..5).for_each(|broker| stage.join(broker, 2));
+    assert_ne!(newcomers(&mut stage, &[3]), [3], "it waits for the short disk");
+}
