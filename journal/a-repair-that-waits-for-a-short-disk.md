@@ -14,12 +14,14 @@ and knows nothing of disks. `must_leave` takes a choice back only if that broker
 By reading, such a copy also counts as under way. Leads and partitions are not balanced meanwhile, and four such copies hold up the repairs of other shards.
 
 **Fix, in part.** A broker's heartbeat already says when its disk is short, so no format changes. If a shard lacks a voter that is to stay, and its newcomer still says so
-and has no vote ten seconds after it first did, the planner takes another spare (`planner/short_disks.rs`). A voter is never passed over.
+and has no vote ten seconds after it first did, the planner takes another spare (`planner/short_disks.rs`). One that is known to vote is never passed over.
+A newcomer that gets its vote just as it is passed over keeps it until the next has one, since a log removes no voter before all that it wants can vote. It can have five voters meanwhile.
 
 A broker stops saying so once it has dropped the log. So every broker remembers who has said it, until the shard has the voters that it wants. Each spare is tried once,
 and if none fits, the last keeps the replica. Only a leader of the catalog that was restarted meanwhile may try them once more.
 
-**Cost.** A newcomer on a short disk that was merely slow is passed over too, and its copy is begun again elsewhere. The planner goes by the first words of a message, `quotas::SHORT_DISK`.
+**Cost.** A newcomer on a short disk that was merely slow is passed over too, and its copy is begun again elsewhere. By reading, if that next disk is too short, the repair waits there, though the first might have done.
+The planner goes by the first words of a message, `quotas::SHORT_DISK`.
 
 **What is left.** No record is lost in any of these. Free or grow the disk.
 
@@ -28,6 +30,11 @@ and if none fits, the last keeps the replica. Only a leader of the catalog that 
 - By reading, a broker says nothing until its shards fill half of their room or the disk is full. One large log among small ones can be too much for its share before that.
 
 To mend the first and the last, heartbeats would have to carry each broker's room.
+
+**Another seed that fails.** Seed 93000013 of the same plan is stuck before the cluster does without a broker, with this fix and without. It is none of the cases above: the lost broker
+has been replaced, and no replica is moving. Broker 2 already votes in two shards, and its disk is too short for their unsealed logs, so it stays out of sync while sealing is behind.
+[The guide](../docs/operations.md#a-full-disk) says so of a short minority, and the status names the disk, but the run demands that every voter is in sync. The planner replaces no such voter,
+so those shards have two current copies until the disk is freed or sealing catches up. No fix was tried, and the run was left as it is.
 
 **Tests.** `a_repair_passes_over_a_spare_whose_disk_cannot_hold_the_log` failed before the fix. `a_repair_or_a_drain_tries_each_short_spare_once` shows that nothing flaps.
 `spreading_passes_over_a_spare_with_a_short_disk` and `a_repair_passes_over_a_short_disk_for_a_spare_in_a_more_crowded_rack` are expected to fail.
