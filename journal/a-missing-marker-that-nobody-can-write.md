@@ -23,7 +23,9 @@ Who may seal is decided as before, and no format changes. It costs a LIST and a 
 
 But those requests give simulated runs another course, and `a_lead_may_leave_a_short_disk_that_an_outage_of_the_bucket_fills` then failed.
 After the outage, a stand-in handed shard 0 back to its preferred leader. Within 0.3 s the catalog made that stand-in the preferred one, and the lead went back again.
-The check excuses a transfer only to the broker that is preferred at the end. Whether the check or the catalog is at fault was not settled, so the cure was left out, and the test as it is.
+The check excuses a transfer only to the broker that is preferred at the end. Each of those steps follows its rule, since the planner evens out the leads only once no stand-in is left. With a check that excuses one such transfer, all the simulator's tests passed.
+But that check is more lenient, and on its new course the seed has no `DiskShort` transfer, so the test would no longer show what it is named for. None of 85 forced seeds could take its place.
+One of them, 961082, failed with the cure under both checks: a leader whose disk was 92% full handed over with the reason `LogFull`. So the cure was left out, and the test as it is.
 
 **What that cure would leave.** A marker that is deleted by hand, by a lifecycle rule or by an earlier build has the same effect, if its broker loses the bucket before it has written it again.
 To pass over a confirmed broker that is out of reach would end that, and so would having it give up its confirmation. Neither was built, since both let seals go to a copy.
