@@ -87,6 +87,8 @@ pub struct OwnState {
     pub(crate) has_lost_catalog: bool,
     /// Its logs have gone another way than the cluster's, and must hear nobody.
     pub(crate) is_forked: bool,
+    /// It runs alone, and nothing has shown whether the cluster went on elsewhere.
+    pub(crate) may_be_a_fork: bool,
     pub(crate) access_rules: AccessRules,
     /// Those of the newest catalog that it has heard of.
     pub(crate) revocations: Revocations,

@@ -308,6 +308,9 @@ impl Node {
             Body::Heartbeat(it) if self.copy.is_replaying() && self.shows_a_fork(from, &it) => {}
             Body::Heartbeat(mut heartbeat) => {
                 self.look_for_a_fork(now, from, &heartbeat);
+                if self.may_yet_show_a_fork(from, &heartbeat) {
+                    return;
+                }
                 self.hear_of_incarnation(now, &heartbeat);
                 self.doubt_a_superseded_leader(&mut heartbeat);
                 let leads = heartbeat.leading.contains_key(&LogId::Catalog);

@@ -131,6 +131,7 @@ impl Node {
             has_mistaken_bucket: self.bucket_check.is_mistaken(),
             lacks_catalog: !self.copy.contact.is_good(now),
             is_forked: self.is_forked(),
+            may_be_a_fork: self.may_be_a_fork(),
             has_lost_catalog: self.copy.contact.is_lost(now),
             access_rules: self.copy.contact.access_rules(&self.copy.catalog),
             revocations: self.copy.contact.revocations.clone(),

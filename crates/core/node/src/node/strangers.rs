@@ -35,6 +35,10 @@ impl Node {
         self.provenance.fork == Fork::Found
     }
 
+    pub(super) fn may_be_a_fork(&self) -> bool {
+        self.provenance.fork == Fork::Possible
+    }
+
     fn may_have_run_alone(&self) -> bool {
         self.provenance.fork != Fork::RuledOut
     }
@@ -167,6 +171,16 @@ impl Node {
                 // Strangers have revived the catalog. To follow it would drop that log, but no shard's.
                 Ordering::Greater => self.is_stranger(from) || self.has_left(from),
             }
+    }
+
+    /// A retired broker that still takes itself for a voter shows a fork only once it has applied its log.
+    /// Until then it counts as unheard, for a fork would tell it that it is no voter, and so cost it its vote.
+    pub(super) fn may_yet_show_a_fork(&self, from: BrokerId, heartbeat: &BrokerHeartbeat) -> bool {
+        let theirs = heartbeat.broker.holdings.get(&LogId::Catalog);
+        self.may_be_a_fork()
+            && self.has_left(from)
+            && heartbeat.incarnation == self.copy.incarnation()
+            && theirs.is_some_and(|it| it.remains.voters.contains(&from))
     }
 
     fn is_from_the_boot_that_grew(&self, heartbeat: &BrokerHeartbeat) -> bool {

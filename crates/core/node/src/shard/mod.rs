@@ -156,10 +156,11 @@ impl ShardMachine {
             }
             out.raise_version(version);
         }
-        // A sole voter's disk may be from before the sender joined (`node/strangers.rs`).
+        // A sole voter's disk may be from before the sender joined, or was taken back (`node/strangers.rs`).
         let is_stranger = |replica: &ShardReplica| {
             replica.raft.latest_membership().voters.iter().eq([&config.me])
-                && !view.catalog.has_heard_of(from)
+                && (!view.catalog.has_heard_of(from)
+                    || (view.own.may_be_a_fork && view.catalog.is_retired(from)))
         };
         match body {
             _ if view.own.is_forked || self.placement.replica.as_ref().is_some_and(is_stranger) => {

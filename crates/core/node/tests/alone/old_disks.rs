@@ -115,6 +115,38 @@ async fn a_retired_broker_does_not_make_a_sole_voters_good_disk_pass_for_old() {
     assert!(!troubles.contains("old disk"), "{troubles}");
 }
 
+/// This disk may be a fork, and that broker a true voter which has yet to apply its log. To tell it that
+/// it is no voter would make its disk count as lost.
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_runs_alone_answers_no_retired_broker_that_takes_itself_for_a_voter() {
+    let (mut broker, retired) = (Broker::found().await, BrokerId(1));
+    let info = BrokerInfo { knows: ClusterVersion::NEWEST, ..BrokerInfo::default() };
+    broker.ask(Request::Catalog(Command::Register { broker: retired, info })).await;
+    broker.ask(Request::Catalog(Command::Drain(retired))).await;
+    broker.ask(Request::Catalog(Command::Retire(retired))).await;
+    let mut broker = Broker::start(broker.disk, BootId(3)).await;
+    assert!(broker.produce().await.is_ok());
+
+    let mut changes = founding();
+    for (_, change) in &mut changes {
+        if let Change::Reset(checkpoint) = change {
+            checkpoint.membership.voters.insert(retired);
+        }
+    }
+    let disk = weir_wal::MemoryDisk::new(1);
+    open(&disk, BootId(1)).0.write(&changes).unwrap();
+    let mut other = Broker::start(disk, BootId(2)).await;
+    other.notify(Event::PeerUp(retired));
+    broker.notify(Event::PeerUp(retired));
+    for _ in 0..200 {
+        other.turn().await;
+        std::mem::take(&mut other.sent).into_iter().for_each(|it| broker.hear(retired, it.1));
+        broker.turn().await;
+    }
+    assert!(broker.sent.is_empty(), "it has sent {} messages", broker.sent.len());
+    assert!(broker.produce().await.is_ok());
+}
+
 /// The archive may hear of a second broker as soon as its registration is on the disk. From then on it
 /// is no witness against a copy of that disk.
 #[tokio::test(start_paused = true)]
