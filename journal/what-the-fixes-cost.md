@@ -41,7 +41,7 @@ A later series, on a noisier day:
 That is 0.7 ms at the median, about 3 ms at p99, and 16% more of the brokers' processor time. The untimed first runs had a p99 of 11.1 and 13.3 ms.
 Just after it, on a still noisier machine, af6557ec took 13% more processor time than 6cdd8af5, and its median was 11.0 ms against 8.7. So the share varies with the machine.
 
-The last series, with a digest of each shard's log and with announced lengths between brokers:
+Another series, with a digest of each shard's log and with announced lengths between brokers:
 
 | | 6cdd8af5 | 63e1ff87 |
 |---|---|---|
@@ -52,5 +52,16 @@ The last series, with a digest of each shard's log and with announced lengths be
 | PUTs in a run | 468, 474, 469, 469 | 1,654, 1,653, 1,653, 1,652 |
 
 That is 0.65 ms at the median and 13% more processor time, both within what the earlier series found. The untimed first runs had a p99 of 18.1 and 29.5 ms.
+
+The last series, of three runs each:
+
+| | 6cdd8af5 | 4a746a70 |
+|---|---|---|
+| ack p50, ms | 6.1, 6.0, 6.2 | 6.7, 6.8, 6.8 |
+| ack p99, ms | 10.6, 10.7, 10.6 | 11.5, 11.2, 14.6 |
+| MB/s a core | 18.4, 18.9, 18.1 | 16.7, 16.5, 15.4 |
+| PUTs in a run | 467, 471, 467 | 1,655, 1,655, 1,653 |
+
+That is 0.6 ms at the median and 12% more processor time. The untimed first runs had a p99 of 17.0 and 10.9 ms.
 
 What a fix costs in availability or in formats is in its own entry.
