@@ -220,6 +220,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A shard was revived from nothing while its survivor restarted](a-survivor-that-restarted.md).
 - [A broker with a new disk advises a revival of the catalog that cannot be run there](a-revival-asked-of-a-new-disk.md).
 - [A fork told a true voter that it was none](a-fork-that-dismissed-a-voter.md).
+- [A retired first broker's old disk does not stop](a-retired-first-brokers-old-disk.md), which is still open.
 - [A shard's revival was refused during an election of the catalog](a-revival-during-an-election.md).
 - [A damaged best survivor could still be given up while it restarted](a-damaged-survivor-that-restarted.md).
 - [A survivor was given up if a lost voter returned just as it went down](a-lost-voter-that-returned.md).
