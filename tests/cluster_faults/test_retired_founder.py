@@ -45,7 +45,7 @@ def hand_over(cluster, images):
 @pytest.mark.xfail(
     strict=True,
     raises=pytest.RaisesExc(AssertionError, match="the old disk goes on"),
-    reason="neither speaks first to the other, or each could be the fork",
+    reason="neither dials the other, or each could be the fork",
 )
 @pytest.mark.parametrize("image", ["alone", "joined"])
 def test_a_retired_first_brokers_old_disk_stops_and_its_successor_goes_on(start_cluster, tmp_path, image):
