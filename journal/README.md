@@ -473,6 +473,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A test's full disk did not stay full](a-full-disk-that-did-not-stay-full.md).
 - [A start misread a log whose entries a repair had moved](a-repair-that-moved-entries.md).
 - [A test's commit met a split, and librdkafka gave up](a-commit-during-a-split.md).
+- [A test logged in before the port had opened](a-login-before-the-port-opened.md).
 
 ## Old words for Raft and the disk
 

@@ -8,6 +8,7 @@ from concurrent.futures import wait
 import pytest
 from confluent_kafka import admin
 
+import raw_kafka
 from cluster import http, wait_until
 from secured import MECHANISMS, Secured, weir
 from traffic import Topic
@@ -19,10 +20,21 @@ def start_with(broker, *secrets):
     broker.restart()
 
 
+def wait_until_serving(cluster, broker):
+    """The status can show a broker in sync a moment before its Kafka port opens."""
+
+    def is_listening():
+        with contextlib.suppress(ConnectionRefusedError), raw_kafka.connect(broker.kafka):
+            return True
+
+    cluster.wait_in_sync()
+    wait_until(is_listening, "its Kafka port to open")
+
+
 def restart_with(cluster, broker, *secrets):
     broker.kill(signal.SIGTERM)
     start_with(broker, *secrets)
-    cluster.wait_in_sync()
+    wait_until_serving(cluster, broker)
 
 
 def new_secret(file):
@@ -121,5 +133,5 @@ def test_a_broker_is_ready_only_once_no_password_needs_the_old_secret(tmp_path, 
         wait_until(lambda: any(is_ready() for _ in range(1000)), "it to be ready")
         broker.kill()
         start_with(broker, new)
-        cluster.wait_in_sync()
+        wait_until_serving(cluster, broker)
         assert_admitted_everywhere(cluster, logins)
