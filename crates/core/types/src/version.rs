@@ -17,6 +17,7 @@ const FORMATS: &[Formats] = &[
     Formats { bucket: 5, log: 5, peers: 5 },
     Formats { bucket: 6, log: 6, peers: 6 },
     Formats { bucket: 7, log: 7, peers: 7 },
+    Formats { bucket: 8, log: 8, peers: 8 },
 ];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -46,6 +47,7 @@ impl ClusterVersion {
     pub const SECOND: Self = Self(2);
     pub const THIRD: Self = Self(3);
     pub const FOURTH: Self = Self(4);
+    pub const FIFTH: Self = Self(5);
     pub const NEWEST: Self = Self(FORMATS.len() as u32);
 
     /// The version of the format that such a cluster writes there.
