@@ -2,7 +2,7 @@
 
 Why Weir is as it is. Each entry gives a problem, the options with their numbers, and what went wrong. It says which
 options were measured and which only reasoned about. Entries tell what was true when they were written;
-[ARCHITECTURE.md](../ARCHITECTURE.md) tells what is true now, and [the known issues](../README.md#known-issues) which bugs are open. Older entries use [words that Weir has since dropped](#old-words-for-raft-and-the-disk).
+[ARCHITECTURE.md](../ARCHITECTURE.md) tells what is true now, and [the known issues](../docs/known-issues.md) which bugs are open. Older entries use [words that Weir has since dropped](#old-words-for-raft-and-the-disk).
 
 If you read only five, read [the workload](job-and-target.md), [the first design](a-broker-as-a-state-machine.md), [large ranges](big-ranges.md),
 [rejoining](rejoining.md) and [the simulator](simulator.md).
