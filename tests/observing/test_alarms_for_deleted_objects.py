@@ -13,7 +13,7 @@ from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource
 from cluster import wait_until
 from traffic import Topic
 
-QUICK = {"log.capacity": "128MiB", "seal.interval": "200ms", "tuning.chore_interval": "1s"}
+QUICK = {"log.capacity": "128MiB", "seal.interval": "200ms", "tuning.chore_interval": "1s", "backup.window": "0s"}
 HOUR_MS = 3_600_000
 
 

@@ -50,6 +50,11 @@ impl ClusterVersion {
     pub const FIFTH: Self = Self(5);
     pub const NEWEST: Self = Self(FORMATS.len() as u32);
 
+    /// Whether objects stay for `backup.window` after the archive has ceased to need them.
+    pub fn has_backup_window(self) -> bool {
+        self >= Self::FIFTH
+    }
+
     /// The version of the format that such a cluster writes there.
     pub fn format_of(self, medium: Medium) -> u8 {
         let formats = FORMATS[self.clamp(Self::FIRST, Self::NEWEST).0 as usize - 1];

@@ -344,7 +344,13 @@ fn bind(address: SocketAddr, name: &str) -> Result<TcpSocket> {
 fn maintenance_config(settings: &Settings) -> MaintenanceConfig {
     let chore_interval = settings.tuning.chore_interval;
     let orphan_interval = chore_interval.saturating_mul(TASKS_PER_SEARCH_FOR_ORPHANS);
-    MaintenanceConfig { chore_interval, orphan_interval, ..MaintenanceConfig::default() }
+    let backup_window = settings.backup.window;
+    MaintenanceConfig {
+        chore_interval,
+        backup_window,
+        orphan_interval,
+        ..MaintenanceConfig::default()
+    }
 }
 
 fn cold_config(settings: &Settings) -> ColdConfig {

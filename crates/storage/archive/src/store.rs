@@ -105,11 +105,18 @@ impl Archive<'_> {
 
     /// Every command that `catalog` has applied must be archived already.
     pub async fn write_snapshot(self, catalog: &Catalog) -> Result<(), ArchiveError> {
-        self.create_if_absent(&key(SNAPSHOTS, catalog.archive_end().next_segment), catalog).await
+        self.write_catalog(&key(SNAPSHOTS, catalog.archive_end().next_segment), catalog).await
+    }
+
+    pub async fn write_catalog(self, key: &str, catalog: &Catalog) -> Result<(), ArchiveError> {
+        self.create_if_absent(key, catalog).await
     }
 
     pub async fn snapshot(self, number: ArchiveSegmentNumber) -> Result<Catalog, ArchiveError> {
-        let key = key(SNAPSHOTS, number);
+        self.read_catalog(key(SNAPSHOTS, number)).await
+    }
+
+    pub async fn read_catalog(self, key: String) -> Result<Catalog, ArchiveError> {
         let Some(body) = self.read(&key).await? else { return Err(ArchiveError::Missing { key }) };
         let CatalogHeader(version) = decode(&key, &body)?;
         check_is_known(version)?;

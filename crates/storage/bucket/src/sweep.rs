@@ -67,15 +67,17 @@ pub struct Sweep {
 
 /// One step of deletion for one shard, which opens at most `budget` index objects of the lowest
 /// level. `history` and `starts` must come from the *archived* catalog: a restore from an older one
-/// would want the objects back.
+/// would want the objects back. The checkpoints from the cut at `kept` on stay.
 pub async fn sweep(
     bucket: &dyn Bucket,
     history: &History,
     shard: ShardId,
     starts: Starts<'_>,
+    kept: LogIndex,
     budget: usize,
 ) -> Result<Option<Sweep>, ReadFailure> {
-    let checkpoints = history.superseded_checkpoints(shard);
+    let mut checkpoints = history.superseded_checkpoints(shard);
+    checkpoints.retain(|key| key.range.to < kept);
     let checkpoints_through = checkpoints.last().map_or(LogIndex(0), |key| key.range.to);
     let mut walk = Walk {
         bucket,

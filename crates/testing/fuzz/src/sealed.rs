@@ -63,6 +63,7 @@ impl Sealed {
             orphan_interval,
             fanout: 2,
             segments_per_snapshot: 5,
+            backup_window: Duration::ZERO,
             ..MaintenanceConfig::default()
         };
         tokio::select! {

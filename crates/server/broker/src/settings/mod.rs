@@ -65,6 +65,8 @@ pub struct Settings {
     pub log: LogSettings,
     /// When records go from the log to the bucket.
     pub seal: Seal,
+    /// Copying the bucket.
+    pub backup: Backup,
     /// Reading records from the bucket.
     pub cold: Cold,
     /// Replacing the replicas of a broker that is gone.
@@ -102,6 +104,21 @@ pub struct Seal {
     /// A range is cut at this age.
     #[serde(with = "humantime_serde")]
     pub interval: Duration,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, DocumentedFields)]
+#[serde(default, deny_unknown_fields)]
+pub struct Backup {
+    /// The longest that a copy of the bucket may take, or lag. Objects stay for this long after the
+    /// cluster has ceased to need them, and that includes the bytes of deleted records.
+    #[serde(with = "humantime_serde")]
+    pub window: Duration,
+}
+
+impl Default for Backup {
+    fn default() -> Self {
+        Self { window: weir_archive::MaintenanceConfig::default().backup_window }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, DocumentedFields)]
@@ -318,6 +335,7 @@ impl Settings {
             self.tuning;
         for (name, duration, most) in [
             ("seal.interval", self.seal.interval, NEVER),
+            ("backup.window", self.backup.window, YEAR),
             ("repair.after", self.repair.after, NEVER),
             ("balance.after", self.balance.after, NEVER),
             ("groups.retention", self.groups.retention.unwrap_or_default(), NEVER),

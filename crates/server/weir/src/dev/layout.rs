@@ -89,7 +89,7 @@ impl Layout {
         // An earlier release could leave the file empty.
         let mut shared = match self.config(0).metadata().is_ok_and(|it| it.len() > 0) {
             true => Overrides::read(&self.config(0))?,
-            false => self.defaults()?,
+            false => with_short_backup_window(self.defaults()?, assignments)?,
         };
         shared.set("bucket.endpoint", self.bucket_url())?;
         shared.apply_assignments(assignments)?;
@@ -187,6 +187,17 @@ impl Layout {
     fn block_size(&self) -> u16 {
         self.brokers.max(Settings::PEER_PORT - Settings::KAFKA_PORT)
     }
+}
+
+/// A laptop should get its disk back soon: after five minutes, unless the chores are set to be quicker.
+fn with_short_backup_window(mut defaults: Overrides, assignments: &[String]) -> Result<Overrides> {
+    const CHORES_PER_WINDOW: u128 = 30;
+    defaults.apply_assignments(assignments)?;
+    let Settings { tuning, backup, .. } = defaults.settings()?;
+    let window =
+        (tuning.chore_interval.as_millis() * CHORES_PER_WINDOW).min(backup.window.as_millis());
+    defaults.set("backup.window", format!("{window}ms"))?;
+    Ok(defaults)
 }
 
 fn weir(arguments: &[&str]) -> Result<Vec<String>> {

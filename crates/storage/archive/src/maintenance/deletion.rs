@@ -13,7 +13,7 @@ use weir_catalog::{Catalog, Command};
 use weir_index::ObjectKey;
 use weir_types::ShardId;
 
-use super::{Maintenance, Trouble};
+use super::{Maintenance, Trouble, horizon};
 
 const INDEX_READS_PER_STEP: usize = 16;
 /// So many shards take turns, and share the rate of deletion. A busy one makes 64 objects a second
@@ -22,11 +22,13 @@ const INDEX_READS_PER_STEP: usize = 16;
 const SHARDS_PER_RATE: usize = 5;
 
 pub(super) async fn run(maintenance: &Maintenance<'_>) {
-    // Until the catalog moves on from this version, a sweep would find nothing.
+    // Until the catalog or the horizon moves on from these versions, a sweep would find nothing.
     let mut swept = None;
     loop {
         let mut result = Ok(());
-        let version = maintenance.broker.catalog().version();
+        let catalog = maintenance.broker.catalog();
+        let version = (catalog.version(), maintenance.horizon(&catalog).map(|it| it.version()));
+        drop(catalog);
         if swept != Some(version) {
             match sweep_all(maintenance).await {
                 Ok(all_heard) => swept = all_heard.then_some(version),
@@ -45,8 +47,10 @@ async fn sweep_all(maintenance: &Maintenance<'_>) -> Result<bool, Trouble> {
     while !shards.is_empty() {
         let _turn = maintenance.deleting.lock().await;
         let catalog = maintenance.archived_catalog().await;
+        let Some(horizon) = maintenance.horizon(&catalog) else { break };
         let round = std::mem::take(&mut shards);
-        let groups = round.chunks(SHARDS_PER_RATE).map(|it| step_each(maintenance, &catalog, it));
+        let groups =
+            round.chunks(SHARDS_PER_RATE).map(|it| step_each(maintenance, &catalog, &horizon, it));
         for (shard, step) in join_all(groups).await.into_iter().flatten() {
             match step {
                 Ok(Step::Finished) => {}
@@ -75,11 +79,12 @@ enum Step {
 async fn step_each(
     maintenance: &Maintenance<'_>,
     archived: &Catalog,
+    horizon: &Catalog,
     shards: &[ShardId],
 ) -> Vec<(ShardId, Result<Step, Option<Trouble>>)> {
     let mut steps = Vec::new();
     for &shard in shards {
-        let step = match step(maintenance, archived, shard).await {
+        let step = match step(maintenance, archived, horizon, shard).await {
             Ok(step) => Ok(step),
             Err(trouble) => Err(maintenance.explain(Err(trouble)).await.err()),
         };
@@ -91,10 +96,12 @@ async fn step_each(
 async fn step(
     maintenance: &Maintenance<'_>,
     archived: &Catalog,
+    horizon: &Catalog,
     shard: ShardId,
 ) -> Result<Step, Trouble> {
-    let starts = |partition| archived.start(partition);
-    let found = sweep(maintenance.bucket, archived.history(), shard, &starts, INDEX_READS_PER_STEP);
+    let starts = |partition| horizon::start(horizon, archived, partition);
+    let (history, kept) = (archived.history(), horizon.recorded_end(shard));
+    let found = sweep(maintenance.bucket, history, shard, &starts, kept, INDEX_READS_PER_STEP);
     let Some(found) = found.await? else { return Ok(Step::Finished) };
     maintenance.delete(archived, &found.doomed).await?;
     Ok(match maintenance.broker.propose(Command::Swept(found.swept)).await {

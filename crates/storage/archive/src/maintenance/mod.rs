@@ -11,6 +11,7 @@ mod absence;
 mod archiving;
 mod deletion;
 mod folding;
+mod horizon;
 mod local_broker;
 mod orphans;
 mod retention;
@@ -37,6 +38,8 @@ use crate::store::Archive;
 pub struct MaintenanceConfig {
     /// How often folds, retention, deletion and snapshots look for work.
     pub chore_interval: Duration,
+    /// How long an object stays after the archive has ceased to need it.
+    pub backup_window: Duration,
     /// The wait between two listings of the whole bucket for orphans.
     pub orphan_interval: Duration,
     /// The wait after each step of that listing, which is about 16,000 keys.
@@ -54,6 +57,7 @@ impl Default for MaintenanceConfig {
     fn default() -> Self {
         Self {
             chore_interval: Duration::from_secs(10),
+            backup_window: Duration::from_secs(2 * 3600),
             orphan_interval: Duration::from_secs(60),
             orphan_page_pause: Duration::from_secs(1),
             deletes_per_second: 1000,
@@ -70,8 +74,8 @@ pub async fn maintain(
     broker: Arc<dyn LocalBroker>,
     config: MaintenanceConfig,
 ) {
-    let maintenance =
-        Maintenance { bucket: &*bucket, broker: &*broker, config, deleting: Mutex::new(()) };
+    let (deleting, horizon) = Default::default();
+    let maintenance = Maintenance { bucket: &*bucket, broker: &*broker, config, deleting, horizon };
     let by = tokio::select! {
         biased;
         by = maintenance.fenced() => by,
@@ -90,6 +94,7 @@ struct Maintenance<'a> {
     config: MaintenanceConfig,
     /// The search for orphans reads index objects that deletion removes, so the two take turns.
     deleting: Mutex<()>,
+    horizon: std::sync::Mutex<Option<Arc<Catalog>>>,
 }
 
 impl Maintenance<'_> {
@@ -113,6 +118,7 @@ impl Maintenance<'_> {
             self.broker.changed(catalog.version()).await;
         }
         futures::join!(
+            horizon::run(self),
             snapshots::run(self),
             retention::run(self),
             deletion::run(self),

@@ -11,7 +11,7 @@ use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 use weir_bucket::{Judge, LISTING_PAGE, Listed, Listing, ObjectStatus};
 use weir_catalog::Command;
-use weir_index::ObjectKey;
+use weir_index::{Kind, ObjectKey};
 
 use super::{Maintenance, Trouble};
 
@@ -68,11 +68,20 @@ async fn clear(maintenance: &Maintenance<'_>, listed: &[Listed]) -> Result<(), T
         archived.cluster(),
         archived.generation(),
     );
+    // The history remembers only so many superseded checkpoints, and the others look like orphans.
+    let horizon = maintenance.horizon(&archived);
+    let is_kept = |key: &ObjectKey| {
+        let first = horizon.as_ref().map(|it| it.recorded_end(key.range.shard)).unwrap_or_default();
+        let superseded_since = first..archived.recorded_end(key.range.shard);
+        key.kind == Kind::Checkpoint && superseded_since.contains(&key.range.to)
+    };
     let mut orphans = Vec::new();
     for page in listed.chunks(LISTING_PAGE) {
         for key in page.iter().filter_map(|listed| ObjectKey::parse(&listed.key)) {
             let incarnation = archived.shard_incarnation(key.range.shard);
-            if matches!(judge.status(&key, incarnation).await?, ObjectStatus::Orphan) {
+            if !is_kept(&key)
+                && matches!(judge.status(&key, incarnation).await?, ObjectStatus::Orphan)
+            {
                 orphans.push(key);
             }
         }

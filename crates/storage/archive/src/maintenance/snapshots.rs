@@ -1,6 +1,6 @@
 //! Snapshots the catalog into the archive, so that a restore is quick and old segments can go.
 //!
-//! Two snapshots are kept, with every segment since the older: either is enough for a restore.
+//! Two snapshots from before the horizon are kept, with all since the older: either is enough for a restore.
 //! A generation prunes only its own segments. A survivor of the one before may not have heard that
 //! its last segment was written, and must find that segment, and the claim after it, still there.
 
@@ -33,13 +33,14 @@ async fn snapshot_if_due(
     maintenance.check_standing().await?;
     archive.write_snapshot(&catalog).await?;
     *newest = Some(catalog.archive_end().next_segment);
-    prune(maintenance, &catalog).await
+    let Some(horizon) = maintenance.horizon(&catalog) else { return Ok(()) };
+    prune(maintenance, &horizon).await
 }
 
 async fn prune(maintenance: &Maintenance<'_>, catalog: &Catalog) -> Result<(), Trouble> {
     let archive = maintenance.archive();
     let mut snapshots = archive.snapshots().await?;
-    // Later ones are a successor's, perhaps of a generation whose claim this one has not seen.
+    // Later ones are too young, or a successor's, perhaps of a generation whose claim this one has not seen.
     snapshots.retain(|&snapshot| snapshot <= catalog.archive_end().next_segment);
     let [stale @ .., older, _newer] = snapshots.as_slice() else { return Ok(()) };
     archive.delete_snapshots(stale).await?;

@@ -93,6 +93,7 @@ impl Cluster {
             config: MaintenanceConfig {
                 fanout: 3,
                 segments_per_snapshot: 8,
+                backup_window: Duration::ZERO,
                 ..MaintenanceConfig::default()
             },
             catalog: Arc::new(Mutex::new(Arc::new(catalog))),

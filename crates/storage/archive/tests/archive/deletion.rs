@@ -331,3 +331,37 @@ async fn an_object_is_called_missing_only_while_a_current_catalog_needs_it() {
         assert_eq!(Absence::of(key, &cluster.bucket, &cluster).await, Absence::Unexplained(key));
     }
 }
+
+/// A leader lasts for ten minutes, and there are more checkpoints than the history remembers.
+#[tokio::test(start_paused = true)]
+async fn objects_stay_for_the_backup_window_and_then_go_however_often_the_leader_changes() {
+    const TERM: Duration = Duration::from_secs(600);
+    let mut cluster = Cluster::found(1);
+    cluster.config.backup_window = 12 * TERM;
+    let scans = PartitionId::new(cluster.topic("scans", 1, &[("retention.ms", "-1")]), 0);
+    let lead = async |terms| {
+        for _ in 0..terms {
+            let _maintenance = cluster.maintenance();
+            sleep(TERM).await;
+        }
+    };
+    lead(14).await;
+    let maintenance = cluster.maintenance();
+    cluster.topic("brief", 1, &[("retention.ms", "1000")]);
+    cluster.seal(SHARD, 300).await;
+    cluster.apply(Command::RaiseStart(vec![(scans, Offset(298))])).unwrap();
+    drop(maintenance);
+    let counts = || [".data", ".checkpoint"].map(|part| cluster.keys(part).len());
+
+    lead(11).await;
+    assert_eq!(counts(), [600, 300]);
+    assert_eq!(cluster.keys("slots/").len() as u64, cluster.now().archive_end().next_segment.0);
+    lead(3).await;
+    assert_eq!(counts(), [2, 1]);
+    assert_eq!(cluster.read(scans).await.len(), 2);
+
+    let _maintenance = cluster.maintenance();
+    cluster.seal(SHARD, 20).await;
+    assert!(cluster.keys("slots/").len() < 100 && cluster.keys("horizons/").len() < 5);
+    assert_eq!(*cluster.raised.lock().unwrap(), [""; 0]);
+}

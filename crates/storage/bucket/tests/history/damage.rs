@@ -115,7 +115,15 @@ async fn mutated_histories_seals_and_keys_cause_no_panic() {
             let _ = locate(&history, &index, partition(1), Offset(3)).await;
             let _ = find_newest(&history, &index, partition(1), Offset(3)..Offset(u64::MAX)).await;
             let _ = start_for_size(&history, &index, partition(1), Offset(3), 500).await;
-            let _ = sweep(&world.bucket, &history, SHARD, &|_| Some(Offset(9)), 9).await;
+            let _ = sweep(
+                &world.bucket,
+                &history,
+                SHARD,
+                &|_| Some(Offset(9)),
+                history.recorded_end(SHARD),
+                9,
+            )
+            .await;
         }
         if let Ok(seal) = decode(&mutate(&seal, rng)) {
             let _ = world.history.clone().record(seal, |_, end| Some(end));

@@ -128,7 +128,8 @@ impl World {
     }
 
     pub async fn next_sweep(&self, shard: ShardId) -> Result<Option<Sweep>, ReadFailure> {
-        sweep(&self.bucket, &self.history, shard, &|partition| self.start(partition), 1).await
+        let kept = self.history.recorded_end(shard);
+        sweep(&self.bucket, &self.history, shard, &|partition| self.start(partition), kept, 1).await
     }
 
     pub fn delete<'a>(&self, keys: impl IntoIterator<Item = &'a ObjectKey>) {

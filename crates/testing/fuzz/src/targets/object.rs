@@ -145,7 +145,8 @@ async fn read_all(bucket: &MemoryBucket, history: &History, key: ObjectKey) -> b
         if let Ok(front) = find_front(history, &index, SCANS, Offset(0), keep).await {
             let _ = front.exact(bucket).await;
         }
-        let _ = sweep(bucket, history, SHARD, &|_| Some(Offset(3)), 4).await;
+        let _ = sweep(bucket, history, SHARD, &|_| Some(Offset(3)), history.recorded_end(SHARD), 4)
+            .await;
         let below = ObjectKey { kind: Kind::Data(0), ..key };
         let _ = Judge::new(bucket, history, key.range.cluster, Generation(0))
             .status(&below, Incarnation(0))
