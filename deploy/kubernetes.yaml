@@ -114,7 +114,7 @@ spec:
             - name: NAMESPACE
               valueFrom:
                 fieldRef: {fieldPath: metadata.namespace}
-            # Empty, unless your cluster copies this label from a node to its pods.
+            # Kubernetes copies this label from a node to its pods from 1.35 on. No broker starts without a zone.
             - name: ZONE
               valueFrom:
                 fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
@@ -136,7 +136,7 @@ spec:
           command:
             - sh
             - -c
-            - exec weir broker --config /etc/weir/config/broker.toml ${ZONE:+--set "rack=$ZONE"}
+            - exec weir broker --config /etc/weir/config/broker.toml --set "rack=${ZONE:?give this pod the label topology.kubernetes.io/zone}"
           env: *env
           volumeMounts: *mounts
           ports:

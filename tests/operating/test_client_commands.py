@@ -70,6 +70,20 @@ def test_a_topic_is_created_changed_trimmed_and_deleted(run):
         assert f"there is no topic {name}" in run.refused(f"{command} {name}")
 
 
+def test_a_file_that_was_saved_on_windows_gives_the_same_records_or_is_refused(run):
+    topic = run.topic()
+    run(f"produce {topic}", input="\ufeffone\r\ntwo\r\n")
+    run(f"produce {topic} --from-json", input='\ufeff{"value": "three"}\r\n')
+    assert "UTF-16" in run.refused(f"produce {topic}", input="\xff\xfea\0\n\0", encoding="latin-1")
+    assert [record["value"] for record in run.records(topic)] == ["one", "two", "three"]
+
+
+def test_a_list_of_brokers_may_have_spaces_but_no_protocol(run):
+    topic, brokers = run.topic(), run.cluster.bootstrap
+    assert topic in weir("topic", "list", f"--bootstrap= {brokers.replace(',', ', ')},")
+    assert "protocol" in weir("topic", "list", f"--bootstrap=SSL://{brokers}", succeeds=False)
+
+
 def test_a_trim_that_some_partition_cannot_take_deletes_nothing(run):
     name = run.topic(6)
     for partition in range(5):

@@ -1,4 +1,4 @@
-"""No setting aborts a broker."""
+"""A setting works or is refused by name. None is misread, and none aborts a broker."""
 
 import re
 import subprocess
@@ -41,6 +41,14 @@ def test_a_duration_that_is_meant_as_never_works(start_cluster, never):
     [
         ("cold.bandwidth", "0"),
         ("kafka.advertise", "h" * 40_000 + ":9092"),
+        ("kafka.advertise", "0.0.0.0:9092"),
+        ("kafka.advertise", "PLAINTEXT://localhost:9092"),
+        ("peer.advertise", "localhost:1,localhost:2"),
+        ("admin.advertise", ":9142"),
+        ("kafka.listen", "127.0.0.1:0"),
+        ("auth.super_users", "User:ops;User:ci"),
+        ("log.mark_dir", "~/marks"),
+        ("rack", ""),
         ("rack", "r" * 40_000),
         ("repair.after", "584000000000y"),
         ("tuning.fetch_pace", "584000000000y"),
@@ -52,6 +60,21 @@ def test_a_setting_that_cannot_work_is_refused_by_name(tmp_path, name, value):
     (tmp_path / "file").touch()
     said = weir("broker", f"--set=data_dir={tmp_path / 'file'}", f"--set={name}={value}", succeeds=False)
     assert f"set {name} to" in said
+
+
+@pytest.mark.parametrize(
+    "name, value, cause",
+    [
+        ("seal.interval", "1M", "minutes or months"),
+        ("groups.retention", "60", "unit"),
+        ("join", "localhost", "no port"),
+        ("join", '["localhost:1,localhost:2"]', "is a list"),
+        ("admin_hosts", "http://localhost", "neither a host's name"),
+    ],
+)
+def test_a_setting_that_could_be_misread_is_refused_with_the_cause(name, value, cause):
+    said = weir("broker", f"--set={name}={value}", succeeds=False)
+    assert name in said and cause in said
 
 
 def test_more_shards_than_the_brokers_can_carry_are_refused(start_cluster, tmp_path):

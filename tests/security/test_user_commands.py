@@ -3,6 +3,8 @@
 import json
 import os
 
+from secured import Secured
+
 from cluster import weir
 
 
@@ -44,6 +46,15 @@ def test_a_user_that_the_commands_make_may_do_just_what_they_allow(cluster, tmp_
     admin("user delete van,=7")
     assert "cannot log in" in van("topic list", succeeds=False, WEIR_PASSWORD="petrol")
     assert len(json.loads(admin("acl list van,=7 --json"))) == 2
+
+
+def test_a_user_may_be_written_as_in_kafka_and_its_password_saved_on_windows(tmp_path):
+    with Secured(tmp_path, **{"auth.super_users": "User:ops"}) as cluster:
+        cluster.start()
+        weir("user", "create", "User:ops", f"--dir={cluster.dir}", input="\ufeffdiesel\r\n")
+        cluster.settle()
+        variables = {**os.environ, "WEIR_PASSWORD": "diesel\n"}
+        assert "created" in weir("topic", "create", "scans", "--user=ops", f"--dir={cluster.dir}", env=variables)
 
 
 def test_a_command_that_lacks_tls_or_a_login_says_which(cluster):

@@ -58,6 +58,9 @@ pub fn run(settings: &Settings, build: &str) -> Result<()> {
 
     let boot_id = BootId(rand::random());
     let (log, recovered) = founding::open_log(settings, boot_id)?;
+    // Until here a signal may end the process at once. Now the node claims the proof of the last
+    // clean stop, so the next stop must leave another.
+    let told_to_stop = weir_process::told_to_stop()?;
     let ports = Ports::bind(settings)?;
 
     let clock = Clock::start();
@@ -80,7 +83,7 @@ pub fn run(settings: &Settings, build: &str) -> Result<()> {
     broker.start_admin_port(ports.admin, routes)?;
     tracing::info!(broker = %broker.config.me, build, "started");
 
-    let serving = broker.serve_clients(kafka, acceptor, idle_log);
+    let serving = broker.serve_clients(kafka, acceptor, idle_log, told_to_stop);
     pools.background.block_on(serving)
 }
 
@@ -254,7 +257,7 @@ impl<'a> Broker<'a> {
             address: self.config.info.peer.clone(),
             build: self.config.info.build.clone(),
             boot_id: self.config.boot_id,
-            join: self.settings.join.clone(),
+            join: self.settings.join.iter().map(ToString::to_string).collect(),
             trust: Trust::new(self.settings.secret()?, self.pools.peer_logins.handle().clone()),
             bucket: self.bucket.clone(),
             links: outlets.links.clone(),
@@ -296,9 +299,10 @@ impl<'a> Broker<'a> {
         kafka: Vec<Port>,
         acceptor: Acceptor,
         log: oneshot::Receiver<Log>,
+        told: impl Future<Output = ()>,
     ) -> Result<()> {
         let accepting = self.pools.logins.spawn(acceptor.accept(kafka));
-        let stopping = stopping::stop_when_told(&self.node, &*self.bucket, &self.config, log);
+        let stopping = stopping::stop_when_told(told, &self.node, &*self.bucket, &self.config, log);
         let mut unsupported = self.node.unsupported.subscribe();
         tokio::select! {
             failed = accepting => failed?,

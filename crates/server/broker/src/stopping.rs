@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, oneshot};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -32,16 +31,13 @@ const CLOSE_WITHIN: Duration = Duration::from_secs(3);
 const TRIES: u32 = 3;
 
 pub(crate) async fn stop_when_told(
+    told: impl Future<Output = ()>,
     node: &NodeHandle,
     bucket: &dyn Bucket,
     config: &NodeConfig,
     log: oneshot::Receiver<Log>,
 ) -> Result<()> {
-    let mut terminate = signal(SignalKind::terminate())?;
-    tokio::select! {
-        _ = terminate.recv() => {}
-        _ = tokio::signal::ctrl_c() => {}
-    }
+    told.await;
     tracing::info!("handing over, then stopping");
     let bucket_failed = Notify::new();
     let leaving = async {

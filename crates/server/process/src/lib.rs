@@ -1,13 +1,18 @@
-//! What a process asks of the operating system for itself: open files, memory, turns on a processor, its name.
+//! What a process asks of the operating system for itself: open files, memory, turns on a processor,
+//! signals and its name.
 //!
 //! Invariant: each is a wish that needs no privilege. If it is refused, things stay as they were.
 
+mod cgroup;
 mod memory;
+mod signals;
 pub mod sockets;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+pub use self::cgroup::memory_limit;
 pub use self::memory::{collect_own_memory, manage_memory, use_small_pages};
+pub use self::signals::{end_when_told, told_to_stop};
 
 /// Stands in for "unlimited", which some systems refuse as a limit.
 const MOST_FILES: u64 = 1 << 20;

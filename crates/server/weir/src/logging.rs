@@ -5,6 +5,7 @@ use std::io::{self, IsTerminal, stderr};
 use std::sync::{Arc, OnceLock};
 
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::layer::SubscriberExt;
 use tracing_subscriber::util::SubscriberInitExt;
@@ -13,6 +14,7 @@ use crate::repeats::Repeats;
 use crate::standard_error::StandardError;
 
 pub const VARIABLE: &str = "WEIR_LOG";
+const USUAL: &str = "warn,weir=info";
 
 static QUEUED: OnceLock<Arc<StandardError>> = OnceLock::new();
 
@@ -33,7 +35,10 @@ pub fn never_block() -> io::Result<()> {
 }
 
 pub fn start(json: bool) {
-    let filter = EnvFilter::try_from_env(VARIABLE).unwrap_or_else(|_| "warn,weir=info".into());
+    let wanted = std::env::var(VARIABLE).ok().filter(|it| !it.trim().is_empty());
+    let filter = filter(wanted.as_deref().unwrap_or(USUAL));
+    let is_understood = filter.is_some();
+    let filter = filter.unwrap_or_else(|| USUAL.into());
     let writer = QUEUED.get().map_or(BoxMakeWriter::new(stderr), |it| BoxMakeWriter::new(&**it));
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
     // It would report a closed standard error there, and panic.
@@ -45,6 +50,16 @@ pub fn start(json: bool) {
             logs.finish().with(Repeats::default()).init()
         }
     }
+    if !is_understood {
+        tracing::warn!("{VARIABLE} is ignored; write error, warn, info, debug or MODULE=LEVEL");
+    }
+}
+
+/// The library takes a bare word such as `warning` for a module's name, and would log nothing at all.
+fn filter(text: &str) -> Option<EnvFilter> {
+    let parts = Vec::from_iter(text.split(',').map(str::trim));
+    let has_level = |part: &&str| part.contains('=') || part.parse::<LevelFilter>().is_ok();
+    EnvFilter::try_new(parts.join(",")).ok().filter(|_| parts.iter().all(has_level))
 }
 
 /// Before the process ends. The last thing that a stop says is whether it has left its proof.

@@ -153,6 +153,7 @@ fn main() -> ExitCode {
 }
 
 fn run(command: Command) -> Result<()> {
+    weir_process::end_when_told()?;
     match command {
         Command::Dev(args) => block_on(dev::run(args)),
         Command::Produce(args) => block_on(kafka::produce::run(args)),

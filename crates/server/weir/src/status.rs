@@ -25,7 +25,7 @@ pub struct Args {
     #[arg(long)]
     wait: bool,
     /// Wait no longer than this, and then exit with an error
-    #[arg(long, requires = "wait", default_value = "30m", value_parser = humantime::parse_duration)]
+    #[arg(long, requires = "wait", default_value = "30m", value_parser = weir_input::duration::parse)]
     timeout: Duration,
     /// Exit with an error if anything is wrong, or any replica is not in sync. Without this, it
     /// fails only if it gets no status
@@ -47,7 +47,7 @@ pub async fn run(args: Args) -> Result<()> {
         print_logs(&status);
         print_troubles(&status);
     }
-    let waited = humantime::format_duration(args.timeout);
+    let waited = weir_input::duration::show(args.timeout);
     ensure!(!args.wait || is_enough(&status), "not all is well after {waited}; see the status");
     ensure!(!args.check || is_well(&status), "not all is well; see what the status says");
     if !args.json && !is_well(&status) {
@@ -118,7 +118,7 @@ fn print_logs(status: &Status) {
     row("catalog", &status.catalog, "", "");
     for shard in &status.shards {
         let age =
-            humantime::format_duration(Duration::from_secs(shard.unsealed_ms.unwrap_or(0) / 1000));
+            weir_input::duration::show(Duration::from_secs(shard.unsealed_ms.unwrap_or(0) / 1000));
         let unsealed = match shard.unsealed_bytes {
             None => "unknown".into(),
             Some(0) => "nothing".into(),

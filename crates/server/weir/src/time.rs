@@ -1,8 +1,8 @@
 //! Times, as an operator writes and reads them.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{SystemTime, UNIX_EPOCH};
 
-use chrono::DateTime;
+use chrono::{DateTime, SecondsFormat};
 use weir_types::Timestamp;
 
 /// The end of the year 9999.
@@ -14,18 +14,21 @@ pub fn now() -> Timestamp {
 
 /// A day, a time, or how long ago. A time that names no zone is in UTC.
 pub fn parse(text: &str) -> Result<Timestamp, String> {
-    let ago = humantime::parse_duration(text).ok().and_then(|it| SystemTime::now().checked_sub(it));
-    // Not humantime's parser, which passes over a zone that follows a fraction of a second.
+    let ago =
+        weir_input::duration::parse(text).ok().and_then(|it| SystemTime::now().checked_sub(it));
     let completed = |with| DateTime::parse_from_rfc3339(&format!("{text}{with}")).ok();
     let time = ["", "Z", "T00:00:00Z"].into_iter().find_map(completed);
     // To Kafka, a time just before 1970 means a partition's end.
     let time = ago.map(of).or(time.map(|it| Timestamp(it.timestamp_millis().max(0))));
-    time.ok_or("write a time as 2027-01-31, as 2027-01-31T08:00:00Z, or as 2h ago: 2h".into())
+    time.ok_or(
+        "write a time as 2027-01-31, as 2027-01-31T08:00:00Z, or as how long ago: 30m, 2h, 7d"
+            .into(),
+    )
 }
 
 pub fn in_utc(time: Timestamp) -> String {
-    let since_1970 = Duration::from_millis(time.0.clamp(0, LAST_PRINTABLE_MS) as u64);
-    humantime::format_rfc3339_millis(UNIX_EPOCH + since_1970).to_string()
+    let time = DateTime::from_timestamp_millis(time.0.clamp(0, LAST_PRINTABLE_MS));
+    time.expect("it is in range").to_rfc3339_opts(SecondsFormat::Millis, true)
 }
 
 fn of(time: SystemTime) -> Timestamp {

@@ -10,7 +10,6 @@ use anstream::println;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 use weir_archive::{Plan, Report, Round, Stage, Strays, Verification};
 use weir_bucket::{Counts, S3Bucket, Scope};
@@ -109,12 +108,11 @@ async fn verify(args: &Args, bucket: Arc<S3Bucket>) -> Result<Report> {
         let workers = JoinSet::from_iter((0..args.parallel).map(worker));
         async { drop(workers.join_all().await) }
     };
-    let mut terminate = signal(SignalKind::terminate())?;
+    let told_to_stop = weir_process::told_to_stop()?;
     let report = tokio::select! {
         report = verification.run(&*bucket, work) => Some(report),
         failure = args.watch(&verification) => return failure,
-        _ = tokio::signal::ctrl_c() => None,
-        _ = terminate.recv() => None,
+        () = told_to_stop => None,
     };
     args.save(&verification)?;
     report.context("interrupted; with --progress-file, the same command goes on from here")
@@ -153,7 +151,7 @@ impl Args {
                     let (began, before) = *first.get_or_insert((Instant::now(), share));
                     let left = began.elapsed().as_secs_f64() * (1.0 - share) / (share - before);
                     let left =
-                        Duration::try_from_secs_f64(left.ceil()).map(humantime::format_duration);
+                        Duration::try_from_secs_f64(left.ceil()).map(weir_input::duration::show);
                     let left = left.map_or(String::new(), |left| format!(", about {left} to go"));
                     format!("{:.1}%{left}: checked {}", share * 100.0, totals(&counts))
                 }

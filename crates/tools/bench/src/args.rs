@@ -114,6 +114,6 @@ impl Args {
 }
 
 /// A bare number is seconds.
-fn span(text: &str) -> Result<Duration, humantime::DurationError> {
-    text.parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(text))
+fn span(text: &str) -> Result<Duration, weir_input::BadInput> {
+    text.parse().map(Duration::from_secs).or_else(|_| weir_input::duration::parse(text))
 }

@@ -19,9 +19,9 @@ const BUILT_IN: [(&str, &str); 4] = [
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Workload {
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "weir_input::duration")]
     pub warmup: Duration,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "weir_input::duration")]
     pub duration: Duration,
     /// Decides which partitions are hot. It is fixed so that runs compare; their data is fresh.
     #[serde(default)]
@@ -70,7 +70,7 @@ pub struct Producers {
     pub record_bytes: u32,
     /// All of them, if absent.
     pub partitions_each: Option<u32>,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "weir_input::duration")]
     pub linger: Duration,
     /// `batch.size`. A batch always takes one record.
     pub batch_bytes: u32,
@@ -103,9 +103,9 @@ impl Default for Producers {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Outages {
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "weir_input::duration")]
     pub online: Duration,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "weir_input::duration")]
     pub offline: Duration,
 }
 
@@ -118,10 +118,10 @@ pub struct Consumers {
     pub members: u32,
     /// Dealt to the groups in turn. All of them, if absent.
     pub topics_each: Option<u32>,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "weir_input::duration")]
     pub commit_every: Duration,
     pub fetch_min_bytes: i32,
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "weir_input::duration")]
     pub fetch_max_wait: Duration,
     pub fetch_max_bytes: i32,
     pub partition_max_bytes: i32,
@@ -159,13 +159,13 @@ pub struct Replay {
     /// The groups' starting points are spread over this first share of the history.
     pub seek_within: f64,
     /// When they start, counted from the warm-up's end.
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "weir_input::duration")]
     pub after: Duration,
     /// How long they read. To the end of the run, if absent.
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "weir_input::duration")]
     pub lasts: Option<Duration>,
     /// How far back the history goes when they start. To the start of the run, if absent.
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, with = "weir_input::duration")]
     pub history: Option<Duration>,
 }
 
@@ -174,7 +174,7 @@ impl Workload {
     pub fn load(name: &str, settings: &[String]) -> Result<Workload> {
         let text = match BUILT_IN.iter().find(|(known, _)| *known == name) {
             Some((_, text)) => text.to_string(),
-            None => std::fs::read_to_string(name).with_context(|| {
+            None => weir_input::text::read_file(name).with_context(|| {
                 format!("no workload {name}; give peak, bulk, replay, fleet or a TOML file's path")
             })?,
         };

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use rustls::pki_types::ServerName;
+use weir_input::HostPort;
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Address {
@@ -19,13 +20,13 @@ pub struct Address {
 impl Address {
     /// Every address of every `HOST:PORT` in a list.
     pub fn of_bootstrap(list: &str) -> Result<Vec<Address>> {
+        let list = HostPort::parse_list(list).context("in --bootstrap")?;
         ensure!(!list.is_empty(), "say where the cluster is, with --bootstrap or --cluster");
         let mut addresses = Vec::new();
-        for entry in list.split(',') {
-            let sockets = entry.to_socket_addrs();
+        for entry in list {
+            let host = entry.host.as_str();
+            let sockets = (host, entry.port).to_socket_addrs();
             let sockets = sockets.with_context(|| format!("{entry} in --bootstrap"))?;
-            let host = entry.rsplit_once(':').map_or(entry, |(host, _port)| host);
-            let host = host.trim_matches(['[', ']']);
             addresses.extend(sockets.map(|socket| Address { host: host.into(), socket }));
         }
         Ok(addresses)

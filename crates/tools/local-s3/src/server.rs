@@ -15,7 +15,6 @@ use s3s::auth::SimpleAuth;
 use s3s::service::S3ServiceBuilder;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{self, Handle, Runtime};
-use tokio::signal::unix::{SignalKind, signal};
 
 use crate::faults::{Faults, Injector};
 use crate::front::Front;
@@ -70,15 +69,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         eprintln!("the local bucket runs at normal priority, as it could not lower it: {error}");
     }
     runtime::Builder::new_current_thread().enable_io().build()?.block_on(async {
-        let mut terminate = signal(SignalKind::terminate())?;
-        let mut interrupt = signal(SignalKind::interrupt())?;
+        let told_to_stop = weir_process::told_to_stop()?;
         let dir = args.dir.clone();
         let server = LocalS3::start_with(args)?;
         println!("serving {} as S3 at {}", dir.display(), server.url());
-        tokio::select! {
-            _ = terminate.recv() => Ok(()),
-            _ = interrupt.recv() => Ok(()),
-        }
+        told_to_stop.await;
+        Ok(())
     })
 }
 

@@ -15,6 +15,7 @@ use axum::http::uri::Authority;
 use axum::http::{HeaderMap, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use weir_input::{Host, HostPort};
 
 use super::HEALTH;
 use crate::Settings;
@@ -25,8 +26,8 @@ pub(crate) struct Hosts(BTreeSet<String>);
 impl Hosts {
     pub fn of(settings: &Settings) -> Self {
         let listeners = [&settings.admin, &settings.kafka, &settings.peer];
-        let advertised =
-            listeners.into_iter().filter_map(|it| it.advertise.as_ref()?.rsplit_once(':'));
+        let advertised: Vec<HostPort> =
+            listeners.into_iter().filter_map(|it| it.advertise.as_ref()?.parse().ok()).collect();
         let hostname = weir_process::hostname();
         // That is where a machine's, a container's or a pod's full name is.
         let known = read_to_string("/etc/hosts").unwrap_or_default();
@@ -34,8 +35,8 @@ impl Hosts {
         let aliases = aliases.map(str::split_whitespace);
         let aliases = aliases.filter(|names| names.clone().any(|name| name == hostname)).flatten();
         let names = ["localhost", &hostname].into_iter().chain(aliases);
-        let names = names.chain(advertised.map(|(host, _)| host));
-        Self(names.chain(settings.admin_hosts.iter().map(String::as_str)).map(normal).collect())
+        let names = names.chain(advertised.iter().map(|it| it.host.as_str()));
+        Self(names.chain(settings.admin_hosts.iter().map(Host::as_str)).map(normal).collect())
     }
 
     fn objection(&self, headers: &HeaderMap) -> Option<&'static str> {

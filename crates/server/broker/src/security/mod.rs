@@ -27,14 +27,17 @@ impl Settings {
     /// `None` on an open cluster.
     pub(crate) fn logins(&self, hashers: &Handle) -> Result<Option<Arc<Security>>> {
         let Some(secret) = self.secret()? else { return Ok(None) };
-        let password = self.auth.admin_password_file.as_deref().map(read_line).transpose()?;
-        let gate = Gate::new(secret, password.as_deref(), &self.auth.super_users);
+        let password = self.auth.admin_password_file.as_deref().map(read_password).transpose()?;
+        let gate = Gate::new(secret, password.as_deref(), &self.auth.super_users());
         Ok(Some(Arc::new(Security::new(gate, hashers.clone()))))
     }
 }
 
+/// Stored passwords are locked with these very bytes, so even a byte order mark is part of the secret.
 pub fn read_secret(file: &Path) -> Result<Secret> {
-    Secret::new(&read_line(file)?).with_context(|| format!("in {}", file.display()))
+    let shown = file.display();
+    let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {shown}"))?;
+    Secret::new(text.trim()).with_context(|| format!("in {shown}"))
 }
 
 pub(crate) fn cryptography() -> Arc<CryptoProvider> {
@@ -42,9 +45,10 @@ pub(crate) fn cryptography() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 
-fn read_line(file: &Path) -> Result<String> {
+fn read_password(file: &Path) -> Result<String> {
     let shown = file.display();
-    let text = std::fs::read_to_string(file).with_context(|| format!("cannot read {shown}"))?;
-    ensure!(!text.trim().is_empty(), "{shown} is empty; fill it with `openssl rand -hex 32`");
-    Ok(text.trim().to_owned())
+    let password =
+        weir_input::text::read_password(file).with_context(|| format!("cannot read {shown}"))?;
+    ensure!(!password.is_empty(), "{shown} is empty; fill it with `openssl rand -hex 32`");
+    Ok(password)
 }

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use documented::DocumentedFields;
 use serde::{Deserialize, Serialize};
 use weir_catalog::Address;
+use weir_input::HostPort;
 
 use super::{Settings, Tls};
 
@@ -144,6 +145,7 @@ impl Listener {
 }
 
 fn advertised(section: &str, bound: SocketAddr, advertise: Option<&str>) -> Result<Address> {
+    ensure!(bound.port() != 0, "set {section}.listen to a port above 0, which others can be told");
     let Some(advertise) = advertise else {
         ensure!(
             !bound.ip().is_unspecified(),
@@ -151,11 +153,7 @@ fn advertised(section: &str, bound: SocketAddr, advertise: Option<&str>) -> Resu
         );
         return Ok(Address { host: bound.ip().to_string(), port: bound.port() });
     };
-    // It goes into the catalog, and into every client's metadata.
-    let host = advertise.rsplit_once(':').map_or(advertise, |(host, _)| host);
-    ensure!(host.len() <= 255, "set {section}.advertise to a host of 255 bytes at most");
-    let address = advertise.rsplit_once(':').and_then(|(host, port)| {
-        Some(Address { host: host.trim_matches(['[', ']']).into(), port: port.parse().ok()? })
-    });
-    address.with_context(|| format!("set {section}.advertise to host:port, not {advertise:?}"))
+    let advice = || format!("set {section}.advertise to where others can reach this broker");
+    let HostPort { host, port } = advertise.parse().with_context(advice)?;
+    Ok(Address { host: host.as_str().into(), port })
 }

@@ -7,6 +7,8 @@
 //! | a sixteenth | what has bounds of its own: connections, queues, ledgers and the catalog |
 //! | the rest | the shards' entries and tails |
 
+use std::sync::LazyLock;
+
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use weir_node::ShardMemory;
@@ -15,11 +17,15 @@ use weir_wal::LogMemory;
 use crate::Settings;
 
 const DEFAULT: ByteSize = ByteSize::gib(8);
+/// Read once, so that the shares add up even if it is changed.
+static LIMIT: LazyLock<Option<u64>> = LazyLock::new(weir_process::memory_limit);
 
 impl Settings {
     fn memory(&self) -> u64 {
         let for_cold = self.cold.memory.map_or(0, |size| size.0.saturating_mul(2));
-        self.memory.map_or(DEFAULT.0.max(for_cold), |size| size.0)
+        // The rest of a container's limit is for sockets, stacks and the allocator's spare pages.
+        let usual = LIMIT.map_or(DEFAULT.0, |limit| DEFAULT.0.min(limit / 4 * 3));
+        self.memory.map_or(usual.max(for_cold), |size| size.0)
     }
 
     pub(crate) fn cold_memory(&self) -> u64 {
@@ -43,6 +49,12 @@ impl Settings {
 
     pub(super) fn check_memory(&self) -> Result<()> {
         ensure!(self.memory() >= ByteSize::mib(128).0, "set memory to 128MiB or more");
+        let limit = LIMIT.unwrap_or(u64::MAX);
+        ensure!(
+            self.memory() <= limit,
+            "set memory to less than {}, which is all that this container or cgroup allows",
+            ByteSize(limit)
+        );
         ensure!(self.cold_memory() >= ByteSize::mib(16).0, "set cold.memory to 16MiB or more");
         ensure!(
             self.cold_memory() <= self.memory() / 2,

@@ -16,6 +16,7 @@ use documented::DocumentedFields;
 use serde::{Deserialize, Serialize};
 use weir_bucket::BucketConfig;
 use weir_catalog::BrokerInfo;
+use weir_input::{Host, HostPort, duration};
 use weir_node::{ExpiryRules, NodeConfig, PlanRules, SealRules, Timing};
 use weir_types::{BootId, BrokerId, ClusterVersion};
 
@@ -34,17 +35,17 @@ pub struct Settings {
     /// Where the log is kept.
     pub data_dir: PathBuf,
     /// The most memory for records, entries and cold reads. Much of it is used only behind a backlog.
-    /// By default 8GiB, or twice `cold.memory` if that is more.
+    /// By default 8GiB or three quarters of a container's limit, whichever is less, but at least twice `cold.memory`.
     pub memory: Option<ByteSize>,
     /// Replicas of a shard are spread over racks.
     pub rack: Option<String>,
     /// The peer address of any other broker, or of several.
-    pub join: Vec<String>,
+    pub join: Vec<HostPort>,
     /// Listen beyond loopback with no authentication: anybody who can connect can do anything.
     pub insecure: bool,
     /// Names by which the admin port is reached, besides IP addresses, the machine's own names and
     /// those that are advertised. A request for any other is refused.
-    pub admin_hosts: Vec<String>,
+    pub admin_hosts: Vec<Host>,
     /// Where clients connect: `127.0.0.1:9092` unless set.
     pub kafka: Listener,
     /// More ports for clients, each with its own advertised address and security, such as one for vans
@@ -102,7 +103,7 @@ pub struct Seal {
     /// A range is cut at this size, or sooner if the replica's share of the log or of `memory` is small.
     pub size: ByteSize,
     /// A range is cut at this age.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "duration")]
     pub interval: Duration,
 }
 
@@ -111,7 +112,7 @@ pub struct Seal {
 pub struct Backup {
     /// The longest that a copy of the bucket may take, or lag. Objects stay for this long after the
     /// cluster has ceased to need them, and that includes the bytes of deleted records.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "duration")]
     pub window: Duration,
 }
 
@@ -138,7 +139,7 @@ pub struct Cold {
 #[serde(default, deny_unknown_fields)]
 pub struct RepairSettings {
     /// How long a broker is gone, or limps, before its replicas are rebuilt elsewhere.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "duration")]
     pub after: Duration,
 }
 
@@ -148,7 +149,7 @@ pub struct Balance {
     /// Move partitions between shards to even out the brokers' load.
     pub partitions: bool,
     /// How long a broker carries too much before any are moved.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "duration")]
     pub after: Duration,
     /// A broker that is sent no more than this in a second never carries too much.
     pub above: ByteSize,
@@ -169,11 +170,11 @@ pub struct Groups {
     /// Delete a consumer group that has had no members and no commit for this long. Its consumers
     /// then start where `auto.offset.reset` says, which can skip records. Unless it is set, an
     /// offset stays until it, its group or its topic is deleted.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "duration")]
     pub retention: Option<Duration>,
     /// A consumer with `group.protocol=consumer` that is silent for this long loses its partitions.
     /// Classic consumers choose their own, with `session.timeout.ms`.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "duration")]
     pub session_timeout: Duration,
 }
 
@@ -201,25 +202,25 @@ pub struct Tuning {
     /// first. By default half of the cores, at most 8.
     pub shard_threads: u8,
     /// A busy client thread waits this long between looks at its sockets, unless it has answers to send.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "duration")]
     pub client_nap: Duration,
     /// A busy shard proposes an entry at most this often.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "duration")]
     pub entry_pace: Duration,
     /// A consumer that keeps up with a busy partition is answered at most this often. Hundreds of
     /// them stretch it, up to four times.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "duration")]
     pub fetch_pace: Duration,
     /// A broker that takes no longer than this over a round trip and a write never counts as limping,
     /// however quick the others are. Raise it if one broker is meant to be far from the rest.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "duration")]
     pub tolerated_delay: Duration,
     /// The most idempotent producers that a shard remembers, each counted once for every partition
     /// that it writes to. Each takes about 160 bytes of memory, and up to five times as many are
     /// kept for ten minutes after they were evicted, as far as `memory` has room. A small log lowers it.
     pub max_producers: u32,
     /// How often retention, deletion, index folds and the expiry of groups look for work.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "duration")]
     pub chore_interval: Duration,
     /// Acts as a build that knows no later cluster version than this, to rehearse an upgrade.
     pub newest_version: Option<u32>,
@@ -316,9 +317,18 @@ impl Settings {
             "set cold.bandwidth to 1KB or more, or leave it out for no limit"
         );
         ensure!(
-            self.rack.as_ref().is_none_or(|it| it.len() <= 255),
-            "set rack to 255 bytes at most"
+            self.rack.as_ref().is_none_or(|it| (1..=255).contains(&it.len()) && it.trim() == it),
+            "set rack to a name of 1 to 255 bytes with no space around it, or leave it out"
         );
+        for (name, dir) in
+            [("data_dir", Some(&self.data_dir)), ("log.mark_dir", self.log.mark_dir.as_ref())]
+        {
+            let has_tilde = dir.is_some_and(|it| it.to_string_lossy().starts_with('~'));
+            ensure!(
+                !has_tilde,
+                "set {name} to a whole path, since only a shell knows what ~ means"
+            );
+        }
         self.check_durations()?;
         self.check_listeners()?;
         self.check_memory()?;

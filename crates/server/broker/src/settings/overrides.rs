@@ -19,7 +19,7 @@ pub struct Overrides(Table);
 impl Overrides {
     pub fn read(file: &Path) -> Result<Self> {
         let shown = file.display();
-        let text = std::fs::read_to_string(file)
+        let text = weir_input::text::read_file(file)
             .with_context(|| format!("cannot read {shown}; give --config a broker's TOML file"))?;
         // The error's own text would quote the line, which may hold a secret.
         let table = text.parse::<Table>().map_err(|error| {
@@ -51,8 +51,9 @@ impl Overrides {
 
     pub fn apply_environment(&mut self) -> Result<()> {
         for (variable, key) in Self::variables() {
-            if let Ok(text) = std::env::var(&variable) {
-                self.set_text(&key, &text).with_context(|| format!("in {variable}"))?;
+            if let Some(text) = std::env::var_os(&variable) {
+                let text = text.to_str().with_context(|| format!("{variable} is not UTF-8"))?;
+                self.set_text(&key, text).with_context(|| format!("in {variable}"))?;
             }
         }
         Ok(())
@@ -61,7 +62,7 @@ impl Overrides {
     pub fn apply_assignments(&mut self, assignments: &[String]) -> Result<()> {
         for assignment in assignments {
             let (key, text) = assignment.split_once('=').context("write --set KEY=VALUE")?;
-            self.set_text(key.trim(), text.trim())?;
+            self.set_text(key.trim(), text)?;
         }
         Ok(())
     }
@@ -94,16 +95,18 @@ impl Overrides {
         self.0.to_string()
     }
 
-    /// Tries `text` as TOML, then as a list, then as it is. So a list needs only commas, and text
-    /// needs no quotes.
+    /// `text` may be TOML, but a list needs only commas, and text needs no quotes.
     fn set_text(&mut self, key: &str, text: &str) -> Result<()> {
-        if let Ok(toml) = text.parse::<Value>()
-            && self.set(key, toml).is_ok()
-        {
-            return Ok(());
+        let text = text.trim();
+        let is_list = key.split('.').fold(&defaults(), |table, name| &table[name]).is_array();
+        match text.parse::<Value>() {
+            Ok(list @ Value::Array(_)) if is_list => return self.set(key, list),
+            Ok(toml) if self.set(key, toml.clone()).is_ok() => return Ok(()),
+            _ if !is_list => return self.set(key, text),
+            _ => {}
         }
-        let list: Vec<_> = text.split(',').map(str::trim).collect();
-        self.set(key, list).or_else(|_| self.set(key, text))
+        let list: Vec<_> = text.split(',').map(str::trim).filter(|it| !it.is_empty()).collect();
+        self.set(key, list)
     }
 }
 
@@ -151,7 +154,8 @@ mod tests {
         assert_eq!(settings.log.capacity.0, 256 << 20);
         assert_eq!(settings.seal.interval.as_secs(), 2);
         assert_eq!((settings.id, settings.rack.as_deref()), (3, Some("1")));
-        assert_eq!(settings.join, ["a:1", "b:2"]);
+        assert_eq!(settings.join, ["a:1", "b:2"].map(|it| it.parse().unwrap()));
+        assert_eq!(assign(&["join="]).unwrap().join, []);
     }
 
     #[test]

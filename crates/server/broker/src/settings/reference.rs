@@ -16,7 +16,7 @@ This is the output of `weir settings`.
 
 A broker reads its TOML file, then `WEIR_*` variables, then `--set KEY=VALUE`; the last one wins.
 The variable for `log.capacity` is `WEIR_LOG_CAPACITY`. Sizes are written like `64GB` or `256MiB`, and
-times like `500ms` or `5m`. A change takes effect when the broker next starts.
+times like `500ms` or `5m`. An address is `HOST:PORT`, with no protocol before it. A change takes effect when the broker next starts.
 
 Topics have [Kafka's own settings](topics.md), changed with Kafka's tools: `retention.ms` (90 days by default),
 `retention.bytes`, `max.message.bytes` and `message.timestamp.type`. A batch is refused with INVALID_TIMESTAMP if one of its

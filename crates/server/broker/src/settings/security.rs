@@ -22,7 +22,7 @@ pub struct Auth {
     pub old_secret_file: Option<PathBuf>,
     /// A file with the password of the super user `admin`, who makes the first of the others.
     pub admin_password_file: Option<PathBuf>,
-    /// More users who need no ACL.
+    /// More users who need no ACL, each written `ops` or `User:ops`.
     pub super_users: Vec<String>,
     /// Has no effect: with a secret, all traffic between brokers is encrypted.
     pub encrypt_peers: bool,
@@ -37,6 +37,12 @@ pub struct Tls {
     pub key: Option<PathBuf>,
 }
 
+impl Auth {
+    pub(crate) fn super_users(&self) -> Vec<String> {
+        self.super_users.iter().map(|it| weir_input::user_name(it.trim()).trim().into()).collect()
+    }
+}
+
 impl Settings {
     pub(super) fn check_security(&self) -> Result<()> {
         let Self { auth, tls, .. } = self;
@@ -44,6 +50,14 @@ impl Settings {
             tls.certificate.is_some() == tls.key.is_some(),
             "set both tls.certificate and tls.key"
         );
+        for name in auth.super_users() {
+            ensure!(
+                !["", "*"].contains(&&*name)
+                    && !name.contains(';')
+                    && !name.to_lowercase().contains("user:"),
+                r#"set auth.super_users to a list of names, such as ["ops", "User:ci"]; {name:?} is not one name"#
+            );
+        }
         let has_super_user = auth.admin_password_file.is_some() || !auth.super_users.is_empty();
         if auth.secret_file.is_some() {
             ensure!(

@@ -13,7 +13,6 @@ use std::time::Duration;
 use anstream::{eprintln, println};
 use anyhow::{Context, Result, bail};
 use tokio::net::TcpStream;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
 use weir_broker::{Founded, IfRunning, Settings, Status};
 
@@ -58,14 +57,12 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
+    let told_to_stop = weir_process::told_to_stop()?;
     let layout = Layout::new(&args.dir, args.brokers, args.port)?;
     let _lock = layout.lock()?;
     let mut children = Children::default();
     let outcome = tokio::select! {
-        _ = terminate.recv() => Ok(()),
-        _ = interrupt.recv() => Ok(()),
+        () = told_to_stop => Ok(()),
         failed = serve(&args, &layout, &mut children) => failed,
     };
     children.stop().await;

@@ -6,6 +6,7 @@ use anstream::eprintln;
 use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use weir_client::{Acl, Operation, Resource};
+use weir_input::user_name;
 
 use super::connecting::ClientArgs;
 use super::{Confirmation, note_if_none};
@@ -83,13 +84,13 @@ struct Parts {
 pub async fn run(Args { command, json, client }: Args) -> Result<()> {
     let client = client.connect().await?;
     let matching = async |name: &Option<String>, parts: &Parts| {
-        let mut acls = client.acls(name.as_deref().map(bare)).await?;
+        let mut acls = client.acls(name.as_deref().map(user_name)).await?;
         acls.retain(|acl| parts.matches(acl));
         anyhow::Ok(acls)
     };
     match command {
         Command::Create { name, parts } => {
-            let acls = parts.acls_of(bare(&name));
+            let acls = parts.acls_of(user_name(&name));
             ensure!(!acls.is_empty(), "give --operation, and --topic, --group or --cluster");
             let create = async || {
                 for acl in &acls {
@@ -156,11 +157,6 @@ impl Parts {
             && (!self.deny || !acl.allow)
             && self.host.is_none_or(|host| acl.host.parse() == Ok(host))
     }
-}
-
-/// Kafka's tools write `User:` in front.
-fn bare(user: &str) -> &str {
-    user.strip_prefix("User:").unwrap_or(user)
 }
 
 fn print(acls: &[Acl], json: bool) -> Result<()> {

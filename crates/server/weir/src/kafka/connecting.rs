@@ -29,7 +29,7 @@ pub struct ClientArgs {
     #[arg(long, global = true)]
     dir: Option<PathBuf>,
     /// How long to keep trying a request that fails
-    #[arg(long, global = true, default_value = "30s", value_parser = humantime::parse_duration)]
+    #[arg(long, global = true, default_value = "30s", value_parser = weir_input::duration::parse)]
     timeout: Duration,
 }
 
@@ -73,7 +73,9 @@ impl ClientArgs {
         }
         let in_variable = std::env::var(PASSWORD_VARIABLE).ok();
         let password = match (in_variable, &profile.password_file) {
-            (Some(password), _) if self.flags.password_file.is_none() => Some(password),
+            (Some(password), _) if self.flags.password_file.is_none() => {
+                Some(password.trim_end_matches(['\r', '\n']).into())
+            }
             (_, file) => file.as_deref().map(read_password).transpose()?,
         };
         let dialer = profile.dialer(password)?;
@@ -94,7 +96,7 @@ impl ClientArgs {
 impl Profile {
     fn read(file: &Path) -> Result<Self> {
         let shown = file.display();
-        let text = std::fs::read_to_string(file)
+        let text = weir_input::text::read_file(file)
             .with_context(|| format!("cannot read {shown}; check --profile"))?;
         // The error's own text would quote the line, which may hold a password.
         let mut profile: Self =
@@ -118,7 +120,7 @@ impl Profile {
 
     fn names_no_other_than(&self, dev: &ClusterFile) -> bool {
         let is_its = |address| dev.brokers.iter().any(|broker| broker.kafka == address);
-        self.bootstrap.as_ref().is_none_or(|list| list.split(',').all(is_its))
+        self.bootstrap.as_ref().is_none_or(|list| list.split(',').map(str::trim).all(is_its))
     }
 
     fn or_of_dev(self, dev: ClusterFile) -> Self {
@@ -144,17 +146,13 @@ impl Profile {
             password.is_some() || self.user.is_none(),
             "--user needs --password-file, or {PASSWORD_VARIABLE}"
         );
-        let user = self.user.clone().unwrap_or("admin".into());
+        let user = self.user.as_deref().map_or("admin", weir_input::user_name).into();
         let login = password.map(|password| Login { user, password, mechanism });
         Ok(Dialer { client_id: "weir", tls, login })
     }
 }
 
-/// Space around it is ignored, as a broker ignores it.
 fn read_password(file: &Path) -> Result<String> {
-    let text = std::fs::read_to_string(file);
-    Ok(text
-        .with_context(|| format!("cannot read the password in {}", file.display()))?
-        .trim()
-        .into())
+    weir_input::text::read_password(file)
+        .with_context(|| format!("cannot read the password in {}", file.display()))
 }

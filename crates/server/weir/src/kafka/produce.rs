@@ -1,9 +1,9 @@
 //! `weir produce`: a record for each line of standard input.
 
-use std::io::{self, BufRead, IsTerminal, stdin};
+use std::io::{self, IsTerminal, stdin};
 
 use anstream::{eprintln, println};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tokio::sync::mpsc;
 use weir_client::compression::Compression;
@@ -95,6 +95,7 @@ impl Args {
     /// With its partition, if that is given.
     fn parse(&self, mut line: Vec<u8>) -> Result<(Option<i32>, Record)> {
         if self.from_json {
+            ensure!(!line.trim_ascii().is_empty(), "it is empty, where a record in JSON belongs");
             let record: JsonRecord = serde_json::from_slice(&line)?;
             return Ok((self.partition.or(record.partition), record.into_record()?));
         }
@@ -135,7 +136,7 @@ impl Partitioner<'_> {
 fn read_lines() -> mpsc::Receiver<io::Result<Vec<u8>>> {
     let (sender, receiver) = mpsc::channel(LINES_AHEAD);
     std::thread::spawn(move || {
-        stdin().lock().split(b'\n').try_for_each(|line| sender.blocking_send(line))
+        weir_input::text::lines(stdin()).try_for_each(|line| sender.blocking_send(line))
     });
     receiver
 }

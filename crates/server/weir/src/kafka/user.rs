@@ -1,6 +1,7 @@
 //! `weir user`.
 
-use std::io::{IsTerminal, read_to_string, stdin};
+use std::convert::Infallible;
+use std::io::{IsTerminal, stdin};
 
 use anstream::eprintln;
 use anyhow::{Context, Result, ensure};
@@ -25,7 +26,10 @@ pub struct Args {
 enum Command {
     /// Create a user. Its password is asked for, or read from standard input
     #[command(after_help = "Example:\n  weir user create van-17 < password")]
-    Create { name: String },
+    Create {
+        #[arg(value_parser = new_name)]
+        name: String,
+    },
     /// Change a user's password, likewise. Its open connections stay open
     #[command(after_help = "Example:\n  weir user set-password van-17 < password")]
     SetPassword { name: String },
@@ -92,13 +96,18 @@ pub async fn run(Args { command, json, client }: Args) -> Result<()> {
     }
 }
 
+/// ACLs and logins take `User:ops` for `ops`, so a user with the longer name would be of no use.
+fn new_name(text: &str) -> Result<String, Infallible> {
+    Ok(weir_input::user_name(text.trim()).into())
+}
+
 fn new_password() -> Result<String> {
     let password = if stdin().is_terminal() {
         let password = prompt_password("New password: ")?;
         ensure!(password == prompt_password("Again: ")?, "the two differ; try again");
         password
     } else {
-        read_to_string(stdin())?
+        weir_input::text::read(stdin())?
     };
     let password = password.trim();
     ensure!(!password.is_empty(), "the password is empty; give one on standard input");

@@ -46,8 +46,9 @@ impl SecurityArgs {
         let mut dialer = Dialer { tls: Some(tls.clone()), ..OPEN };
         let mut requests = Vec::new();
         if let Some(file) = &self.password_file {
-            let password = std::fs::read_to_string(file).context("reading --password-file")?;
-            let (user, password) = (self.user.clone(), password.trim().into());
+            let password =
+                weir_input::text::read_password(file).context("reading --password-file")?;
+            let user = weir_input::user_name(&self.user).into();
             let login = Login { user, password, mechanism: Mechanism::Plain };
             let token = login.plain_token().into();
             put(&mut requests, SaslHandshakeRequest::default().with_mechanism("PLAIN".into()))?;
