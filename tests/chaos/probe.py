@@ -183,6 +183,8 @@ class Probe:
         def outcome(response):
             if response.error_code:
                 return {"error": response.error_code}
+            if not response.responses:  # The records are still on their way from the bucket.
+                return {"error": 0, **decode_batches(b"")}
             answer = response.responses[0].partitions[0]
             read = decode_batches(answer.records)
             return {"error": answer.error_code, "watermark": answer.high_watermark, **read}

@@ -27,6 +27,9 @@ pub const BEHIND_A_REFUSAL: (Code, &str) =
 /// Clients retry this, and keep their position.
 pub const COLD_SEARCH_FAILED: Code = Code::KafkaStorageError;
 
+/// A fetch's records could not be read in time. No other code is retried in silence by every client.
+pub const UNREADY: Code = Code::NotLeaderOrFollower;
+
 /// One of this broker's shards could not list its groups.
 pub const LIST_INCOMPLETE: Code = Code::CoordinatorLoadInProgress;
 

@@ -17,9 +17,9 @@ pub(super) const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// For a wide fetch that has no room to wait at the shards. It waits here, and then only looks.
 const LOOK_AFTER: Duration = Duration::from_millis(250);
 
-#[derive(PartialEq)]
 pub(super) enum Kept {
-    AllOrSome,
+    All,
+    Some,
     Nothing,
 }
 
@@ -51,7 +51,7 @@ pub(super) async fn decode<B: Backend>(call: &Call<'_, B>) -> Result<FetchReques
 pub(super) fn keep_within_the_room<B: Backend>(call: &Call<B>, parts: &mut [Part]) -> Kept {
     let bytes = record_bytes(parts);
     if bytes <= ALLOWANCE {
-        return Kept::AllOrSome;
+        return Kept::All;
     }
     let mut limit = match call.account.has_room_for_the_answer() {
         // Twice, since the room always varies a little, and a cold batch that is left out is read again.
@@ -59,7 +59,7 @@ pub(super) fn keep_within_the_room<B: Backend>(call: &Call<B>, parts: &mut [Part
         false => Limit { bytes: ALLOWANCE, at_least_one: false },
     };
     if bytes <= limit.bytes {
-        return Kept::AllOrSome;
+        return Kept::All;
     }
     for served in parts.iter_mut().flat_map(|part| &mut part.outcome) {
         let mut is_cut = false;
@@ -70,5 +70,5 @@ pub(super) fn keep_within_the_room<B: Backend>(call: &Call<B>, parts: &mut [Part
             kept > 0
         });
     }
-    if record_bytes(parts) > 0 { Kept::AllOrSome } else { Kept::Nothing }
+    if record_bytes(parts) > 0 { Kept::Some } else { Kept::Nothing }
 }

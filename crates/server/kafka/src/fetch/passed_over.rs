@@ -16,14 +16,14 @@ use rustc_hash::FxHashMap;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 use weir_node::{FetchPartition, Fetched, Records, Reply, Request};
-use weir_types::{Offset, batches};
+use weir_types::Offset;
 
-use super::cold::Portions;
+use super::portions::Portions;
 use super::{Limits, Part, Served, record_bytes, served};
 use crate::Backend;
 use crate::budget::{ALLOWANCE, Loan};
 use crate::call::{Call, ITEM_BYTES, mismatched};
-use crate::fetcher::{Backlog, ReadAhead};
+use crate::fetcher::{Backlog, ReadAhead, end_of};
 
 /// For its turn at the disk. After that the next fetch begins another read.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
@@ -60,7 +60,7 @@ impl Backlog {
         }
         let (view, mut portions) = (call.view(), Portions::of(call, parts, limits));
         for (place, part) in parts.iter_mut().enumerate().filter(|(_, it)| !it.needs_action()) {
-            let Ok(served) = &part.outcome else { continue };
+            let Ok(served) = &mut part.outcome else { continue };
             let Some(at) = copies.iter().position(|(it, _)| begins_at(served, it)) else {
                 continue;
             };
@@ -71,7 +71,7 @@ impl Backlog {
                 end <= served.end && view.catalog.past_holes(from.partition, last) == last
             });
             if exist && served.records.is_empty() && !served.is_cold {
-                portions.give(place, part, Ok(records));
+                portions.give(place, served, records);
             }
         }
         portions.take_back_the_excess(parts);
@@ -106,13 +106,11 @@ impl Backlog {
     /// Returns where those at the front of the queue go on.
     fn requeue(&mut self, parts: &[Part], limits: Limits) -> Vec<FetchPartition> {
         let taken = record_bytes(parts);
-        // A fetch with no records has waited already, and a full one had no room for more.
-        let had_room =
-            |it: &Served| taken + it.asked.max_bytes.min(limits.max_bytes / 2) <= limits.max_bytes;
-        let is_passed_over = |it: &Served| taken > 0 && it.records.is_empty() && had_room(it);
+        // A fetch with no records has waited already.
+        let is_passed_over = |it: &Served| taken > 0 && limits.passes_over(it, taken);
         let places = FxHashMap::from_iter(self.queue.iter().zip(0..));
         let mut next = Vec::new();
-        for it in served(parts).filter(|it| !it.is_cold && it.asked.offset < it.end) {
+        for it in served(parts).filter(|it| it.is_behind() && !it.is_cold && it.cold_bytes == 0) {
             let place = places.get(&it.asked.partition).copied();
             if place.is_some() || is_passed_over(it) {
                 let offset = end_of(&it.records).unwrap_or(it.asked.offset);
@@ -178,10 +176,6 @@ fn may_stay(read: &Weak<Mutex<ReadAhead>>) -> bool {
 
 fn begins_at(served: &Served, from: &FetchPartition) -> bool {
     (served.asked.partition, served.asked.offset) == (from.partition, from.offset)
-}
-
-fn end_of(records: &[Bytes]) -> Option<Offset> {
-    Some(batches(records.last()?).last()?.end_offset())
 }
 
 fn lock(read: &Mutex<ReadAhead>) -> MutexGuard<'_, ReadAhead> {

@@ -74,13 +74,12 @@ pub(super) fn count(parts: &[Part], took: Duration, tally: &mut Tally) {
         match (&part.outcome, part.record_bytes() as u64) {
             (Err(code), _) => tally.failed(Api::Fetch, *code),
             (Ok(_), 0) => {}
-            (Ok(served), bytes) if served.is_cold => {
-                tally.topic(served.asked.partition.topic).cold_bytes += bytes;
-                source = FetchSource::Cold;
-            }
             (Ok(served), bytes) => {
-                tally.topic(served.asked.partition.topic).tail_bytes += bytes;
-                source = source.max(FetchSource::Tail);
+                let cold = bytes.min(served.cold_bytes as u64);
+                let topic = tally.topic(served.asked.partition.topic);
+                topic.cold_bytes += cold;
+                topic.tail_bytes += bytes - cold;
+                source = source.max(if cold > 0 { FetchSource::Cold } else { FetchSource::Tail });
             }
         }
     }

@@ -8,7 +8,7 @@ mod request;
 mod session;
 
 pub use backlog::{Backlog, ReadAhead};
-pub use part::{Part, Served};
+pub use part::{Part, Served, end_of};
 pub use redirects::Redirects;
 pub use request::{FetchRequest, TopicKey, Wanted};
 pub use session::{Session, Sessions};

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use weir_node::{FetchPartition, Slices};
-use weir_types::{BrokerId, Offset, empty_batch_before};
+use weir_types::{BrokerId, Offset, batches, empty_batch_before};
 
 use super::{TopicKey, Wanted};
 use crate::codes::Code;
@@ -13,6 +13,8 @@ pub struct Part {
     pub outcome: Result<Served, Code>,
     /// The replica that the client should ask instead.
     pub preferred: Option<BrokerId>,
+    /// The response says nothing of it.
+    pub is_left_out: bool,
 }
 
 pub struct Served {
@@ -20,8 +22,12 @@ pub struct Served {
     pub start: Offset,
     pub end: Offset,
     pub records: Slices,
-    /// The records are in the bucket, and have not been read from there.
+    /// What follows those records is in the bucket.
     pub is_cold: bool,
+    /// How much it has been given from the bucket.
+    pub cold_bytes: usize,
+    /// How many of the first pieces of `records` are copies.
+    copies: usize,
 }
 
 impl Part {
@@ -40,10 +46,6 @@ impl Part {
         self.outcome.is_err() || self.preferred.is_some()
     }
 
-    pub fn is_cold(&self) -> bool {
-        self.outcome.as_ref().is_ok_and(|served| served.is_cold)
-    }
-
     pub fn records(&self) -> &[Bytes] {
         self.outcome.as_ref().map_or(&[], |served| &served.records)
     }
@@ -53,7 +55,41 @@ impl Part {
     }
 }
 
+/// The offset after the last of the records.
+pub fn end_of(records: &[Bytes]) -> Option<Offset> {
+    Some(batches(records.last()?).last()?.end_offset())
+}
+
 impl Served {
+    pub fn new(asked: FetchPartition) -> Self {
+        let (start, end, records) = (asked.offset, asked.offset, Slices::new());
+        Self { asked, start, end, records, is_cold: false, cold_bytes: 0, copies: 0 }
+    }
+
+    /// Whether the partition has records at the offset that was asked for.
+    pub fn is_behind(&self) -> bool {
+        self.asked.offset < self.end
+    }
+
+    /// What is left of the partition's limit.
+    pub fn room(&self) -> usize {
+        self.asked.max_bytes.saturating_sub(self.record_bytes())
+    }
+
+    /// Of those that it read last.
+    pub fn largest_batch(&self) -> usize {
+        let batches = self.records.last().into_iter().flat_map(|records| batches(records));
+        batches.map(|batch| batch.bytes().len()).max().unwrap_or(0)
+    }
+
+    /// Lets go of the memory that its records are slices of.
+    pub fn copy_records(&mut self) {
+        for records in self.records.iter_mut().skip(self.copies) {
+            *records = Bytes::copy_from_slice(records);
+        }
+        self.copies = self.records.len();
+    }
+
     pub fn record_bytes(&self) -> usize {
         self.records.iter().map(Bytes::len).sum()
     }

@@ -10,8 +10,8 @@ use std::sync::{Arc, Mutex};
 
 use weir_types::Offset;
 
-use super::Part;
 use super::request::{FetchRequest, TopicKey, Wanted};
+use super::{Part, Served};
 use crate::codec::MAX_ELEMENTS;
 use crate::codes::Code;
 
@@ -184,6 +184,9 @@ impl Session {
             let Some(place) = place.or_else(|| self.find(&part.topic, part.wanted.index)) else {
                 return true;
             };
+            if part.is_left_out {
+                return false;
+            }
             let bounds = part.outcome.as_ref().ok().map(|served| (served.start, served.end));
             let told = std::mem::replace(&mut self.followed[place].told, bounds);
             bounds.is_none()
@@ -198,7 +201,7 @@ impl Session {
 fn first_crowded_out(parts: &[Part]) -> Option<usize> {
     let first_served = parts.iter().position(|part| !part.records().is_empty())?;
     let is_crowded_out = |part: &Part| {
-        let is_behind = part.outcome.as_ref().is_ok_and(|served| served.asked.offset < served.end);
+        let is_behind = part.outcome.as_ref().is_ok_and(Served::is_behind);
         is_behind && part.records().is_empty()
     };
     Some(first_served + parts[first_served..].iter().position(is_crowded_out)?)

@@ -21,7 +21,6 @@ use super::{ResponseSize, authorize, each_group, make_room};
 use crate::call::{Call, distinct, mismatched, text};
 use crate::codes::{self, Code};
 use crate::names::locate;
-use crate::quirks::pipelining::Software;
 use crate::quirks::{kafkajs, unstable_offsets};
 use crate::response::Response;
 use crate::{Backend, Closed};
@@ -36,7 +35,7 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let only_group = request.group_id.clone();
     let requires_stable = request.require_stable;
     let mut response = fetch_groups(call, request).await;
-    if matches!(call.client.software.get(), Software::Librdkafka | Software::OldLibrdkafka)
+    if call.client.software.get().is_librdkafka()
         && call.version() >= unstable_offsets::FIRST_VERSION
     {
         unstable_offsets::tell_to_ask_again(&mut response, requires_stable);

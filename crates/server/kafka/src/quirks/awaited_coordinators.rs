@@ -1,13 +1,12 @@
-//! A fetch stops waiting for records once a FindCoordinator is queued behind it. If it has less than its
-//! minimum of bytes by then, it is answered with no records.
+//! A fetch is answered with what it has once a FindCoordinator is queued behind it.
 //!
 //! When a commit fails at its coordinator, librdkafka drops that, asks for the next, and queues the commit
 //! again after 100 ms. If the answer comes later than that, the client fails the queued commit as it connects,
 //! and so drops the new coordinator too. By then its next fetch is waiting, ahead of its next question.
 //! It would go on like that, with no commit or heartbeat, until its session had ended.
 //!
-//! Invariant: records are left out only until the deadline of the first fetch that left some out since the
-//! connection last gave any.
+//! librdkafka also asks as it starts. So that this does not release less than its `fetch.min.bytes`, it
+//! hears nothing of those records, but only for as long as one fetch may wait.
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -22,7 +21,7 @@ use crate::api::Api;
 pub struct AwaitedCoordinators {
     /// The FindCoordinator requests that have been read and not answered.
     count: Cell<usize>,
-    /// When the records that were left out are due.
+    /// When the records that were withheld are due.
     due: Cell<Option<Instant>>,
 }
 
@@ -44,23 +43,9 @@ impl AwaitedCoordinators {
         poll_fn(|_| if self.any() { Poll::Ready(()) } else { Poll::Pending }).await;
     }
 
-    /// A fetch has left out records that it would have given at `deadline`.
-    pub fn suspend_wait(&self, deadline: Instant) {
-        self.due.set(Some(deadline));
-    }
-
-    /// The deadline and the minimum of bytes of a later fetch. With a fresh wait each time, a client
-    /// whose group has no coordinator would never get those records.
-    pub fn resume_wait(&self, deadline: Instant, min_bytes: usize) -> (Instant, usize) {
-        match self.due.get() {
-            None => (deadline, min_bytes),
-            Some(due) if Instant::now() < due => (deadline.min(due), min_bytes),
-            Some(_) => (deadline, min_bytes.min(1)),
-        }
-    }
-
-    /// Only records end the wait: those that were left out may take many fetches to be read again.
-    pub fn note_records_given(&self) {
-        self.due.set(None);
+    /// Whether a fetch that has too few records, and could have waited until `deadline`, gives none.
+    pub fn withholds(&self, deadline: Instant) -> bool {
+        self.due.update(|due| due.or(Some(deadline)).filter(|&due| Instant::now() < due));
+        self.due.get().is_some()
     }
 }

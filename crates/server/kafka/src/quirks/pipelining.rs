@@ -124,6 +124,10 @@ impl Software {
         }
     }
 
+    pub fn is_librdkafka(self) -> bool {
+        matches!(self, Self::Librdkafka | Self::OldLibrdkafka)
+    }
+
     pub fn pipelining(self, version: i16, request: &InitProducerIdRequest) -> Pipelining {
         // KafkaJS stops at version 1, and gives a transaction's timeout though it has no transaction.
         // Old releases of others stop there too, but give none: Java the largest number, librdkafka

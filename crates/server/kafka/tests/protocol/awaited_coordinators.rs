@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kafka_protocol::messages::{FetchResponse, FindCoordinatorRequest, FindCoordinatorResponse};
+use kafka_protocol::messages::{
+    ApiVersionsRequest, FetchResponse, FindCoordinatorRequest, FindCoordinatorResponse,
+};
 use tokio::time::{sleep, timeout};
 use weir_node::{Reply, Request};
 
@@ -66,109 +68,61 @@ async fn interrupt(fake: &Fake, client: &mut Client, min_bytes: usize) -> Option
     let _waiting_again = serve(fake).await;
     let response = timeout(SECOND, client.receive::<FetchResponse>()).await.ok()?;
     assert_eq!(client.receive::<FindCoordinatorResponse>().await.error_code, 0);
-    let [(0, 0, 90, records)] = &said(&response)[..] else { panic!("{response:?}") };
-    Some(records.clone())
-}
-
-async fn first_answer(min_bytes: usize) -> Option<Bytes> {
-    let fake = Fake::by_hand();
-    interrupt(&fake, &mut Client::of(&fake), min_bytes).await
-}
-
-#[tokio::test(flavor = "local", start_paused = true)]
-async fn a_question_for_the_coordinator_does_not_release_less_than_min_bytes() {
-    assert_eq!(first_answer(50_000).await.unwrap_or_default(), Bytes::new());
-}
-
-#[tokio::test(flavor = "local", start_paused = true)]
-async fn nor_does_it_if_a_single_byte_is_lacking() {
-    assert_eq!(first_answer(few().len() + 1).await.unwrap_or_default(), Bytes::new());
-    assert_eq!(first_answer(few().len()).await, Some(few()));
-}
-
-#[tokio::test(flavor = "local", start_paused = true)]
-async fn a_client_with_a_minimum_of_bytes_learns_of_its_coordinator_at_once() {
-    assert!(first_answer(50_000).await.is_some(), "its question waits behind the fetch");
-}
-
-#[tokio::test(flavor = "local", start_paused = true)]
-async fn a_client_that_keeps_asking_gets_a_few_records_when_its_first_wait_is_over() {
-    let fake = Fake::by_hand();
-    let mut client = Client::of(&fake);
-    // The second time shows that the next records wait as long.
-    for _ in 0..2 {
-        for _ in 0..3 {
-            assert_eq!(interrupt(&fake, &mut client, 50_000).await, Some(Bytes::new()));
-            sleep(7 * SECOND).await;
-        }
-        assert_eq!(interrupt(&fake, &mut client, 50_000).await, Some(few()));
+    match &said(&response)[..] {
+        [] => Some(Bytes::new()),
+        [(0, 0, 90, records)] if !records.is_empty() => Some(records.clone()),
+        _ => panic!("{response:?}"),
     }
 }
 
-/// The node would have held such a fetch, although reading on does not.
 #[tokio::test(flavor = "local", start_paused = true)]
-async fn too_few_records_are_left_out_though_there_is_no_room_for_as_many_again() {
-    let fake = Fake::by_hand();
-    let mut client = Client::of(&fake);
-    client.send(&fetch(&[(0, 89)]).with_max_wait_ms(20_000).with_min_bytes(1 << 20), 12).await;
-    let _waiting = fake.next().await;
-    client.send(&FindCoordinatorRequest::default().with_key("billing".into()), 2).await;
-    fake.answer(Reply::Fetched(vec![tail(&[batch_at(89, 600 << 10)])])).await;
-    assert!(said(&client.receive().await) == [(0, 0, 90, Bytes::new())]);
+async fn a_question_for_the_coordinator_releases_the_records_that_a_fetch_has() {
+    for min_bytes in [few().len(), few().len() + 1, 50_000] {
+        let fake = Fake::by_hand();
+        assert_eq!(interrupt(&fake, &mut Client::of(&fake), min_bytes).await, Some(few()));
+    }
 }
 
-/// As [`interrupt`], for sealed records that take this long to read.
-async fn interrupt_cold(fake: &Fake, client: &mut Client, delay: Duration) -> Bytes {
-    fake.cold_read.replace((delay, Some(vec![few()])));
-    client.send(&fetch(&[(0, 89)]).with_max_wait_ms(20_000).with_min_bytes(50_000), 12).await;
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_question_for_the_coordinator_does_not_wait_for_the_bucket() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    fake.cold_read.replace((5 * SECOND, Some(vec![few()])));
+    client.send(&fetch(&[(0, 89)]).with_max_wait_ms(20_000), 12).await;
     fake.answer(Reply::Fetched(vec![cold()])).await;
-    let _waiting = serve(fake).await;
     client.send(&FindCoordinatorRequest::default().with_key("billing".into()), 2).await;
-    let _waiting_again = serve(fake).await;
     let response = timeout(SECOND, client.receive()).await.expect("it still waits");
-    client.receive::<FindCoordinatorResponse>().await;
-    said(&response).remove(0).3
-}
-
-/// In a busy cache, records that were left out are gone by the next fetch.
-#[tokio::test(flavor = "local", start_paused = true)]
-async fn records_that_were_left_out_stay_due_while_they_are_read_from_the_bucket_again() {
-    let fake = Fake::by_hand();
-    let mut client = Client::of(&fake);
-    for pause in [7 * SECOND, 14 * SECOND] {
-        for delay in [Duration::ZERO, 5 * SECOND] {
-            assert_eq!(interrupt_cold(&fake, &mut client, delay).await, Bytes::new());
-        }
-        sleep(pause).await;
-    }
-    assert_eq!(interrupt_cold(&fake, &mut client, 5 * SECOND).await, Bytes::new());
-    assert_eq!(interrupt_cold(&fake, &mut client, Duration::ZERO).await, few());
-    assert_eq!(interrupt_cold(&fake, &mut client, Duration::ZERO).await, Bytes::new());
-}
-
-/// The client may have been given other partitions meanwhile, and must not spin on those.
-#[tokio::test(flavor = "local", start_paused = true)]
-async fn a_fetch_with_nothing_to_give_waits_though_records_are_overdue() {
-    let fake = Fake::by_hand();
-    let mut client = Client::of(&fake);
-    assert_eq!(interrupt(&fake, &mut client, 50_000).await, Some(Bytes::new()));
-    sleep(21 * SECOND).await;
-    client.send(&fetch(&[(1, 90)]).with_max_wait_ms(20_000).with_min_bytes(50_000), 12).await;
-    let (Request::Fetch(asked), _waiting) = fake.next().await else { panic!("not a fetch") };
-    assert!(asked.min_bytes > 0 && asked.max_wait > 19 * SECOND);
+    assert_eq!(said(&response), [(0, 6, -1, Bytes::new())]);
+    assert_eq!(client.receive::<FindCoordinatorResponse>().await.error_code, 0);
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
-#[should_panic(expected = "still left out")] // A known issue.
-async fn records_stay_due_though_another_consumer_on_the_connection_is_given_some() {
+async fn two_consumers_get_their_records_on_a_connection_that_keeps_asking_for_a_coordinator() {
     let fake = Fake::by_hand();
     let mut client = Client::of(&fake);
     for _ in 0..3 {
-        assert_eq!(interrupt(&fake, &mut client, 50_000).await, Some(Bytes::new()));
+        assert_eq!(interrupt(&fake, &mut client, 50_000).await, Some(few()));
         client.send(&fetch(&[(1, 89)]), 12).await;
         serve(&fake).await;
         assert_eq!(said(&client.receive().await), [(1, 0, 90, few())]);
         sleep(7 * SECOND).await;
     }
-    assert_eq!(interrupt(&fake, &mut client, 50_000).await, Some(few()), "still left out");
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn librdkafka_that_keeps_asking_gets_a_few_records_only_when_its_first_wait_is_over() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    client
+        .call(&ApiVersionsRequest::default().with_client_software_name("librdkafka".into()), 3)
+        .await;
+    assert_eq!(interrupt(&fake, &mut client, few().len()).await, Some(few()));
+    // The second time shows that the next records wait as long.
+    for min_bytes in [50_000, few().len() + 1] {
+        for _ in 0..3 {
+            assert_eq!(interrupt(&fake, &mut client, min_bytes).await, Some(Bytes::new()));
+            sleep(7 * SECOND).await;
+        }
+        assert_eq!(interrupt(&fake, &mut client, min_bytes).await, Some(few()));
+    }
 }

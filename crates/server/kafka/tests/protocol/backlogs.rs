@@ -138,7 +138,9 @@ async fn it_gets_none_that_a_revival_has_given_up_during_its_fetch() {
         archive(next).unwrap();
     }
     let revived = tail(&[]).map(|it| Fetched { end: Offset(UNSEALED_OFFSET_LIMIT), ..it });
-    fake.answer(Reply::Fetched(vec![revived])).await;
+    for _ in ["its wait", "its hold"] {
+        fake.answer(Reply::Fetched(vec![revived.clone()])).await;
+    }
     let response: FetchResponse = client.receive().await;
     assert_eq!(response.responses[0].partitions[0].records, Some(Bytes::new()));
 }

@@ -182,7 +182,8 @@ impl Fake {
                 Reply::Produced((taken..taken + batches.len()).map(appended).collect())
             }
             Request::Fetch(fetch) => {
-                Reply::Fetched(fetch.partitions.iter().map(|_| tail(&[])).collect())
+                let read = |at| tail(&Vec::from_iter((at < FOUND.end).then(|| batch(1))));
+                Reply::Fetched(fetch.partitions.iter().map(|it| read(it.offset)).collect())
             }
             Request::Lookup(lookups) => Reply::Found(vec![Ok(FOUND); lookups.len()]),
             Request::Group(_, call) => Reply::Group(Ok(agree_on_group(call.request))),

@@ -3,8 +3,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use kafka_protocol::messages::fetch_request::ForgottenTopic;
 use kafka_protocol::messages::fetch_response::PartitionData;
-use kafka_protocol::messages::{FetchRequest, FetchResponse};
-use tokio::time::{Instant, timeout};
+use kafka_protocol::messages::{ApiVersionsRequest, FetchRequest, FetchResponse};
+use tokio::time::{Instant, sleep, timeout};
 use weir_catalog::{Command, Rejection};
 use weir_kafka::{Backend, Wire, WireConfig};
 use weir_node::{Fetched, Records, Refusal, Reply, Request};
@@ -15,6 +15,8 @@ use crate::client::{Client, fetch, name};
 use crate::fake::{Fake, batch, cold, tail};
 
 const SLOW: Duration = Duration::from_millis(200);
+const WAIT: Duration = Duration::from_millis(500);
+const HOLD: Duration = Duration::from_secs(3);
 
 fn partitions(response: &FetchResponse) -> Vec<&PartitionData> {
     response.responses.iter().flat_map(|topic| &topic.partitions).collect()
@@ -119,7 +121,7 @@ async fn a_topics_id_never_reads_a_later_topic_of_the_same_name() {
     let mut swap = in_session(id, 2, &[(0, 60)])
         .with_forgotten_topics_data(vec![old.with_partitions(vec![0])]);
     swap.topics[0].topic_id = client.call(&metadata(&["scans"]), 12).await.topics[0].topic_id;
-    assert_eq!(said(&client.call(&swap, 13).await), [(0, 0, 90, Bytes::new())]);
+    assert_eq!(said(&client.call(&swap, 13).await), [(0, 0, 90, batch(1))]);
 
     let by_name = client.call(&in_session(id, 3, &[]), 12).await;
     assert_eq!(by_name.error_code, 106);
@@ -131,7 +133,8 @@ async fn only_a_consumer_that_goes_on_from_the_ends_it_was_told_is_said_to_keep_
     let mut client = Client::of(&fake);
     for (offset, keeps_up) in [(90, false), (90, true), (89, false), (90, true)] {
         client.send(&fetch(&[(0, 90), (1, offset)]), 12).await;
-        let asked = fake.answer(Reply::Fetched(vec![tail(&[]); 2])).await;
+        let news = Vec::from_iter((offset < 90).then(|| batch(1)));
+        let asked = fake.answer(Reply::Fetched(vec![tail(&[]), tail(&news)])).await;
         assert!(matches!(asked, Request::Fetch(asked) if asked.keeps_up == keeps_up));
         client.receive::<FetchResponse>().await;
     }
@@ -202,12 +205,12 @@ async fn a_cold_partition_never_holds_up_a_warm_one() {
     let (mut client, began) = (Client::of(&fake), Instant::now());
     let expected = [(0, 0, 90, Bytes::new()), (1, 0, 90, batch(2))];
 
-    client.send(&fetch(&[(0, 20), (1, 89)]), 11).await;
+    client.send(&fetch(&[(0, 20), (1, 89)]), 12).await;
     serve(&fake, vec![cold(), tail(&[batch(2)])]).await;
     assert_eq!(said(&client.receive().await), expected);
 
     // The same when the warm records come only while the cold read is under way.
-    client.send(&fetch(&[(0, 20), (1, 90)]), 11).await;
+    client.send(&fetch(&[(0, 20), (1, 90)]), 12).await;
     serve(&fake, vec![cold(), tail(&[])]).await;
     assert_eq!(serve(&fake, vec![tail(&[batch(2)])]).await, [(1, 90)]);
     assert_eq!(said(&client.receive().await), expected);
@@ -233,13 +236,80 @@ async fn cold_records_are_waited_for_and_cut_to_whole_batches_within_the_limits(
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
-async fn a_failed_cold_read_is_no_error_and_no_records_after_the_wait() {
-    let fake = Fake::by_hand();
-    let (mut client, began) = (Client::of(&fake), Instant::now());
-    client.send(&fetch(&[(0, 20)]), 11).await;
-    serve(&fake, vec![cold()]).await;
-    assert_eq!(said(&client.receive().await), [(0, 0, 90, Bytes::new())]);
-    assert!(began.elapsed() >= Duration::from_millis(500));
+async fn a_fetch_that_the_bucket_fails_is_held_and_then_refused_or_left_out() {
+    let refused = || vec![(0, 6, -1, Bytes::new())];
+    for (software, version, session_epoch, expected) in [
+        (None, 4, -1, refused()),
+        (Some("sarama"), 11, -1, refused()),
+        (Some("apache-kafka-java"), 17, 0, refused()),
+        (Some("librdkafka"), 16, -1, Vec::new()),
+        (None, 11, -1, Vec::new()), // KafkaJS.
+    ] {
+        let fake = Fake::by_hand();
+        let mut client = Client::of(&fake);
+        if let Some(software) = software {
+            let greeting = ApiVersionsRequest::default().with_client_software_name(name(software));
+            client.call(&greeting, 3).await;
+        }
+        let began = Instant::now();
+        client.send(&in_session(0, session_epoch, &[(0, 20)]), version).await;
+        serve(&fake, vec![cold()]).await;
+        assert_eq!(said(&client.receive().await), expected, "{software:?}, v{version}");
+        assert!((WAIT + HOLD..WAIT + HOLD + SLOW).contains(&began.elapsed()));
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_session_hears_nothing_of_a_partition_until_its_records_have_been_read() {
+    for unready in [cold(), tail(&[])] {
+        let fake = Fake::new();
+        let mut client = Client::of(&fake);
+        let id = client.call(&in_session(0, 0, &[(1, 90)]), 12).await.session_id;
+        fake.by_hand.set(true);
+        let began = Instant::now();
+        client.send(&in_session(id, 1, &[(0, 20)]), 12).await;
+        serve(&fake, vec![unready.clone(), tail(&[batch(1)])]).await;
+        assert_eq!(said(&client.receive().await), [(1, 0, 90, batch(1))]);
+
+        let other = ForgottenTopic::default().with_topic(name("scans")).with_partitions(vec![1]);
+        client.send(&in_session(id, 2, &[]).with_forgotten_topics_data(vec![other]), 12).await;
+        serve(&fake, vec![unready]).await;
+        assert_eq!(said(&client.receive().await), []);
+        assert!(began.elapsed() < WAIT + SLOW, "it was held");
+
+        client.send(&in_session(id, 3, &[]), 12).await;
+        assert_eq!(serve(&fake, vec![tail(&[batch(2)])]).await, [(0, 20)]);
+        assert_eq!(said(&client.receive().await), [(0, 0, 90, batch(2))]);
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_held_fetch_gets_its_records_once_the_bucket_is_back() {
+    for (max_wait_ms, min_bytes) in [(500, 1), (0, 1), (500, 0), (500, 1 << 20)] {
+        let fake = Fake::by_hand();
+        let mut client = Client::of(&fake);
+        let request = fetch(&[(0, 20)]).with_max_wait_ms(max_wait_ms).with_min_bytes(min_bytes);
+        client.send(&request, 12).await;
+        serve(&fake, vec![cold()]).await;
+        sleep(HOLD / 2).await;
+        fake.cold_read.replace((SLOW, Some(vec![batch(1)])));
+        assert_eq!(said(&client.receive().await), [(0, 0, 90, batch(1))]);
+    }
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_fetch_is_held_for_records_that_are_read_back_from_the_log() {
+    for (late, expected) in
+        [(tail(&[batch(1)]), (0, 0, 90, batch(1))), (tail(&[]), (0, 6, -1, Bytes::new()))]
+    {
+        let fake = Fake::by_hand();
+        let mut client = Client::of(&fake);
+        client.send(&fetch(&[(0, 60)]).with_max_wait_ms(0).with_min_bytes(0), 12).await;
+        serve(&fake, vec![tail(&[])]).await;
+        let Request::Fetch(held) = fake.answer(Reply::Fetched(vec![late])).await else { panic!() };
+        assert!(held.min_bytes == 1 && held.max_wait > HOLD - SLOW);
+        assert_eq!(said(&client.receive().await), [expected]);
+    }
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
@@ -253,7 +323,10 @@ async fn a_fetch_inside_a_hole_continues_at_its_end_once_the_hole_is_archived() 
     let end = UNSEALED_OFFSET_LIMIT;
     let request = fetch(&[(0, 5), (1, end as i64 - 1), (2, end as i64 + 5)]);
     client.send(&request, 12).await;
-    assert_eq!(serve(&fake, vec![tail(&[]); 3]).await, [(0, 5), (1, end - 1), (2, end + 5)]);
+    assert_eq!(
+        serve(&fake, vec![tail(&[batch(1)]); 3]).await,
+        [(0, 5), (1, end - 1), (2, end + 5)]
+    );
     client.receive::<FetchResponse>().await;
 
     let archive =
@@ -288,7 +361,7 @@ async fn a_cold_batch_over_its_limit_is_not_starved_by_a_busy_partition_behind_i
         assert!(said(&client.receive().await) == [(0, 0, 90, large.clone()), (1, 0, 90, warm)]);
 
         // Behind that partition, it has to wait until it is first in line.
-        client.send(&fetch(&[(1, 89), (0, 20)]).with_max_bytes(max_bytes), 11).await;
+        client.send(&fetch(&[(1, 89), (0, 20)]).with_max_bytes(max_bytes), 12).await;
         serve(&fake, vec![tail(&[batch(2)]), cold()]).await;
         assert!(said(&client.receive().await) == [(1, 0, 90, batch(2)), (0, 0, 90, Bytes::new())]);
     }
@@ -299,7 +372,7 @@ async fn a_partition_that_is_named_again_and_again_is_fetched_once() {
     let fake = Fake::by_hand();
     let mut client = Client::of(&fake);
     client.send(&fetch(&[(0, 60), (1, 60)].repeat(1000)), 11).await;
-    assert!(serve(&fake, vec![tail(&[]); 2]).await == [(0, 60), (1, 60)]);
+    assert!(serve(&fake, vec![tail(&[batch(1)]); 2]).await == [(0, 60), (1, 60)]);
     assert_eq!(partitions(&client.receive().await).len(), 2);
 }
 

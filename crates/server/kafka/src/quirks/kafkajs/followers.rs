@@ -6,7 +6,8 @@ use crate::quirks::pipelining::Software;
 /// KafkaJS stops at this version, which is the first with a rack.
 const FETCH_VERSION: i16 = 11;
 
-/// It gives no name, and has no fetch sessions. Whoever is mistaken for it only reads from the leader.
+/// It gives no name, and has no fetch sessions. Whoever is mistaken for it reads from the leader, and
+/// hears nothing of a partition whose records are not ready.
 pub fn is_its_fetch(software: Software, version: i16, session_epoch: i32) -> bool {
     software == Software::Unnamed && version == FETCH_VERSION && session_epoch == -1
 }
