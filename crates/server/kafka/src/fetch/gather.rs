@@ -57,20 +57,10 @@ pub(super) async fn gather<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], l
                 return Box::pin(sleep_until(until)).await;
             }
         }
-        let Some(next) = fetch.next_round(round, before).filter(|_| can_go_on) else { return };
         if awaited.any() {
-            if record_bytes(fetch.parts) > 0
-                && call.client.software.get().is_librdkafka()
-                && awaited.withholds(limits.deadline)
-            {
-                fetch
-                    .parts
-                    .iter_mut()
-                    .flat_map(|it| &mut it.outcome)
-                    .for_each(|it| it.records.clear());
-            }
-            return;
+            return fetch.interrupt();
         }
+        let Some(next) = fetch.next_round(round, before).filter(|_| can_go_on) else { return };
         if record_bytes(fetch.parts) > 0 {
             let waiting = &call.wire.config.fairness.waiting_records;
             if !waiting.try_hold(&call.client.user(), &mut held, limits.min_bytes) {
@@ -139,6 +129,18 @@ impl<B: Backend> Gathering<'_, B> {
         // A cold batch that is read and then left out costs its consumer its cursor.
         let has_room = served(self.parts).all(|it| it.largest_batch() <= it.room().min(max_bytes));
         (has_room && now < limits.deadline).then_some(Limits { min_bytes, max_bytes, ..limits })
+    }
+
+    /// A FindCoordinator waits behind this fetch.
+    fn interrupt(&mut self) {
+        let (client, Limits { min_bytes, deadline, .. }) = (self.call.client, self.limits);
+        if client.software.get().is_librdkafka()
+            && (1..min_bytes).contains(&record_bytes(self.parts))
+            && Instant::now() < deadline
+            && client.awaited_coordinators.withholds(deadline)
+        {
+            self.parts.iter_mut().flat_map(|it| &mut it.outcome).for_each(|it| it.records.clear());
+        }
     }
 
     fn question(&self, round: Limits) -> Fetch {
