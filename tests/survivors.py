@@ -17,6 +17,15 @@ def replace_disks(*brokers):
         broker.restart()
 
 
+def revival_command(asked, *which):
+    """The words of the command that revives these logs."""
+    return ["revive", *which, "--accept-data-loss", f"--admin={asked.admin}"]
+
+
+def revive(asked, *which):
+    return weir(*revival_command(asked, *which))
+
+
 def follow_the_advice(asked):
     """Runs each revival that the status names, until every log has a leader. Returns them."""
     commands = []

@@ -92,12 +92,6 @@ def test_what_cannot_join_is_told_why(topic):
 
 
 @pytest.mark.weir_only
-def test_the_protocol_waits_for_an_upgrade_to_be_finished(start_cluster):
-    cluster = start_cluster("--set=tuning.newest_version=2", settings=SMALL_LOG)
-    assert "version not supported" in first_error(cluster.bootstrap, "billing", "scans")
-
-
-@pytest.mark.weir_only
 def test_an_older_tool_sees_the_members_too(topic):
     topic.start(LIBRDKAFKA, "consume", assignor="uniform")
     topic.wait_for_members(1)

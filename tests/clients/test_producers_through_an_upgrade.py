@@ -1,4 +1,4 @@
-"""An idempotent producer that has its id from cluster version 3 carries on after `weir upgrade finish`."""
+"""An idempotent producer that has its id from cluster version 4 carries on after `weir upgrade finish`."""
 
 import json
 import os
@@ -19,10 +19,10 @@ from topic import Topic
 pytestmark = pytest.mark.weir_only
 
 
-def start_at_version_3(start_cluster):
+def start_at_version_4(start_cluster):
     """Its broker knows the newest version, and waits for the upgrade to be finished."""
     settings = SMALL_LOG | {"tuning.max_producers": 200}
-    cluster = start_cluster("--set=tuning.newest_version=3", brokers=1, shards=1, settings=settings)
+    cluster = start_cluster("--set=tuning.newest_version=4", brokers=1, shards=1, settings=settings)
     (broker,) = cluster.brokers
     broker.kill(signal.SIGTERM)
     broker.command.append("--set=tuning.newest_version=999")
@@ -32,14 +32,14 @@ def start_at_version_3(start_cluster):
 
 
 def finish(cluster):
-    assert json.loads(weir("upgrade", "finish", f"--admin={cluster.brokers[0].admin}", "--json"))["from"] == 3
-    cluster.wait_for_all(lambda status: status["cluster_version"] > 3, "the new version")
+    assert json.loads(weir("upgrade", "finish", f"--admin={cluster.brokers[0].admin}", "--json"))["from"] == 4
+    cluster.wait_for_all(lambda status: status["cluster_version"] > 4, "the new version")
 
 
 @each_client(able_to="idempotence lasting_producer")
 def test_a_producer_carries_on_with_its_old_id(start_cluster, client):
     """One batch is stored before the upgrade, and retried after it."""
-    cluster = start_at_version_3(start_cluster)
+    cluster = start_at_version_4(start_cluster)
     (proxy,) = put_proxies_before(cluster).values()
     with Topic(proxy.address).create() as topic:
         producer = topic.start(client, "produce", idempotent=True)
@@ -61,7 +61,7 @@ def test_a_producer_carries_on_with_its_old_id(start_cluster, client):
 
 
 def test_kafkajs_with_an_old_id_goes_on_after_one_partition_of_a_request_is_refused(start_cluster):
-    cluster = start_at_version_3(start_cluster)
+    cluster = start_at_version_4(start_cluster)
     leaders = wire.create_topic(cluster.bootstrap, "scans", 2, max_message_bytes="1000")
     command = ["node", ROOT / "tests/clients/programs/node/idempotent_sends.js", cluster.bootstrap, "scans", "one"]
     environment = os.environ | {"NODE_PATH": str(MODULES), "KAFKAJS_NO_PARTITIONER_WARNING": "1"}

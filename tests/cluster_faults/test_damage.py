@@ -316,36 +316,6 @@ def test_nor_if_that_broker_has_no_copy_and_never_heard_the_survivor(start_clust
     assert f"needs     --gone {lost.id},{damaged.id}," in dry_run, "the best survivor would be given up"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="^the best survivor would be given up"),
-    reason="before cluster version 4, a disk cannot remember that it heard of a damaged survivor",
-)
-def test_nor_is_the_catalogs_before_version_4(start_cluster):
-    cluster = start_cluster("--set=tuning.newest_version=3", shards=1, settings=LOGS_ALONE)
-    lost, damaged, behind = cluster.brokers
-    cluster.wait_in_sync()
-    cluster.bucket.set_faults(down=True)
-    behind.kill()
-    wait_until(lambda: damaged.status()["catalog"]["leader"] in (lost.id, damaged.id), "a leader")
-    for name in "kept-by-the-survivor", "spoilt-on-the-survivor", "after-the-damage", "the-last":
-        weir("topic", "create", name, f"--bootstrap={damaged.kafka}")
-    kill_all(cluster)
-    cluster.bucket.set_faults()
-    spoil(damaged, b"spoilt-on-the-survivor")
-    damaged.restart()
-    behind.restart()
-    advice = f"go on from broker {damaged.id}'s copy: `weir revive --catalog "
-    wait_until(lambda: advice in troubles_of(behind), "the advice")
-    damaged.kill()
-    behind.kill()
-    behind.restart()
-    advice = f"needs broker {lost.id}, {damaged.id}:[^`]*go on from broker {behind.id}'s copy: `weir revive --catalog "
-    wait_until(lambda: re.search(advice, troubles_of(behind)), "it to be missed")
-    dry_run = weir("revive", "--catalog", "--dry-run", f"--admin={behind.admin}")
-    assert f"needs     --gone {lost.id},{damaged.id}," in dry_run, "the best survivor would be given up"
-
-
 def test_an_entry_with_no_good_copy_is_named_and_never_skipped(start_cluster):
     cluster = start_cluster(shards=1, settings=LOGS_ALONE)
     topic = written(cluster)

@@ -105,21 +105,6 @@ def test_a_late_drain_or_its_undoing_does_not_overrule_the_operators_last_word(s
         assert standing(head, spare) == wanted
 
 
-def test_nor_does_a_late_change_undo_one_before_the_upgrade_is_finished(start_cluster, ports):
-    cluster, change = start_cluster("--set=tuning.newest_version=3", shards=1, settings=QUICK), CHANGES["retention"]
-    assert cluster.status()["cluster_version"] == 3
-    with relays_between(cluster, ports) as network:
-        head, broker = head_and_bystander(cluster)
-        operator = Operator(head)
-        operator.run(*change.before[0])
-        with network.cut([(broker.id, head.id)]):
-            Operator(broker).run(*change.first)
-            for step in change.later:
-                operator.run(*step)
-        time.sleep(4)
-        assert change.look(operator) == change.after_later
-
-
 def test_a_client_that_connects_after_a_pause_is_not_taken_for_a_late_one(start_cluster):
     broker = start_cluster(brokers=1, shards=1, settings=QUICK).brokers[0]
     operator = Operator(broker)

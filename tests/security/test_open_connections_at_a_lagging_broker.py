@@ -1,7 +1,6 @@
 """A user is deleted while it has a connection to a shard's leader that does not hear the catalog's."""
 
 import contextlib
-import os
 import struct
 import time
 from types import SimpleNamespace
@@ -10,13 +9,12 @@ import pytest
 
 import raw_groups
 import raw_kafka as kafka
-from cluster import WEIR, basic_login, http, wait_until
+from cluster import basic_login, http, wait_until
 from kits.hostile_user import SETTINGS, Secured, ask
 from kits.single_links import between, catalog_leader, relays_between, take_the_catalog_from, within
 
 CREATE_ACLS, ALTER_CREDENTIALS = 30, 51
 LOOK = ("DESCRIBE", "BROKER", "kafka-cluster")
-PREVIOUS = os.environ.get("WEIR_PREVIOUS_BIN")
 
 
 def delete(as_admin, leaver):
@@ -26,19 +24,11 @@ def delete(as_admin, leaver):
 
 
 @pytest.fixture
-def founder():
-    return WEIR
-
-
-@pytest.fixture
-def deleted(tmp_path, ports, founder):
+def deleted(tmp_path, ports):
     with Secured(tmp_path, shards=1, **SETTINGS) as cluster, contextlib.ExitStack() as stack:
-        cluster.binary = founder
         topic = cluster.start().create_topic(1)
         leaver = cluster.add_user(("ALL", "TOPIC", topic), ("ALL", "GROUP", "billing"), LOOK)
         # Each is restarted for the relays, and then runs this build.
-        for broker in cluster.brokers:
-            broker.command[0] = WEIR
         network = stack.enter_context(relays_between(cluster, ports))
         lagging = cluster.leader()
         take_the_catalog_from(cluster, lagging)
@@ -77,12 +67,6 @@ def test_it_writes_nothing_once_its_broker_has_heard_of_newer_rules(deleted):
     assert_writes_nothing(deleted)
 
 
-@pytest.mark.skipif(not PREVIOUS, reason="the earlier commits have not been built")
-@pytest.mark.parametrize("founder", [PREVIOUS], ids=["at_version_3"])
-def test_nor_does_it_write_before_an_upgrade_is_finished(deleted):
-    assert_writes_nothing(deleted)
-
-
 def test_nor_does_it_read_the_status_page(deleted):
     with pytest.raises(OSError, match="401"):
         http(f"{deleted.broker.admin}/", headers=basic_login(deleted.login["user"], deleted.login["password"]))
@@ -114,27 +98,14 @@ def test_nor_does_one_of_something_that_everybody_was_allowed(tmp_path, ports):
     miss_revocations(tmp_path, ports, ["*"], everybody_reads=True)
 
 
-@pytest.mark.skipif(not PREVIOUS, reason="the earlier commits have not been built")
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="another user was hung up on"),
-    reason="before cluster version 4 its broker is not told what it has missed",
-)
-def test_nor_does_the_deletion_of_another_user_before_an_upgrade_is_finished(tmp_path, ports):
-    miss_revocations(tmp_path, ports, [], founder=PREVIOUS)
-
-
-def miss_revocations(tmp_path, ports, denied, everybody_reads=False, founder=WEIR):
+def miss_revocations(tmp_path, ports, denied, everybody_reads=False):
     with Secured(tmp_path, brokers=5, shards=1, **SETTINGS) as cluster, contextlib.ExitStack() as stack:
-        cluster.binary = founder
         topic = cluster.start().create_topic(1)
         if everybody_reads:
             with cluster.logged_in(cluster.brokers[0].kafka, cluster.login("admin", cluster.admin_password)) as link:
                 acl = b"\2" + kafka.string(topic) + b"\3" + kafka.string("User:*") + kafka.string("*") + b"\3\3"
                 assert ask(link, kafka.frame(CREATE_ACLS, 1, raw_groups.array([acl])))[12:14] == bytes(2)
         leaver, stayer = [cluster.add_user(("WRITE", "TOPIC", topic)) for _ in range(2)]
-        for broker in cluster.brokers:
-            broker.command[0] = WEIR
         network = stack.enter_context(relays_between(cluster, ports))
         voters = [cluster.brokers[it] for it in cluster.status()["catalog"]["replicas"]]
         lagging, informed = [it for it in cluster.brokers if it not in voters]

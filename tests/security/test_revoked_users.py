@@ -2,7 +2,6 @@
 
 import contextlib
 import hashlib
-import os
 import struct
 import subprocess
 import time
@@ -15,10 +14,10 @@ import raw_groups
 import raw_kafka as kafka
 from cluster import ROOT, WEIR, wait_until, weir
 from kits.hostile_user import SETTINGS, Secured, ask
+from kits.previous_release import PREVIOUS, needs_previous
 
 DELETE_TOPICS, CREATE_ACLS, ALTER_CREDENTIALS = 20, 30, 51
 MARKER = "held-up-by-this-name"
-PREVIOUS = os.environ.get("WEIR_PREVIOUS_BIN")
 
 
 def drained(cluster, _):
@@ -118,20 +117,9 @@ def test_nor_does_it_on_a_connection_that_it_already_had(tmp_path, disks):
         delete_through_an_open_connection(cluster.start(), disks)
 
 
-@pytest.mark.skipif(not PREVIOUS, reason="the earlier commits have not been built")
-def test_nor_does_it_before_an_upgrade_is_finished(tmp_path, disks):
-    with Secured(tmp_path, brokers=4, shards=1, **SETTINGS) as cluster:
-        cluster.binary = PREVIOUS
-        for broker in cluster.start().brokers:
-            cluster.wait_in_sync()
-            broker.kill()
-            broker.command[0] = WEIR
-            broker.restart()
-        cluster.wait_in_sync()
-        delete_through_an_open_connection(cluster, disks)
-
-
-def delete_a_user_that_keeps_setting_its_password(tmp_path, brokers, upgraded):
+@needs_previous
+@pytest.mark.parametrize("brokers, upgraded", [(1, 1), (3, 3), (3, 1)], ids=["single", "all_upgraded", "old_leader"])
+def test_a_user_that_keeps_setting_its_password_stays_deleted_before_an_upgrade_is_finished(tmp_path, brokers, upgraded):
     """The user and `admin` ask the last broker. The first leads the catalog, unless it is restarted."""
     compact, leaver = raw_groups.compact, {"user": "leaver", "password": "back again"}
     salted = hashlib.pbkdf2_hmac("sha256", b"back again", b"salt", 4096)
@@ -171,22 +159,3 @@ def delete_a_user_that_keeps_setting_its_password(tmp_path, brokers, upgraded):
                 if link := try_to_log_in(leaver):
                     link.close()
                     assert not is_deleted, "a deleted user is back"
-
-
-@pytest.mark.skipif(not PREVIOUS, reason="the earlier commits have not been built")
-def test_a_user_that_keeps_setting_its_password_stays_deleted_before_an_upgrade_is_finished(tmp_path):
-    delete_a_user_that_keeps_setting_its_password(tmp_path, brokers=1, upgraded=1)
-
-
-@pytest.mark.skipif(not PREVIOUS, reason="the earlier commits have not been built")
-def test_so_it_does_among_several_brokers(tmp_path):
-    delete_a_user_that_keeps_setting_its_password(tmp_path, brokers=3, upgraded=3)
-
-
-@pytest.mark.skipif(not PREVIOUS, reason="the earlier commits have not been built")
-@pytest.mark.xfail(
-    raises=pytest.RaisesExc(AssertionError, match="a deleted user is back"),
-    reason="a leader of the old build takes whatever it is sent; it takes a race to show that",
-)
-def test_so_it_does_while_the_old_build_leads_the_catalog(tmp_path):
-    delete_a_user_that_keeps_setting_its_password(tmp_path, brokers=3, upgraded=1)

@@ -1,18 +1,17 @@
-"""A real upgrade, from each of the two commits that docs/upgrades.md names. scripts/test builds them."""
+"""A real upgrade, from the oldest supported commit that docs/upgrades.md names."""
 
-import os
 import re
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
 from cluster import ROOT, SMALL_LOG, WEIR, weir
+from kits.previous_release import COMMIT, PREVIOUS, needs_previous
 from traffic import TextTopic
 
-OLDEST = os.environ.get("WEIR_OLDEST_BIN")
-PREVIOUS = os.environ.get("WEIR_PREVIOUS_BIN")
-pytestmark = pytest.mark.skipif(not (OLDEST and PREVIOUS), reason="this checkout lacks the earlier commits")
+pytestmark = needs_previous
 
 
 def roll(cluster, topic, broker, binary):
@@ -30,10 +29,8 @@ def roll(cluster, topic, broker, binary):
     cluster.wait_for_all(lambda _: cluster.bucket.stats()["puts"] > objects + 10, "more seals")
 
 
-@pytest.mark.parametrize("earlier", [OLDEST, PREVIOUS], ids=["oldest", "previous"])
 def test_a_cluster_is_upgraded_under_load_and_restored_from_the_mixed_bucket(start_cluster, earlier):
-    cluster = start_cluster(binary=earlier, settings=SMALL_LOG | {"seal.interval": "1s"})
-    # The old build could not read these if a new one compressed them too soon.
+    cluster = start_cluster(binary=PREVIOUS, settings=SMALL_LOG | {"seal.interval": "1s"})
     topic, first_version = TextTopic(cluster, partitions=12), cluster.status()["cluster_version"]
     topic.write(5000)
     cluster.wait_sealed()
@@ -41,7 +38,7 @@ def test_a_cluster_is_upgraded_under_load_and_restored_from_the_mixed_bucket(sta
     with topic.writing(per_second=500):
         for broker in cluster.brokers:
             roll(cluster, topic, broker, WEIR)
-        roll(cluster, topic, cluster.brokers[0], earlier)
+        roll(cluster, topic, cluster.brokers[0], PREVIOUS)
         # The old build can also make sense of what only new ones can give it.
         cluster.brokers[0].kill()
         cluster.brokers[0].wipe()
@@ -70,9 +67,50 @@ def test_a_cluster_is_upgraded_under_load_and_restored_from_the_mixed_bucket(sta
     assert topic.committed("auditors") == committed > 0
 
 
-@pytest.mark.parametrize("label", ["Oldest supported commit", "Last commit of the previous cluster version"], ids=["oldest", "previous"])
-def test_the_fixtures_of_that_commit_have_not_changed(label):
-    documented = (ROOT / "docs/upgrades.md").read_text()
-    commit = re.search(rf"^{label}: (\w+)$", documented, re.MULTILINE)[1]
-    changed = ["git", "diff", "--name-only", "--no-renames", "--diff-filter=MD", commit, "fixtures"]
+def replace(broker, binary):
+    if broker.pid:
+        broker.kill(signal.SIGTERM)
+    broker.command[0] = binary
+    broker.restart()
+
+
+def last_words(broker):
+    assert broker.child.wait(60) == 1
+    broker.pid = None
+    return Path(broker.log).read_text().splitlines()[-1]
+
+
+def test_a_broker_that_comes_back_with_the_previous_build_exits_and_no_other_does(start_cluster):
+    cluster = start_cluster(settings=SMALL_LOG)
+    cluster.wait_in_sync()
+    broker = cluster.brokers[2]
+    broker.kill(signal.SIGTERM)
+    broker.wipe()
+    replace(broker, PREVIOUS)
+    assert "start this broker on a newer build" in last_words(broker)
+    replace(broker, WEIR)
+    cluster.wait_in_sync()
+
+
+@pytest.mark.parametrize("name", ["0ae04c99", "unknown "], ids=["named", "nameless"])
+def test_a_cluster_of_an_early_build_is_refused_and_its_broker_can_go_back(start_cluster, tmp_path, name):
+    """The previous release plays the early build, under that one's name."""
+    (own,) = re.findall(rb"\((\w+)\)", subprocess.check_output([PREVIOUS, "--version"]))
+    early = tmp_path / "weir-of-an-early-commit"
+    early.write_bytes(Path(PREVIOUS).read_bytes().replace(own, name.encode().ljust(len(own), b"0")[: len(own)]))
+    early.chmod(0o755)
+    cluster = start_cluster(binary=str(early), settings=SMALL_LOG)
+    topic, first = TextTopic(cluster), cluster.brokers[0]
+    cluster.wait_in_sync()
+    with topic.writing(per_second=200):
+        replace(first, WEIR)
+        said = last_words(first)
+        assert name[:7] in said and "not supported" in said and COMMIT[:8] in said
+        replace(first, str(early))
+        cluster.wait_in_sync()
+    topic.check()
+
+
+def test_the_fixtures_of_the_previous_release_have_not_changed():
+    changed = ["git", "diff", "--name-only", "--no-renames", "--diff-filter=MD", COMMIT, "fixtures"]
     assert subprocess.check_output(changed, cwd=ROOT, text=True) == ""

@@ -1,6 +1,6 @@
 """The cluster version: it rises only when every broker knows it, and then keeps older builds out.
 
-`tuning.newest_version` makes this build act as one that knows only the first version.
+`tuning.newest_version` makes this build act as one that knows only the previous version.
 """
 
 import hashlib
@@ -14,7 +14,7 @@ import pytest
 from cluster import SMALL_LOG, wait_until, weir
 from traffic import Topic
 
-OLD_VERSION = 1
+OLD_VERSION = 4
 OLD = f"--set=tuning.newest_version={OLD_VERSION}"
 NEW = "--set=tuning.newest_version=999"
 

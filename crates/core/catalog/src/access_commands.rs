@@ -26,13 +26,13 @@ impl Catalog {
         let mut revoked: BTreeSet<_> = match (&change, change.revoked_user()) {
             (AccessChange::RemoveAcls(_), _) => BTreeSet::new(),
             // A broker that misses it need not stop those who were never allowed what it denies.
-            (AccessChange::AddAcl(denial), Some(EVERY)) if self.checks_requests() => {
+            (AccessChange::AddAcl(denial), Some(EVERY)) => {
                 self.access.losers_by(denial).take(MOST_NAMED + 1).map(Subject::user).collect()
             }
             (_, user) => user.map(Subject::user).into_iter().collect(),
         };
         let removed = match change {
-            AccessChange::AddAcl(acl) if acl.is_lockout() && self.checks_requests() => {
+            AccessChange::AddAcl(acl) if acl.is_lockout() => {
                 Arc::make_mut(&mut self.access).lock_out(acl);
                 Vec::new()
             }
@@ -43,9 +43,7 @@ impl Catalog {
         if revoked.len() > MOST_NAMED {
             revoked = [Subject::user(EVERY)].into();
         }
-        if self.checks_requests() {
-            revoked.into_iter().for_each(|user| self.revocations.push(version, user));
-        }
+        revoked.into_iter().for_each(|user| self.revocations.push(version, user));
         Ok(Accepted::Changed(Outcome::AccessChanged(removed), Reveals::Nothing))
     }
 }

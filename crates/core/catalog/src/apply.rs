@@ -35,8 +35,7 @@ impl Catalog {
         if is_kept && !self.backlog.has_room(&encoded, self.urgency(&command), user.as_deref()) {
             return Err(Rejection::BacklogFull);
         }
-        let is_for_producers =
-            matches!(command.urgency(), Urgency::StartsProducers) && self.checks_requests();
+        let is_for_producers = matches!(command.urgency(), Urgency::StartsProducers);
         let user = if is_for_producers { Some(PRODUCERS.to_owned()) } else { user };
         let topic = command.outlined_topic().map(str::to_owned);
         let version = self.version.next();
@@ -76,7 +75,7 @@ impl Catalog {
             _ => false,
         };
         match command.limited_user() {
-            _ if !(revokes && self.checks_requests()) => command.urgency(),
+            _ if !revokes => command.urgency(),
             Some(_) => Urgency::Revokes,
             None => Urgency::RevokesAsSuperUser,
         }

@@ -7,8 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use weir_types::{
-    CatalogVersion, ClusterVersion, Generation, Incarnation, LogIndex, Offset, PartitionId,
-    ShardId, TopicId,
+    CatalogVersion, Generation, Incarnation, LogIndex, Offset, PartitionId, ShardId, TopicId,
 };
 
 use crate::{Catalog, Move, MoveId, PlacementEpoch, UnarchivedTopics};
@@ -61,13 +60,6 @@ pub enum MoveRole {
     Arriving(Bytes),
 }
 
-/// What a shard's assignment says of a partition that has been handed over to it.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Arrival {
-    pub partition: PartitionAssignment,
-    pub role: MoveRole,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PartitionAssignment {
     pub id: PartitionId,
@@ -91,9 +83,8 @@ impl Catalog {
             partitions: self.partition_assignments(shard),
             move_roles: self.move_roles(shard),
             unarchived: self.unarchived_topics(),
-            may_shift_epochs: (self.revival.is_some() || self.generation > Generation(0))
-                && self.cluster_version >= ClusterVersion::FOURTH,
-            keeps_log_digest: self.cluster_version >= ClusterVersion::FOURTH,
+            may_shift_epochs: self.revival.is_some() || self.generation > Generation(0),
+            keeps_log_digest: true,
             amends: None,
         }
     }

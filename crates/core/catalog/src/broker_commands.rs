@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use weir_types::{BootId, BrokerId, CatalogVersion, ClusterVersion};
+use weir_types::{BootId, BrokerId, CatalogVersion};
 
 use crate::command::Accepted;
 use crate::{BrokerInfo, Catalog, Rejection, placement};
@@ -39,11 +39,11 @@ impl Catalog {
         self.brokers.contains_key(&broker) || self.is_retired(broker)
     }
 
-    /// It was founded with one broker, or was revived, perhaps on one. Only cluster version 4 tells.
+    /// It was founded with one broker, or was revived, perhaps on one.
     pub fn may_rest_on_one_broker(&self) -> bool {
         // A restored cluster archives nothing until its first brokers are in, and its shards placed.
         let is_revived = self.incarnation() > weir_types::Incarnation(0) && !self.shards.is_empty();
-        self.cluster_version >= ClusterVersion::FOURTH && (self.founding.brokers == 1 || is_revived)
+        self.founding.brokers == 1 || is_revived
     }
 
     /// How many brokers the catalog's sole voter must hear, itself included, unless it has a proof.

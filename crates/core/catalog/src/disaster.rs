@@ -21,8 +21,8 @@ use std::time::Duration;
 
 use weir_index::{HistoryRejection, Seal};
 use weir_types::{
-    BootId, BrokerId, CatalogVersion, ClusterVersion, Incarnation, Offset, PartitionId, ShardId,
-    Timestamp, TopicId, UNSEALED_OFFSET_LIMIT,
+    BootId, BrokerId, CatalogVersion, Incarnation, Offset, PartitionId, ShardId, Timestamp,
+    TopicId, UNSEALED_OFFSET_LIMIT,
 };
 
 use crate::backlog::Reveals;
@@ -48,7 +48,7 @@ impl Catalog {
         (self.version, self.assignments_version) = (version, version);
         self.forget_changes(version);
         self.generation = self.generation.next();
-        self.restored_by = (self.cluster_version >= ClusterVersion::FOURTH).then_some(by);
+        self.restored_by = Some(by);
         self.founding.brokers = brokers;
         (self.brokers, self.roles, self.shards) = Default::default();
         self.forget_lost_moves(|_, _| true);
@@ -70,18 +70,12 @@ impl Catalog {
         self.writes = Writes::AwaitResume { first_new: self.topics.next_id };
     }
 
-    /// Likewise, from a copy of the bucket. Only version 4 can put off that wider hole until the
-    /// resumption, so an earlier one is upgraded. No broker of an earlier build is left to object.
+    /// Likewise, from a copy of the bucket. That wider hole is put off until the resumption.
     pub(crate) fn begin_generation_from_a_copy(&mut self, brokers: u16, by: BootId, at: Timestamp) {
-        let is_upgraded = self.cluster_version < ClusterVersion::FOURTH;
-        self.cluster_version = self.cluster_version.max(ClusterVersion::FOURTH);
         self.stagger_ids_by_time(at);
         self.skip_ids_by_time(at);
         self.begin_generation(brokers, by);
         self.skip_unseen_disasters(at);
-        if is_upgraded {
-            self.old_producers_end = self.next_producer;
-        }
     }
 
     /// For a generation that has just begun. Offsets are skipped only when it is resumed, since until
@@ -117,10 +111,8 @@ impl Catalog {
     }
 
     fn note_loss(&mut self, shard: ShardId) {
-        if self.cluster_version >= ClusterVersion::FOURTH {
-            let after = self.progress(shard).recorded_until.unwrap_or(Timestamp(0));
-            Arc::make_mut(&mut self.losses).entry(shard).or_default().insert(after);
-        }
+        let after = self.progress(shard).recorded_until.unwrap_or(Timestamp(0));
+        Arc::make_mut(&mut self.losses).entry(shard).or_default().insert(after);
     }
 
     fn restore_topic(&mut self, id: TopicId) {
@@ -195,9 +187,7 @@ impl Catalog {
         let candidates = self.candidates(among)?;
         let others = self.shards.iter().filter(|(other, _)| **other != shard);
         let held = others.flat_map(|(_, info)| info.replicas.iter().copied());
-        let replicas =
-            placement::place(&candidates, held, 0..1, self.first_replicas(), self.cluster_version)
-                .concat();
+        let replicas = placement::place(&candidates, held, 0..1, crate::REPLICAS).concat();
 
         let is_arriving = |&id: &PartitionId| {
             self.shard_of(id) == Some(shard) && self.unarchived_hand_over(id).is_some()

@@ -36,7 +36,6 @@ mod catalog;
 mod command;
 mod deleted_names;
 mod disaster;
-mod early_builds;
 mod format;
 mod group_splits;
 mod history_commands;
@@ -63,7 +62,7 @@ mod unarchived;
 mod upgrade;
 
 pub use archive::{ArchiveError, ArchiveSegment, Body, Claim, check_is_known};
-pub use assignment::{Amendment, Arrival, MoveRole, PartitionAssignment, ShardAssignment};
+pub use assignment::{Amendment, MoveRole, PartitionAssignment, ShardAssignment};
 pub use broker::{Address, BrokerInfo};
 pub use catalog::{ArchiveEnd, Catalog, Founding};
 pub use command::{Command, FinalSeals, Outcome};

@@ -13,11 +13,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use weir_types::{CatalogVersion, ClusterVersion, PartitionId, ShardId};
+use weir_types::{CatalogVersion, PartitionId, ShardId};
 
 use crate::backlog::Reveals;
 use crate::command::Accepted;
-use crate::{Arrival, Catalog, Outcome, Rejection};
+use crate::{Catalog, Outcome, Rejection};
 use crate::{EpochShift, HandOver, MAX_MOVES, Move, MoveId, PlacementEpoch};
 
 /// A broker that has not yet heard of a hand-over goes on showing clients the source's epoch, and
@@ -127,29 +127,9 @@ impl Catalog {
     /// it arrives again in the log that follows (P3).
     pub(crate) fn forget_lost_moves(&mut self, is_lost: impl Fn(&Self, PartitionId) -> bool) {
         self.forget_moves(|catalog, partition| {
-            let arrives_again = catalog.cluster_version >= ClusterVersion::FOURTH
-                && catalog.moves[&partition].producers.is_some();
+            let arrives_again = catalog.moves[&partition].producers.is_some();
             is_lost(catalog, partition) && !arrives_again
         });
-    }
-
-    /// The partitions whose producers a revival of this shard would drop, as it does before cluster
-    /// version 4. `None` while a hand-over to it is not archived, and so not in its assignment.
-    pub fn arrivals_at_risk(&self, shard: ShardId) -> Option<Vec<Arrival>> {
-        let is_at_risk = |it: &Move| {
-            self.cluster_version < ClusterVersion::FOURTH
-                && it.to == shard
-                && it.producers.is_some()
-        };
-        if !self.moves.values().any(is_at_risk) {
-            return Some(Vec::new());
-        }
-        let assignment = self.assignment(shard);
-        let arrival = |(&id, _): (&PartitionId, _)| {
-            let role = assignment.move_roles.get(&id)?.clone();
-            Some(Arrival { partition: *assignment.partition(id)?, role })
-        };
-        self.moves.iter().filter(|(_, it)| is_at_risk(it)).map(arrival).collect()
     }
 
     pub(crate) fn forget_moves(&mut self, gone: impl Fn(&Self, PartitionId) -> bool) {

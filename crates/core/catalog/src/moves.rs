@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use weir_types::{
-    CatalogVersion, ClusterVersion, Incarnation, LeaderEpoch, Offset, PartitionId, ShardId, Term,
+    CatalogVersion, Incarnation, LeaderEpoch, Offset, PartitionId, ShardId, Term,
     UNSEALED_OFFSET_LIMIT,
 };
 
@@ -35,9 +35,8 @@ impl PlacementEpoch {
     /// Of a new partition that begins at `first`. Where that is not 0, a lost log may have had the same
     /// partition, and its epochs are skipped with its offsets: an incarnation's worth for each hole.
     /// So the outline that a shard gives back says what they were.
-    pub(crate) fn first(first: Offset, version: ClusterVersion) -> Self {
-        let holes =
-            if version >= ClusterVersion::THIRD { first.0 / UNSEALED_OFFSET_LIMIT } else { 0 };
+    pub(crate) fn first(first: Offset) -> Self {
+        let holes = first.0 / UNSEALED_OFFSET_LIMIT;
         Self { shift: EpochShift((holes * Incarnation::TERMS).cast_signed()), ..Self::default() }
     }
 

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use weir_types::{BrokerId, ClusterVersion};
+use weir_types::BrokerId;
 
 use crate::BrokerInfo;
 
@@ -40,7 +40,6 @@ pub(crate) fn place(
     held: impl IntoIterator<Item = BrokerId>,
     shards: Range<usize>,
     replicas: usize,
-    version: ClusterVersion,
 ) -> Vec<Vec<BrokerId>> {
     let mut ring = ring(brokers);
     for id in held {
@@ -50,9 +49,7 @@ pub(crate) fn place(
     if replicas == 0 {
         return vec![Vec::new(); shards.len()];
     }
-    // Cluster version 1 deals them all in one round.
-    let round_of =
-        |shard| if version >= ClusterVersion::SECOND { shard / brokers.len() } else { 0 };
+    let round_of = |shard| shard / brokers.len();
     let mut placed = Vec::new();
     for shards in Vec::from_iter(shards).chunk_by(|&a, &b| round_of(a) == round_of(b)) {
         let mut dealt_to = regrouped(&ring, round_of(shards[0]) % DIFFERENT_ROUNDS, replicas);

@@ -10,7 +10,7 @@
 use std::sync::Arc;
 
 use weir_access::{AccessChange, EVERY, Operation, Requester, Resource};
-use weir_types::{CatalogVersion, ClusterVersion};
+use weir_types::CatalogVersion;
 
 use crate::command::Accepted;
 use crate::recent_changes::RecentChanges;
@@ -29,10 +29,7 @@ impl Catalog {
         command: Command,
         seen: CatalogVersion,
     ) -> Command {
-        match self.checks_requests() {
-            true => Command::Requested { seen, command: Box::new(command), by: by.map(Box::new) },
-            false => command,
-        }
+        Command::Requested { seen, command: Box::new(command), by: by.map(Box::new) }
     }
 
     /// Its broker has allowed the command, but perhaps by rules that no longer hold.
@@ -61,10 +58,6 @@ impl Catalog {
             Command::FreeNames { through: CatalogVersion(0) } => true, // The barrier.
             _ => may(Operation::Alter, Resource::Cluster),
         }
-    }
-
-    pub fn checks_requests(&self) -> bool {
-        self.cluster_version >= ClusterVersion::FOURTH
     }
 
     /// The deletions of topics that have been made, and that their clients may still send again.
@@ -202,11 +195,9 @@ impl Catalog {
 
     /// For when changes up to `version` may have been lost, or were not noted.
     pub(crate) fn forget_changes(&mut self, version: CatalogVersion) {
-        if self.checks_requests() {
-            self.recent_changes = Arc::new(RecentChanges::starting_after(version));
-            self.recent_access_changes = self.recent_changes.clone();
-            self.revocations.0 = self.recent_changes.clone();
-        }
+        self.recent_changes = Arc::new(RecentChanges::starting_after(version));
+        self.recent_access_changes = self.recent_changes.clone();
+        self.revocations.0 = self.recent_changes.clone();
     }
 }
 

@@ -19,14 +19,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use weir_types::{
-    BrokerId, CatalogVersion, ClusterVersion, Incarnation, Offset, PartitionId, ShardId, TopicId,
+    BrokerId, CatalogVersion, Incarnation, Offset, PartitionId, ShardId, TopicId,
     UNSEALED_OFFSET_LIMIT, format,
 };
 
 use crate::backlog::{MAX_UNARCHIVED_COMMANDS, Reveals};
 use crate::catalog::ArchiveEnd;
 use crate::command::{Accepted, PRODUCER_ID_BLOCK};
-use crate::early_builds::LateRule;
 use crate::limits::MAX_NAME_LENGTH;
 use crate::unarchived::Revival;
 use crate::{Catalog, Command, Outcome, Rejection, placement};
@@ -108,8 +107,7 @@ impl Catalog {
     /// `as_of` is the version of the assignment that had them.
     pub fn lost_change(&self, logged: &UnarchivedTopics, as_of: CatalogVersion) -> Option<Command> {
         let (&id, outline) = logged.iter().find(|&(&id, outline)| self.lacks(id, outline))?;
-        let as_of = Some(as_of).filter(|_| self.cluster_version >= ClusterVersion::FOURTH);
-        Some(Command::RecoverTopic { id, outline: outline.clone(), as_of })
+        Some(Command::RecoverTopic { id, outline: outline.clone(), as_of: Some(as_of) })
     }
 
     /// Turns a wholly archived catalog into the next incarnation's, whose claim has the next segment.
@@ -120,9 +118,7 @@ impl Catalog {
         self.forget_changes(version);
         (self.incarnation, self.is_superseded) = (self.incarnation.next(), false);
 
-        if self.cluster_version >= ClusterVersion::FOURTH {
-            Arc::make_mut(&mut self.access).skip_versions(VERSIONS_SKIPPED);
-        }
+        Arc::make_mut(&mut self.access).skip_versions(VERSIONS_SKIPPED);
 
         let mut candidates = (*self.brokers).clone();
         candidates.retain(|&broker, _| up.contains(&broker));
@@ -160,9 +156,7 @@ impl Catalog {
     fn skip_for_added_partitions(&self) -> u64 {
         let lowest = self.progress.iter().map(|it| it.incarnation).min().unwrap_or_default();
         let spread = u64::from(self.highest_incarnation().0 - lowest.0);
-        let skips_epochs = self.version_for(LateRule::SkippedEpochs) >= ClusterVersion::THIRD;
-        let holes = if skips_epochs { 1 + spread } else { 1 };
-        holes * UNSEALED_OFFSET_LIMIT
+        (1 + spread) * UNSEALED_OFFSET_LIMIT
     }
 
     pub(crate) fn unarchived_topics(&self) -> UnarchivedTopics {
@@ -226,13 +220,12 @@ impl Catalog {
             }
             fresh_start = fresh_start.max(*first + self.skip_for_added_partitions());
         }
-        let rules = self.version_for(LateRule::SkippedEpochs);
         let topics = Arc::make_mut(&mut self.topics);
         if topics.get(id).is_none() {
             let free = names_for(&name, id).find(|name| topics.named(name).is_none());
             topics.create_as(id, &free.expect("there are more names than topics"), settings);
         }
-        topics.extend(id, &partitions, fresh_start, rules);
+        topics.extend(id, &partitions, fresh_start);
         Ok(())
     }
 
@@ -270,7 +263,8 @@ mod tests {
 
     #[test]
     fn only_a_log_that_is_older_than_the_last_revival_may_have_lost_a_placement() {
-        let (cluster, version, broker) = (ClusterId(1), ClusterVersion::NEWEST, BrokerId(0));
+        let (cluster, version, broker) =
+            (ClusterId(1), weir_types::ClusterVersion::NEWEST, BrokerId(0));
         let mut catalog =
             Catalog::found(Founding { cluster, brokers: 1, shards: 1, replicas: 1, version });
         catalog.apply(Command::Register { broker, info: Default::default() }).unwrap();

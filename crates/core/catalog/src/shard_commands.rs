@@ -4,11 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use weir_index::ObjectKey;
-use weir_types::{BootId, BrokerId, CatalogVersion, ClusterVersion, Incarnation, ShardId};
+use weir_types::{BootId, BrokerId, CatalogVersion, Incarnation, ShardId};
 
 use crate::backlog::Reveals;
 use crate::command::Accepted;
-use crate::early_builds::LateRule;
 use crate::limits::MAX_SHARDS;
 use crate::shards::Progress;
 use crate::{Catalog, Outcome, Rejection, placement};
@@ -30,24 +29,9 @@ impl Catalog {
         !self.is_incarnation_archived(shard) && self.history.checkpoint(shard).is_none()
     }
 
-    /// The most that a new log begins with. The planner adds any that it then lacks.
-    pub(crate) fn first_replicas(&self) -> usize {
-        match self.cluster_version >= ClusterVersion::FOURTH {
-            true => REPLICAS,
-            false => self.founding.replicas.into(),
-        }
-    }
-
     /// Places every shard of a cluster that has just been founded or restored.
     pub(crate) fn place_first_shards(&mut self) {
-        let (shards, replicas) = (self.progress.len(), self.first_replicas());
-        let placed = placement::place(
-            &self.brokers,
-            [],
-            0..shards,
-            replicas,
-            self.version_for(LateRule::Copysets),
-        );
+        let placed = placement::place(&self.brokers, [], 0..self.progress.len(), REPLICAS);
         for (id, replicas) in (0..=u16::MAX).zip(placed) {
             self.start_incarnation(ShardId(id), replicas);
         }
@@ -68,14 +52,7 @@ impl Catalog {
             return Err(Rejection::TooManyShards);
         }
         let held = self.shards.values().flat_map(|info| info.replicas.iter().copied());
-        let (added, replicas) = (first..total.into(), self.first_replicas());
-        let placed = placement::place(
-            &candidates,
-            held,
-            added,
-            replicas,
-            self.version_for(LateRule::Copysets),
-        );
+        let placed = placement::place(&candidates, held, first..total.into(), REPLICAS);
 
         // Like a revived shard, a new one is not seeded before the archive knows of it.
         // Its epochs start no lower than the others': it may get a partition that a restore lost.
@@ -141,7 +118,6 @@ impl Catalog {
         if self.progress(shard).began > self.archive.through {
             return Err(Rejection::NotArchivedYet);
         }
-        let seeded_by = seeded_by.filter(|_| self.cluster_version >= ClusterVersion::FOURTH);
         let info = self.shard_mut(shard)?;
         if !info.unseeded.remove(&broker) {
             return Err(Rejection::SeedTaken);

@@ -6,7 +6,6 @@ use weir_types::{CatalogVersion, Offset, PartitionId, TopicId, UNSEALED_OFFSET_L
 
 use crate::backlog::Reveals;
 use crate::command::Accepted;
-use crate::early_builds::LateRule;
 use crate::{Catalog, Outcome, Rejection, Retention, TopicSettings};
 
 impl Catalog {
@@ -20,17 +19,16 @@ impl Catalog {
     ) -> Result<Accepted, Rejection> {
         self.topics.check_new(name, partitions)?;
         let given = settings.iter().map(|(name, value)| (name.as_str(), value.as_str()));
-        let (known, is_bounded) = self.rules_for_settings();
-        let settings = TopicSettings::parse_as(given, known, is_bounded)?;
+        let settings = TopicSettings::parse(given, self.cluster_version)?;
         self.check_placed()?;
         self.check_name_is_free(name)?;
         if validate_only {
             return Ok(Accepted::Unchanged);
         }
-        let (shards, rules) = (self.open_shards(), self.version_for(LateRule::SkippedEpochs));
+        let shards = self.open_shards();
         let topics = Arc::make_mut(&mut self.topics);
         let id = topics.create(name, settings);
-        topics.grow(id, partitions, &shards, rules);
+        topics.grow(id, partitions, &shards);
         self.assignments_version = version;
         Ok(Accepted::Changed(Outcome::Created(id), Reveals::Topic(id)))
     }
@@ -63,8 +61,8 @@ impl Catalog {
         if validate_only {
             return Ok(Accepted::Unchanged);
         }
-        let (shards, rules) = (self.open_shards(), self.version_for(LateRule::SkippedEpochs));
-        Arc::make_mut(&mut self.topics).grow(id, partitions, &shards, rules);
+        let shards = self.open_shards();
+        Arc::make_mut(&mut self.topics).grow(id, partitions, &shards);
         self.assignments_version = version;
         Ok(Accepted::Changed(Outcome::Done, Reveals::Topic(id)))
     }
@@ -79,8 +77,7 @@ impl Catalog {
         let topic = self.topics.existing(name)?;
         let id = topic.id;
         let base = if replace { &topic.settings.reset() } else { &topic.settings };
-        let (known, is_bounded) = self.rules_for_settings();
-        let settings = base.altered_as(changes, known, is_bounded)?;
+        let settings = base.altered(changes, self.cluster_version)?;
         if validate_only || settings == topic.settings {
             return Ok(Accepted::Unchanged);
         }

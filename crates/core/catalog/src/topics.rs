@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use weir_types::{ClusterVersion, KeyedMap, Offset, PartitionId, ShardId, TopicId};
+use weir_types::{KeyedMap, Offset, PartitionId, ShardId, TopicId};
 
 use crate::limits::{MAX_NAME_LENGTH, MAX_PARTITIONS, MAX_PARTITIONS_PER_TOPIC, MAX_TOPICS};
 use crate::numbering::Numbering;
@@ -129,19 +129,13 @@ impl Topics {
     }
 
     /// Adds those of `partitions`, each a shard and a first offset, that the topic lacks.
-    pub fn extend(
-        &mut self,
-        id: TopicId,
-        partitions: &[(ShardId, Offset)],
-        fresh_start: Offset,
-        version: ClusterVersion,
-    ) {
+    pub fn extend(&mut self, id: TopicId, partitions: &[(ShardId, Offset)], fresh_start: Offset) {
         let Some(topic) = self.by_id.get_mut(&id).map(Arc::make_mut) else { return };
         topic.fresh_start = topic.fresh_start.max(fresh_start);
         for &(shard, first) in partitions.iter().skip(topic.shards.len()) {
             *self.partitions_on.entry(shard).or_default() += 1;
             topic.shards.push(shard);
-            let epoch = PlacementEpoch::first(first, version);
+            let epoch = PlacementEpoch::first(first);
             topic.placement_epochs.push(epoch.raised_by(topic.epochs_skipped_by_time()));
             topic
                 .numberings
@@ -151,13 +145,7 @@ impl Topics {
 
     /// Each new partition goes to the shard that has the fewest of this topic's, so that a busy
     /// topic uses every shard; among those, to the one that has the fewest of all.
-    pub fn grow(
-        &mut self,
-        id: TopicId,
-        partitions: u32,
-        shards: &[ShardId],
-        version: ClusterVersion,
-    ) {
+    pub fn grow(&mut self, id: TopicId, partitions: u32, shards: &[ShardId]) {
         let Some(topic) = self.by_id.get_mut(&id).map(Arc::make_mut) else { return };
         let mut own: BTreeMap<ShardId, u32> = shards.iter().map(|&shard| (shard, 0)).collect();
         for &shard in &topic.shards {
@@ -175,7 +163,7 @@ impl Topics {
             load.of_all += 1;
             self.partitions_on.insert(load.shard, load.of_all);
             topic.shards.push(load.shard);
-            let epoch = PlacementEpoch::first(topic.fresh_start, version);
+            let epoch = PlacementEpoch::first(topic.fresh_start);
             topic.placement_epochs.push(epoch.raised_by(topic.epochs_skipped_by_time()));
             let numbering = Numbering::starting_at(topic.fresh_start);
             topic.numberings.push(numbering.raised_by(topic.unseen_offsets_end));

@@ -1,7 +1,6 @@
 //! The cluster version, which says what the brokers may write (docs/upgrades.md).
 //!
 //! Invariant: it only rises, and never beyond what a registered broker's build knows.
-//! A restore from a copy raises it too, and that leaves no broker registered.
 
 use weir_types::{CatalogVersion, ClusterVersion, ProducerId};
 
@@ -31,11 +30,6 @@ impl Catalog {
         // One that is down counts too. It would not be let back in.
         if let Some((&broker, info)) = self.brokers.iter().find(|(_, info)| info.knows < to) {
             return Err(Rejection::BrokerTooOld { broker, knows: info.knows, needed: to });
-        }
-        if self.cluster_version < ClusterVersion::FOURTH && to >= ClusterVersion::FOURTH {
-            self.old_producers_end = self.next_producer;
-            // Each shard must hear that it is to keep a digest of its log.
-            self.assignments_version = version;
         }
         self.cluster_version = to;
         self.forget_changes(version);

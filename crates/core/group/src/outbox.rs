@@ -25,8 +25,6 @@ pub(crate) struct Outbox {
     pub awaited: BTreeMap<ChangeId, Awaited>,
     /// What the shard's groups may weigh.
     pub limit: usize,
-    /// Whether the cluster version lets a group's metadata name its next topic.
-    pub logs_next_topic: bool,
     /// The weight of the metadata writes among `effects`.
     pub group_metadata_bytes: usize,
     pub metadata_pace: MetadataPace,

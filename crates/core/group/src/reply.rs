@@ -58,8 +58,6 @@ pub enum GroupRefusal {
     InvalidHeartbeat(&'static str),
     #[error("the group has members with group.protocol=classic; stop them all first")]
     HasClassicMembers,
-    #[error("group.protocol=consumer needs `weir upgrade finish`; until then, use classic")]
-    NeedsUpgrade,
     #[error("topics or ACLs have changed; ask again with what this pattern now matches: {0}")]
     MatchAgain(Arc<str>),
     #[error("an earlier change of the group is still being saved; try again")]

@@ -130,15 +130,13 @@ impl Layout {
         Self { objects }
     }
 
-    /// Packs each extent that gains by it, if `version` allows. That takes up to 3 ms for each MB.
-    pub fn packed(mut self, version: ClusterVersion) -> Self {
-        if version >= ClusterVersion::SECOND {
-            let mut guesses: BTreeMap<TopicId, Guess> = BTreeMap::new();
-            for extent in self.objects.iter_mut().flatten() {
-                let guess = guesses.entry(extent.partition.topic).or_default();
-                if let Some(packed) = pack(&extent.pieces, extent.offsets.start, guess) {
-                    extent.pieces = vec![packed.into()];
-                }
+    /// Packs each extent that gains by it. That takes up to 3 ms for each MB.
+    pub fn packed(mut self) -> Self {
+        let mut guesses: BTreeMap<TopicId, Guess> = BTreeMap::new();
+        for extent in self.objects.iter_mut().flatten() {
+            let guess = guesses.entry(extent.partition.topic).or_default();
+            if let Some(packed) = pack(&extent.pieces, extent.offsets.start, guess) {
+                extent.pieces = vec![packed.into()];
             }
         }
         self

@@ -1,14 +1,11 @@
 //! Which brokers are fit to lead, as this one sees it. `weir_health` says how that is judged.
-//!
-//! Invariant: no probe is sent before every broker can answer one. An older build would drop it,
-//! and so seem to limp.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_catalog::Catalog;
 use weir_health::{Detector, Quarantines, Suspects, Symptom, TICK, limping_among};
-use weir_types::{BrokerId, ClusterVersion, LogId, Moment};
+use weir_types::{BrokerId, LogId, Moment};
 
 use crate::Health;
 use crate::interface::message::Body;
@@ -57,8 +54,7 @@ impl HealthMonitor {
         }
         self.tick_at = now + TICK;
         let shared = juries(catalog, peers).filter(|jury| jury.voters.contains(&self.me));
-        let can_answer =
-            |&it: &BrokerId| peers.is_ready(it) && out.version >= ClusterVersion::SECOND;
+        let can_answer = |&it: &BrokerId| peers.is_ready(it);
         let watched = shared.flat_map(|jury| jury.members).filter(|&it| it != self.me);
         let watched = watched.filter(can_answer).collect();
 

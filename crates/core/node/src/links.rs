@@ -25,7 +25,7 @@ const BREAKS_IN_A_ROW: u32 = 3;
 /// A broker that has given up its leads sends nothing large, so only time can clear its link.
 const LOSSY_FOR: Duration = Duration::from_secs(300);
 
-/// The links as the brokers that are up report them. Before cluster version 4 they report none.
+/// The links as the brokers that are up report them.
 #[derive(Clone, Copy)]
 pub(crate) struct Links<'a>(pub &'a BTreeMap<BrokerId, BrokerReport>);
 

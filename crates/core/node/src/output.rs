@@ -125,8 +125,7 @@ impl Output {
         }
     }
 
-    /// Through a third broker, if one is given. A broker only names others that it reaches from
-    /// cluster version 4 on.
+    /// Through a third broker, if one is given.
     pub fn send_via(&mut self, via: Option<BrokerId>, to: BrokerId, body: Body) {
         let Some(via) = via else { return self.send(to, body) };
         self.send(via, Body::Relayed(Relayed { from: self.me, to, body: Box::new(body) }));

@@ -38,14 +38,13 @@ pub(crate) struct Packer {
 }
 
 impl Packer {
-    /// `batch_bytes` is about how much will be pushed.
+    /// `batch_bytes` is about how much will be pushed. Only old logs hold entries of this kind.
     pub fn new(batch_bytes: usize) -> Self {
         let mut entry = Vec::with_capacity(batch_bytes + 16);
         entry.push(BATCHES);
         Self { entry, table: Vec::with_capacity(batch_bytes / 8), last_time: Timestamp(0) }
     }
 
-    /// For cluster version 4 and later.
     pub fn with_fingerprints(batch_bytes: usize, forgot_refusals: bool) -> Self {
         let mut packer = Self::new(batch_bytes);
         packer.entry[0] = FINGERPRINTED;

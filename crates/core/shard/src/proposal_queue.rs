@@ -60,12 +60,11 @@ impl<T> Waiting<T> {
 #[derive(Clone, Copy, Debug)]
 pub struct EntryFormat {
     pub may_compress: bool,
-    pub has_fingerprints: bool,
 }
 
 impl EntryFormat {
     /// The newest, uncompressed.
-    pub const PLAIN: Self = Self { may_compress: false, has_fingerprints: true };
+    pub const PLAIN: Self = Self { may_compress: false };
 }
 
 /// One entry, and who asked for each of its batches.
@@ -149,11 +148,8 @@ impl<T> ProposalQueue<T> {
         let most =
             ENTRY_BYTES.min((room * SHARE_OF_ROOM).min(fits as f64) as usize).max(first_size);
         self.refused.expire(now);
-        let mut packer = if format.has_fingerprints {
-            Packer::with_fingerprints(most.min(self.bytes), self.refused.has_forgotten)
-        } else {
-            Packer::new(most.min(self.bytes))
-        };
+        let mut packer =
+            Packer::with_fingerprints(most.min(self.bytes), self.refused.has_forgotten);
         let mut slots = Vec::with_capacity(self.queue.len().min(most / first_size));
         let (mut size, mut behind_refusals) = (0, Vec::new());
         while let Some(next) = self.queue.pop_front_if(|next| size + next.size() <= most) {

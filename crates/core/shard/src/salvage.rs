@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use weir_catalog::{Arrival, UnarchivedTopics};
+use weir_catalog::UnarchivedTopics;
 use weir_log::Entry;
 use weir_types::format::Undecodable;
 use weir_types::{CatalogVersion, LogDigest, LogIndex, Position, Term, UNSEALED_OFFSET_LIMIT};
@@ -23,8 +23,6 @@ pub struct Salvage {
     /// It ends here, or if it is committed, at any earlier cut.
     pub through: LogIndex,
     pub certainty: Certainty,
-    /// These are put into the checkpoint, as if by one more entry. Only the last range may have any.
-    pub arrivals: Vec<Arrival>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,19 +88,13 @@ impl Salvage {
                 }
             }
         };
-        if !self.arrivals.is_empty() {
-            assert_ne!(self.certainty, Certainty::Committed, "no other replica has that entry");
-            last.index = last.index.next();
-        }
         if shard.last_cut() < last.index {
             shard.cut_at(last);
         }
         if self.certainty != Certainty::Committed {
             shard.skip_a_hole(firsts.into_iter());
         }
-        let mut ledger = shard.copy_ledger();
-        self.arrivals.iter().for_each(|arrival| ledger.0.take_in(arrival));
-        let (after, unarchived) = (ledger.encode(), shard.unarchived_topics().clone());
+        let (after, unarchived) = (shard.copy_ledger().encode(), shard.unarchived_topics().clone());
         let (adopted, log_digest, contents) =
             (shard.adopted(), shard.log_digest(), contents.finish());
         Ok(Salvaged { to: last, log_digest, end, contents, after, unarchived, adopted })

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use weir_catalog::ShardAssignment;
 use weir_group::Groups;
 use weir_types::format::{self, Undecodable};
-use weir_types::{BatchView, CatalogVersion, ClusterVersion, LeaderEpoch, Offset, PartitionId};
+use weir_types::{BatchView, CatalogVersion, LeaderEpoch, Offset, PartitionId};
 
 use crate::ledger::Ledger;
 use crate::ledger::producers::producer::Content;
@@ -83,7 +83,7 @@ impl StandIn {
     }
 
     /// Learns from a batch that is restored. A partition's come in order, but some may be left out.
-    pub fn recall(&mut self, id: PartitionId, batch: BatchView, version: ClusterVersion) {
+    pub fn recall(&mut self, id: PartitionId, batch: BatchView) {
         let known = self.known.get_mut(&id).expect("it is one of the shard's partitions");
         let producers = &mut self.ledger.partitions.get_mut(&id).expect("likewise").producers;
         let (base, epoch) = (batch.base_offset(), Some(batch.leader_epoch()));
@@ -97,11 +97,8 @@ impl StandIn {
         }
         *known = Known { end: batch.end_offset(), epoch };
         let Some(sequence) = batch.sequence() else { return };
-        let fingerprint = match (version >= ClusterVersion::FOURTH).then(|| batch.fingerprint()) {
-            // With none, any records under its sequence would pass for its retry.
-            Some(None) => return,
-            fingerprint => fingerprint.flatten(),
-        };
+        // With no fingerprint, any records under its sequence would pass for its retry.
+        let fingerprint @ Some(_) = batch.fingerprint() else { return };
         let content = Content::new(batch.record_count(), fingerprint, batch.append_time());
         producers.recall(sequence, content, base, self.ledger.uptime);
         self.recalled += 1;

@@ -42,7 +42,7 @@ pub use record::RecordTime;
 pub use stripped::{HEADER_BYTES, Header, Stripped};
 pub use time::{Moment, Now, Timestamp};
 pub use validation::BatchRules;
-pub use version::{ClusterVersion, Medium};
+pub use version::{ClusterVersion, Medium, PREVIOUS_RELEASE};
 
 /// The checksum of record batches, and of everything that Weir itself stores or sends.
 pub fn crc32c(bytes: &[u8]) -> u32 {

@@ -11,6 +11,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+/// The commit that released [`ClusterVersion::OLDEST`]. Older clusters and buckets go through it.
+pub const PREVIOUS_RELEASE: &str = "b988c235";
+
 /// One row for each cluster version, from the first on. Formats before 4 were never released.
 const FORMATS: &[Formats] = &[
     Formats { bucket: 4, log: 4, peers: 4 },
@@ -40,14 +43,15 @@ pub enum Medium {
 }
 
 impl ClusterVersion {
-    /// Of a catalog or a disk that has yet to hear of any. Tests also use it for an older build.
+    /// Of a catalog or a disk that has yet to hear of any.
     pub const NONE: Self = Self(0);
     pub const FIRST: Self = Self(1);
-    /// docs/upgrades.md lists what this and each later one brought.
     pub const SECOND: Self = Self(2);
-    pub const THIRD: Self = Self(3);
     pub const FOURTH: Self = Self(4);
+    /// docs/upgrades.md lists what it brings.
     pub const FIFTH: Self = Self(5);
+    /// The oldest that this build runs at. It still reads what earlier ones stored.
+    pub const OLDEST: Self = Self::FOURTH;
     pub const NEWEST: Self = Self(FORMATS.len() as u32);
 
     /// Whether objects stay for `backup.window` after the archive has ceased to need them.

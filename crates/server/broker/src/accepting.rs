@@ -22,7 +22,6 @@ use tokio::time::{Instant, sleep, timeout};
 use weir_catalog::BrokerInfo;
 use weir_kafka::{Arrival, Closed, ConnectionId, Listener, Security, log_in};
 use weir_node::{AccessRules, Event};
-use weir_types::ClusterVersion;
 
 use crate::client_threads::{Dealer, LoggedIn, report};
 use crate::connection_counts::{ConnectionCounts, Counted};
@@ -151,9 +150,6 @@ impl Acceptor {
 
     /// Until the catalog has this listener's address, its clients could not be told of this broker.
     async fn wait_until_advertised(&self, name: &str) {
-        if self.node.view().catalog.cluster_version() < ClusterVersion::THIRD {
-            tracing::warn!("the listener {name} opens only after `weir upgrade finish`");
-        }
         let has_it = |me: &BrokerInfo| me.listeners.contains_key(name);
         self.node
             .wait_for(|view| view.catalog.brokers().get(&self.node.me).is_some_and(has_it))

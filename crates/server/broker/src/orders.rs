@@ -52,10 +52,6 @@ impl Orders {
         loop {
             let (present, catalog) = (self.received(), self.node.view().catalog.clone());
             let is_prompt = received.is_recent() && present.is_recent();
-            if !is_prompt && !catalog.checks_requests() {
-                let advice = "the order has waited so long that it may not be wanted; ask again";
-                return Err((StatusCode::SERVICE_UNAVAILABLE, advice.into()));
-            }
             let seen = if is_prompt { present.seen } else { received.seen };
             match self.ask(catalog.requested(decide(&catalog)?, seen)).await? {
                 // This broker has applied whatever it had missed, since it has the answer.

@@ -303,17 +303,7 @@ impl<'a, B: Backend> Call<'a, B> {
     ) -> Result<Result<Outcome, Rejection>, Refusal> {
         let _turn = self.wire.config.fairness.commands.turn(&self.client.user()).await;
         let by = self.client.pass.as_ref().map(|pass| pass.requester());
-        let command = if self.needs_access_barrier() {
-            self.pass_access_barrier().await?;
-            if by.as_ref().is_some_and(|by| !self.view().catalog.allows(by, &command)) {
-                // As the catalog itself answers from cluster version 4.
-                return Ok(Err(Rejection::Outdated));
-            }
-            // The node takes this envelope off, and checks the user again as it sends the command.
-            Command::Requested { seen, command: Box::new(command), by: by.map(Box::new) }
-        } else {
-            self.view().catalog.requested_by(by, command, seen)
-        };
+        let command = self.view().catalog.requested_by(by, command, seen);
         match self.wire.backend.ask(Request::Change(command, deadline - Instant::now())).await {
             Reply::Catalog(reply) => reply.inspect(|outcome| {
                 if outcome
@@ -331,11 +321,6 @@ impl<'a, B: Backend> Call<'a, B> {
     /// Whether its client surely still waits: it has just come, or its changes go through steadily.
     pub fn is_prompt(&self) -> bool {
         self.present().is_some()
-    }
-
-    /// Before cluster version 4 the catalog cannot tell that a change is no longer wanted.
-    pub fn may_begin_a_change(&self) -> bool {
-        self.view().catalog.checks_requests() || self.is_prompt()
     }
 
     /// The newest version of the catalog on which the request may be carried out. A prompt request

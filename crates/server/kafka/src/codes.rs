@@ -225,8 +225,6 @@ pub fn group(refusal: &GroupRefusal) -> Code {
         GroupRefusal::UnreleasedInstance => Code::UnreleasedInstanceId,
         GroupRefusal::FencedEpoch => Code::FencedMemberEpoch,
         GroupRefusal::StaleEpoch => Code::StaleMemberEpoch,
-        // Kafka's own answer when KIP-848 is switched off. Clients give up, or fall back, at once.
-        GroupRefusal::NeedsUpgrade => Code::UnsupportedVersion,
         GroupRefusal::UnknownGroup | GroupRefusal::HasClassicMembers => Code::GroupIdNotFound,
         GroupRefusal::NotEmpty => Code::NonEmptyGroup,
         // It says nothing of the group, nor of what became of the first copy. At REQUEST_TIMED_OUT,

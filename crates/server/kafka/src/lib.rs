@@ -19,7 +19,6 @@
 //! | what the operator sees | `meters` |
 //! | the rest of the broker | `backend` |
 
-mod access_barrier;
 mod admin;
 mod answered;
 mod api;

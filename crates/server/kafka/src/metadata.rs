@@ -149,7 +149,7 @@ async fn create_missing<B: Backend>(
     let (seen, view) = (call.seen(), call.view());
     let missing =
         asked.iter().filter_map(name_of).filter(|name| view.catalog.topic(name).is_none());
-    let allowed = missing.filter(|name| call.can_create(name) && call.may_begin_a_change());
+    let allowed = missing.filter(|name| call.can_create(name));
     let creations = allowed.take(CREATIONS_PER_REQUEST).map(async |name| {
         if name.len() > LONGEST_TOPIC_NAME {
             return Some((name.to_owned(), Code::InvalidTopicException));

@@ -2,7 +2,7 @@
 
 use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse};
 use weir_access::Resource;
-use weir_types::{ClusterVersion, ProducerId};
+use weir_types::ProducerId;
 
 use crate::Backend;
 use crate::call::Call;
@@ -29,9 +29,6 @@ fn issue<B: Backend>(
     request: &InitProducerIdRequest,
     serial: ProducerId,
 ) -> ProducerId {
-    if call.view().catalog.cluster_version() < ClusterVersion::FOURTH {
-        return serial;
-    }
     let pipelining = call.client.software.get().pipelining(call.version(), request);
     serial.issue(pipelining, call.client.owner())
 }

@@ -173,9 +173,6 @@ fn print_what_is_skipped(arrived: &Arrived) {
     println!(
         "That is without the archive's last {segments_given_up} segments, and any changes to topics, users and shards in them."
     );
-    if arrived.is_upgraded() {
-        println!("  the cluster goes on at version 4, so no broker may run an earlier build");
-    }
     if *segments_given_up > 0 {
         println!("  a group that began after the earliest of those times may have no offsets");
     }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use weir_broker::{CopyStatus, LogStatus, Revive, Status, Survivors};
 use weir_node::{Advice, Remedy};
-use weir_types::{BrokerId, ClusterVersion, Incarnation, LogId, ShardId};
+use weir_types::{BrokerId, Incarnation, LogId, ShardId};
 
 use crate::admin_client::{Admin, AdminArgs, has_not_caught_up};
 use crate::progress::Progress;
@@ -259,10 +259,6 @@ async fn revive(admin: &Admin, status: &Status, target: Target, from: BrokerId) 
                 }
                 (true, None) => println!(
                     "The catalog has a leader again. `weir status` names any shard that has none."
-                ),
-                // Before version 4 nothing voids a shard's revival that is on its way to the catalog.
-                (false, Some(id)) if status.cluster_version < ClusterVersion::FOURTH => println!(
-                    "Shard {id} has found a leader by itself. `weir status` shows if it is revived all the same."
                 ),
                 // A PUT that has failed may still be stored.
                 (false, None) => println!(

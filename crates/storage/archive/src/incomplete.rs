@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use weir_bucket::Bucket;
 use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Body, Catalog};
 use weir_index::{Attempt, ObjectKey, ObjectRef};
-use weir_types::{BootId, ClusterVersion, LogIndex, ShardId, Timestamp};
+use weir_types::{BootId, LogIndex, ShardId, Timestamp};
 
 use crate::late_objects::Recent;
 use crate::replay::starting_point;
@@ -100,11 +100,6 @@ impl Arrived {
             }
             (found, _) => found,
         }
-    }
-
-    /// Whether the copy is of an earlier cluster version than the restored cluster will be.
-    pub fn is_upgraded(&self) -> bool {
-        self.catalog.cluster_version() < ClusterVersion::FOURTH
     }
 
     /// The catalog that the restore would build. No broker may be given it.

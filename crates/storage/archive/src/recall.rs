@@ -35,7 +35,7 @@ pub(crate) async fn recall_producers(
     let mut reads = stream::iter(extents).map(read).buffered(PARALLEL_READS);
     while let Some((extent, read)) = reads.next().await {
         for batch in batches(&unless_lost(read)?) {
-            stand_in.recall(extent.partition, batch, catalog.cluster_version());
+            stand_in.recall(extent.partition, batch);
         }
     }
     Ok(())

@@ -87,16 +87,9 @@ impl AdmittedJob {
         let Self { job, window, pacer, abandoned } = self;
         match job {
             BucketJob::Upload {
-                term,
-                mut upload,
-                runs,
-                filling,
-                since_cut,
-                checkpoint,
-                version,
-                ..
+                term, mut upload, runs, filling, since_cut, checkpoint, ..
             } => {
-                let lay_out = || Layout::new(runs, filling).packed(version);
+                let lay_out = || Layout::new(runs, filling).packed();
                 let mut seal = tokio::select! {
                     biased;
                     Ok(()) = abandoned => Err(BucketError::Unavailable("abandoned".into())),
@@ -108,8 +101,8 @@ impl AdmittedJob {
                 let (log, uploaded) = (log_of(&upload), Box::new(Uploaded { upload, seal }));
                 Done(log, Finished::ForTail(TailOwner::Leader(term), ForTail::Uploaded(uploaded)))
             }
-            BucketJob::UploadSalvaged { mut upload, runs, checkpoint, version } => {
-                let lay_out = || Layout::new(runs, None).packed(version);
+            BucketJob::UploadSalvaged { mut upload, runs, checkpoint } => {
+                let lay_out = || Layout::new(runs, None).packed();
                 let seal = send(bucket, &window, None, &mut upload, lay_out, checkpoint).await;
                 let (log, uploaded) = (log_of(&upload), Box::new(Uploaded { upload, seal }));
                 Done(log, Finished::ForRevival(ForRevival::Uploaded(uploaded)))
@@ -135,10 +128,6 @@ impl AdmittedJob {
             BucketJob::ClaimCleanStop { proofs, stop, boot_id } => {
                 let claimed = claim_proof(bucket, &proofs, stop, boot_id).await;
                 Done(LogId::Catalog, Finished::CleanStopClaimed(claimed))
-            }
-            BucketJob::DownloadForSalvage { log, checkpoint } => {
-                let state = download_checkpoint(bucket, &checkpoint).await;
-                Done(log, Finished::ForRevival(ForRevival::Downloaded(state)))
             }
             BucketJob::DownloadSeed { log, checkpoint } => {
                 Done(log, Finished::SeedDownloaded(download_seed(bucket, &checkpoint).await))
@@ -216,7 +205,9 @@ mod tests {
             from: LogIndex(0),
             to: LogIndex(9),
         };
-        let (bytes, partition) = (vec![0; 4 << 20].into(), PartitionId::new(TopicId(0), 0));
+        let batch =
+            BatchBuilder::default().record(Timestamp(0), &sample::noise(1, 4 << 20)).build();
+        let (bytes, partition) = (batch.bytes().to_vec().into(), PartitionId::new(TopicId(0), 0));
         let chunk = Chunk { bytes, base: Offset(0), end: Offset(1), max_timestamp: Timestamp(0) };
         let upload = BucketJob::Upload {
             term: Term(1),
@@ -226,7 +217,6 @@ mod tests {
                 retention_class: Default::default(),
                 chunks: vec![chunk],
             }],
-            version: ClusterVersion::FIRST,
             filling: None,
             since_cut: None,
             checkpoint: Bytes::new(),

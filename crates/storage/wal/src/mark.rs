@@ -78,10 +78,9 @@ fn store(
     mut mark: Mark,
     stop: Option<CleanStop>,
 ) -> Result<(), LogError> {
-    mark.clean_stop = stop.filter(|_| version >= ClusterVersion::FOURTH);
+    mark.clean_stop = stop;
     for marked in mark.complete.iter_mut().filter(|_| stop.is_some()) {
-        let was_proven = std::mem::take(&mut marked.proven) || marked.is_stopped;
-        marked.is_stopped = was_proven && mark.clean_stop.is_some();
+        marked.is_stopped |= std::mem::take(&mut marked.proven);
     }
     let wrap = |mark: &Mark| envelope::wrap(version, mark);
     let whole = (mark.manifest.len() < PAGE).then(|| wrap(&mark)).filter(|it| it.len() <= PAGE);
@@ -149,9 +148,10 @@ impl Mark {
     pub fn lacked_by(&self, manifest: &Manifest) -> BTreeMap<LogId, Marked> {
         let is_lacked = |it: &&Marked| !manifest.is_complete(it.log);
         let lacked = self.complete.iter().filter(is_lacked);
-        let is_handed_on = manifest.cluster_version >= ClusterVersion::FOURTH;
         lacked
-            .map(|it| (it.log, Marked { proven: false, is_stopped: false, is_handed_on, ..*it }))
+            .map(|it| {
+                (it.log, Marked { proven: false, is_stopped: false, is_handed_on: true, ..*it })
+            })
             .collect()
     }
 }

@@ -117,8 +117,8 @@ impl FakeBroker {
                 from,
                 to: from.next(),
             };
-            let version = ClusterVersion(2 - number as u32 % 2);
-            let layout = Layout::new(runs, None).packed(version);
+            let layout = Layout::new(runs, None);
+            let layout = if number % 2 == 0 { layout.packed() } else { layout };
             let seal = upload(bucket, range, Attempt(1), layout, "state".into()).await;
             self.propose(Command::Seal(seal.expect("the bucket is perfect"))).await;
             sleep(Duration::from_secs(2)).await;

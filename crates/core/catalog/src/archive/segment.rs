@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use weir_types::{BootId, BrokerId, CatalogVersion, ClusterVersion, Generation, Timestamp};
+use weir_types::{BootId, BrokerId, CatalogVersion, Generation, Timestamp};
 
 use crate::ArchiveSegmentNumber;
 use crate::backlog::Applied;
@@ -102,13 +102,7 @@ impl Catalog {
     pub fn carried_over_beyond(&self, end: ArchiveEnd, old: &Self) -> Option<Body> {
         let unarchived = self.backlog.iter().skip_while(|applied| applied.version <= end.through);
         let commands = Vec::from_iter(unarchived.cloned());
-        if commands.is_empty() {
-            None
-        } else if self.cluster_version >= ClusterVersion::FOURTH {
-            Some(Body::CarriedOver { commands, through: old.version })
-        } else {
-            Some(Body::Commands(commands))
-        }
+        (!commands.is_empty()).then_some(Body::CarriedOver { commands, through: old.version })
     }
 
     /// Whether a segment holds the start of what this catalog would put in its next one.

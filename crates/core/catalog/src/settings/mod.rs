@@ -23,7 +23,6 @@ pub const REPLICATION_FACTOR: &str = "replication.factor";
 const MAX_VALUE_LENGTH: usize = 64;
 const MAX_LIST_LENGTH: usize = 1024;
 /// Of one topic's names and values. Every checkpoint of the catalog holds those of all topics.
-/// Cluster version 1 has too few settings to reach it.
 const MAX_TOTAL_LENGTH: usize = 2048;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -120,7 +119,7 @@ impl TopicSettings {
         Self::parse_as(given, version, true)
     }
 
-    /// Early builds of cluster version 2 had no bound on all of a topic's settings.
+    /// Stored settings may exceed the bound on their total, which early builds lacked.
     pub(crate) fn parse_as<'a>(
         given: impl IntoIterator<Item = (&'a str, &'a str)>,
         version: ClusterVersion,
@@ -159,15 +158,6 @@ impl TopicSettings {
         changes: &[(String, Option<String>)],
         version: ClusterVersion,
     ) -> Result<Self, BadSetting> {
-        self.altered_as(changes, version, true)
-    }
-
-    pub(crate) fn altered_as(
-        &self,
-        changes: &[(String, Option<String>)],
-        version: ClusterVersion,
-        is_bounded: bool,
-    ) -> Result<Self, BadSetting> {
         let mut given: BTreeMap<&str, &str> =
             self.given.iter().map(|(name, value)| (name.as_str(), value.as_str())).collect();
         for (name, value) in changes {
@@ -175,15 +165,12 @@ impl TopicSettings {
                 return Err(BadSetting::Unsupported { name: name.clone() });
             }
             // MirrorMaker deletes every setting that its source leaves unset, whatever Kafka that is.
-            if version < ClusterVersion::SECOND {
-                rule(name, version)?;
-            }
             match value {
                 Some(value) => given.insert(name, value),
                 None => given.remove(name.as_str()),
             };
         }
-        Self::parse_as(given, version, is_bounded)
+        Self::parse(given, version)
     }
 
     /// With every setting that can be altered back at its default.

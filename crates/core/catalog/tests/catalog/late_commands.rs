@@ -1,11 +1,11 @@
 //! A command that was decided on an old version of the catalog undoes nothing.
 
 use weir_access::{AccessChange, Acl, Filter, Operation, Pattern, Permission, ResourceKind};
-use weir_catalog::{Catalog, Command, Founding, Outcome, Rejection};
+use weir_catalog::{Catalog, Command, Outcome, Rejection};
 use weir_group::Deleter;
-use weir_types::{BrokerId, ClusterVersion, Offset, PartitionId, ShardId, Timestamp, TopicId};
+use weir_types::{BrokerId, Offset, PartitionId, ShardId, Timestamp, TopicId};
 
-use crate::commands::{create, founding, grow};
+use crate::commands::{create, grow};
 use crate::placement::placed;
 
 fn scans() -> Catalog {
@@ -100,12 +100,6 @@ fn a_command_is_rejected_once_what_happened_since_is_forgotten() {
         catalog.apply(Command::Archived { segment, through }).unwrap();
     }
     assert_eq!(catalog.apply(late), Err(Rejection::Outdated));
-}
-
-#[test]
-fn an_older_cluster_gets_no_envelope() {
-    let catalog = Catalog::found(Founding { version: ClusterVersion::THIRD, ..founding(1, 1, 1) });
-    assert!(matches!(catalog.requested(Command::Resume, catalog.version()), Command::Resume));
 }
 
 #[test]

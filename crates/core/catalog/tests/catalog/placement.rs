@@ -1,7 +1,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
-use weir_catalog::{Catalog, Command, Founding, Outcome, Rejection};
-use weir_types::{BrokerId, ClusterVersion, Incarnation};
+use weir_catalog::{Catalog, Command, Outcome, Rejection};
+use weir_types::{BrokerId, Incarnation};
 
 use crate::commands::{SHARD, create, founding, register};
 
@@ -77,14 +77,6 @@ fn placement_is_no_wider_than_the_shards_can_make_use_of() {
     let pairs = [9, 18, 27, 90].map(|shards| fatal_pairs(&placed(9, 3, shards)));
     assert_eq!(pairs, [9, 18, 27, 27]);
     assert_eq!(fatal_pairs(&placed(90, 3, 900)), 270);
-}
-
-#[test]
-fn cluster_version_1_keeps_to_its_closed_triples() {
-    let version = ClusterVersion::FIRST;
-    let mut catalog = Catalog::found(Founding { version, ..founding(1, 9, 27) });
-    (0..9).for_each(|broker| drop(catalog.apply(register(broker, None))));
-    assert_eq!(fatal_pairs(&catalog), 9);
 }
 
 #[test]

@@ -181,15 +181,18 @@ fn a_compacted_topic_needs_keys_and_has_retention_only_if_it_also_deletes() {
 }
 
 #[test]
-fn a_cluster_that_may_be_rolled_back_refuses_what_the_oldest_build_would() {
+fn a_setting_is_refused_before_the_cluster_version_that_brings_it() {
     for given in [("cleanup.policy", "compact"), ("segment.ms", "1000"), (REPLICATION_FACTOR, "1")]
     {
         assert!(TopicSettings::parse([given], ClusterVersion::FIRST).is_err(), "{given:?}");
     }
-    let delete =
-        |version| TopicSettings::default().altered(&[("unheard.of".into(), None)], version);
-    assert!(delete(ClusterVersion::FIRST).is_err());
-    assert_eq!(delete(ClusterVersion::SECOND), Ok(TopicSettings::default()));
+}
+
+#[test]
+fn an_unknown_setting_can_be_deleted() {
+    let deleted =
+        TopicSettings::default().altered(&[("unheard.of".into(), None)], ClusterVersion::OLDEST);
+    assert_eq!(deleted, Ok(TopicSettings::default()));
 }
 
 #[test]

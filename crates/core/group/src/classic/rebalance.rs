@@ -153,7 +153,7 @@ impl ClassicGroup {
             agreement: self.agreement.clone(),
             members: members.collect(),
             fences: self.members.values().map(|member| member.fence).collect(),
-            next_topic: self.next_topic.filter(|_| out.logs_next_topic && !self.members.is_empty()),
+            next_topic: self.next_topic.filter(|_| !self.members.is_empty()),
         });
         let group = self.name.to_string();
         let charge = out.charge(self.owner.to_string());

@@ -13,7 +13,7 @@ mod schedule;
 use std::ops::Bound;
 use std::time::Duration;
 
-use weir_types::{ClusterVersion, Moment, Term, Ticket};
+use weir_types::{Moment, Term, Ticket};
 
 use self::roll_call::RollCalls;
 use self::schedule::Schedule;
@@ -36,7 +36,6 @@ pub struct Coordinator {
     /// Where the loading of the groups that an earlier coordinator left goes on, until it is done.
     load_from: Option<String>,
     roll_calls: RollCalls,
-    version: ClusterVersion,
     session_timeout: Duration,
     ids: MemberIds,
     schedule: Schedule,
@@ -52,7 +51,6 @@ impl Coordinator {
             live: LiveGroups::default(),
             load_from: Some(String::new()),
             roll_calls: RollCalls::default(),
-            version: ClusterVersion::NONE,
             session_timeout: expiry.session_timeout,
             ids: MemberIds::new(term),
             schedule: Schedule::default(),
@@ -65,12 +63,6 @@ impl Coordinator {
     /// The groups' limit follows the quota of their shard's log. Call before any request.
     pub fn set_quota(&mut self, quota: u64) {
         self.outbox.limit = limits::stored_bytes(quota);
-    }
-
-    /// It proposes nothing of its own accord that this version does not allow.
-    pub fn set_version(&mut self, version: ClusterVersion) {
-        self.version = version;
-        self.outbox.logs_next_topic = version >= ClusterVersion::FOURTH;
     }
 
     pub fn request(

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_types::{ClusterVersion, Moment, Ticket};
+use weir_types::{Moment, Ticket};
 
 use super::Coordinator;
 use crate::delay::LEAST_DELAY;
@@ -191,9 +191,6 @@ impl Coordinator {
         let (Some(stored), Some(live)) = (groups.get(name), self.live.get(name)) else {
             return false;
         };
-        if self.version < ClusterVersion::THIRD {
-            return false;
-        }
         let logs_times = call.log_times_at <= now;
         if logs_times {
             call.log_times_at = now + BETWEEN_CALLS.max((now - call.loaded_at) / FORGOTTEN_PART);
@@ -221,8 +218,7 @@ impl Coordinator {
 
     /// Returns whether the group needs another call for them.
     fn log_delays(&mut self, now: Moment, stored: &Group, name: &str, call: &mut RollCall) -> bool {
-        let Some(live) = self.live.get(name).filter(|_| self.version >= ClusterVersion::FOURTH)
-        else {
+        let Some(live) = self.live.get(name) else {
             return false;
         };
         let mut has_any = false;

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use weir_group::*;
-use weir_types::ClusterVersion;
 
 use crate::consumer::{Client, SESSION, converge, described, with_scans};
 use crate::stage::*;
@@ -151,24 +150,20 @@ fn a_member_that_is_heard_just_before_each_change_keeps_its_place() {
 }
 
 #[test]
-fn nothing_is_logged_of_a_healthy_group_or_before_the_cluster_version_allows_it() {
-    for (version, present) in [(ClusterVersion::THIRD, 2), (ClusterVersion::SECOND, 1)] {
-        let (mut stage, pair) = a_pair();
-        stage.fail_over();
-        stage.coordinator.set_version(version);
-        stage.is_slow = true;
-        for pause in [3, 15, 15] {
-            stage.wait(pause * SECOND);
-            pair[..present].iter().for_each(|it| assert_eq!(stage.heartbeat(it), GroupReply::Done));
-        }
-        assert_eq!(stage.log, []);
+fn nothing_is_logged_of_a_healthy_group() {
+    let (mut stage, pair) = a_pair();
+    stage.fail_over();
+    stage.is_slow = true;
+    for pause in [3, 15, 15] {
+        stage.wait(pause * SECOND);
+        pair.iter().for_each(|it| assert_eq!(stage.heartbeat(it), GroupReply::Done));
     }
+    assert_eq!(stage.log, []);
 }
 
 #[test]
 fn members_that_leave_are_answered_once_the_next_coordinator_would_know_it() {
     let mut stage = Stage::new();
-    stage.coordinator.set_version(ClusterVersion::THIRD);
     let [ann, leavers @ ..] = stage.settle([(); 4].map(|()| newcomer()));
     stage.is_slow = true;
     let tickets = leavers.each_ref().map(|it| stage.send(leave(it)));
@@ -192,7 +187,6 @@ fn reigns(stage: &mut Stage, mut is_over: impl FnMut(&mut Stage, u32) -> bool) -
     (0..1000).find(|&second| {
         if second % 6 == 0 {
             stage.fail_over();
-            stage.coordinator.set_version(ClusterVersion::FOURTH);
         }
         let is_over = is_over(stage, second);
         stage.wait(SECOND);
@@ -273,7 +267,6 @@ fn a_leader_that_has_assigned_at_last_has_a_whole_timeout_again() {
     let (mut stage, pair) = a_pair();
     for assigns in [false, true, false, true] {
         stage.fail_over();
-        stage.coordinator.set_version(ClusterVersion::FOURTH);
         let joined = rejoin(&mut stage, &pair);
         for _ in 0..140 {
             joined.iter().for_each(|it| assert_eq!(stage.heartbeat(&caller(it)), GroupReply::Done));
@@ -288,7 +281,6 @@ fn a_leader_that_has_assigned_at_last_has_a_whole_timeout_again() {
 
 fn new_reign(stage: &mut Stage) {
     stage.fail_over();
-    stage.coordinator.set_version(ClusterVersion::FOURTH);
 }
 
 /// They send heartbeats, and do nothing else.
@@ -349,23 +341,11 @@ fn a_member_that_has_joined_at_last_has_a_whole_timeout_for_its_next_join() {
 }
 
 #[test]
-fn a_leaders_delay_is_not_logged_before_the_cluster_version_allows_it() {
-    let (mut stage, pair) = a_pair();
-    stage.coordinator.set_version(ClusterVersion::THIRD);
-    stage.is_slow = true;
-    let joined = rejoin(&mut stage, &pair);
-    dawdle(&mut stage, &joined.each_ref().map(caller), 280);
-    assert_eq!(stage.log, []);
-}
-
-#[test]
 fn a_rebalance_that_was_given_up_does_not_count_against_a_member_in_the_next() {
     let (mut stage, pair) = a_pair();
     let ask = |stage: &mut Stage| pair.each_ref().map(|it| stage.heartbeat(it));
-    stage.coordinator.set_version(ClusterVersion::FOURTH);
     for (seconds, is_wanted) in [(280, true), (60, false), (280, true)] {
         stage.fail_over();
-        stage.coordinator.set_version(ClusterVersion::FOURTH);
         if is_wanted {
             stage.send(GroupRequest::Join(newcomer()));
         }

@@ -181,7 +181,6 @@ fn heartbeats_between_creations_of_topics_keep_no_other_user_waiting() {
 #[test]
 fn members_that_leave_together_are_answered_during_another_users_flood() {
     let mut stage = with_a_heavy_group();
-    stage.coordinator.set_version(weir_types::ClusterVersion::THIRD);
     let [_, leavers @ ..] = stage.settle([(); 3].map(|()| newcomer()));
     stage.is_slow = true;
     let tickets = leavers.each_ref().map(|it| stage.send(leave(it)));
@@ -200,7 +199,6 @@ fn members_that_leave_together_are_answered_during_another_users_flood() {
 #[test]
 fn expulsions_from_a_heavy_group_keep_no_other_user_waiting() {
     let mut stage = Stage::new();
-    stage.coordinator.set_version(weir_types::ClusterVersion::THIRD);
     let protocols = vec![Protocol { name: "range".into(), metadata: vec![0; 3 << 20].into() }];
     let joins = vec![newcomer(); 50].into_iter().chain([Join { protocols, ..newcomer() }]);
     let tickets = Vec::from_iter(joins.map(|it| stage.send(GroupRequest::Join(it))));

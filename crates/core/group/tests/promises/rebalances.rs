@@ -136,8 +136,9 @@ fn an_emptied_group_is_saved_once_the_log_has_room() {
     let mut stage = Stage::new();
     let [a] = stage.settle([newcomer()]);
     stage.is_slow = true;
-    stage.ask(leave(&a));
-    stage.decide(false);
+    stage.send(leave(&a));
+    assert!(!stage.log.is_empty());
+    (0..stage.log.len()).for_each(|_| stage.decide(false));
     stage.is_slow = false;
     stage.wait(Duration::from_secs(1));
     stage.fail_over();

@@ -2,7 +2,7 @@
 
 use weir_group::GroupRefusal::*;
 use weir_group::*;
-use weir_types::{ClusterVersion, PartitionId};
+use weir_types::PartitionId;
 
 use crate::stage::*;
 
@@ -118,7 +118,6 @@ fn an_expelled_member_cannot_commit_as_an_outsider_while_its_session_would_have_
 /// aiokafka forgets its id when it is told that it is no member, and then commits its positions.
 fn commits_as_an_outsider_after(put_out: impl Fn(&mut Stage, &Caller, PartitionId)) {
     let mut stage = Stage::new();
-    stage.coordinator.set_version(ClusterVersion::FOURTH);
     let member = take(&mut stage, newcomer(), &["scans"]);
     let recreated = stage.topics.create("scans");
     put_out(&mut stage, &member, recreated);
@@ -147,7 +146,6 @@ fn nor_can_a_member_whose_session_ran_out() {
 #[test]
 fn members_are_told_that_they_are_expelled_once_the_next_coordinator_would_know_it() {
     let mut stage = Stage::new();
-    stage.coordinator.set_version(ClusterVersion::THIRD);
     let joins = [(); 3].map(|()| stage.send(GroupRequest::Join(newcomer())));
     stage.wait(LULL);
     let members = joins.map(|it| caller(&stage.joined(it)));
@@ -302,7 +300,6 @@ fn a_join_hides_no_topic_that_was_created_under_the_last_coordinator() {
 #[test]
 fn a_topic_that_is_created_during_an_assignment_is_noticed_by_the_next_coordinator() {
     let mut stage = Stage::new();
-    stage.coordinator.set_version(ClusterVersion::FOURTH);
     let member = assign_too_early(&mut stage, None);
     stage.fail_over();
     assert_eq!(stage.heartbeat(&member), refused(RebalanceInProgress), "nobody reads it");
@@ -313,12 +310,10 @@ fn no_later_coordinator_rebalances_for_that_topic_again() {
     let wanting =
         |member| Join { member, protocols: offering(&["range"], "returns"), ..newcomer() };
     let mut stage = Stage::new();
-    stage.coordinator.set_version(ClusterVersion::FOURTH);
     let member = assign_too_early(&mut stage, None);
     // One that dies before the rebalance has ended leaves it to the next.
     for _ in 0..2 {
         stage.fail_over();
-        stage.coordinator.set_version(ClusterVersion::FOURTH);
         assert_eq!(stage.heartbeat(&member), refused(RebalanceInProgress));
     }
     let member = take(&mut stage, wanting(Some(member.member)), &[]);

@@ -6,9 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_group::*;
 use weir_types::format::{decode, encode};
-use weir_types::{
-    CatalogVersion, ClusterVersion, Moment, Offset, PartitionId, Term, Ticket, TopicId,
-};
+use weir_types::{CatalogVersion, Moment, Offset, PartitionId, Term, Ticket, TopicId};
 
 pub const GROUP: &str = "billing";
 pub const SCANS: PartitionId = PartitionId::new(TopicId(1), 0);
@@ -176,7 +174,6 @@ impl Stage {
         self.term = self.term.next();
         let mut next = Coordinator::new(&self.groups, self.term, self.expiry, self.now);
         next.set_quota(u64::MAX);
-        next.set_version(ClusterVersion::THIRD);
         let tickets = std::mem::replace(&mut self.coordinator, next).unanswered();
         let refuse = |ticket| GroupEffect::Reply(ticket, refused(GroupRefusal::Unavailable));
         self.perform(tickets.into_iter().map(refuse).collect());

@@ -1,7 +1,7 @@
 //! A broker's standing is not settled for good: it goes on comparing its bucket with the others'.
 
 use weir_catalog::Catalog;
-use weir_types::{BootId, ClusterVersion, Moment};
+use weir_types::{BootId, Moment};
 
 use super::{BucketCheck, RETRY_WRONG_AFTER, Stage};
 use crate::interface::bucket_check::CheckJob;
@@ -44,10 +44,7 @@ impl BucketCheck {
         out: &mut Output,
     ) {
         // A trial ends with a deletion, which a cluster that is read-only must not make.
-        let may_try = out.version >= ClusterVersion::FOURTH
-            && catalog.is_writable()
-            && self.may_write(peer_table)
-            && self.is_in_reach(now);
+        let may_try = catalog.is_writable() && self.may_write(peer_table) && self.is_in_reach(now);
         let others = peer_table.brokers.iter().filter(|&(&id, _)| id != self.me);
         let others = others.filter_map(|(&id, it)| Some((id, it.bucket.trial?))).collect();
         self.trials.failed_upload = failed_upload;

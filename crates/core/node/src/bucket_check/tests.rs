@@ -12,7 +12,7 @@ const ME: BrokerId = BrokerId(0);
 
 /// A process that has just started, leads that catalog, and has written its marker.
 async fn survivor() -> (BucketCheck, Catalog, PeerTable) {
-    let (cluster, version) = (ClusterId(1), ClusterVersion::FIRST);
+    let (cluster, version) = (ClusterId(1), ClusterVersion::OLDEST);
     let mut lost =
         Catalog::found(Founding { cluster, brokers: 3, shards: 1, replicas: 3, version });
     for broker in (0..3).map(BrokerId) {

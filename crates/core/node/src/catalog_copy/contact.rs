@@ -21,8 +21,6 @@ use crate::{AccessRules, BrokerReport};
 const PATIENCE: Duration = Duration::from_secs(3);
 /// Once one broker has been heard, all that are up and in reach are within this.
 const HEARS_ALL_WITHIN: Duration = Duration::from_secs(1);
-/// Two broker heartbeats. A healthy copy is often behind for a few milliseconds.
-const LAG_IS_DOUBTED_AFTER: Duration = Duration::from_millis(400);
 /// Time for a proposal that the leader had left to be sent again, and applied.
 const ANSWERED_WITHIN: Duration = RESEND_AFTER.saturating_mul(2);
 
@@ -30,8 +28,6 @@ const ANSWERED_WITHIN: Duration = RESEND_AFTER.saturating_mul(2);
 pub(crate) struct Contact {
     /// A version that a peer had and this broker lacks, and when that was first seen.
     lacks: Option<(CatalogVersion, Moment)>,
-    /// That version, once it has been lacked for a while.
-    doubted: Option<CatalogVersion>,
     leaderless_since: Option<Moment>,
     /// A proposal is overdue, and no entry has been applied since.
     is_unanswered: bool,
@@ -50,22 +46,18 @@ impl Contact {
         let newest = peer_table.brokers.values().map(|broker| broker.catalog_version).max();
         let still_lacks = self.lacks.filter(|&(version, _)| own < version && newest > Some(own));
         self.lacks = still_lacks.or(newest.filter(|&newest| own < newest).map(|it| (it, now)));
-        let long_lacked = self.lacks.filter(|&(_, since)| now - since >= LAG_IS_DOUBTED_AFTER);
-        self.doubted = long_lacked.map(|(version, _)| version);
         let is_leaderless = peer_table.leader(LogId::Catalog).is_none();
         self.leaderless_since = is_leaderless.then(|| self.leaderless_since.unwrap_or(now));
         self.is_informed |=
             !is_leaderless || self.first_heard_at.is_some_and(|at| now - at >= HEARS_ALL_WITHIN);
     }
 
-    /// Before cluster version 4 a peer does not say which rules it has. A broker that starts then
-    /// takes all that the catalog's leader has for a change of rules.
-    pub fn hear(&mut self, now: Moment, peer: &BrokerReport, leads: bool) {
+    pub fn hear(&mut self, now: Moment, peer: &BrokerReport) {
         self.first_heard_at.get_or_insert(now);
         let heard = (peer.catalog_version, peer.access_version);
         let says_more = heard > self.newest
             || (heard == self.newest && peer.revocations.go_further_back_than(&self.revocations));
-        if says_more && (peer.access_version.is_some() || (leads && !self.is_informed)) {
+        if says_more && peer.access_version.is_some() {
             (self.newest, self.revocations) = (heard, peer.revocations.clone());
         }
     }
@@ -86,12 +78,6 @@ impl Contact {
             AccessRules::Unchecked
         } else if own.version() < version && rules != Some(own.access().version()) {
             AccessRules::ReplacedBy(version)
-        } else if let Some(lacked) = self.doubted
-            && rules.is_none()
-            && own.access().version() > 0
-        {
-            // Before cluster version 4, any entry that it lacks may be a revocation.
-            AccessRules::ReplacedBy(lacked)
         } else {
             AccessRules::Current
         }

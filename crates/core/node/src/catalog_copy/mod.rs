@@ -5,7 +5,6 @@
 mod borrowing;
 mod contact;
 pub(crate) mod decoding;
-mod guard;
 pub(crate) mod incarnations;
 pub(crate) mod producer_ids;
 pub(crate) mod proposals;
@@ -28,7 +27,6 @@ use weir_types::{
 use self::borrowing::Borrowing;
 use self::contact::Contact;
 use self::decoding::{Decoding, Ready};
-use self::guard::{Guard, Revocation};
 use self::proposals::{Proposals, Taken};
 use crate::archive_witness::ArchiveWitness;
 use crate::interface::job::BlockingJob;
@@ -98,13 +96,14 @@ pub fn first_changes(me: BrokerId, catalog: &Catalog) -> Vec<(LogId, Change)> {
     let membership = Membership { voters: [me].into(), ..Membership::default() };
     let checkpoint = Checkpoint { position, membership, state: catalog.encode() };
     let vote = Vote { term: position.term, voted_for: None };
-    let mut changes = vec![Change::Upgrade(catalog.cluster_version())];
-    if catalog.cluster_version() >= ClusterVersion::FOURTH {
-        let (lineage, fork) = (lineage_of(catalog), Fork::RuledOut);
-        let provenance = Provenance { lineage, fork, ..Provenance::default() };
-        changes.push(Change::Provenance(provenance));
-    }
-    changes.extend([Change::Reset(checkpoint), Change::Vote(vote), Change::Prove]);
+    let (lineage, fork) = (lineage_of(catalog), Fork::RuledOut);
+    let changes = [
+        Change::Upgrade(catalog.cluster_version()),
+        Change::Provenance(Provenance { lineage, fork, ..Provenance::default() }),
+        Change::Reset(checkpoint),
+        Change::Vote(vote),
+        Change::Prove,
+    ];
     changes.into_iter().map(|change| (LogId::Catalog, change)).collect()
 }
 
@@ -252,9 +251,8 @@ impl CatalogCopy {
         command: Command,
         ticket: Ticket,
     ) {
-        let (command, guard) = Guard::unwrap(command, &self.catalog);
         let deadline = until.unwrap_or(now + proposals::PATIENCE);
-        self.proposals.add(now, deadline, command, Purpose::Client(ticket), guard);
+        self.proposals.add(now, deadline, command, Purpose::Client(ticket));
     }
 
     /// Sends the proposals that are due. Returns whether this broker's own replica took any.
@@ -262,7 +260,6 @@ impl CatalogCopy {
         let Some(report) = peers.logs.get(&LogId::Catalog) else { return false };
         let Some(leader) = report.leader else { return false };
         let reported = Position { term: report.term, index: report.applied };
-        self.proposals.withdraw_the_revoked(now, &self.catalog);
         let due: Vec<_> = self.proposals.due(now, reported).collect();
         let taken_here = leader == self.me && !due.is_empty();
         for forwarded in due {
@@ -285,8 +282,8 @@ impl CatalogCopy {
 
     /// Proposes a command if we lead its term. If not, its origin will send it again.
     pub fn take(&mut self, forwarded: Forwarded) {
-        let is_new = !self.taken.may_contain(&forwarded) && !self.taken.has_revoked(&forwarded);
-        let Forwarded { term, id, absent_through, entry } = forwarded;
+        let is_new = !self.taken.may_contain(&forwarded);
+        let Forwarded { term, id, entry, .. } = forwarded;
         let leads = self.leading == Some(term) && self.replica.leading() == Some(term);
         if !(leads && is_new && self.replica.fullness() < TAKES_COMMANDS_BELOW) {
             return;
@@ -300,12 +297,10 @@ impl CatalogCopy {
                 let room = self.replica.quota_for_ranges() / UNARCHIVED_PARTS_FOR_USERS;
                 !self.catalog.outgrows(room as usize, &command)
             }
-            // Before cluster version 4, only this stands between a late command and the catalog.
-            bare => !self.taken.has_overtaken(absent_through, &self.catalog.assumes(bare)),
+            _ => true,
         };
         if is_welcome && let Ok(at) = self.replica.propose(entry) {
-            self.taken.insert(at.index, id, self.catalog.changes(&command));
-            self.taken.revocations.extend(Revocation::by(&command).map(|it| (at.index, it)));
+            self.taken.insert(at.index, id);
         }
     }
 

@@ -8,10 +8,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_catalog::{Catalog, Command, Subject};
+use weir_catalog::Command;
 use weir_types::{BootId, LogIndex, Moment, Position, format};
 
-use super::guard::{self, Guard, Revocation};
 use crate::Refusal;
 use crate::interface::message::Forwarded;
 use crate::interface::message::Proposal;
@@ -39,7 +38,6 @@ pub(crate) struct Proposals {
 struct Pending {
     id: ProposalId,
     entry: Bytes,
-    guard: Option<Box<Guard>>,
     purpose: Purpose,
     /// The term, and how far its log had got beforehand.
     offered_to: Option<Position>,
@@ -71,7 +69,7 @@ impl Proposals {
         // A seed is granted only once, so its claim must not be given up while it may yet succeed.
         let is_claim = matches!(purpose, Purpose::Seed(_));
         let deadline = if is_claim { Moment::NEVER } else { now + PATIENCE };
-        self.add(now, deadline, command, purpose, None);
+        self.add(now, deadline, command, purpose);
     }
 
     pub(super) fn add(
@@ -80,17 +78,14 @@ impl Proposals {
         deadline: Moment,
         command: Command,
         purpose: Purpose,
-        guard: Option<Guard>,
     ) {
         self.last_number += 1;
-        let number = guard.as_ref().map_or(self.last_number, |it| it.number(self.last_number));
-        let id = ProposalId { origin: self.boot_id, number };
+        let id = ProposalId { origin: self.boot_id, number: self.last_number };
         let entry = format::encode(&Proposal { id, command });
         let is_clients = matches!(purpose, Purpose::Client(_));
         let pending = Pending {
             id,
             entry,
-            guard: guard.map(Box::new),
             purpose,
             offered_to: None,
             send_at: now,
@@ -109,15 +104,6 @@ impl Proposals {
         }
     }
 
-    /// Call it before `due`, with the catalog as of the last entry that was `reached`.
-    pub fn withdraw_the_revoked(&mut self, now: Moment, catalog: &Catalog) {
-        for pending in self.pending.values_mut().filter(|pending| now >= pending.send_at) {
-            if pending.guard.as_ref().is_some_and(|guard| !guard.holds_in(catalog)) {
-                pending.deadline = now;
-            }
-        }
-    }
-
     /// Whether some proposal has now waited longer than a catalog that is well takes.
     pub fn take_overdue(&mut self, now: Moment) -> bool {
         let times = self.pending.values_mut().map(|pending| &mut pending.overdue_at);
@@ -130,10 +116,7 @@ impl Proposals {
         // News of a leader can be older than the log, and an idle log would never say so again.
         let is_over = leader.term < reached.term;
         self.pending.values_mut().filter_map(move |pending| {
-            // A leader knows only the revocations of its own term.
-            let is_guarded = pending.guard.is_some();
             if is_over
-                || (is_guarded && reached.term < leader.term)
                 || !(pending.send_at..pending.deadline).contains(&now)
                 || pending.is_lost_track_of
             {
@@ -147,17 +130,14 @@ impl Proposals {
             Some(Forwarded {
                 term: leader.term,
                 id: pending.id,
-                absent_through: match is_guarded {
-                    true => reached.index,
-                    false => offered.index.max(reached.index),
-                },
+                absent_through: offered.index.max(reached.index),
                 entry: pending.entry.clone(),
             })
         })
     }
 
     pub fn needs_a_detour(&self, now: Moment, id: ProposalId) -> bool {
-        self.pending.get(&guard::serial(id)).is_some_and(|pending| now >= pending.detour_at)
+        self.pending.get(&id.number).is_some_and(|pending| now >= pending.detour_at)
     }
 
     /// This entry was applied, so nothing more of any earlier term will be.
@@ -175,7 +155,7 @@ impl Proposals {
         if id.origin != self.boot_id {
             return None;
         }
-        self.pending.remove(&guard::serial(id)).map(|pending| pending.purpose)
+        self.pending.remove(&id.number).map(|pending| pending.purpose)
     }
 
     /// A checkpoint took the place of entries that may have held our proposals.
@@ -200,10 +180,6 @@ impl Proposals {
 pub(crate) struct Taken {
     ids: BTreeSet<ProposalId>,
     in_order: VecDeque<(LogIndex, ProposalId)>,
-    /// What those of them changed that change anything.
-    changes: VecDeque<(LogIndex, Vec<Subject>)>,
-    /// Whose rights those of them may take away.
-    pub(super) revocations: VecDeque<(LogIndex, Revocation)>,
     forgotten_through: LogIndex,
 }
 
@@ -216,30 +192,13 @@ impl Taken {
         forwarded.absent_through < self.forgotten_through || self.ids.contains(&forwarded.id)
     }
 
-    /// Whether a command that changes any of these was taken after this copy left its origin. If its
-    /// client still waits, the origin sends a newer copy.
-    pub fn has_overtaken(&self, absent_through: LogIndex, assumed: &[Subject]) -> bool {
-        let later = self.changes.iter().rev().take_while(|(at, _)| *at > absent_through);
-        !assumed.is_empty() && later.flat_map(|(_, changed)| changed).any(|it| assumed.contains(it))
-    }
-
-    /// Whether its user may have lost rights since its origin checked them.
-    pub fn has_revoked(&self, forwarded: &Forwarded) -> bool {
-        let later = self.revocations.iter().rev();
-        let mut later = later.take_while(|(at, _)| *at > forwarded.absent_through);
-        later.any(|(_, revocation)| revocation.bears_on(forwarded))
-    }
-
-    pub fn insert(&mut self, at: LogIndex, id: ProposalId, changes: Vec<Subject>) {
+    pub fn insert(&mut self, at: LogIndex, id: ProposalId) {
         self.ids.insert(id);
-        self.changes.extend((!changes.is_empty()).then_some((at, changes)));
         self.in_order.push_back((at, id));
         if self.in_order.len() > Self::REMEMBERED
             && let Some((at, oldest)) = self.in_order.pop_front()
         {
             self.ids.remove(&oldest);
-            self.changes.pop_front_if(|(changed_at, _)| *changed_at == at);
-            self.revocations.pop_front_if(|(revoked_at, _)| *revoked_at == at);
             self.forgotten_through = at;
         }
     }
@@ -289,25 +248,6 @@ mod tests {
     }
 
     #[test]
-    fn a_guarded_copy_says_how_far_its_user_was_checked_and_a_later_revocation_drops_it() {
-        let (mut proposals, mut taken) = (Proposals::new(BootId(1)), Taken::default());
-        let guard = guard::tests::of("van");
-        proposals.add(NOW, Moment::NEVER, Command::Resume, Purpose::Unwatched, Some(guard));
-        proposals.reached(at(1, 4));
-        assert_eq!(proposals.due(NOW, at(2, 9)).count(), 0, "it may lack a revocation of term 1");
-        proposals.reached(at(2, 6));
-        let copy = proposals.due(NOW, at(2, 9)).next().unwrap();
-        for (index, user, drops) in [(6, "van", false), (7, "lorry", false), (8, "van", true)] {
-            taken.revocations.push_back((LogIndex(index), guard::tests::revocation_of(user)));
-            assert_eq!(taken.has_revoked(&copy), drops);
-        }
-        taken.revocations = [(LogIndex(7), guard::tests::revocation_of("*"))].into();
-        let unguarded = proposing(2).due(NOW, at(2, 1)).next().unwrap();
-        assert!(taken.has_revoked(&copy) && !taken.has_revoked(&unguarded));
-        assert_eq!(proposals.applied(copy.id), Some(Purpose::Unwatched));
-    }
-
-    #[test]
     fn a_leader_forgets_old_boots_and_still_takes_no_command_twice() {
         let (mut taken, end) = (Taken::default(), 3 * Taken::REMEMBERED as u64);
         let mut unheard = proposing(end);
@@ -315,7 +255,7 @@ mod tests {
         for boot_id in 0..end {
             let forwarded = proposing(boot_id).due(NOW, at(1, boot_id)).next().unwrap();
             assert!(!taken.may_contain(&forwarded));
-            taken.insert(LogIndex(boot_id + 1), forwarded.id, Vec::new());
+            taken.insert(LogIndex(boot_id + 1), forwarded.id);
         }
         assert_eq!(taken.ids.len(), Taken::REMEMBERED);
 

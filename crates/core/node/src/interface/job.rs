@@ -17,7 +17,7 @@ use weir_shard::{
     CheckpointRebuild, Contents, LedgerCopy, ReadBack, Salvage, Salvaged, Slab, SlabOrder,
 };
 use weir_types::format::Undecodable;
-use weir_types::{BootId, BrokerId, ClusterVersion, LogId, LogIndex, Position, ShardId, Term};
+use weir_types::{BootId, BrokerId, LogId, LogIndex, Position, ShardId, Term};
 
 use crate::Proofs;
 pub use crate::interface::bucket_check::CheckJob;
@@ -101,7 +101,6 @@ pub enum BucketJob {
         since_cut: Option<Duration>,
         checkpoint: Bytes,
         pace: Option<Pace>,
-        version: ClusterVersion,
     },
     /// The pace of each upload of the shard is to end within this time. It has no result.
     HurryUploads(ShardId, Duration),
@@ -111,7 +110,6 @@ pub enum BucketJob {
         upload: Upload,
         runs: Vec<FinishedRun>,
         checkpoint: Bytes,
-        version: ClusterVersion,
     },
     ReviveCatalog {
         survivor: Box<Catalog>,
@@ -133,11 +131,6 @@ pub enum BucketJob {
         log: LogId,
         checkpoint: ObjectRef,
         source: Source,
-    },
-    /// For a survivor that has to seal something, and has no log that goes on from this checkpoint.
-    DownloadForSalvage {
-        log: LogId,
-        checkpoint: ObjectRef,
     },
     DownloadSeed {
         log: LogId,
@@ -178,7 +171,6 @@ pub enum ForGroups {
 
 pub enum ForRevival {
     Read(Box<Result<Salvaged, ReadBackError>>),
-    Downloaded(Result<Bytes, ReadFailure>),
     Uploaded(Box<Uploaded>),
     Catalog(Result<Box<Catalog>, ArchiveError>),
     Archived(Result<Box<Catalog>, ArchiveError>),

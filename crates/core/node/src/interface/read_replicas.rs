@@ -3,7 +3,7 @@
 //! The leader that sends a reader away and the follower that receives it go by the same rule, so a
 //! reader is passed back and forth only while their views differ.
 
-use weir_types::{BrokerId, ClusterVersion, ShardId};
+use weir_types::{BrokerId, ShardId};
 
 use crate::{BucketStanding, View};
 
@@ -27,8 +27,7 @@ impl View {
         // Its catalog would lack new topics and sealed ranges, unless nobody has any newer.
         let is_left_out =
             !report.reaches_catalog && self.brokers.values().any(|other| other.reaches_catalog);
-        self.catalog.cluster_version() >= ClusterVersion::SECOND
-            && report.ready
+        report.ready
             && !self.health.limps(broker)
             && report.bucket.standing != BucketStanding::Wrong
             && !is_left_out

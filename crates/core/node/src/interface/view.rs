@@ -177,7 +177,7 @@ pub struct LogReport {
     pub fullness: f32,
     /// `None` for the catalog, and until a new leader has measured it.
     pub traffic: Option<Traffic>,
-    /// `None` for the catalog, and before cluster version 4.
+    /// `None` for the catalog.
     pub groups: Option<GroupRoom>,
     /// Likewise. It is what `fullness` is a share of, so a short disk lowers it.
     pub quota: Option<u64>,
@@ -199,7 +199,7 @@ pub struct BrokerReport {
     /// The logs that would miss another voter, because this broker's replica has not caught up.
     pub catching_up: Vec<LogId>,
     pub catalog_version: CatalogVersion,
-    /// Of the users and ACLs in that. `None` before cluster version 4.
+    /// Of the users and ACLs in that. `None` from a broker of the previous release that has heard of no cluster.
     pub access_version: Option<u64>,
     pub revocations: Revocations,
     /// Its copy of the catalog keeps up, and its proposals are answered.
@@ -211,7 +211,7 @@ pub struct BrokerReport {
     /// The logs that it is reviving, each with what holds that up, if anything does.
     pub reviving: BTreeMap<LogId, Option<String>>,
     pub suspects: Suspects,
-    /// The brokers whose heartbeats it hears. Empty before cluster version 4.
+    /// The brokers whose heartbeats it hears.
     pub hears: BTreeSet<BrokerId>,
     /// Those of them that hear its own, but for any to which its link seems to lose large packets.
     pub reaches: BTreeSet<BrokerId>,
@@ -352,10 +352,8 @@ impl View {
     }
 
     /// Another broker has rules that this one lacks, and they may leave the user with fewer rights.
-    /// Before cluster version 4 nobody says whose.
     pub fn may_be_revoked(&self, user: &str) -> bool {
-        !self.catalog.checks_requests()
-            || self.own.revocations.may_touch(user, self.catalog.version())
+        self.own.revocations.may_touch(user, self.catalog.version())
     }
 
     /// It has gone for seconds without users or ACLs that others have, though the catalog is up. Then

@@ -1,13 +1,12 @@
 //! What a node does unasked: it registers, follows the catalog's placement, plans and transfers
 //! leadership.
 
-use std::borrow::Cow;
 use std::time::Duration;
 
 use weir_catalog::{Command, MAX_UNANSWERED};
 use weir_log::Change;
 use weir_raft::TransferReason;
-use weir_types::{BrokerId, ClusterVersion, Incarnation, LogId, Moment};
+use weir_types::{BrokerId, Incarnation, LogId, Moment};
 
 use super::Node;
 use crate::BucketStanding;
@@ -64,14 +63,11 @@ impl Node {
     }
 
     fn register(&mut self, now: Moment) {
-        let (me, mut info) = (self.config.me, Cow::Borrowed(&self.config.info));
-        if self.out.version < ClusterVersion::THIRD && !info.listeners.is_empty() {
-            info.to_mut().listeners.clear();
-        }
-        let is_known = self.copy.catalog.brokers().get(&me) == Some(&info) || self.is_retired();
+        let (me, info) = (self.config.me, &self.config.info);
+        let is_known = self.copy.catalog.brokers().get(&me) == Some(info) || self.is_retired();
         if !is_known && now >= self.register_at {
             self.register_at = now + REGISTER_EVERY;
-            let register = Command::Register { broker: me, info: info.into_owned() };
+            let register = Command::Register { broker: me, info: info.clone() };
             self.copy.proposals.propose(now, register, Purpose::Unwatched);
         }
     }

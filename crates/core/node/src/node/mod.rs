@@ -313,8 +313,7 @@ impl Node {
                 }
                 self.hear_of_incarnation(now, &heartbeat);
                 self.doubt_a_superseded_leader(&mut heartbeat);
-                let leads = heartbeat.leading.contains_key(&LogId::Catalog);
-                self.copy.contact.hear(now, &heartbeat.broker, leads);
+                self.copy.contact.hear(now, &heartbeat.broker);
                 let lacked_topics = self.lacks_our_topics(from);
                 self.clocks.hear(now, from, heartbeat.clock);
                 self.peer_table.hear(now, from, *heartbeat);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use weir_log::Standing;
-use weir_types::{BrokerId, ClusterVersion, LogId, Moment};
+use weir_types::{BrokerId, LogId, Moment};
 
 use super::Node;
 use crate::interface::message::Body;
@@ -61,7 +61,7 @@ impl Node {
     }
 
     fn can_compare_clocks(&self) -> bool {
-        self.out.version >= ClusterVersion::FOURTH && self.copy.catalog.brokers().len() > 1
+        self.copy.catalog.brokers().len() > 1
     }
 
     pub(super) fn note_break(&mut self, now: Moment, peer: BrokerId) {
@@ -84,18 +84,14 @@ impl Node {
 
     fn announce(&mut self, now: Moment) {
         let ready = self.serves_clients() && self.stopping != Stopping::Now;
-        let (hears, mut reaches) = match self.out.version >= ClusterVersion::FOURTH {
-            true => self.peer_table.links().of_this_broker(self.config.me),
-            false => Default::default(),
-        };
+        let (hears, mut reaches) = self.peer_table.links().of_this_broker(self.config.me);
         reaches.retain(|&it| !self.peer_table.breaks.is_lossy(now, it));
         let mut heartbeat = BrokerHeartbeat {
             broker: BrokerReport {
                 ready,
                 catching_up: self.catching_up(now),
                 catalog_version: self.copy.catalog.version(),
-                access_version: (self.out.version >= ClusterVersion::FOURTH)
-                    .then(|| self.copy.catalog.access().version()),
+                access_version: Some(self.copy.catalog.access().version()),
                 revocations: self.copy.catalog.revocations().clone(),
                 reaches_catalog: self.copy.contact.is_good(now),
                 bucket: self.bucket_check.report(now, &self.peer_table),
@@ -109,16 +105,10 @@ impl Node {
             incarnation: self.copy.durable_incarnation(),
             leading: self.reports(now),
             awaited: self.awaited(),
-            open_incarnations: match self.out.version >= ClusterVersion::FOURTH {
-                true => self.copy.catalog.open_incarnations(),
-                false => BTreeMap::new(),
-            },
+            open_incarnations: self.copy.catalog.open_incarnations(),
             grown_in: self.copy.catalog.grown_in(),
-            clock: self.clocks.own().filter(|_| self.out.version >= ClusterVersion::FOURTH),
-            heard_leaders: match self.out.version >= ClusterVersion::FOURTH {
-                true => self.peer_table.leaders_other_than(self.config.me),
-                false => BTreeMap::new(),
-            },
+            clock: self.clocks.own(),
+            heard_leaders: self.peer_table.leaders_other_than(self.config.me),
         };
         if self.is_forked() {
             // Nobody is to follow it, or to revive anything from it.
@@ -148,11 +138,6 @@ impl Node {
     fn reports(&self, now: Moment) -> BTreeMap<LogId, LogReport> {
         let shards = self.shard_replicas().filter_map(|it| Some((it.log, it.report.clone()?)));
         let mut reports = BTreeMap::from_iter(shards);
-        if self.out.version < ClusterVersion::FOURTH {
-            for report in reports.values_mut() {
-                (report.groups, report.quota, report.sealed) = (None, None, None);
-            }
-        }
         // A superseded catalog takes no command, so it is treated as one that has no leader.
         if let Some(term) = self.copy.leading.filter(|_| !self.copy.catalog.is_superseded()) {
             let report = LogReport::of(now, self.config.me, term, &self.copy.replica);
@@ -171,11 +156,7 @@ impl Node {
             catalog.remains.standing = Standing::Incomplete;
         }
         let shards = self.shard_replicas().map(|it| (it.log, it.holding.clone()));
-        let mut holdings = BTreeMap::from_iter(shards.chain([(LogId::Catalog, catalog)]));
-        if self.out.version < ClusterVersion::FOURTH {
-            holdings.values_mut().for_each(|it| it.former_voters.clear());
-        }
-        holdings
+        BTreeMap::from_iter(shards.chain([(LogId::Catalog, catalog)]))
     }
 
     fn revivals(&self) -> BTreeMap<LogId, Option<String>> {

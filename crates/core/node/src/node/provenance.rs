@@ -1,11 +1,11 @@
-//! What the node has its disk remember of itself, from cluster version 4 on.
+//! What the node has its disk remember of itself.
 //!
 //! Invariant (P9): a disk that has logs names their cluster, whatever becomes of its catalog.
 
 use std::collections::BTreeMap;
 
 use weir_log::{Change, Fork, OwnDisk, Provenance, Recovered, Standing};
-use weir_types::{ClusterVersion, LogId, Term};
+use weir_types::{LogId, Term};
 
 use super::Node;
 use crate::Holding;
@@ -37,8 +37,7 @@ impl Node {
     pub(super) fn store_provenance(&mut self) {
         self.provenance.lineage = lineage_of(&self.copy.catalog).or(self.provenance.lineage);
         self.note_damaged_survivors();
-        if self.provenance != self.stored_provenance.0 && self.out.version >= ClusterVersion::FOURTH
-        {
+        if self.provenance != self.stored_provenance.0 && self.has_heard_of_a_cluster() {
             // No crash may leave the catalog's new checkpoint, or its `Prove`, without it.
             let flush = self.out.write_first(LogId::Catalog, Change::Provenance(self.provenance));
             self.stored_provenance = (self.provenance, flush);
@@ -47,7 +46,7 @@ impl Node {
 
     pub(super) fn damage_heard(&self) -> DamageHeard {
         match self.provenance.knows_of_a_damaged_survivor {
-            _ if self.out.version < ClusterVersion::FOURTH => DamageHeard::Unknown,
+            _ if !self.has_heard_of_a_cluster() => DamageHeard::Unknown,
             false => DamageHeard::NoneBy(self.config.me),
             true if self.out.is_flushed(self.stored_provenance.1) => DamageHeard::Some,
             true => DamageHeard::BeingStored,

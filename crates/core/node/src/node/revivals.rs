@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use weir_catalog::{Claim, Command};
 use weir_log::Change;
-use weir_types::{CatalogVersion, ClusterVersion, Incarnation, LogId, Moment};
+use weir_types::{CatalogVersion, Incarnation, LogId, Moment};
 
 use super::Node;
 use crate::catalog_copy::incarnations;
@@ -67,8 +67,7 @@ impl Node {
                 .revivals
                 .closure
                 .is_none_or(|(_, it)| self.out.is_flushed(it)),
-            are_closures_unread: self.copy.is_replaying()
-                && self.out.version >= ClusterVersion::FOURTH,
+            are_closures_unread: self.copy.is_replaying(),
         }
     }
 

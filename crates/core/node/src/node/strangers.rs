@@ -16,7 +16,7 @@ use std::cmp::Ordering;
 use weir_catalog::Command;
 use weir_log::{Fork, Standing};
 use weir_raft::{Remains, Replica};
-use weir_types::{BrokerId, CatalogVersion, ClusterVersion, Incarnation, LogId, Moment, Term};
+use weir_types::{BrokerId, CatalogVersion, Incarnation, LogId, Moment, Term};
 
 use super::Node;
 use crate::interface::message::BrokerHeartbeat;
@@ -55,9 +55,7 @@ impl Node {
         let founders = catalog.founding().brokers;
         let can_run = self.copy.replica.has_rejoined() && founders > 0;
         let begins = can_run && std::mem::take(&mut self.may_begin_a_fork);
-        // The disk's version counts, since the copy may not have applied the upgrade yet.
-        let may_be_last_survivor =
-            catalog.incarnation() > Incarnation(0) && self.out.version >= ClusterVersion::FOURTH;
+        let may_be_last_survivor = catalog.incarnation() > Incarnation(0);
         self.provenance.fork = match self.provenance.fork {
             Fork::Found => Fork::Found,
             _ if !self.is_sole_voter() => Fork::RuledOut,

@@ -26,6 +26,10 @@ impl Node {
             || self.copy.catalog.brokers().contains_key(&from)
     }
 
+    pub(super) fn has_heard_of_a_cluster(&self) -> bool {
+        self.out.version != ClusterVersion::NONE
+    }
+
     /// Returns whether this build can take part in a cluster of that version.
     pub(super) fn hear_of_version(&mut self, version: ClusterVersion) -> bool {
         if version > self.config.info.knows {

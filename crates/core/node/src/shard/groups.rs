@@ -1,9 +1,9 @@
 //! A group's request on its way to its coordinator. A commit first learns where its partitions end.
 
 use weir_catalog::Catalog;
-use weir_group::{GroupCall, GroupRefusal, GroupReply, GroupRequest};
+use weir_group::{GroupCall, GroupReply, GroupRequest};
 use weir_shard::Shard;
-use weir_types::{ClusterVersion, LogId, Moment, Ticket};
+use weir_types::{LogId, Moment, Ticket};
 
 use super::ShardMachine;
 use super::commits::Waiting;
@@ -27,12 +27,6 @@ impl ShardMachine {
                 {
                     self.coordinate(now, ticket, GroupRequest::Commit(commit).into());
                 }
-            }
-            (GroupRequest::ConsumerHeartbeat(_), Some(_))
-                if self.around.out.version < ClusterVersion::THIRD =>
-            {
-                let refused = GroupReply::Refused(GroupRefusal::NeedsUpgrade);
-                self.around.out.reply(ticket, Reply::Group(Ok(refused)));
             }
             (request, _) => self.coordinate(now, ticket, GroupCall { user, request }),
         }

@@ -10,13 +10,10 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
-use weir_catalog::{Arrival, Command, FinalSeals, Move, Outcome, Rejection, UnarchivedTopics};
-use weir_index::{Attempt, BucketError, FinishedRun, HistoryRejection, ReadFailure, Seal, Upload};
-use weir_shard::{RangeEnd, Salvaged, Shard};
-use weir_types::{
-    CatalogVersion, ClusterVersion, Incarnation, LogId, LogIndex, Moment, Position, ShardId,
-};
+use weir_catalog::{Command, FinalSeals, Outcome, Rejection, UnarchivedTopics};
+use weir_index::{Attempt, BucketError, FinishedRun, HistoryRejection, Seal, Upload};
+use weir_shard::{RangeEnd, Salvaged};
+use weir_types::{CatalogVersion, Incarnation, LogId, LogIndex, Moment, Position, ShardId};
 
 use super::placement::is_replaced;
 use super::revival_pause::RevivalPause;
@@ -59,8 +56,6 @@ struct ShardRevival {
     /// Where the recorded history ended at its last proposal.
     recorded: LogIndex,
     seals: FinalSeals,
-    /// The catalog will drop their producers, so the last seal must have them (P3).
-    arrivals: Vec<Arrival>,
     /// As of the last assignment that has been read.
     unarchived: UnarchivedTopics,
     adopted: CatalogVersion,
@@ -74,8 +69,6 @@ struct ShardRevival {
 enum Step {
     #[default]
     Begin,
-    /// The checkpoint at this index.
-    Downloading(LogIndex),
     Read(Rest),
     Reading(Rest),
     Upload(Rest, Salvaged),
@@ -116,7 +109,6 @@ impl Revivals {
         let revival = self.by_log.get_mut(&log).expect("a revival outlives its jobs");
         match done {
             ForRevival::Read(range) => revival.read(now, *range),
-            ForRevival::Downloaded(state) => revival.downloaded(now, state),
             ForRevival::Uploaded(uploaded) => revival.uploaded(now, *uploaded),
             ForRevival::Catalog(_) | ForRevival::Archived(_) => {
                 unreachable!("that job is the node's")
@@ -150,7 +142,7 @@ impl Revivals {
 impl ShardRevival {
     /// A job is running, whose result must not be taken for a later revival's.
     pub fn is_busy(&self) -> bool {
-        matches!(self.step, Step::Downloading(_) | Step::Reading(_) | Step::Uploading(..))
+        matches!(self.step, Step::Reading(_) | Step::Uploading(..))
     }
 
     /// `name` is one that this broker has never used, nor any other.
@@ -164,13 +156,8 @@ impl ShardRevival {
         // The log itself may have changed too, under a leader that came and went, or by a repair.
         let log_end = replica.and_then(|replica| replica.raft.remains().last);
         let has_changed = log_end != self.log_end && !matches!(self.step, Step::Begin);
-        // The catalog would reject the `Revive` until then.
-        let Some(arrivals) = turn.catalog.arrivals_at_risk(id) else {
-            self.failure = Some(Rejection::NotArchivedYet.to_string());
-            return;
-        };
-        if (is_outdated || has_changed || arrivals != self.arrivals) && !self.is_busy() {
-            *self = Self { known: recorded, arrivals, ..Self::default() };
+        if (is_outdated || has_changed) && !self.is_busy() {
+            *self = Self { known: recorded, ..Self::default() };
         }
         if let Step::Record(_, seal) = &self.step
             && recorded >= seal.range.to
@@ -190,10 +177,7 @@ impl ShardRevival {
         }
         self.recorded = recorded;
         if let Some(lost) = turn.catalog.lost_change(&self.unarchived, self.adopted) {
-            if !turn.awaits_lost_upgrade() {
-                self.propose(turn, log, lost);
-            }
-            return;
+            return self.propose(turn, log, lost);
         }
         self.step = match std::mem::take(&mut self.step) {
             // The entries after the damage can be kept, once that has been downloaded.
@@ -209,13 +193,14 @@ impl ShardRevival {
                 self.log_end = log_end;
                 let rest = replica.and_then(|replica| rest_of(turn, replica));
                 self.known = rest.as_ref().map_or(recorded, |rest| rest.committed.max(recorded));
-                rest.map_or_else(|| self.after_the_log(turn, log, None), Step::Read)
+                rest.map_or(Step::Revive, Step::Read)
             }
             // A log that lacks the last recorded entry is behind it, or was replaced from there on.
-            Step::Read(rest) if rest.from >= rest.last || recorded > rest.committed => {
-                self.after_the_log(turn, log, Some(rest))
+            Step::Read(rest) if rest.from >= rest.last || recorded > rest.committed => Step::Revive,
+            Step::Read(rest) => {
+                turn.out.start(BlockingJob::Salvage { log, range: rest.next_range(incarnation) });
+                Step::Reading(rest)
             }
-            Step::Read(rest) => self.begin_reading(turn, log, rest),
             Step::Upload(rest, range) if range.to.index <= recorded.max(rest.from) => {
                 let is_of_another_log = range.to.index == recorded
                     && recorded > rest.from
@@ -246,8 +231,8 @@ impl ShardRevival {
                     (upload, range.contents.runs(|topic| turn.catalog.retention_class(topic)))
                 };
                 let (upload, runs) = self.unfinished.get_or_insert_with(begin).clone();
-                let (checkpoint, version) = (range.after.clone(), turn.out.version);
-                turn.out.transfer(BucketJob::UploadSalvaged { upload, runs, checkpoint, version });
+                let checkpoint = range.after.clone();
+                turn.out.transfer(BucketJob::UploadSalvaged { upload, runs, checkpoint });
                 Step::Uploading(rest, range)
             }
             Step::Record(rest, seal) if recorded >= seal.range.to => Step::Read(rest),
@@ -259,44 +244,8 @@ impl ShardRevival {
                 self.revive(turn, id, incarnation);
                 Step::Revive
             }
-            busy @ (Step::Downloading(_) | Step::Reading(_) | Step::Uploading(..)) => busy,
+            busy @ (Step::Reading(_) | Step::Uploading(..)) => busy,
         };
-    }
-
-    fn begin_reading(&self, turn: &mut Turn, log: LogId, rest: Rest) -> Step {
-        let LogId::Shard(_, incarnation) = log else { unreachable!("it is a shard's") };
-        let range = rest.next_range(incarnation, &self.arrivals);
-        turn.out.start(BlockingJob::Salvage { log, range });
-        Step::Reading(rest)
-    }
-
-    /// The arrivals go with the uncertain range. If the log had none, they get an empty one.
-    fn after_the_log(&self, turn: &mut Turn, log: LogId, rest: Option<Rest>) -> Step {
-        if self.arrivals.is_empty() || self.seals.uncertain.is_some() {
-            return Step::Revive;
-        }
-        let LogId::Shard(id, _) = log else { unreachable!("it is a shard's") };
-        let end = self.seals.committed.as_ref().map_or(self.recorded, |seal| seal.range.to);
-        let rest = rest.filter(|it| it.from == end && !it.has_diverged);
-        let before = match (rest, turn.catalog.history().checkpoint(id)) {
-            (Some(rest), _) => rest.before,
-            (None, None) => Shard::first_checkpoint(),
-            (None, Some(checkpoint)) => {
-                turn.out.transfer(BucketJob::DownloadForSalvage { log, checkpoint });
-                return Step::Downloading(end);
-            }
-        };
-        self.begin_reading(turn, log, Rest::nothing_after(end, before))
-    }
-
-    fn downloaded(&mut self, now: Moment, state: Result<Bytes, ReadFailure>) {
-        let Step::Downloading(at) = std::mem::take(&mut self.step) else {
-            unreachable!("a revival outlives its jobs")
-        };
-        match state {
-            Ok(state) => self.step = Step::Read(Rest::nothing_after(at, state)),
-            Err(failure) => self.fail(now, &failure),
-        }
     }
 
     pub fn read(&mut self, now: Moment, range: Result<Salvaged, ReadBackError>) {
@@ -344,22 +293,9 @@ impl ShardRevival {
 
     fn revive(&mut self, turn: &mut Turn, shard: ShardId, incarnation: Incarnation) {
         let log = LogId::Shard(shard, incarnation);
-        if self.seals.closed_at.is_none()
-            && turn.catalog.cluster_version() >= ClusterVersion::FOURTH
-        {
+        if self.seals.closed_at.is_none() {
             let by = turn.config.me;
             return self.propose(turn, log, Command::CloseShard { shard, incarnation, by });
-        }
-        // Before version 4, a `Revive` that such a hand-over overtook would drop its producers (P3).
-        if turn.catalog.cluster_version() < ClusterVersion::FOURTH {
-            let is_coming = |it: &Move| it.to == shard && it.producers.is_none();
-            let coming = turn.catalog.moves().iter().filter(|(_, it)| is_coming(it));
-            let cancel =
-                |(&partition, it): (_, &Move)| Command::CancelMove { partition, id: it.id };
-            let cancellations = Vec::from_iter(coming.map(cancel));
-            if !cancellations.is_empty() {
-                return cancellations.into_iter().for_each(|it| self.propose(turn, log, it));
-            }
         }
         let brokers = turn.catalog.brokers().keys().copied();
         let is_fit = |&it: &_| turn.view.is_ready(it) && !turn.catalog.is_draining(it);

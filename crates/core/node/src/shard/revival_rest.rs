@@ -1,7 +1,6 @@
 //! The part of a survivor's log that its revival has yet to seal, and how much of that is committed.
 
 use bytes::Bytes;
-use weir_catalog::Arrival;
 use weir_shard::{Certainty, RangeEnd, Salvage, Salvaged};
 use weir_types::{Incarnation, LogIndex};
 
@@ -19,17 +18,13 @@ pub(super) struct Rest {
 }
 
 impl Rest {
-    pub fn nothing_after(at: LogIndex, checkpoint: Bytes) -> Self {
-        Self { from: at, before: checkpoint, committed: at, last: at, has_diverged: false }
-    }
-
-    pub fn next_range(&self, incarnation: Incarnation, arrivals: &[Arrival]) -> Salvage {
+    pub fn next_range(&self, incarnation: Incarnation) -> Salvage {
         let uncertain = Certainty::Uncertain(incarnation.next().first_term());
-        let (through, certainty, arrivals) = match self.from < self.committed {
-            true => (self.committed, Certainty::Committed, Vec::new()),
-            false => (self.last, uncertain, arrivals.to_vec()),
+        let (through, certainty) = match self.from < self.committed {
+            true => (self.committed, Certainty::Committed),
+            false => (self.last, uncertain),
         };
-        Salvage { from: self.from, before: self.before.clone(), through, certainty, arrivals }
+        Salvage { from: self.from, before: self.before.clone(), through, certainty }
     }
 
     pub fn after(self, range: &Salvaged) -> Self {

@@ -211,10 +211,8 @@ impl Seeds {
         let vote = Vote { term: position.term, voted_for: None };
         turn.out.write(log, Change::Reset(checkpoint.clone()));
         turn.out.write(log, Change::Vote(vote));
-        let seeded_by = (turn.out.version >= ClusterVersion::FOURTH).then_some(turn.config.boot_id);
-        if let Some(boot_id) = seeded_by {
-            turn.out.write(log, Change::SeededBy(boot_id));
-        }
+        let seeded_by = Some(turn.config.boot_id);
+        turn.out.write(log, Change::SeededBy(turn.config.boot_id));
         let flush = turn.out.write(log, Change::Prove);
         let seed = Recovered {
             cluster_version: ClusterVersion::NONE,

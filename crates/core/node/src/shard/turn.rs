@@ -1,7 +1,7 @@
 //! What the parts of a shard are given for one turn. All of it is the shard's own, or never changes.
 
 use weir_catalog::Catalog;
-use weir_types::{ClusterVersion, Moment};
+use weir_types::Moment;
 
 use crate::output::Output;
 use crate::quotas::Grant;
@@ -17,13 +17,4 @@ pub(crate) struct Turn<'a> {
     /// The last that the node made.
     pub grant: &'a Grant,
     pub out: &'a mut Output,
-}
-
-impl Turn<'_> {
-    /// A revived catalog has lost the upgrade that changed a new partition's leader epochs. One that
-    /// was given back before that is repeated would get lower ones than it has had.
-    pub fn awaits_lost_upgrade(&self) -> bool {
-        self.catalog.cluster_version() < ClusterVersion::THIRD
-            && self.out.version >= ClusterVersion::THIRD
-    }
 }

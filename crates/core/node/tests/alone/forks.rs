@@ -113,16 +113,8 @@ async fn nor_does_one_that_differs_only_before_the_last_range() {
 
 #[tokio::test(start_paused = true)]
 async fn nor_does_one_that_forked_just_after_its_cluster_was_upgraded() {
-    let mut base = founded_at(ClusterVersion::THIRD).await;
-    base.ask(Request::Catalog(Command::Upgrade { to: ClusterVersion::FOURTH })).await;
-    let broker = meet(base, &["span"], &["scan"], as_it_is).await;
-    assert_it_keeps_its_log_and_takes_no_record(broker).await;
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "it takes the history for its own")] // A known issue.
-async fn nor_does_one_that_was_cut_like_a_fork_before_cluster_version_4() {
-    let base = founded_at(ClusterVersion::THIRD).await;
+    let mut base = founded_at(ClusterVersion::OLDEST).await;
+    base.ask(Request::Catalog(Command::Upgrade { to: ClusterVersion::NEWEST })).await;
     let broker = meet(base, &["span"], &["scan"], as_it_is).await;
     assert_it_keeps_its_log_and_takes_no_record(broker).await;
 }

@@ -11,7 +11,6 @@ mod placement;
 mod producers;
 mod reading;
 mod restores;
-mod revocations;
 mod room;
 mod stale_catalog;
 mod survivor;

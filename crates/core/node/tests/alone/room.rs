@@ -14,8 +14,7 @@ use crate::broker::*;
 
 const WIDE: TopicId = TopicId(1);
 
-/// Before cluster version 4 every assignment is whole, and later only a leader's first.
-const VERSIONS: [ClusterVersion; 2] = [ClusterVersion::THIRD, ClusterVersion::NEWEST];
+const VERSIONS: [ClusterVersion; 2] = [ClusterVersion::OLDEST, ClusterVersion::NEWEST];
 
 /// The bucket is down, and a whole assignment takes between 5% and 6% of the shard's quota.
 async fn with_large_assignments_and_no_bucket(version: ClusterVersion) -> Broker {
@@ -51,17 +50,6 @@ async fn assert_that_it_drains(mut broker: Broker) {
 
 #[tokio::test(start_paused = true)]
 async fn topics_that_are_created_while_the_bucket_is_down_do_not_fill_the_log_for_good() {
-    let mut broker = with_large_assignments_and_no_bucket(ClusterVersion::THIRD).await;
-    for topic in 0..20 {
-        broker.create(&format!("more-{topic}"), 1).await;
-    }
-    let newest = [PartitionId::new(WIDE + 20, 0)];
-    assert!(!broker.commit(&newest, 0).await, "it would be ahead of its topic's assignment");
-    assert_that_it_drains(broker).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn nor_do_they_where_assignments_are_amended() {
     let mut broker = Broker::found().await;
     broker.create("wide", 10_000).await;
     broker.held_uploads = Some(VecDeque::new());

@@ -8,7 +8,7 @@ use weir_wal::MemoryDisk;
 
 use crate::broker::*;
 
-const OLD: ClusterVersion = ClusterVersion::NONE;
+const OLD: ClusterVersion = ClusterVersion::OLDEST;
 const NEW: ClusterVersion = ClusterVersion::NEWEST;
 
 fn disk_with(changes: impl IntoIterator<Item = (LogId, Change)>) -> MemoryDisk {

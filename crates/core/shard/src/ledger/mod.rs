@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use weir_catalog::{Arrival, PlacementEpoch, ShardAssignment, UnarchivedTopics};
+use weir_catalog::{PlacementEpoch, ShardAssignment, UnarchivedTopics};
 use weir_group::Groups;
 use weir_types::{
     CatalogVersion, Fingerprint, Header, LogDigest, LogIndex, Offset, PartitionId, Sequence,
@@ -258,15 +258,6 @@ impl Ledger {
             }
         }
         self.count_producers();
-    }
-
-    /// Takes a partition in ahead of the assignment that would bring it, unless that has come.
-    pub fn take_in(&mut self, Arrival { partition, role }: &Arrival) {
-        if self.placement_epoch(partition.id) != Some(partition.placement_epoch) {
-            self.partitions
-                .insert(partition.id, Partition::new(partition, Some(role), self.uptime));
-            self.count_producers();
-        }
     }
 
     /// Forgets the groups' offsets in the topics that have been deleted.

@@ -29,8 +29,7 @@ impl Greeting {
             // An earlier build writes no field that this one lacks. Such a field is a damaged checksum.
             None => Some(bytes).filter(|_| 1 + encode(&unchecked).len() == bytes.len()),
         };
-        let greeting = decode_versioned(Medium::Peers, fields.ok_or(Undecodable::Malformed)?)?;
-        Ok(Self { has_checksum: unchecked.0.checksum.is_some(), ..greeting })
+        decode_versioned(Medium::Peers, fields.ok_or(Undecodable::Malformed)?)
     }
 }
 
@@ -64,7 +63,7 @@ impl Format for Greeting {
     type Proto = proto::Greeting;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { lineage, broker, process, others, incumbents, build, has_checksum: _ } = self;
+        let Self { lineage, broker, process, others, incumbents, build, knows } = self;
         proto::Greeting {
             lineage: lineage.map(lineage_to_proto),
             broker: broker.to_proto(),
@@ -73,6 +72,7 @@ impl Format for Greeting {
             heard_processes: incumbents.to_proto(),
             build: build.clone(),
             checksum: None,
+            max_cluster_version: knows.to_proto(),
         }
     }
 
@@ -84,7 +84,7 @@ impl Format for Greeting {
             others: live(proto.peer_addresses)?,
             incumbents: live(proto.heard_processes)?,
             build: proto.build,
-            has_checksum: false,
+            knows: live(proto.max_cluster_version)?,
         })
     }
 }
@@ -145,7 +145,7 @@ mod tests {
             others: [(BrokerId(0), "a:9093".into()), (BrokerId(5), "c:9093".into())].into(),
             incumbents: [(BrokerId(5), process(6))].into(),
             build: Some("0.1.0 (0123abcd)".into()),
-            has_checksum: true,
+            knows: Some(ClusterVersion(9)),
         };
         let bytes = greeting.encode();
         for stored in check_sample_bytes("broker/greeting", &bytes) {
@@ -166,7 +166,7 @@ mod tests {
             others: [(BrokerId(0), "a:9093".into())].into(),
             incumbents: [].into(),
             build: Some("0.1.0 (0123abcd)".into()),
-            has_checksum: true,
+            knows: Some(ClusterVersion(9)),
         };
         let bytes = greeting.encode();
         for (one, other) in (0..8 * bytes.len()).flat_map(|a| (0..=a).map(move |b| (a, b))) {

@@ -1,8 +1,8 @@
 //! Messages on a peer socket: a length, a checksum and the bytes.
 //!
 //! TCP's own checksum lets about one corrupt packet in 65,000 through, and a follower would store
-//! what it was sent. A checksum is read only after the bytes that the length asks for, so since cluster
-//! version 4 an empty frame announces each length.
+//! what it was sent. A checksum is read only after the bytes that the length asks for, so
+//! an empty frame announces each length.
 //!
 //! Invariant: waiting for a length that was not announced earns no receipts. So a damaged one costs its
 //! connection, and does not swallow the next 512 MiB.
@@ -21,13 +21,13 @@ const HEADER: usize = 8;
 const LARGEST: usize = 512 << 20;
 const READ_SIZES: std::ops::RangeInclusive<usize> = (4 << 10)..=(1 << 20);
 
-/// What comes before a message since cluster version 4.
+/// What comes before a message.
 pub(super) fn header(parts: &[Bytes]) -> Bytes {
     let bare = bare_header(parts);
     [&[0; 4], &bare[..4], &bare].concat().into()
 }
 
-/// Without the announcement, which an earlier build would take for damage.
+/// Without the announcement, as the previous release sends it until it has heard of a cluster.
 pub(super) fn bare_header(parts: &[Bytes]) -> Bytes {
     let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
     parts.iter().for_each(|part| digest.update(part));
@@ -35,15 +35,15 @@ pub(super) fn bare_header(parts: &[Bytes]) -> Bytes {
     [size.to_le_bytes(), (digest.finalize() as u32).to_le_bytes()].concat().into()
 }
 
-pub(super) struct FrameReader<F> {
+pub(super) struct FrameReader {
     buffer: BytesMut,
     last_size: usize,
-    receipts: Receipts<F>,
+    receipts: Receipts,
 }
 
-impl<F: Fn() -> bool> FrameReader<F> {
-    pub fn new(receipts: Receipts<F>) -> Self {
-        Self { buffer: BytesMut::new(), last_size: 0, receipts }
+impl FrameReader {
+    pub fn new() -> Self {
+        Self { buffer: BytesMut::new(), last_size: 0, receipts: Receipts::new() }
     }
 
     pub async fn next(
@@ -131,11 +131,11 @@ mod tests {
                         writer.write_all(&next).await.unwrap();
                     }
                 };
-                let mut frames = FrameReader::new(Receipts::new(|| true));
+                let mut frames = FrameReader::new();
                 let outcome = async {
                     tokio::select! {
                         _ = write => {}
-                        _ = watch(reader, || true, || ()) => {}
+                        _ = watch(reader,  || ()) => {}
                         read = frames.next(&mut receiver) => {
                             assert!(read.ok().is_none_or(|frame| frame == body[0]));
                         }

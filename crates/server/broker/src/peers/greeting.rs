@@ -10,7 +10,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 use weir_log::Lineage;
-use weir_types::BrokerId;
+use weir_types::{BrokerId, ClusterVersion};
 
 use super::Socket;
 use super::duplicates::Process;
@@ -35,10 +35,10 @@ pub(super) struct Greeting {
     pub others: BTreeMap<BrokerId, String>,
     /// The process that it hears under each other id. From these both ends can tell a duplicate.
     pub incumbents: BTreeMap<BrokerId, Process>,
-    /// `None` from an earlier build, of which only the catalog says which it is.
+    /// `None` from the earliest builds.
     pub build: Option<String>,
-    /// Exactly the builds that write one can read the announcement of a `frame`'s length.
-    pub has_checksum: bool,
+    /// The newest cluster version of its build. `None` from the previous release, and before that.
+    pub knows: Option<ClusterVersion>,
 }
 
 pub(super) async fn connect(address: &str) -> io::Result<TcpStream> {
@@ -136,7 +136,7 @@ mod tests {
             others: BTreeMap::new(),
             incumbents: BTreeMap::new(),
             build: None,
-            has_checksum: true,
+            knows: None,
         };
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let stream = connect(&listener.local_addr().unwrap().to_string()).await.unwrap();

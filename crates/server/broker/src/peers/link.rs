@@ -18,7 +18,6 @@ use weir_types::BrokerId;
 
 use super::{Peers, Socket, frame, receipts};
 use crate::mailbox::Mailbox;
-use crate::node_handle::NodeHandle;
 
 const QUEUE_BYTES: usize = 128 << 20;
 const REDIAL_AFTER: Duration = Duration::from_millis(250);
@@ -83,8 +82,7 @@ impl Link {
                 && answered == to
             {
                 peers.shared.node.tell(Event::PeerUp(to));
-                let is_new = peers.shared.known.borrow()[&to].reads_announcements;
-                let traffic = self.clone().carry(stream, peers.shared.node.clone(), is_new);
+                let traffic = self.clone().carry(stream);
                 let why = peers.carry(to, traffic).await;
                 tracing::debug!(peer = %to, ?lane, "lost a connection: {why}");
                 peers.shared.node.tell(Event::PeerClosed(to));
@@ -98,39 +96,27 @@ impl Link {
     }
 
     /// Writes the queue to `stream` until that breaks, and returns why it did.
-    async fn carry(self: Arc<Self>, stream: Socket, node: NodeHandle, is_new: bool) -> io::Error {
+    async fn carry(self: Arc<Self>, stream: Socket) -> io::Error {
         let (reader, writer) = tokio::io::split(stream);
         // The peer writes only receipts here, so a read waits until the socket ends. That is how a
         // follower learns within a millisecond that its leader's process has died.
         let ping = || self.queue.post([Vec::new()]);
-        let reading = receipts::watch(reader, || receipts::are_on(&node), ping);
-        // An earlier build must be able to read us, or neither end learns that they cannot run together.
-        let header = |message: &[Bytes]| {
-            if is_new && receipts::are_on(&node) {
-                frame::header(message)
-            } else {
-                frame::bare_header(message)
-            }
-        };
+        let reading = receipts::watch(reader, ping);
         tokio::select! {
             biased;
-            Err(error) = self.write_queue(writer, header) => error,
+            Err(error) = self.write_queue(writer) => error,
             error = reading => error,
         }
     }
 
-    async fn write_queue(
-        &self,
-        mut writer: impl AsyncWrite + Unpin,
-        header: impl Fn(&[Bytes]) -> Bytes,
-    ) -> io::Result<()> {
+    async fn write_queue(&self, mut writer: impl AsyncWrite + Unpin) -> io::Result<()> {
         let (mut messages, mut parts) = (Vec::new(), VecDeque::new());
         loop {
             self.queue.arrival().await;
             self.queue.take(&mut messages);
             let _taken = Taken { link: self, bytes: messages.iter().map(|it| size(it)).sum() };
             for message in messages.drain(..) {
-                parts.push_back(header(&message));
+                parts.push_back(frame::header(&message));
                 parts.extend(message.into_iter().filter(|part| !part.is_empty()));
             }
             while !parts.is_empty() {

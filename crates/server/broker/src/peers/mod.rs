@@ -11,7 +11,6 @@
 
 mod addresses;
 mod duplicates;
-mod early_builds;
 mod encryption;
 mod format;
 mod frame;
@@ -20,6 +19,7 @@ mod lineage;
 mod link;
 mod receipts;
 mod trust;
+mod version_4;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -47,7 +47,6 @@ use self::duplicates::{Process, Refusals};
 use self::frame::FrameReader;
 use self::greeting::Greeting;
 use self::lineage::Referee;
-use self::receipts::Receipts;
 use self::trust::Side;
 use crate::node_handle::NodeHandle;
 use crate::shard_threads::ShardThreads;
@@ -66,9 +65,6 @@ pub(crate) struct Peers {
 struct Shared {
     address: String,
     build: String,
-    /// The peers that were let in, each with the build that its greeting named.
-    builds: RefCell<BTreeMap<BrokerId, Option<String>>>,
-    has_served: Cell<bool>,
     boot_id: BootId,
     /// A broker with an empty disk takes that of the first peer that the referee allows.
     lineage: Cell<Option<Lineage>>,
@@ -90,8 +86,6 @@ struct Peer {
     addresses: Addresses,
     /// Each connection that the peer has dialled holds a clone.
     callers: Rc<()>,
-    /// As its last greeting showed.
-    reads_announcements: bool,
     /// The process that was last let in under its id, and since when.
     process: watch::Sender<Option<(Process, Instant)>>,
 }
@@ -119,8 +113,6 @@ impl Peers {
         let shared = Shared {
             address,
             build,
-            builds: RefCell::default(),
-            has_served: Cell::default(),
             boot_id,
             lineage: Cell::default(),
             referee: Referee::new(bucket),
@@ -141,7 +133,6 @@ impl Peers {
         loop {
             let view = views.borrow_and_update().clone();
             peers.learn(&view);
-            peers.drop_early_builds(&view);
             views.changed().await.expect("the node outlives the other threads");
         }
     }
@@ -202,7 +193,7 @@ impl Peers {
             others,
             incumbents: self.incumbents(),
             build: Some(self.shared.build.clone()),
-            has_checksum: true,
+            knows: Some(weir_types::ClusterVersion::NEWEST),
         };
         let theirs = greeting::exchange(stream, side, &ours).await?;
         if ours.process.boot_id == theirs.process.boot_id {
@@ -210,12 +201,10 @@ impl Peers {
             return Err(io::Error::other("this broker has dialled itself, by another name"));
         }
         self.admit(&theirs).await?;
+        self.refuse_unreleased_build(&theirs)?;
         self.refuse_duplicates(&ours, &theirs)?;
-        self.refuse_early_build(&theirs)?;
 
         self.meet(theirs.broker, &theirs.process.address, Source::Itself);
-        let note = |peer: &mut Peer| peer.reads_announcements = theirs.has_checksum;
-        self.shared.known.borrow_mut().entry(theirs.broker).and_modify(note);
         self.make_incumbent(theirs.broker, theirs.process);
         for (broker, address) in &theirs.others {
             self.meet(*broker, address, Source::Broker(theirs.broker));
@@ -313,7 +302,7 @@ impl Peers {
 }
 
 async fn receive(from: BrokerId, mut stream: Socket, node: NodeHandle) -> io::Result<Infallible> {
-    let mut frames = FrameReader::new(Receipts::new(|| receipts::are_on(&node)));
+    let mut frames = FrameReader::new();
     loop {
         let message = PeerMessage::decode(frames.next(&mut stream).await?);
         let message = message.inspect_err(|why| tracing::warn!(%from, "a message is {why}"));

@@ -2,8 +2,6 @@
 //!
 //! TCP shows that only as far as the next proxy, which may acknowledge what it cannot deliver. So the
 //! dialler writes an empty frame every second, and the receiver writes a byte back while it reads any.
-//! An earlier build would take either for an error, so each end begins once it knows of cluster version 4.
-//! Every message carries that, so the other end knows it a moment later.
 //!
 //! Invariant: bytes earn a receipt, and not whole frames, so a link that is merely slow is never given up.
 //! That takes a length which can be trusted (`frame`).
@@ -13,57 +11,42 @@ use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
-use weir_types::ClusterVersion;
-
-use crate::node_handle::NodeHandle;
 
 const PING_EVERY: Duration = Duration::from_secs(1);
 /// Counted in pings, and not by the clock, so that a pause of this process is not held against its peers.
 const MOST_UNANSWERED: u32 = 10;
 
-pub(super) fn are_on(node: &NodeHandle) -> bool {
-    node.view().version_heard_of() >= ClusterVersion::FOURTH
-}
-
 /// The receiver's side.
-pub(super) struct Receipts<F> {
-    are_on: F,
+pub(super) struct Receipts {
     due: Instant,
 }
 
-impl<F: Fn() -> bool> Receipts<F> {
-    pub fn new(are_on: F) -> Self {
-        Self { are_on, due: Instant::now() }
+impl Receipts {
+    pub fn new() -> Self {
+        Self { due: Instant::now() }
     }
 
     pub async fn note_bytes(&mut self, stream: &mut (impl AsyncWrite + Unpin)) {
         let now = Instant::now();
         if now >= self.due {
             self.due = now + PING_EVERY / 2;
-            if (self.are_on)() {
-                // What a dialler wrote before it closed is still to be read. The read will find the end.
-                let _ = stream.write_u8(0).await.and(stream.flush().await);
-            }
+            // What a dialler wrote before it closed is still to be read. The read will find the end.
+            let _ = stream.write_u8(0).await.and(stream.flush().await);
         }
     }
 }
 
 /// The dialler's side. It ends with the socket, or when the receipts have stopped.
-pub(super) async fn watch(
-    mut reader: impl AsyncRead + Unpin,
-    are_on: impl Fn() -> bool,
-    ping: impl Fn(),
-) -> io::Error {
+pub(super) async fn watch(mut reader: impl AsyncRead + Unpin, ping: impl Fn()) -> io::Error {
     let mut unanswered = 0;
     while unanswered <= MOST_UNANSWERED {
         match timeout(PING_EVERY, reader.read_u8()).await {
             Ok(Ok(_)) => unanswered = 0,
             Ok(Err(error)) => return error,
-            Err(_) if are_on() => {
+            Err(_) => {
                 unanswered += 1;
                 ping();
             }
-            Err(_) => {}
         }
     }
     io::Error::new(io::ErrorKind::TimedOut, "nothing that was sent has arrived for seconds")
@@ -90,28 +73,11 @@ mod tests {
             }
             began.elapsed()
         };
-        let given_up = async { (watch(reader, || true, || ()).await.kind(), began.elapsed()) };
-        let mut frames = FrameReader::new(Receipts::new(|| true));
+        let given_up = async { (watch(reader, || ()).await.kind(), began.elapsed()) };
+        let mut frames = FrameReader::new();
         let (crawled, (why, after), read) =
             tokio::join!(crawl, given_up, frames.next(&mut receiver));
         assert_eq!((read.unwrap(), why), (body, io::ErrorKind::TimedOut));
         assert_eq!(after - crawled, PING_EVERY * (MOST_UNANSWERED + 1));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_connection_carries_only_messages_until_the_version_rises_and_is_watched_from_then_on()
-     {
-        let (dialler, _receiver) = tokio::io::duplex(1024);
-        let rises_at = Instant::now() + 100 * PING_EVERY + PING_EVERY / 2;
-        let are_on = || Instant::now() >= rises_at;
-        let (mut written, mut receipts) = (Vec::new(), Receipts::new(are_on));
-        receipts.note_bytes(&mut written).await;
-        assert!(written.is_empty());
-
-        let why = watch(dialler, are_on, || assert!(are_on())).await;
-        assert_eq!(why.kind(), io::ErrorKind::TimedOut);
-        assert!(rises_at.elapsed() > PING_EVERY * MOST_UNANSWERED);
-        receipts.note_bytes(&mut written).await;
-        assert_eq!(written.len(), 1);
     }
 }

@@ -9,7 +9,6 @@ use weir_access::{AccessChange, Locks, Relock};
 use weir_catalog::Command;
 use weir_kafka::Security;
 use weir_node::{Event, Reply, Request};
-use weir_types::ClusterVersion;
 
 use crate::node_handle::NodeHandle;
 
@@ -35,21 +34,20 @@ pub(crate) async fn keep_passwords_open(
     let mut has_swapped = false;
     loop {
         let (catalog, security) = (node.view().catalog.clone(), security.clone());
-        let (version, may_relock) =
-            (catalog.access().version(), catalog.cluster_version() >= ClusterVersion::THIRD);
+        let version = catalog.access().version();
         let check = move || security.gate.check_locks(catalog.access(), rand::random);
         let locks = spawn_blocking(check).await.expect("a panic ends the process");
         // It is not ready before this, so that it is not restarted without the old secret too soon.
-        if !has_swapped && may_relock && !locks.swaps.is_empty() {
+        if !has_swapped && !locks.swaps.is_empty() {
             has_swapped = relock(&node, &locks.swaps).await;
             sleep(every).await;
             continue;
         }
         has_swapped = true;
-        raise_alarms(&node, &locks, may_relock);
+        raise_alarms(&node, &locks);
 
         let is_done = locks.relocks.is_empty();
-        if is_done || !may_relock || !relock(&node, &locks.relocks).await {
+        if is_done || !relock(&node, &locks.relocks).await {
             sleep(every).await;
         }
         if is_done {
@@ -71,18 +69,19 @@ async fn relock(node: &NodeHandle, relocks: &[Relock]) -> bool {
 }
 
 /// Only what ends by itself is raised as [`RELOCKING`], since readiness waits for that.
-fn raise_alarms(node: &NodeHandle, &Locks { only_old, unknown, .. }: &Locks, may_relock: bool) {
-    let only_old = |advice| {
-        let trouble = format!("{only_old} passwords open only with the old secret");
-        (only_old > 0).then(|| format!("{trouble}; keep auth.old_secret_file {advice}"))
-    };
+fn raise_alarms(node: &NodeHandle, &Locks { only_old, unknown, .. }: &Locks) {
+    let only_old = (only_old > 0).then(|| {
+        format!(
+            "{only_old} passwords open only with the old secret; keep auth.old_secret_file until \
+             this ends"
+        )
+    });
     let unknown = (unknown > 0).then(|| {
         format!(
             "{unknown} passwords are locked under a secret that it lacks, so those users cannot \
              log in there; restart it with that secret as auth.old_secret_file, or set them again"
         )
     });
-    let too_early = only_old("and run `weir upgrade finish`").filter(|_| !may_relock);
-    node.tell(Event::Alarm("secret", too_early.or(unknown)));
-    node.tell(Event::Alarm(RELOCKING, only_old("until this ends").filter(|_| may_relock)));
+    node.tell(Event::Alarm("secret", unknown));
+    node.tell(Event::Alarm(RELOCKING, only_old));
 }

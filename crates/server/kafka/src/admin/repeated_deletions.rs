@@ -47,7 +47,7 @@ pub fn once<B: Backend>(
 ) -> Option<Deletion> {
     let repeats =
         matches!(call.client.software.get(), Software::Java | Software::FranzGo | Software::Sarama);
-    (repeats && call.view().catalog.checks_requests()).then(|| {
+    repeats.then(|| {
         let (user, at) = (call.client.login(), call.wire.backend.wall());
         of(Deleter { user, client_id: &call.frame.client_id(), at }).with_ids(java_ids(call))
     })

@@ -41,9 +41,6 @@ pub(super) async fn submit<B: Backend>(
         Ok((command, not_after(seen)))
     };
     let (mut command, mut seen) = decide(on_arrival)?;
-    if !call.may_begin_a_change() {
-        return Err(waited_too_long());
-    }
     let is_deletion =
         matches!(command, Command::DeleteTopic { .. } | Command::DeleteTopicOnce { .. });
     let mut trouble = "the catalog's brokers have no majority; see `weir status`".to_owned();
@@ -98,11 +95,6 @@ fn is_judged_as_it_came<B: Backend>(call: &Call<'_, B>, command: &Command) -> bo
 
 fn behind() -> Failure {
     Failure::new(codes::CATALOG_DOWN, "this broker is behind the catalog")
-}
-
-fn waited_too_long() -> Failure {
-    let message = "the request has waited so long that it may no longer be wanted; ask again";
-    Failure::new(codes::CATALOG_DOWN, message)
 }
 
 /// Every broker's node reads it, even to reject it. New starts are as many as the partitions.

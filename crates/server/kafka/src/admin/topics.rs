@@ -130,8 +130,7 @@ fn judge<B: Backend>(call: &Call<B>, topic: &CreatableTopic) -> Result<NewTopic,
     }
     // A lower factor costs no copy. But it must read back, or Terraform recreates the topic.
     // So must that of a small cluster, once the cluster has grown.
-    let is_lower = (1..weir_catalog::REPLICAS as i16).contains(&asked)
-        && catalog.cluster_version() >= ClusterVersion::SECOND;
+    let is_lower = (1..weir_catalog::REPLICAS as i16).contains(&asked);
     settings.extend(is_lower.then(|| (REPLICATION_FACTOR.to_owned(), asked.to_string())));
     let given = settings.iter().map(|(name, value)| (&**name, &**value));
     let parsed = TopicSettings::parse(given, ClusterVersion::NEWEST);
@@ -242,11 +241,7 @@ fn deletion<B: Backend>(
             let unknown = || Failure::new(Code::UnknownTopicId, "no topic has this id");
             let topic = topic_by_uuid(&view, id).ok_or_else(|| unknown().unless_in_doubt(&view))?;
             // By name, a broker that has missed the topic's deletion finds that out.
-            let command = match view.catalog.checks_requests() {
-                true => Command::DeleteTopic { name: topic.name.clone() },
-                false => Command::DeleteTopicById(topic.id),
-            };
-            (topic.name.clone(), command)
+            (topic.name.clone(), Command::DeleteTopic { name: topic.name.clone() })
         }
     };
     // The message leaves out the name, which whoever gave an id may not be allowed to learn.

@@ -15,7 +15,6 @@ use kafka_protocol::messages::{
 use tokio::time::Instant;
 use weir_access::{AccessChange, Mechanism, Operation, User, Verifier};
 use weir_catalog::Command;
-use weir_types::ClusterVersion;
 
 use super::submit::submit;
 use super::{Failure, LONGEST_WAIT, code_and_message, each, secured};
@@ -58,10 +57,6 @@ fn change<B: Backend>(
     alterations: &[Alteration],
 ) -> Result<Command, Failure> {
     let gate = &secured(call, Operation::Alter)?.gate;
-    if gate.is_changing_secret() && call.view().catalog.cluster_version() < ClusterVersion::THIRD {
-        let advice = "a broker with auth.old_secret_file needs `weir upgrade finish` first";
-        return Err(Failure::new(Code::UnsupportedVersion, advice));
-    }
     let mut credentials = BTreeMap::new();
     for (number, new) in alterations {
         let unknown = || Failure::new(Code::UnsupportedSaslMechanism, "use SCRAM-SHA-256 or -512");

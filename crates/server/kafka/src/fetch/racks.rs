@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until};
 use weir_node::{Lookup, View};
-use weir_types::{BrokerId, ClusterVersion, PartitionId, ShardId};
+use weir_types::{BrokerId, PartitionId, ShardId};
 
 use super::Part;
 use crate::Backend;
@@ -104,7 +104,7 @@ pub(super) async fn send_back<B: Backend>(call: &Call<'_, B>, parts: &mut [Part]
         let current =
             locate_at(&view, part.topic.find(&view), part.wanted.index, part.wanted.epoch);
         let Some(shard) = current.ok().and_then(|it| view.catalog.shard_of(it)) else { continue };
-        if view.catalog.cluster_version() >= ClusterVersion::SECOND && !leads(call, &view, shard) {
+        if !leads(call, &view, shard) {
             let leader = view.leader(shard).map(|leader| leader.broker);
             is_a_guess |= leader.is_none();
             part.preferred = leader.or_else(|| next_replica(&view, shard, call.wire.config.me));

@@ -87,11 +87,6 @@ async fn delete<B: Backend>(
     request: GroupRequest,
     once: Option<Deletion>,
 ) -> Result<GroupReply, Code> {
-    if call.needs_access_barrier() {
-        let _turn = call.wire.config.fairness.commands.turn(&call.client.user()).await;
-        call.pass_access_barrier().await.map_err(|_| Code::CoordinatorNotAvailable)?;
-        authorize(call, &request)?;
-    }
     // No catalog judges it again, so it must not be allowed by rules that are known to be old.
     let has_old_rules = call.view().access_rules() != weir_node::AccessRules::Current;
     if !call.is_prompt() || (has_old_rules && call.client.pass.is_some()) {

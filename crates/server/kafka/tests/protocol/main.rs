@@ -2,7 +2,6 @@
 //!
 //! Time is paused, so a test that would hang instead jumps to its timeout and fails.
 
-mod access_barrier;
 mod admin;
 mod admission;
 mod awaited_coordinators;

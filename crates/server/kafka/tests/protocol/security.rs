@@ -47,13 +47,6 @@ fn unauthenticated(fake: &Fake, has_tls: bool) -> Client {
     )
 }
 
-pub async fn logged_in_with(fake: &Fake, user: &str, config: WireConfig) -> Client {
-    let security = Some(Arc::new(Security::new(gate(), Handle::current())));
-    let wire = Wire::new(fake.clone(), WireConfig { security, ..config });
-    let listener = Listener { has_tls: true, ..Listener::default() };
-    log_in(Client::through(listener, &wire), fake, user).await
-}
-
 fn plain() -> SaslHandshakeRequest {
     SaslHandshakeRequest::default().with_mechanism("PLAIN".into())
 }

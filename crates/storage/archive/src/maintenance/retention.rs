@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use weir_bucket::{Front, Keep, Uncached, find_front};
 use weir_catalog::{Catalog, Command, Retention};
 use weir_index::ReadFailure;
-use weir_types::{ClusterVersion, Offset, PartitionId, Timestamp};
+use weir_types::{Offset, PartitionId, Timestamp};
 
 use super::{Maintenance, Trouble};
 
@@ -206,25 +206,8 @@ impl Trimmer<'_> {
             if starts.is_empty() {
                 return;
             }
-            if catalog.cluster_version() >= ClusterVersion::FOURTH {
-                self.maintenance.broker.propose(Command::Expire(starts)).await;
-            } else {
-                self.raise_if_still_due(starts).await;
-            }
+            self.maintenance.broker.propose(Command::Expire(starts)).await;
         }
-    }
-
-    /// An older catalog checks no retention, and this broker's copy may be stale. Once a command
-    /// that changes nothing is answered, the copy has every setting that was made before the looks.
-    async fn raise_if_still_due(&self, mut starts: Vec<(PartitionId, Offset, Retention)>) {
-        let broker = self.maintenance.broker;
-        if broker.propose(Command::RaiseStart(Vec::new())).await.is_none() {
-            return;
-        }
-        let catalog = broker.catalog();
-        starts.retain(|&(partition, _, assumed)| catalog.retention(partition) == Some(assumed));
-        let starts = starts.into_iter().map(|(partition, start, _)| (partition, start));
-        broker.propose(Command::RaiseStart(starts.collect())).await;
     }
 }
 

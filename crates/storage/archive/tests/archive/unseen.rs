@@ -232,7 +232,7 @@ async fn moved_between_revivals(
 
 #[tokio::test(start_paused = true)]
 async fn no_offset_is_used_again_if_a_partition_moved_between_shards_revived_after_a_restore() {
-    for version in [ClusterVersion::THIRD, ClusterVersion::FOURTH] {
+    for version in [ClusterVersion::NEWEST, ClusterVersion::FOURTH] {
         let ([old, new], scans) = moved_between_revivals(version, 2).await;
         let (used, next) = (old.now().history().sealed_end(scans), floor(&new, 0));
         assert!(next >= used, "{next} is below {used}");
@@ -241,7 +241,7 @@ async fn no_offset_is_used_again_if_a_partition_moved_between_shards_revived_aft
 
 #[tokio::test(start_paused = true)]
 async fn the_epoch_rises_if_a_partition_moved_between_shards_revived_after_a_restore() {
-    for version in [ClusterVersion::FOURTH, ClusterVersion::THIRD] {
+    for version in [ClusterVersion::FOURTH, ClusterVersion::NEWEST] {
         for shards in 2..=8 {
             let ([old, new], scans) = moved_between_revivals(version, shards).await;
             assert!(new.first_epoch(scans) > old.first_epoch(scans), "{version}, {shards} shards");
@@ -251,7 +251,7 @@ async fn the_epoch_rises_if_a_partition_moved_between_shards_revived_after_a_res
 
 #[tokio::test(start_paused = true)]
 async fn the_epoch_rises_if_a_partition_moved_through_nine_revived_shards() {
-    let ([old, new], scans) = moved_between_revivals(ClusterVersion::THIRD, 9).await;
+    let ([old, new], scans) = moved_between_revivals(ClusterVersion::NEWEST, 9).await;
     assert!(new.first_epoch(scans) > old.first_epoch(scans), "it did not rise");
 }
 
@@ -335,32 +335,4 @@ async fn a_copy_that_is_older_than_a_restore_from_another_copy_uses_no_offset_ag
 async fn the_hole_after_a_restore_from_a_copy_is_as_wide_as_after_any_disaster() {
     let new = resumed(restored(&sealed(2).await.0).await).await;
     assert!(floor(&new, 0) <= Offset(2) + UNSEALED_OFFSET_LIMIT, "it is wider");
-}
-
-async fn sealed_at_version_3() -> Cluster {
-    let founding = Founding { version: ClusterVersion::THIRD, ..founding(1, 3, 1) };
-    let old = Cluster::start(MemoryBucket::new(1), Catalog::found(founding), 1);
-    old.topic("scans", 1, &[("retention.ms", "-1")]);
-    old.seal(SHARD, 2).await;
-    archive(&old).await;
-    old
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_copy_of_version_3_that_is_older_than_a_revival_uses_no_offset_again() {
-    let old = sealed_at_version_3().await;
-    let put_back = copy(&old);
-    let (incarnation, among, salvage) =
-        (old.now().shards()[&SHARD].incarnation, [].into(), Box::default());
-    apply_and_archive(&old, Command::Revive { shard: SHARD, incarnation, among, salvage }).await;
-    put_back(&old);
-    let new = resumed(restored(&old).await).await;
-    assert!(floor(&new, 0) > floor(&old, 0), "offsets are given out twice");
-}
-
-/// The operator reads what an old cluster has not sealed from that offset on.
-#[tokio::test(start_paused = true)]
-async fn the_latest_offset_says_where_the_records_end_until_a_copy_of_version_3_is_resumed() {
-    let new = restored(&sealed_at_version_3().await).await;
-    assert_eq!(floor(&new, 0), Offset(0));
 }

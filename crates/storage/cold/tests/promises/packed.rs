@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use weir_bucket::MemoryBucket;
-use weir_types::{ClusterVersion, Offset, PartitionId};
+use weir_types::{Offset, PartitionId};
 
 use crate::sealed::{Sealed, partition, time_of};
 use crate::stage::{MIB, SCANS, Stage, check, memory};
@@ -17,7 +17,7 @@ async fn upgraded(sizes: &[(PartitionId, u64)], memory_bytes: usize) -> Stage {
     let mut sealed = Sealed::new(Arc::new(bucket.clone()), 3);
     for _ in 0..6 {
         sealed.seal(sizes, 0).await;
-        sealed.version = ClusterVersion::SECOND;
+        sealed.packs = true;
     }
     Stage::over(bucket, sealed, memory(memory_bytes))
 }

@@ -14,15 +14,15 @@ const BATCHES_A_CHUNK: usize = 768;
 
 pub struct Sealed {
     pub history: Arc<History>,
-    /// The next range is written as a cluster of this version would write it.
-    pub version: ClusterVersion,
+    /// Whether the next range's extents are packed, as they are since cluster version 2.
+    pub packs: bool,
     bucket: Arc<dyn Bucket>,
     fanout: usize,
 }
 
 impl Sealed {
     pub fn new(bucket: Arc<dyn Bucket>, fanout: usize) -> Self {
-        Self { history: Arc::default(), version: ClusterVersion::FIRST, bucket, fanout }
+        Self { history: Arc::default(), packs: false, bucket, fanout }
     }
 
     /// Seals one range with about so many bytes of each partition, after a hole of `skip` offsets.
@@ -49,7 +49,10 @@ impl Sealed {
             &*self.bucket,
             range,
             attempt,
-            Layout::new(Vec::from_iter(runs), None).packed(self.version),
+            match Layout::new(Vec::from_iter(runs), None) {
+                layout if self.packs => layout.packed(),
+                layout => layout,
+            },
             Bytes::new(),
         )
         .await;

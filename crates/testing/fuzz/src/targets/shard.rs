@@ -31,7 +31,7 @@ pub fn start(_: u64) -> Box<dyn Target> {
                 queue.push(now, PartitionId::default(), batch(Compression::None, first), ());
             queued.expect("the queue is empty");
         }
-        let format = EntryFormat { may_compress: true, ..EntryFormat::PLAIN };
+        let format = EntryFormat { may_compress: true };
         let packed = queue.pack(now, 0.0, 1 << 30, format, |_| Some(1 << 30));
         packed.expect("an empty log has room").data.to_vec()
     };

@@ -9,7 +9,6 @@ use weir_group::{
     Assignor, Caller, ConsumerHeartbeat, GroupGeneration, GroupRefusal, GroupReply, GroupRequest,
     KnownTopics, MemberEpoch, PartitionSet, Pattern, TopicsSeen,
 };
-use weir_types::ClusterVersion;
 
 use super::admin::is_kept;
 use super::member::{commit_at, coordinator, fetch_offsets, send};
@@ -55,8 +54,7 @@ pub async fn run(world: Rc<World>, number: usize) {
 
 /// Once the others have stopped, a newcomer comes to own every partition.
 pub async fn check_that_it_assigns(world: &Rc<World>) {
-    let version = world.cluster().catalog().map(|catalog| catalog.cluster_version());
-    if world.plan.consumer_group_members == 0 || version < Some(ClusterVersion::THIRD) {
+    if world.plan.consumer_group_members == 0 {
         return;
     }
     let newcomer = || Member { has_pattern: true, ..Member::new(world, None) };

@@ -11,7 +11,7 @@ use weir_catalog::{Catalog, Command as CatalogCommand, PartitionAssignment, Shar
 use weir_log::footprint;
 use weir_raft::Replica;
 use weir_shard::{Room, Shard, ShardCommand};
-use weir_types::{CatalogVersion, ClusterVersion, Moment, ShardId};
+use weir_types::{CatalogVersion, Moment, ShardId};
 
 use crate::interface::shard_event::Purpose;
 use crate::shard::turn::Turn;
@@ -52,9 +52,6 @@ impl AssignmentProposer {
             return false;
         }
         let lost_topic = turn.catalog.lost_change(shard.unarchived_topics(), shard.adopted());
-        if lost_topic.is_some() && turn.awaits_lost_upgrade() {
-            return false;
-        }
         let Some(lost) = lost_topic.or_else(|| lost_starts(turn.catalog, shard)) else {
             self.giving_back = None;
             return true;
@@ -98,8 +95,7 @@ impl AssignmentProposer {
             shard.bounds(told.id).is_some_and(|bounds| bounds.start < told.start)
         };
         let whole = ShardCommand::Adopt(assignment.clone()).encode();
-        let entry = match self.last.as_ref().filter(|_| turn.out.version >= ClusterVersion::FOURTH)
-        {
+        let entry = match &self.last {
             Some(last) => ShardCommand::Adopt(assignment.amending(last, is_unsettled)).encode(),
             None => whole.clone(),
         };

@@ -11,7 +11,7 @@ use weir_group::{
 use weir_log::footprint;
 use weir_raft::Replica;
 use weir_shard::{Room, Shard, ShardCommand};
-use weir_types::{ClusterVersion, Incarnation, LogId, Moment, ShardId, Term, Ticket};
+use weir_types::{Incarnation, LogId, Moment, ShardId, Term, Ticket};
 
 use crate::interface::job::{BlockingJob, ForGroups};
 use crate::interface::shard_event::Purpose;
@@ -100,13 +100,10 @@ impl Coordination {
             return;
         }
         self.keep_house_at = turn.now + KEEP_HOUSE_EVERY;
-        if shard.groups().should_keep_deleted_topics() && turn.out.version >= ClusterVersion::THIRD
-        {
+        if shard.groups().should_keep_deleted_topics() {
             self.coordinator.propose(GroupChange::KeepDeletedTopics, &mut self.effects);
         }
-        if turn.out.version >= ClusterVersion::FOURTH
-            && let Some(change) = shard.groups().room_to_keep(self.coordinator.stored_bytes_limit())
-        {
+        if let Some(change) = shard.groups().room_to_keep(self.coordinator.stored_bytes_limit()) {
             self.coordinator.propose(change, &mut self.effects);
         }
         self.split(turn, id, incarnation, shard);
@@ -139,7 +136,6 @@ impl Coordination {
         replica: &mut Replica,
     ) {
         self.follow_quota(replica);
-        self.coordinator.set_version(turn.out.version);
         self.coordinator.poll(turn.now, shard.groups(), turn.catalog, &mut self.effects);
         for effect in std::mem::take(&mut self.effects) {
             match effect {

@@ -5,7 +5,6 @@
 
 use weir_raft::Replica;
 use weir_shard::{Shard, ShardCommand};
-use weir_types::ClusterVersion;
 
 use crate::memory;
 use crate::shard::turn::Turn;
@@ -43,11 +42,7 @@ impl Eviction {
             // rounded up.
             let spare = (2 * room).div_ceil(most as u64).saturating_sub(2);
             let affordable = memory::most_evicted_rows(replica.memory()) / most as u64;
-            let evicted_per_known = if turn.out.version >= ClusterVersion::FOURTH {
-                spare.min(affordable).min(EVICTED_PER_KNOWN) as u8
-            } else {
-                0
-            };
+            let evicted_per_known = spare.min(affordable).min(EVICTED_PER_KNOWN) as u8;
             let plan = shard.plan_eviction(most);
             if plan.is_empty() {
                 self.tolerated = rows + most / 16;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use weir_catalog::{Catalog, Command as CatalogCommand, HandOver, Move, MoveId};
 use weir_raft::Replica;
 use weir_shard::{MoveStage, Room, Shard, ShardCommand};
-use weir_types::{ClusterVersion, LogIndex, Moment, PartitionId, ShardId, Term};
+use weir_types::{LogIndex, Moment, PartitionId, ShardId, Term};
 
 use super::eviction;
 use crate::interface::outbox::ReplySlot;
@@ -275,5 +275,5 @@ fn most_producers(turn: &Turn) -> Option<u32> {
     let quota = quotas::for_shard_by_broker(turn.catalog).into_values().min()?;
     let together = eviction::producers_within(quota).min(MOST_PRODUCERS_ON_THEIR_WAY);
     let share = together / turn.catalog.moves().len().max(1) as u64;
-    (turn.out.version >= ClusterVersion::FOURTH).then_some(share.min(MOST_PRODUCERS) as u32)
+    Some(share.min(MOST_PRODUCERS) as u32)
 }

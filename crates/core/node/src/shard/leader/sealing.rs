@@ -121,7 +121,6 @@ impl Sealing {
                         since_cut: cut_at.map(|cut| turn.now - cut),
                         checkpoint,
                         pace,
-                        version: turn.out.version,
                     });
                 }
                 SealStep::Hurry(within) => turn.out.transfer(BucketJob::HurryUploads(id, within)),

@@ -4,7 +4,7 @@
 //! nobody reads from keeps no records, and asks its leader nothing.
 
 use weir_shard::FollowerTail;
-use weir_types::{ClusterVersion, Ticket};
+use weir_types::Ticket;
 
 use super::ShardReplica;
 use crate::interface::query::Query;
@@ -43,8 +43,7 @@ impl ShardReplica {
 
     /// A log that ends before what is sealed is far behind, or it and its leader's are old copies.
     fn can_serve_as_follower(&self, turn: &Turn) -> bool {
-        turn.out.version >= ClusterVersion::SECOND
-            && self.raft.is_a_sound_follower()
+        self.raft.is_a_sound_follower()
             && turn.catalog.recorded_end(self.id) <= self.shard.last_cut()
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use weir_shard::EntryRecords;
-use weir_types::{ClusterVersion, Moment, Position};
+use weir_types::{Moment, Position};
 
 use crate::Refusal;
 use crate::interface::outbox::ReplySlot;
@@ -65,7 +65,7 @@ impl InFlight {
         let own = self.0.pop_front_if(|own| own.position == position)?;
         turn.out.metrics.committed(turn.now, own.proposed, own.slots.len());
         turn.out.activity.committed(turn.now - own.strains_since, own.bytes);
-        if let Some(gauge) = gauge.filter(|_| turn.out.version >= ClusterVersion::SECOND) {
+        if let Some(gauge) = gauge {
             gauge.committed(own.bytes, turn.now - own.strains_since);
         }
         Some(own)

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use weir_catalog::Catalog;
 use weir_index::{ObjectRef, ReadFailure};
 use weir_shard::Shard;
-use weir_types::{ClusterVersion, Moment, Position};
+use weir_types::{Moment, Position};
 
 use super::ShardReplica;
 use crate::interface::job::BucketJob;
@@ -66,10 +66,7 @@ impl ShardReplica {
         // A damaged log may have no other way to go on, and no leader until it has.
         let has_nobody_to_ask =
             !self.raft.damage().is_empty() && turn.view.leader_of(self.log()).is_none();
-        let may_take = source.is_seed
-            || leaders_word >= Some(source.at.index)
-            || has_nobody_to_ask
-            || turn.out.version < ClusterVersion::FOURTH;
+        let may_take = source.is_seed || leaders_word >= Some(source.at.index) || has_nobody_to_ask;
         match may_take {
             true => self.raft.replace_checkpoint(source.at, state),
             false => self.download.held = Some((source, state)),

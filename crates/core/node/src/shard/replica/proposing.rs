@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use weir_shard::{EntryFormat, Packed};
-use weir_types::{Batch, ClusterVersion, Moment, PartitionId};
+use weir_types::{Batch, Moment, PartitionId};
 
 use super::ShardReplica;
 use super::in_flight::OwnEntry;
@@ -61,11 +61,7 @@ impl ShardReplica {
                 continue;
             }
             let disk_room = |at_least| self.raft.room_to_propose(at_least);
-            let format = EntryFormat {
-                may_compress: turn.config.compresses_log
-                    && turn.out.version >= ClusterVersion::SECOND,
-                has_fingerprints: turn.out.version >= ClusterVersion::FOURTH,
-            };
+            let format = EntryFormat { may_compress: turn.config.compresses_log };
             let Some(packed) =
                 self.proposal_queue.pack(turn.now, fullness, quota, format, disk_room)
             else {

@@ -1,6 +1,6 @@
 use std::ops::Range;
 
-use weir_types::{Batch, BatchView, ClusterVersion, LeaderEpoch, Pipelining, Reuse, stamp};
+use weir_types::{Batch, BatchView, LeaderEpoch, Pipelining, Reuse, stamp};
 
 use super::*;
 
@@ -88,15 +88,14 @@ fn batch_of(producer: ProducerId, first: i32, value: &[u8]) -> Batch {
 }
 
 /// The resumed stand-in of a partition that ends with these batches.
-fn recalled(donor: Option<&Ledger>, sealed: &[Sealed], version: ClusterVersion) -> Ledger {
-    recalled_of(|_| ProducerId(7), donor, sealed, version)
+fn recalled(donor: Option<&Ledger>, sealed: &[Sealed]) -> Ledger {
+    recalled_of(|_| ProducerId(7), donor, sealed)
 }
 
 fn recalled_of(
     producer_at: impl Fn(u64) -> ProducerId,
     donor: Option<&Ledger>,
     sealed: &[Sealed],
-    version: ClusterVersion,
 ) -> Ledger {
     let told = |version, floor| {
         let (start, placement_epoch) = Default::default();
@@ -108,7 +107,7 @@ fn recalled_of(
     for &(base, epoch, first, value) in sealed {
         let mut bytes = batch_of(producer_at(base), first, value).bytes().to_vec();
         stamp(&mut bytes, Offset(base), LeaderEpoch(epoch));
-        stand_in.recall(SCANS, BatchView::first_of(&bytes).unwrap(), version);
+        stand_in.recall(SCANS, BatchView::first_of(&bytes).unwrap());
     }
     let mut ledger: Ledger = format::decode(&stand_in.encode()).unwrap();
     ledger.adopt(told(3, end + 8 * HOLE));
@@ -120,11 +119,9 @@ fn batches_that_the_donor_does_not_know_are_recalled_from_the_records() {
     let sealed = [0, 1, 2, 3].map(|it| (it, 1, it as i32, &b""[..]));
     let mut donor = with_scans();
     for known in 0..=5 {
-        for version in [ClusterVersion::THIRD, ClusterVersion::FOURTH] {
-            let ledger = recalled(Some(&donor).filter(|_| known > 0), &sealed, version);
-            let copies = [0, 1, 2, 3, 4].map(|first| first_copy(&ledger, 7, first));
-            assert_eq!(copies, [Some(0), Some(1), Some(2), Some(3), None], "{known} are known");
-        }
+        let ledger = recalled(Some(&donor).filter(|_| known > 0), &sealed);
+        let copies = [0, 1, 2, 3, 4].map(|first| first_copy(&ledger, 7, first));
+        assert_eq!(copies, [Some(0), Some(1), Some(2), Some(3), None], "{known} are known");
         assert!(takes(&mut donor, 7, known));
     }
 }
@@ -134,7 +131,7 @@ fn so_are_the_last_five_under_each_leader_and_before_records_that_are_left_out()
     for (epoch, base, first) in [(2, 6, 6), (1, 100, 50)] {
         let before = (0..6).map(|it| (it, 1, it as i32, &b""[..]));
         let after = (0..6).map(|it| (base + it, epoch, first + it as i32, &b""[..]));
-        let ledger = recalled(None, &Vec::from_iter(before.chain(after)), ClusterVersion::FOURTH);
+        let ledger = recalled(None, &Vec::from_iter(before.chain(after)));
         for it in 1..6 {
             assert_eq!(first_copy(&ledger, 7, it as i32), Some(it));
             assert_eq!(first_copy(&ledger, 7, first + it as i32), Some(base + it));
@@ -144,9 +141,9 @@ fn so_are_the_last_five_under_each_leader_and_before_records_that_are_left_out()
 
 #[test]
 fn other_records_are_no_retry_of_a_recalled_batch_nor_are_like_ones_after_a_gap() {
-    let ledger = recalled(None, &[(0, 1, 0, b"other")], ClusterVersion::FOURTH);
+    let ledger = recalled(None, &[(0, 1, 0, b"other")]);
     assert_eq!(first_copy(&ledger, 7, 0), None);
-    let ledger = recalled(None, &[(0, 1, 0, b""), (1, 1, 2, b"")], ClusterVersion::FOURTH);
+    let ledger = recalled(None, &[(0, 1, 0, b""), (1, 1, 2, b"")]);
     assert_eq!(first_copy(&ledger, 7, 2), None);
 }
 
@@ -156,7 +153,7 @@ fn nor_are_like_ones_of_kafkajs_if_the_batch_before_a_gap_was_not_read() {
     let is_stored = |sealed: &[Sealed]| {
         let batch = batch_of(kafkajs, sealed.last().unwrap().2, b"");
         let fingerprint = batch.fingerprint().map(|it| it.noting(Some(Reuse::Possible)));
-        let mut ledger = recalled_of(|_| kafkajs, None, sealed, ClusterVersion::FOURTH);
+        let mut ledger = recalled_of(|_| kafkajs, None, sealed);
         let outcome = ledger.append(SCANS, &batch.strip().header, fingerprint);
         matches!(outcome, AppendOutcome::Appended(..))
     };
@@ -168,7 +165,7 @@ fn nor_are_like_ones_of_kafkajs_if_the_batch_before_a_gap_was_not_read() {
 #[test]
 fn of_a_flood_of_producers_only_the_latest_are_recalled() {
     let sealed = Vec::from_iter((0..600_000).map(|it| (it, 1, 0, &b""[..])));
-    let ledger = recalled_of(ProducerId, None, &sealed, ClusterVersion::THIRD);
+    let ledger = recalled_of(ProducerId, None, &sealed);
     assert!((450_000..=500_000).contains(&ledger.producer_rows.temporary));
     assert_eq!([0, 599_999].map(|id| first_copy(&ledger, id, 0)), [None, Some(599_999)]);
 }
@@ -190,7 +187,7 @@ fn stored_again(batches: u64, known: u64, lost: impl Fn(u64) -> bool) -> Vec<u64
     for base in kept() {
         let mut bytes = batch_of(ProducerId(7), base as i32, b"").bytes().to_vec();
         stamp(&mut bytes, Offset(base), LeaderEpoch(1));
-        stand_in.recall(SCANS, BatchView::first_of(&bytes).unwrap(), ClusterVersion::FOURTH);
+        stand_in.recall(SCANS, BatchView::first_of(&bytes).unwrap());
     }
     let mut ledger: Ledger = format::decode(&stand_in.encode()).unwrap();
     ledger.adopt(told(3, end + 8 * HOLE));
@@ -229,7 +226,7 @@ fn so_it_is_after_more_holes_than_leaders_are_remembered() {
 fn a_recalled_batch_of_kafkajs_is_not_acknowledged_again() {
     let kafkajs = ProducerId(7).issue(Pipelining::ReusesSequences, None);
     let sealed: [Sealed; 2] = [(0, 1, 0, b"other"), (1, 2, 1, b"")];
-    let mut ledger = recalled_of(|_| kafkajs, None, &sealed, ClusterVersion::FOURTH);
+    let mut ledger = recalled_of(|_| kafkajs, None, &sealed);
     let batch = batch_of(kafkajs, 1, b"");
     let fingerprint = batch.fingerprint().map(|it| it.noting(Some(Reuse::Possible)));
     let outcome = ledger.append(SCANS, &batch.strip().header, fingerprint);
@@ -238,7 +235,7 @@ fn a_recalled_batch_of_kafkajs_is_not_acknowledged_again() {
 
 #[test]
 fn nor_is_one_whose_id_is_from_before_version_4_though_another_clients_is() {
-    let mut ledger = recalled(None, &[(0, 1, 0, b"other"), (1, 2, 1, b"")], ClusterVersion::FOURTH);
+    let mut ledger = recalled(None, &[(0, 1, 0, b"other"), (1, 2, 1, b"")]);
     let batch = batch_of(ProducerId(7), 1, b"");
     let mut outcome = |reuse| {
         let fingerprint = batch.fingerprint().map(|it| it.noting(reuse));
