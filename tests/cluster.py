@@ -25,9 +25,10 @@ WEIR = os.path.abspath(os.environ.get("WEIR_BIN", ROOT / "target/release/weir"))
 SMALL_LOG = {"log.capacity": "512MiB"}
 
 PORTS_PER_CLUSTER = 101
-# Below the ports that the kernel hands to outgoing connections, one of which could otherwise take
-# the port of a broker that is down.
-PORT_BLOCKS = range(12000, 20000 - PORTS_PER_CLUSTER, PORTS_PER_CLUSTER + 1)
+# Linux hands 32768 to 60999 to outgoing connections, one of which could take the port of a broker that
+# is down. Browsers refuse 10080. 24000 to 27999 are left for clusters that are started by hand.
+PORT_RANGES = [(10164, 24000), (28000, 32768), (61000, 65536)]
+PORT_BLOCKS = [port for low, high in PORT_RANGES for port in range(low, high - PORTS_PER_CLUSTER, PORTS_PER_CLUSTER + 1)]
 
 
 def wait_until(condition, what, seconds=120, every=0.1):
@@ -69,7 +70,7 @@ def claim_ports():
             for other in range(port + 1, port + 1 + PORTS_PER_CLUSTER):
                 socket.create_server(("127.0.0.1", other)).close()
             return claim, port + 1
-    raise RuntimeError(f"no free block of ports in {PORT_BLOCKS}")
+    raise RuntimeError(f"all {len(PORT_BLOCKS)} blocks of ports are in use")
 
 
 class Process:
