@@ -45,12 +45,12 @@ def basic_login(user, password):
     return {"Authorization": "Basic " + base64.b64encode(f"{user}:{password}".encode()).decode()}
 
 
-def http(url, method="GET", body=None, headers=None):
+def http(url, method="GET", body=None, headers=None, timeout=10):
     data = None if body is None else json.dumps(body).encode()
     headers = {"Content-Type": "application/json", **(headers or {})}
     request = urllib.request.Request(url, data, headers, method=method)
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with direct.open(request, timeout=10) as answer:
+    with direct.open(request, timeout=timeout) as answer:
         return answer.read().decode()
 
 
@@ -83,20 +83,23 @@ class Process:
         self.paused = False
         self.child = None
 
+    def thread_states(self):
+        # Not by `ps`, which reads every thread of the machine: half a second of processor time in a full run.
+        states = set()
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            threads = os.listdir(f"/proc/{self.pid}/task")
+            # Otherwise the number has passed to a thread of another process.
+            for thread in threads if threads[:1] == [str(self.pid)] else []:
+                with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                    states.add(Path(f"/proc/{self.pid}/task/{thread}/stat").read_text().rpartition(")")[2].split()[0])
+        return states
+
     def running(self):
-        if self.pid is None:
-            return False
         # A dead process whose parent has not yet collected it still takes signals.
-        ps = subprocess.run(["ps", "-L", "-o", "stat=", "-p", str(self.pid)], capture_output=True)
-        return any(not state.startswith(b"Z") for state in ps.stdout.split())
+        return self.pid is not None and not self.thread_states() <= set("Z")
 
     def has_stopped(self):
-        # Not by `ps`, which on a busy machine takes a good part of an election's timeout.
-        states = set()
-        for thread in Path(f"/proc/{self.pid}/task").iterdir():
-            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                states.add((thread / "stat").read_text().rpartition(")")[2].split()[0])
-        return states <= set("TtZX")
+        return self.thread_states() <= set("TtZX")
 
     def kill(self, how=signal.SIGKILL):
         os.kill(self.pid, how)

@@ -3,6 +3,7 @@
 import contextlib
 import gc
 import itertools
+import shutil
 import sys
 
 import pytest
@@ -45,8 +46,10 @@ def ports():
         yield iter(range(first, first + 100))
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def shared_cluster(tmp_path_factory):
     """A cluster for tests that do it no harm. They use it one at a time."""
     with Cluster(tmp_path_factory.mktemp("weir"), settings=SMALL_LOG) as cluster:
-        yield cluster.start()
+        cluster.start().wait_in_sync()
+        yield cluster
+    shutil.rmtree(cluster.dir)

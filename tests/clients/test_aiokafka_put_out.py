@@ -4,6 +4,7 @@ If its topic has been created again meanwhile, that must not give the new one th
 """
 
 import contextlib
+import shutil
 import signal
 import subprocess
 import sys
@@ -105,6 +106,7 @@ SETTINGS = SMALL_LOG | {"topics.auto_create": "false"}
 def cluster(tmp_path_factory):
     with Cluster(tmp_path_factory.mktemp("weir"), settings=SETTINGS) as cluster:
         yield cluster.start()
+    shutil.rmtree(cluster.dir)
 
 
 @pytest.fixture

@@ -1,24 +1,29 @@
 """Secured clusters, and the stock clients' programs to point at them."""
 
+import shutil
 import sys
 from pathlib import Path
 
 import pytest
+
+from cluster import SMALL_LOG
 
 sys.path.append(str(Path(__file__).parent.parent / "clients"))
 
 from secured import Secured  # noqa: E402
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     """For tests that do it no harm."""
-    with Secured(tmp_path_factory.mktemp("secured")) as cluster:
-        yield cluster.start()
+    with Secured(tmp_path_factory.mktemp("secured"), **SMALL_LOG) as cluster:
+        cluster.start().wait_in_sync()
+        yield cluster
+    shutil.rmtree(cluster.dir)
 
 
 @pytest.fixture
 def own_cluster(tmp_path):
-    with Secured(tmp_path) as cluster:
+    with Secured(tmp_path, **SMALL_LOG) as cluster:
         yield cluster.start()
         print(cluster.logs())

@@ -6,6 +6,7 @@ Nothing here is timed. What counts is which of the broker's threads used the pro
 import contextlib
 import itertools
 import os
+import shutil
 import struct
 import time
 from pathlib import Path
@@ -35,6 +36,7 @@ COSTLY += ["long_descriptions", "long_commands", "pipelined_versions", "peer_han
 def target(tmp_path_factory):
     with Secured(tmp_path_factory.mktemp("attacked"), brokers=1, shards=1, **SETTINGS) as cluster:
         yield Target(cluster.start())
+    shutil.rmtree(cluster.dir)
 
 
 def processor_seconds(broker):
