@@ -51,6 +51,11 @@ pub trait Backend: 'static {
 
     fn wall(&self) -> Timestamp;
 
+    /// For choices that need not be secret, so that a simulation can repeat them.
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+
     /// Of a broker that this one does not hear, while it is cut off or knows no leader of a shard.
     fn probed(&self, _silent: BrokerId) -> Probed {
         Probed::Running

@@ -96,6 +96,8 @@ pub struct WireConfig {
     pub thread_bytes: usize,
     /// While a user has used up its share of that, a client of its that sits on some for this long is cut off.
     pub patience: Duration,
+    /// How long a connection may keep the processor before the others get a turn.
+    pub turn: Duration,
     /// The most records in one response to a fetch, whatever the client allows.
     pub fetch_bytes: usize,
     /// For all of a thread's fetch sessions. Clients that get none send full requests instead.
@@ -124,6 +126,7 @@ impl Default for WireConfig {
             connection_bytes: 2 << 20,
             thread_bytes: 256 << 20,
             patience: Duration::from_secs(3),
+            turn: Duration::from_micros(300),
             fetch_bytes: 16 << 20,
             session_bytes: 64 << 20,
             table_bytes: 64 << 20,

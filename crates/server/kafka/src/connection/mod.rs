@@ -43,9 +43,6 @@ use inbox::Inbox;
 use old_rules::OldRules;
 use response_queue::ResponseQueue;
 
-/// How long a connection may keep the thread before the others get a turn.
-const TURN: Duration = Duration::from_micros(300);
-
 /// What a request costs in flight, here and in the node, besides its own bytes.
 const REQUEST_OVERHEAD: usize = 512;
 
@@ -220,7 +217,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             }
         }
         self.turn_began = Instant::now();
-        let turn_ends = self.turn_began + TURN;
+        let turn_ends = self.turn_began + self.wire.config.turn;
         let turn_is_over = || Instant::now() >= turn_ends;
         loop {
             let mut busy = self.accept(cx, &turn_is_over)?;

@@ -30,7 +30,8 @@ pub async fn heartbeat<B: Backend>(
 ) -> ConsumerGroupHeartbeatResponse {
     // From v1 on, clients choose their own.
     if call.version() == 0 && request.member_epoch == 0 && request.member_id.is_empty() {
-        request.member_id = text(Uuid::from_u128(rand::random()).to_string());
+        let random = || call.wire.backend.random();
+        request.member_id = text(Uuid::from_u64_pair(random(), random()).to_string());
     }
     let (view, member) = (call.view(), request.member_id.clone());
     let response = ConsumerGroupHeartbeatResponse::default();

@@ -10,7 +10,6 @@
 
 use std::time::Duration;
 
-use rand::seq::IteratorRandom;
 use tokio::time::Instant;
 use weir_node::View;
 use weir_types::{BrokerId, ShardId};
@@ -74,7 +73,7 @@ pub fn coordinator_to_try<B: Backend>(
     shard: ShardId,
 ) -> Option<BrokerId> {
     let would_come_back = frame.version == KAFKA_GO_FIND_COORDINATOR;
-    would_come_back.then(|| may_lead(wire, view, shard).into_iter().choose(&mut rand::rng()))?
+    would_come_back.then(|| any_of(wire, may_lead(wire, view, shard)))?
 }
 
 /// Whom to name as the leader of every shard for which this broker knows none.
@@ -88,7 +87,11 @@ pub fn leader_to_try<B: Backend>(wire: &Wire<B>, frame: &Frame, view: &View) -> 
         return None;
     }
     let shards = view.catalog.shards().keys();
-    shards.flat_map(|&shard| may_lead(wire, view, shard)).choose(&mut rand::rng())
+    any_of(wire, shards.flat_map(|&shard| may_lead(wire, view, shard)).collect())
+}
+
+fn any_of<B: Backend>(wire: &Wire<B>, brokers: Vec<BrokerId>) -> Option<BrokerId> {
+    Some(brokers[(wire.backend.random() as usize).checked_rem(brokers.len())?])
 }
 
 /// The replicas that this broker is cut off from, if enough of them run to elect a leader. Without

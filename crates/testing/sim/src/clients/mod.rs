@@ -1,4 +1,5 @@
 //! The clients. They ask the node what the wire would, and tell the oracle what came of it.
+//! Those in `kafka` go through the wire itself.
 //!
 //! Each finds its leader in the view of any broker that serves, a paused or cut-off one included,
 //! just as a real client acts on old metadata.
@@ -6,6 +7,7 @@
 pub mod admin;
 pub mod consumer;
 pub mod consumer_group;
+pub mod kafka;
 pub mod member;
 pub mod operator;
 pub mod producer;
@@ -50,7 +52,13 @@ pub fn start(world: &Rc<World>) -> Vec<JoinHandle<()>> {
     let outsider = spawn_local(member::run_outsider(world.clone()));
     let consumer = |number| spawn_local(consumer_group::run(world.clone(), number));
     let consumers = (0..world.plan.consumer_group_members).map(consumer);
-    (0..world.dice.within(1..=3)).map(member).chain([outsider]).chain(consumers).collect()
+    let kafka = world.plan.speaks_kafka.then(|| kafka::start(world));
+    (0..world.dice.within(1..=3))
+        .map(member)
+        .chain([outsider])
+        .chain(consumers)
+        .chain(kafka)
+        .collect()
 }
 
 /// A producer that nobody has told about the restore.

@@ -43,6 +43,27 @@ pub struct Counts {
     /// Partitions that a consumer group gave to a member.
     pub partitions_granted: u64,
     pub groups_on_added_shards: u64,
+    pub kafka: KafkaCounts,
+}
+
+/// Of the clients that speak Kafka's protocol, and of their connections.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct KafkaCounts {
+    pub acknowledged: u64,
+    pub fetched: u64,
+    pub commits: u64,
+    pub stalled: u64,
+    pub broken: u64,
+}
+
+impl AddAssign for KafkaCounts {
+    fn add_assign(&mut self, more: Self) {
+        self.acknowledged += more.acknowledged;
+        self.fetched += more.fetched;
+        self.commits += more.commits;
+        self.stalled += more.stalled;
+        self.broken += more.broken;
+    }
 }
 
 impl AddAssign for Counts {
@@ -78,5 +99,6 @@ impl AddAssign for Counts {
         self.offsets_expired += more.offsets_expired;
         self.partitions_granted += more.partitions_granted;
         self.groups_on_added_shards += more.groups_on_added_shards;
+        self.kafka += more.kafka;
     }
 }

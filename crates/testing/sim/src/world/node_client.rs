@@ -3,12 +3,18 @@
 //! It checks P8's "no hang": every request gets exactly one reply, within a bound.
 
 use std::collections::BTreeMap;
+use std::future::poll_fn;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
+use futures::FutureExt;
+use tokio::sync::oneshot::error::TryRecvError;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
-use weir_node::{Answers, Envelope, Event, Reply, Request, Router, RouterId, ShardEvent, View};
+use weir_node::{
+    Answers, Envelope, Event, Reply, Request, RequestKey, Router, RouterId, ShardEvent, View,
+};
 use weir_types::{Moment, ShardId};
 
 /// Not counting a time for which the process was paused.
@@ -40,6 +46,26 @@ struct Requester {
     since: Instant,
 }
 
+struct Asked {
+    node: Arc<NodeClient>,
+    key: Option<RequestKey>,
+    answer: oneshot::Receiver<Reply>,
+}
+
+impl Asked {
+    fn poll(&mut self, cx: &mut Context) -> Poll<Option<Reply>> {
+        self.answer.poll_unpin(cx).map(Result::ok)
+    }
+}
+
+impl Drop for Asked {
+    fn drop(&mut self) {
+        if let (Some(key), Err(TryRecvError::Empty)) = (self.key, self.answer.try_recv()) {
+            self.node.with_router(|_, _, router| router.abandon(key));
+        }
+    }
+}
+
 impl NodeClient {
     pub fn new(view: Arc<View>) -> Self {
         let router = Some(Router::new(RouterId(0)));
@@ -57,13 +83,29 @@ impl NodeClient {
 
     /// The request is sent at once. Its reply is `None` if the process ends first.
     pub fn ask(&self, request: Request) -> impl Future<Output = Option<Reply>> + use<> {
-        let (reply, answer) = oneshot::channel();
+        let (_, answer) = self.route(request);
+        async { answer.await.ok() }
+    }
+
+    /// Likewise, but dropping the future withdraws a change that has not left.
+    pub fn ask_until_dropped(
+        self: &Arc<Self>,
+        request: Request,
+    ) -> impl Future<Output = Option<Reply>> + use<> {
+        let (key, answer) = self.route(request);
+        let mut asked = Asked { node: self.clone(), key, answer };
+        poll_fn(move |cx| asked.poll(cx))
+    }
+
+    /// There is no key once the process has ended.
+    fn route(&self, request: Request) -> (Option<RequestKey>, oneshot::Receiver<Reply>) {
+        let ((reply, answer), mut key) = (oneshot::channel(), None);
         let requester = Requester { reply, what: kind(&request), since: Instant::now() };
         let route = |now, view: &View, router: &mut Router<_>| {
-            router.route(now, &view.catalog, request, requester);
+            key = Some(router.route(now, &view.catalog, request, requester));
         };
         self.with_router(route);
-        async { answer.await.ok() }
+        (key, answer)
     }
 
     pub fn view(&self) -> Arc<View> {
