@@ -6,18 +6,18 @@ use crate::Closed;
 use crate::api::Api;
 use crate::codes::Code;
 use crate::frame::Frame;
-use crate::quirks::pipelining::Software;
+use crate::quirks::profile::ClientProfile;
 use crate::response::Response;
 
-/// Notes in `software` what the client calls itself.
+/// Notes in `profile` what the client calls itself.
 pub fn api_versions(
     frame: &Frame,
     is_secured: bool,
-    software: &mut Software,
+    profile: &mut ClientProfile,
 ) -> Result<Response, Closed> {
     let advertised = Api::advertise(is_secured);
     if Api::ApiVersions.serves(frame.version) {
-        *software = Software::of(frame.version, &frame.decode::<ApiVersionsRequest>()?);
+        *profile = ClientProfile::of(frame.version, &frame.decode::<ApiVersionsRequest>()?);
         return frame.encode_response(&advertised, frame.version);
     }
     // Newer clients open with a version that we lack, and count on this answer to step down.

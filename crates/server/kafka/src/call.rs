@@ -1,7 +1,6 @@
 //! One request being answered: who sent it, and the questions that it may put to the node.
 
-use std::cell::{Cell, RefCell};
-use std::net::SocketAddr;
+use std::cell::Cell;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
@@ -10,143 +9,22 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Outcome, Rejection};
-use weir_group::{CorrelationIds, GroupCall, GroupReply, GroupRequest};
+use weir_group::{GroupCall, GroupReply, GroupRequest};
 use weir_node::{Fetch, Fetched, Found, Lookup, Refusal, Reply, Request, View};
 use weir_types::{CatalogVersion, PartitionId, ProducerId, ShardId};
 
-use crate::answered::Answered;
 use crate::budget::{ALLOWANCE, Account};
+use crate::client::Client;
 use crate::codes::{self, Code};
-use crate::fetcher::{Backlog, Redirects, Session};
 use crate::frame::Frame;
 use crate::names::NamedTopic;
-use crate::pass::Pass;
-use crate::quirks::awaited_coordinators::AwaitedCoordinators;
-use crate::quirks::forgotten_ids::Readmission;
-use crate::quirks::kafkajs::{AdminMoves, Presence, Rewinds};
-use crate::quirks::pipelining::{Acknowledged, Software};
 use crate::received::Received;
 use crate::response::Response;
-use crate::unsent::Unsent;
-use crate::{Backend, Closed, ConnectionId, Kernel, Listener, Wire};
+use crate::{Backend, Closed, Wire};
 
 /// What one field of a request, or one partition of a fetch, may take until it is answered. A field
 /// can be a single byte, and call for a struct in the request and another in the response.
 pub const ITEM_BYTES: usize = 256;
-
-/// What is known of the other end of a connection, for as long as it lasts.
-pub struct Client {
-    pub connection: ConnectionId,
-    pub peer: SocketAddr,
-    pub listener: Listener,
-    pub session: RefCell<Option<Session>>,
-    /// The sum of the partitions' ends in its last fetch. If the next asks for offsets with the same
-    /// sum, the client keeps up.
-    pub ends_told: Cell<Option<u64>>,
-    pub backlog: RefCell<Backlog>,
-    pub redirects: RefCell<Redirects>,
-    /// A member has been given its partitions on this connection.
-    pub is_assigned: Cell<bool>,
-    pub awaited_coordinators: AwaitedCoordinators,
-    pub readmission: Readmission,
-    pub rewinds: Rewinds,
-    pub presence: Presence,
-    pub admin_moves: AdminMoves,
-    /// What it has called itself in ApiVersions.
-    pub software: Cell<Software>,
-    /// Of its requests other than produces.
-    pub ids: Cell<Option<CorrelationIds>>,
-    pub acknowledged: Acknowledged,
-    pub unsent: Unsent,
-    /// `None` where nobody logs in.
-    pub pass: Option<Box<Pass>>,
-    /// Until when its trivial requests have used up their share of the thread.
-    pub paced_until: Cell<Option<Instant>>,
-    /// It had not connected yet at this time.
-    pub connected_after: Option<Instant>,
-    pub kernel: Option<Box<dyn Kernel>>,
-    /// Its socket was empty when the catalog had this version, so no later request came before that.
-    pub was_empty_on: Cell<CatalogVersion>,
-    /// It has had bytes ever since, on this thread or on an earlier one.
-    pub has_had_bytes: Cell<bool>,
-    /// It has closed the connection itself, and had read every answer. Locked until that is known.
-    pub has_read_all: Arc<tokio::sync::Mutex<bool>>,
-    /// When a change of its was last made promptly.
-    pub progress: Cell<Received>,
-    pub deletions: RefCell<Answered>,
-    /// What other threads know of it. This goes with each request that is forwarded, and comes back.
-    pub elsewhere: Cell<Option<Box<Client>>>,
-    /// What the tables of that copy took when it last came back.
-    pub table_bytes_elsewhere: Cell<usize>,
-}
-
-impl Client {
-    pub fn new(connection: ConnectionId, peer: SocketAddr, listener: Listener) -> Self {
-        Self {
-            connection,
-            peer,
-            listener,
-            session: RefCell::default(),
-            ends_told: Cell::new(None),
-            backlog: RefCell::default(),
-            redirects: RefCell::default(),
-            is_assigned: Cell::new(false),
-            awaited_coordinators: AwaitedCoordinators::default(),
-            readmission: Readmission::default(),
-            rewinds: Rewinds::default(),
-            presence: Presence::new(),
-            admin_moves: AdminMoves::default(),
-            software: Cell::default(),
-            ids: Cell::new(None),
-            acknowledged: Acknowledged::default(),
-            unsent: Unsent::default(),
-            pass: None,
-            paced_until: Cell::new(None),
-            connected_after: None,
-            kernel: None,
-            was_empty_on: Cell::default(),
-            has_had_bytes: Cell::new(false),
-            has_read_all: Arc::default(),
-            progress: Cell::default(),
-            deletions: RefCell::default(),
-            elsewhere: Cell::new(None),
-            table_bytes_elsewhere: Cell::new(0),
-        }
-    }
-
-    /// What its requests have left behind, on whichever thread they were answered.
-    pub fn table_bytes(&self) -> usize {
-        self.unshared_table_bytes() + self.table_bytes_elsewhere.get() + self.admin_moves.bytes()
-    }
-
-    pub fn unshared_table_bytes(&self) -> usize {
-        self.acknowledged.bytes()
-            + self.rewinds.bytes()
-            + self.redirects.borrow().bytes()
-            + self.deletions.borrow().bytes()
-    }
-
-    /// The user who has logged in. Empty where nobody does.
-    pub fn login(&self) -> &str {
-        self.pass.as_ref().map_or("", |pass| pass.user())
-    }
-
-    /// The user whose producer ids it may use. `None` in a cluster that has no users.
-    pub fn owner(&self) -> Option<&str> {
-        self.pass.as_ref().map(|pass| pass.user())
-    }
-
-    /// Whose turn its slow work takes. Where nobody logs in, an address stands for a user.
-    pub fn user(&self) -> String {
-        let pass = self.pass.as_ref().filter(|pass| !pass.is_anonymous());
-        pass.map_or_else(|| self.peer.ip().to_string(), |pass| pass.user().into())
-    }
-
-    /// For choosing what to show it. What it has asked for goes through [`Wire::authorize`].
-    pub fn can(&self, view: &View, operation: Operation, on: Resource) -> bool {
-        self.pass.as_ref().is_none_or(|pass| pass.allows(&view.catalog, operation, on))
-    }
-}
 
 impl<B> Wire<B> {
     pub(crate) fn authorize(
@@ -338,7 +216,7 @@ impl<'a, B: Backend> Call<'a, B> {
     /// One of its changes is settled, so those behind it on the connection do not wait in vain.
     pub fn note_progress(&self) {
         if let Some(present) = self.present() {
-            self.client.progress.set(present);
+            self.client.dating.note_progress(present);
         }
     }
 
@@ -349,7 +227,7 @@ impl<'a, B: Backend> Call<'a, B> {
     }
 
     fn received(&self) -> Received {
-        self.frame.received.max(self.client.progress.get())
+        self.client.dating.waits_since(self.frame.received)
     }
 
     pub async fn ask_producer_id(&self) -> Result<ProducerId, Refusal> {

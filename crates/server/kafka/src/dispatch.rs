@@ -26,10 +26,10 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         Api::Fetch => fetch::fetch(call).boxed_local(),
         Api::Metadata => metadata::metadata(call).boxed_local(),
         Api::ApiVersions => {
-            let (is_secured, mut software) =
-                (call.wire.config.security.is_some(), call.client.software.get());
-            let response = api_versions(&call.frame, is_secured, &mut software);
-            call.client.software.set(software);
+            let (is_secured, mut profile) =
+                (call.wire.config.security.is_some(), call.client.profile.get());
+            let response = api_versions(&call.frame, is_secured, &mut profile);
+            call.client.profile.set(profile);
             async { response }.boxed_local()
         }
         Api::InitProducerId => run(call, producer_id::init),

@@ -26,7 +26,7 @@ pub struct Frame {
     /// The connection fills this in.
     pub received: Received,
     /// And this: it lay in its socket while the broker stood still.
-    pub has_lain_unread: bool,
+    pub was_read_late: bool,
     /// And this: its client has been asking a broker that is cut off who leads.
     pub has_asked_in_vain: bool,
     /// And this: those of its connection, up to its own.
@@ -56,7 +56,7 @@ impl Frame {
             version,
             bytes,
             received,
-            has_lain_unread: false,
+            was_read_late: false,
             has_asked_in_vain: false,
             ids: None,
             decided_on,

@@ -1,7 +1,7 @@
 //! Kafka's protocol: frames in, questions to a [`Backend`], frames out.
 //!
 //! This is the only crate that speaks Kafka's types. Names become ids here, `-1` becomes `None`,
-//! and refusals become error codes. It decides nothing that must be remembered.
+//! and refusals become error codes. Nothing that it remembers outlives the process.
 //!
 //! Start at [`log_in`], and then `connection`. A produce goes from there to `produce`; any other request
 //! goes through `routing` to a thread, and through `dispatch` to the module that answers it.
@@ -9,6 +9,7 @@
 //! | subject | modules |
 //! |---|---|
 //! | one client's socket | `listener`, `login`, `connection`, `security`, `pass`, `closed` |
+//! | what is remembered of a client | `client`, `answered`, `dating`, `received` |
 //! | bounds on memory | `budget`, `unsent` |
 //! | one request | `api`, `frame`, `codec`, `response`, `call`, `dispatch` |
 //! | records | `produce`, `producer_id`, `fetcher`, `fetch`, `offsets` |
@@ -26,10 +27,12 @@ mod api_versions;
 mod backend;
 mod budget;
 mod call;
+mod client;
 mod closed;
 mod codec;
 mod codes;
 mod connection;
+mod dating;
 mod dispatch;
 mod fairness;
 mod fetch;

@@ -24,7 +24,7 @@ use crate::call::text;
 use crate::codes::Code;
 use crate::frame::Frame;
 use crate::pass::Pass;
-use crate::quirks::pipelining::Software;
+use crate::quirks::profile::ClientProfile;
 use crate::response::{Response, finish};
 use crate::{Arrival, Closed, ConnectionId, Listener};
 
@@ -57,7 +57,7 @@ pub async fn log_in<S: AsyncRead + AsyncWrite + Unpin>(
     peer: SocketAddr,
     listener: Listener,
 ) -> Result<Arrival<S>, Closed> {
-    let mut software = Software::default();
+    let mut profile = ClientProfile::default();
     let incarnation = view().catalog.incarnation();
     let identity = match security {
         None => None,
@@ -65,12 +65,12 @@ pub async fn log_in<S: AsyncRead + AsyncWrite + Unpin>(
             Some(security.gate.anonymous(view().catalog.access()))
         }
         Some(security) => {
-            let (stream, software, has_tls) = (&mut stream, &mut software, listener.has_tls);
+            let (stream, profile, has_tls) = (&mut stream, &mut profile, listener.has_tls);
             let mut login = Login {
                 view,
                 security,
                 stream,
-                software,
+                profile,
                 has_tls,
                 is_bare: false,
                 unanswered: None,
@@ -80,14 +80,14 @@ pub async fn log_in<S: AsyncRead + AsyncWrite + Unpin>(
         }
     };
     let pass = identity.map(|identity| Box::new(Pass::new(identity, peer.ip(), incarnation)));
-    Ok(Arrival::new(stream, connection, peer, listener, pass, software))
+    Ok(Arrival::new(stream, connection, peer, listener, pass, profile))
 }
 
 struct Login<'a, V, S> {
     view: V,
     security: &'a Security,
     stream: &'a mut S,
-    software: &'a mut Software,
+    profile: &'a mut ClientProfile,
     has_tls: bool,
     /// After SaslHandshake v0, tokens travel with a length and nothing else.
     is_bare: bool,
@@ -119,7 +119,7 @@ impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {
         let mut frame = self.receive_frame().await?;
         for _ in 0..MOST_API_VERSIONS {
             if frame.api == Api::ApiVersions {
-                let response = api_versions(&frame, true, self.software)?;
+                let response = api_versions(&frame, true, self.profile)?;
                 self.send(response).await?;
                 frame = self.receive_frame().await?;
             }

@@ -29,7 +29,7 @@ fn issue<B: Backend>(
     request: &InitProducerIdRequest,
     serial: ProducerId,
 ) -> ProducerId {
-    let pipelining = call.client.software.get().pipelining(call.version(), request);
+    let pipelining = call.client.profile.get().pipelining(call.version(), request);
     serial.issue(pipelining, call.client.owner())
 }
 

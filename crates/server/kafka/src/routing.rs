@@ -21,7 +21,8 @@ use tokio::time::{Instant, sleep_until, timeout};
 use crate::admin::repeated_deletions;
 use crate::api::Api;
 use crate::budget::Account;
-use crate::call::{Call, Client};
+use crate::call::Call;
+use crate::client::Client;
 use crate::dispatch::{Running, start};
 use crate::frame::Frame;
 use crate::response::{Response, hold_until_sent, size};
@@ -111,18 +112,12 @@ async fn forward<B: Backend>(
     Call { client, account, frame, .. }: Call<'_, B>,
     route: &mpsc::UnboundedSender<Forwarded>,
 ) -> Result<Response, Closed> {
-    let copy = client.elsewhere.take().unwrap_or_else(|| {
-        let fresh = Client::new(client.connection, client.peer, client.listener.clone());
-        let (pass, admin_moves) = (client.pass.clone(), client.admin_moves.clone());
-        let (software, has_read_all) = (client.software.clone(), client.has_read_all.clone());
-        Box::new(Client { pass, software, admin_moves, has_read_all, ..fresh })
-    });
+    let copy = client.lend_copy();
     let ((reply, answered), is_change) = (oneshot::channel(), frame.api.changes_something());
     let _ =
         route.send(Forwarded { frame, account: account.for_another_thread(), client: copy, reply });
     let (copy, response) = answered.await.expect("threads end only with the process");
-    client.table_bytes_elsewhere.set(copy.unshared_table_bytes());
-    client.elsewhere.set(Some(copy));
+    client.take_copy_back(copy);
     if is_change {
         // So this thread has read through its version, and dates nothing that follows the answer before it.
         yield_now().await;

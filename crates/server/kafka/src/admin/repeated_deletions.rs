@@ -28,8 +28,8 @@ use weir_node::{Reply, Request};
 use super::each;
 use crate::answered::{Answer, Answered, Deleted, Keeper};
 use crate::budget::Charge;
-use crate::call::{Call, Client};
-use crate::quirks::pipelining::Software;
+use crate::call::Call;
+use crate::client::Client;
 use crate::{Backend, Wire};
 
 /// A tool exits as soon as it has its answer. One that waits in vain behind a proxy stays for longer.
@@ -45,24 +45,25 @@ pub fn once<B: Backend>(
     call: &Call<'_, B>,
     of: impl FnOnce(Deleter) -> Deletion,
 ) -> Option<Deletion> {
-    let repeats =
-        matches!(call.client.software.get(), Software::Java | Software::FranzGo | Software::Sarama);
+    let repeats = call.client.profile.get().repeats_deletions();
     repeats.then(|| {
         let (user, at) = (call.client.login(), call.wire.backend.wall());
-        of(Deleter { user, client_id: &call.frame.client_id(), at }).with_ids(java_ids(call))
+        of(Deleter { user, client_id: &call.frame.client_id(), at }).with_ids(rising_ids(call))
     })
 }
 
 /// franz-go and sarama begin again at 0 on a new connection, so theirs show nothing.
-fn java_ids<B: Backend>(call: &Call<'_, B>) -> Option<CorrelationIds> {
-    call.frame.ids.filter(|it| it.have_risen() && call.client.software.get() == Software::Java)
+fn rising_ids<B: Backend>(call: &Call<'_, B>) -> Option<CorrelationIds> {
+    call.frame.ids.filter(|it| {
+        it.have_risen() && call.client.profile.get().numbers_requests_across_connections()
+    })
 }
 
 /// One of Kafka's tools may send more requests than the one before it, and would pass for its repeat.
 fn goes_by_ids<B: Backend>(call: &Call<'_, B>) -> bool {
     let may_be_a_tool =
         call.frame.client_id() == TOOLS_ID && (call.frame.correlation as u32) < TOOLS_REQUESTS;
-    call.client.software.get() == Software::Java && !may_be_a_tool
+    call.client.profile.get().numbers_requests_across_connections() && !may_be_a_tool
 }
 
 pub fn of_topic<B: Backend>(call: &Call<'_, B>, name: &str) -> Option<Deletion> {
@@ -77,9 +78,9 @@ pub fn command<B: Backend>(call: &Call<'_, B>, name: &str) -> Command {
 }
 
 pub fn note_answer<B: Backend>(call: &Call<'_, B>, mut answer: Answer) {
-    let mut answered = call.client.deletions.borrow_mut();
+    let mut answered = call.client.admin.deletions.borrow_mut();
     answered.goes_by_ids = goes_by_ids(call);
-    answer.deletion.ids = java_ids(call).filter(|_| answered.goes_by_ids);
+    answer.deletion.ids = rising_ids(call).filter(|_| answered.goes_by_ids);
     answered.leaving.push(answer);
     answered.is_late |= !call.wire.backend.received(None).is_recent();
 }
@@ -99,7 +100,7 @@ pub fn note_answers<'a, B: Backend>(
             note_answer(call, Answer { deletion, keeper: Keeper::Catalog, deleted });
         }
     }
-    call.client.deletions.borrow_mut().is_late |= Instant::now() >= deadline;
+    call.client.admin.deletions.borrow_mut().is_late |= Instant::now() >= deadline;
 }
 
 /// A client that creates or deletes a name has heard of its last deletion on this connection. No other
@@ -109,7 +110,7 @@ pub async fn note_request<B: Backend>(
     named: impl Iterator<Item = Deletion>,
     deadline: Instant,
 ) {
-    if call.client.deletions.borrow().left.is_empty() {
+    if call.client.admin.deletions.borrow().left.is_empty() {
         return;
     }
     let named = BTreeSet::from_iter(named.map(|it| it.subject));
@@ -118,7 +119,8 @@ pub async fn note_request<B: Backend>(
             .upgrade()
             .is_none_or(|all| all.iter().any(|it| named.contains(&it.deletion.subject)))
     };
-    let heard = Vec::from_iter(call.client.deletions.borrow_mut().left.extract_if(.., is_heard));
+    let heard =
+        Vec::from_iter(call.client.admin.deletions.borrow_mut().left.extract_if(.., is_heard));
     each(heard.into_iter().map(async |(answers, is_told)| {
         if let Some(answers) = answers.upgrade()
             && tell_keepers(&call.wire.backend, for_good(&answers), deadline).await
@@ -130,7 +132,8 @@ pub async fn note_request<B: Backend>(
 }
 
 pub fn after_a_request<B: Backend>(wire: &Rc<Wire<B>>, client: &Client) {
-    let Answered { leaving, is_late, goes_by_ids, left } = &mut *client.deletions.borrow_mut();
+    let Answered { leaving, is_late, goes_by_ids, left } =
+        &mut *client.admin.deletions.borrow_mut();
     let (is_late, goes_by_ids) = (std::mem::take(is_late), *goes_by_ids);
     if leaving.is_empty() {
         return;
@@ -145,7 +148,7 @@ pub fn after_a_request<B: Backend>(wire: &Rc<Wire<B>>, client: &Client) {
     let (wire, left_at, (sender, is_told)) = (wire.clone(), Instant::now(), oneshot::channel());
     left.retain(|(_, sender)| !sender.is_closed());
     left.push((Arc::downgrade(&answers), sender));
-    let has_read_all = client.has_read_all.clone();
+    let has_read_all = client.admin.has_read_all.clone();
     let (identity, same_wire) =
         (client.pass.as_ref().map(|it| it.identity().clone()), wire.clone());
     let give_way = async move {

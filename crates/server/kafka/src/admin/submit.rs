@@ -90,7 +90,7 @@ fn is_judged_as_it_came<B: Backend>(call: &Call<'_, B>, command: &Command) -> bo
         matches!(command, Command::CreateTopic { name, .. } if catalog.topic(name).is_some());
     // A request of thousands of changes outlasts what the catalog remembers.
     let can_be_judged = catalog.remembers_changes_since(call.seen_on_arrival());
-    catalog.would_delete(command) || (call.frame.has_lain_unread && can_be_judged && !exists)
+    catalog.would_delete(command) || (call.frame.was_read_late && can_be_judged && !exists)
 }
 
 fn behind() -> Failure {

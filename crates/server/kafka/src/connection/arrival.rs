@@ -15,9 +15,9 @@ use weir_access::Principal;
 use super::Connection;
 use super::inbox::Inbox;
 use crate::api::Api;
-use crate::call::Client;
+use crate::client::Client;
 use crate::pass::Pass;
-use crate::quirks::pipelining::Software;
+use crate::quirks::profile::ClientProfile;
 use crate::{Backend, Closed, ConnectionId, Kernel, Listener, Wire};
 
 /// Nothing of it is in flight. Its next request may be in `inbox`.
@@ -87,10 +87,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Arrival<S> {
         peer: SocketAddr,
         listener: Listener,
         pass: Option<Box<Pass>>,
-        software: Software,
+        profile: ClientProfile,
     ) -> Self {
-        let software = software.into();
-        let client = Box::new(Client { pass, software, ..Client::new(connection, peer, listener) });
+        let client = Box::new(Client::new(connection, peer, listener, pass, profile));
         Self { stream, client, inbox: Inbox::default(), role: None }
     }
 
@@ -100,12 +99,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Arrival<S> {
 
     /// So none of its requests has waited through a pause that was over by then.
     pub fn note_connected_after(&mut self, time: tokio::time::Instant) {
-        self.client.connected_after = Some(time);
+        self.client.dating.connected_after = Some(time);
     }
 
     /// It is asked only while the socket is open.
     pub fn consult(&mut self, kernel: impl Kernel + 'static) {
-        self.client.kernel = Some(Box::new(kernel));
+        self.client.dating.kernel = Some(Box::new(kernel));
     }
 
     pub fn user(&self) -> String {

@@ -30,7 +30,8 @@ use crate::fetcher::end_of;
 const READ_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 pub(super) async fn gather<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], limits: Limits) {
-    let (awaited, backlog) = (&call.client.awaited_coordinators, &call.client.backlog);
+    let (awaited, backlog) =
+        (&call.client.member.awaited_coordinators, &call.client.fetcher.backlog);
     let has_news = parts.iter().any(Part::needs_action) || backlog.borrow().has_records_for(parts);
     let mut round = if has_news { limits.without_waiting() } else { limits };
     let mut fetch = Gathering { call, parts, limits, cold_reads: Vec::new(), has_bounds: false };
@@ -134,10 +135,10 @@ impl<B: Backend> Gathering<'_, B> {
     /// A FindCoordinator waits behind this fetch.
     fn interrupt(&mut self) {
         let (client, Limits { min_bytes, deadline, .. }) = (self.call.client, self.limits);
-        if client.software.get().is_librdkafka()
+        if client.profile.get().keeps_asking_for_its_coordinator()
             && (1..min_bytes).contains(&record_bytes(self.parts))
             && Instant::now() < deadline
-            && client.awaited_coordinators.withholds(deadline)
+            && client.member.awaited_coordinators.withholds(deadline)
         {
             self.parts.iter_mut().flat_map(|it| &mut it.outcome).for_each(|it| it.records.clear());
         }
@@ -148,7 +149,7 @@ impl<B: Backend> Gathering<'_, B> {
         let warm = served(self.parts).filter(|it| !it.is_cold);
         partitions.extend(warm.map(|it| continuation(self.call, it)));
         let keeps_up = !self.has_bounds
-            && self.call.client.ends_told.get() == sum(self.parts, |it| it.asked.offset);
+            && self.call.client.fetcher.ends_told.get() == sum(self.parts, |it| it.asked.offset);
         Fetch { keeps_up, ..round.fetch(partitions) }
     }
 
@@ -188,8 +189,8 @@ impl<B: Backend> Gathering<'_, B> {
         }
         assert_eq!(answers.len(), 0, "one partition for each answer");
         portions.iter_mut().for_each(|it| it.take_back_the_excess(self.parts));
-        call.client.ends_told.set(sum(self.parts, |it| it.end));
-        call.client.backlog.borrow().give(call, self.parts, self.limits);
+        call.client.fetcher.ends_told.set(sum(self.parts, |it| it.end));
+        call.client.fetcher.backlog.borrow().give(call, self.parts, self.limits);
         if !now_cold.is_empty() {
             self.begin_cold_reads(now_cold);
         }

@@ -27,7 +27,7 @@ pub(super) enum Kept {
 pub(super) async fn decode<B: Backend>(call: &Call<'_, B>) -> Result<FetchRequest, Closed> {
     let decode = || FetchRequest::decode(&call.frame).map_err(|_| call.malformed());
     let mut request = decode()?;
-    let followed = call.client.session.borrow().as_ref().map_or(0, Session::partitions);
+    let followed = call.client.fetcher.session.borrow().as_ref().map_or(0, Session::partitions);
     // Most of those that a busy consumer names are in its session already.
     let bytes = ITEM_BYTES * followed.max(request.wanted.len() + request.forgotten.len());
     if bytes > ALLOWANCE && !call.account.ask_to_wait() {

@@ -27,7 +27,6 @@ use crate::call::Call;
 use crate::codes::Code;
 use crate::fetcher::{Part, Served, TopicKey, Wanted};
 use crate::names::{locate_at, unless_in_doubt};
-use crate::quirks::kafkajs;
 use crate::response::Response;
 use crate::{Backend, Closed};
 
@@ -42,9 +41,10 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let max_bytes = request.max_bytes.min(call.wire.config.fetch_bytes).min(room);
     let (me, rack) = (call.wire.config.me, request.rack.take());
     let reader_rack = ReaderRack::of(&call.view(), me, rack.as_deref());
-    let software = call.client.software.get();
-    let is_like_kafkajs = kafkajs::is_its_fetch(software, call.version(), request.session_epoch);
-    let if_unready = IfUnready::of(request.session_epoch, software, is_like_kafkajs);
+    let profile = call.client.profile.get();
+    let stays_at_the_leader =
+        profile.keeps_to_a_follower_that_refuses(call.version(), request.session_epoch);
+    let if_unready = IfUnready::of(request.session_epoch, profile, call.version());
     let deadline = began + max_wait.min(LONGEST_WAIT);
     let limits = Limits {
         min_bytes: request.min_bytes.min(max_bytes),
@@ -55,19 +55,20 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     };
 
     let (sessions, user) = (&call.wire.sessions, || call.client.user());
-    let wanted = match sessions.expand(&mut call.client.session.borrow_mut(), request, user) {
+    let wanted = match sessions.expand(&mut call.client.fetcher.session.borrow_mut(), request, user)
+    {
         Ok(wanted) => wanted,
         Err(code) => return Ok(response::refuse(&call.frame, code)),
     };
     let mut parts = resolve(call, &call.view(), wanted);
     // Boxed, or every fetch would carry room for their state.
     if let Some(rack) = rack.as_deref().filter(|_| reader_rack != ReaderRack::Same)
-        && !is_like_kafkajs
+        && !stays_at_the_leader
     {
         Box::pin(racks::send_to_followers(call, &mut parts, rack)).await;
     }
     gather::gather(call, &mut parts, limits).await;
-    call.client.backlog.borrow_mut().read_ahead(call, &parts, limits, began);
+    call.client.fetcher.backlog.borrow_mut().read_ahead(call, &parts, limits, began);
     if_unready.apply(&mut parts, limits);
     if rack.is_some() && parts.iter().any(|part| part.outcome.is_err()) {
         Box::pin(racks::send_back(call, &mut parts, deadline)).await;
@@ -77,7 +78,7 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     response::count(&parts, began.elapsed(), &mut call.wire.meters.tally());
 
     let mut session_id = 0;
-    if let Some(session) = &mut *call.client.session.borrow_mut() {
+    if let Some(session) = &mut *call.client.fetcher.session.borrow_mut() {
         session.omit_unchanged(&mut parts);
         session_id = session.id();
     }

@@ -70,7 +70,7 @@ pub(super) async fn send_to_followers<B: Backend>(
         let Ok(served) = &mut part.outcome else { continue };
         let (partition, offset) = (served.asked.partition, served.asked.offset);
         if let Some(follower) = follower_for(call, &view, partition, rack)
-            && !call.client.redirects.borrow_mut().should_stay(now, partition, offset)
+            && !call.client.fetcher.redirects.borrow_mut().should_stay(now, partition, offset)
         {
             leaving.push((served, &mut part.preferred, follower));
         }
@@ -80,7 +80,7 @@ pub(super) async fn send_to_followers<B: Backend>(
     }
     let lookups = leaving.iter().map(|(served, ..)| (served.asked.partition, Lookup::Bounds));
     let bounds = call.ask_lookup(lookups.collect()).await;
-    let redirects = &mut *call.client.redirects.borrow_mut();
+    let redirects = &mut *call.client.fetcher.redirects.borrow_mut();
     redirects.forget_old(now);
     for ((served, preferred, follower), found) in leaving.into_iter().zip(bounds) {
         let Ok(found) = found else { continue };

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::{Limits, Part, record_bytes};
 use crate::codes;
-use crate::quirks::pipelining::Software;
+use crate::quirks::profile::ClientProfile;
 
 /// sarama's heartbeats wait behind its fetches, and its session lasts ten seconds.
 const HOLD: Duration = Duration::from_secs(3);
@@ -26,10 +26,10 @@ pub(super) enum IfUnready {
 }
 
 impl IfUnready {
-    pub fn of(session_epoch: i32, software: Software, is_like_kafkajs: bool) -> Self {
+    pub fn of(session_epoch: i32, profile: ClientProfile, version: i16) -> Self {
         if session_epoch > 0 {
             Self::LeaveOut
-        } else if is_like_kafkajs || software.is_librdkafka() {
+        } else if profile.accepts_a_partition_left_out(version, session_epoch) {
             Self::HoldThenLeaveOut
         } else {
             Self::HoldThenRefuse

@@ -58,14 +58,14 @@ async fn commit_each<B: Backend>(
     let head = Commit { group: request.group_id.to_string(), user, caller, ..Commit::default() };
     let is_kafkajs = is_member && call.version() == kafkajs::COMMIT_VERSION;
 
-    call.client.presence.speak();
+    call.client.member.presence.speak();
     if is_kafkajs {
-        call.client.admin_moves.commits(&head.group);
+        call.client.admin.moves.commits(&head.group);
     }
     let client = is_kafkajs.then(|| (call.client.user(), same_client(call, &head.group)));
 
     let (mut codes, mut parts) = split(call, &request, is_kafkajs);
-    if is_member && call.client.readmission.refuses_commits() {
+    if is_member && call.client.member.readmission.refuses_commits() {
         codes.fill(Code::RebalanceInProgress.code());
         parts.clear();
     }
@@ -89,13 +89,13 @@ async fn commit_each<B: Backend>(
             codes[place] = code;
             if let Some((user, (client, presence))) = &client {
                 let is_backward = code == backward();
-                call.client.rewinds.note(&head.group, partition, is_backward);
+                call.client.member.rewinds.note(&head.group, partition, is_backward);
                 call.wire.config.rewinds.note(user, (client, presence), partition, is_backward);
             }
         }
     }
     if is_kafkajs && codes.iter().any(|&code| code != 0) {
-        call.client.admin_moves.commit_failed(&head.group);
+        call.client.admin.moves.commit_failed(&head.group);
     }
     // A member has consumed all before its offset, so success is the truth. A tool would take
     // success for a rewind that did not happen.

@@ -74,7 +74,7 @@ async fn answer<B: Backend>(
     if let Some(assignment) = &answer.assignment {
         make_room(call, 20 * assignment.runs().len() + 4 * assignment.count())
             .map_err(|code| (code, None))?;
-        call.client.is_assigned.set(true);
+        call.client.member.is_assigned.set(true);
     }
     Ok(answer)
 }

@@ -50,7 +50,7 @@ pub async fn classic_groups<B: Backend>(
             }
         };
         if description.members.is_empty() {
-            call.client.admin_moves.described_as_empty(&group, call.version());
+            call.client.admin.moves.described_as_empty(&group, call.version());
         }
         let asked = request.include_authorized_operations;
         let operations = authorized(call, asked, Resource::Group(&group));

@@ -48,7 +48,7 @@ fn coordinator<B: Backend>(call: &Call<B>, view: &View, kind: i8, key: StrBytes)
             let leader =
                 shard.and_then(|it| leaders::leader_to_name(view, it).or_else(|| another(it)));
             let leader = leader.and_then(|leader| call.client.listener.endpoint(view, leader));
-            let code = unheard_coordinators::not_known(call.client.software.get());
+            let code = unheard_coordinators::not_known(call.client.profile.get());
             leader.ok_or((code, "the group's shard has no leader yet"))
         }
         TRANSACTION => Err((

@@ -17,14 +17,13 @@ use weir_group::{
 use super::{ask, ask_each, authorize, code_for_member};
 use crate::call::{Call, mismatched, text};
 use crate::codec::millis;
-use crate::quirks::forgotten_ids::is_aiokafka;
 use crate::quirks::kafkajs::Presence;
 use crate::{Backend, codes};
 
 pub async fn join<B: Backend>(call: &Call<'_, B>, request: JoinGroupRequest) -> JoinGroupResponse {
     forget_seeks(call);
-    call.client.readmission.end_if_assigned();
-    call.client.admin_moves.joins(&request.group_id, call.version());
+    call.client.member.readmission.end_if_assigned();
+    call.client.admin.moves.joins(&request.group_id, call.version());
     let session_timeout = millis(request.session_timeout_ms);
     let protocols = request.protocols.into_iter();
     let join = Join {
@@ -49,7 +48,8 @@ pub async fn join<B: Backend>(call: &Call<'_, B>, request: JoinGroupRequest) -> 
     if let Err(forbidden) = authorize(call, &join) {
         return JoinGroupResponse::default().with_error_code(forbidden.code());
     }
-    let is_aiokafka = is_aiokafka(call.client.software.get(), ApiKey::JoinGroup, call.version());
+    let would_commit_as_an_outsider =
+        call.client.profile.get().commits_after_it_is_put_out(ApiKey::JoinGroup, call.version());
     let (code, member) = match call.ask_group(join).await {
         Ok(GroupReply::Joined(joined)) if !call.has_room_for(joined.bytes()) => {
             (codes::TOO_MUCH_UNREAD, text(joined.member))
@@ -58,9 +58,9 @@ pub async fn join<B: Backend>(call: &Call<'_, B>, request: JoinGroupRequest) -> 
         // Given the empty id, aiokafka joins again as a newcomer. It keeps its generation meanwhile,
         // so its commits are still a member's.
         Ok(GroupReply::Refused(GroupRefusal::UnknownMember))
-            if is_aiokafka && !request.member_id.is_empty() =>
+            if would_commit_as_an_outsider && !request.member_id.is_empty() =>
         {
-            call.client.readmission.begin();
+            call.client.member.readmission.begin();
             (codes::Code::MemberIdRequired, StrBytes::default())
         }
         Ok(GroupReply::Refused(refusal)) => match (codes::group(&refusal), refusal) {
@@ -106,8 +106,8 @@ pub async fn sync<B: Backend>(call: &Call<'_, B>, request: SyncGroupRequest) -> 
             SyncGroupResponse::default().with_error_code(codes::TOO_MUCH_UNREAD.code())
         }
         Ok(GroupReply::Synced(synced)) => {
-            call.client.is_assigned.set(true);
-            call.client.readmission.note_assignment();
+            call.client.member.is_assigned.set(true);
+            call.client.member.readmission.note_assignment();
             SyncGroupResponse::default()
                 .with_protocol_type(Some(text(synced.protocol_type)))
                 .with_protocol_name(Some(text(synced.protocol)))
@@ -126,7 +126,7 @@ pub async fn heartbeat<B: Backend>(
     call: &Call<'_, B>,
     request: HeartbeatRequest,
 ) -> HeartbeatResponse {
-    call.client.presence.speak();
+    call.client.member.presence.speak();
     let heartbeat = Heartbeat {
         group: request.group_id.to_string(),
         caller: caller(&request.member_id, &request.group_instance_id, request.generation_id),
@@ -141,7 +141,7 @@ pub async fn leave<B: Backend>(
     request: LeaveGroupRequest,
 ) -> LeaveGroupResponse {
     forget_seeks(call);
-    call.client.admin_moves.leaves(&request.group_id);
+    call.client.admin.moves.leaves(&request.group_id);
     let is_batched = call.version() >= 3;
     let members = if is_batched {
         let leavers = request.members.iter().map(|leaver| Leaver {
@@ -170,8 +170,8 @@ pub async fn leave<B: Backend>(
 }
 
 fn forget_seeks<B: Backend>(call: &Call<B>) {
-    call.client.rewinds.forget();
-    call.client.presence.end_seeks();
+    call.client.member.rewinds.forget();
+    call.client.member.presence.end_seeks();
 }
 
 /// What a member's next connection will have in common with this one.
@@ -180,7 +180,7 @@ pub(super) fn same_client<'a, B: Backend>(
     group: &'a str,
 ) -> (impl Hash + use<'a, B>, &'a Presence) {
     let client = call.client;
-    ((client.login(), client.peer.ip(), call.frame.client_id(), group), &client.presence)
+    ((client.login(), client.peer.ip(), call.frame.client_id(), group), &client.member.presence)
 }
 
 /// As Kafka's tools show it.

@@ -78,7 +78,7 @@ async fn ask<B: Backend>(call: &Call<'_, B>, request: GroupRequest) -> Result<Gr
 }
 
 fn code_for_member<B: Backend>(call: &Call<B>, api: ApiKey, code: i16) -> i16 {
-    forgotten_ids::code_for_member(call.client.software.get(), api, call.version(), code)
+    forgotten_ids::code_for_member(call.client.profile.get(), api, call.version(), code)
 }
 
 /// A group has no version, so a deletion that is late or repeated would take later commits.

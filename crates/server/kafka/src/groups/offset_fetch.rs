@@ -30,12 +30,12 @@ type Asked = Option<Vec<(TopicName, Vec<i32>)>>;
 
 pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let request: OffsetFetchRequest = call.decode().await?;
-    call.client.readmission.end_if_assigned();
+    call.client.member.readmission.end_if_assigned();
     // Before v8 a request names one group, and its code is that of the whole response.
     let only_group = request.group_id.clone();
     let requires_stable = request.require_stable;
     let mut response = fetch_groups(call, request).await;
-    if call.client.software.get().is_librdkafka()
+    if call.client.profile.get().gives_up_fetching_offsets()
         && call.version() >= unstable_offsets::FIRST_VERSION
     {
         unstable_offsets::tell_to_ask_again(&mut response, requires_stable);
@@ -44,7 +44,7 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let groups = response.groups.iter().map(|group| (&group.group_id, group.error_code));
     let hangs_up = groups.chain([(&only_group, response.error_code)]).any(|(group, code)| {
         code == Code::NotCoordinator.code()
-            && call.wire.config.hang_ups.is_due(group, call.client.is_assigned.get())
+            && call.wire.config.hang_ups.is_due(group, call.client.member.is_assigned.get())
     });
     if hangs_up { Err(Closed::CoordinatorMoved) } else { call.encode(&response, call.version()) }
 }
@@ -121,9 +121,9 @@ async fn follows_a_rewind<B: Backend>(call: &Call<'_, B>, group: &str, asked: &A
     let partitions = || each_id(&view, asked).flatten();
     // After a join, a member asks where the group is because it has been given partitions.
     let may_have_reconnected =
-        call.version() == kafkajs::OFFSET_FETCH_VERSION && !call.client.is_assigned.get();
+        call.version() == kafkajs::OFFSET_FETCH_VERSION && !call.client.member.is_assigned.get();
     let recent = &call.wire.config.rewinds;
-    call.client.rewinds.include(group, partitions())
+    call.client.member.rewinds.include(group, partitions())
         || may_have_reconnected
             && recent.include(&call.client.user(), same_client(call, group), partitions()).await
 }
@@ -137,7 +137,7 @@ async fn read<B: Backend>(
     size: &ResponseSize,
 ) -> Result<(BTreeMap<PartitionId, Committed>, Arc<View>), Code> {
     let brokers = call.view().catalog.brokers().len();
-    if let Some(refusal) = call.client.admin_moves.refusal(group, brokers) {
+    if let Some(refusal) = call.client.admin.moves.refusal(group, brokers) {
         return Err(codes::group(&refusal));
     }
     if follows_a_rewind(call, group, asked).await {

@@ -15,7 +15,7 @@ use futures::future::LocalBoxFuture;
 use weir_types::{BadBatch, Batch, BatchRules, Effort, Reuse, Timestamp};
 
 use crate::Fairness;
-use crate::call::Client;
+use crate::client::Client;
 
 /// A little more than stock clients put in one batch by default.
 const LARGEST_HERE: usize = 5 << 18;

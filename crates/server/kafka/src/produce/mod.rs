@@ -23,7 +23,8 @@ use weir_node::{Reply, Request, View};
 use weir_types::{BadBatch, Batch, BatchView, PartitionId, Timestamp, TopicId};
 
 use self::inflating::{Refused, Validating, in_name_of, validate_elsewhere, validate_here};
-use crate::call::{Client, mismatched};
+use crate::call::mismatched;
+use crate::client::Client;
 use crate::codec::Malformed;
 use crate::codes::Unfit;
 use crate::frame::Frame;
@@ -192,15 +193,9 @@ impl Checking {
         let wall = *wall.get_or_insert_with(|| wire.backend.wall());
         let bytes = || frame.bytes.slice(part.batch.clone());
         let sent = &frame.bytes[part.batch.clone()];
-        let (software, acknowledged) = (client.software.get(), &client.acknowledged);
-        let reuse = pipelining::reuse(
-            &view.catalog,
-            software,
-            acknowledged,
-            frame.version,
-            partition,
-            sent,
-        );
+        let (profile, acknowledged) = (client.profile.get(), &client.producer.acknowledged);
+        let reuse =
+            pipelining::reuse(&view.catalog, profile, acknowledged, frame.version, partition, sent);
         match validate_here(bytes(), rules, wall) {
             Some(Ok(batch)) => {
                 let batch = in_name_of(client.owner(), batch).noting(reuse);

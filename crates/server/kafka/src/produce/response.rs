@@ -6,7 +6,7 @@ use weir_types::{BatchView, Offset, PartitionId, Timestamp};
 
 use super::{Part, Produce, TOPIC_IDS_FROM};
 use crate::api::Api;
-use crate::call::Client;
+use crate::client::Client;
 use crate::codec::{Writer, put_size};
 use crate::codes::{self, Code, Unfit};
 use crate::leaders::{Hints, end_partition};
@@ -106,7 +106,7 @@ impl Produce {
                 Err(_) => continue,
             };
             let to = PartitionId::new(valid.topic, part.index.cast_unsigned());
-            client.acknowledged.note(to, &self.frame.bytes[part.batch.clone()], is_told);
+            client.producer.acknowledged.note(to, &self.frame.bytes[part.batch.clone()], is_told);
         }
     }
 

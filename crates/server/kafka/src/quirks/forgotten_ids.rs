@@ -11,22 +11,12 @@ use std::cell::Cell;
 use kafka_protocol::messages::ApiKey;
 
 use crate::codes::Code;
-use crate::quirks::pipelining::Software;
-
-/// Whether this request is in aiokafka's version, on a connection that began as aiokafka's do.
-pub fn is_aiokafka(software: Software, api: ApiKey, version: i16) -> bool {
-    use ApiKey::{Heartbeat, JoinGroup, OffsetCommit, SyncGroup};
-    software == Software::GreetsInV0
-        && matches!(
-            (api, version),
-            (JoinGroup, 5) | (SyncGroup, 3) | (Heartbeat, 1) | (OffsetCommit, 3)
-        )
-}
+use crate::quirks::profile::ClientProfile;
 
 /// What to answer a member in place of `code`.
-pub fn code_for_member(software: Software, api: ApiKey, version: i16, code: i16) -> i16 {
+pub fn code_for_member(profile: ClientProfile, api: ApiKey, version: i16, code: i16) -> i16 {
     let is_put_out = [Code::UnknownMemberId.code(), Code::IllegalGeneration.code()].contains(&code);
-    if is_put_out && is_aiokafka(software, api, version) {
+    if is_put_out && profile.commits_after_it_is_put_out(api, version) {
         Code::RebalanceInProgress.code()
     } else {
         code

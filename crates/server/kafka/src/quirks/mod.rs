@@ -1,4 +1,5 @@
 //! What is done only because some client would otherwise lose, repeat or stop reading records.
+//! `profile` says which of these behaviours a connection's client has.
 //!
 //! | module | client | what it would do |
 //! |---|---|---|
@@ -6,7 +7,7 @@
 //! | `forgotten_ids` | aiokafka | commit its old positions as an outsider, if told that it is no member |
 //! | `gaps` | librdkafka | write duplicates, if a batch behind a refused one were called out of order |
 //! | `hang_ups` | librdkafka, if old or under another name | leave partitions unread, if told that its coordinator has moved |
-//! | `kafkajs` | KafkaJS | skip records after it seeks back, report a reset that was refused, or keep to a follower that refuses it |
+//! | `kafkajs` | KafkaJS | skip records after it seeks back, or report a reset that was refused |
 //! | `stranded` | most | ask a broker that is cut off who leads, and never another |
 //! | `pipelining` | sarama, KafkaJS | fail sends or write duplicates, if refused by a partition that does not know it |
 //! | `unheard_coordinators` | librdkafka | leave partitions unread, if another broker denies its coordinator |
@@ -18,6 +19,7 @@ pub mod gaps;
 pub mod hang_ups;
 pub mod kafkajs;
 pub mod pipelining;
+pub mod profile;
 pub mod stranded;
 pub mod unheard_coordinators;
 pub mod unstable_offsets;

@@ -17,9 +17,10 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use kafka_protocol::messages::{ApiVersionsRequest, InitProducerIdRequest};
 use weir_catalog::Catalog;
 use weir_types::{BatchView, PartitionId, Pipelining, Reuse, Sequence};
+
+use super::profile::ClientProfile;
 
 /// KafkaJS stops at this version of Produce.
 const KAFKAJS_PRODUCE: i16 = 7;
@@ -32,13 +33,13 @@ const MOST_PARTITIONS: usize = 4096;
 #[inline]
 pub fn reuse(
     catalog: &Catalog,
-    software: Software,
+    profile: ClientProfile,
     acknowledged: &Acknowledged,
     version: i16,
     to: PartitionId,
     batch: &[u8],
 ) -> Option<Reuse> {
-    if software != Software::Unnamed || !is_like_kafkajs(version, batch) {
+    if !profile.may_reuse_sequences() || !is_like_kafkajs(version, batch) {
         return None;
     }
     let sequence = BatchView::first_of(batch)?.sequence()?;
@@ -88,66 +89,6 @@ fn is_like_kafkajs(version: i16, batch: &[u8]) -> bool {
     version == KAFKAJS_PRODUCE && batch.get(LEADER_EPOCH) == Some(&[0; 4])
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Software {
-    /// It has sent no ApiVersions, or only in the version that is KafkaJS's last.
-    #[default]
-    Unnamed,
-    /// As aiokafka and kafka-go do. That version has no name in it.
-    GreetsInV0,
-    Sarama,
-    KafkaPython,
-    Java,
-    FranzGo,
-    Librdkafka,
-    /// Before release 2.0.
-    OldLibrdkafka,
-    Other,
-}
-
-impl Software {
-    pub fn of(version: i16, request: &ApiVersionsRequest) -> Self {
-        match (version, request.client_software_name.as_str()) {
-            (0, _) => Self::GreetsInV0,
-            (2, _) => Self::Unnamed,
-            (_, "sarama") => Self::Sarama,
-            (_, "kafka-python") => Self::KafkaPython,
-            (_, "apache-kafka-java") => Self::Java,
-            (_, "kgo") => Self::FranzGo,
-            (_, name) if name == "librdkafka" || name.starts_with("confluent-kafka-") => {
-                // A binding whose releases have numbers of their own puts the library's last.
-                let release = request.client_software_version.rsplit("rdkafka-").next();
-                let is_old = release.is_some_and(|it| it.starts_with("1."));
-                if is_old { Self::OldLibrdkafka } else { Self::Librdkafka }
-            }
-            _ => Self::Other,
-        }
-    }
-
-    pub fn is_librdkafka(self) -> bool {
-        matches!(self, Self::Librdkafka | Self::OldLibrdkafka)
-    }
-
-    pub fn pipelining(self, version: i16, request: &InitProducerIdRequest) -> Pipelining {
-        // KafkaJS stops at version 1, and gives a transaction's timeout though it has no transaction.
-        // Old releases of others stop there too, but give none: Java the largest number, librdkafka
-        // -1, and the Go clients 0.
-        let is_kafkajs = version == 1 && (1..i32::MAX).contains(&request.transaction_timeout_ms);
-        match self {
-            Self::Sarama => Pipelining::OneAtATime,
-            Self::Unnamed if is_kafkajs => Pipelining::ReusesSequences,
-            Self::Unnamed
-            | Self::GreetsInV0
-            | Self::KafkaPython
-            | Self::Java
-            | Self::FranzGo
-            | Self::Librdkafka
-            | Self::OldLibrdkafka
-            | Self::Other => Pipelining::Several,
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -159,25 +100,5 @@ mod tests {
         for (version, epoch) in [(3, 0), (6, 0), (8, 0), (13, 0), (7, -1)] {
             assert!(!is_like_kafkajs(version, &batch(epoch)));
         }
-    }
-
-    #[test]
-    fn only_sarama_and_kafkajs_are_taken_to_send_one_batch_at_a_time() {
-        let judge = |greeting, name: &'static str, version, timeout| {
-            let named = ApiVersionsRequest::default().with_client_software_name(name.into());
-            let request = InitProducerIdRequest::default().with_transaction_timeout_ms(timeout);
-            Software::of(greeting, &named).pipelining(version, &request)
-        };
-        assert_eq!(judge(3, "sarama", 4, 0), Pipelining::OneAtATime);
-        assert_eq!(judge(2, "", 1, 60_000), Pipelining::ReusesSequences);
-        let others = [
-            judge(3, "librdkafka", 4, -1),
-            judge(0, "", 1, -1),
-            judge(0, "", 1, 60_000),
-            judge(2, "", 1, i32::MAX),
-            judge(2, "", 1, 0),
-            judge(3, "kgo", 4, 0),
-        ];
-        assert_eq!(others, [Pipelining::Several; 6]);
     }
 }

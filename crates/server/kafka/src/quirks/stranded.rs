@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use weir_node::View;
 use weir_types::{BrokerId, ShardId};
 
-use super::pipelining::Software;
+use super::profile::ClientProfile;
 use crate::frame::Frame;
 use crate::{Backend, Probed, Wire};
 
@@ -28,33 +28,23 @@ const ASKS_IN_VAIN_FOR: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub struct Stranded {
     since: Option<Instant>,
-    is_to_close: bool,
 }
 
 impl Stranded {
     /// The client has been answered a Metadata or a FindCoordinator.
     pub fn was_told_who_leads(&mut self, should_leave: bool) {
         self.since = should_leave.then(|| self.since.unwrap_or_else(Instant::now));
-        self.is_to_close |= self.has_asked_in_vain();
     }
 
     pub fn has_asked_in_vain(&self) -> bool {
         self.since.is_some_and(|since| since.elapsed() >= ASKS_IN_VAIN_FOR)
     }
-
-    /// No further request is begun, and the connection ends once the earlier ones are answered.
-    pub fn is_to_close(&self) -> bool {
-        self.is_to_close
-    }
 }
 
 /// Whether this broker is cut off, and its client may fare better with the others.
-pub fn should_leave<B: Backend>(wire: &Wire<B>, software: Software) -> bool {
-    // kafka-python's consumer ends if it cannot connect to the broker that it tries next.
-    let at_least = match software {
-        Software::KafkaPython => Probed::Running,
-        _ => Probed::Unreachable,
-    };
+pub fn should_leave<B: Backend>(wire: &Wire<B>, profile: ClientProfile) -> bool {
+    let at_least =
+        if profile.ends_if_it_cannot_connect() { Probed::Running } else { Probed::Unreachable };
     let view = wire.backend.view();
     view.is_cut_off(wire.config.me)
         && view

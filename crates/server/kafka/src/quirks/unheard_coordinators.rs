@@ -10,7 +10,7 @@
 use weir_node::View;
 use weir_types::BrokerId;
 
-use super::pipelining::Software;
+use super::profile::ClientProfile;
 use crate::codes::Code;
 use crate::{Backend, Probed, Wire};
 
@@ -22,11 +22,9 @@ pub fn to_list<B: Backend>(wire: &Wire<B>, view: &View) -> Vec<BrokerId> {
 
 /// What FindCoordinator says of a shard whose leader is not known. That need not wait for a silent
 /// broker: a leader that is cut off steps down before it has missed its peers.
-pub fn not_known(software: Software) -> Code {
-    match software {
-        // It asks again, and keeps the coordinator that it has meanwhile. An old one would pass this
-        // code on to its application.
-        Software::Librdkafka => Code::CoordinatorLoadInProgress,
-        _ => Code::CoordinatorNotAvailable,
+pub fn not_known(profile: ClientProfile) -> Code {
+    match profile.keeps_a_coordinator_that_is_loading() {
+        true => Code::CoordinatorLoadInProgress,
+        false => Code::CoordinatorNotAvailable,
     }
 }

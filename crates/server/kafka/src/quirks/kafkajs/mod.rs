@@ -7,7 +7,6 @@
 //! its consumer. Other clients keep their own position, and may ask what they like.
 
 mod admin_moves;
-mod followers;
 mod reconnects;
 
 use std::cell::RefCell;
@@ -18,7 +17,6 @@ use weir_group::{Reset, limits};
 use weir_types::PartitionId;
 
 pub use self::admin_moves::AdminMoves;
-pub use self::followers::is_its_fetch;
 pub use self::reconnects::{Presence, RecentRewinds};
 use crate::budget::hash_table_bytes;
 

@@ -49,11 +49,13 @@ struct Rewind {
     is_over: watch::Receiver<bool>,
 }
 
-impl Presence {
-    pub fn new() -> Self {
+impl Default for Presence {
+    fn default() -> Self {
         Self { since: Instant::now(), is_over: RefCell::default() }
     }
+}
 
+impl Presence {
     pub fn speak(&self) {
         self.is_over.borrow().iter().for_each(|it| it.send_modify(|_| ()));
     }
@@ -151,11 +153,11 @@ mod tests {
     }
 
     async fn is_refused(recent: &RecentRewinds, client: &str) -> bool {
-        recent.include("hub", (client, &Presence::new()), once(scans())).await
+        recent.include("hub", (client, &Presence::default()), once(scans())).await
     }
 
     fn rewound() -> (RecentRewinds, Presence) {
-        let (recent, member) = (RecentRewinds::default(), Presence::new());
+        let (recent, member) = (RecentRewinds::default(), Presence::default());
         recent.note("hub", ("billing", &member), scans(), true);
         (recent, member)
     }
@@ -172,7 +174,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn one_users_rewinds_leave_room_for_those_of_another() {
-        let (recent, member) = (RecentRewinds::default(), Presence::new());
+        let (recent, member) = (RecentRewinds::default(), Presence::default());
         (0..2 * KEPT).for_each(|client| recent.note("thief", (client, &member), scans(), true));
         recent.note("hub", ("billing", &member), scans(), true);
         assert!(is_refused(&recent, "billing").await && !is_refused(&recent, "other").await);
@@ -180,7 +182,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn so_do_those_of_several_users_together() {
-        let (recent, member) = (RecentRewinds::default(), Presence::new());
+        let (recent, member) = (RecentRewinds::default(), Presence::default());
         let thieves = ["a", "b", "c", "d", "e", "f", "g", "h"];
         for thief in thieves {
             (0..KEPT).for_each(|it| recent.note(thief, ((thief, it), &member), scans(), true));
@@ -190,18 +192,18 @@ mod tests {
         assert!(recent.table().rewinds.len() <= KEPT);
         for thief in thieves {
             assert!(
-                recent.include(thief, ((thief, 0usize), &Presence::new()), once(scans())).await
+                recent.include(thief, ((thief, 0usize), &Presence::default()), once(scans())).await
             );
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_rewind_that_found_no_room_is_not_taken_for_none() {
-        let (recent, member) = (RecentRewinds::default(), Presence::new());
+        let (recent, member) = (RecentRewinds::default(), Presence::default());
         (0..KEPT).for_each(|client| recent.note("hub", (client, &member), scans(), true));
         recent.note("hub", ("billing", &member), scans(), true);
         assert!(is_refused(&recent, "billing").await);
-        assert!(recent.include("hub", (0usize, &Presence::new()), once(scans())).await);
+        assert!(recent.include("hub", (0usize, &Presence::default()), once(scans())).await);
 
         sleep(KEPT_FOR).await;
         recent.note("hub", ("audit", &member), scans(), true);

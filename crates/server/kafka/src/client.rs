@@ -1,0 +1,155 @@
+//! What is known of the other end of a connection, for as long as it lasts, by the role that needs it.
+
+use std::cell::{Cell, RefCell};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use tokio::time::Instant;
+use weir_access::{Operation, Resource};
+use weir_group::CorrelationIds;
+use weir_node::View;
+
+use crate::answered::Answered;
+use crate::dating::Dating;
+use crate::fetcher::{Backlog, Redirects, Session};
+use crate::pass::Pass;
+use crate::quirks::awaited_coordinators::AwaitedCoordinators;
+use crate::quirks::forgotten_ids::Readmission;
+use crate::quirks::kafkajs::{AdminMoves, Presence, Rewinds};
+use crate::quirks::pipelining::Acknowledged;
+use crate::quirks::profile::ClientProfile;
+use crate::unsent::Unsent;
+use crate::{ConnectionId, Listener};
+
+pub struct Client {
+    pub connection: ConnectionId,
+    pub peer: SocketAddr,
+    pub listener: Listener,
+    /// `None` where nobody logs in.
+    pub pass: Option<Box<Pass>>,
+    pub profile: Cell<ClientProfile>,
+    pub dating: Dating,
+    pub unsent: Unsent,
+    /// Until when its trivial requests have used up their share of the thread.
+    pub paced_until: Cell<Option<Instant>>,
+    pub producer: ProducerState,
+    pub fetcher: FetcherState,
+    pub member: MemberState,
+    pub admin: AdminState,
+    /// What other threads know of it. This goes with each request that is forwarded, and comes back.
+    pub elsewhere: Cell<Option<Box<Client>>>,
+    /// What the tables of that copy took when it last came back.
+    table_bytes_elsewhere: Cell<usize>,
+}
+
+#[derive(Default)]
+pub struct ProducerState {
+    pub acknowledged: Acknowledged,
+}
+
+#[derive(Default)]
+pub struct FetcherState {
+    pub session: RefCell<Option<Session>>,
+    /// The sum of the partitions' ends in its last fetch. If the next asks for offsets with the same
+    /// sum, the client keeps up.
+    pub ends_told: Cell<Option<u64>>,
+    pub backlog: RefCell<Backlog>,
+    pub redirects: RefCell<Redirects>,
+}
+
+#[derive(Default)]
+pub struct MemberState {
+    /// A member has been given its partitions on this connection.
+    pub is_assigned: Cell<bool>,
+    pub awaited_coordinators: AwaitedCoordinators,
+    pub readmission: Readmission,
+    pub rewinds: Rewinds,
+    pub presence: Presence,
+}
+
+#[derive(Default)]
+pub struct AdminState {
+    /// Of its requests other than produces.
+    pub ids: Cell<Option<CorrelationIds>>,
+    pub moves: AdminMoves,
+    pub deletions: RefCell<Answered>,
+    /// It has closed the connection itself, and had read every answer. Locked until that is known.
+    pub has_read_all: Arc<tokio::sync::Mutex<bool>>,
+}
+
+impl Client {
+    pub fn new(
+        connection: ConnectionId,
+        peer: SocketAddr,
+        listener: Listener,
+        pass: Option<Box<Pass>>,
+        profile: ClientProfile,
+    ) -> Self {
+        Self {
+            connection,
+            peer,
+            listener,
+            pass,
+            profile: profile.into(),
+            dating: Dating::default(),
+            unsent: Unsent::default(),
+            paced_until: Cell::new(None),
+            producer: ProducerState::default(),
+            fetcher: FetcherState::default(),
+            member: MemberState::default(),
+            admin: AdminState::default(),
+            elsewhere: Cell::new(None),
+            table_bytes_elsewhere: Cell::new(0),
+        }
+    }
+
+    /// The copy that goes with a request to another thread.
+    pub fn lend_copy(&self) -> Box<Self> {
+        self.elsewhere.take().unwrap_or_else(|| {
+            let (listener, pass) = (self.listener.clone(), self.pass.clone());
+            let mut copy =
+                Self::new(self.connection, self.peer, listener, pass, self.profile.get());
+            copy.admin.moves = self.admin.moves.clone();
+            copy.admin.has_read_all = self.admin.has_read_all.clone();
+            Box::new(copy)
+        })
+    }
+
+    pub fn take_copy_back(&self, copy: Box<Self>) {
+        self.table_bytes_elsewhere.set(copy.unshared_table_bytes());
+        self.elsewhere.set(Some(copy));
+    }
+
+    /// What its requests have left behind, on whichever thread they were answered.
+    pub fn table_bytes(&self) -> usize {
+        self.unshared_table_bytes() + self.table_bytes_elsewhere.get() + self.admin.moves.bytes()
+    }
+
+    fn unshared_table_bytes(&self) -> usize {
+        self.producer.acknowledged.bytes()
+            + self.member.rewinds.bytes()
+            + self.fetcher.redirects.borrow().bytes()
+            + self.admin.deletions.borrow().bytes()
+    }
+
+    /// The user who has logged in. Empty where nobody does.
+    pub fn login(&self) -> &str {
+        self.pass.as_ref().map_or("", |pass| pass.user())
+    }
+
+    /// The user whose producer ids it may use. `None` in a cluster that has no users.
+    pub fn owner(&self) -> Option<&str> {
+        self.pass.as_ref().map(|pass| pass.user())
+    }
+
+    /// Whose turn its slow work takes. Where nobody logs in, an address stands for a user.
+    pub fn user(&self) -> String {
+        let pass = self.pass.as_ref().filter(|pass| !pass.is_anonymous());
+        pass.map_or_else(|| self.peer.ip().to_string(), |pass| pass.user().into())
+    }
+
+    /// For choosing what to show it. What it has asked for goes through [`Wire::authorize`].
+    pub fn can(&self, view: &View, operation: Operation, on: Resource) -> bool {
+        self.pass.as_ref().is_none_or(|pass| pass.allows(&view.catalog, operation, on))
+    }
+}
