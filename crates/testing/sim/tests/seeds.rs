@@ -111,6 +111,29 @@ fn an_operator_who_follows_the_advice_loses_nothing_that_a_survivor_had() {
 }
 
 #[test]
+fn every_promise_holds_for_kafka_clients_whose_connections_stall_and_break() {
+    let (mut failures, mut counts) = (Vec::new(), Counts::default());
+    let threads = available_parallelism().map_or(1, usize::from);
+    let plan = |seed| Plan::of(seed).with_kafka_clients();
+    run_many(0..SEEDS / 4, threads, plan, |run| {
+        counts += run.counts;
+        failures.extend(run.failure.map(|failure| format!("seed {} {failure}", run.seed)));
+    });
+    let (failures, it) = (failures.join("\n"), counts.kafka);
+    assert!(failures.is_empty(), "`weir-sim replay --kafka SEED` shows each:\n{failures}");
+    let work = [it.acknowledged, it.fetched, it.commits, it.stalled, it.broken];
+    assert!(work.iter().all(|&done| done > SEEDS), "little happened: {it:?}");
+}
+
+#[test]
+fn one_seed_gives_one_run_with_kafka_clients() {
+    for seed in 0..10 {
+        let plan = || Plan::of(seed).with_kafka_clients();
+        assert_eq!(run(plan(), false), run(plan(), false));
+    }
+}
+
+#[test]
 fn one_seed_gives_one_run() {
     for seed in 0..20 {
         assert_eq!(run(Plan::of(seed), false), run(Plan::of(seed), false));

@@ -168,8 +168,9 @@ impl Consumer {
         for batch in batches(&bytes) {
             // A batch of no records takes a reader over a hole.
             if batch.record_count() == 0 {
-                records.skip(id, next..batch.end_offset());
-                next = batch.end_offset();
+                let hole = next..batch.base_offset().next();
+                next = hole.end;
+                records.skip(id, hole);
             } else {
                 next = records.read(expected, next, &[bytes.slice_ref(batch.bytes())]);
             }

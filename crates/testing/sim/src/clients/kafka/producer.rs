@@ -33,10 +33,10 @@ pub async fn run(world: Rc<World>) {
         let Some(mut producer) = Producer::start(&world).await else { continue };
         let mut leader = None;
         while next_turn(&world).await && world.dice.chance(0.97) && producer.client.is_current() {
-            match &mut leader {
-                None => leader = producer.client.leader_of(producer.partition).await,
-                Some(to) => drop(producer.write(to).await.or_else(|| leader.take().map(drop))),
-            }
+            leader = match leader {
+                None => producer.client.leader_of(producer.partition).await,
+                Some(mut leader) => producer.write(&mut leader).await.map(|()| leader),
+            };
         }
     }
 }
@@ -105,6 +105,8 @@ impl Producer {
 
     fn refused(&mut self, id: BatchId, code: Code) {
         let is_oldest = self.unacknowledged.front() == Some(&id);
+        let clocks_are_behind =
+            self.client.world.oracle.borrow().records.skews.may_be_believed_when_behind();
         match code {
             // To a client, these leave the batch's fate open.
             Code::RequestTimedOut | Code::NotEnoughReplicasAfterAppend => return,
@@ -113,6 +115,7 @@ impl Producer {
             | Code::UnknownTopicId
             | Code::UnknownTopicOrPartition => {}
             Code::OutOfOrderSequenceNumber if !is_oldest || !self.client.is_current() => {}
+            Code::InvalidTimestamp if clocks_are_behind => {}
             _ => panic!("I2: a stock producer would give up on {id:?}, which got {code:?}"),
         }
         self.client.world.oracle.borrow_mut().records.refused(id, Refusal::NotLeader);
