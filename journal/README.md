@@ -124,6 +124,8 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 
 - [Model checking of rejoining and sealing, and a review of the safety core](model-checking.md). Three ways to lose a commit while promoting a learner.
 - [The simulator, and what it found](simulator.md). Whole clusters from a seed, and the bugs that they found.
+- [Running the Kafka layer in the simulator](simulating-the-kafka-layer.md). Real frames over sockets that stall and break, and the connection as a state machine.
+- [Reading what people type](reading-what-people-type.md). One crate for durations, addresses and text, and signals in a container.
 - [What the oracles excused](what-the-oracles-excused.md). Tolerances that hid bugs, and what is left of them.
 - [Transcripts: simulator tests that show what happens](transcripts.md). How to print nothing that depends on timing, and the planted bugs that the first drafts missed.
 - [Simulating faults that do not end](faults-that-do-not-end.md). Demanding progress of the majority, and what "ready" means.

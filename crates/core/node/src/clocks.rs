@@ -81,8 +81,10 @@ impl Clocks {
         let earliest = sorted(heard().map(|(_, it)| it.wall.min(it.without_jump)));
         let latest = sorted(heard().map(|&(at, it)| it.wall.max(it.without_jump) + (now - at)));
         let count = earliest.len();
+        let is_uncompared = needs_a_peer && self.peers.is_empty();
         ClusterTime {
-            reached: (count > usize::from(needs_a_peer)).then(|| earliest[(count - 1) / 2]),
+            is_uncompared,
+            reached: (!is_uncompared).then(|| earliest[(count - 1) / 2]),
             median: Some((now, latest[count / 2])),
         }
     }

@@ -104,6 +104,8 @@ pub enum Unfit {
     UnknownPartition,
     Forbidden,
     BadAcks,
+    /// Its timestamps are too far from a clock that may itself be wrong.
+    ClockInDoubt,
     Batch(BadBatch),
 }
 
@@ -113,6 +115,7 @@ pub fn unfit(unfit: Unfit) -> (Code, Option<String>) {
         Unfit::UnknownPartition => (Code::UnknownTopicOrPartition, None),
         Unfit::Forbidden => (Code::TopicAuthorizationFailed, None),
         Unfit::BadAcks => (Code::InvalidRequiredAcks, None),
+        Unfit::ClockInDoubt => (Code::NotLeaderOrFollower, None),
         Unfit::Batch(bad) => (batch(bad), Some(bad.to_string())),
     }
 }

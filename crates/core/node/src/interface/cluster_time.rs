@@ -10,6 +10,8 @@ pub struct ClusterTime {
     pub(crate) reached: Option<Timestamp>,
     /// What the middle clock showed, and when. Of two middle clocks it is the later.
     pub(crate) median: Option<(Moment, Timestamp)>,
+    /// There are other brokers, but this one hears none of their clocks, as just after it has started.
+    pub is_uncompared: bool,
 }
 
 impl ClusterTime {

@@ -68,6 +68,7 @@ struct Produce {
     parts: SmallVec<[Part; 3]>,
     /// Read once for all its batches.
     wall: Option<Timestamp>,
+    is_wall_in_doubt: bool,
     /// The places of a part and of a record for which its batch was refused, in order.
     bad_records: Vec<(usize, u32)>,
 }
@@ -115,8 +116,15 @@ impl Checking {
         }
         body.end_struct()?;
         let valid = Vec::with_capacity(parts.len());
-        let request =
-            Produce { frame, acks, transactional, parts, wall: None, bad_records: Vec::new() };
+        let request = Produce {
+            frame,
+            acks,
+            transactional,
+            parts,
+            wall: None,
+            is_wall_in_doubt: false,
+            bad_records: Vec::new(),
+        };
         Ok(Self { request, checked: 0, valid, elsewhere: None })
     }
 
@@ -175,7 +183,8 @@ impl Checking {
         client: &Client,
         view: &View,
     ) -> Result<Valid, Unfit> {
-        let Produce { frame, acks, transactional, parts, wall, .. } = &mut self.request;
+        let Produce { frame, acks, transactional, parts, wall, is_wall_in_doubt, .. } =
+            &mut self.request;
         if !matches!(acks, -1..=1) {
             return Err(Unfit::BadAcks);
         }
@@ -191,6 +200,7 @@ impl Checking {
 
         let rules = topic.settings.batch_rules();
         let wall = *wall.get_or_insert_with(|| wire.backend.wall());
+        *is_wall_in_doubt |= view.time.is_uncompared;
         let bytes = || frame.bytes.slice(part.batch.clone());
         let sent = &frame.bytes[part.batch.clone()];
         let (profile, acknowledged) = (client.profile.get(), &client.producer.acknowledged);
@@ -251,6 +261,9 @@ impl<B: Backend> Producing<B> {
 
 impl Produce {
     fn blame(&mut self, part: usize, Refused { why, records }: Refused) -> Unfit {
+        if self.is_wall_in_doubt && matches!(why, BadBatch::TooNew(_) | BadBatch::TooOld(_)) {
+            return Unfit::ClockInDoubt;
+        }
         let room = MOST_BAD_RECORDS - self.bad_records.len();
         self.bad_records.extend(records.into_iter().take(room).map(|record| (part, record)));
         Unfit::Batch(why)
