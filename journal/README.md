@@ -69,6 +69,8 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Restoring from the bucket without reusing an offset](restore.md). Skipping what the archive never heard of.
 - [Reviving a shard or the catalog from a surviving replica](going-on-from-a-survivor.md). With advice in the status, which the simulator follows.
 - [Refusing to restore over a running cluster](restoring-over-a-running-cluster.md). A roll call through the bucket, and what time a shard came back to.
+- [Eras](eras.md). Why the operator numbers each restore from a copy, and why there are fifteen.
+- [The backup window](the-backup-window.md). One wait before every deletion, and where it is kept.
 - [Detecting a broker that has the wrong bucket](a-broker-with-the-wrong-bucket.md). Why reading the bucket cannot tell a copy from the original.
 - [Draining a backlog into a throttled bucket](sealing-under-a-throttle.md). A backlog that grew with requests to spare.
 - [Searching petabytes for orphaned objects](searching-for-orphans.md). Sixteen listings, merged.

@@ -1,5 +1,7 @@
 # A restore from a copy that was older than a revival
 
+[Eras](eras.md) have since replaced these skips, and the files and most of the tests that are named here.
+
 **How it showed.** A shard was revived, and took records. Then the region was lost, and nothing of the revival had reached the copy of the bucket. The restored cluster gave out the same offsets again (P3).
 
 **Cause.** Such a copy is just like the bucket of a cluster that was lost before the revival. Both disasters went on 2³² after the same sealed end.

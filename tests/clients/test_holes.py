@@ -44,7 +44,7 @@ def test_a_consumer_crosses_the_hole_that_a_restore_leaves(start_cluster, client
 
 @pytest.mark.weir_only
 def test_every_consumer_crosses_the_holes_of_a_copy_and_commits_beyond_them(start_cluster):
-    """The objects that are missing lie under an index object, and the offsets then go by the clock."""
+    """The objects that are missing lie under an index object, and the offsets and epochs are then the last era's."""
     settings = {"log.capacity": "128MiB", "seal.interval": "20ms", "tuning.chore_interval": "1s"}
     cluster = start_cluster(brokers=1, shards=1, settings=settings)
     (broker,) = cluster.brokers
@@ -61,7 +61,7 @@ def test_every_consumer_crosses_the_holes_of_a_copy_and_commits_beyond_them(star
         for path in sorted(cluster.bucket.files(), key=lambda path: path.name)[:60:20]:
             path.unlink()
         cluster.bucket.restart()
-        flags = ["--accept-data-loss", "--skip-missing", "--json", "--brokers=1"]
+        flags = ["--accept-data-loss", "--skip-missing", "--era=15", "--json", "--brokers=1"]
         holes = json.loads(weir("restore", *flags, f"--config={cluster.dir}/broker-0.toml"))["skipped"]
         lost = {(it["partition"], offset) for it in holes for offset in range(it["first_offset"], it["last_offset"] + 1)}
         assert lost
@@ -76,7 +76,7 @@ def test_every_consumer_crosses_the_holes_of_a_copy_and_commits_beyond_them(star
         later = topic.new_records(100)
         assert not topic.send(topic.start(LIBRDKAFKA, "produce"), later)
         ends = {ack["partition"]: ack["offset"] + 1 for ack in sorted(topic.acks, key=lambda ack: ack["offset"])}
-        assert min(ends.values()) > 1 << 32
+        assert min(ends.values()) > 2**52 + 15 * 2**48
         keys = sorted([record.key for record in kept] + [record["key"] for record in later])
         for group, consumer in consumers.items():
             wait_until(lambda it=group: topic.observer.committed(it, topic.name, PARTITIONS) == ends, f"the commits of {group}")

@@ -45,10 +45,7 @@ def test_a_bad_object_is_named_and_stops_readers_until_it_is_put_back(start_clus
     restart_brokers(cluster)
 
     found = wait_until(lambda: topic.read(seconds=4)[0], "the records before the bad object")
-    assert (
-        len(found) < 3000
-        and list(found.items()) == list(topic.acknowledged[0].items())[: len(found)]
-    )
+    assert len(found) < 3000 and list(found.items()) == list(topic.acknowledged[0].items())[: len(found)]
     cluster.wait_for_trouble(victim.name)
 
     cluster.bucket.kill()
@@ -122,9 +119,7 @@ def test_a_bucket_that_ignores_create_only_is_not_sealed_to(start_cluster, tmp_p
     restart_brokers(cluster)
     topic.write(1000)
     cluster.wait_for_trouble("not safe to seal to")
-    wait_until(
-        lambda: (cluster.status()["shards"][0]["unsealed_ms"] or 0) > 3000, "the range to be overdue"
-    )
+    wait_until(lambda: (cluster.status()["shards"][0]["unsealed_ms"] or 0) > 3000, "the range to be overdue")
     topic.check()
 
     found = ["found", f"--config={cluster.dir}/broker-0.toml", f"--set=data_dir={tmp_path}/new"]

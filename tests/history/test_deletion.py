@@ -114,9 +114,7 @@ def test_a_deleted_topic_leaves_the_bucket_and_starts_empty_when_recreated(start
 def test_a_deleted_topic_leaves_the_bucket_though_its_neighbours_are_kept_for_ever(start_cluster):
     cluster = start_cluster(shards=1, settings=QUICK)
     for_ever = {"retention.ms": "-1"}
-    kept, doomed, shortened = (
-        Topic(cluster, name, partitions=8, config=for_ever) for name in ["kept", "doomed", "short"]
-    )
+    kept, doomed, shortened = (Topic(cluster, name, partitions=8, config=for_ever) for name in ["kept", "doomed", "short"])
     with kept.writing(), doomed.writing(), shortened.writing():
         wait_until(lambda: stored(cluster) > 10 * MB, "many ranges that have all three")
     cluster.wait_sealed()

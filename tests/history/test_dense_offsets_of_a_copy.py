@@ -1,6 +1,4 @@
-"""Offsets are dense but for a disaster's one wide hole (tests/PROMISES.md, A3 and L5)."""
-
-import pytest
+"""Offsets are dense but for the holes that a disaster leaves and names (tests/PROMISES.md, A3 and L5)."""
 
 import raw_kafka as kafka
 from cluster import wait_until
@@ -8,12 +6,7 @@ from test_restore_from_a_copy import SETTINGS, restore_without
 from traffic import Topic
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="have a gap"),
-    reason="the records after a missing object are kept at their offsets",
-)
-def test_the_records_that_a_restore_from_a_copy_keeps_have_dense_offsets(start_cluster):
+def test_the_records_that_a_restore_from_a_copy_keeps_are_dense_but_for_the_holes_that_it_names(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
     (broker,) = cluster.brokers
     topic = Topic(cluster, partitions=1)
@@ -26,5 +19,5 @@ def test_the_records_that_a_restore_from_a_copy_keeps_have_dense_offsets(start_c
         objects.append(set(cluster.bucket.files()) - before)
 
     restore_without(cluster, lambda: objects[1])
-    offsets = list(topic.read()[0])
-    assert offsets == list(range(len(offsets))), f"the offsets {offsets} have a gap"
+    assert list(topic.read()[0]) == [0, 2]
+    assert cluster.verify()["skipped"] == [{"topic": topic.name, "partition": 0, "first_offset": 1, "last_offset": 1}]

@@ -44,9 +44,7 @@ def assert_continues_past(seen, topic):
     before = ends(topic)
     topic.write(400)
     for partition in topic.partitions:
-        first = min(
-            offset for offset in topic.acknowledged[partition] if offset >= before[partition]
-        )
+        first = min(offset for offset in topic.acknowledged[partition] if offset >= before[partition])
         assert first >= max(seen[partition], before[partition] + HOLE)
 
 

@@ -81,9 +81,7 @@ def test_a_log_full_of_single_records_takes_bounded_memory_and_can_be_read(start
         answers, codes = link.makefile("rb"), [0]
         while not any(codes):
             link.sendall(requests)
-            codes = [
-                raw_kafka.produce_error(probed.name, raw_kafka.receive(answers)) for _ in range(500)
-            ]
+            codes = [raw_kafka.produce_error(probed.name, raw_kafka.receive(answers)) for _ in range(500)]
             taken += codes.count(0)
     assert set(codes) <= {0, raw_kafka.NOT_ENOUGH_REPLICAS} and taken > 200_000
     grown = max(broker.peak_memory() for broker in cluster.brokers) - idle

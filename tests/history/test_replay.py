@@ -53,9 +53,7 @@ def assert_shared(report, allowed):
 
 # 128 MB is the least that has room for all that the allocator keeps. With 32 the groups must queue.
 @pytest.mark.parametrize(("memory", "allowed"), [(32 * MB, 67 * MB), (128 * MB, 128 * MB)])
-def test_200_groups_replay_within_cold_memory_and_none_is_starved(
-    start_cluster, tmp_path, memory, allowed
-):
+def test_200_groups_replay_within_cold_memory_and_none_is_starved(start_cluster, tmp_path, memory, allowed):
     cluster = start_behind_a_slow_bucket(start_cluster, memory)
     (tmp_path / "replay.toml").write_text(WORKLOAD)
     bench = [WEIR, "bench", tmp_path / "replay.toml", f"--cluster={cluster.dir}", "--json"]

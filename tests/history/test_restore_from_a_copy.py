@@ -20,8 +20,7 @@ from traffic import Topic
 # Nothing is deleted, so the copy also has every earlier checkpoint.
 SETTINGS = {"log.capacity": "128MiB", "seal.interval": "200ms", "tuning.chore_interval": "1h"}
 RESTORE = ["restore", "--accept-data-loss"]
-# The cure may ask the operator for this as well.
-FLAG = "--skip-missing"
+FROM_A_COPY = ["--skip-missing", "--era=1"]
 
 
 def the_last_segment_but_one(bucket):
@@ -71,8 +70,7 @@ def test_one_object_of_the_last_second_does_not_cost_all_earlier_history(start_c
     late(cluster.bucket).unlink()
     cluster.bucket.restart()
 
-    flags = [FLAG] if FLAG in weir("restore", "--help") else []
-    command = [WEIR, *RESTORE, *flags, f"--config={cluster.dir}/broker-0.toml"]
+    command = [WEIR, *RESTORE, *FROM_A_COPY, f"--config={cluster.dir}/broker-0.toml"]
     restored = subprocess.run(command, capture_output=True, text=True)
     assert restored.returncode == 0, f"nothing can be restored: {restored.stderr}"
     for broker in cluster.brokers:
@@ -102,8 +100,8 @@ def test_a_shard_whose_checkpoint_is_gone_takes_its_groups_from_one_that_the_arc
     cluster.bucket.restart()
 
     command = [WEIR, *RESTORE, f"--config={cluster.dir}/broker-0.toml"]
-    assert FLAG in subprocess.run(command, capture_output=True, text=True).stderr
-    assert "lacks its checkpoint" in weir(*command[1:], FLAG)
+    assert "--skip-missing" in subprocess.run(command, capture_output=True, text=True).stderr
+    assert "lacks its checkpoint" in weir(*command[1:], *FROM_A_COPY)
     for broker in cluster.brokers:
         broker.restart()
     assert sum(map(len, topic.read().values())) == 400
@@ -138,7 +136,7 @@ def test_an_object_that_one_topic_lacks_costs_another_no_record(start_cluster):
     for path in late:
         path.unlink()
     cluster.bucket.restart()
-    said = weir(*RESTORE, FLAG, f"--config={cluster.dir}/broker-0.toml")
+    said = weir(*RESTORE, *FROM_A_COPY, f"--config={cluster.dir}/broker-0.toml")
     assert "partition 0 of lacking skips offsets 1 to 1" in said and all(path.name in said for path in late)
     for broker in cluster.brokers:
         broker.restart()
@@ -188,7 +186,7 @@ def test_shards_that_were_added_since_a_late_object_cost_no_group_its_offsets(st
     for path in [*late, *checkpoints[:-1]]:
         path.unlink()
     cluster.bucket.restart()
-    weir(*RESTORE, FLAG, f"--config={cluster.dir}/broker-0.toml")
+    weir(*RESTORE, *FROM_A_COPY, f"--config={cluster.dir}/broker-0.toml")
     for broker in cluster.brokers:
         broker.restart()
     assert [topic.committed(group) for group in groups] == [5] * len(groups)
@@ -238,7 +236,7 @@ def test_a_split_that_is_given_up_leaves_no_group_that_is_listed_and_out_of_reac
     for path in late:
         path.unlink()
     cluster.bucket.restart()
-    assert "may have no offsets" in weir(*RESTORE, FLAG, f"--config={cluster.dir}/broker-0.toml")
+    assert "may have no offsets" in weir(*RESTORE, *FROM_A_COPY, f"--config={cluster.dir}/broker-0.toml")
     for broker in cluster.brokers:
         broker.restart()
     cluster.wait_in_sync()
@@ -286,7 +284,7 @@ def retry_a_batch_that_the_restore_kept(start_cluster, lacks_newer_checkpoints):
     for path in late:
         path.unlink()
     cluster.bucket.restart()
-    weir(*RESTORE, FLAG, "--brokers=1", f"--config={cluster.dir}/broker-0.toml")
+    weir(*RESTORE, *FROM_A_COPY, "--brokers=1", f"--config={cluster.dir}/broker-0.toml")
     broker.restart()
     assert whole.read() == {0: {0: 7}}
     weir("resume", f"--admin={broker.admin}")
@@ -342,7 +340,7 @@ def test_a_retry_of_a_batch_that_the_restore_gave_up_is_stored(start_cluster):
     for path in set(cluster.bucket.files()) - before:
         path.unlink()
     cluster.bucket.restart()
-    assert "takes its producers" in weir(*RESTORE, FLAG, "--brokers=1", f"--config={cluster.dir}/broker-0.toml")
+    assert "takes its producers" in weir(*RESTORE, *FROM_A_COPY, "--brokers=1", f"--config={cluster.dir}/broker-0.toml")
     broker.restart()
     assert topic.read() == {0: {0: 0}}
     weir("resume", f"--admin={broker.admin}")
@@ -371,7 +369,7 @@ def test_a_copy_that_is_older_than_a_revival_uses_no_offset_again(start_cluster,
     shutil.rmtree(cluster.bucket.dir)
     shutil.move(tmp_path / "copy", cluster.bucket.dir)
     cluster.bucket.restart()
-    weir(*RESTORE, FLAG, f"--config={cluster.dir}/broker-0.toml")
+    weir(*RESTORE, *FROM_A_COPY, f"--config={cluster.dir}/broker-0.toml")
     for broker in cluster.brokers:
         broker.restart()
     cluster.wait_in_sync()
@@ -379,6 +377,52 @@ def test_a_copy_that_is_older_than_a_revival_uses_no_offset_again(start_cluster,
     topic.acknowledged[0].clear()
     topic.write(10)
     assert used.isdisjoint(topic.acknowledged[0]), "offsets are given out twice"
+
+
+def test_a_restore_from_a_copy_needs_a_new_era_and_suggests_none(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
+    topic, (broker,) = Topic(cluster, partitions=1), cluster.brokers
+    write_and_seal_one(cluster, topic)
+    restore_without(cluster, set)
+    assert cluster.status()["era"] == 1
+    broker.kill()
+    broker.wipe()
+
+    command = [*RESTORE, "--brokers=1", f"--config={cluster.dir}/broker-0.toml"]
+    for flag, why in ("--skip-missing", "your own records"), ("--era=1", "already had era 1"), ("--era=16", "1 to 15"):
+        refused = subprocess.run([WEIR, *command, flag], capture_output=True, text=True)
+        assert refused.returncode != 0 and why in refused.stderr and "era 2" not in refused.stderr
+    assert "Record it outside the bucket" in weir(*command, "--era=15")
+    broker.restart()
+    cluster.wait_in_sync()
+    weir("resume", f"--admin={broker.admin}")
+    topic.write(1)
+    assert list(topic.read()[0]) == [0, 2**52 + 15 * 2**48]
+    assert "in era 15" in weir("status", f"--admin={broker.admin}")
+
+
+def test_objects_that_reach_the_copy_after_its_restore_stop_neither_sealing_nor_the_next_restore(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
+    topic, (broker,) = Topic(cluster, partitions=1), cluster.brokers
+    write_and_seal_one(cluster, topic)
+    arrived = segments(cluster.bucket)
+    later = Topic(cluster, "later", partitions=1)
+    while len(segments(cluster.bucket) - arrived) < 20:
+        later.write(1)
+    backlog = {}
+
+    def hold_back():
+        backlog.update({path: path.read_bytes() for path in segments(cluster.bucket) - arrived})
+        return backlog
+
+    restore_without(cluster, hold_back)
+    cluster.bucket.kill()
+    for path, content in backlog.items():
+        path.write_bytes(content)
+    cluster.bucket.restart()
+    weir("resume", f"--admin={broker.admin}")
+    write_and_seal_one(cluster, topic)
+    assert "with 1 topics" in weir("restore", "--dry-run", f"--config={cluster.dir}/broker-0.toml")
 
 
 def restore_without(cluster, find_late, is_interrupted=False):
@@ -390,13 +434,14 @@ def restore_without(cluster, find_late, is_interrupted=False):
     for path in find_late():
         path.unlink()
     cluster.bucket.restart()
-    command = [*RESTORE, FLAG, "--json", "--brokers=1", f"--config={cluster.dir}/broker-0.toml"]
+    command = [*RESTORE, *FROM_A_COPY, "--json", "--brokers=1", f"--config={cluster.dir}/broker-0.toml"]
     if is_interrupted:
-        # The snapshot is the last thing that it writes to the bucket.
+        # The new era's archive is the last thing that it writes to the bucket.
         weir(*command)
         broker.wipe()
         cluster.bucket.kill()
-        max(cluster.bucket.dir.glob("*/archive/snapshots/*")).unlink()
+        for path in [max(segments(cluster.bucket)), *cluster.bucket.dir.glob("*/archive/snapshots/*")]:
+            path.unlink()
         cluster.bucket.restart()
     said = weir(*command)
     broker.restart()
@@ -455,7 +500,7 @@ def test_producers_are_still_given_a_time_if_the_copy_has_no_checkpoint(start_cl
     for path in cluster.bucket.files("*.checkpoint"):
         path.unlink()
     cluster.bucket.restart()
-    command = [*RESTORE, FLAG, "--dry-run", f"--config={cluster.dir}/broker-0.toml"]
+    command = [*RESTORE, *FROM_A_COPY, "--dry-run", f"--config={cluster.dir}/broker-0.toml"]
     (shard,) = json.loads(weir(*command, "--json"))["shards"]
     assert shard["complete_until_ms"] == 0 and shard["records_until_ms"] > began_ms
     assert f"has its records until {shard['records_until']}" in weir(*command)

@@ -84,12 +84,8 @@ def a_restored_copy(cluster, start_cluster):
     return "bucket.prefix=copy"
 
 
-@pytest.mark.parametrize(
-    "mistake", [an_empty_prefix, an_absent_bucket, a_dead_endpoint, a_copy, a_restored_copy]
-)
-def test_a_broker_with_the_wrong_bucket_says_so_leads_nothing_and_loses_nothing(
-    start_cluster, mistake
-):
+@pytest.mark.parametrize("mistake", [an_empty_prefix, an_absent_bucket, a_dead_endpoint, a_copy, a_restored_copy])
+def test_a_broker_with_the_wrong_bucket_says_so_leads_nothing_and_loses_nothing(start_cluster, mistake):
     cluster = start_cluster(shards=3, settings=QUICK)
     topic = Topic(cluster, partitions=6)
     topic.write(1000)

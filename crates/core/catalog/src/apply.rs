@@ -94,6 +94,7 @@ impl Catalog {
             }
             Command::Place { shard, replicas } => self.place(shard, replicas),
             Command::CreateTopic { name, partitions, settings, validate_only } => {
+                self.check_room_for_ids()?;
                 self.create_topic(&name, partitions, &settings, validate_only, version)
             }
             Command::DeleteTopic { name } => {
@@ -122,7 +123,9 @@ impl Catalog {
             }
             Command::RaiseStart(starts) => self.raise_starts(starts, version),
             Command::Expire(starts) => self.expire(starts, version),
-            Command::ReserveProducerIds => Ok(self.reserve_producer_ids()),
+            Command::ReserveProducerIds => {
+                self.check_room_for_ids().map(|()| self.reserve_producer_ids())
+            }
             Command::Seal(seal) => self.record_seal(seal),
             Command::Resume => Ok(self.resume(version)),
             Command::Revive { shard, incarnation, among, salvage } => {

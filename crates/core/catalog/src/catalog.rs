@@ -34,7 +34,7 @@ pub struct Catalog {
     pub(crate) cluster_version: ClusterVersion,
     pub(crate) generation: Generation,
     pub(crate) restored_by: Option<BootId>,
-    /// How many disasters' offsets the resumption skips, besides its own.
+    /// How many disasters' offsets the resumption skips, besides its own. Only version 4 set it.
     pub(crate) unseen_disasters: u32,
     pub(crate) incarnation: Incarnation,
     /// A later incarnation has claimed the archive, so whatever this one did would be lost.

@@ -12,8 +12,7 @@
 //! | leader epoch | one move of a partition | no source freezes before its move is archived |
 //!
 //! A copy of the bucket is further behind, and may have no trace of a disaster whose successor took
-//! records. So a restore from one skips each number as if there had been `UNSEEN_DISASTERS` more.
-//! It skips each by the time as well (`skip_by_time`).
+//! records. So a restore from one begins a new `era`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -37,8 +36,6 @@ use crate::{Closure, FinalSeals};
 pub const ANSWER_ROLL_CALL_EVERY: Duration = Duration::from_secs(4);
 /// How often it leaves the time in the bucket, for a restore that comes while it is down.
 pub const HEARTBEAT_EVERY: Duration = Duration::from_secs(60);
-/// Far more than befall one shard while a copy lags. Each uses up a 2,048th of the leader epochs.
-const UNSEEN_DISASTERS: u32 = 7;
 
 impl Catalog {
     /// Turns a wholly archived catalog into the next generation's, whose claim has the next segment.
@@ -68,31 +65,6 @@ impl Catalog {
             self.restore_topic(id);
         }
         self.writes = Writes::AwaitResume { first_new: self.topics.next_id };
-    }
-
-    /// Likewise, from a copy of the bucket. That wider hole is put off until the resumption.
-    pub(crate) fn begin_generation_from_a_copy(&mut self, brokers: u16, by: BootId, at: Timestamp) {
-        self.stagger_ids_by_time(at);
-        self.skip_ids_by_time(at);
-        self.begin_generation(brokers, by);
-        self.skip_unseen_disasters(at);
-    }
-
-    /// For a generation that has just begun. Offsets are skipped only when it is resumed, since until
-    /// then the latest offset says where the restored records end.
-    pub(crate) fn skip_unseen_disasters(&mut self, at: Timestamp) {
-        self.skip_offsets_and_epochs_by_time(at);
-        // An earlier restore's count stays: the copy may lack just its resumption.
-        self.unseen_disasters += UNSEEN_DISASTERS;
-        (0..UNSEEN_DISASTERS).for_each(|_| self.skip_incarnation());
-    }
-
-    /// The epochs and ids that a revival of every shard, and one of the catalog, would have used.
-    pub(crate) fn skip_incarnation(&mut self) {
-        self.skip_unarchived_ids();
-        for progress in Arc::make_mut(&mut self.progress) {
-            progress.incarnation = progress.incarnation.next();
-        }
     }
 
     /// The times before [`Self::recorded_until`] after which a disaster may have cost the shard
@@ -179,6 +151,7 @@ impl Catalog {
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         self.check_incarnation(shard, incarnation)?;
+        self.check_room_to_revive(shard)?;
         if salvage.closed_at.is_some()
             && salvage.closed_at != self.shards[&shard].closed.map(|closure| closure.at)
         {
@@ -224,7 +197,7 @@ impl Catalog {
         }
     }
 
-    pub(crate) fn make_holes(
+    fn make_holes(
         &mut self,
         lost: impl Fn(PartitionId, ShardId) -> bool,
         disasters: u32,

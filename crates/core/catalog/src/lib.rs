@@ -16,7 +16,7 @@
 //! | users and ACLs | those of `weir-access`, `revocations` | `access_commands` |
 //! | what is sealed | those of `weir-index` | `history_commands` |
 //! | the way to the bucket | `backlog`, `segment_number` | `archive` |
-//! | the way back | `unarchived` | `disaster`, `revival` |
+//! | the way back | `unarchived`, `era` | `disaster`, `revival` |
 //!
 //! `assignment` is what a shard is told, `amendment` how that is kept short, and `format` is what is stored and sent.
 //!
@@ -36,6 +36,7 @@ mod catalog;
 mod command;
 mod deleted_names;
 mod disaster;
+mod era;
 mod format;
 mod group_splits;
 mod history_commands;
@@ -55,7 +56,6 @@ mod segment_number;
 mod settings;
 mod shard_commands;
 mod shards;
-mod skip_by_time;
 mod topic_commands;
 mod topics;
 mod unarchived;
@@ -67,6 +67,7 @@ pub use broker::{Address, BrokerInfo};
 pub use catalog::{ArchiveEnd, Catalog, Founding};
 pub use command::{Command, FinalSeals, Outcome};
 pub use disaster::{ANSWER_ROLL_CALL_EVERY, HEARTBEAT_EVERY};
+pub use era::Era;
 pub use format::{CatalogHeader, Notice, pack_unarchived_topics, unpack_unarchived_topics};
 pub use limits::{MAX_MOVES, MAX_UNANSWERED, check_shard_count};
 pub use moves::{EpochShift, HandOver, Move, MoveId, PlacementEpoch};

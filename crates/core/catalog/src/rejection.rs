@@ -24,6 +24,11 @@ pub enum Rejection {
          copy: read them out, then stop this cluster's brokers"
     )]
     Fenced { by: Generation },
+    #[error(
+        "era {0} has no more offsets, epochs or ids for this; copy out what is not sealed, stop the \
+         cluster, and run `weir restore --era N` with an N above every era that it has ever had"
+    )]
+    EraUsedUp(u32),
 
     #[error("it was changed after this was asked for, so nothing was done; look, and ask again")]
     Outdated,

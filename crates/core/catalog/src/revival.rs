@@ -153,7 +153,7 @@ impl Catalog {
 
     /// A partition that only a lost shard knew of may be added again on a shard of a lower incarnation.
     /// Its leader epoch must not fall, so it skips one more hole for each (`PlacementEpoch::first`).
-    fn skip_for_added_partitions(&self) -> u64 {
+    pub(crate) fn skip_for_added_partitions(&self) -> u64 {
         let lowest = self.progress.iter().map(|it| it.incarnation).min().unwrap_or_default();
         let spread = u64::from(self.highest_incarnation().0 - lowest.0);
         (1 + spread) * UNSEALED_OFFSET_LIMIT

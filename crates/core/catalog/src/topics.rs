@@ -28,7 +28,7 @@ pub struct Topic {
     /// cluster may have added the same partition, and used it, without the archive knowing.
     pub(crate) fresh_start: Offset,
     /// A cluster of which a restored copy had no trace may have used the offsets below this. A
-    /// disaster's hole and an added partition skip from here (`skip_by_time`).
+    /// disaster's hole and an added partition skip from here (`era`).
     pub(crate) unseen_offsets_end: Offset,
 }
 

@@ -52,6 +52,8 @@ impl ClusterVersion {
     pub const FIFTH: Self = Self(5);
     /// The oldest that this build runs at. It still reads what earlier ones stored.
     pub const OLDEST: Self = Self::FOURTH;
+    /// The first that keeps each kind of number within the band of its era.
+    pub const WITH_ERAS: Self = Self::FIFTH;
     pub const NEWEST: Self = Self(FORMATS.len() as u32);
 
     /// Whether objects stay for `backup.window` after the archive has ceased to need them.

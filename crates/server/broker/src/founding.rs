@@ -155,16 +155,21 @@ pub async fn restore(settings: &Settings, brokers: u16, if_running: IfRunning) -
     Ok(catalog)
 }
 
-/// Likewise, from a bucket that lacks some recent objects. It ends a cluster that is running.
+/// Likewise, from a copy of the bucket. It ends a cluster that is running.
 pub async fn restore_arrived(
     settings: &Settings,
     brokers: u16,
     arrived: &Arrived,
+    era: weir_catalog::Era,
 ) -> Result<Catalog> {
+    ensure!(
+        settings.newest_version() >= weir_types::ClusterVersion::WITH_ERAS,
+        "a new era upgrades the cluster; leave tuning.newest_version out"
+    );
     ensure!(brokers > 0, "a cluster needs at least one broker");
     let (log, bucket) = (open_empty_log(settings)?, S3Bucket::new(&settings.bucket)?);
     let catalog =
-        restore_what_has_arrived(&bucket, arrived, brokers, BootId(rand::random())).await?;
+        restore_what_has_arrived(&bucket, arrived, era, brokers, BootId(rand::random())).await?;
     let catalog = begin(settings, log, catalog)?;
     note_as_founded(settings)?;
     Ok(catalog)

@@ -266,7 +266,9 @@ pub fn catalog(rejection: &Rejection) -> Code {
         Rejection::UnknownTopic(_) => Code::UnknownTopicOrPartition,
         Rejection::BadTopicName(_) => Code::InvalidTopicException,
         Rejection::BadPartitionCount { .. } => Code::InvalidPartitions,
-        Rejection::ClusterFull | Rejection::Fenced { .. } => Code::PolicyViolation,
+        Rejection::ClusterFull | Rejection::EraUsedUp(_) | Rejection::Fenced { .. } => {
+            Code::PolicyViolation
+        }
         Rejection::BadSetting(_) => Code::InvalidConfig,
         Rejection::StartBeyondEnd { .. } => Code::OffsetOutOfRange,
         Rejection::Access(BadChange::BadName) => Code::InvalidRequest,

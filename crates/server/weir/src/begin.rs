@@ -7,12 +7,15 @@ use serde_json::json;
 use weir_archive::{Arrived, ROLL_CALL_LASTS, Skipped, check_has_checkpoints, rehearse_restore};
 use weir_broker::{Founded, IfRunning, Settings, still_running};
 use weir_bucket::S3Bucket;
-use weir_catalog::{ArchiveError, Catalog, Founding};
-use weir_types::{ShardId, Timestamp};
+use weir_catalog::{ArchiveError, Catalog, Era, Founding};
+use weir_types::{ClusterVersion, ShardId, Timestamp};
 
 use crate::config::ConfigArgs;
 use crate::progress::Progress;
-use crate::time::{in_utc, now};
+use crate::time::in_utc;
+
+const GIVE_AN_ERA: &str = "give --era N, above every era that this cluster has ever had. Take that from \
+                           your own records, since a copy may not show the last";
 
 #[derive(clap::Args)]
 pub struct FoundArgs {
@@ -43,7 +46,11 @@ pub struct RestoreArgs {
     /// Restore even if the bucket's cluster is, or lately was, running. That ends it, and loses what it has not sealed
     #[arg(long)]
     accept_data_loss: bool,
-    /// For a copy of the bucket, which may lack recent objects: go on without them, and say what that costs
+    /// Needed for any copy of the bucket. From 1 to 15, and above every era that this cluster has ever
+    /// had, which only your own records can say. A cluster is founded in era 0
+    #[arg(long, value_name = "N")]
+    era: Option<Era>,
+    /// With --era: go on without the recent objects that the copy lacks, and say what that costs
     #[arg(long)]
     skip_missing: bool,
     #[arg(long)]
@@ -79,18 +86,26 @@ pub async fn found(FoundArgs { config, brokers, shards, if_unused }: FoundArgs) 
 }
 
 pub async fn restore(args: RestoreArgs) -> Result<()> {
-    let RestoreArgs { config, brokers, dry_run, accept_data_loss, skip_missing, json } = args;
+    let RestoreArgs { config, brokers, dry_run, accept_data_loss, era, skip_missing, json } = args;
     let settings = config.settings()?;
     if !dry_run {
         settings.check()?;
     }
     let bucket = S3Bucket::new(&settings.bucket)?;
-    let arrived = if skip_missing {
+    let arrived = if skip_missing || era.is_some() {
+        ensure!(dry_run || era.is_some(), "to restore from a copy, {GIVE_AN_ERA}");
         ensure!(
             dry_run || accept_data_loss,
-            "--skip-missing needs --dry-run or --accept-data-loss"
+            "a copy may lack the last records, so this needs --dry-run or --accept-data-loss"
         );
-        Some(Progress::during("looking for what is missing", Arrived::find(&bucket, now())).await?)
+        let arrived = Arrived::find(&bucket, settings.backup.window);
+        let arrived = Progress::during("looking for what is missing", arrived).await?;
+        ensure!(
+            skip_missing || arrived.seems_whole(),
+            "some recent objects are missing from the bucket; see which with --skip-missing --dry-run"
+        );
+        era.map_or(Ok(()), |era| arrived.check_era(era))?;
+        Some(arrived)
     } else {
         match Progress::during("reading the archive", check_has_checkpoints(&bucket)).await {
             Err(error @ (ArchiveError::Missing { .. } | ArchiveError::Corrupt { .. })) => {
@@ -100,9 +115,9 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
         }
     };
     let (catalog, old) = if let Some(arrived) = &arrived {
-        let catalog = match dry_run {
-            true => arrived.rehearse(brokers),
-            false => weir_broker::restore_arrived(&settings, brokers, arrived).await?,
+        let catalog = match era.filter(|_| !dry_run) {
+            None => arrived.rehearse(brokers),
+            Some(era) => weir_broker::restore_arrived(&settings, brokers, arrived, era).await?,
         };
         (catalog, OldCluster::default())
     } else if dry_run {
@@ -116,8 +131,10 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
         (catalog.await?, OldCluster::default())
     };
 
-    let (cluster, generation, topics) =
-        (catalog.cluster(), catalog.generation(), catalog.topics().count());
+    let (cluster, topics) = (catalog.cluster(), catalog.topics().count());
+    // The copy's own era is never shown, since it may not be the last.
+    let generation =
+        if arrived.is_some() { era.map(Era::first_generation) } else { Some(catalog.generation()) };
     let skipped = Skipped::all(&catalog);
     if json {
         let shard = |(id, until): (ShardId, Option<Timestamp>)| {
@@ -137,13 +154,14 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
             "segments_given_up": arrived.as_ref().map_or(0, |it| it.segments_given_up),
             "missing_objects": Vec::from_iter(missing.map(ToString::to_string)), "skipped": skipped,
             "lost_checkpoints": Vec::from_iter(arrived.iter().flat_map(|it| it.stand_ins.keys())),
-            "dry_run": dry_run,
+            "era": era.map(|it| it.0), "dry_run": dry_run,
         });
         println!("{report}");
         return Ok(());
     }
     let verb = if dry_run { "Would restore" } else { "Restored" };
-    println!("{verb} cluster {cluster} as generation {generation}, with {topics} topics.");
+    let generation = generation.map(|it| format!(" as generation {it}")).unwrap_or_default();
+    println!("{verb} cluster {cluster}{generation}, with {topics} topics.");
     print_shards(&catalog);
     arrived.iter().for_each(print_what_is_skipped);
     skipped.iter().for_each(|skipped| println!("  {skipped}"));
@@ -154,6 +172,19 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
         Some(None) => {
             println!("The old cluster still answers, but cannot say how much is not sealed.")
         }
+        None => {}
+    }
+    match era {
+        Some(era) => {
+            println!(
+                "That begins era {era}. Record it outside the bucket: the next restore from a copy needs a higher one."
+            );
+            println!(
+                "The cluster goes on at version {} or later, so no broker may run an earlier build.",
+                ClusterVersion::WITH_ERAS
+            );
+        }
+        None if dry_run => println!("If this bucket is a copy, {GIVE_AN_ERA}."),
         None => {}
     }
     if dry_run {

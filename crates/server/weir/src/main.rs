@@ -112,7 +112,9 @@ enum Command {
     #[command(after_help = verify::EXAMPLES)]
     Verify(verify::Args),
     /// Begin a new, read-only cluster from a bucket alone. Run it once, in place of `found`
-    #[command(after_help = "Example:\n  weir restore --config broker.toml --brokers 9")]
+    #[command(
+        after_help = "Example:\n  weir restore --config broker.toml --brokers 9\n  weir restore --config copy.toml --era 1 --skip-missing --dry-run"
+    )]
     Restore(begin::RestoreArgs),
     /// Let a restored cluster take writes, past a hole in every partition
     #[command(after_help = "Example:\n  weir resume --admin http://127.0.0.1:9142")]

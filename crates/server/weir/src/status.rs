@@ -148,6 +148,9 @@ Groups and their offsets take {bytes} of {limit} on shard {shard}, the fullest."
 
 fn print_troubles(status: &Status) {
     println!();
+    if status.era > 0 {
+        println!("The cluster is in era {}. Keep a record of that outside the bucket.", status.era);
+    }
     for change in &status.changes {
         println!("> {change}");
     }

@@ -2,18 +2,19 @@
 //!
 //! The catalog goes back to the last segment before one that is missing. Records that it names and
 //! the copy lacks are taken out of it (`late_objects`), and cost nothing else.
-//! The claim still takes the segment after the very last, so it fences as any other does.
-//! A snapshot then follows the claim, and no replay ever reads the segments that were given up.
+//! A claim takes the segment after the very last, so it fences as any other does. The new era's archive
+//! then begins far beyond that, with a snapshot.
 //!
-//! Invariant (P3): offsets, epochs and ids skip all that the later segments show to have been used,
-//! and the claim has the catalog skip disasters of which nothing has arrived.
+//! Invariant (P3): every number that the restored cluster uses is of its own era. So nothing here asks
+//! what the lost cluster went on to do, and nothing that it wrote can arrive in the new one's way.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use weir_bucket::Bucket;
-use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Body, Catalog};
-use weir_index::{Attempt, ObjectKey, ObjectRef};
+use weir_bucket::{Bucket, probe};
+use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Body, Catalog, Era};
+use weir_index::{Attempt, ObjectKey, ObjectRef, Seal};
 use weir_types::{BootId, LogIndex, ShardId, Timestamp};
 
 use crate::late_objects::Recent;
@@ -23,15 +24,15 @@ use crate::stand_ins::{Donor, find_donors, is_absence, write_stand_ins};
 use crate::store::Archive;
 
 const PARALLEL_READS: usize = 32;
-/// Two snapshots' worth. Replication is never that late, so more would be a bucket that has lost its
-/// snapshots, and going back would throw its history away.
-const MOST_SEGMENTS_GIVEN_UP: u64 = 1024;
+/// Two snapshots' worth. An era that is older and has none has lost them, and to go back to before it
+/// would throw its history away.
+const YOUNG_ERA: u64 = 1024;
 
 /// What [`restore_what_has_arrived`] would do.
 pub struct Arrived {
-    /// It ends where the archive does, though it lacks the last segments.
     catalog: Catalog,
-    now: Timestamp,
+    /// The first segment after all that the copy shows.
+    end: ArchiveSegmentNumber,
     pub segments_given_up: u64,
     /// The recent data objects that are not there, though some of their records were not released.
     pub missing: BTreeSet<ObjectKey>,
@@ -54,6 +55,16 @@ impl Times {
         }
     }
 
+    /// For donors that are older than the snapshot which was replayed.
+    fn note_earlier(&mut self, since: &Catalog, recent: &Recent<'_>, start: &Catalog) {
+        self.note(since);
+        for Seal { range, cut_at, .. } in recent.seals().iter().filter(|it| it.cut_at.is_some()) {
+            if range.to < start.recorded_end(range.shard) {
+                self.0.entry((range.shard, range.to)).or_insert(*cut_at);
+            }
+        }
+    }
+
     /// A checkpoint that the archive does not name has at least what the one before it has.
     /// If nothing says how recent a shard's groups are, it may lack any commit since its start.
     fn of(&self, shard: ShardId, donor: Option<Donor>) -> Timestamp {
@@ -63,46 +74,47 @@ impl Times {
     }
 }
 
-/// The segments from some snapshot on, as far as they can be read.
+/// The part of the archive that was written while the copy was being made, as far as it can be read.
 struct Stretch {
-    start: Catalog,
+    /// Its objects are older than the copy, and are not looked for.
+    since: Catalog,
+    newest: Catalog,
+    /// From that to `since`. The first segment stands for the founding.
+    snapshots: Vec<ArchiveSegmentNumber>,
     segments: BTreeMap<ArchiveSegmentNumber, ArchiveSegment>,
     end: ArchiveSegmentNumber,
 }
 
 impl Arrived {
-    /// Only reads. The restored cluster's offsets and ids will go on from where `now` puts them.
-    pub async fn find(bucket: &dyn Bucket, now: Timestamp) -> Result<Self, ArchiveError> {
+    /// Only reads. The copy may have taken as long as `window`, or lag by that much.
+    pub async fn find(bucket: &dyn Bucket, window: Duration) -> Result<Self, ArchiveError> {
         let archive = Archive(bucket);
-        let snapshots = archive.snapshots().await?;
-        let earlier = snapshots.split_last().map_or(&[][..], |(_, earlier)| earlier);
-        let newest = snapshots.last();
-        let read = async |snapshots| match Stretch::read(archive, snapshots, newest).await {
-            Err(error @ (ArchiveError::Bucket(_) | ArchiveError::Stray { .. })) => Err(error),
-            read => Ok(read),
-        };
-        let last = read(&snapshots).await?;
-        // The newest snapshot may itself name records that have not arrived.
-        let earlier = if newest.is_some() { read(earlier).await?.ok() } else { None };
-        let (first, last) = match (&earlier, &last) {
-            (_, Ok(last)) => (earlier.as_ref().unwrap_or(last), last),
-            (Some(earlier), Err(error)) if is_absence(error) => (earlier, earlier),
-            (_, Err(error)) => return Err(error.clone()),
-        };
-        let recent = Recent::new(&first.start, &last.start, first.segments.values());
-        match (last.go_back(bucket, &recent, last, now).await, &earlier) {
-            // It lacks a segment with that snapshot's own backlog, or with what an index object hides.
-            (Err(error), Some(earlier)) if is_absence(&error) => {
-                match earlier.go_back(bucket, &recent, last, now).await {
-                    Err(also) if is_absence(&also) => Err(error),
-                    found => found,
-                }
+        let stretch = Stretch::read(archive, window).await?;
+        let recent = Recent::new(&stretch.since, &stretch.newest, stretch.segments.values());
+        let (latest, mut first_error) = (stretch.latest(), None);
+        for &snapshot in &stretch.snapshots {
+            let start = read_start(archive, snapshot).await?;
+            match stretch.go_back(bucket, &start, &recent, &latest).await {
+                // It lacks a segment with that snapshot's own backlog, or with what an index object hides.
+                Err(error) if is_absence(&error) => first_error = first_error.or(Some(error)),
+                found => return found,
             }
-            (found, _) => found,
         }
+        Err(first_error.expect("a stretch has a snapshot"))
     }
 
-    /// The catalog that the restore would build. No broker may be given it.
+    /// Whether nothing that the copy names is missing. It may still lack all that came last.
+    pub fn seems_whole(&self) -> bool {
+        self.segments_given_up == 0 && self.missing.is_empty() && self.stand_ins.is_empty()
+    }
+
+    /// Fails if the copy shows that `era` is not new. It cannot show that it is.
+    pub fn check_era(&self, era: Era) -> Result<(), ArchiveError> {
+        let shown = Era::of_segment(self.end).max(self.catalog.era());
+        if era > shown { Ok(()) } else { Err(ArchiveError::EraTaken(era)) }
+    }
+
+    /// The catalog that the restore would build, but for its era. No broker may be given it.
     pub fn rehearse(&self, brokers: u16) -> Catalog {
         let mut catalog = self.catalog.clone();
         catalog.begin_generation(brokers, BootId(0));
@@ -123,34 +135,84 @@ impl Arrived {
 }
 
 /// Like [`restore`](crate::restore()), but it fails if anything more arrives in the archive. If it is
-/// interrupted, it can be run again.
+/// interrupted, it can be run again, and its era is spent only once its first snapshot is written.
 pub async fn restore_what_has_arrived(
     bucket: &dyn Bucket,
     arrived: &Arrived,
+    era: Era,
     brokers: u16,
-    boot_id: BootId,
+    by: BootId,
 ) -> Result<Catalog, ArchiveError> {
-    crate::prepare_claim(bucket, &arrived.catalog).await?;
-    let (from_a_copy, given_up) = (Some(arrived.now), arrived.segments_given_up);
-    let claim = Body::Claim { brokers, by: boot_id, from_a_copy, given_up };
-    let mut catalog = claim_if_unchanged(Archive(bucket), arrived.catalog.clone(), claim).await?;
-    write_stand_ins(bucket, &mut catalog, &arrived.stand_ins, Attempt(boot_id.0)).await?;
+    arrived.check_era(era)?;
+    let (archive, mut catalog) = (Archive(bucket), arrived.catalog.clone());
+    probe(bucket).await?;
+    archive.declare_intent(arrived.end).await?;
+    let claim = catalog.next_segment(Body::Claim { brokers, by, from_a_copy: true });
+    let claim = ArchiveSegment { number: arrived.end, generation: era.first_generation(), ..claim };
+    claim_if_unchanged(archive, &claim).await?;
+
+    catalog.begin_era(era, brokers, by);
+    write_stand_ins(bucket, &mut catalog, &arrived.stand_ins, Attempt(by.0)).await?;
     arrived.set_times_back(&mut catalog);
-    Archive(bucket).write_snapshot(&catalog).await?;
+    archive.write_snapshot(&catalog).await?;
+    if archive.snapshot(era.first_segment()).await?.restored_by() != catalog.restored_by() {
+        return Err(ArchiveError::EraTaken(era));
+    }
+    // Brokers know their bucket by its last segment, and an archive has two snapshots.
+    catalog.replay(archive.fill(catalog.next_segment(Body::Founding)).await?)?;
+    archive.write_snapshot(&catalog).await?;
     Ok(catalog)
 }
 
+async fn read_start(
+    archive: Archive<'_>,
+    snapshot: ArchiveSegmentNumber,
+) -> Result<Catalog, ArchiveError> {
+    match snapshot {
+        ArchiveSegmentNumber::FIRST => starting_point(archive, &[], &mut Vec::new()).await,
+        _ => archive.snapshot(snapshot).await,
+    }
+}
+
+fn last_seal(catalog: &Catalog) -> Option<Timestamp> {
+    catalog.recorded_until().filter_map(|(_, until)| until).max()
+}
+
 impl Stretch {
-    async fn read(
-        archive: Archive<'_>,
-        snapshots: &[ArchiveSegmentNumber],
-        newest_snapshot: Option<&ArchiveSegmentNumber>,
-    ) -> Result<Self, ArchiveError> {
-        let start = starting_point(archive, snapshots, &mut Vec::new()).await?;
-        let first = start.archive_end().next_segment;
+    async fn read(archive: Archive<'_>, window: Duration) -> Result<Self, ArchiveError> {
+        let mut listed = archive.snapshots().await?;
+        let last = listed.last().copied().unwrap_or_default();
+        if listed.len() < 2 || listed[0].0 <= YOUNG_ERA {
+            listed.insert(0, ArchiveSegmentNumber::FIRST);
+        }
+        listed.retain(|&it| Era::of_segment(it) == Era::of_segment(last));
+
+        let (mut snapshots, mut damage) = (Vec::new(), None);
+        let (mut newest, mut since) = (None::<Catalog>, None);
+        for &number in listed.iter().rev() {
+            let catalog = match read_start(archive, number).await {
+                Err(error) if is_absence(&error) => {
+                    damage.get_or_insert(error);
+                    continue;
+                }
+                catalog => since.insert(catalog?),
+            };
+            archive.check_no_strays(catalog, [].into_iter()).await?;
+            snapshots.push(number);
+            let copy_began = last_seal(newest.get_or_insert_with(|| catalog.clone()));
+            let is_older = copy_began.is_none_or(|it| last_seal(catalog) <= Some(it - window));
+            // The newest snapshot may always name records that have not arrived.
+            if is_older && snapshots.len() > 1 {
+                break;
+            }
+        }
+        let Some((newest, since)) = newest.zip(since) else {
+            return Err(damage.expect("some snapshot was tried"));
+        };
+
+        let first = since.archive_end().next_segment;
         let listed = archive.segments(first).await?;
-        let listed_end = listed.last().map_or(first, |last| last.next());
-        let end = listed_end.max(newest_snapshot.copied().unwrap_or_default());
+        let end = listed.last().map_or(first, |it| it.next()).max(last);
         let read = |number| async move {
             match archive.segment(number).await {
                 Err(ArchiveError::Corrupt { .. }) => Ok(None),
@@ -159,66 +221,65 @@ impl Stretch {
         };
         let found: Vec<_> =
             stream::iter(listed).map(read).buffered(PARALLEL_READS).try_collect().await?;
-        archive.check_no_strays(&start, found.iter().flatten()).await?;
+        archive.check_no_strays(&since, found.iter().flatten()).await?;
         let segments = found.into_iter().flatten().map(|it| (it.number, it)).collect();
-        Ok(Self { start, segments, end })
+        Ok(Self { since, newest, snapshots, segments, end })
     }
 
-    /// The `last` stretch's snapshot shows disasters and deletions whose segments have not arrived.
+    /// Replays from `start` up to the first segment that is missing.
     async fn go_back(
         &self,
         bucket: &dyn Bucket,
+        start: &Catalog,
         recent: &Recent<'_>,
-        last: &Self,
-        now: Timestamp,
+        latest: &Catalog,
     ) -> Result<Arrived, ArchiveError> {
-        let mut catalog = self.start.clone();
-        let (mut stopped_by, mut times) = (None, Times::default());
+        let (mut catalog, mut times, end) = (start.clone(), Times::default(), self.end);
+        let last_era = Era::of_segment(end).first_segment();
+        let has_snapshot = self.snapshots[0] >= last_era.max(ArchiveSegmentNumber(1));
+        let may_give_up = has_snapshot || end.0 - last_era.0 <= YOUNG_ERA;
         times.note(&catalog);
         while let number = catalog.archive_end().next_segment
-            && (number < self.end || !catalog.is_archived())
+            && (number < end || !catalog.is_archived())
         {
-            let mut next = catalog.clone();
             let segment = self.segments.get(&number).ok_or(Archive::missing(number));
-            // A restore from a copy changes the catalog in ways that only its snapshot holds.
-            let is_past_a_claim = catalog.generation() > self.start.generation();
-            match segment.and_then(|it| next.replay(it.clone())) {
-                Ok(()) => catalog = next,
-                Err(error @ ArchiveError::Inconsistent { .. }) if !is_past_a_claim => {
-                    return Err(error);
-                }
-                Err(error @ (ArchiveError::Missing { .. } | ArchiveError::Inconsistent { .. })) => {
-                    stopped_by = Some(error);
+            match segment.and_then(|it| catalog.replay(it.clone())) {
+                Err(ArchiveError::Missing { .. } | ArchiveError::UnfinishedRestore { .. })
+                    if may_give_up && catalog.is_archived() =>
+                {
                     break;
                 }
-                Err(error) => return Err(error),
+                replayed => replayed?,
             }
             times.note(&catalog);
         }
+        times.note_earlier(&self.since, recent, start);
 
-        let first_given_up = catalog.archive_end().next_segment;
-        let segments_given_up = self.end.0.saturating_sub(first_given_up.0);
-        if let Some(error) = &stopped_by
-            && (segments_given_up > MOST_SEGMENTS_GIVEN_UP || !catalog.is_archived())
-        {
-            return Err(error.clone());
-        }
-        catalog.release_as(&last.latest());
+        let segments_given_up = self.count_from(catalog.archive_end().next_segment);
+        catalog.release_as(latest);
         let late = recent.take_out_missing(bucket, &mut catalog).await?;
-        if stopped_by.is_some() {
-            let later = Vec::from_iter(self.segments.range(first_given_up..).map(|(_, it)| it));
-            catalog.give_up(&later, &last.start, self.end, now);
-        }
-        let donors = find_donors(bucket, &self.start, &catalog, &late.unfit).await?;
+        let donors = find_donors(bucket, [&self.since, start], &catalog, &late.unfit).await?;
         let donors_times = donors.iter().map(|(&id, &it)| (id, times.of(id, it))).collect();
         let stand_ins = donors.iter().map(|(&id, it)| (id, it.map(|it| it.checkpoint))).collect();
-        Ok(Arrived { catalog, now, segments_given_up, missing: late.keys, stand_ins, donors_times })
+        Ok(Arrived { catalog, end, segments_given_up, missing: late.keys, stand_ins, donors_times })
+    }
+
+    /// How many segments are known to have been written from `first` on, but for claims that end an era.
+    fn count_from(&self, first: ArchiveSegmentNumber) -> u64 {
+        let later = self.segments.range(first..);
+        let ends = later.clone().map(|(number, _)| number.next()).chain([self.end]);
+        let ends = BTreeMap::from_iter(ends.map(|end| (Era::of_segment(end), end)));
+        let all =
+            ends.iter().map(|(era, end)| end.0.saturating_sub(era.first_segment().max(first).0));
+        let claims =
+            later.filter(|(_, it)| matches!(it.body, Body::Claim { from_a_copy: true, .. }));
+        all.sum::<u64>().saturating_sub(claims.count() as u64)
     }
 
     /// As near to the lost cluster's last catalog as can be told, to know what it deleted on purpose.
     fn latest(&self) -> Catalog {
-        let mut catalog = self.start.clone();
-        for segment in self.segments.values() {
+        let mut catalog = self.newest.clone();
+        for (_, segment) in self.segments.range(catalog.archive_end().next_segment..) {
             catalog.replay_past_gaps(segment);
         }
         catalog

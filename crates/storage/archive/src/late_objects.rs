@@ -15,13 +15,13 @@ use weir_catalog::{ArchiveError, ArchiveSegment, Catalog, Command};
 use weir_index::{
     BucketError, Extent, ObjectKey, RangeName, ReadFailure, Root, RootName, Seal, Table, unfold,
 };
-use weir_types::{ShardId, Timestamp};
+use weir_types::{LogIndex, ShardId, Timestamp};
 
 use crate::stand_ins::archive_error;
 
 const PARALLEL_READS: usize = 32;
 
-/// What has been sealed and folded since a snapshot whose own objects are not looked for.
+/// What has been sealed and folded since a snapshot whose folded objects are not looked for.
 pub(crate) struct Recent<'a> {
     since: &'a Catalog,
     older: BTreeSet<RootName>,
@@ -65,8 +65,12 @@ impl<'a> Recent<'a> {
         }
         // A snapshot's come last, since an earlier restore may have taken extents out of those.
         known.extend(roots(since).chain(roots(newest)).map(|root| (root.name, root.clone())));
-        let older = roots(since).map(|root| root.name).collect();
+        let older = roots(since).map(|root| root.name).filter(|name| name.level > 0).collect();
         Self { since, older, seals, roots: known, inputs }
+    }
+
+    pub fn seals(&self) -> &[Seal] {
+        &self.seals
     }
 
     /// Fails if an index object is missing, and so is a segment that says what was under it.
@@ -77,7 +81,7 @@ impl<'a> Recent<'a> {
     ) -> Result<LateObjects, ArchiveError> {
         let (mut late, mut kept, mut lost) = (LateObjects::default(), BTreeMap::new(), Vec::new());
         for shard in Vec::from_iter(catalog.history().shards()) {
-            let (roots, lacks_an_index) = self.unfold(bucket, catalog, shard).await?;
+            let (roots, lost_index) = self.unfold(bucket, catalog, shard).await?;
             let recent = roots.iter().filter(|root| !self.older.contains(&root.name));
             let extents = recent.flat_map(|root| root.table.extents());
             let extents = Vec::from_iter(extents.filter(|it| !is_released(it, catalog)));
@@ -87,9 +91,15 @@ impl<'a> Recent<'a> {
                 late.unfit.insert(shard, checkpoint);
                 catalog.set_time_back(shard, until);
             }
-            if lacks_an_index || !missing.is_empty() {
-                let roots = roots.iter().filter_map(|root| without(root, &missing));
-                kept.insert(shard, roots.collect());
+            // What is whole stays folded, since hours of ranges would make a large catalog.
+            if let Some(first) = missing.iter().map(|key| key.range.from).chain(lost_index).min() {
+                let whole = catalog.history().roots(shard).iter();
+                let mut whole =
+                    Vec::from_iter(whole.take_while(|it| it.name.range.to <= first).cloned());
+                let end = whole.last().map(|it| it.name.range.to);
+                let rest = roots.iter().filter(|it| Some(it.name.range.to) > end);
+                whole.extend(rest.filter_map(|root| without(root, &missing)));
+                kept.insert(shard, whole);
             }
             lost.extend(extents.into_iter().filter(|it| missing.contains(&it.object)));
             late.keys.extend(missing);
@@ -102,14 +112,14 @@ impl<'a> Recent<'a> {
         Ok(late)
     }
 
-    /// The shard's roots as they would be with no recent fold, and whether the object of any is missing.
+    /// The shard's roots as they would be with no recent fold, and where the first begins whose object is missing.
     async fn unfold(
         &self,
         bucket: &dyn Bucket,
         catalog: &Catalog,
         shard: ShardId,
-    ) -> Result<(Vec<Root>, bool), ArchiveError> {
-        let (mut unfolded, mut lacks_an_index) = (Vec::new(), false);
+    ) -> Result<(Vec<Root>, Option<LogIndex>), ArchiveError> {
+        let (mut unfolded, mut lost_index) = (Vec::new(), None);
         let mut stack = Vec::from_iter(catalog.history().roots(shard).iter().rev().cloned());
         while let Some(root) = stack.pop() {
             if root.name.level == 0 || self.older.contains(&root.name) {
@@ -123,14 +133,14 @@ impl<'a> Recent<'a> {
             let index = root.table.objects()[0];
             let inputs = match read_index(bucket, &index).await {
                 Err(failure @ (ReadFailure::Missing(_) | ReadFailure::Corrupt(_))) => {
-                    lacks_an_index = true;
+                    lost_index.get_or_insert(root.name.range.from);
                     self.inputs_of(root.name).ok_or_else(|| archive_error(failure))?
                 }
                 below => unfold(&below.map_err(archive_error)?),
             };
             stack.extend(inputs.into_iter().rev());
         }
-        Ok((unfolded, lacks_an_index))
+        Ok((unfolded, lost_index))
     }
 
     fn inputs_of(&self, index: RootName) -> Option<Vec<Root>> {

@@ -78,6 +78,7 @@ pub async fn archived_catalog(bucket: &dyn Bucket) -> Result<Catalog, ArchiveErr
 /// The catalog that [`restore`] would build now. It only reads, so no broker may be given it.
 pub async fn rehearse_restore(bucket: &dyn Bucket, brokers: u16) -> Result<Catalog, ArchiveError> {
     let mut catalog = archived_catalog(bucket).await?;
+    catalog.check_room_for_a_disaster()?;
     catalog.begin_generation(brokers, BootId(0));
     Ok(catalog)
 }
@@ -92,7 +93,7 @@ pub async fn restore(
     boot_id: BootId,
 ) -> Result<Catalog, ArchiveError> {
     let (archive, body) =
-        (Archive(bucket), Body::Claim { brokers, by: boot_id, from_a_copy: None, given_up: 0 });
+        (Archive(bucket), Body::Claim { brokers, by: boot_id, from_a_copy: false });
     loop {
         match try_restore(archive, &body).await {
             Err(ArchiveError::Overtaken { segment }) => archive.give_notice(segment).await?,
@@ -112,32 +113,33 @@ pub async fn prepare_claim(bucket: &dyn Bucket, checked: &Catalog) -> Result<(),
 /// before the search for running brokers. It gives no notice: whoever fills a segment is running.
 pub async fn restore_if_unchanged(
     bucket: &dyn Bucket,
-    checked: Catalog,
+    mut checked: Catalog,
     brokers: u16,
     boot_id: BootId,
 ) -> Result<Catalog, ArchiveError> {
-    let claim = Body::Claim { brokers, by: boot_id, from_a_copy: None, given_up: 0 };
-    claim_if_unchanged(Archive(bucket), checked, claim).await
+    checked.check_room_for_a_disaster()?;
+    let claim = checked.next_segment(Body::Claim { brokers, by: boot_id, from_a_copy: false });
+    claim_if_unchanged(Archive(bucket), &claim).await?;
+    checked.replay(claim).map(|()| checked)
 }
 
 pub(crate) async fn claim_if_unchanged(
     archive: Archive<'_>,
-    mut checked: Catalog,
-    claim: Body,
-) -> Result<Catalog, ArchiveError> {
-    let held = archive.fill(checked.next_segment(claim.clone())).await?;
-    if held.body != claim {
+    claim: &ArchiveSegment,
+) -> Result<(), ArchiveError> {
+    if archive.fill(claim.clone()).await? != *claim {
         return Err(ArchiveError::GrewMeanwhile);
     }
     // A claim in a segment that had been pruned fences nobody.
-    match archive.check_never_pruned(held.number).await {
+    match archive.check_never_pruned(claim.number).await {
         Err(ArchiveError::Overtaken { .. }) => Err(ArchiveError::GrewMeanwhile),
-        outcome => outcome.and_then(|()| checked.replay(held)).map(|()| checked),
+        outcome => outcome,
     }
 }
 
 async fn try_restore(archive: Archive<'_>, body: &Body) -> Result<Catalog, ArchiveError> {
     let (mut catalog, _) = try_read_catalog(archive).await?;
+    catalog.check_room_for_a_disaster()?;
     probe(archive.0).await?;
     let first_tried = catalog.archive_end().next_segment;
     let claimed = claim(archive, &mut catalog, body).await;

@@ -45,12 +45,12 @@ pub(crate) struct Donor {
     pub is_left_over: bool,
 }
 
-/// For each shard of `catalog` that needs a stand-in. None is looked for before those of `earlier`.
+/// For each shard of `catalog` that needs a stand-in. None is looked for before those of the first of the `snapshots`.
 /// One whose seals are restored `in_part` does, since its checkpoint may count other records.
 /// That gives the checkpoint which it had before them.
 pub(crate) async fn find_donors(
     bucket: &dyn Bucket,
-    earlier: &Catalog,
+    snapshots: [&Catalog; 2],
     catalog: &Catalog,
     in_part: &BTreeMap<ShardId, Option<ObjectKey>>,
 ) -> Result<BTreeMap<ShardId, Option<Donor>>, ArchiveError> {
@@ -63,18 +63,18 @@ pub(crate) async fn find_donors(
             Err(error) if is_absence(&error) => {}
             Err(error) => return Err(error),
         }
-        let oldest = earlier.history().checkpoint(shard);
-        let from = oldest.map_or(LogIndex(0), |it| it.key.range.from);
+        let named = snapshots.map(|it| it.history().checkpoint(shard));
+        let from = named[0].map_or(LogIndex(0), |it| it.key.range.from);
         let mut keys = list_checkpoints(bucket, RangeName { from, ..own.key.range }).await?;
         // These may be of an earlier incarnation.
-        keys.extend(oldest.map(|it| it.key));
+        keys.extend(named.iter().flatten().map(|it| it.key));
         keys.extend(in_part.get(&shard).copied().flatten());
         keys.sort_by_key(|key| key.range.to);
         let donor: &mut Option<Donor> = donors.entry(shard).or_default();
         while donor.is_none_or(|it| it.is_left_over)
             && let Some(key) = keys.pop()
         {
-            let found = match read_donor(bucket, key, oldest).await {
+            let found = match read_donor(bucket, key, &named).await {
                 Err(error) if is_absence(&error) => None,
                 found => found?,
             };
@@ -161,7 +161,7 @@ async fn list_checkpoints(
 async fn read_donor(
     bucket: &dyn Bucket,
     key: ObjectKey,
-    in_snapshot: Option<ObjectRef>,
+    in_snapshots: &[Option<ObjectRef>],
 ) -> Result<Option<Donor>, ArchiveError> {
     let name = key.to_string();
     let bytes = retry(|| bucket.get(&name, None)).await;
@@ -170,7 +170,7 @@ async fn read_donor(
     let state = download_checkpoint(bucket, &donor).await.map_err(archive_error)?;
     let Ok(shard) = Shard::restore(key.range.to, state) else { return Ok(None) };
     // A stand-in has adopted no assignment.
-    let is_left_over = shard.adopted() == CatalogVersion(0) && Some(donor) != in_snapshot;
+    let is_left_over = shard.adopted() == CatalogVersion(0) && !in_snapshots.contains(&Some(donor));
     Ok(Some(Donor { checkpoint: donor, is_left_over }))
 }
 

@@ -52,6 +52,7 @@ pub async fn revive(
             archive.check_never_pruned(first_tried).await?;
             return Ok(catalog);
         }
+        catalog.check_room_for_a_disaster()?;
         let body = own.unwrap_or_else(|| claim.clone());
         let held = archive.fill(catalog.next_segment(body.clone())).await?;
         let is_won = held.body == body;

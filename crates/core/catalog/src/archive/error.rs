@@ -64,6 +64,18 @@ pub enum ArchiveError {
          is running, and nothing was restored; find out which before you try again"
     )]
     GrewMeanwhile,
+    #[error(
+        "a restore from a copy claimed slot {segment} of the archive, and the bucket lacks the \
+         snapshot that it wrote next; put that back, or run `weir restore --era N` again"
+    )]
+    UnfinishedRestore { segment: ArchiveSegmentNumber },
+    #[error(
+        "this cluster has already had era {0} or a later one; give one above every era in your own \
+         records, since a copy of the bucket may not show the last"
+    )]
+    EraTaken(crate::Era),
+    #[error(transparent)]
+    Rejected(#[from] crate::Rejection),
     #[error("{key} is missing from the bucket; put it back from a copy or an older version")]
     Missing { key: String },
     #[error("{key} fails its checksum; put it back from a copy or an older version")]

@@ -12,6 +12,9 @@
 //! archive/notices/n    a restore asks the writer of segment n to give way
 //! ```
 //!
+//! A restore from a copy claims a segment too, but only to stop the old cluster. Its own archive begins
+//! with a snapshot at its era's first number, so no segment that reaches the copy late is ever read.
+//!
 //! Pruning frees a segment's name, and whoever is behind could fill it again. Invariant: a segment is
 //! pruned only below a snapshot, and the newest snapshot never is. So what was read from or written
 //! to segment `n` is true if, afterwards, there is no snapshot beyond `n`.

@@ -13,6 +13,10 @@ impl Catalog {
     pub fn replay(&mut self, segment: ArchiveSegment) -> Result<(), ArchiveError> {
         let (number, through) = (segment.number, segment.through());
         let inconsistent = |why: String| ArchiveError::Inconsistent { segment: number, why };
+        // Only the snapshot that follows such a claim says what became of the catalog.
+        if matches!(segment.body, Body::Claim { from_a_copy: true, .. }) {
+            return Err(ArchiveError::UnfinishedRestore { segment: number });
+        }
         if segment != self.next_segment(segment.body.clone()) {
             return Err(inconsistent("it is of another cluster, generation or place".to_owned()));
         }
@@ -24,11 +28,8 @@ impl Catalog {
                     check_is_known(self.cluster_version)?;
                 }
             }
-            Body::Claim { brokers, by, from_a_copy, .. } => {
-                match from_a_copy {
-                    Some(at) => self.begin_generation_from_a_copy(brokers, by, at),
-                    None => self.begin_generation(brokers, by),
-                }
+            Body::Claim { brokers, by, .. } => {
+                self.begin_generation(brokers, by);
                 return Ok(());
             }
             Body::Revival { up, .. } => {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use weir_types::{BootId, BrokerId, CatalogVersion, Generation, Timestamp};
+use weir_types::{BootId, BrokerId, CatalogVersion, Generation};
 
 use crate::ArchiveSegmentNumber;
 use crate::backlog::Applied;
@@ -10,7 +10,7 @@ use crate::catalog::ArchiveEnd;
 use crate::{Catalog, Founding};
 
 /// A segment's limits keep its PUT short, and bound the work of the `Archived` that follows it.
-pub(super) const MAX_COMMANDS: usize = 1024;
+const MAX_COMMANDS: usize = 1024;
 const MAX_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,11 +38,8 @@ pub enum Body {
     Claim {
         brokers: u16,
         by: BootId,
-        /// When it was restored, if the bucket may not show the last disasters. Since cluster
-        /// version 4, to which it upgrades.
-        from_a_copy: Option<Timestamp>,
-        /// How many of the segments just before it that restore did not replay.
-        given_up: u64,
+        /// It ends its era, and the archive goes on from a snapshot.
+        from_a_copy: bool,
     },
     /// Begins the catalog's next incarnation, with voters from among the brokers that are `up`.
     Revival {

@@ -3,7 +3,6 @@
 use weir_proto::catalog::{self as proto, archive_segment, unarchived};
 use weir_proto::records::Unit;
 use weir_types::ClusterVersion;
-use weir_types::Timestamp;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
 
@@ -38,13 +37,12 @@ impl Format for ArchiveSegment {
                     carried_over_through: Some(through.to_proto()),
                 })
             }
-            Body::Claim { brokers, by, from_a_copy, given_up } => {
+            Body::Claim { brokers, by, from_a_copy } => {
                 archive_segment::Body::Restore(archive_segment::Restore {
                     broker_count: brokers.to_proto(),
                     claimant: by.to_proto(),
-                    from_a_copy: from_a_copy.is_some(),
-                    time_ms: from_a_copy.map_or(0, |at| at.0),
-                    segments_given_up: given_up.to_proto(),
+                    from_a_copy: *from_a_copy,
+                    ..Default::default()
                 })
             }
             Body::Revival { up, by } => archive_segment::Body::Revive(archive_segment::Revive {
@@ -73,8 +71,7 @@ impl Format for ArchiveSegment {
             archive_segment::Body::Restore(it) => Body::Claim {
                 brokers: live(it.broker_count)?,
                 by: live(it.claimant)?,
-                from_a_copy: it.from_a_copy.then_some(Timestamp(it.time_ms)),
-                given_up: it.segments_given_up,
+                from_a_copy: it.from_a_copy,
             },
             archive_segment::Body::Revive(it) => {
                 Body::Revival { up: live(it.live_brokers)?, by: live(it.claimant)? }

@@ -373,11 +373,8 @@ fn every_segment_keeps_its_encoding() {
             "carried-over",
             Body::CarriedOver { commands: vec![applied(56)], through: CatalogVersion(41) },
         ),
-        ("restore", Body::Claim { brokers: 4, by, from_a_copy: None, given_up: 0 }),
-        (
-            "restore-from-a-copy",
-            Body::Claim { brokers: 4, by, from_a_copy: Some(Timestamp(1 << 41)), given_up: 3 },
-        ),
+        ("restore", Body::Claim { brokers: 4, by, from_a_copy: false }),
+        ("restore-from-a-copy", Body::Claim { brokers: 4, by, from_a_copy: true }),
         ("revive", Body::Revival { up: brokers([0, 2]), by }),
     ] {
         check_sample(&format!("catalog/segments/{name}"), &catalog.next_segment(body));

@@ -59,7 +59,7 @@ async fn restored_before_a_deletion_is_given_back() -> Broker {
     archived.replay(catalog_of(&broker).segment_to_write().unwrap()).unwrap();
     assert_eq!(archived.shard_of(LAST), Some(SHARD));
 
-    let claim = Body::Claim { brokers: 1, by: BootId(5), from_a_copy: None, given_up: 0 };
+    let claim = Body::Claim { brokers: 1, by: BootId(5), from_a_copy: false };
     archived.replay(archived.next_segment(claim)).unwrap();
     let disk = MemoryDisk::new(2);
     open(&disk, BootId(5)).0.write(&first_changes(ME, &archived)).unwrap();

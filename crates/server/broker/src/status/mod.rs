@@ -27,6 +27,9 @@ pub struct Status {
     /// Zero at a broker that has no catalog yet.
     pub cluster: ClusterId,
     pub generation: Generation,
+    /// What the last restore from a copy of the bucket was given as `--era`, or else 0.
+    #[serde(default)]
+    pub era: u32,
     /// It decides the formats that are written. `weir upgrade finish` raises it.
     pub cluster_version: ClusterVersion,
     /// False after a restore, until it is resumed. Also at a broker that has no catalog.
@@ -150,6 +153,7 @@ impl Status {
             is_current: false,
             cluster: catalog.cluster(),
             generation: catalog.generation(),
+            era: catalog.era().0,
             cluster_version: catalog.cluster_version(),
             writable: catalog.cluster() != ClusterId(0) && catalog.is_writable(),
             catalog: LogStatus::of(view, LogId::Catalog, catalog.voters().into_iter().collect()),
@@ -212,6 +216,13 @@ impl Status {
             troubles.push(Rejection::Fenced { by }.to_string());
         } else if !view.catalog.is_writable() {
             troubles.push("the cluster is read-only after a restore; run `weir resume`".into());
+        }
+        if let left @ ..3 = view.catalog.disasters_left() {
+            troubles.push(format!(
+                "era {} has room for only {left} more revivals or restores; stop every broker once all \
+                 is sealed, and begin a higher one with `weir restore --era`",
+                self.era
+            ));
         }
         for broker in self.brokers.iter().filter(|broker| !broker.up) {
             troubles.push(format!("broker {} is down or cut off", broker.id));

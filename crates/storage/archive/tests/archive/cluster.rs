@@ -13,7 +13,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 use weir_archive::{LocalBroker, MaintenanceConfig, maintain, restore};
 use weir_bucket::{MemoryBucket, Uncached, locate, read_extent, upload};
-use weir_catalog::{BrokerInfo, Catalog, Command, Founding, Outcome, Rejection};
+use weir_catalog::{BrokerInfo, Catalog, Command, Era, Founding, Outcome, Rejection};
 use weir_index::{Attempt, Chunk, FinishedRun, Layout, RangeName, Seal};
 use weir_types::{
     BatchBuilder, BootId, BrokerId, CatalogVersion, ClusterId, ClusterVersion, LeaderEpoch, Offset,
@@ -35,6 +35,8 @@ pub struct Cluster {
     pub raised: Arc<Mutex<Vec<String>>>,
     random: Arc<Mutex<StdRng>>,
     began: Instant,
+    /// The operator's record, which its successors share.
+    last_era: Arc<Mutex<Era>>,
     /// Each of one record.
     pub batches_per_run: u64,
     pub records_are_late_by: Duration,
@@ -102,6 +104,7 @@ impl Cluster {
             raised: Arc::default(),
             random: Arc::new(Mutex::new(StdRng::seed_from_u64(seed))),
             began: Instant::now(),
+            last_era: Arc::default(),
             batches_per_run: 1,
             records_are_late_by: Duration::ZERO,
             doubt: 0.0,
@@ -117,7 +120,17 @@ impl Cluster {
     }
 
     pub fn succeeded_by(&self, catalog: Catalog) -> Self {
-        Self { began: self.began, ..Self::start(self.bucket.clone(), catalog, self.draw()) }
+        Self {
+            began: self.began,
+            last_era: self.last_era.clone(),
+            ..Self::start(self.bucket.clone(), catalog, self.draw())
+        }
+    }
+
+    pub fn next_era(&self) -> Era {
+        let mut last = self.last_era.lock().unwrap();
+        last.0 += 1;
+        *last
     }
 
     pub fn maintenance(&self) -> RunningMaintenance {

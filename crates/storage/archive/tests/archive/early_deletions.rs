@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use weir_archive::{Arrived, LocalBroker, verify};
+use weir_archive::{Arrived, LocalBroker, MaintenanceConfig, verify};
 use weir_bucket::{MemoryBucket, download_checkpoint, upload};
 use weir_catalog::{Catalog, Command};
 use weir_index::{Attempt, Layout, Seal};
@@ -13,7 +13,7 @@ use weir_types::{LogIndex, Offset, PartitionId, ShardId};
 
 use crate::cluster::{Cluster, SHARD, founding, settle};
 use crate::disaster::sealed;
-use crate::incomplete::{LONG_AGO, apply_and_archive, archive, restored};
+use crate::incomplete::{NO_WINDOW, apply_and_archive, archive, restored};
 
 /// Two topics with eight records each. Then the first five of `brief` are deleted, and all that arrives
 /// of that is that these of its objects are gone.
@@ -47,12 +47,21 @@ async fn nor_do_they_cost_their_own_partition_its_newer_records() {
     assert_eq!(end, Offset(8), "its newest is given up");
 }
 
-/// A known issue, so it is expected to fail.
+/// The copy gets every deletion at once, and nothing else for an hour.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "Missing")]
 async fn no_reader_sticks_at_old_records_whose_deletion_overtook_its_segment() {
-    let (old, [_, brief]) = deleted_ahead_of_the_archive(1, 0..5).await;
-    assert_eq!(restored(&old).await.read(brief).await.len(), 3);
+    let (mut old, [_, brief]) = deleted_ahead_of_the_archive(1, 0..0).await;
+    old.config.backup_window = MaintenanceConfig::default().backup_window;
+    let maintenance = old.maintenance();
+    sleep(2 * old.config.backup_window).await;
+    let arrived = old.keys("");
+    old.apply(Command::RaiseStart(vec![(brief, Offset(5))])).unwrap();
+    sleep(Duration::from_secs(3600)).await;
+    drop(maintenance);
+    for key in old.keys("").iter().filter(|key| !arrived.contains(key)) {
+        old.bucket.replace(key, None);
+    }
+    assert_eq!(restored(&old).await.read(brief).await.len(), 8);
 }
 
 /// The copy is that of the first two tests, but nothing was deleted.
@@ -62,7 +71,7 @@ async fn late_objects_cost_no_record_before_them_and_leave_no_reader_stuck() {
     assert_eq!(restored(&old).await.read(brief).await.into_keys().next(), Some(Offset(0)));
 }
 
-/// The copy is that of the third, but the objects were removed by mistake.
+/// They are too old to be late, so they were removed by mistake.
 #[tokio::test(start_paused = true)]
 async fn the_oldest_objects_can_be_put_back_after_a_restore_from_a_copy() {
     let (whole, _) = deleted_ahead_of_the_archive(1, 0..0).await;
@@ -170,7 +179,7 @@ async fn a_late_first_seal_after_a_disaster_costs_no_group_the_checkpoint_before
         for object in late.objects().iter().chain([&late.checkpoint]) {
             old.bucket.replace(&object.key.to_string(), None);
         }
-        let stand_ins = Arrived::find(&old.bucket, LONG_AGO).await.unwrap().stand_ins;
+        let stand_ins = Arrived::find(&old.bucket, NO_WINDOW).await.unwrap().stand_ins;
         assert_eq!(stand_ins[&SHARD], Some(checkpoint), "restored: {is_restored}");
     }
 }

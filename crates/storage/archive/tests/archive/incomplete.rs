@@ -7,20 +7,18 @@ use weir_archive::{
     Arrived, LocalBroker, check_has_checkpoints, restore_what_has_arrived, revive, verify,
 };
 use weir_bucket::download_checkpoint;
-use weir_catalog::{ArchiveError, Command};
+use weir_catalog::{ArchiveError, Command, Era};
 use weir_index::ObjectKey;
 use weir_shard::Shard;
 use weir_types::{
-    BootId, BrokerId, Generation, Incarnation, LogIndex, Offset, PartitionId, Timestamp,
-    UNSEALED_OFFSET_LIMIT,
+    BootId, BrokerId, Generation, Incarnation, LogIndex, Offset, PartitionId, UNSEALED_OFFSET_LIMIT,
 };
 
 use crate::cluster::{Cluster, SHARD, settle};
 use crate::disaster::sealed;
 
-pub(crate) const HOLE_OF_A_COPY: u64 = 8 * UNSEALED_OFFSET_LIMIT;
-/// Nothing is skipped by this time, so that cannot make up for another skip that is too short.
-pub(crate) const LONG_AGO: Timestamp = Timestamp(0);
+/// Only what is newer than the last snapshot but one is looked for.
+pub(crate) const NO_WINDOW: Duration = Duration::ZERO;
 
 /// Of the keys that contain `part`, the one that is so far from the last.
 pub(crate) fn lose(cluster: &Cluster, part: &str, from_the_last: usize) {
@@ -29,14 +27,19 @@ pub(crate) fn lose(cluster: &Cluster, part: &str, from_the_last: usize) {
     cluster.bucket.replace(&keys[keys.len() - 1 - from_the_last], None);
 }
 
-pub(crate) async fn restored(old: &Cluster) -> Cluster {
-    restored_at(old, LONG_AGO).await
+/// What the restore wrote after its claim.
+fn lose_era(cluster: &Cluster, era: Era) {
+    for number in [era.first_segment(), era.first_segment().next()] {
+        cluster.keys(&format!("/{:020}", number.0)).iter().for_each(|key| lose(cluster, key, 0));
+    }
 }
 
-pub(crate) async fn restored_at(old: &Cluster, now: Timestamp) -> Cluster {
-    let arrived = Arrived::find(&old.bucket, now).await.unwrap();
+pub(crate) async fn restored(old: &Cluster) -> Cluster {
+    let arrived = Arrived::find(&old.bucket, NO_WINDOW).await.unwrap();
     let by = BootId(old.draw());
-    old.succeeded_by(restore_what_has_arrived(&old.bucket, &arrived, 3, by).await.unwrap())
+    old.succeeded_by(
+        restore_what_has_arrived(&old.bucket, &arrived, old.next_era(), 3, by).await.unwrap(),
+    )
 }
 
 async fn sealed_without_checkpoints(ranges: usize) -> (Cluster, PartitionId) {
@@ -92,13 +95,15 @@ async fn it_fences_the_old_cluster_and_can_be_run_again_if_it_ends_after_its_cla
     assert!(matches!(check_has_checkpoints(&old.bucket).await, Err(ArchiveError::Missing { .. })));
     lose(&old, ".data", 1);
     restored(&old).await;
-    lose(&old, "snapshots/", 0);
-    let new = restored(&old).await;
-    assert_eq!((new.now().generation(), new.read(scans).await.len()), (Generation(2), 4));
+    lose_era(&old, Era(1));
+    let arrived = Arrived::find(&old.bucket, NO_WINDOW).await.unwrap();
+    let again = restore_what_has_arrived(&old.bucket, &arrived, Era(1), 3, BootId(1)).await;
+    let new = old.succeeded_by(again.unwrap());
+    assert_eq!((new.now().generation(), new.read(scans).await.len()), (Generation(1000), 4));
 
     let _maintenance = old.maintenance();
     settle().await;
-    assert_eq!(old.now().fenced_by(), Some(Generation(1)));
+    assert_eq!(old.now().fenced_by(), Some(Generation(1000)));
 }
 
 #[tokio::test(start_paused = true)]
@@ -111,7 +116,7 @@ async fn records_that_were_deleted_on_purpose_are_not_taken_for_late() {
     old.seal(SHARD, 1).await;
     settle().await;
     drop(maintenance);
-    let arrived = Arrived::find(&old.bucket, LONG_AGO).await.unwrap();
+    let arrived = Arrived::find(&old.bucket, NO_WINDOW).await.unwrap();
     assert_eq!((arrived.segments_given_up, arrived.missing.len()), (0, 0));
     assert_eq!(restored(&old).await.read(scans).await.len(), 3);
 }
@@ -131,7 +136,7 @@ async fn a_resumptions_hole_is_never_given_up() {
     let third = restored(&new).await;
     apply_and_archive(&third, Command::Resume).await;
     let floor = third.now().assignment(SHARD).partitions[0].floor;
-    assert_eq!(floor, Offset(2) + UNSEALED_OFFSET_LIMIT + HOLE_OF_A_COPY);
+    assert_eq!(floor, Era(1).first_offset());
     assert_eq!(third.read(scans).await.len(), 1);
 }
 
@@ -151,7 +156,6 @@ pub(crate) async fn apply_and_archive(cluster: &Cluster, command: Command) -> St
 
 #[tokio::test(start_paused = true)]
 async fn no_offset_epoch_or_id_is_used_again_whichever_segment_after_a_disaster_is_late() {
-    // What is skipped for unseen disasters must not make up for one that was seen.
     let empty = Cluster::found(1);
     archive(&empty).await;
     let ids_skipped = empty.restored().await.topic("first", 1, &[]).0;
@@ -191,8 +195,8 @@ async fn no_offset_epoch_or_id_is_used_again_whichever_segment_after_a_disaster_
             let new = restored(&old).await;
             apply_and_archive(&new, Command::Resume).await;
             let floor = new.now().assignment(SHARD).partitions[0].floor;
-            // With unseen disasters, the lost log may have been nearly this far beyond its last seal.
-            let used = end + (HOLE_OF_A_COPY - 10);
+            // The lost log may have had more disasters, of which nothing has arrived.
+            let used = end + 8 * UNSEALED_OFFSET_LIMIT;
             assert!(floor >= used, "{disaster}: {floor} is below {used}");
             assert!(new.first_epoch(scans) > epoch + 7 * Incarnation::TERMS, "{disaster}");
             assert!(new.topic("next", 1, &[]) > topic + 7 * ids_skipped + 100, "{disaster}");
@@ -306,13 +310,14 @@ async fn old_records_behind_newer_ones_are_not_taken_for_expired() {
 async fn a_cluster_that_is_started_again_defeats_a_claim_that_is_still_on_its_way() {
     let (old, _) = sealed(2).await;
     let (arrived, before) =
-        (Arrived::find(&old.bucket, LONG_AGO).await.unwrap(), old.keys("slots/"));
-    let restore = async || restore_what_has_arrived(&old.bucket, &arrived, 3, BootId(1)).await;
+        (Arrived::find(&old.bucket, NO_WINDOW).await.unwrap(), old.keys("slots/"));
+    let restore =
+        async || restore_what_has_arrived(&old.bucket, &arrived, Era(1), 3, BootId(1)).await;
     restore().await.unwrap();
     // As if it had been interrupted, and its claim had yet to land.
+    lose_era(&old, Era(1));
     let claim = old.keys("slots/").into_iter().find(|key| !before.contains(key)).unwrap();
     lose(&old, &claim, 0);
-    lose(&old, "snapshots/", 0);
 
     let _maintenance = old.maintenance();
     sleep(Duration::from_secs(1)).await;
@@ -332,7 +337,7 @@ async fn a_late_segment_before_the_newest_snapshot_hides_no_late_object() {
         old.seal(SHARD, ranges).await;
         snapshot(&mut old).await;
         lose(&old, &late, 0);
-        assert_eq!(Arrived::find(&old.bucket, LONG_AGO).await.unwrap().segments_given_up, 0);
+        assert_eq!(Arrived::find(&old.bucket, NO_WINDOW).await.unwrap().segments_given_up, 0);
 
         lose(&old, ".data", ranges - 1);
         assert_eq!(restored(&old).await.read(scans).await.len(), 2 + ranges - 1);
@@ -353,7 +358,7 @@ async fn a_partition_begins_after_its_late_first_object_though_a_snapshot_names_
     old.seal(SHARD, 2).await;
     snapshot(&mut old).await;
     lose(&old, ".data", 1);
-    assert_eq!(Arrived::find(&old.bucket, LONG_AGO).await.unwrap().missing.len(), 1);
+    assert_eq!(Arrived::find(&old.bucket, NO_WINDOW).await.unwrap().missing.len(), 1);
     assert_eq!(restored(&old).await.read(scans).await.len(), 1);
 }
 
@@ -381,7 +386,7 @@ async fn going_back_skips_a_revival_that_only_a_snapshot_shows() {
         let new = restored(&old).await;
         apply_and_archive(&new, Command::Resume).await;
         let floor = new.now().assignment(SHARD).partitions[0].floor;
-        assert!(floor > Offset(0) + UNSEALED_OFFSET_LIMIT + HOLE_OF_A_COPY, "{floor}");
+        assert!(floor > Offset(0) + 9 * UNSEALED_OFFSET_LIMIT, "{floor}");
         assert_eq!(new.read(scans).await.len(), 1);
     }
 }

@@ -3,16 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use prost::Message;
 use tokio::time::sleep;
-use weir_archive::{Arrived, LocalBroker, verify};
-use weir_bucket::MemoryBucket;
-use weir_catalog::{Catalog, Command, HandOver};
-use weir_index::{Extent, Seal};
-use weir_types::{Offset, PartitionId, ShardId};
+use weir_archive::{Arrived, LocalBroker, MaintenanceConfig, restore_what_has_arrived, verify};
+use weir_bucket::{MemoryBucket, upload};
+use weir_catalog::{Catalog, Command, Era, HandOver};
+use weir_index::{Attempt, Extent, Layout, Seal};
+use weir_proto::shard::Ledger;
+use weir_shard::Shard;
+use weir_types::{BootId, Offset, PartitionId, ShardId};
 
 use crate::cluster::{Cluster, SHARD, founding, settle};
 use crate::disaster::sealed;
-use crate::incomplete::{LONG_AGO, apply_and_archive, archive, lose, restored};
+use crate::incomplete::{NO_WINDOW, apply_and_archive, archive, lose, restored};
 
 fn skipped(cluster: &Cluster) -> Vec<(u64, u64)> {
     cluster.now().skipped_records().map(|(_, it)| (it.start.0, it.end.0)).collect()
@@ -116,7 +119,7 @@ async fn whichever_objects_are_late_all_others_are_read_and_in_time_deleted() {
         for extent in extents.iter().filter(|it| late.contains(&it.object.to_string())) {
             expected[usize::from(extent.partition == all[1])].remove(&extent.base);
         }
-        assert_eq!(Arrived::find(&old.bucket, LONG_AGO).await.unwrap().segments_given_up, 0);
+        assert_eq!(Arrived::find(&old.bucket, NO_WINDOW).await.unwrap().segments_given_up, 0);
 
         let new = restored(&old).await;
         apply_and_archive(&new, Command::Resume).await;
@@ -182,5 +185,61 @@ async fn any_lagging_copy_keeps_all_until_its_time_and_names_no_recent_object_th
             assert!(all.iter().zip(used).all(|(&id, used)| new.now().lowest_end(id) > used));
             old = new;
         }
+    }
+}
+
+/// Meanwhile the cluster seals, folds, releases records, and writes dozens of snapshots.
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_takes_an_hour_restores_to_a_moment_within_it() {
+    const MINUTES: usize = 60;
+    let ledger =
+        Ledger { catalog_version: 1, ..Ledger::decode(Shard::first_checkpoint()).unwrap() };
+    for order in ["listed first", "archive first", "archive last", "snapshots last", "any"] {
+        let mut old = Cluster::found(1);
+        let window = MaintenanceConfig::default().backup_window;
+        old.config.backup_window = window;
+        let topics = [("scans", "-1"), ("brief", "600000")];
+        let all = topics.map(|(name, kept)| old.topic(name, 1, &[("retention.ms", kept)]));
+        let [scans, brief] = all.map(|topic| PartitionId::new(topic, 0));
+        let (maintenance, mut seals, mut moments) = (old.maintenance(), Vec::new(), Vec::new());
+        for _ in 0..4 * MINUTES {
+            let seal = old.upload(SHARD).await;
+            let (nothing, state) = (Layout::new(Vec::new(), None), ledger.encode_to_vec().into());
+            let real = upload(&old.bucket, seal.range, Attempt(1), nothing, state).await.unwrap();
+            let seal = Seal { cut_at: old.wall(), checkpoint: real.checkpoint, ..seal };
+            old.apply(Command::Seal(seal.clone())).unwrap();
+            seals.push(seal);
+            sleep(Duration::from_secs(60)).await;
+            let objects = old.keys("").into_iter().map(|key| (old.bucket.peek(&key), key));
+            moments.push(BTreeMap::from_iter(objects.map(|(bytes, key)| (key, bytes))));
+        }
+        drop(maintenance);
+        let (hour, began) = (&moments[3 * MINUTES..], seals[3 * MINUTES].cut_at);
+        for key in BTreeSet::from_iter(hour.iter().flat_map(BTreeMap::keys)) {
+            let listed_at = match order {
+                "listed first" => 0,
+                "archive first" if key.starts_with("archive/") => 0,
+                "archive last" if !key.starts_with("archive/") => 0,
+                "snapshots last" if !key.contains("snapshots/") => 0,
+                "any" => old.draw() as usize % MINUTES,
+                _ => MINUTES - 1,
+            };
+            let copied = hour[listed_at].get(key).and(hour[MINUTES - 1].get(key));
+            old.bucket.replace(key, copied.cloned().flatten());
+        }
+
+        let arrived = Arrived::find(&old.bucket, window).await.unwrap();
+        assert!(arrived.stand_ins.values().all(Option::is_some), "{order}: groups are lost");
+        let catalog = restore_what_has_arrived(&old.bucket, &arrived, Era(1), 3, BootId(2)).await;
+        let new = old.succeeded_by(catalog.unwrap());
+        let until = new.now().recorded_until().next().unwrap().1;
+        assert!(until >= began, "{order}: {until:?} is before {began:?}");
+        let (kept, _) = (new.read(scans).await, new.read(brief).await);
+        let due = seals.iter().filter(|it| it.cut_at <= until);
+        assert!(
+            due.flat_map(|it| it.table.extents_of(scans)).all(|it| kept.contains_key(&it.base))
+        );
+        apply_and_archive(&new, Command::Resume).await;
+        assert_eq!(verify(&new.bucket).await.problems, [""; 0], "{order}");
     }
 }

@@ -8,7 +8,7 @@ use weir_types::Offset;
 
 use crate::cluster::{SHARD, settle};
 use crate::disaster::sealed;
-use crate::incomplete::{LONG_AGO, restored};
+use crate::incomplete::{NO_WINDOW, restored};
 
 #[tokio::test(start_paused = true)]
 async fn it_goes_back_through_every_level_of_the_index() {
@@ -37,7 +37,7 @@ async fn with_no_checkpoint_it_reads_the_last_ten_minutes_but_not_all_history() 
     old.keys(".checkpoint").iter().for_each(|key| old.bucket.replace(key, None));
 
     let before = old.bucket.counts().gets;
-    Arrived::find(&old.bucket, LONG_AGO).await.unwrap();
+    Arrived::find(&old.bucket, NO_WINDOW).await.unwrap();
     let to_find = old.bucket.counts().gets - before;
     restored(&old).await;
     let to_recall = old.bucket.counts().gets - before - 2 * to_find;

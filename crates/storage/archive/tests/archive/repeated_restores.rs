@@ -4,8 +4,8 @@ use weir_catalog::{Command, HandOver};
 use weir_types::{Incarnation, PartitionId, ShardId};
 
 use crate::cluster::{Cluster, SHARD};
+use crate::eras::resumed;
 use crate::incomplete::{apply_and_archive, archive, lose, restored};
-use crate::unseen::resumed;
 
 const SHARDS: u16 = 16;
 
@@ -33,7 +33,7 @@ async fn restored_without(old: &Cluster, segments: &[String]) -> Cluster {
 }
 
 #[tokio::test(start_paused = true)]
-async fn nine_restores_that_each_give_up_all_earlier_ones_leave_most_epochs() {
+async fn nine_restores_that_each_give_up_all_earlier_ones_begin_at_their_eras_epochs() {
     let (mut old, scans) = found();
     for restores in 1..=9 {
         let mut late = Vec::new();
@@ -47,14 +47,14 @@ async fn nine_restores_that_each_give_up_all_earlier_ones_leave_most_epochs() {
         let new = restored_without(&old, &late).await;
         assert!(new.first_epoch(scans) > old.first_epoch(scans));
         let incarnation = new.first_epoch(scans).0 / Incarnation::TERMS;
-        assert!(incarnation <= 30 * restores, "{incarnation} after {restores}");
+        assert_eq!(incarnation, 512 + 96 * restores);
         old = new;
     }
 }
 
 /// Each generation's partition passes through every shard, and only seals show their revivals.
 #[tokio::test(start_paused = true)]
-async fn yet_the_epoch_rises_if_a_partition_meets_every_revival_of_each() {
+async fn the_epoch_rises_though_a_partition_met_every_revival_of_the_lost_era() {
     for revivals in 1..=2 {
         let (mut old, partition) = found();
         for _ in 0..3 {
@@ -89,7 +89,8 @@ async fn yet_the_epoch_rises_if_a_partition_meets_every_revival_of_each() {
 
 /// Its last seal is of an earlier generation, so the others' rise looks like each one's own.
 #[tokio::test(start_paused = true)]
-async fn so_they_do_if_a_shard_has_sealed_nothing_since_an_earlier_restore() {
+async fn an_era_begins_at_its_own_epochs_though_a_shard_has_sealed_nothing_since_an_earlier_restore()
+ {
     let (mut old, scans) = found();
     for restores in 1..=9 {
         let late = [apply_and_archive(&old, Command::ReserveProducerIds).await];
@@ -102,7 +103,7 @@ async fn so_they_do_if_a_shard_has_sealed_nothing_since_an_earlier_restore() {
         let new = restored_without(&old, &late).await;
         assert!(new.first_epoch(scans) > old.first_epoch(scans));
         let incarnation = new.first_epoch(scans).0 / Incarnation::TERMS;
-        assert!(incarnation <= 30 * u64::from(restores), "{incarnation} after {restores}");
+        assert_eq!(incarnation, 512 + 96 * u64::from(restores));
         old = new;
     }
 }

@@ -13,7 +13,7 @@ use weir_types::{LogIndex, PartitionId, ShardId, TopicId};
 
 use crate::cluster::{Cluster, SHARD};
 use crate::disaster::sealed;
-use crate::incomplete::{LONG_AGO, apply_and_archive, restored};
+use crate::incomplete::{NO_WINDOW, apply_and_archive, restored};
 
 const ADDED: ShardId = ShardId(1);
 /// Its route goes from shard 0 to shard 1.
@@ -54,7 +54,7 @@ async fn holders(changes: &[GroupChange]) -> [bool; 2] {
     segments.chain([lost.key.to_string()]).for_each(|key| old.bucket.replace(&key, None));
     late.objects().iter().for_each(|it| old.bucket.replace(&it.key.to_string(), None));
 
-    assert!(Arrived::find(&old.bucket, LONG_AGO).await.unwrap().stand_ins.contains_key(&ADDED));
+    assert!(Arrived::find(&old.bucket, NO_WINDOW).await.unwrap().stand_ins.contains_key(&ADDED));
     let (catalog, mut holders) = (restored(&old).await.now(), [false; 2]);
     for (holds, shard) in holders.iter_mut().zip([SHARD, ADDED]) {
         let checkpoint = catalog.history().checkpoint(shard).unwrap();
@@ -90,7 +90,7 @@ async fn its_requests_reach_it_from_the_start_though_the_first_shard_needs_no_st
         old.bucket.replace(&donor, bytes);
         old.bucket.replace(&late.checkpoint.key.to_string(), None);
 
-        assert!(Arrived::find(&old.bucket, LONG_AGO).await.unwrap().stand_ins.keys().eq([&ADDED]));
+        assert!(Arrived::find(&old.bucket, NO_WINDOW).await.unwrap().stand_ins.keys().eq([&ADDED]));
         let catalog = restored(&old).await.now();
         assert_eq!(catalog.shard_of_group(GROUP), Some(home));
         let checkpoint = catalog.history().checkpoint(ADDED).unwrap();

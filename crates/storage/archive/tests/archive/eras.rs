@@ -1,17 +1,15 @@
-//! A copy of the bucket may have no trace of what the lost cluster did last.
+//! A copy of the bucket may have no trace of what the lost cluster did last, so its restore begins an era.
 
-use weir_archive::{Arrived, LocalBroker, archived_catalog, revive};
+use weir_archive::{Arrived, archived_catalog, restore, restore_what_has_arrived, revive, verify};
 use weir_bucket::MemoryBucket;
-use weir_catalog::{Catalog, Command, Founding, HandOver};
+use weir_catalog::{ArchiveError, Catalog, Command, Era, Founding, HandOver, Outcome, Rejection};
 use weir_types::{
     BootId, BrokerId, ClusterVersion, Offset, PartitionId, ShardId, UNSEALED_OFFSET_LIMIT,
 };
 
 use crate::cluster::{Cluster, SHARD, founding, grow};
 use crate::disaster::sealed;
-use crate::incomplete::{
-    HOLE_OF_A_COPY, LONG_AGO, apply_and_archive, archive, lose, restored, restored_at, snapshot,
-};
+use crate::incomplete::{NO_WINDOW, apply_and_archive, archive, lose, restored, snapshot};
 
 /// Returns what puts the bucket back as it is now.
 pub(crate) fn copy(cluster: &Cluster) -> impl FnOnce(&Cluster) + use<> {
@@ -55,7 +53,7 @@ async fn no_offset_or_epoch_is_used_again_after_disasters_of_which_nothing_has_a
         assert_eq!(floor(&new, 0), Offset(0), "until it is resumed, it ends where its records do");
         let new = resumed(new).await;
         apply_and_archive(&new, grow("scans", 2)).await;
-        assert_eq!(floor(&new, 0), Offset(2) + HOLE_OF_A_COPY);
+        assert_eq!(floor(&new, 0), Era(1).first_offset());
         for index in 0..2 {
             assert!(floor(&new, index) >= floor(&old, index) + UNSEALED_OFFSET_LIMIT);
             let partition = PartitionId::new(scans.topic, index as u32);
@@ -65,33 +63,13 @@ async fn no_offset_or_epoch_is_used_again_after_disasters_of_which_nothing_has_a
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_if_the_copy_lacks_only_the_resumption_of_an_earlier_copy() {
+async fn no_offset_is_used_again_if_the_copy_lacks_only_the_resumption_of_an_earlier_copy() {
     let first = restored(&sealed(2).await.0).await;
     let put_back = copy(&first);
     let first = resumed(first).await;
     put_back(&first);
     let second = resumed(restored(&first).await).await;
     assert!(floor(&second, 0) >= floor(&first, 0) + UNSEALED_OFFSET_LIMIT);
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_claim_alone_tells_a_replay_and_a_later_restore_how_far_to_skip() {
-    let (mut old, scans) = sealed(0).await;
-    old.config.segments_per_snapshot = 1000;
-    old.seal(SHARD, 2).await;
-    archive(&old).await;
-    let first = restored(&old).await;
-    lose(&first, "snapshots/", 0);
-    let replayed = archived_catalog(&first.bucket).await.unwrap();
-    assert_eq!(replayed.assignment(SHARD).incarnation, first.now().assignment(SHARD).incarnation);
-
-    let second = resumed(first.restored().await).await;
-    assert_eq!(floor(&second, 0), Offset(2) + HOLE_OF_A_COPY);
-    second.seal(SHARD, 1).await;
-    archive(&second).await;
-    let third = resumed(second.restored().await).await;
-    assert_eq!(third.read(scans).await.len(), 3);
-    assert_eq!(floor(&third, 0), floor(&second, 0) + 1 + UNSEALED_OFFSET_LIMIT);
 }
 
 /// The snapshot is all that has arrived of what followed the seal whose records are late.
@@ -120,7 +98,7 @@ async fn a_restore_or_a_revival_of_the_catalog_that_only_a_snapshot_shows_is_ski
         let new = resumed(restored(&old).await).await;
         assert!(new.now().generation() > old.now().generation());
         assert!(new.now().version() > old.now().archive_end().through);
-        assert!(floor(&new, 0) >= floor(&old, 0) + (HOLE_OF_A_COPY - 1));
+        assert!(floor(&new, 0) >= floor(&old, 0) + 8 * UNSEALED_OFFSET_LIMIT);
         assert!(new.first_epoch(scans) > old.first_epoch(scans));
     }
 }
@@ -184,9 +162,9 @@ async fn a_second_restore_does_not_count_the_revivals_of_the_first_once_for_each
     lose(&first, "snapshots/", 0);
     let second = resumed(restored(&first).await).await;
     let floor = |it: &Cluster| it.now().assignment(shard).partitions[0].floor;
-    assert!(floor(&second) >= floor(&first) + HOLE_OF_A_COPY);
+    assert!(floor(&second) >= floor(&first) + 8 * UNSEALED_OFFSET_LIMIT);
     let epoch = second.first_epoch(scans);
-    assert!(epoch > first.first_epoch(scans) && epoch.0 < 1 << 28, "{epoch:?}");
+    assert!(epoch > first.first_epoch(scans) && epoch.0 == (704 << 20) + 1, "{epoch:?}");
 }
 
 /// Only their seals show the revivals, which then look like the rise that a restore gives all shards.
@@ -250,13 +228,7 @@ async fn the_epoch_rises_if_a_partition_moved_between_shards_revived_after_a_res
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_epoch_rises_if_a_partition_moved_through_nine_revived_shards() {
-    let ([old, new], scans) = moved_between_revivals(ClusterVersion::NEWEST, 9).await;
-    assert!(new.first_epoch(scans) > old.first_epoch(scans), "it did not rise");
-}
-
-#[tokio::test(start_paused = true)]
-async fn so_it_does_through_more_than_are_skipped_as_unseen() {
+async fn the_epoch_rises_if_a_partition_moved_through_24_revived_shards() {
     let ([old, new], scans) = moved_between_revivals(ClusterVersion::FOURTH, 24).await;
     assert!(new.first_epoch(scans) > old.first_epoch(scans));
 }
@@ -280,7 +252,7 @@ async fn another_clusters_snapshot_is_named_though_it_is_not_the_newest() {
     assert!(matches!(&own.keys("snapshots/")[..], [first, _] if *first == late));
     lose(&own, ".data", 0);
 
-    let error = Arrived::find(&own.bucket, LONG_AGO)
+    let error = Arrived::find(&own.bucket, NO_WINDOW)
         .await
         .err()
         .expect("readers would stick at the object");
@@ -309,7 +281,7 @@ async fn a_late_object_of_another_cluster_is_named_and_nothing_of_it_is_restored
 
         let (own, scans) = sealed(3).await;
         own.bucket.replace(&late, earlier.bucket.peek(&late));
-        let error = Arrived::find(&own.bucket, LONG_AGO).await.err().expect("it is refused");
+        let error = Arrived::find(&own.bucket, NO_WINDOW).await.err().expect("it is refused");
         assert!(error.to_string().contains(&late), "{error}");
         if part == "slots/" {
             assert_eq!(archived_catalog(&own.bucket).await.err(), Some(error), "without the flag");
@@ -319,20 +291,157 @@ async fn a_late_object_of_another_cluster_is_named_and_nothing_of_it_is_restored
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_copy_that_is_older_than_a_restore_from_another_copy_uses_no_offset_again() {
-    let (old, _) = sealed(2).await;
-    let put_back = copy(&old);
-    let first = resumed(restored_at(&old, old.wall().unwrap()).await).await;
-    put_back(&old);
-    let second = resumed(restored_at(&old, old.wall().unwrap()).await).await;
-    assert!(floor(&second, 0) > floor(&first, 0), "offsets are given out twice");
+fn revive_the_shard(cluster: &Cluster) -> Result<Outcome, Rejection> {
+    let (incarnation, among, salvage) =
+        (cluster.now().shards()[&SHARD].incarnation, [].into(), Box::default());
+    cluster.apply(Command::Revive { shard: SHARD, incarnation, among, salvage })
 }
 
-/// A known issue, so it is expected to fail. The first test here shows what so narrow a hole would cost.
+/// Returns the cluster once it is refused, and how often it was not.
+async fn until_refused(mut cluster: Cluster, disaster: &str) -> (Cluster, u32) {
+    for count in 0.. {
+        archive(&cluster).await;
+        let by = BootId(cluster.draw());
+        let outcome = match disaster {
+            "shard" => revive_the_shard(&cluster).map(|_| None).map_err(ArchiveError::from),
+            "catalog" => {
+                revive(&cluster.bucket, &cluster.now(), [BrokerId(0)].into(), by).await.map(Some)
+            }
+            _ => restore(&cluster.bucket, 3, by).await.map(Some),
+        };
+        match outcome {
+            Ok(None) => {}
+            Ok(Some(catalog)) => cluster = resumed(cluster.succeeded_by(catalog)).await,
+            Err(error) => {
+                assert_eq!(error, Rejection::EraUsedUp(cluster.now().era().0).into());
+                return (cluster, count);
+            }
+        }
+    }
+    unreachable!()
+}
+
+/// Of each kind that clients see, also in a partition that is added now.
+fn next_numbers(cluster: &Cluster, scans: PartitionId) -> [u64; 6] {
+    // After a revival of the catalog, this says that no shard has a topic to give back.
+    cluster.apply(Command::FreeNames { through: cluster.now().version() }).unwrap();
+    cluster.apply(grow("scans", 2)).unwrap();
+    let Ok(Outcome::ProducerIds(ids)) = cluster.apply(Command::ReserveProducerIds) else {
+        panic!()
+    };
+    let epoch = |index| cluster.first_epoch(PartitionId::new(scans.topic, index)).0;
+    let topic = cluster.topic("newer", 1, &[]).0.into();
+    [floor(cluster, 0).0, floor(cluster, 1).0, epoch(0), epoch(1), topic, ids.start]
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "is wider")]
-async fn the_hole_after_a_restore_from_a_copy_is_as_wide_as_after_any_disaster() {
-    let new = resumed(restored(&sealed(2).await.0).await).await;
-    assert!(floor(&new, 0) <= Offset(2) + UNSEALED_OFFSET_LIMIT, "it is wider");
+async fn disasters_are_refused_before_they_reach_any_number_of_the_next_era() {
+    let unarchived = [1 << 32, 1 << 32, 1 << 20, 1 << 20, 1 << 16, 1 << 28];
+    for (disaster, room) in [("shard", 94), ("catalog", 15), ("restore", 15)] {
+        for eras_before in [0, 1] {
+            let (mut lost, scans) = sealed(2).await;
+            let put_back = copy(&lost);
+            for _ in 0..eras_before {
+                lost = resumed(restored(&lost).await).await;
+            }
+            let (lost, count) = until_refused(lost, disaster).await;
+            assert!(count >= room, "only {count} of {disaster}");
+            let used = next_numbers(&lost, scans);
+            put_back(&lost);
+
+            let new = resumed(restored(&lost).await).await;
+            let next = next_numbers(&new, scans);
+            assert!((0..6).all(|it| next[it] >= used[it] + unarchived[it]), "{used:?}, {next:?}");
+            new.seal(SHARD, 1).await;
+            for id in [scans, PartitionId::new(scans.topic, 1)] {
+                let last = new.read(id).await.into_keys().last();
+                assert_eq!(last, Some(Offset((1 << 52) + ((eras_before + 1) << 48))));
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_number_rises_though_the_copy_has_no_trace_of_two_restores_and_a_revival() {
+    let (old, scans) = sealed(2).await;
+    let put_back = copy(&old);
+    let first = resumed(restored(&restored(&old).await).await).await;
+    revive_the_shard(&first).unwrap();
+    archive(&first).await;
+    put_back(&old);
+    let second = resumed(restored(&old).await).await;
+    let [used, next] = [first, second].map(|it| next_numbers(&it, scans));
+    assert!(used.iter().zip(&next).all(|(used, next)| next > used), "{used:?}, {next:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_era_that_the_copy_shows_to_be_used_is_refused_and_nothing_is_written() {
+    let new = restored(&restored(&sealed(2).await.0).await).await;
+    let (arrived, keys) = (Arrived::find(&new.bucket, NO_WINDOW).await.unwrap(), new.keys(""));
+    for era in [Era(1), Era(2)] {
+        let refusal = restore_what_has_arrived(&new.bucket, &arrived, era, 3, BootId(1)).await;
+        assert_eq!(
+            (refusal.err(), new.keys("")),
+            (Some(ArchiveError::EraTaken(era)), keys.clone())
+        );
+    }
+}
+
+/// Replication may also replace an object, and so the claim.
+#[tokio::test(start_paused = true)]
+async fn all_that_the_lost_cluster_wrote_may_arrive_after_the_restore() {
+    let (old, scans) = sealed(2).await;
+    let put_back = copy(&old);
+    let mut backlog = Vec::new();
+    let mut lost = old.clone();
+    for is_from_a_copy in [false, false, true, false] {
+        let maintenance = lost.maintenance();
+        lost.seal(SHARD, 20).await;
+        drop(maintenance);
+        backlog.extend(lost.keys("").into_iter().map(|key| (lost.bucket.peek(&key), key)));
+        let next = if is_from_a_copy { restored(&lost).await } else { lost.restored().await };
+        lost = resumed(next).await;
+    }
+    put_back(&old);
+
+    let new = restored(&old).await;
+    backlog.into_iter().for_each(|(bytes, key)| new.bucket.replace(&key, bytes));
+    let new = resumed(new).await;
+    new.seal(SHARD, 1).await;
+    archive(&new).await;
+    assert!(new.now().is_archived());
+    assert_eq!(*new.raised.lock().unwrap(), [""; 0]);
+    assert_eq!(verify(&new.bucket).await.problems, [""; 0]);
+    assert_eq!(new.keys(".data").len(), 3, "the others are orphans");
+    assert_eq!(new.restored().await.read(scans).await.len(), 3);
+    assert_eq!(restored(&new).await.read(scans).await.len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn either_of_a_new_eras_snapshots_is_enough_for_a_restore() {
+    for from_the_last in [0, 1] {
+        let (old, scans) = sealed(2).await;
+        let mut new = restored(&old).await;
+        new.config.segments_per_snapshot = 1000;
+        let new = resumed(new).await;
+        new.seal(SHARD, 1).await;
+        archive(&new).await;
+        lose(&new, "snapshots/", from_the_last);
+        let third = resumed(new.restored().await).await;
+        assert_eq!(third.read(scans).await.len(), 3);
+        assert_eq!(floor(&third, 0), Era(1).first_offset() + 1 + UNSEALED_OFFSET_LIMIT);
+    }
+}
+
+/// The operator reads what an old cluster has not sealed from the latest offset on.
+#[tokio::test(start_paused = true)]
+async fn a_copy_of_version_4_is_upgraded_and_ends_where_its_records_do_until_it_is_resumed() {
+    let founding = Founding { version: ClusterVersion::FOURTH, ..founding(1, 3, 1) };
+    let old = Cluster::start(MemoryBucket::new(1), Catalog::found(founding), 1);
+    old.topic("scans", 1, &[("retention.ms", "-1")]);
+    old.seal(SHARD, 2).await;
+    archive(&old).await;
+    let new = restored(&old).await;
+    assert_eq!((floor(&new, 0), new.now().cluster_version()), (Offset(0), ClusterVersion::FIFTH));
+    assert_eq!(floor(&resumed(new).await, 0), Era(1).first_offset());
 }
