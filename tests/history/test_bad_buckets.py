@@ -137,3 +137,45 @@ def test_the_region_comes_from_the_environment_though_the_keys_are_in_the_settin
             request = store.accept()[0].recv(1 << 16).decode()
             verify.kill()
     assert "/eu-north-1/s3/" in request and "not-for-these-keys" not in request
+
+
+def answer_oddly(cluster, answer, to):
+    """Until the faults are set again. Gives a function that waits for so many of those answers."""
+    before = cluster.bucket.stats()["odd_answers"]
+    cluster.bucket.set_faults(odd_answer_rate=1, odd_answer=answer, odd_answers_to=to)
+    return lambda count: wait_until(lambda: cluster.bucket.stats()["odd_answers"] >= before + count, f"answers to {to}")
+
+
+@pytest.mark.parametrize("answer", ["redirect", "no_checksum", "wrong_checksum"])
+def test_records_whose_put_stored_nothing_stay_unsealed_and_raise_a_trouble(start_cluster, answer):
+    cluster = start_cluster(shards=1, settings=QUICK)
+    topic = Topic(cluster)
+    answer_oddly(cluster, answer, to="PUT /weir/objects/")
+    topic.write(1000)
+    cluster.wait_for_trouble("cannot seal")
+    assert cluster.status()["shards"][0]["unsealed_bytes"] > 0
+
+    cluster.bucket.set_faults()
+    cluster.wait_sealed()
+    assert cluster.verify()["records"] == 1000
+
+
+@pytest.mark.parametrize("answer", ["error_body", "cut_listing"])
+def test_a_failed_listing_with_status_200_is_not_taken_for_an_empty_bucket(start_cluster, answer):
+    cluster = start_cluster(brokers=1, settings=QUICK)
+    answer_oddly(cluster, answer, to="list-type=2")
+    assert "the whole listing" in weir("verify", f"--dir={cluster.dir}", succeeds=False)
+
+
+def test_brokers_outlive_a_deletions_answer_that_names_a_stray_key(start_cluster):
+    cluster = start_cluster(shards=1, settings=QUICK | {"tuning.chore_interval": "200ms"})
+    topic = Topic(cluster)
+    wait_for_answers = answer_oddly(cluster, "stray_key", to="?delete")
+    # Each seal leaves the checkpoint before it to be deleted.
+    with topic.writing(per_second=100):
+        wait_for_answers(3)
+    deleted = cluster.bucket.stats()["deletes"]
+    cluster.bucket.set_faults()
+    wait_until(lambda: cluster.bucket.stats()["deletes"] > deleted, "the deletion to be repeated")
+    cluster.wait_in_sync()
+    topic.check()

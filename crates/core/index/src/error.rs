@@ -16,6 +16,8 @@ pub enum BucketError {
          get, list and delete objects ({0})"
     )]
     Denied(String),
+    #[error("the bucket refused the time of a request; set this machine's clock right ({0})")]
+    WrongClock(String),
     #[error("bucket {0} does not exist; create it, or correct the bucket's name and endpoint")]
     NoSuchBucket(String),
     #[error("the bucket is throttling requests; if this lasts, raise its request limit")]

@@ -6,6 +6,7 @@
 
 use weir_bucket::Bucket;
 use weir_catalog::{ArchiveError, ArchiveSegment, Catalog};
+use weir_index::BucketError;
 use weir_types::{ClusterId, Generation};
 
 use crate::store::Archive;
@@ -41,9 +42,12 @@ pub async fn newest_segment_beyond(
     bucket: &dyn Bucket,
     catalog: &Catalog,
 ) -> Result<Option<ArchiveSegment>, ArchiveError> {
-    let archive = Archive(bucket);
-    let Some(number) = archive.segments(catalog.archive_end().next_segment).await?.pop() else {
-        return Ok(None);
+    let (archive, next) = (Archive(bucket), catalog.archive_end().next_segment);
+    // An old disk may serve if there is none, so a listing that lags must not be the only witness.
+    let has_next = archive.segment(next).await?.is_some();
+    let Some(number) = archive.segments(next).await?.pop() else {
+        let lags = BucketError::Unavailable("a listing lacks an object that can be read".into());
+        return if has_next { Err(lags.into()) } else { Ok(None) };
     };
     let newest = archive.existing_segment(number).await?;
     let is_ours =

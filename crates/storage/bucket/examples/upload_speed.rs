@@ -1,11 +1,12 @@
 //! Times the upload of full ranges to a local bucket that answers in about 200 ms.
 //!
-//! `cargo run --release -p weir-index --example upload_speed`
+//! `cargo run --release -p weir-bucket --example upload_speed`
 
 use std::error::Error;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use rustix::time::{ClockId, clock_gettime};
 use weir_bucket::{BucketConfig, S3Bucket, upload};
 use weir_index::{Attempt, Chunk, FinishedRun, Layout, RangeName};
 use weir_local_s3::{ACCESS_KEY, BUCKET, Faults, Latency, LocalS3, SECRET_KEY};
@@ -25,6 +26,11 @@ fn full_range() -> Vec<FinishedRun> {
         chunks: (0..3).map(chunk).collect(),
     };
     (0..400).map(run).collect()
+}
+
+/// The client runs on this thread alone, and the bucket on others.
+fn processor_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -50,9 +56,10 @@ async fn main() -> Result<(), Box<dyn Error>> {
     };
     for attempt in (0..5).map(Attempt) {
         let runs = full_range();
-        let started = Instant::now();
+        let (started, used_before) = (Instant::now(), processor_time());
         let seal = upload(&bucket, range, attempt, Layout::new(runs, None), Bytes::new()).await?;
-        println!("256 MiB in {} objects: {:.2?}", seal.objects().len(), started.elapsed());
+        let (objects, used) = (seal.objects().len(), processor_time() - used_before);
+        println!("256 MiB in {objects} objects: {:.2?}, processor {used:.2?}", started.elapsed());
     }
     Ok(())
 }

@@ -33,8 +33,9 @@ mod upload;
 
 pub use audit::{Audit, Checked, Counts, Findings, Problem, Scope, audit};
 pub use client::{
-    Bucket, BucketConfig, BucketCounts, BucketLatencies, Faults, KEYS_PER_DELETE, LISTING_PAGE,
-    Listed, MemoryBucket, Pacer, S3Bucket, UploadWindow, probe, retry,
+    Answer, Backoff, Bucket, BucketConfig, BucketCounts, BucketLatencies, Faults, KEYS_PER_DELETE,
+    LISTING_PAGE, Listed, ListingPage, MemoryBucket, ODD_ANSWERS, Pacer, Receipt, S3Bucket,
+    UploadWindow, probe, retry,
 };
 pub use fold::fold;
 pub use front::{DownloadedFront, Front, Keep, find_front};

@@ -7,12 +7,12 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tokio::time::{Instant, sleep};
-use weir_bucket::read_once;
+use weir_bucket::Backoff;
 use weir_index::{Extent, ObjectKey, ReadFailure};
 
 use crate::budget::Reservation;
 use crate::cache::{Outcome, weight};
-use crate::retry::{TIMEOUT, TRIES, back_off, within_timeout};
+use crate::retry::{TIMEOUT, TRIES};
 use crate::shared::Shared;
 
 /// `extents` lie end to end in one object.
@@ -23,7 +23,7 @@ pub(crate) async fn download(
 ) -> Vec<Outcome> {
     let object = extents[0].object;
     let range = extents[0].range().start..extents[extents.len() - 1].range().end;
-    let mut tries = 1;
+    let (mut tries, mut backoff) = (1, Backoff::salted(extents[0].place.checksum));
     loop {
         let is_last = tries == TRIES;
         let started = Instant::now();
@@ -42,7 +42,7 @@ pub(crate) async fn download(
             Err(failure) if is_last || took >= TIMEOUT => return vec![Err(failure); extents.len()],
             Err(_) => {}
         }
-        back_off(tries).await;
+        backoff.pause().await;
         tries += 1;
         shared.metrics.retries.add(1);
         shared.throttle().charge(Instant::now(), range.end - range.start);
@@ -99,5 +99,5 @@ async fn get_hedged(shared: &Shared, object: ObjectKey, range: &Range<u64>) -> O
 async fn get(shared: &Shared, object: ObjectKey, range: &Range<u64>) -> Result<Bytes, ReadFailure> {
     shared.metrics.gets.add(1);
     shared.metrics.get_bytes.add(range.end - range.start);
-    within_timeout(object, read_once(&*shared.bucket, object, range.clone())).await
+    shared.read(object, range.clone()).await
 }

@@ -44,11 +44,14 @@ pub(crate) async fn drive(shared: Arc<Shared>) {
         {
             lookups.spawn(run_lookup(shared.clone(), lookup));
         }
-        while pages.len() < CONCURRENT_PAGE_GETS
+        let most_pages = CONCURRENT_PAGE_GETS.min(shared.throttle().allowed());
+        while pages.len() < most_pages
             && let Some(pointers) = shared.pages.next_get()
         {
             let shared = shared.clone();
-            pages.spawn(async move { shared.pages.download(&pointers).await });
+            pages.spawn(async move {
+                shared.pages.download(&pointers, |object, range| shared.read(object, range)).await
+            });
         }
         while let Some(grant) = next_grant(&shared, downloads.len(), now) {
             downloads.spawn(run_download(shared.clone(), grant));

@@ -4,16 +4,18 @@
 //! which want the same stretch of history, get theirs with one GET for each level.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
-use weir_bucket::{Bucket, IndexSource, read_once};
-use weir_index::{Extent, Page, ReadFailure, open_page};
+use weir_bucket::{Backoff, IndexSource};
+use weir_index::{Extent, ObjectKey, Page, ReadFailure, open_page};
 
 use crate::UserId;
-use crate::retry::{TRIES, back_off, within_timeout};
+use crate::retry::TRIES;
 use crate::stats::Counter;
 use crate::waiting_list::WaitingList;
 
@@ -26,7 +28,6 @@ const SHARE_OF_A_GET: u64 = 16;
 
 /// Reads what it does not have, once for all who ask. Only for the cold threads.
 pub(crate) struct Pages {
-    bucket: Arc<dyn Bucket>,
     limit: u64,
     shelf: Mutex<Shelf>,
     /// Wakes the driver, which starts the GETs.
@@ -51,9 +52,9 @@ pub(crate) struct PagesFor<'a>(pub &'a Pages, pub UserId);
 pub(crate) struct CachedOnly<'a>(pub &'a Pages);
 
 impl Pages {
-    pub fn new(bucket: Arc<dyn Bucket>, limit: u64, work: Arc<Notify>) -> Self {
+    pub fn new(limit: u64, work: Arc<Notify>) -> Self {
         let (reads, bytes) = Default::default();
-        Self { bucket, limit, shelf: Mutex::default(), work, reads, bytes }
+        Self { limit, shelf: Mutex::default(), work, reads, bytes }
     }
 
     /// The pointers to pages that are wanted and lie end to end. They must be [downloaded](Self::download).
@@ -65,15 +66,24 @@ impl Pages {
     }
 
     /// Pages succeed or fail one by one, so damage to one never stops its neighbours.
-    pub async fn download(&self, pointers: &[Extent]) {
+    pub async fn download<F>(&self, pointers: &[Extent], get: impl Fn(ObjectKey, Range<u64>) -> F)
+    where
+        F: Future<Output = Result<Bytes, ReadFailure>>,
+    {
         self.reads.add(1);
-        let mut pages = self.read(pointers).await;
-        for failures in 1..TRIES {
+        let (first, start) = (pointers[0], pointers[0].range().start);
+        let read = || async {
+            let fetched = get(first.object, start..pointers[pointers.len() - 1].range().end).await;
+            let open = |it: &Extent| open_page(it, &it.place.slice(&fetched.clone()?, start));
+            Vec::from_iter(pointers.iter().map(open))
+        };
+        let (mut backoff, mut pages) = (Backoff::salted(first.place.checksum), read().await);
+        for _ in 1..TRIES {
             if pages.iter().all(Result::is_ok) {
                 break;
             }
-            back_off(failures).await;
-            let again = self.read(pointers).await;
+            backoff.pause().await;
+            let again = read().await;
             pages = pages.into_iter().zip(again).map(|(page, again)| page.or(again)).collect();
         }
         let mut shelf = self.shelf();
@@ -88,14 +98,6 @@ impl Pages {
 
     pub fn forget_the_gone(&self) {
         self.shelf().waiting.forget_the_gone();
-    }
-
-    async fn read(&self, pointers: &[Extent]) -> Vec<Result<Page, ReadFailure>> {
-        let (object, start) = (pointers[0].object, pointers[0].range().start);
-        let range = start..pointers[pointers.len() - 1].range().end;
-        let fetched = within_timeout(object, read_once(&*self.bucket, object, range)).await;
-        let open = |it: &Extent| open_page(it, &it.place.slice(&fetched.clone()?, start));
-        pointers.iter().map(open).collect()
     }
 
     fn shelf(&self) -> MutexGuard<'_, Shelf> {

@@ -2,18 +2,13 @@
 
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use weir_index::{BucketError, ObjectKey, ReadFailure};
 
 /// Few, because the client is waiting, and will ask again by itself.
 pub(crate) const TRIES: u32 = 4;
-const FIRST_PAUSE: Duration = Duration::from_millis(20);
 /// A GET that hangs would otherwise keep its memory and its consumers.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(20);
-
-pub(crate) async fn back_off(failures: u32) {
-    sleep(FIRST_PAUSE * 4u32.pow(failures - 1)).await;
-}
 
 pub(crate) async fn within_timeout<T>(
     object: ObjectKey,

@@ -3,19 +3,23 @@
 //! Invariant: on a caller's thread a lock is only ever tried. Its holder may be a low-priority
 //! thread that has lost its core, and the caller's thread has produces to acknowledge (I10).
 
+use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use bytes::Bytes;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
-use tokio::time::Instant;
-use weir_bucket::Bucket;
+use tokio::time::{Instant, sleep};
+use weir_bucket::{Bucket, read_once};
+use weir_index::{ObjectKey, ReadFailure};
 
 use crate::ColdConfig;
 use crate::budget::{Budget, Reservation};
 use crate::cache::Cache;
 use crate::pages::Pages;
+use crate::retry::within_timeout;
 use crate::schedule::{Lookup, Schedule, Searches};
 use crate::stats::ColdMetrics;
 use crate::throttle::Throttle;
@@ -25,7 +29,7 @@ const LOCK_TRIES: usize = 1000;
 
 pub(crate) struct Shared {
     pub config: ColdConfig,
-    pub bucket: Arc<dyn Bucket>,
+    bucket: Arc<dyn Bucket>,
     pub pages: Pages,
     pub metrics: ColdMetrics,
     /// Wakes the driver.
@@ -46,7 +50,7 @@ impl Shared {
         let budget = Budget::new(config.block_bytes(), work.clone());
         let searches = Searches::new(Budget::new(config.search_bytes(), work.clone()));
         Self {
-            pages: Pages::new(bucket.clone(), config.page_bytes(), work.clone()),
+            pages: Pages::new(config.page_bytes(), work.clone()),
             schedule: Mutex::new(Schedule::new(config, Cache::new(budget.clone()), searches)),
             throttle: Mutex::new(Throttle::new(&config, now)),
             metrics: ColdMetrics::default(),
@@ -103,6 +107,16 @@ impl Shared {
 
     pub fn throttle(&self) -> MutexGuard<'_, Throttle> {
         self.throttle.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// One GET, of a block or of pages. The throttle learns how the bucket took it.
+    pub async fn read(&self, object: ObjectKey, range: Range<u64>) -> Result<Bytes, ReadFailure> {
+        let outcome = within_timeout(object, read_once(&*self.bucket, object, range)).await;
+        let rest = self.throttle().note_outcome(outcome.as_ref().err());
+        if !rest.is_zero() {
+            sleep(rest).await;
+        }
+        outcome
     }
 
     pub fn reserve(&self, bytes: u64) -> Option<Reservation> {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::Instant;
+use weir_index::{BucketError, ReadFailure};
 
 use crate::ColdConfig;
 use crate::retry::TIMEOUT;
@@ -15,6 +16,15 @@ const MOST_HEDGE_CREDIT: f64 = (16 << 20) as f64;
 const LEAST_PATIENCE: Duration = Duration::from_millis(20);
 /// A bucket that is slow for another reason is still asked this much at once.
 const NARROWEST_WINDOW: usize = 8;
+/// Each SlowDown narrows the window, and each answer widens it. The two balance when one GET in nine is refused.
+/// Larger steps swing wildly if the bucket counts requests by the second, and refuses them in bursts.
+const NARROWS_BY: f64 = 1.0 / 4.0;
+const WIDENS_BY: f64 = 1.0 / 32.0;
+/// More than one, so that a GET that hangs does not stop all others.
+const FEWEST_ALLOWED: f64 = 2.0;
+/// Even so few are too many for a quick bucket with a low limit. So the window narrows on below them,
+/// and each such step makes a refused GET rest longer.
+const REST_FOR_A_STEP: Duration = Duration::from_millis(500);
 
 pub(crate) struct Throttle {
     bytes_per_s: Option<u64>,
@@ -26,6 +36,8 @@ pub(crate) struct Throttle {
     /// How many blocks may be fetched at once, and the most that it grows to.
     window: usize,
     widest_window: usize,
+    /// How many GETs the bucket takes at once. `None` until it says SlowDown, and once that is past.
+    allowed: Option<f64>,
 }
 
 impl Throttle {
@@ -37,11 +49,32 @@ impl Throttle {
             hedge_credit: 0.0,
             window: config.downloads,
             widest_window: config.downloads,
+            allowed: None,
         }
     }
 
     pub fn window(&self) -> usize {
-        self.window
+        self.window.min(self.allowed())
+    }
+
+    pub fn allowed(&self) -> usize {
+        self.allowed.map_or(usize::MAX, |it| it.max(FEWEST_ALLOWED) as usize)
+    }
+
+    /// A refused GET keeps its place in the window while it pauses, so a narrower window asks less often.
+    /// Gives the time that the GET must add to that pause.
+    pub fn note_outcome(&mut self, failure: Option<&ReadFailure>) -> Duration {
+        let widest = self.widest_window as f64;
+        self.allowed = match failure {
+            None => self.allowed.map(|it| it + WIDENS_BY).filter(|&it| it < widest),
+            Some(ReadFailure::Bucket(_, BucketError::Throttled)) => {
+                self.hedge_credit = 0.0;
+                Some((self.allowed.unwrap_or(widest) - NARROWS_BY).max(0.0))
+            }
+            Some(_) => self.allowed,
+        };
+        let below = failure.and(self.allowed).map_or(0.0, |it| (FEWEST_ALLOWED - it).max(0.0));
+        REST_FOR_A_STEP.mul_f64(below)
     }
 
     /// GETs share the link, so the more there are, the longer each takes. Left alone on a slow one they

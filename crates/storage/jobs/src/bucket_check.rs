@@ -92,7 +92,11 @@ async fn trial(
     let zeros = Bytes::from(vec![0; PIECE as usize]);
     let starts = (0..bytes.min(LARGEST_PUT)).step_by(PIECE as usize);
     let pieces = starts.map(|at| zeros.slice(..PIECE.min(bytes - at) as usize));
-    let outcome = bucket.create(&key, pieces.collect()).await;
+    let outcome = match bucket.create(&key, pieces.collect()).await {
+        // The PUT was slow to be answered, and its hedge found it there.
+        Err(BucketError::AlreadyExists) => Ok(()),
+        outcome => outcome,
+    };
     // One that failed may land all the same. The node has what this leaves deleted later.
     if outcome != Err(BucketError::Throttled) {
         let _ = delete_trials(bucket, marker).await;

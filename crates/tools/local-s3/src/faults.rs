@@ -5,9 +5,13 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use hyper::{Method, Uri};
+use rand::seq::IteratorRandom;
 use rand_distr::{Distribution, LogNormal};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
+
+use crate::odd_answers::OddAnswer;
 
 const MAX_LATENCY_MS: f64 = 3_600_000.0;
 /// A capped PUT looks again this often, so that lifting the cap frees it at once.
@@ -16,7 +20,7 @@ const LONGEST_PAUSE_S: f64 = 0.05;
 const PACED_BYTES: usize = 64 << 10;
 
 /// What goes wrong. The default is nothing; each rate is a share of requests, from 0 to 1.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize, clap::Args)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, clap::Args)]
 #[serde(default, deny_unknown_fields)]
 pub struct Faults {
     /// Delay each request by a log-normal time with this median and 99th percentile
@@ -43,6 +47,17 @@ pub struct Faults {
     /// The share of GETs that come back with one bit flipped
     #[arg(long, value_name = "RATE", default_value_t)]
     pub corrupt_get_rate: f64,
+    /// The share of requests that do nothing and get an answer such as a proxy might give
+    #[arg(long, value_name = "RATE", default_value_t)]
+    pub odd_answer_rate: f64,
+    /// Which answer they get. By default one is drawn each time, from all but silence
+    #[arg(long, value_name = "KIND")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub odd_answer: Option<OddAnswer>,
+    /// Give odd answers only to requests whose method and URL, as in "PUT /weir/a", contain this
+    #[arg(long, value_name = "TEXT")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub odd_answers_to: Option<String>,
     /// Answer 503 ServiceUnavailable to every S3 request
     #[arg(long)]
     pub down: bool,
@@ -60,12 +75,24 @@ pub struct Latency {
 }
 
 impl Faults {
+    pub(crate) fn odd_answer_to(&self, method: &Method, uri: &Uri) -> Option<OddAnswer> {
+        let is_spared = |text: &String| !format!("{method} {uri}").contains(text);
+        if !rand::random_bool(self.odd_answer_rate)
+            || self.odd_answers_to.as_ref().is_some_and(is_spared)
+        {
+            return None;
+        }
+        let prompt = OddAnswer::all().iter().copied().filter(|&it| it != OddAnswer::Silence);
+        self.odd_answer.or_else(|| prompt.choose(&mut rand::rng()))
+    }
+
     fn validate(&self) -> anyhow::Result<()> {
         for (name, rate) in [
             ("error_rate", self.error_rate),
             ("lost_reply_rate", self.lost_reply_rate),
             ("late_put_rate", self.late_put_rate),
             ("corrupt_get_rate", self.corrupt_get_rate),
+            ("odd_answer_rate", self.odd_answer_rate),
         ] {
             ensure!((0.0..=1.0).contains(&rate), "{name} is {rate}; give a share from 0 to 1");
         }
@@ -116,7 +143,7 @@ struct InForce {
 
 impl Injector {
     pub fn faults(&self) -> Faults {
-        self.in_force().faults
+        self.in_force().faults.clone()
     }
 
     pub fn replace(&self, faults: Faults) -> anyhow::Result<()> {

@@ -16,6 +16,7 @@ use s3s::{Body, S3Result, s3_error};
 use serde::Serialize;
 
 use crate::faults::{Faults, Injector};
+use crate::odd_answers::{NOTICE, OddAnswer};
 use crate::stats::Counter;
 use crate::store::Store;
 
@@ -43,11 +44,14 @@ impl Front {
 
     async fn serve_with_faults(&self, request: Request<Body>) -> S3Result<Response<Body>> {
         let faults = self.injector.faults();
-        if let Err(refusal) = self.admit(faults).await {
-            // Closing on an unread body resets the connection, and the client never sees why.
-            let mut body = request.into_body();
-            while let Some(Ok(_)) = body.next().await {}
+        if let Err(refusal) = self.admit(&faults).await {
+            discard(request).await;
             return Err(refusal);
+        }
+        if let Some(answer) = faults.odd_answer_to(request.method(), request.uri()) {
+            discard(request).await;
+            self.store.counters.add(Counter::OddAnswers, 1);
+            return Ok(answer.give().await);
         }
         let response = self.s3.call(request).await.map_err(|e| s3_error!(InternalError, "{e:?}"));
         if random_bool(faults.lost_reply_rate) {
@@ -56,7 +60,7 @@ impl Front {
         response
     }
 
-    async fn admit(&self, faults: Faults) -> S3Result<()> {
+    async fn admit(&self, faults: &Faults) -> S3Result<()> {
         if faults.down {
             return Err(s3_error!(ServiceUnavailable, "injected fault: down"));
         }
@@ -85,6 +89,7 @@ impl Front {
                 Ok(()) => json(self.injector.faults()),
                 Err(error) => text(StatusCode::BAD_REQUEST, error),
             },
+            (_, NOTICE) => OddAnswer::Page.give().await,
             _ => text(StatusCode::NOT_FOUND, "try GET /_weir/stats, or GET or PUT /_weir/faults"),
         }
     }
@@ -93,6 +98,12 @@ impl Front {
         let body = body.store_all_limited(MAX_FAULTS_BYTES).await.map_err(|e| anyhow!(e))?;
         self.injector.replace(serde_json::from_slice(&body)?)
     }
+}
+
+/// Closing on an unread body resets the connection, and the client never sees the answer.
+async fn discard(request: Request<Body>) {
+    let mut body = request.into_body();
+    while let Some(Ok(_)) = body.next().await {}
 }
 
 fn json(value: impl Serialize) -> Response<Body> {

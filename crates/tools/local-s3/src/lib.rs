@@ -13,6 +13,7 @@ mod front;
 mod gateway;
 mod listing;
 mod merged_listing;
+mod odd_answers;
 mod operations;
 mod server;
 mod staging;
@@ -22,6 +23,7 @@ mod trash;
 
 pub use faults::{Faults, Latency};
 pub use gateway::{Gateway, GatewayArgs, run_gateway};
+pub use odd_answers::OddAnswer;
 pub use server::{Args, LocalS3, run};
 pub use stats::Stats;
 

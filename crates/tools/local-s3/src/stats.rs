@@ -24,6 +24,8 @@ pub struct Stats {
     pub deletes: u64,
     /// Pages listed.
     pub lists: u64,
+    /// Requests that `odd_answer_rate` has struck.
+    pub odd_answers: u64,
     /// Answers with a 5xx status, injected or not.
     pub errors: u64,
 }
@@ -37,6 +39,7 @@ pub(crate) enum Counter {
     GetBytes,
     Deletes,
     Lists,
+    OddAnswers,
     Errors,
 }
 
@@ -60,6 +63,7 @@ impl Counters {
             get_bytes: read(Counter::GetBytes),
             deletes: read(Counter::Deletes),
             lists: read(Counter::Lists),
+            odd_answers: read(Counter::OddAnswers),
             errors: read(Counter::Errors),
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 use weir_archive::{
     BucketHeartbeat, LATELY, RollCall, check_holds_archive, check_not_lately_running,
-    check_not_running, claim_unused, rehearse_restore, restore, verify,
+    check_not_running, claim_unused, newest_segment_beyond, rehearse_restore, restore, verify,
 };
 use weir_bucket::{Faults, MemoryBucket};
 use weir_catalog::{
@@ -24,6 +24,21 @@ fn copy_of(bucket: &MemoryBucket) -> MemoryBucket {
     let copy = MemoryBucket::new(1);
     bucket.keys().iter().for_each(|key| copy.replace(key, bucket.peek(key)));
     copy
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_listing_alone_does_not_show_that_a_catalog_has_the_archives_end() {
+    let (mut cluster, _) = sealed(2).await;
+    cluster.config.segments_per_snapshot = 1000;
+    let (old, _maintenance) = (cluster.now(), cluster.maintenance());
+    cluster.seal(SHARD, 60).await;
+    settle().await;
+    let bucket = copy_of(&cluster.bucket);
+    assert!(matches!(newest_segment_beyond(&bucket, &old).await, Ok(Some(_))));
+
+    bucket.set_faults(Faults { lists_nothing: true, ..Faults::default() });
+    assert!(newest_segment_beyond(&bucket, &old).await.is_err());
+    assert!(matches!(newest_segment_beyond(&bucket, &cluster.now()).await, Ok(None)));
 }
 
 #[tokio::test(start_paused = true)]

@@ -27,7 +27,7 @@ where
     request().await
 }
 
-pub(crate) struct Backoff {
+pub struct Backoff {
     began: Instant,
     salt: u32,
     pause: Duration,
@@ -36,7 +36,12 @@ pub(crate) struct Backoff {
 impl Backoff {
     /// Requests with different keys pause for different times, even if they fail in one instant.
     pub fn new(key: &str) -> Self {
-        Self { began: Instant::now(), salt: crc32c(key.as_bytes()), pause: FIRST_PAUSE }
+        Self::salted(crc32c(key.as_bytes()))
+    }
+
+    /// For requests that share a key.
+    pub fn salted(salt: u32) -> Self {
+        Self { began: Instant::now(), salt, pause: FIRST_PAUSE }
     }
 
     /// For a request that is known to be hopeless for now, though it has not failed often itself.

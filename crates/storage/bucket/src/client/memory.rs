@@ -13,6 +13,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::{Instant, sleep};
 
+use super::answer::{Answer, Ending, ODD_ANSWERS, Receipt, WHOLE};
 use super::{Bucket, BucketCounts, BucketError, LISTING_PAGE, Listed};
 
 /// The default is a bucket with no faults. Rates are chances per request, from 0 to 1.
@@ -25,6 +26,8 @@ pub struct Faults {
     /// Requests beyond this are throttled.
     pub requests_per_s: Option<u32>,
     pub error_rate: f64,
+    /// Those errors come as the [`ODD_ANSWERS`] in turn, and the caller gets what the real client makes of each.
+    pub odd_answers: bool,
     /// The work is done and the answer is an error.
     pub lost_reply_rate: f64,
     /// The PUT fails, and lands up to `late_put_delay` later (ten seconds if not given).
@@ -32,6 +35,8 @@ pub struct Faults {
     pub late_put_delay: Option<Duration>,
     /// One bit of the answer is flipped; the object is unharmed.
     pub corrupt_get_rate: f64,
+    /// Listings are well formed and empty, as if they lagged far behind the writes.
+    pub lists_nothing: bool,
     pub down: bool,
     pub denied: bool,
     pub ignores_create_only: bool,
@@ -48,6 +53,7 @@ struct State {
     rng: StdRng,
     counts: BucketCounts,
     overwrites: u64,
+    odd_answers_given: usize,
     /// When the PUTs admitted so far will have been sent.
     busy_until: Option<Instant>,
     /// The start of the current second, and the requests in it.
@@ -69,6 +75,7 @@ impl MemoryBucket {
             rng: StdRng::seed_from_u64(seed),
             counts: BucketCounts::default(),
             overwrites: 0,
+            odd_answers_given: 0,
             busy_until: None,
             second: None,
         })))
@@ -123,6 +130,7 @@ impl MemoryBucket {
     async fn serve<T>(
         &self,
         upload_bytes: usize,
+        judge: impl FnOnce(Answer, &State) -> Result<T, BucketError>,
         work: impl FnOnce(&mut State) -> Result<T, BucketError>,
     ) -> Result<T, BucketError> {
         let (sending, latency) = {
@@ -130,7 +138,7 @@ impl MemoryBucket {
             (state.sending_time(upload_bytes), state.latency())
         };
         pause(sending + latency / 2).await;
-        let outcome = self.state().perform(work);
+        let outcome = self.state().perform(judge, work);
         pause(latency / 2).await;
         outcome
     }
@@ -145,9 +153,15 @@ async fn pause(wait: Duration) {
 impl State {
     fn perform<T>(
         &mut self,
+        judge: impl FnOnce(Answer, &Self) -> Result<T, BucketError>,
         work: impl FnOnce(&mut Self) -> Result<T, BucketError>,
     ) -> Result<T, BucketError> {
-        let mut outcome = self.admit().and_then(|()| work(self));
+        let fails = self.faults.down || self.happens(self.faults.error_rate);
+        let mut outcome = match fails {
+            true if self.faults.odd_answers => judge(self.next_odd_answer(), self),
+            true => Err(BucketError::Unavailable("an injected fault".into())),
+            false => self.admit().and_then(|()| work(self)),
+        };
         if self.happens(self.faults.lost_reply_rate) {
             outcome = Err(BucketError::Unavailable("the reply was lost".into()));
         }
@@ -157,10 +171,19 @@ impl State {
         outcome
     }
 
+    fn next_odd_answer(&mut self) -> Answer {
+        self.odd_answers_given += 1;
+        let text = ODD_ANSWERS[self.odd_answers_given % ODD_ANSWERS.len()];
+        Answer::from_text(text.as_bytes()).expect("each has a head")
+    }
+
+    fn read(&self, key: &str, range: &Range<u64>) -> Result<Bytes, BucketError> {
+        let bytes = self.objects.get(key).ok_or(BucketError::NotFound)?;
+        let end = range.end.min(bytes.len() as u64);
+        Ok(bytes.slice(range.start.min(end) as usize..end as usize))
+    }
+
     fn admit(&mut self) -> Result<(), BucketError> {
-        if self.faults.down || self.happens(self.faults.error_rate) {
-            return Err(BucketError::Unavailable("an injected fault".into()));
-        }
         if self.faults.denied {
             return Err(BucketError::Denied("an injected fault".into()));
         }
@@ -225,7 +248,14 @@ impl Bucket for MemoryBucket {
     async fn create(&self, key: &str, parts: Vec<Bytes>) -> Result<(), BucketError> {
         self.state().counts.puts += 1;
         let bytes = Bytes::from(parts.concat());
-        self.serve(bytes.len(), |state| {
+        let judge = |answer: Answer, state: &State| match answer.to_put("the right checksum")? {
+            Receipt::Stored => Ok(()),
+            Receipt::Unproven => {
+                let ending = Ending::of(&parts);
+                ending.settle(state.read(key, &ending.range))
+            }
+        };
+        self.serve(bytes.len(), judge, |state| {
             if !state.happens(state.faults.late_put_rate) {
                 return state.store(key.into(), bytes);
             }
@@ -239,12 +269,10 @@ impl Bucket for MemoryBucket {
 
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
         self.state().counts.gets += 1;
-        self.serve(0, |state| {
-            let mut bytes = state.objects.get(key).ok_or(BucketError::NotFound)?.clone();
-            if let Some(range) = range {
-                let end = range.end.min(bytes.len() as u64);
-                bytes = bytes.slice(range.start.min(end) as usize..end as usize);
-            }
+        let range = range.unwrap_or(WHOLE);
+        let judge = |answer: Answer, _: &State| answer.to_get(&range);
+        self.serve(0, judge, |state| {
+            let mut bytes = state.read(key, &range)?;
             if !bytes.is_empty() && state.happens(state.faults.corrupt_get_rate) {
                 let mut damaged = bytes.to_vec();
                 damaged[state.rng.random_range(0..bytes.len())] ^=
@@ -261,9 +289,11 @@ impl Bucket for MemoryBucket {
         self.state().counts.lists += 1;
         let from =
             after.filter(|key| *key >= prefix).map_or(Bound::Included(prefix), Bound::Excluded);
-        self.serve(0, |state| {
+        let judge =
+            |answer: Answer, _: &State| Ok(answer.to_list(prefix, after.unwrap_or(""))?.objects);
+        self.serve(0, judge, |state| {
             Ok((state.objects.range::<str, _>((from, Bound::Unbounded)))
-                .take_while(|(key, _)| key.starts_with(prefix))
+                .take_while(|(key, _)| key.starts_with(prefix) && !state.faults.lists_nothing)
                 .take(LISTING_PAGE)
                 .map(|(key, bytes)| Listed { key: key.clone(), size: bytes.len() as u64 })
                 .collect())
@@ -273,7 +303,8 @@ impl Bucket for MemoryBucket {
 
     async fn delete(&self, keys: &[String]) -> Result<(), BucketError> {
         self.state().counts.deletes += 1;
-        self.serve(0, |state| {
+        let judge = |answer: Answer, _: &State| answer.to_delete(keys);
+        self.serve(0, judge, |state| {
             for key in keys {
                 state.objects.remove(key);
             }

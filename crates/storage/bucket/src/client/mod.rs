@@ -1,10 +1,9 @@
 //! What Weir needs from a bucket: create, read, list and delete. There is no way to overwrite (I6).
 
+mod answer;
 mod backoff;
 mod memory;
 mod pace;
-mod paced_http;
-mod resolver;
 mod s3;
 mod silence;
 mod window;
@@ -17,8 +16,8 @@ use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use weir_index::BucketError;
 
-pub(crate) use backoff::Backoff;
-pub use backoff::retry;
+pub use answer::{Answer, ListingPage, ODD_ANSWERS, Receipt};
+pub use backoff::{Backoff, retry};
 pub use memory::{Faults, MemoryBucket};
 pub use pace::Pacer;
 pub use s3::{BucketConfig, BucketLatencies, S3Bucket};
@@ -26,6 +25,7 @@ pub(crate) use window::Rank;
 pub use window::UploadWindow;
 
 /// Each call is one try: callers decide what is worth another, usually with [`retry`].
+/// `Ok`, `NotFound` and `AlreadyExists` are proven ([`Answer`]). Any other error says nothing about the object.
 #[async_trait]
 pub trait Bucket: Send + Sync {
     /// Stores `parts` as one object, unless the key is taken. After an error the object may exist
@@ -56,7 +56,8 @@ pub const LISTING_PAGE: usize = 1000;
 /// The most that S3 deletes in one request.
 pub const KEYS_PER_DELETE: usize = 1000;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "PascalCase")]
 pub struct Listed {
     pub key: String,
     pub size: u64,
@@ -81,9 +82,9 @@ const PROBE_KEY: &str = "probe";
 /// Checks that the bucket can be written and refuses to overwrite. The archive's fence rests on
 /// that refusal, and some look-alikes of S3 silently skip it.
 pub async fn probe(bucket: &dyn Bucket) -> Result<(), BucketError> {
-    let note = Bytes::from_static(b"Weir tests create-only PUTs on this object.\n");
-    for _ in 0..2 {
-        match retry(|| bucket.create(PROBE_KEY, vec![note.clone()])).await {
+    // Their bytes differ, or a PUT that stored nothing could be confirmed by reading the other's.
+    for note in ["Weir tests create-only PUTs on this object.\n", "It was overwritten.\n"] {
+        match retry(|| bucket.create(PROBE_KEY, vec![note.into()])).await {
             Ok(()) => {}
             Err(BucketError::AlreadyExists) => return Ok(()),
             Err(error) => return Err(error),

@@ -6,7 +6,8 @@
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until};
+use weir_index::BucketError;
 
 /// For a request that has no body to speak of.
 pub(super) const SHORTEST_SILENCE: Duration = Duration::from_secs(30);
@@ -30,6 +31,13 @@ impl SentAt {
     pub fn renew(&self) {
         *self.0.lock().unwrap_or_else(PoisonError::into_inner) = Instant::now();
     }
+
+    /// Returns once nothing has left for this long.
+    pub async fn silent_for(&self, time: Duration) {
+        while self.get().elapsed() < time {
+            sleep_until(self.get() + time).await;
+        }
+    }
 }
 
 /// `None` if the request was given up.
@@ -39,14 +47,15 @@ pub(super) async fn unless_silent<T>(
     request: impl Future<Output = T>,
 ) -> Option<T> {
     let patience = SHORTEST_SILENCE + Duration::from_secs(size / SLOWEST_BYTES_PER_S);
-    let deadline = || sent_at.get() + patience.min(LONGEST_SILENCE);
-    let mut request = std::pin::pin!(request);
-    while Instant::now() < deadline() {
-        if let Ok(outcome) = timeout_at(deadline(), &mut request).await {
-            return Some(outcome);
-        }
+    tokio::select! {
+        biased;
+        outcome = request => Some(outcome),
+        () = sent_at.silent_for(patience.min(LONGEST_SILENCE)) => None,
     }
-    None
+}
+
+pub(super) fn no_answer() -> BucketError {
+    BucketError::Unavailable("no answer in time".into())
 }
 
 #[cfg(test)]

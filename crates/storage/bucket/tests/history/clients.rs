@@ -4,9 +4,10 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use weir_bucket::*;
 use weir_index::*;
-use weir_local_s3::{ACCESS_KEY, BUCKET, LocalS3, SECRET_KEY};
+use weir_local_s3::{ACCESS_KEY, BUCKET, LocalS3, OddAnswer, SECRET_KEY};
 use weir_types::Offset;
 
 use crate::world::*;
@@ -151,4 +152,122 @@ async fn the_bucket_in_memory_throttles_and_lands_puts_late() {
     assert_eq!(bucket.get("a", None).await, Err(BucketError::Throttled));
     tokio::time::sleep(Duration::from_secs(10)).await;
     assert_eq!(bucket.get("a", None).await.unwrap(), "x");
+}
+
+fn answering(answer: OddAnswer, to: &str) -> weir_local_s3::Faults {
+    let (odd_answer, odd_answers_to) = (Some(answer), Some(to.into()));
+    weir_local_s3::Faults { odd_answer_rate: 1.0, odd_answer, odd_answers_to, ..Default::default() }
+}
+
+#[tokio::test]
+async fn no_odd_answer_counts_as_stored_absent_listed_or_deleted() {
+    let (server, config, _dir) = start();
+    let s3 = S3Bucket::new(&config).unwrap();
+    s3.create("old", vec!["bytes".into()]).await.unwrap();
+    let large = || vec![Bytes::from(vec![1; 2 << 20])];
+    let pace = || Pacer::new(Pace { bytes: 2 << 20, over: Duration::from_millis(10) });
+    for &answer in OddAnswer::all().iter().filter(|&&it| it != OddAnswer::Silence) {
+        let mut outcomes = Vec::new();
+        for to in ["PUT", ""] {
+            server.set_faults(answering(answer, to)).unwrap();
+            outcomes.push(s3.create("new", vec!["bytes".into()]).await);
+            outcomes.push(s3.create("new", large()).await);
+            outcomes.push(s3.create_at(pace(), "new", large()).await);
+        }
+        outcomes.push(s3.get("old", None).await.map(drop));
+        outcomes.push(s3.get("old", Some(1..3)).await.map(drop));
+        outcomes.push(s3.list("", None).await.map(drop));
+        outcomes.push(s3.delete(&["old".into()]).await);
+        let is_unavailable = |it: &_| matches!(it, Err(BucketError::Unavailable(_)));
+        assert!(outcomes.iter().all(is_unavailable), "{answer:?}: {outcomes:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_put_that_is_confirmed_without_a_checksum_is_read_back() {
+    let (server, config, _dir) = start();
+    let s3 = S3Bucket::new(&config).unwrap();
+    let object = |ending: &'static str| vec![Bytes::from(vec![1; 5000]), ending.into()];
+    s3.create("a", object("end")).await.unwrap();
+    probe(&s3).await.unwrap();
+    server.set_faults(answering(OddAnswer::NoChecksum, "PUT")).unwrap();
+    assert_eq!(s3.create("a", object("end")).await, Ok(()));
+    for other in ["en", "END", "ending"] {
+        assert_eq!(s3.create("a", object(other)).await, Err(BucketError::AlreadyExists));
+    }
+    assert_eq!(probe(&s3).await, Ok(()), "nothing was overwritten");
+}
+
+#[tokio::test]
+async fn an_unanswered_put_is_sent_again_within_seconds() {
+    let (server, config, _dir) = start();
+    let (s3, object) = (S3Bucket::new(&config).unwrap(), Bytes::from(vec![1; 8 << 20]));
+    server.set_faults(answering(OddAnswer::Silence, "PUT")).unwrap();
+    let recovery = async {
+        while server.stats().unwrap().odd_answers == 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        server.set_faults(Default::default()).unwrap();
+    };
+    let put = tokio::time::timeout(Duration::from_secs(29), s3.create("a", vec![object.clone()]));
+    assert_eq!(futures::join!(put, recovery).0, Ok(Ok(())));
+    assert!(s3.get("a", None).await.unwrap() == object);
+}
+
+#[tokio::test]
+async fn a_prefix_may_hold_what_urls_and_xml_must_escape() {
+    let (_server, config, _dir) = start();
+    let s3 = S3Bucket::new(&BucketConfig { prefix: " a+b &<é>=%41?#".into(), ..config }).unwrap();
+    for key in ["1", "2"] {
+        s3.create(key, vec![key.into()]).await.unwrap();
+        assert_eq!(s3.get(key, None).await.unwrap(), key);
+    }
+    assert_eq!(listing(&s3, "", Some("1")).await, ["2"]);
+    s3.delete(&["2".into()]).await.unwrap();
+    assert_eq!(listing(&s3, "", None).await, ["1"]);
+}
+
+/// A store that answers each request's first line with some text, and then with so many spaces.
+async fn scripted(script: fn(&str) -> (String, u64)) -> S3Bucket {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = Some(format!("http://{}", listener.local_addr().unwrap()));
+    tokio::spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            let (mut socket, mut head) = (BufReader::new(socket), String::new());
+            while socket.read_line(&mut head).await.unwrap() > "\r\n".len() {}
+            let (body, spaces) = script(head.lines().next().unwrap());
+            let answer = format!("HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{body}");
+            socket.write_all(answer.as_bytes()).await.unwrap();
+            let _ = tokio::io::copy(&mut tokio::io::repeat(b' ').take(spaces), &mut socket).await;
+        }
+    });
+    S3Bucket::new(&BucketConfig { endpoint, ..start().1 }).unwrap()
+}
+
+fn page_of(key: Option<&str>, token: &str) -> (String, u64) {
+    let object = key.map(|it| format!("<Contents><Key>{it}</Key><Size>0</Size></Contents>"));
+    let (object, is_truncated) = (object.unwrap_or_default(), !token.is_empty());
+    let page = format!(
+        "<ListBucketResult>{object}<IsTruncated>{is_truncated}</IsTruncated>\
+         <NextContinuationToken>{token}</NextContinuationToken></ListBucketResult>"
+    );
+    (page, 0)
+}
+
+#[tokio::test]
+async fn a_listing_goes_on_past_short_pages_and_leaves_out_folders() {
+    let s3 = scripted(|line| match line.split_once("continuation-token=").map(|it| &it.1[..1]) {
+        None => page_of(Some("a/"), "1"),
+        Some("1") => page_of(None, "2"),
+        _ => page_of(Some("a/1"), ""),
+    });
+    assert_eq!(listing(&s3.await, "a/", None).await, ["a/1"]);
+}
+
+#[tokio::test]
+async fn a_listing_without_a_last_page_or_a_last_byte_is_an_error() {
+    for script in [|_: &str| page_of(None, "again"), |_: &str| (String::new(), u64::MAX)] {
+        let listed = scripted(script).await.list("", None).await;
+        assert!(matches!(listed, Err(BucketError::Unavailable(_))), "{listed:?}");
+    }
 }

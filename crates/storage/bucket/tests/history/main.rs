@@ -1,5 +1,6 @@
 //! The promises of sealed history, held against a plain list of what was sealed.
 
+mod answers;
 mod clients;
 mod damage;
 mod deletion;

@@ -1,5 +1,6 @@
 //! One target for each kind of bytes that reach Weir from a network, a disk or the bucket.
 
+mod answer;
 mod archive;
 mod batch;
 mod catalog;
@@ -13,12 +14,13 @@ mod shard;
 
 use crate::Start;
 
-pub const TARGETS: [(&str, Start); 10] = [
+pub const TARGETS: [(&str, Start); 11] = [
     ("kafka", kafka::start),
     ("login", login::start),
     ("batch", batch::start),
     ("peer", peer::start),
     ("log", log::start),
+    ("answer", answer::start),
     ("object", |_| object::start(false)),
     ("index", |_| object::start(true)),
     ("archive", archive::start),

@@ -25,6 +25,7 @@ pub(super) fn bucket_errors(world: &World) -> Faults {
     let rate = || world.dice.pick(&[0.0, 0.05, 0.3]);
     Faults {
         error_rate: rate(),
+        odd_answers: true,
         lost_reply_rate: rate(),
         late_put_rate: rate(),
         late_put_delay: Some(world.dice.millis(100..=8000)),

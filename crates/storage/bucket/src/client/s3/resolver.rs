@@ -40,23 +40,23 @@ impl Resolver {
     }
 }
 
-/// For the S3 library's client.
+/// For the library that fetches credentials.
 impl DnsResolver for Resolver {
     fn resolve(&self, host: &str) -> DnsFuture {
         let look_up = self.look_up(host);
         Box::pin(async move {
             let mut found = look_up.await?;
-            // As the library's own does, to spread connections over the bucket's servers.
+            // To spread connections over the bucket's servers.
             found.shuffle(&mut rand::rng());
             Ok(found)
         })
     }
 }
 
-/// For ours.
+/// For requests to the bucket.
 impl Resolve for Resolver {
     fn resolve(&self, name: Name) -> Resolving {
-        let look_up = self.look_up(name.as_str());
+        let look_up = DnsResolver::resolve(self, name.as_str());
         Box::pin(async move {
             Ok(Box::new(look_up.await?.into_iter().map(|it| SocketAddr::new(it, 0))) as Addrs)
         })

@@ -1,0 +1,126 @@
+//! Signs a request, sends it and takes in the answer, without judging that.
+//!
+//! Invariant: the answer is to the request that was sent. No redirect is followed, since a PUT
+//! would go on as a GET of some page, and that page's 200 would be taken for the PUT's.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::aws::AwsAuthorizer;
+use object_store::client::{HttpRequest, HttpRequestBody};
+use reqwest::redirect::Policy;
+use reqwest::{Body, Client, Response, Url};
+use tokio::time::timeout;
+use weir_index::BucketError;
+
+use super::config::{BucketConfig, Variables, misconfigured};
+use super::credentials::{Credentials, root_cause};
+use super::request::{Request, Target};
+use super::resolver::Resolver;
+use crate::client::answer::Answer;
+use crate::client::silence::{LONGEST_SILENCE, no_answer};
+
+/// Left to itself the system waits up to a minute between tries to connect, and would be that late
+/// to notice that a bucket is back.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Memory for a longer body is taken as it arrives, and not on the word of a header.
+const MOST_RESERVED_BYTES: u64 = 64 << 20;
+
+pub(super) struct Http {
+    pub target: Target,
+    pub credentials: Credentials,
+    pooled: Client,
+    unpooled: Client,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Connection {
+    Any,
+    /// If one connection has died in silence, the idle ones may have too.
+    New,
+}
+
+impl Http {
+    pub fn new(config: &BucketConfig) -> Result<Self, BucketError> {
+        // This fails only if a provider is already installed, which serves as well.
+        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        let (variables, resolver) = (Variables::of_this_process(), Arc::new(Resolver::default()));
+        let target = config.target(&variables)?;
+        let client = |idle_connections| {
+            Client::builder()
+                .http1_only()
+                .redirect(Policy::none())
+                .user_agent(concat!("weir/", env!("CARGO_PKG_VERSION")))
+                .dns_resolver(resolver.clone())
+                .connect_timeout(CONNECT_TIMEOUT)
+                .pool_max_idle_per_host(idle_connections)
+                .build()
+                .map_err(|error| misconfigured(root_cause(&error)))
+        };
+        Ok(Self {
+            pooled: client(usize::MAX)?,
+            unpooled: client(0)?,
+            credentials: Credentials::new(config, &variables, &target.region, resolver)?,
+            target,
+        })
+    }
+
+    /// Returns once the head of the answer has come. The caller limits the time.
+    pub async fn send(
+        &self,
+        connection: Connection,
+        request: &Request,
+        body: Body,
+    ) -> Result<Response, BucketError> {
+        let url = Url::parse(&request.url).map_err(misconfigured)?;
+        let mut signed = HttpRequest::new(HttpRequestBody::empty());
+        *signed.method_mut() = request.method.clone();
+        *signed.uri_mut() = url.as_str().parse().map_err(misconfigured)?;
+        *signed.headers_mut() = request.headers.clone();
+        let credential = self.credentials.get().await?;
+        AwsAuthorizer::new(&credential, "s3", &self.target.region)
+            .with_sign_payload(false)
+            .with_request_payer(self.target.requester_pays)
+            .try_authorize(&mut signed, None)
+            .map_err(|error| misconfigured(format!("cannot sign: {}", root_cause(&error))))?;
+        let client = match connection {
+            Connection::Any => &self.pooled,
+            Connection::New => &self.unpooled,
+        };
+        let (head, _) = signed.into_parts();
+        let request = client.request(head.method, url).headers(head.headers);
+        request.body(body).send().await.map_err(broken)
+    }
+
+    pub async fn receive(
+        &self,
+        request: &Request,
+        mut response: Response,
+    ) -> Result<Answer, BucketError> {
+        let (status, headers) = (response.status(), std::mem::take(response.headers_mut()));
+        let head =
+            Answer { status, headers, bucket: self.target.name.clone(), ..Answer::default() };
+        let longest = head.longest_body(request.range.as_ref());
+        let expected = response.content_length().unwrap_or(0).min(longest);
+        // A copy, since a slice of the connection's buffer would keep all of that alive.
+        let mut body = Vec::with_capacity(expected.min(MOST_RESERVED_BYTES) as usize);
+        let read = async {
+            while let Some(chunk) = response.chunk().await.map_err(broken)? {
+                if (body.len() + chunk.len()) as u64 > longest {
+                    return Err(head.refusal("its body has an end"));
+                }
+                body.extend_from_slice(&chunk);
+            }
+            Ok(())
+        };
+        timeout(LONGEST_SILENCE, read).await.map_err(|_| no_answer())??;
+        body.shrink_to_fit();
+        Ok(Answer { body: body.into(), ..head })
+    }
+}
+
+fn broken(error: reqwest::Error) -> BucketError {
+    let error = error.without_url();
+    BucketError::Unavailable(format!("{error}: {}", root_cause(&error)))
+}
