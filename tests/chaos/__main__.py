@@ -1,6 +1,7 @@
 """Hurts a cluster under load, records what its clients see, and checks that against the promises.
 
 scripts/chaos --minutes 10 --seed 7 --brokers 5
+scripts/chaos scenarios [NAME]... --seconds 90 --jobs 3
 scripts/chaos load --addresses a:9092,b:9092,c:9092 --minutes 10 HISTORY
 scripts/chaos check HISTORY
 """
@@ -16,8 +17,8 @@ import tempfile
 import time
 from pathlib import Path
 
-from chaos import machines
-from chaos.faults import FAULTS
+from chaos import campaign, machines, scenarios
+from chaos.faults import FAULTS, OF_SCENARIOS
 from chaos.history import Recorder
 from chaos.load import load, sweep
 from chaos.probe import Target
@@ -42,7 +43,7 @@ def parse():
     whole.add_argument("--minutes", type=float, default=5)
     whole.add_argument("--seed", type=int, default=random.randrange(1 << 31))
     whole.add_argument("--brokers", type=int, default=3)
-    whole.add_argument("--fault", dest="faults", action="append", choices=FAULTS, help="only this one; repeatable")
+    whole.add_argument("--fault", dest="faults", action="append", choices=sorted(FAULTS.keys() - OF_SCENARIOS), help="only this one; repeatable")
     whole.add_argument("--set", dest="settings", action="append", type=setting, default=[], metavar="KEY=VALUE")
     whole.add_argument("--secure", action="store_true", help="with SASL, and TLS everywhere")
     whole.add_argument("--java", action="store_true", help="with Kafka's Java clients too")
@@ -57,6 +58,21 @@ def parse():
     whole.add_argument("--kafkajs", action="store_true", help="the same for KafkaJS")
     whole.add_argument("--dir", type=Path, help="a new folder for the run, which is then kept")
     whole.add_argument("--port", type=int, help="the first of 101 free ports")
+
+    many = commands.add_parser("scenarios", help="play scenarios, several at a time; needs root")
+    many.set_defaults(command=campaign.run)
+    many.add_argument("names", nargs="*", metavar="NAME", help=f"of {', '.join(scenarios.SCENARIOS)} [all]")
+    many.add_argument("--seconds", type=int, default=90, help="of faults, in each run")
+    many.add_argument("--rounds", type=int, default=1)
+    many.add_argument("--jobs", type=int, default=2, help="runs at once; each takes two cores, and up to 1.5 GB in TMPDIR")
+    many.add_argument("--seed", type=int, default=random.randrange(10**6), help="that of the first run")
+
+    one = commands.add_parser("scenario", help="play one scenario, and keep its history and logs in a new folder")
+    one.set_defaults(command=lambda options: scenarios.play_and_check(options.name, options.seed, options.seconds, options.dir))
+    one.add_argument("name", choices=scenarios.SCENARIOS)
+    one.add_argument("dir", type=Path)
+    one.add_argument("--seconds", type=int, default=90)
+    one.add_argument("--seed", type=int, required=True)
 
     alone = commands.add_parser("load", help="load a new cluster that something else hurts")
     alone.set_defaults(command=load_command)

@@ -10,6 +10,7 @@ import math
 from functools import partial
 
 from chaos import check_freight, check_status  # noqa: F401 (they add claims)
+from chaos.batches import check_answers, check_groups, check_records  # noqa: F401 (so do these)
 from chaos.check_groups import POLICY_VIOLATION
 from chaos.facts import CLAIMS, Floor, claim
 from chaos.plan import CAPPED, CAPPED_BATCHES, RETENTION_MS, TRIMMED
@@ -350,6 +351,8 @@ def work_goes_on_where_promised(history):
     for event in history.of("settle"):
         if not event["settled"]:
             yield "replicas or sealing did not catch up after healing", [event]
+    for event in history.of("stall"):
+        yield event["what"], [event]
     for event in history.of("sealing"):
         if not event["goes_on"]:
             yield "sealing stopped, though one broker alone lacked the bucket", [event]
@@ -384,8 +387,10 @@ def brokers_stay_up_and_within_their_disks(history):
 @claim
 def the_history_is_complete(history):
     """An empty history would keep every other claim."""
-    if not any(history.successes("produce")) or not any(history.of("sweep")):
+    if not any(history.successes("produce", "batches.produce")) or not any(history.of("sweep", "batches.sweep")):
         yield "nothing was acknowledged, or it was never read back", []
+    for event in history.of("run_failed"):
+        yield "the run itself failed", [event]
 
 
 def violations(history):

@@ -13,8 +13,8 @@ from functools import partial
 from pathlib import Path
 
 from chaos.history import fingerprint
-from chaos.plan import SCANS, rack_of
-from chaos.probe import Router, new_records, split
+from chaos.plan import SCANS, rack_of, split
+from chaos.probe import Router, new_records
 from chaos.stock import RECORDS_A_SECOND
 from cluster import ROOT
 

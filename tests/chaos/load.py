@@ -10,8 +10,8 @@ import traceback
 
 from chaos import java, probing, starts, stock, van
 from chaos.history import Recorder
-from chaos.plan import CONSUMER_GROUPS, PARTITIONS, SCANS, TOPICS
-from chaos.probe import Router, split
+from chaos.plan import CONSUMER_GROUPS, PARTITIONS, SCANS, TOPICS, split
+from chaos.probe import Router
 
 PATIENCE_SECONDS = 120
 TOPIC_ALREADY_EXISTS = 36

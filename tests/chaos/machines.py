@@ -47,6 +47,7 @@ class Machines:
     are_machines = True
 
     def __init__(self, disk_bytes):
+        """With `disk_bytes` of None, a disk is only a folder, which cannot fill up or lose power."""
         self.disk_bytes, self.cuts = disk_bytes, collections.Counter()
         os.makedirs("/run/netns", exist_ok=True)
         run("mount -t tmpfs tmpfs /run/netns", "ip link set lo up")
@@ -58,9 +59,10 @@ class Machines:
     def add(self, broker):
         """Returns its addresses, as settings."""
         self.plug_in(broker.place)
-        with open(f"{broker.disk}.img", "wb") as image:
-            image.truncate(self.disk_bytes)
-        run(f"mkfs.ext4 -q -m 0 {broker.disk}.img", f"mount -o loop {broker.disk}.img {broker.disk}")
+        if self.disk_bytes:
+            with open(f"{broker.disk}.img", "wb") as image:
+                image.truncate(self.disk_bytes)
+            run(f"mkfs.ext4 -q -m 0 {broker.disk}.img", f"mount -o loop {broker.disk}.img {broker.disk}")
         ports = {"kafka": 9092, "peer": 9117, "admin": 9142}
         addresses = {f"{name}.listen": f"{subnet(broker.place)}.2:{port}" for name, port in ports.items()}
         return {**addresses, "bucket.endpoint": f"http://{self.bucket}"}

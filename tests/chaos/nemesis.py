@@ -6,9 +6,10 @@ every shard always has a majority that kept its disks.
 
 import contextlib
 import random
+import threading
 import time
 
-from chaos.faults import FAULTS, HARSH, Unavailable
+from chaos.faults import FAULTS, HARSH, OF_SCENARIOS, Unavailable
 from chaos.plan import FREIGHT_BYTES, LEDGERS, SCANS
 from chaos.probe import Router, new_records
 
@@ -22,8 +23,10 @@ class Nemesis:
     def __init__(self, stage, seed, names=None, rate=0, harsh=False):
         self.stage, self.recorder = stage, stage.recorder
         self.random = random.Random(seed)
-        self.faults = {name: FAULTS[name] for name in names or sorted(FAULTS if harsh else FAULTS.keys() - HARSH)}
-        self.seal_seconds = int(stage.settings["seal.interval"].removesuffix("s"))
+        self.faults = {name: FAULTS[name] for name in names or sorted(FAULTS.keys() - OF_SCENARIOS - (set() if harsh else HARSH))}
+        # A `Tempest` strikes from several threads.
+        self.lock, self.current = threading.RLock(), threading.local()
+        self.seal_seconds = float(stage.settings["seal.interval"].replace("ms", "e-3").removesuffix("s"))
         self.caught_up_bytes = CAUGHT_UP_BYTES + 3 * self.seal_seconds * rate * FREIGHT_BYTES / len(stage.brokers)
         self.taken, self.drained = set(), set()
         self.disk_destroyed = False
@@ -74,8 +77,8 @@ class Nemesis:
     @contextlib.contextmanager
     def draw(self, names):
         [name] = self.random.choices(names, [FAULTS[name][1] for name in names])
-        start, self.notes = self.recorder.now(), {}
-        notes = self.notes
+        start, self.current.notes = self.recorder.now(), {}
+        notes = self.current.notes
         with FAULTS[name][0](self) as out:
             self.recorder.record("fault", start, name=name, **notes)
             yield out
@@ -112,7 +115,7 @@ class Nemesis:
     # What faults call.
 
     def note(self, **details):
-        self.notes.update(details)
+        self.current.notes.update(details)
 
     def ask(self, *command):
         """Asks for a change through any broker. In a storm it may well be refused."""
@@ -135,26 +138,31 @@ class Nemesis:
         """Its replicas. Of many brokers, three that are drawn at random seldom share one."""
         return self.random.choice(self.replicas)
 
+    def choose(self, free, count):
+        return self.random.sample(free, count)
+
     @contextlib.contextmanager
     def take(self, count, among=None, destroy=False, disks=False):
         """Brokers for one fault alone to stop and start. With `destroy` it may ruin one's disk.
 
-        With `disks`, they must have file systems of their own.
+        With `disks`, they must have file systems of their own. A `count` of None takes all that are free.
         """
-        free = [id for id in among or self.others() if id not in self.taken]
-        if len(free) < count or (destroy and self.disk_destroyed) or (disks and not self.stage.network.are_machines):
-            raise Unavailable
-        chosen = self.random.sample(free, count)
+        with self.lock:
+            free = [id for id in among or self.others() if id not in self.taken]
+            if len(free) < (count or 1) or (destroy and self.disk_destroyed) or (disks and not self.stage.network.are_machines):
+                raise Unavailable
+            chosen = self.choose(free, count or len(free))
+            self.disk_destroyed |= destroy
+            self.taken.update(chosen)
         self.note(brokers=chosen)
-        self.disk_destroyed |= destroy
-        self.taken.update(chosen)
         yield [self.stage.brokers[id] for id in chosen]
         self.taken.difference_update(chosen)
 
     @contextlib.contextmanager
     def take_bucket(self):
-        if "bucket" in self.taken:
-            raise Unavailable
-        self.taken.add("bucket")
+        with self.lock:
+            if "bucket" in self.taken:
+                raise Unavailable
+            self.taken.add("bucket")
         yield
         self.taken.remove("bucket")

@@ -22,6 +22,11 @@ CONSUMER_GROUPS = [*CLASSIC_GROUPS, KIP_848_GROUP]
 LEDGERS = [f"ledger-{index}" for index in range(10)]
 
 
+def split(partition: str) -> tuple[str, int]:
+    topic, index = partition.rsplit("/", 1)
+    return topic, int(index)
+
+
 def rack_of(broker):
     """Each broker has a rack to itself, which puts no constraint on where replicas go."""
     return f"rack-{broker}"

@@ -31,17 +31,13 @@ from kafka.record.default_records import DefaultRecordBatchBuilder
 from kafka.record.memory_records import MemoryRecords
 
 from chaos.history import fingerprint
+from chaos.plan import split
 
 # Longer than the checker allows an answer to take, so that a hang shows as one.
 PATIENCE_SECONDS = 15
 SEARCH_SECONDS = 20  # What a search by time may wait for the bucket.
 LATEST, EARLIEST = -1, -2
 NEWEST_FETCH = 17
-
-
-def split(partition):
-    topic, index = partition.rsplit("/", 1)
-    return topic, int(index)
 
 
 def new_records(count, size, ahead_ms=0):

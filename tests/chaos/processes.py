@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import threading
+from http.client import HTTPException
 
 from chaos.check_status import ACCUSATIONS
 from chaos.plan import rack_of
@@ -14,6 +15,8 @@ from cluster import http
 
 
 class Process:
+    seconds_to_stop = 60
+
     def __init__(self, name, command, log, recorder):
         self.name, self.command, self.log, self.recorder = name, command, log, recorder
         self.child, self.environment = None, {}
@@ -37,7 +40,7 @@ class Process:
         if child:
             child.send_signal(how)
             try:
-                child.wait(60)
+                child.wait(self.seconds_to_stop)
             except subprocess.TimeoutExpired:
                 self.recorder.record("exit", process=self.name, why=f"ignored {how.name}")
                 child.kill()
@@ -65,6 +68,8 @@ class Broker(Process):
         self.mark_dir.mkdir()
         self.addresses, self.wrapper, self.login = network.add(self), network.on(place), {}
         self.kafka, self.admin = self.addresses["kafka.listen"], f"http://{self.addresses['admin.listen']}"
+        self.host, self.generation, self.settings = self.kafka.split(":")[0], 0, {}
+        self.clock_shift, self.is_paused = folder / f"clock-{place}", False
         self.peer = self.addresses.get("peer.advertise", self.addresses["peer.listen"])
 
     def install(self, binary):
@@ -74,16 +79,25 @@ class Broker(Process):
 
     def configure(self, settings):
         own = {"id": self.id, "rack": rack_of(self.id), "data_dir": str(self.data_dir), "log.mark_dir": str(self.mark_dir)}
-        lines = [f"{key} = {json.dumps(value)}\n" for key, value in {**own, **self.addresses, **settings}.items()]
-        self.config.write_text("".join(lines))
+        self.settings = {**own, **self.addresses, **settings}
+        self.config.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in self.settings.items()))
+
+    def shift_clock(self, seconds):
+        """Of its machine, so also of its later starts. `Stage.loosen_clocks` must come first."""
+        draft = self.clock_shift.with_suffix(".draft")
+        draft.write_text(str(seconds))
+        draft.rename(self.clock_shift)
 
     @contextlib.contextmanager
     def paused(self):
         start = self.recorder.now()
         self.child.send_signal(signal.SIGSTOP)
+        self.is_paused = True
         yield
-        self.child.send_signal(signal.SIGCONT)
-        self.recorder.record("silence", start, broker=self.id)
+        self.is_paused = False
+        if self.child:  # It may have been killed as it stood.
+            self.child.send_signal(signal.SIGCONT)
+        self.recorder.record("silence", start, broker=self.id, host=self.host)
 
     def record_alarms(self):
         """A broker logs each trouble of its status as it begins. Those that blame something go to the history."""
@@ -93,7 +107,7 @@ class Broker(Process):
             self.log_read_to += len(whole_lines)
             for line in whole_lines.decode(errors="replace").splitlines():
                 if "no longer so" not in line and any(words in line for words in ACCUSATIONS):
-                    self.recorder.record("alarm", process=self.name, said=line)
+                    self.recorder.record("alarm", process=self.name, said=line, generation=self.generation)
 
     def lose_marks(self):
         """What a reboot does to memory that outlives a process."""
@@ -103,9 +117,10 @@ class Broker(Process):
     def wipe(self):
         shutil.rmtree(self.data_dir, ignore_errors=True)
 
-    def status(self):
-        with contextlib.suppress(OSError):
-            return json.loads(http(f"{self.admin}/v1/status", headers=self.login))
+    def status(self, timeout=10):
+        # It may be killed in the middle of its answer.
+        with contextlib.suppress(OSError, HTTPException):
+            return json.loads(http(f"{self.admin}/v1/status", headers=self.login, timeout=timeout))
 
     def ready(self):
         with contextlib.suppress(OSError):

@@ -7,6 +7,8 @@ import itertools
 import json
 
 from chaos import history as files
+from chaos.batches.check_answers import answers
+from chaos.batches.facts import facts_of
 from chaos.check import CLAIMS, RETRIABLE, violations
 from chaos.facts import History
 
@@ -33,14 +35,30 @@ def report(folder):
 
 def summary(history):
     minutes = (history.events[-1]["end"] - history.events[0]["end"]) / 60
+    faults = collections.Counter(event["name"] for event in history.of("fault"))
+    yield f"{minutes:.1f} minutes, {faults.total()} faults: {tally(faults)}"
+    yield from batches_summary(history) if any(history.of("scenario")) else records_summary(history)
+
+
+def batches_summary(history):
+    facts = facts_of(history)
+    acknowledged = {ack.digest: ack.count for ack in facts.acks}
+    yield f"{sum(acknowledged.values())} records acknowledged, {sum(batch.records for *_, batch in facts.batches_read())} read"
+    yield f"{len(facts.acks) - len(acknowledged)} batches were acknowledged again, and librdkafka delivered {len(facts.of['delivered'])} records"
+    yield f"followers served {sum(fetch.from_follower for fetch in facts.of['fetch'])} reads"
+    codes = collections.defaultdict(collections.Counter)
+    for event, _, error, _ in answers(facts):
+        codes[event.op.removeprefix("batches.")][error] += 1
+    yield from (f"  {op}: {tally(counts)}" for op, counts in codes.items())
+
+
+def records_summary(history):
     acknowledged = {key for event in history.successes("produce") for key, _ in event["sent"]}
     read = sum(len(event["records"]) for event in history.reads())
     operations = sum(event["error"] is not None for event in history.of(*RETRIABLE))
-    yield f"{minutes:.1f} minutes, {operations} requests answered"
+    yield f"{operations} requests answered"
     yield f"{len(acknowledged)} records acknowledged, {read} read"
     yield from freight_summary(history)
-    faults = collections.Counter(event["name"] for event in history.of("fault"))
-    yield f"{faults.total()} faults: {tally(faults)}"
     for op in filter(history.by_op.get, RETRIABLE):
         codes = collections.Counter(event["error"] for event in history.of(op))
         yield f"  {op}: {tally(codes)}"

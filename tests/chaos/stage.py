@@ -4,6 +4,7 @@ It also watches what clients cannot see: a process that exits unasked, a log tha
 capacity, and the alarms that brokers raise.
 """
 
+import collections
 import contextlib
 import json
 import subprocess
@@ -31,7 +32,8 @@ LONGEST_QUARANTINE_SECONDS = 600
 
 def log_capacity(settings):
     size = (SETTINGS | settings)["log.capacity"]
-    return int(size[:-2]) * {"MB": 10**6, "GB": 10**9}[size[-2:]]
+    unit = size.lstrip("0123456789")
+    return int(size.removesuffix(unit)) * {"MB": 10**6, "GB": 10**9, "MiB": 1 << 20}[unit]
 
 
 def make_secrets(folder, hosts):
@@ -64,9 +66,10 @@ class Stage(contextlib.AbstractContextManager):
         self.target = Target([broker.kafka for broker in self.brokers], login)
         slow_disk = folder / "slow_disk.so"
         subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", slow_disk, ROOT / "scripts/slow_disk.c"], check=True)
+        self.environment = {"LD_PRELOAD": str(slow_disk), "BAD_DISKS": str(folder)}
         for broker in self.machines:
             broker.login = basic_login("admin", login["sasl.password"]) if secure else {}
-            broker.environment = {"LD_PRELOAD": str(slow_disk), "BAD_DISKS": str(folder)}
+            self.set_environment(broker)
             broker.install(binary)
             broker.configure(self.settings)
         self.over = threading.Event()
@@ -79,20 +82,20 @@ class Stage(contextlib.AbstractContextManager):
         return [f"--secret-file={file}"] if (file := self.settings.get("auth.secret_file")) else []
 
     def loosen_clocks(self):
-        """Lets `shifted_clock` work, from each broker's next start. Every look at a clock then costs more."""
+        """Lets `Broker.shift_clock` work, from each broker's next start. Every look at a clock then costs more."""
         library = self.folder / "shifted_clock.so"
         subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", library, ROOT / "tests/kits/shifted_clock.c"], check=True)
+        self.environment["LD_PRELOAD"] += f":{library}"
         for broker in self.machines:
-            broker.environment["LD_PRELOAD"] += f":{library}"
-            broker.environment["SHIFTED_CLOCK"] = str(self.folder)
+            self.set_environment(broker)
 
-    @contextlib.contextmanager
-    def shifted_clock(self, broker, seconds):
-        draft = self.folder / "shift"
-        draft.write_text(str(seconds))
-        switch = draft.rename(self.folder / f"shift-{broker.child.pid}")
-        yield
-        switch.unlink()
+    def set_environment(self, broker):
+        broker.environment = self.environment | {"SHIFTED_CLOCK_FILE": str(broker.clock_shift)}
+
+    def cut(self, directions):
+        """A context in which nothing passes in those directions, between the bucket and the brokers of those ids."""
+        places = {BUCKET: BUCKET} | {broker.id: broker.place for broker in self.brokers}
+        return self.network.cut([(places[sender], places[receiver]) for sender, receiver in directions])
 
     def start(self, how="found", count=None):
         """`how` is the command that begins the cluster, with `count` brokers: found or restore."""
@@ -119,15 +122,15 @@ class Stage(contextlib.AbstractContextManager):
         self.network.close()
 
     def watch(self):
-        most = 0
+        most = collections.Counter()
         while not self.over.wait(0.5):
             self.bucket.revive_if_dead()
             for broker in self.machines:
                 broker.revive_if_dead()
                 broker.record_alarms()
-                if (used := broker.disk_use() or 0) > most:
-                    most = used
-                    self.recorder.record("disk", bytes=used, capacity=log_capacity(self.settings), of=broker.id)
+                if (used := broker.disk_use() or 0) > most[broker]:
+                    most[broker] = used
+                    self.recorder.record("disk", bytes=used, capacity=log_capacity(broker.settings), of=broker.id)
 
     def weir(self, *arguments, seconds=600, binary=WEIR):
         return subprocess.run([binary, *arguments], capture_output=True, text=True, timeout=seconds)

@@ -8,8 +8,8 @@ from functools import partial
 from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
 
 from chaos.history import fingerprint
-from chaos.plan import CLASSIC_SESSION_SECONDS, CLASSIC_GROUPS, KIP_848_GROUP, SCANS, rack_of
-from chaos.probe import Target, new_records, split
+from chaos.plan import CLASSIC_SESSION_SECONDS, CLASSIC_GROUPS, KIP_848_GROUP, SCANS, rack_of, split
+from chaos.probe import Target, new_records
 
 CODECS = ["none", "lz4", "zstd"]
 RECORDS_A_SECOND = 100  # For each producer.

@@ -1,7 +1,11 @@
 """A minute of what `scripts/chaos` does for as long as you like."""
 
+import os
+import subprocess
+
 import pytest
 
+from chaos.campaign import play_apart
 from chaos.history import read
 from chaos.report import report
 from chaos.run import Options, run
@@ -26,3 +30,12 @@ def test_every_promise_holds_through_a_minute_of_faults(tmp_path, name):
     assert report(tmp_path / "history"), f"the history and the brokers' logs are in {tmp_path}"
     served = (it.get("client") for it in read(tmp_path / "history") if it.get("records"))
     assert "neighbour" in served, "no follower served a probe"
+
+
+@pytest.mark.weir_only
+@pytest.mark.parametrize("name", ["storms", "doctored"])
+def test_every_promise_holds_through_a_short_scenario(tmp_path, name):
+    if os.geteuid() != 0 or subprocess.run(["unshare", "--net", "--mount", "true"]).returncode != 0:
+        pytest.skip("this needs the right to make namespaces")
+    played = play_apart(name, seed=1, seconds=20, folder=tmp_path)
+    assert played.returncode == 0, f"{played.stdout}\nthe history and the brokers' logs are in {tmp_path}"

@@ -2,6 +2,7 @@
 
 import pytest
 
+from chaos.batches.doctor import DOCTORS
 from chaos.check import CLAIMS, violations
 from chaos.facts import HOLE, History
 from chaos.plan import CAPPED, TRIMMED
@@ -354,9 +355,16 @@ def test_out_of_range_for_an_offset_that_exists_is_caught():
     assert "what_was_acknowledged_is_visible" in broken_by([*SOUND, fetch(10, 1, {}, error=1)])
 
 
+@pytest.mark.parametrize("at, host, is_allowed", [(12, "old", True), (9, "old", False), (12, "new", False)])
+def test_only_a_cluster_that_was_restored_from_may_refuse_a_change_for_good(at, host, is_allowed):
+    restore = [event("disaster", 10, how="restore", sealed_ends={}, generation=1, safe=8), event("address", 10, host="new", generation=1)]
+    refusal = event("batches.change", at, host=host, topic="note-1", request="create_topic", error=44)
+    assert broken_by([*SOUND, *restore, refusal]) == (set() if is_allowed else {"each_refusal_has_a_documented_code"})
+
+
 def test_an_empty_history_proves_nothing():
     assert broken_by([]) == {"the_history_is_complete"}
 
 
 def test_every_claim_has_a_case():
-    assert {claim.__name__ for claim in CLAIMS} == {*BROKEN, "the_history_is_complete"}
+    assert {claim.__name__ for claim in CLAIMS} == {*BROKEN, *(claim.__name__ for claim in DOCTORS.values()), "the_history_is_complete"}

@@ -1,10 +1,11 @@
-"""How long a run waits for a healed cluster. Only a quarantine gets more than two minutes."""
+"""When a run takes a healed cluster for well, and how long it waits for that."""
 
 from types import SimpleNamespace
 
 import pytest
 
 from chaos import stage
+from chaos.fleet import Fleet
 
 LIMPED, MOVING = "broker 1 has limped, and leads again later", "a partition is moving"
 
@@ -35,3 +36,13 @@ def test_a_quarantine_excuses_nothing_else(monkeypatch, spells, settles):
     recorder = SimpleNamespace(now=now, record=lambda *_, **__: None)
     scene = SimpleNamespace(recorder=recorder, brokers=[SimpleNamespace(status=status)])
     assert stage.Stage.settle(scene, unsealed_bytes=0) == settles
+
+
+@pytest.mark.parametrize("shift, is_well", [(600, True), (0, False)])
+def test_a_complaint_about_a_clock_is_excused_only_while_a_clock_is_wrong(tmp_path, shift, is_well):
+    log = {"leader": 0, "in_sync": [0], "replicas": [0]}
+    troubles = ["clock: its time of day is 10 min ahead of the other brokers'"]
+    status = {"caught_up": True, "moves": [], "changes": [], "catalog": log, "shards": [log], "troubles": troubles}
+    broker = SimpleNamespace(clock_shift=tmp_path / "clock")
+    broker.clock_shift.write_text(str(shift))
+    assert Fleet.is_well(SimpleNamespace(brokers=[broker], status_of=lambda _: status)) == is_well

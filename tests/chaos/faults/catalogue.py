@@ -7,10 +7,14 @@ must go on taking writes. It yields None if nothing can be expected while it las
 import contextlib
 import itertools
 import signal
+from collections.abc import Iterator
 
+Harm = Iterator[set[int] | None]
 FAULTS = {}
 # Drawn only with `--harsh`, or by name. Any other that is added changes which faults a seed draws.
 HARSH = set()
+# Drawn only by the scenarios, since they need a `Tempest`.
+OF_SCENARIOS = set()
 
 
 class Unavailable(Exception):
@@ -29,6 +33,11 @@ def fault(weight=1, alone=False, harsh=False):
     return register
 
 
+def scenario_fault(generator):
+    OF_SCENARIOS.add(generator.__name__)
+    return fault()(generator)
+
+
 def ids(brokers):
     return {broker.id for broker in brokers}
 
@@ -44,3 +53,12 @@ def down(brokers, how=signal.SIGKILL):
     yield
     for broker in brokers:
         broker.start()
+
+
+def kill_at_once(brokers):
+    """None of them sees another die."""
+    with contextlib.ExitStack() as pauses:
+        for broker in brokers:
+            pauses.enter_context(broker.paused())
+        for broker in brokers:
+            broker.stop()

@@ -21,9 +21,10 @@ def far_clock(nemesis):
     with nemesis.take(1, among=[nemesis.a_leader()]) as [victim]:
         seconds = nemesis.random.choice([-50 * MINUTE, -10 * MINUTE, 10 * MINUTE, DAY, 300 * DAY, 3000 * DAY])
         nemesis.note(seconds=seconds)
-        with nemesis.stage.shifted_clock(victim, seconds):
-            time.sleep(3)
-            yield set()
+        victim.shift_clock(seconds)
+        time.sleep(3)
+        yield set()
+        victim.shift_clock(0)
 
 
 @fault(3, alone=True, harsh=True)

@@ -10,7 +10,7 @@ from chaos.faults.catalogue import both_ways, fault
 def partition(nemesis, directions):
     """When it heals, what was held either arrives late or is lost with its connection."""
     nemesis.note(cut=directions)
-    with nemesis.stage.network.cut(directions):
+    with nemesis.stage.cut(directions):
         yield
         if nemesis.random.random() < 0.3:
             nemesis.stage.network.reset(directions[0][0])

@@ -2,8 +2,7 @@
 
 
 from chaos.faults.catalogue import Unavailable, fault
-from chaos.plan import SCANS
-from chaos.probe import split
+from chaos.plan import SCANS, split
 
 
 @fault(4)
