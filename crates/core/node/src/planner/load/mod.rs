@@ -50,6 +50,7 @@ const REST: Duration = Duration::from_secs(2 * WINDOW.as_secs() + 1);
 /// In hundredths of the mean broker's load. No hiccup's backlog makes one shard carry as much.
 const SURGE: u64 = 175;
 const MOST_DOUBLINGS: usize = 4;
+const TRANSFERS_FOR_A_LOSS: usize = 2;
 /// With a shorter `balance.after`, each transfer would be forgotten before the next, and none wait longer.
 const LATELY_AT_LEAST: Duration = Duration::from_secs(5 * 60);
 /// In hundredths of the mean of its leader's shards. Relieving a broker leaves no shard so empty.
@@ -152,12 +153,23 @@ impl Balancer {
     }
 
     /// How long a broker that keeps up carries too much before it sheds leads. Chasing every burst
-    /// would cost more than the bursts do. A lost broker's load is no burst.
+    /// would cost more than the bursts do. A lost broker's load is no burst, so the first few transfers
+    /// after a loss do not count.
     fn patience(&self, now: Moment) -> Duration {
-        match self.symptoms.is_spreading_a_loss(now) {
-            true => UNEVEN_FOR,
-            false => UNEVEN_FOR * (1 << self.transferred_at.len().min(MOST_DOUBLINGS)),
-        }
+        let lost = &self.symptoms.lost;
+        let follows_every_loss = |&&at: &&Moment| {
+            lost.lasting(now, Duration::ZERO).all(|it| lost.has_lasted(now, it, now - at))
+        };
+        let transfers = match self.symptoms.is_spreading_a_loss(now) {
+            true => self
+                .transferred_at
+                .iter()
+                .filter(follows_every_loss)
+                .skip(TRANSFERS_FOR_A_LOSS)
+                .count(),
+            false => self.transferred_at.len(),
+        };
+        UNEVEN_FOR * (1 << transfers.min(MOST_DOUBLINGS))
     }
 }
 
