@@ -10,7 +10,7 @@ which is as long as librdkafka tries. The leader puts the factor in the log, and
 **The wrong guess** was to raise the bound. With two million, the leader stood still while the tables filled, and was deposed. Every table of known producers is copied after every cut.
 Rows that are set aside never change, so they lie in generations, and only the newest is copied.
 
-**Test.** `tests/clients/test_eviction_under_a_fleet.py`, and `a_retry_is_a_duplicate_until_five_times_the_bound_have_been_evicted_since`.
+**Test.** `tests/clients/test_many_producers.py`, and `a_retry_is_a_duplicate_until_five_times_the_bound_have_been_evicted_since`.
 
 **Cost.** Cluster version 4. A shard that evicts nobody pays nothing. One that evicts at the fleet's rate holds six times as many rows, in memory and in each checkpoint. This is one run on a busy machine, with three brokers,
 one shard, 3.1 million pairs offered, and a cut every 8 s:

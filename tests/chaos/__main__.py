@@ -53,7 +53,7 @@ def parse():
     whole.add_argument("--upgrade-from", type=Path, metavar="BINARY", help="begin with this, and upgrade under load")
     whole.add_argument("--harsh", action="store_true", help="far clocks, lasting faults, interrupted revivals, deleted users")
     whole.add_argument("--grow", action="store_true", help="begin with one broker; the others join under load")
-    whole.add_argument("--evict", action="store_true", help="with more producers than a shard remembers")
+    whole.add_argument("--crowded", action="store_true", help="with thousands of producers on one partition")
     whole.add_argument("--sarama", action="store_true", help="with sarama's idempotent producer too; not with --secure")
     whole.add_argument("--kafkajs", action="store_true", help="the same for KafkaJS")
     whole.add_argument("--dir", type=Path, help="a new folder for the run, which is then kept")

@@ -1,8 +1,4 @@
-"""More idempotent producers than a shard remembers. They write in turn, so each is evicted before its next batch.
-
-None is evicted between a batch and its retry, and other topics stay within their share of the bound. So every
-claim holds unchanged, for these producers and for their neighbours.
-"""
+"""A crowd of idempotent producers that write in turn. A move takes their rows along in many chunks."""
 
 import itertools
 import time
@@ -11,8 +7,7 @@ from functools import partial
 from chaos.plan import FLOOD
 from chaos.probe import Router, new_records
 
-BOUND = 400
-SETTINGS = {"tuning.max_producers": BOUND}
+PRODUCERS = 2000
 PARTITION = FLOOD[0]
 
 
@@ -22,7 +17,7 @@ def clients(target, recorder, stop):
 
 def take_turns(router, stop):
     ids = []
-    while len(ids) < BOUND + 50 and not stop.is_set():
+    while len(ids) < PRODUCERS and not stop.is_set():
         if (given := router.any().producer_id())["error"] == 0:
             ids.append(given["id"])
         else:

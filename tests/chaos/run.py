@@ -33,13 +33,13 @@ class Options:
     upgrade_from: str | None = None
     harsh: bool = False
     grow: bool = False
-    evict: bool = False
+    crowded: bool = False
     sarama: bool = False
     kafkajs: bool = False
 
     def more_writers(self):
         wanted = [
-            (self.evict, "crowd", crowd.clients),
+            (self.crowded, "crowd", crowd.clients),
             (self.harsh and self.secure, "leavers", leavers.clients),
             (self.sarama, "sarama", one_by_one.sarama),
             (self.kafkajs, "kafkajs", one_by_one.kafkajs),
@@ -50,8 +50,6 @@ class Options:
 def run(folder, port, options):
     """Leaves the history in `folder`/history, for `check`."""
     recorder, settings, brokers = Recorder(folder / "history", "nemesis"), dict(options.settings), options.brokers
-    if options.evict:
-        settings |= crowd.SETTINGS
     network = Machines(log_capacity(settings) * 3 // 2) if options.machines else Relays(port, recorder)
     with Stage(folder, network, brokers, recorder, settings, options.secure, options.upgrade_from or WEIR) as stage:
         # Beyond three, the last broker is a stranger until it joins under load.

@@ -1,17 +1,15 @@
 """An idempotent producer carries on, with each record stored once and in order, whatever befalls it."""
 
 import contextlib
-import itertools
 import re
 import signal
-import struct
 
 import pytest
 from confluent_kafka.admin import NewTopic
 
-import raw_kafka
 import traffic
 from cluster import http, wait_until
+from kits.forgetting import CROWD, FORGETFUL, forget_everybody
 from observer import Observer, fetch
 from proxy import put_proxies_before
 from stock import JAVA_CLIENT, each_client
@@ -20,10 +18,7 @@ from topic import PARTITIONS, Topic
 
 pytestmark = pytest.mark.weir_only
 
-# So small a log remembers only 10,000 pairs of producer and partition.
 SMALLEST_LOG = {"log.capacity": "24MiB", "seal.interval": "1s"}
-FLOOD = 12_000
-UNKNOWN_PRODUCER = 20
 
 
 class JavaBehindProxies:
@@ -124,37 +119,6 @@ def wait_for_fresh_metadata(proxies):
     wait_until(lambda: answers() >= wanted, "Java to ask for metadata")
 
 
-def flood(broker, name, ids):
-    """Gives the topic a first batch from each of these invented producers."""
-    record = raw_kafka.record(b"an invention")
-    parts = [
-        struct.pack(">i", id % PARTITIONS) + raw_kafka.sized(raw_kafka.batch(record, sequence=(id, 0, 0)))
-        for id in ids
-    ]
-    for at in range(0, len(parts), 1000):
-        some = parts[at : at + 1000]
-        head = struct.pack(">hhii", -1, -1, 10_000, 1) + raw_kafka.string(name)
-        frame = raw_kafka.frame(raw_kafka.PRODUCE, 3, head + struct.pack(">i", len(some)) + b"".join(some))
-        wait_until(
-            lambda: raw_kafka.produce_error(name, raw_kafka.exchange(broker.kafka, frame)) == 0,
-            "the flood to be taken",
-        )
-
-
-def evict_everybody(cluster, topic, ids):
-    """Floods the topic, until the first of the flood are themselves forgotten. Older producers go before those."""
-    flood(cluster.leader(), topic.name, ids)
-    for id in ids[:PARTITIONS]:
-        # A known producer's gap is out of order. Each batch is a later one, so that none is ever taken.
-        sequences = itertools.count(5)
-
-        def is_forgotten():
-            batch = raw_kafka.batch(raw_kafka.record(b"a gap"), sequence=(id, 0, next(sequences)))
-            return raw_kafka.produce(cluster.leader(), topic.name, id % PARTITIONS, batch) == UNKNOWN_PRODUCER
-
-        wait_until(is_forgotten, "an eviction")
-
-
 def send_rounds(topic, producer):
     for _ in range(3):
         assert not topic.send(producer, topic.new_records(40)), producer.events("failed")[0]
@@ -170,12 +134,12 @@ def check_acknowledged(topic, client):
 
 @each_client(able_to="idempotence lasting_producer")
 @pytest.mark.parametrize("leader", ["stays", "changes"])
-def test_a_producer_carries_on_after_it_was_evicted(start_cluster, client, leader):
-    cluster = start_cluster(shards=1, settings=SMALLEST_LOG)
+def test_a_producer_carries_on_after_it_was_forgotten(start_cluster, client, leader):
+    cluster = start_cluster(shards=1, settings=SMALLEST_LOG | FORGETFUL)
     with Topic(cluster.bootstrap).create() as topic:
         producer = topic.start(client, "produce", idempotent=True)
         send_rounds(topic, producer)
-        evict_everybody(cluster, topic, range(10**9, 10**9 + FLOOD))
+        forget_everybody(cluster, topic.name)
         flooded = ends(cluster, topic)
         if leader == "changes":
             old = cluster.leader()
@@ -189,18 +153,18 @@ def test_a_producer_carries_on_after_it_was_evicted(start_cluster, client, leade
 
 
 @each_client(able_to="idempotence lasting_producer")
-def test_an_evicted_producer_carries_on_with_many_batches_in_flight(start_cluster, client):
-    settings = {"log.capacity": "256MiB", "tuning.max_producers": 200}
+def test_a_forgotten_producer_carries_on_with_many_batches_in_flight(start_cluster, client):
+    settings = {"log.capacity": "256MiB"} | FORGETFUL
     cluster = start_cluster(brokers=1, shards=1, settings=settings)
     with Topic(cluster.bootstrap).create() as topic:
         producer = topic.start(client, "produce", idempotent=True)
         for round in range(1, 6):
             assert not topic.send(producer, topic.new_records(2000)), producer.events("failed")[0]
-            evict_everybody(cluster, topic, range(round * 10**9, round * 10**9 + 400))
+            forget_everybody(cluster, topic.name, round * 10**9)
         producer.finish()
 
         check_acknowledged(topic, client)
-        assert ends(cluster, topic) == len(topic.given) + 5 * 400, "some were stored twice"
+        assert ends(cluster, topic) == len(topic.given) + 5 * CROWD, "some were stored twice"
 
 
 def unknown_producers(cluster):
@@ -215,17 +179,6 @@ def ends(cluster, topic):
             return sum(fetch(leader, topic.name, partition, 0)[0] for partition, leader in leaders)
 
     return wait_until(ask, "the partitions' ends")
-
-
-def test_invented_producers_in_one_topic_evict_none_of_anothers(start_cluster):
-    cluster = start_cluster(brokers=1, shards=1, settings=SMALLEST_LOG)
-    with Topic(cluster.bootstrap).create() as topic, Topic(cluster.bootstrap).create() as other:
-        (broker,) = cluster.brokers
-        batch = raw_kafka.batch(raw_kafka.record(b"a scan"), sequence=(7, 0, 0))
-        wait_until(lambda: raw_kafka.produce(broker, topic.name, 0, batch) == 0, "a first write")
-        flood(broker, other.name, range(10**9, 10**9 + FLOOD))
-        assert raw_kafka.produce(broker, topic.name, 0, batch) == 0
-        assert ends(cluster, topic) == 1, "the retry was stored again"
 
 
 @each_client(able_to="idempotence lasting_producer recreated_topics")
@@ -258,8 +211,8 @@ def test_a_producer_carries_on_after_a_restore(start_cluster, client):
 
 
 def test_a_fleet_that_is_many_times_the_bound_carries_on(start_cluster):
-    """Stock partitioners take each van to every partition, so most of its batches find it evicted."""
-    cluster = start_cluster(shards=1, settings=SMALLEST_LOG | {"tuning.max_producers": 200})
+    """Stock partitioners take each van to every partition, so most of its batches wait for others to age."""
+    cluster = start_cluster(shards=1, settings=SMALLEST_LOG | FORGETFUL | {"tuning.max_producers": 200})
     topic = traffic.Topic(cluster, partitions=50, record_size=100)
     vans = [topic.producer() for _ in range(20)]
     for _ in range(3):

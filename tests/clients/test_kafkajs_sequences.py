@@ -11,16 +11,18 @@ import subprocess
 import time
 import uuid
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from kafka.record import MemoryRecords
 
 from kits import record_requests as wire
 from cluster import ROOT, SMALL_LOG
+from kits.forgetting import FORGETFUL, forget_everybody
 
 KAFKA = os.environ.get("KAFKA_BOOTSTRAP")
 MODULES = os.environ.get("NODE_PATH", ROOT / "tests/clients/programs/node/node_modules")
-PARTITIONS, BOUND = 4, 200
+PARTITIONS = 4
 
 
 def stored_values(leaders, topic):
@@ -39,8 +41,9 @@ def stored_values(leaders, topic):
 
 @pytest.mark.parametrize("sends", ["one_by_one_without_keys", "together_with_keys"])
 def test_kafkajs_loses_no_acknowledged_record_once_a_partition_has_forgotten_it(start_cluster, sends):
-    settings = SMALL_LOG | {"tuning.max_producers": BOUND}
-    bootstrap = KAFKA or start_cluster(brokers=1, shards=1, settings=settings).bootstrap
+    settings = SMALL_LOG | FORGETFUL
+    cluster = None if KAFKA else start_cluster(brokers=1, shards=1, settings=settings)
+    bootstrap = KAFKA or cluster.bootstrap
     topic, serials, acknowledged = f"scans-{uuid.uuid4().hex[:8]}", itertools.count(), []
     leaders = wire.create_topic(bootstrap, topic, PARTITIONS)
     program = ROOT / "tests/clients/programs/node/idempotent_sends.js"
@@ -69,10 +72,11 @@ def test_kafkajs_loses_no_acknowledged_record_once_a_partition_has_forgotten_it(
                     time.sleep(0.5)
                     send(1, range(1, PARTITIONS))
             else:
-                vans = range(round * 10**9, round * 10**9 + 2 * BOUND)
-                others = wire.Connection(leaders[0])
-                for van in vans:
-                    assert others.produce(topic, 0, wire.batch(wire.record(b"a van"), sequence=(van, 0, 0))).error == 0
+                with ThreadPoolExecutor() as pool:
+                    forgotten = pool.submit(forget_everybody, cluster, topic, round * 10**9, but_for=PARTITIONS - 1)
+                    while wait([forgotten], timeout=0.2).not_done:
+                        send(1, range(1, PARTITIONS))
+                    forgotten.result()
         send(10)
     finally:
         producer.kill()

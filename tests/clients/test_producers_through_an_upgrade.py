@@ -10,9 +10,10 @@ import pytest
 
 from cluster import ROOT, SMALL_LOG, wait_until, weir
 from kits import record_requests as wire
+from kits.forgetting import CROWD, FORGETFUL, forget_everybody
 from proxy import put_proxies_before
 from stock import each_client
-from test_idempotence import check_acknowledged, ends, evict_everybody, send_rounds
+from test_idempotence import check_acknowledged, ends, send_rounds
 from test_kafkajs_sequences import MODULES, stored_values
 from topic import Topic
 
@@ -21,7 +22,7 @@ pytestmark = pytest.mark.weir_only
 
 def start_at_version_4(start_cluster):
     """Its broker knows the newest version, and waits for the upgrade to be finished."""
-    settings = SMALL_LOG | {"tuning.max_producers": 200}
+    settings = SMALL_LOG | FORGETFUL
     cluster = start_cluster("--set=tuning.newest_version=4", brokers=1, shards=1, settings=settings)
     (broker,) = cluster.brokers
     broker.kill(signal.SIGTERM)
@@ -52,12 +53,12 @@ def test_a_producer_carries_on_with_its_old_id(start_cluster, client):
             proxy.hang_up()
             assert not failures.result()
         send_rounds(topic, producer)
-        evict_everybody(cluster, topic, range(10**9, 10**9 + 400))
+        forget_everybody(cluster, topic.name)
         send_rounds(topic, producer)
         producer.finish()
 
         check_acknowledged(topic, client)
-        assert ends(cluster, topic) == len(topic.given) + 400, "some were stored twice"
+        assert ends(cluster, topic) == len(topic.given) + CROWD, "some were stored twice"
 
 
 def test_kafkajs_with_an_old_id_goes_on_after_one_partition_of_a_request_is_refused(start_cluster):

@@ -13,6 +13,7 @@ import pytest
 from confluent_kafka import OFFSET_BEGINNING, KafkaError, TopicPartition
 
 import raw_kafka as kafka
+from kits.forgetting import FORGETFUL, forget_everybody
 from kits.slow_links import SlowUplink, fill_log, restart_with, within
 from traffic import Topic
 
@@ -60,20 +61,19 @@ def check_nothing_is_lost(topic, vans):
     assert not failed and len(stored) == delivered
 
 
-@pytest.mark.parametrize("case", ["new_producer", "evicted_producer"])
+@pytest.mark.parametrize("case", ["new_producer", "forgotten_producer"])
 def test_a_batch_that_a_full_log_refused_is_not_overtaken(start_cluster, case):
     """The bucket is down. The log has room for the second batch, twice, and not for the first."""
-    cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS | {"tuning.max_producers": 100})
+    cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS | FORGETFUL)
     with SlowUplink(cluster.brokers[0].kafka) as link:
         restart_with(cluster, f"kafka.advertise={link.address}")
         topic, filler = Topic(cluster, partitions=1), Topic(cluster, "filler", partitions=1)
         van = Van(topic)
-        if case in ["evicted_producer", "control_known_producer"]:
+        if case in ["forgotten_producer", "control_known_producer"]:
             van.send(100)
             van.producer.flush(30)
-        for id in range(200) if case == "evicted_producer" else []:
-            batch = kafka.batch(kafka.record(b"another van's"), sequence=((1 << 40) + id, 0, 0))
-            assert kafka.produce(cluster.leader(), topic.name, 0, batch) == 0
+        if case == "forgotten_producer":
+            forget_everybody(cluster, topic.name)
         cluster.wait_sealed()
         cluster.bucket.set_faults(down=True)
         fill_log(cluster, filler.name, leaving=690_000)

@@ -89,7 +89,8 @@ def test_at_the_limit_of_open_files_a_newcomer_takes_the_place_of_the_idlest(sta
 
 
 def test_producers_that_come_and_go_do_not_grow_the_checkpoint(start_cluster):
-    cluster = start_cluster(brokers=1, settings=SMALL | {"seal.interval": "1s"})
+    settings = {"seal.interval": "1s", "producers.retry_window": "1s", "tuning.max_producers": 55_000}
+    cluster = start_cluster(brokers=1, settings=SMALL | settings)
     topic, ids = Topic(cluster, partitions=1), itertools.count()
     topic.write(1)
 
@@ -104,7 +105,6 @@ def test_producers_that_come_and_go_do_not_grow_the_checkpoint(start_cluster):
         cluster.wait_sealed()
         return cluster.bucket.files("*.checkpoint")[-1].stat().st_size
 
-    full = checkpoint_after(120_000)
-    # Those that the shard keeps take 605 KB, or a sixteenth less just after an eviction.
-    assert full > 540_000
-    assert checkpoint_after(240_000) < 1.1 * full
+    # Each takes 11 bytes.
+    assert checkpoint_after(20_000) > 200_000
+    assert max(checkpoint_after(100_000), checkpoint_after(240_000)) < 55_000 * 11

@@ -8,10 +8,6 @@ from kits import record_requests as wire
 from raw_groups import ask
 from traffic import Topic
 
-TOO_MANY = pytest.mark.xfail(
-    strict=True, raises=pytest.RaisesExc(AssertionError, match="called off"), reason="its producers must fit in one command"
-)
-
 
 @pytest.mark.parametrize("capacity", ["512MiB", "64MiB"])
 def test_a_partition_with_many_producers_can_be_moved(start_cluster, capacity):
@@ -25,7 +21,7 @@ def test_a_partition_with_many_producers_can_be_moved(start_cluster, capacity):
         weir("move", "--topic=scans", "--partition=0", f"--to={shard}", f"--dir={cluster.dir}")
 
 
-@pytest.mark.parametrize("vans", [40_000, pytest.param(46_000, marks=TOO_MANY)])
+@pytest.mark.parametrize("vans", [46_000, 400_000])
 def test_a_partition_takes_the_whole_fleet_along_and_knows_its_retries(start_cluster, vans):
     cluster = start_cluster(brokers=1, shards=2, settings={"log.capacity": "2GiB"})
     wire.create_topic(cluster.bootstrap, "scans")

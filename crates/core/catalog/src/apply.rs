@@ -169,6 +169,9 @@ impl Catalog {
             }
             Command::Move { partitions, to } => self.begin_moves(partitions, to, version),
             Command::CancelMove { partition, id } => self.cancel_move(partition, id, version),
+            Command::CarryProducers { partition, id, after, chunks } => {
+                self.carry_producers(partition, id, after, chunks)
+            }
             Command::HandOver(hand_over) => self.hand_over(hand_over, version),
             Command::Arrived { partition, id } => Ok(self.arrived(partition, id)),
             Command::Requested { command, by: Some(by), .. } if !self.allows(&by, &command) => {

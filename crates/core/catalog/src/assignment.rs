@@ -36,6 +36,8 @@ pub struct ShardAssignment {
     pub may_shift_epochs: bool,
     /// From here on the shard keeps a digest of its log, which its seals repeat. Since cluster version 4.
     pub keeps_log_digest: bool,
+    /// From here on the shard keeps its producers in a table from which none is evicted.
+    pub has_producer_table: bool,
     /// `None` for a whole one, as the catalog gives them. Since cluster version 4.
     pub amends: Option<Amendment>,
 }
@@ -85,6 +87,7 @@ impl Catalog {
             unarchived: self.unarchived_topics(),
             may_shift_epochs: self.revival.is_some() || self.generation > Generation(0),
             keeps_log_digest: true,
+            has_producer_table: self.cluster_version.has_producer_table(),
             amends: None,
         }
     }

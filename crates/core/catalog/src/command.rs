@@ -133,6 +133,13 @@ pub enum Command {
         id: MoveId,
     },
     HandOver(HandOver),
+    /// Adds to the producers that go ahead of a hand-over, if there are just `after` chunks so far.
+    CarryProducers {
+        partition: PartitionId,
+        id: MoveId,
+        after: u32,
+        chunks: Vec<bytes::Bytes>,
+    },
     /// The target has the partition, and its producers, in its own log.
     Arrived {
         partition: PartitionId,

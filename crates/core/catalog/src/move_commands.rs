@@ -3,6 +3,7 @@
 //! | command | from | then |
 //! |---|---|---|
 //! | `Move` | the operator or the planner | once it is archived, the source freezes and seals |
+//! | `CarryProducers` | the source, if the partition has many | the catalog keeps them for the target |
 //! | `HandOver` | the source | once it is archived, the target opens at the sealed end, with the source's producers |
 //! | `Arrived` | the target, once its arrival is sealed | the catalog forgets those producers |
 //!
@@ -13,6 +14,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use weir_types::{CatalogVersion, PartitionId, ShardId};
 
 use crate::backlog::Reveals;
@@ -53,7 +55,14 @@ impl Catalog {
             if from != to {
                 begun.insert(
                     partition,
-                    Move { id: MoveId(version), from, to, producers: None, left: None },
+                    Move {
+                        id: MoveId(version),
+                        from,
+                        to,
+                        chunks: Arc::default(),
+                        producers: None,
+                        left: None,
+                    },
                 );
             }
         }
@@ -79,12 +88,27 @@ impl Catalog {
         Ok(Accepted::DONE)
     }
 
+    pub(crate) fn carry_producers(
+        &mut self,
+        partition: PartitionId,
+        id: MoveId,
+        after: u32,
+        chunks: Vec<Bytes>,
+    ) -> Result<Accepted, Rejection> {
+        if self.leaving(partition, id)?.chunks.len() != after as usize {
+            return Ok(Accepted::Unchanged);
+        }
+        let moving = Arc::make_mut(&mut self.moves).get_mut(&partition).expect("it is leaving");
+        Arc::make_mut(&mut moving.chunks).extend(chunks);
+        Ok(Accepted::DONE)
+    }
+
     pub(crate) fn hand_over(
         &mut self,
         HandOver { partition, id, end, term, producers }: HandOver,
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
-        let &Move { from, to, .. } = self.leaving(partition, id)?;
+        let Move { from, to, chunks, .. } = self.leaving(partition, id)?.clone();
         let before = self.placement_epoch(partition).ok_or(Rejection::NotLeaving(partition))?;
         if end != self.sealed_end_past_holes(partition) {
             return Err(Rejection::NotLeaving(partition));
@@ -97,8 +121,14 @@ impl Catalog {
             PlacementEpoch { moves: before.moves.saturating_add(1), from: end, shift };
         Arc::make_mut(&mut self.topics).transfer(partition, to, placement_epoch);
 
-        let handed_over =
-            Move { id, from, to, producers: Some(producers), left: Some((version, before)) };
+        let handed_over = Move {
+            id,
+            from,
+            to,
+            chunks,
+            producers: Some(producers),
+            left: Some((version, before)),
+        };
         Arc::make_mut(&mut self.moves).insert(partition, handed_over);
         Ok(Accepted::Changed(Outcome::Done, Reveals::Moves))
     }

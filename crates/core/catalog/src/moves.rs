@@ -1,5 +1,7 @@
 //! A partition on its way to another shard, and its time on the one that it has.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use weir_types::{
     CatalogVersion, Incarnation, LeaderEpoch, Offset, PartitionId, ShardId, Term,
@@ -15,6 +17,8 @@ pub struct Move {
     pub id: MoveId,
     pub from: ShardId,
     pub to: ShardId,
+    /// Those of its producers that go ahead of the hand-over.
+    pub chunks: Arc<Vec<Bytes>>,
     /// `Some` once the partition has been handed over. Only shards can read it.
     pub producers: Option<Bytes>,
     /// Likewise: the version that handed it over, and the placement epoch that this ended.

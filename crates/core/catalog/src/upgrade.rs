@@ -31,6 +31,10 @@ impl Catalog {
         if let Some((&broker, info)) = self.brokers.iter().find(|(_, info)| info.knows < to) {
             return Err(Rejection::BrokerTooOld { broker, knows: info.knows, needed: to });
         }
+        if to.has_producer_table() {
+            // Each shard must hear of it.
+            self.assignments_version = version;
+        }
         self.cluster_version = to;
         self.forget_changes(version);
         Ok(Accepted::DONE)

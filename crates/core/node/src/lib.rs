@@ -69,11 +69,11 @@ pub use interface::view::{
 };
 pub use lockstep::{Lockstep, Round};
 pub use memory::ShardMemory;
-pub use metrics::sample::{LedShard, Sample};
+pub use metrics::sample::{LedShard, ProducerTableSize, Sample};
 pub use metrics::totals::NodeMetrics;
 pub use node::Node;
 pub use router::{RequestKey, Router};
 pub use weir_group::ExpiryRules;
 pub use weir_health::{Condition, Symptom};
 pub use weir_raft::{Lane, Timing, TransferReason};
-pub use weir_shard::{Appended, Records, Refusal, SealRules, Slices};
+pub use weir_shard::{Appended, RETRY_WINDOW, Records, Refusal, SealRules, Slices};

@@ -26,16 +26,7 @@ pub(crate) fn for_checkpoints(share: Memory) -> u64 {
     share.applied / 8
 }
 
-/// With its part of a table that may be half empty.
-const EVICTED_ROW_BYTES: u64 = 160;
-
-/// How many evicted producers a replica may keep. They take a quarter of what its tail would have.
-/// Each checkpoint has them too, and a read-back decodes them all again.
-pub(crate) fn most_evicted_rows(share: Memory) -> u64 {
-    share.applied / 4 / EVICTED_ROW_BYTES
-}
-
-/// What they take from the tail. An earlier leader with more memory may have allowed more.
-pub(crate) fn for_evicted_rows(share: Memory, rows: usize) -> u64 {
-    most_evicted_rows(share).min(rows as u64) * EVICTED_ROW_BYTES
+/// The most of a replica's share that its producers' table may take from its tail.
+pub(crate) fn for_producers(share: Memory) -> u64 {
+    share.applied / 2
 }

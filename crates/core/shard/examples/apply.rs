@@ -7,13 +7,13 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use weir_catalog::{PartitionAssignment, ShardAssignment};
 use weir_log::{Entry, EntryKind};
-use weir_shard::{AppendOutcome, EntryFormat, ProposalQueue, Shard, ShardCommand};
+use weir_shard::{Admission, AppendOutcome, EntryFormat, ProposalQueue, Shard, ShardCommand};
 use weir_types::*;
 
 const PARTITIONS: u32 = 1300;
 
 fn main() {
-    for producers in [10, 300] {
+    for producers in [10, 300, 1000] {
         let mut shard = with_partitions();
         let mut rounds = (0..).map(|first| round(producers, first));
         let mut per_batch = |shard: &mut Shard| {
@@ -31,12 +31,6 @@ fn main() {
             "        under a new leader {first:?}, then {later:?}; {}",
             checkpoint(&mut shard)
         );
-        let (most, began) = (shard.producer_rows().known - 1, Instant::now());
-        let eviction =
-            ShardCommand::EvictProducers { plan: shard.plan_eviction(most), evicted_per_known: 5 };
-        apply(&mut shard, eviction.encode());
-        let evicted = most + 1 - shard.producer_rows().known;
-        println!("        one eviction, of {evicted} pairs: {:.1?}", began.elapsed());
     }
 }
 
@@ -58,8 +52,13 @@ fn with_partitions() -> Shard {
     let (start, floor, placement_epoch) = Default::default();
     let told = |index| PartitionAssignment { id: partition(index), start, floor, placement_epoch };
     let (version, partitions) = (CatalogVersion(1), (0..PARTITIONS).map(told).collect());
-    let assignment =
-        ShardAssignment { version, writable: true, partitions, ..ShardAssignment::default() };
+    let assignment = ShardAssignment {
+        version,
+        writable: true,
+        partitions,
+        has_producer_table: true,
+        ..ShardAssignment::default()
+    };
     let mut shard = Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("it is valid");
     apply(&mut shard, ShardCommand::Adopt(assignment).encode());
     shard
@@ -78,8 +77,22 @@ fn round(producers: u32, first: i32) -> Vec<Bytes> {
         let to = partition(pair as u32 % PARTITIONS);
         queue.push(Moment::START, to, batch, ()).expect("the proposal queue has room");
     }
+    let shard = &with_partitions();
+    let mut admission =
+        Admission { shard, most_rows: usize::MAX, promised: 0, now: Default::default() };
     std::iter::from_fn(|| {
-        Some(queue.pack(Moment::START, 0.0, 1 << 30, EntryFormat::PLAIN, |_| Some(1 << 30))?.data)
+        Some(
+            queue
+                .pack(
+                    Moment::START,
+                    0.0,
+                    1 << 30,
+                    EntryFormat::PLAIN,
+                    Some(&mut admission),
+                    |_| Some(1 << 30),
+                )?
+                .data,
+        )
     })
     .collect()
 }

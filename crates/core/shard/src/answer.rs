@@ -55,6 +55,8 @@ pub enum Refusal {
     NoMajority,
     LogFull,
     QueueFull,
+    /// The batch needs a new row in the producers' table, of which its user has its share.
+    TooManyProducers,
     /// The batch would not fit in the shard's log even if that were empty.
     TooLarge,
     /// The cluster was restored, and the operator has not yet resumed it.
@@ -84,11 +86,12 @@ pub enum Refusal {
 
 impl Refusal {
     /// One refusal of each name, for whoever must list the names before any has occurred.
-    pub const OF_EACH_NAME: [Self; 13] = [
+    pub const OF_EACH_NAME: [Self; 14] = [
         Self::NotLeader,
         Self::NoMajority,
         Self::LogFull,
         Self::QueueFull,
+        Self::TooManyProducers,
         Self::TooLarge,
         Self::ReadOnly,
         Self::FateUnknown,
@@ -107,6 +110,7 @@ impl Refusal {
             Self::NoMajority => "no_majority",
             Self::LogFull => "log_full",
             Self::QueueFull => "queue_full",
+            Self::TooManyProducers => "too_many_producers",
             Self::TooLarge => "too_large",
             Self::ReadOnly => "read_only",
             Self::FateUnknown => "fate_unknown",

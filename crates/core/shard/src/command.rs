@@ -10,8 +10,8 @@ use weir_group::GroupChange;
 use weir_types::format::Undecodable;
 use weir_types::{PartitionId, format};
 
-use crate::Rows;
 use crate::packing::{BATCHES, Body, COMPRESSED_FINGERPRINTED};
+use crate::{Clock, Rows};
 
 /// The other tags are `packing`'s.
 const COMMAND: u8 = 1;
@@ -28,12 +28,22 @@ pub enum ShardCommand {
     Group(GroupChange),
     /// Stops the partitions that are leaving and can take their producers along, and ends the open range.
     Freeze {
-        /// How many each may have, if that is more than any move can carry. Since cluster version 4.
+        /// How many each may have, if that is more than any move can carry. Only version 4 has a limit.
         most_producers: Option<u32>,
     },
     /// Lets those go on that are not yet sealed.
     Thaw,
-    /// Each of these partitions evicts rows about its producers, until so many are left.
+    /// Moves the clock of the producers' table on, and its horizon.
+    SetClock(Clock),
+    /// Brings rows of a partition that has arrived, if it has moved so often and `awaited` so many chunks.
+    /// With no chunks, it ends the wait.
+    TakeChunks {
+        partition: PartitionId,
+        moves: u32,
+        awaited: u32,
+        chunks: Vec<Bytes>,
+    },
+    /// At version 4: each of these partitions evicts rows about its producers, until so many are left.
     EvictProducers {
         plan: Vec<(PartitionId, Rows)>,
         /// For each known producer that is left, so many evicted ones are kept for their retries.

@@ -8,16 +8,18 @@
 //!
 //! | subject | modules |
 //! |---|---|
-//! | making an entry | `proposal_queue`, `refused`, `packing`, `compressing`, `command`, `room` |
-//! | applying it, on every replica | `shard`, `ledger`, `checkpoint` |
+//! | making an entry | `proposal_queue`, `admission`, `refused`, `packing`, `compressing`, `command`, `room` |
+//! | applying it, on every replica | `shard`, `ledger`, `producers`, `checkpoint` |
 //! | commands and checkpoints as bytes | `format` |
 //! | what a client is told | `answer` |
 //! | the leader's records in memory, and a follower's for its readers | `tail` |
 //! | the way to the bucket | `sealer` |
 //! | after a disaster | `salvage`, `stand_in` |
+//! | the producers of a log that is still at cluster version 4 | `version_4` |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod admission;
 mod answer;
 mod checkpoint;
 mod command;
@@ -27,6 +29,7 @@ mod kept_checkpoints;
 mod ledger;
 mod packing;
 mod prefetch;
+mod producers;
 mod proposal_queue;
 mod refused;
 mod room;
@@ -35,14 +38,19 @@ mod sealer;
 mod shard;
 mod stand_in;
 mod tail;
+mod version_4;
 
+pub use admission::{Admission, RETRY_WINDOW, Timekeeper};
 pub use answer::{AppendOutcome, Appended, Bounds, Records, Refusal, Slices};
 pub use checkpoint::LedgerCopy;
 pub use command::ShardCommand;
 pub use kept_checkpoints::KeptCheckpoints;
-pub use ledger::eviction::Rows;
 pub use ledger::outgoing_moves::{MoveStage, OutgoingMoves};
 pub use packing::{EntryRecords, LazyRecords};
+pub use producers::Uptime;
+pub use producers::ageing::Clock;
+pub use producers::census::Census;
+pub use producers::moving::Departure;
 pub use proposal_queue::{EntryFormat, Packed, ProposalQueue};
 pub use room::Room;
 pub use salvage::{Certainty, RangeEnd, Salvage, Salvaged};
@@ -56,3 +64,4 @@ pub use tail::read_back::{CheckpointRebuild, ReadBack};
 pub use tail::reading::{Loading, ReadTail};
 pub use tail::recent::RecentEntries;
 pub use tail::stock::{Slab, SlabOrder};
+pub use version_4::eviction::Rows;

@@ -5,7 +5,7 @@
 //! it neither inflates the records nor brings them into its processor's cache.
 //!
 //! Since cluster version 4, the table begins with a byte of flags, and the row of an idempotent batch
-//! ends with its fingerprint.
+//! ends with its fingerprint. Since version 5, the time follows the flags, and the user the fingerprint.
 
 use std::num::NonZeroU32;
 
@@ -14,8 +14,10 @@ use weir_log::{Entry, EntryKind};
 use weir_types::format::Decoded;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::{
-    Batch, Fingerprint, Header, PartitionId, Stripped, Timestamp, TopicId, codec, varint,
+    Batch, Fingerprint, Header, PartitionId, Stripped, Timestamp, TopicId, UserKey, codec, varint,
 };
+
+use crate::Uptime;
 
 /// Tag 0 held batches with whole headers, before any release.
 pub(crate) const BATCHES: u8 = 2;
@@ -26,6 +28,8 @@ pub(crate) const FINGERPRINTED: u8 = 4;
 pub(crate) const COMPRESSED_FINGERPRINTED: u8 = 5;
 /// A flag: the leader has forgotten some batches that it refused.
 const FORGOT_REFUSALS: u8 = 1;
+/// Another: the entry has the time and the users, which a producers' table needs.
+const HAS_UPTIME: u8 = 2;
 /// Records that shrink further are padded. Without that, a topic of zeros could leave thousands of
 /// ranges in one log, each with a checkpoint in every replica's memory.
 pub(crate) const MOST_RATIO: usize = 16;
@@ -35,6 +39,8 @@ pub(crate) struct Packer {
     entry: Vec<u8>,
     table: Vec<u8>,
     last_time: Timestamp,
+    /// `None` if the entry names no users.
+    last_user: Option<UserKey>,
 }
 
 impl Packer {
@@ -42,7 +48,12 @@ impl Packer {
     pub fn new(batch_bytes: usize) -> Self {
         let mut entry = Vec::with_capacity(batch_bytes + 16);
         entry.push(BATCHES);
-        Self { entry, table: Vec::with_capacity(batch_bytes / 8), last_time: Timestamp(0) }
+        Self {
+            entry,
+            table: Vec::with_capacity(batch_bytes / 8),
+            last_time: Timestamp(0),
+            last_user: None,
+        }
     }
 
     pub fn with_fingerprints(batch_bytes: usize, forgot_refusals: bool) -> Self {
@@ -50,6 +61,14 @@ impl Packer {
         packer.entry[0] = FINGERPRINTED;
         packer.table.push(if forgot_refusals { FORGOT_REFUSALS } else { 0 });
         packer
+    }
+
+    /// For a shard that has a producers' table. Call it before the first batch.
+    pub fn set_uptime(&mut self, now: Uptime) {
+        assert_eq!(self.table.len(), 1, "the time follows the flags");
+        self.table[0] |= HAS_UPTIME;
+        varint::put(&mut self.table, now.0.into());
+        self.last_user = Some(UserKey::default());
     }
 
     #[inline]
@@ -60,6 +79,13 @@ impl Packer {
         header.encode(self.last_time, &mut self.table);
         if let Some(fingerprint) = batch.fingerprint().filter(|_| self.entry[0] == FINGERPRINTED) {
             self.table.extend_from_slice(&fingerprint.0.get().to_le_bytes());
+            if let Some(last) = &mut self.last_user {
+                let is_another = std::mem::replace(last, batch.user()) != batch.user();
+                self.table.push(is_another.into());
+                if is_another {
+                    self.table.extend_from_slice(&batch.user().to_bytes());
+                }
+            }
         }
         self.last_time = header.max_timestamp;
         self.entry.extend_from_slice(records);
@@ -77,7 +103,9 @@ pub(crate) struct Body<'a> {
     pub records: Stored<'a>,
     /// `None` before cluster version 4.
     flags: Option<u8>,
+    pub uptime: Option<Uptime>,
     rows: &'a [u8],
+    table_bytes: usize,
 }
 
 pub(crate) enum Stored<'a> {
@@ -95,29 +123,35 @@ impl<'a> Body<'a> {
             BATCHES | FINGERPRINTED => Stored::Plain(records),
             _ => Stored::Compressed(Compressed::parse(records)?),
         };
-        match (tag, table) {
-            (BATCHES | COMPRESSED_BATCHES, rows) => Ok(Self { records, flags: None, rows }),
-            (_, [flags @ (0 | FORGOT_REFUSALS), rows @ ..]) => {
-                Ok(Self { records, flags: Some(*flags), rows })
+        let (flags, mut rows) = match (tag, table) {
+            (BATCHES | COMPRESSED_BATCHES, rows) => (None, rows),
+            (_, [flags, rows @ ..]) if flags & !(FORGOT_REFUSALS | HAS_UPTIME) == 0 => {
+                (Some(*flags), rows)
             }
-            _ => Err(Malformed),
+            _ => return Err(Malformed),
+        };
+        let mut uptime = None;
+        if flags.is_some_and(|it| it & HAS_UPTIME != 0) {
+            let seconds = varint::take(&mut rows).and_then(|it| it.try_into().ok());
+            uptime = Some(Uptime(seconds.ok_or(Malformed)?));
         }
+        Ok(Self { records, flags, uptime, rows, table_bytes: table.len() })
     }
 
     pub fn forgot_refusals(&self) -> bool {
-        self.flags == Some(FORGOT_REFUSALS)
+        self.flags.is_some_and(|it| it & FORGOT_REFUSALS != 0)
     }
 
     /// The size of the entry before it was compressed.
     pub fn plain_size(&self) -> usize {
-        let table_bytes = usize::from(self.flags.is_some()) + self.rows.len();
-        1 + self.records_bytes() + table_bytes + TABLE_SIZE_BYTES
+        1 + self.records_bytes() + self.table_bytes + TABLE_SIZE_BYTES
     }
 
     pub fn rows(&self) -> RowReader<'a> {
         RowReader {
             table: self.rows,
             has_fingerprints: self.flags.is_some(),
+            last_user: self.uptime.map(|_| UserKey::default()),
             records_left: self.records_bytes(),
             last_time: Timestamp(0),
         }
@@ -137,12 +171,14 @@ pub(crate) struct Row {
     pub header: Header,
     /// `None` unless it is idempotent, and its entry is of cluster version 4 or later.
     pub fingerprint: Option<Fingerprint>,
+    pub user: UserKey,
 }
 
 /// Reads the rows of an entry's table, in order.
 pub(crate) struct RowReader<'a> {
     table: &'a [u8],
     has_fingerprints: bool,
+    last_user: Option<UserKey>,
     records_left: usize,
     last_time: Timestamp,
 }
@@ -165,8 +201,14 @@ impl RowReader<'_> {
         if self.has_fingerprints && header.sequence().is_some() {
             let bytes = self.table.split_off(..size_of::<u32>())?.try_into().ok()?;
             fingerprint = Some(Fingerprint(NonZeroU32::new(u32::from_le_bytes(bytes))?));
+            if let Some(user) = &mut self.last_user
+                && *self.table.split_off_first()? != 0
+            {
+                let (bytes, rest) = self.table.split_first_chunk()?;
+                (*user, self.table) = (UserKey::from_bytes(*bytes), rest);
+            }
         }
-        Some(Row { partition, header, fingerprint })
+        Some(Row { partition, header, fingerprint, user: self.last_user.unwrap_or_default() })
     }
 }
 

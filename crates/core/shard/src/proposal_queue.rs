@@ -1,20 +1,21 @@
 //! The batches that wait at a leader, and the decision to pack them into the next entry.
 //!
 //! Invariant (I11): batches never take the log beyond `Room::Records`, so there is always space
-//! for the entries that empty it.
+//! for the entries that empty it. A producer's batches for one partition keep their order, also
+//! while some wait for a row in the producers' table.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use weir_log::footprint;
-use weir_types::{Batch, Moment, PartitionId};
+use weir_types::{Batch, Moment, PartitionId, ProducerId};
 
 use crate::compressing::Compressor;
 use crate::packing::{EntryRecords, Packer};
 use crate::prefetch::prefetch;
 use crate::refused::Refused;
-use crate::{Room, Shard};
+use crate::{Admission, Room, Shard};
 
 const QUEUE_BYTES: usize = 128 << 20;
 const ENTRY_BYTES: usize = 1 << 20;
@@ -32,10 +33,19 @@ const SHARE_OF_ROOM: f64 = 1.0 / 16.0;
 /// log then settles where that rate equals the rate of sealing.
 const SLOW_OVER: Duration = Duration::from_secs(1);
 
+/// A batch waits so long for a row before it is refused. sarama would spend its three retries on
+/// instant refusals in a third of a second.
+const WAIT_FOR_A_ROW: Duration = Duration::from_secs(3);
+const ASK_FOR_A_ROW_EVERY: Duration = Duration::from_millis(100);
+/// Beyond these, batches are refused at once, so that a flood takes little from the others.
+const MOST_HELD: usize = 4096;
+const MOST_HELD_BYTES: usize = QUEUE_BYTES / 8;
+
 /// `T` says whom to answer.
 pub struct ProposalQueue<T> {
     queue: VecDeque<Waiting<T>>,
     bytes: usize,
+    held: Held<T>,
     slowed_until: Moment,
     /// When the last wait for room ended. `None` while one lasts.
     has_room_since: Option<Moment>,
@@ -48,11 +58,53 @@ struct Waiting<T> {
     batch: Batch,
     slot: T,
     since: Moment,
+    /// When it was first held for want of a row.
+    held_since: Option<Moment>,
+}
+
+/// The batches that wait for a row, apart from the queue, so that they hold up nobody else.
+struct Held<T> {
+    batches: Vec<Waiting<T>>,
+    bytes: usize,
+    pairs: BTreeSet<(PartitionId, ProducerId)>,
+    /// When they go back to the queue.
+    until: Moment,
+}
+
+impl<T> Held<T> {
+    fn none() -> Self {
+        Self { batches: Vec::new(), bytes: 0, pairs: BTreeSet::new(), until: Moment::NEVER }
+    }
+
+    #[inline]
+    fn has_one_ahead_of(&self, waiting: &Waiting<T>) -> bool {
+        !self.pairs.is_empty() && waiting.pair().is_some_and(|it| self.pairs.contains(&it))
+    }
+
+    /// Gives it back if it is to be refused.
+    #[cold]
+    fn push(&mut self, now: Moment, mut waiting: Waiting<T>) -> Option<Waiting<T>> {
+        if now - *waiting.held_since.get_or_insert(now) >= WAIT_FOR_A_ROW
+            || self.batches.len() >= MOST_HELD
+            || self.bytes + waiting.size() > MOST_HELD_BYTES
+        {
+            return Some(waiting);
+        }
+        self.until = self.until.min(now + ASK_FOR_A_ROW_EVERY);
+        self.bytes += waiting.size();
+        self.pairs.extend(waiting.pair());
+        self.batches.push(waiting);
+        None
+    }
 }
 
 impl<T> Waiting<T> {
     fn size(&self) -> usize {
         self.batch.bytes().len()
+    }
+
+    fn pair(&self) -> Option<(PartitionId, ProducerId)> {
+        Some((self.partition, self.batch.view().sequence()?.producer))
     }
 }
 
@@ -78,6 +130,8 @@ pub struct Packed<T> {
     pub slots: Vec<T>,
     /// Their batches were left out, because each follows one that was refused.
     pub behind_refusals: Vec<T>,
+    /// Likewise, because each needs a row, and its user has its share of the producers' table.
+    pub over_share: Vec<T>,
     /// When the oldest of the batches arrived.
     pub since: Moment,
     /// Since when that one has waited for this machine, and not for room in the log.
@@ -88,7 +142,15 @@ impl<T> Default for ProposalQueue<T> {
     fn default() -> Self {
         let (refused, compressor) = Default::default();
         let (slowed_until, has_room_since) = (Moment::START, Some(Moment::START));
-        Self { queue: VecDeque::new(), bytes: 0, slowed_until, has_room_since, refused, compressor }
+        Self {
+            queue: VecDeque::new(),
+            bytes: 0,
+            held: Held::none(),
+            slowed_until,
+            has_room_since,
+            refused,
+            compressor,
+        }
     }
 }
 
@@ -101,7 +163,7 @@ impl<T> ProposalQueue<T> {
             return Err(slot);
         }
         self.bytes += batch.bytes().len();
-        self.queue.push_back(Waiting { partition: to, batch, slot, since: now });
+        self.queue.push_back(Waiting { partition: to, batch, slot, since: now, held_since: None });
         Ok(())
     }
 
@@ -109,6 +171,21 @@ impl<T> ProposalQueue<T> {
     #[inline]
     pub fn release(&mut self, to: PartitionId, batch: &Batch, shard: &Shard) {
         self.refused.release(to, batch, |refused| shard.next_past(to, refused));
+    }
+
+    /// Puts the batches that wait for a row back at the head of the queue, if that is due by `due`.
+    pub fn ask_for_rows_again(&mut self, now: Moment, due: Moment) {
+        if self.held.until <= due {
+            let Held { batches, bytes, .. } = std::mem::replace(&mut self.held, Held::none());
+            // Their wait so far was not for the log, nor for this machine.
+            let since = self.waits_since().unwrap_or(now);
+            batches.into_iter().rev().for_each(|it| self.queue.push_front(Waiting { since, ..it }));
+            self.bytes += bytes;
+        }
+    }
+
+    pub fn waits_since(&self) -> Option<Moment> {
+        self.queue.front().map(|oldest| oldest.since)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -127,13 +204,14 @@ impl<T> ProposalQueue<T> {
     /// Packs the oldest batches into one entry, as far as the log's quota allows.
     ///
     /// `disk_room` gives the largest footprint that the disk takes now, unless that is less than the
-    /// one that it is asked about.
+    /// one that it is asked about. There is no `admission` at version 4.
     pub fn pack(
         &mut self,
         now: Moment,
         fullness: f64,
         quota: u64,
         format: EntryFormat,
+        mut admission: Option<&mut Admission>,
         disk_room: impl FnOnce(u64) -> Option<u64>,
     ) -> Option<Packed<T>> {
         let room = Room::Records.left(fullness) * quota as f64;
@@ -150,12 +228,20 @@ impl<T> ProposalQueue<T> {
         self.refused.expire(now);
         let mut packer =
             Packer::with_fingerprints(most.min(self.bytes), self.refused.has_forgotten);
+        admission.iter().for_each(|it| packer.set_uptime(it.now));
         let mut slots = Vec::with_capacity(self.queue.len().min(most / first_size));
-        let (mut size, mut behind_refusals) = (0, Vec::new());
+        let (mut size, mut behind_refusals, mut over_share) = (0, Vec::new(), Vec::new());
         while let Some(next) = self.queue.pop_front_if(|next| size + next.size() <= most) {
             size += next.size();
             self.queue.get(PREFETCH_AHEAD).inspect(|later| prefetch(later.batch.bytes()));
-            if self.refused.holds_back(now, next.partition, &next.batch) {
+            if self.held.has_one_ahead_of(&next)
+                || admission.as_mut().is_some_and(|it| !it.admits(next.partition, &next.batch))
+            {
+                if let Some(refused) = self.held.push(now, next) {
+                    self.refused.add(now, refused.partition, &refused.batch);
+                    over_share.push(refused.slot);
+                }
+            } else if self.refused.holds_back(now, next.partition, &next.batch) {
                 behind_refusals.push(next.slot);
             } else {
                 packer.push(next.partition, &next.batch);
@@ -172,7 +258,16 @@ impl<T> ProposalQueue<T> {
         if fullness > Room::SLOW_FROM {
             self.slowed_until = now + SLOW_OVER.mul_f64(footprint(data.len()) as f64 / room);
         }
-        Some(Packed { data, plain_bytes, records, slots, behind_refusals, since, strains_since })
+        Some(Packed {
+            data,
+            plain_bytes,
+            records,
+            slots,
+            behind_refusals,
+            over_share,
+            since,
+            strains_since,
+        })
     }
 
     /// Gives up on the oldest batch if no amount of sealing would make room for it.
@@ -228,7 +323,7 @@ mod tests {
             queue.push(now, PartitionId::default(), batch.clone(), ()).unwrap();
             queue.expire(now, Duration::from_millis(100)).for_each(drop);
             while let Some(entry) =
-                queue.pack(now, used as f64 / QUOTA as f64, QUOTA, EntryFormat::PLAIN, |_| {
+                queue.pack(now, used as f64 / QUOTA as f64, QUOTA, EntryFormat::PLAIN, None, |_| {
                     Some(QUOTA)
                 })
             {
@@ -257,7 +352,8 @@ mod tests {
         for (seconds, id, first) in [(4, 7, 0), (4, 7, 1), (130, 8, 1), (130, 8, 1), (130, 8, 1)] {
             push(&mut queue, seconds, id, first);
         }
-        let packed = queue.pack(at(130), 0.0, QUOTA, EntryFormat::PLAIN, |_| Some(QUOTA)).unwrap();
+        let packed =
+            queue.pack(at(130), 0.0, QUOTA, EntryFormat::PLAIN, None, |_| Some(QUOTA)).unwrap();
         assert_eq!(packed.behind_refusals, [(7, 1), (7, 2), (8, 1), (8, 1)]);
         assert_eq!(packed.slots, [(9, 1), (7, 0), (7, 1), (8, 1)]);
     }
@@ -272,7 +368,8 @@ mod tests {
         queue.expire(Moment::START, Duration::ZERO).for_each(drop);
         let says_so = [(); 2].map(|()| {
             queue.push(much_later, PartitionId::default(), batch.clone(), ()).unwrap();
-            let packed = queue.pack(much_later, 0.0, QUOTA, EntryFormat::PLAIN, |_| Some(QUOTA));
+            let packed =
+                queue.pack(much_later, 0.0, QUOTA, EntryFormat::PLAIN, None, |_| Some(QUOTA));
             crate::packing::batches_in(&packed.unwrap().data).unwrap().unwrap().forgot_refusals()
         });
         assert_eq!(says_so, [true, false]);
@@ -287,7 +384,7 @@ mod tests {
         (0..3).for_each(|_| queue.push(at(1), PartitionId::default(), batch.clone(), ()).unwrap());
         let mut pack = |seconds, fullness| {
             let packed =
-                queue.pack(at(seconds), fullness, QUOTA, EntryFormat::PLAIN, |_| Some(QUOTA));
+                queue.pack(at(seconds), fullness, QUOTA, EntryFormat::PLAIN, None, |_| Some(QUOTA));
             packed.map(|it| it.strains_since)
         };
         assert_eq!(pack(2, 0.0), Some(at(1)));

@@ -14,7 +14,8 @@ use weir_group::{GroupOutcome, Groups};
 use weir_log::{Entry, EntryKind, footprint};
 use weir_types::format::Undecodable;
 use weir_types::{
-    CatalogVersion, Header, LogDigest, LogIndex, Offset, PartitionId, Position, Stripped, format,
+    CatalogVersion, Header, LogDigest, LogIndex, Offset, PartitionId, Position, ProducerId,
+    Stripped, format,
 };
 
 use crate::command::{self, Decoded};
@@ -22,7 +23,10 @@ use crate::kept_checkpoints::KeptCheckpoints;
 use crate::ledger::partition::Span;
 use crate::ledger::{LOOKED_UP_TOGETHER, Ledger};
 use crate::packing::{EntryRecords, RowReader};
-use crate::{AppendOutcome, Bounds, LedgerCopy, MoveStage, OutgoingMoves, Rows, ShardCommand};
+use crate::{
+    AppendOutcome, Bounds, Census, Clock, Departure, LedgerCopy, MoveStage, OutgoingMoves, Rows,
+    ShardCommand,
+};
 
 pub struct Shard {
     ledger: Ledger,
@@ -50,6 +54,8 @@ pub struct Range {
 /// Every write to a replica's disk lists its log's terms and memberships, so an idle shard must not
 /// gather them for months.
 const MOST_TERMS_AND_MEMBERSHIPS: u32 = 32;
+/// They take a few hundred microseconds.
+const PAGES_IN_A_SWEEP: usize = 128;
 
 struct OpenRange {
     from: LogIndex,
@@ -143,6 +149,7 @@ impl Shard {
             Decoded::Batches(body) => {
                 self.open.saved += body.plain_size().saturating_sub(entry.data.len()) as u64;
                 self.entry_bytes += footprint(entry.data.len());
+                body.uptime.into_iter().for_each(|now| self.ledger.clock.advance(now));
                 self.ledger.forget_attempts_if(body.forgot_refusals());
                 self.append_all(body.rows(), &mut judged)?;
                 Applied::Nothing
@@ -163,6 +170,14 @@ impl Shard {
             }
             Decoded::Command(ShardCommand::Thaw) => {
                 self.ledger.outgoing_moves.thaw();
+                Applied::Nothing
+            }
+            Decoded::Command(ShardCommand::SetClock(clock)) => {
+                self.ledger.clock.set(clock);
+                Applied::Nothing
+            }
+            Decoded::Command(ShardCommand::TakeChunks { partition, moves, awaited, chunks }) => {
+                self.ledger.take_chunks(partition, moves, awaited, &chunks);
                 Applied::Nothing
             }
             Decoded::Command(ShardCommand::EvictProducers { plan, evicted_per_known }) => {
@@ -192,7 +207,8 @@ impl Shard {
             }
             self.ledger.warm_up(&batches);
             for row in &batches {
-                let outcome = self.ledger.append(row.partition, &row.header, row.fingerprint);
+                let outcome =
+                    self.ledger.append(row.partition, &row.header, row.fingerprint, row.user);
                 if let AppendOutcome::Appended(..) = outcome {
                     self.open.record_bytes += row.header.size() as u64;
                     self.open.dirty = true;
@@ -273,7 +289,7 @@ impl Shard {
     }
 
     pub fn takes_records_of(&self, partition: PartitionId) -> bool {
-        self.bounds(partition).is_some() && !self.outgoing_moves().is_frozen(partition)
+        self.awaited_chunks(partition) == Some(0) && !self.outgoing_moves().is_frozen(partition)
     }
 
     /// Where the producer's next batch begins, if the partition knows that to be past this one.
@@ -281,14 +297,32 @@ impl Shard {
         self.ledger.next_past(partition, batch)
     }
 
-    /// False if it has too many producers to carry along.
+    /// False at version 4, if it has too many producers to carry along.
     pub fn can_move(&self, partition: PartitionId, most_producers: Option<u32>) -> bool {
         self.ledger.can_move(partition, most_producers)
     }
 
-    /// What a partition takes to another shard: its next offset and its producers.
-    pub fn to_hand_over(&self, partition: PartitionId) -> Option<(Offset, Bytes)> {
-        self.ledger.to_hand_over(partition)
+    /// The next of the producers that a partition takes to another shard, after the chunks that are `sent`.
+    pub fn depart(
+        &self,
+        partition: PartitionId,
+        sent: &[Bytes],
+        most_bytes: usize,
+    ) -> Option<Departure> {
+        self.ledger.depart(partition, sent, most_bytes)
+    }
+
+    /// Each partition that awaits chunks, how often it has moved, and how many it awaits.
+    pub fn arriving(&self) -> impl Iterator<Item = (PartitionId, u32, u32)> {
+        self.ledger.arriving.iter().map(|id| {
+            let partition = &self.ledger.partitions[id];
+            (*id, partition.placement_epoch.moves, partition.producers.awaited_chunks)
+        })
+    }
+
+    /// How many chunks of its producers have yet to arrive.
+    pub fn awaited_chunks(&self, partition: PartitionId) -> Option<u32> {
+        Some(self.ledger.partitions.get(&partition)?.producers.awaited_chunks)
     }
 
     /// A count for each partition that only rises, from no particular start.
@@ -303,6 +337,33 @@ impl Shard {
     /// The partition's first offset that is still in the log.
     pub fn sealed_end(&self, partition: PartitionId) -> Offset {
         self.spans(partition).next().map_or(Offset(0), |(_, span)| span.base)
+    }
+
+    /// False while it keeps its producers as version 4 does.
+    pub fn has_producer_table(&self) -> bool {
+        self.ledger.has_producer_table
+    }
+
+    pub fn census(&self) -> &Census {
+        &self.ledger.census
+    }
+
+    pub fn clock(&self) -> Clock {
+        self.ledger.clock
+    }
+
+    pub(crate) fn lacks_row(&self, partition: PartitionId, producer: ProducerId) -> bool {
+        let partition = self.ledger.partitions.get(&partition);
+        partition.is_none_or(|it| it.producers.table.get(producer).is_none())
+    }
+
+    pub fn has_rows_to_sweep(&self) -> bool {
+        self.ledger.has_rows_to_sweep()
+    }
+
+    /// Frees some of the rows that are forgotten. That changes no answer, so any time will do (I1).
+    pub fn sweep_rows(&mut self) {
+        self.ledger.sweep_rows(PAGES_IN_A_SWEEP);
     }
 
     pub fn producer_rows(&self) -> Rows {

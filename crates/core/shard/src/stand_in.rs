@@ -12,9 +12,10 @@ use weir_types::format::{self, Undecodable};
 use weir_types::{BatchView, CatalogVersion, LeaderEpoch, Offset, PartitionId};
 
 use crate::ledger::Ledger;
-use crate::ledger::producers::producer::Content;
+use crate::ledger::partition::Partition;
+use crate::producers::producer::Content;
 
-/// As many as a shard keeps by default (I5). The records may have those of millions.
+/// As many as a shard keeps by default at version 4 (I5). The records may have those of millions.
 const MOST_ROWS: usize = 500_000;
 const BATCHES_BETWEEN_EVICTIONS: usize = 1 << 16;
 
@@ -44,28 +45,40 @@ impl StandIn {
         is_in_a_hole: impl Fn(PartitionId, Offset) -> bool,
         donor: Option<&[u8]>,
     ) -> Result<Self, Undecodable> {
-        let Ledger { groups, topics, uptime, partitions, .. } =
-            donor.map(format::decode).transpose()?.unwrap_or_default();
-        let mut ledger = Ledger { groups, topics, uptime, ..Ledger::default() };
+        let mut donor: Ledger = donor.map(format::decode).transpose()?.unwrap_or_default();
+        assignment.has_producer_table |= donor.has_producer_table;
+        let (groups, topics) =
+            (std::mem::take(&mut donor.groups), std::mem::take(&mut donor.topics));
+        let mut ledger = Ledger { groups, topics, clock: donor.clock, ..Ledger::default() };
         for partition in &mut assignment.partitions {
             partition.floor = partition.floor.max(sealed_end(partition.id));
         }
         ledger.adopt(assignment);
+        if ledger.has_producer_table {
+            donor.leave_version_4();
+        }
+        for Partition { producers, open, .. } in ledger.partitions.values_mut() {
+            producers.keep_batches(|_| true, open.end, ledger.clock.now, &mut ledger.census);
+        }
         let mut known =
             BTreeMap::from_iter(ledger.partitions.keys().map(|&id| (id, Known::default())));
-        for (id, mut donated) in partitions {
+        for (id, mut donated) in donor.partitions {
             // One that has left and come back since has brought newer producers along.
             if let Some(own) = ledger.partitions.get_mut(&id)
                 && own.placement_epoch.moves == donated.placement_epoch.moves
             {
                 let end = sealed_end(id);
                 let is_kept = |base| base < end && !is_in_a_hole(id, base);
-                // A producer whose last batch is taken back would seem to have skipped that one.
-                if !donated.producers.known.values().all(|it| is_kept(it.base)) {
-                    donated.producers.records_lost(end.min(donated.open.end));
+                let kept_end = end.min(donated.open.end);
+                match &mut donated.version_4 {
+                    Some(old) => old.keep_batches(is_kept, kept_end),
+                    None => {
+                        let (producers, census) = (&mut donated.producers, &mut ledger.census);
+                        producers.table.rows().for_each(|row| census.add(row));
+                        producers.keep_batches(is_kept, kept_end, ledger.clock.now, census);
+                    }
                 }
-                donated.producers.keep_batches(is_kept);
-                own.producers = donated.producers;
+                (own.producers, own.version_4) = (donated.producers, donated.version_4);
                 known.insert(id, Known { end: donated.open.end, epoch: None });
             }
         }
@@ -85,37 +98,29 @@ impl StandIn {
     /// Learns from a batch that is restored. A partition's come in order, but some may be left out.
     pub fn recall(&mut self, id: PartitionId, batch: BatchView) {
         let known = self.known.get_mut(&id).expect("it is one of the shard's partitions");
-        let producers = &mut self.ledger.partitions.get_mut(&id).expect("likewise").producers;
+        let Ledger { partitions, census, clock, .. } = &mut self.ledger;
+        let partition = partitions.get_mut(&id).expect("likewise");
         let (base, epoch) = (batch.base_offset(), Some(batch.leader_epoch()));
         if base < known.end {
             return;
         } else if base > known.end {
             // Otherwise a producer that wrote in between would seem to have skipped a batch.
-            producers.records_lost(base);
+            partition.records_lost(base, clock.now);
         } else if epoch != known.epoch {
-            producers.leader_changed(base);
+            partition.leader_changed(base, clock.now);
         }
         *known = Known { end: batch.end_offset(), epoch };
         let Some(sequence) = batch.sequence() else { return };
         // With no fingerprint, any records under its sequence would pass for its retry.
         let fingerprint @ Some(_) = batch.fingerprint() else { return };
         let content = Content::new(batch.record_count(), fingerprint, batch.append_time());
-        producers.recall(sequence, content, base, self.ledger.uptime);
+        let Some(old) = &mut partition.version_4 else {
+            return partition.producers.recall(sequence, content, base, *clock, census);
+        };
+        old.recall(sequence, content, base, clock.now);
         self.recalled += 1;
         if self.recalled.is_multiple_of(BATCHES_BETWEEN_EVICTIONS) {
-            self.evict();
-        }
-    }
-
-    /// As a leader would: the fullest partitions forget those that wrote longest ago.
-    fn evict(&mut self) {
-        while let plan = self.ledger.plan_eviction(self.most_rows)
-            && !plan.is_empty()
-        {
-            for (id, most) in plan {
-                let partition = self.ledger.partitions.get_mut(&id).expect("it has rows");
-                partition.producers.keep_only(most);
-            }
+            self.ledger.evict_down_to(self.most_rows);
         }
     }
 
@@ -124,7 +129,7 @@ impl StandIn {
     }
 
     pub fn encode(mut self) -> Bytes {
-        self.evict();
+        self.ledger.evict_down_to(self.most_rows);
         // The hole that a resumption makes then leaves the producers known only for their retries.
         self.ledger.leader_changed();
         format::encode(&self.ledger)

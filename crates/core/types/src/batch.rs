@@ -8,7 +8,7 @@ use std::num::NonZeroU32;
 use bytes::Bytes;
 use twox_hash::XxHash32;
 
-use crate::{LeaderEpoch, Offset, Pipelining, ProducerId, Timestamp, crc32c};
+use crate::{LeaderEpoch, Offset, Pipelining, ProducerId, Timestamp, UserKey, crc32c};
 
 /// Where each field of the header starts.
 pub(crate) mod at {
@@ -41,7 +41,7 @@ pub(crate) mod attribute {
 
 /// A batch that has passed [`Batch::validate`], so that every consumer can read it.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Batch(pub(crate) Bytes, pub(crate) Option<Fingerprint>);
+pub struct Batch(pub(crate) Bytes, pub(crate) Option<Fingerprint>, pub(crate) UserKey);
 
 impl Batch {
     pub fn view(&self) -> BatchView<'_> {
@@ -57,11 +57,23 @@ impl Batch {
         self.1
     }
 
+    /// Whose share of the producers' table it takes.
+    #[inline]
+    pub fn user(&self) -> UserKey {
+        self.2
+    }
+
+    #[must_use]
+    #[inline]
+    pub fn sent_by(self, user: UserKey) -> Self {
+        Self(self.0, self.1, user)
+    }
+
     /// Notes that its producer reuses sequences. The bytes stay as they are.
     #[must_use]
     #[inline]
     pub fn noting(self, reuse: Option<Reuse>) -> Self {
-        Self(self.0, self.1.map(|it| it.noting(reuse)))
+        Self(self.0, self.1.map(|it| it.noting(reuse)), self.2)
     }
 
     /// The batch as it is judged and stored when this user sends it. A producer id that is another's
@@ -77,7 +89,7 @@ impl Batch {
         let mut bytes = self.0.to_vec();
         put(&mut bytes, at::PRODUCER_ID, own.0.to_be_bytes());
         renew_checksum(&mut bytes);
-        Self(bytes.into(), self.1)
+        Self(bytes.into(), self.1, self.2)
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::batch::{at, put, put_framing, renew_checksum};
 use crate::record::undated;
 use crate::varint::put_signed;
-use crate::{Batch, Compression, Fingerprint, Sequence, Timestamp};
+use crate::{Batch, Compression, Fingerprint, Sequence, Timestamp, UserKey};
 
 #[derive(Clone, Debug, Default)]
 pub struct BatchBuilder {
@@ -61,6 +61,10 @@ impl BatchBuilder {
         put(&mut batch, at::BASE_SEQUENCE, first.to_be_bytes());
         put(&mut batch, at::RECORD_COUNT, count.to_be_bytes());
         renew_checksum(&mut batch);
-        Batch(batch.into(), self.sequence.map(|_| Fingerprint::of(undated(&self.records))))
+        Batch(
+            batch.into(),
+            self.sequence.map(|_| Fingerprint::of(undated(&self.records))),
+            UserKey::default(),
+        )
     }
 }

@@ -22,6 +22,7 @@ mod record;
 pub mod sample;
 mod stripped;
 mod time;
+mod user_key;
 mod validation;
 pub mod varint;
 mod version;
@@ -41,6 +42,7 @@ pub use producer_id::Pipelining;
 pub use record::RecordTime;
 pub use stripped::{HEADER_BYTES, Header, Stripped};
 pub use time::{Moment, Now, Timestamp};
+pub use user_key::UserKey;
 pub use validation::BatchRules;
 pub use version::{ClusterVersion, Medium, PREVIOUS_RELEASE};
 

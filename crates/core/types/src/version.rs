@@ -61,6 +61,11 @@ impl ClusterVersion {
         self >= Self::FIFTH
     }
 
+    /// Shards keep each producer for as long as it may retry, and a move carries any number of them.
+    pub fn has_producer_table(self) -> bool {
+        self >= Self::FIFTH
+    }
+
     /// The version of the format that such a cluster writes there.
     pub fn format_of(self, medium: Medium) -> u8 {
         let formats = FORMATS[self.clamp(Self::FIRST, Self::NEWEST).0 as usize - 1];

@@ -167,6 +167,9 @@ impl<'a> Broker<'a> {
             },
             nap: settings.tuning.client_nap,
         };
+        pools
+            .background
+            .spawn(crate::waiting_users::report(node.clone(), threads.wire.waiting_users.clone()));
         let threads = threads.spawn(threads_within_limit(settings.tuning.client_threads))?;
         pools.background.spawn(threads.clone().follow_the_load());
         Ok(Acceptor::new(node.clone(), security.clone(), self.connections.clone(), threads, files))

@@ -59,6 +59,7 @@ mod stopping;
 mod threads;
 mod threads_in_use;
 mod versions;
+mod waiting_users;
 
 pub use admin::{AddShards, Drain, MovePartition, Revive, Upgrade, Vouch};
 pub use admin_port::send_signed;

@@ -1,13 +1,14 @@
 //! What is known of the other end of a connection, for as long as it lasts, by the role that needs it.
 
 use std::cell::{Cell, RefCell};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use tokio::time::Instant;
 use weir_access::{Operation, Resource};
 use weir_group::CorrelationIds;
 use weir_node::View;
+use weir_types::UserKey;
 
 use crate::answered::Answered;
 use crate::dating::Dating;
@@ -146,6 +147,15 @@ impl Client {
     pub fn user(&self) -> String {
         let pass = self.pass.as_ref().filter(|pass| !pass.is_anonymous());
         pass.map_or_else(|| self.peer.ip().to_string(), |pass| pass.user().into())
+    }
+
+    /// Stands for [`user`](Self::user), and allocates nothing.
+    pub fn user_key(&self) -> UserKey {
+        match (self.pass.as_ref().filter(|pass| !pass.is_anonymous()), self.peer.ip()) {
+            (Some(pass), _) => UserKey::of(pass.user().as_bytes()),
+            (None, IpAddr::V4(address)) => UserKey::of(&address.octets()),
+            (None, IpAddr::V6(address)) => UserKey::of(&address.octets()),
+        }
     }
 
     /// For choosing what to show it. What it has asked for goes through [`Wire::authorize`].

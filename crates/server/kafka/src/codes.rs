@@ -67,6 +67,12 @@ pub fn produce(refusal: Refusal) -> (Code, Option<&'static str>) {
             (Code::NotEnoughReplicas, Some("the log is full until sealing catches up"))
         }
         Refusal::QueueFull => (Code::NotEnoughReplicas, Some("the broker is overloaded")),
+        Refusal::TooManyProducers => (
+            Code::NotEnoughReplicas,
+            Some(
+                "this user has too many idempotent producers; a new one waits until others have aged",
+            ),
+        ),
         Refusal::TooLarge => (
             Code::MessageTooLarge,
             Some("the batch is larger than its shard's share of the log; raise log.capacity"),
@@ -144,6 +150,7 @@ macro_rules! about_producers {
             | Refusal::Overtaking
             | Refusal::StaleSequence
             | Refusal::MayBeNoRetry
+            | Refusal::TooManyProducers
             | Refusal::TooLarge
             | Refusal::UnknownProducer
             | Refusal::StaleProducerEpoch

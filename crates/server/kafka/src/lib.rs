@@ -85,6 +85,7 @@ use connection::ReadBuffer;
 use fetcher::Sessions;
 use groups::pattern::RecentPatterns;
 use meters::ThreadMeters;
+pub use produce::WaitingUsers;
 use quirks::gaps::Gaps;
 
 #[derive(Clone, Debug)]
@@ -118,6 +119,7 @@ pub struct WireConfig {
     pub routes: Routes,
     pub bytes_by_rack: BytesByRack,
     pub meters: Meters,
+    pub waiting_users: WaitingUsers,
 }
 
 impl Default for WireConfig {
@@ -142,6 +144,7 @@ impl Default for WireConfig {
             routes: Routes::default(),
             bytes_by_rack: BytesByRack::default(),
             meters: Meters::default(),
+            waiting_users: WaitingUsers::default(),
         }
     }
 }

@@ -29,6 +29,7 @@ impl Format for ShardAssignment {
             unarchived,
             may_shift_epochs,
             keeps_log_digest,
+            has_producer_table,
             amends,
         } = self;
         let (log_start_offset, floor_offset) = (partitions.iter())
@@ -52,6 +53,7 @@ impl Format for ShardAssignment {
             unarchived_topics: pack_unarchived_topics(unarchived),
             may_shift_epochs: *may_shift_epochs,
             keeps_log_digest: *keeps_log_digest,
+            has_producer_table: *has_producer_table,
             amends: amends.to_proto(),
         }
     }
@@ -81,6 +83,7 @@ impl Format for ShardAssignment {
             unarchived: unpack_unarchived_topics(proto.unarchived_topics)?,
             may_shift_epochs: proto.may_shift_epochs,
             keeps_log_digest: proto.keeps_log_digest,
+            has_producer_table: proto.has_producer_table,
             amends: live(proto.amends)?,
         })
     }

@@ -128,6 +128,14 @@ impl Format for Command {
                 partition: Some(partition.to_proto()),
                 id: id.to_proto(),
             }),
+            Self::CarryProducers { partition, id, after, chunks } => {
+                Kind::CarryProducers(proto::CarryProducers {
+                    partition: Some(partition.to_proto()),
+                    move_id: id.to_proto(),
+                    after_chunks: *after,
+                    chunks: chunks.clone(),
+                })
+            }
             Self::HandOver(hand_over) => Kind::HandOver(hand_over.to_proto()),
             Self::Arrived { partition, id } => {
                 Kind::Arrived(MoveName { partition: Some(partition.to_proto()), id: id.to_proto() })
@@ -259,6 +267,12 @@ impl Format for Command {
             Kind::CancelMove(it) => {
                 Self::CancelMove { partition: required(it.partition)?, id: live(it.id)? }
             }
+            Kind::CarryProducers(it) => Self::CarryProducers {
+                partition: required(it.partition)?,
+                id: live(it.move_id)?,
+                after: it.after_chunks,
+                chunks: it.chunks,
+            },
             Kind::HandOver(it) => Self::HandOver(live(it)?),
             Kind::Arrived(it) => {
                 Self::Arrived { partition: required(it.partition)?, id: live(it.id)? }

@@ -137,7 +137,14 @@ fn catalog() -> Catalog {
             voters: brokers([0, 1, 7]),
         },
     };
-    let leaving = Move { id: MOVE, from: ShardId(0), to: SHARD, producers: None, left: None };
+    let leaving = Move {
+        id: MOVE,
+        from: ShardId(0),
+        to: SHARD,
+        chunks: Default::default(),
+        producers: None,
+        left: None,
+    };
     let (producers, left) = (Some("producers".into()), Some((CatalogVersion(51), PLACEMENT_EPOCH)));
     let handed_over = Move { from: SHARD, to: ShardId(0), producers, left, ..leaving.clone() };
     let mut backlog = Backlog::default();
@@ -275,6 +282,15 @@ fn commands() -> Vec<(&'static str, Command)> {
 }
 
 #[test]
+fn producers_that_go_ahead_of_a_hand_over_keep_their_encoding() {
+    let (partition, chunks) = (PartitionId::new(TopicId(7), 1), vec!["rows".into()]);
+    check_sample(
+        "catalog/carry-producers",
+        &Command::CarryProducers { partition, id: MOVE, after: 3, chunks },
+    );
+}
+
+#[test]
 fn the_catalog_keeps_its_encoding() {
     check_sample("catalog/catalog", &catalog());
     let restored = Writes::AwaitResume { first_new: TOPIC };
@@ -351,6 +367,7 @@ fn an_assignment_keeps_its_encoding() {
         unarchived: [(TopicId(2), None), (TOPIC, Some(outline()))].into(),
         may_shift_epochs: true,
         keeps_log_digest: true,
+        has_producer_table: false,
         amends: None,
     };
     check_sample("catalog/shard-assignment", &assignment);

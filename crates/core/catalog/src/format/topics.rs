@@ -142,7 +142,7 @@ impl Format for PlacementEpoch {
 }
 
 pub(super) fn pack_move((partition, moving): (&PartitionId, &Move)) -> proto::Move {
-    let Move { id, from, to, producers, left } = moving;
+    let Move { id, from, to, chunks, producers, left } = moving;
     assert_eq!(producers.is_some(), left.is_some(), "a hand-over sets both");
     let handed_over =
         producers.clone().zip(*left).map(|(producers, (version, placement_epoch))| {
@@ -155,6 +155,7 @@ pub(super) fn pack_move((partition, moving): (&PartitionId, &Move)) -> proto::Mo
         from_shard: from.to_proto(),
         to_shard: to.to_proto(),
         handed_over,
+        chunks: chunks.to_vec(),
     }
 }
 
@@ -164,5 +165,8 @@ pub(super) fn unpack_move(proto: proto::Move) -> Decoded<(PartitionId, Move)> {
         None => (None, None),
     };
     let (id, from, to) = (live(proto.id)?, live(proto.from_shard)?, live(proto.to_shard)?);
-    Ok((required(proto.partition)?, Move { id, from, to, producers, left }))
+    Ok((
+        required(proto.partition)?,
+        Move { id, from, to, chunks: proto.chunks.into(), producers, left },
+    ))
 }

@@ -33,7 +33,9 @@ pub struct NodeConfig {
     /// A consumer that keeps up with a busy partition is answered at most this often.
     pub fetch_pace: Duration,
     /// The most pairs of producer and partition that a shard remembers, if its log has room for them.
-    pub max_producers: usize,
+    pub max_producers: Option<usize>,
+    /// How long after a batch its retry is sure to be known.
+    pub retry_window: Duration,
 }
 
 impl NodeConfig {

@@ -2,6 +2,7 @@
 //!
 //! Taking one holds up acknowledgements, so it does no sums: groups are shared, not copied.
 
+use serde::{Deserialize, Serialize};
 use weir_group::Groups;
 use weir_log::Space;
 use weir_types::ShardId;
@@ -20,6 +21,14 @@ pub struct LedShard {
     /// The bytes of records that its log would still take.
     pub room: u64,
     pub groups: Groups,
+    pub producers: ProducerTableSize,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ProducerTableSize {
+    pub rows: usize,
+    pub most_rows: usize,
+    pub bytes: u64,
 }
 
 impl Sample {

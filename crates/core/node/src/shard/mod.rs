@@ -367,6 +367,7 @@ impl Machine for ShardMachine {
             id: self.id,
             room: Room::Records.bytes_left(replica.raft.fullness(), replica.raft.smallest_quota()),
             groups: replica.shard().groups().clone(),
+            producers: leader::producers::size(&self.around.config, replica.shard(), &replica.raft),
         });
         Sample { metrics: self.around.out.metrics.clone(), led: led.collect(), ..Sample::default() }
     }

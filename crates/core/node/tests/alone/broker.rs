@@ -25,7 +25,7 @@ pub struct Broker {
     pub log: Log,
     node: Lockstep<Ticket>,
     bucket_jobs: BucketJobs,
-    now: Moment,
+    pub now: Moment,
     pub view: Option<Arc<View>>,
     pub written: Vec<(LogId, Change)>,
     pub sent: Vec<(BrokerId, PeerMessage)>,
@@ -164,7 +164,8 @@ impl Broker {
             group_expiry: ExpiryRules::default(),
             entry_pace: Duration::ZERO,
             fetch_pace: Duration::ZERO,
-            max_producers: 500_000,
+            max_producers: None,
+            retry_window: weir_node::RETRY_WINDOW,
             scrub_rate: 0,
             compresses_log: true,
         };

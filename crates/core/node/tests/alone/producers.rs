@@ -1,5 +1,10 @@
 //! How many producers a shard remembers.
 
+mod version_4;
+
+use std::ops::Range;
+use std::time::Duration;
+
 use weir_catalog::Command;
 use weir_node::{Refusal, Reply, Request};
 use weir_types::*;
@@ -7,7 +12,7 @@ use weir_types::*;
 use crate::broker::*;
 
 /// Each writes its first batch.
-async fn arrive(broker: &mut Broker, producers: std::ops::Range<u64>) {
+async fn arrive(broker: &mut Broker, producers: Range<u64>) {
     arrive_at(broker, producers.map(|id| (id, SCANS))).await;
 }
 
@@ -20,116 +25,80 @@ async fn arrive_at(broker: &mut Broker, pairs: impl Iterator<Item = (u64, Partit
     assert!(matches!(reply, Reply::Produced(results) if results.iter().all(Result::is_ok)));
 }
 
-#[tokio::test]
-async fn a_flood_of_producers_pushes_out_only_the_oldest_and_only_beyond_the_bound() {
-    let mut broker = Broker::found().await;
-    broker.jobs_hang = true;
-    let is_forgotten = |result| matches!(result, Err(Refusal::UnknownProducer));
-
-    // So small a log has the least bound, of 10,000.
-    arrive(&mut broker, 0..10_000).await;
-    assert!(broker.produce_as(0, 0, 1).await.is_ok());
-
-    arrive(&mut broker, 10_000..10_500).await;
-    assert!(is_forgotten(broker.produce_as(1, 0, 1).await));
-    assert!(broker.produce_as(5_000, 0, 1).await.is_ok());
-
-    arrive(&mut broker, 10_500..15_000).await;
-    assert!(is_forgotten(broker.produce_as(4_000, 0, 1).await));
-    assert!(broker.produce_as(14_999, 0, 1).await.is_ok());
-}
-
-#[tokio::test]
-async fn a_few_producers_in_thousands_of_partitions_do_not_fill_the_log_with_evictions() {
-    let mut broker = Broker::found().await;
-    broker.create("parcels", 2_600).await;
-    broker.jobs_hang = true;
-
-    // That is 400 over the bound.
-    let everywhere = |id| (0..2_600).map(move |index| (id, PartitionId::new(TopicId(1), index)));
-    arrive_at(&mut broker, (0..4).flat_map(everywhere)).await;
-    let written = broker.written.len();
-    broker.run().await;
-    assert_eq!(broker.written.len(), written, "an idle shard went on writing");
-
-    arrive_at(&mut broker, everywhere(4)).await;
-    let sequence = Sequence { producer: ProducerId(0), epoch: 0, first: 1 };
-    let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build();
-    let reply = broker.ask(Request::Produce(vec![(PartitionId::new(TopicId(1), 0), batch)])).await;
-    let Reply::Produced(results) = reply else { panic!("{reply:?}") };
-    assert!(matches!(results[0], Err(Refusal::UnknownProducer)), "the bound still holds");
-}
-
-#[tokio::test]
-async fn a_flood_of_producers_on_one_topic_evicts_none_of_anothers() {
-    let mut broker = Broker::found().await;
-    broker.create("parcels", 100).await;
-    broker.jobs_hang = true;
-
-    arrive(&mut broker, 0..100).await;
-    let anywhere = |id| (id, PartitionId::new(TopicId(1), id as u32 % 100));
-    arrive_at(&mut broker, (100..12_000).map(anywhere)).await;
-    assert_eq!(broker.produce_as(0, 0, 0).await, Ok(Offset(0)), "a retry is still a duplicate");
-}
-
-/// Its partitions are more than its half of the bound.
-async fn with_a_wide_topic() -> (Broker, Vec<PartitionId>) {
-    let mut broker = Broker::found().await;
-    broker.create("parcels", 6_000).await;
-    broker.jobs_hang = true;
-    (broker, (0..6_000).map(|index| PartitionId::new(TopicId(1), index)).collect())
-}
-
-/// Each sends its batch of that sequence. Returns the answer to the first.
-async fn offer(
-    broker: &mut Broker,
-    first: i32,
-    pairs: impl Iterator<Item = (u64, PartitionId)>,
-) -> Result<Offset, Refusal> {
-    let batch = |(id, partition)| {
-        let sequence = Sequence { producer: ProducerId(id), epoch: 0, first };
-        (partition, BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build())
+fn first_batches(user: &str, producers: Range<u64>) -> Request {
+    let first_batch = |id| {
+        let sequence = Sequence { producer: ProducerId(id), epoch: 0, first: 0 };
+        let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build();
+        (SCANS, batch.sent_by(UserKey::of(user.as_bytes())))
     };
-    let reply = broker.ask(Request::Produce(pairs.map(batch).collect())).await;
+    Request::Produce(producers.map(first_batch).collect())
+}
+
+/// Returns how many of them had their first batch acknowledged.
+async fn admitted(broker: &mut Broker, user: &str, producers: Range<u64>) -> usize {
+    let reply = broker.ask(first_batches(user, producers)).await;
     let Reply::Produced(results) = reply else { panic!("{reply:?}") };
-    results[0].map(|appended| appended.base)
+    assert!(results.iter().all(|it| matches!(it, Ok(_) | Err(Refusal::TooManyProducers))));
+    results.iter().flatten().count()
 }
 
-#[tokio::test]
-async fn a_partition_of_a_wide_topic_keeps_its_only_producer() {
-    let (mut broker, parcels) = with_a_wide_topic().await;
-    arrive_at(&mut broker, parcels.iter().map(|&it| (0, it))).await;
-    arrive(&mut broker, 1..6_000).await;
-    let retry = offer(&mut broker, 0, [(0, parcels[0])].into_iter()).await;
-    assert_eq!(retry, Ok(Offset(0)), "a retry is still a duplicate");
-
-    let written = broker.written.len();
-    broker.run().await;
-    assert_eq!(broker.written.len(), written, "an idle shard went on writing");
+/// So small a log has the smallest table, of 16,384 rows. One user has taken all that it may.
+async fn flooded() -> Broker {
+    let mut broker = Broker::found_with(8 * CAPACITY).await;
+    broker.jobs_hang = true;
+    assert!((12_000..12_600).contains(&admitted(&mut broker, "flood", 0..20_000).await));
+    broker
 }
 
-#[tokio::test]
-async fn an_unknown_producer_of_a_wide_topic_gets_in_while_others_flood_the_shard() {
-    let (mut broker, parcels) = with_a_wide_topic().await;
-    // The gaps would otherwise have the room of the known producers too.
-    arrive(&mut broker, 20_000..30_000).await;
-    let mut answer = offer(&mut broker, 7, parcels.iter().map(|&it| (0, it))).await;
-    for crowd in 1..=2 {
-        let strangers = (crowd * 6_000..(crowd + 1) * 6_000).map(|id| (id, SCANS));
-        assert_eq!(offer(&mut broker, 7, strangers).await, Err(Refusal::UnknownProducer));
-        answer = offer(&mut broker, 7, [(0, parcels[0])].into_iter()).await;
+async fn pass(broker: &mut Broker, seconds: u64) {
+    for _ in 0..seconds * 100 {
+        broker.turn().await;
     }
-    assert_eq!(answer, Ok(Offset(0)));
 }
 
 #[tokio::test]
-#[should_panic(expected = "stored twice")] // A known issue.
 async fn a_retry_is_stored_once_however_many_producers_came_since_its_batch() {
+    let mut broker = flooded().await;
+    for minute in 1..=9 {
+        pass(&mut broker, 50).await;
+        assert_eq!(admitted(&mut broker, "flood", minute << 20..(minute << 20) + 5_000).await, 0);
+        assert_eq!(broker.produce_as(0, 0, 0).await, Ok(Offset(0)), "after {minute} minutes");
+    }
+    pass(&mut broker, 90).await;
+    assert_eq!(admitted(&mut broker, "flood", 20_000..30_000).await, 10_000, "rows leave by age");
+}
+
+#[tokio::test]
+async fn a_full_table_holds_up_only_the_new_producers_of_the_user_who_filled_it() {
+    let mut broker = flooded().await;
+    let held = broker.turns_to_answer(first_batches("flood", 30_000..30_001)).await;
+    assert!((300..320).contains(&held), "it is held for three seconds, not for {held} turns");
+    broker.tell(first_batches("flood", 30_000..40_000));
+    assert!(broker.turns_to_answer(first_batches("vans", 50_000..51_000)).await < 10);
+    assert_eq!(admitted(&mut broker, "vans", 50_000..51_000).await, 1_000);
+    assert!(broker.produce_as(0, 0, 1).await.is_ok() && broker.produce().await.is_ok());
+}
+
+#[tokio::test]
+async fn a_late_retry_is_known_while_there_is_room_and_an_idle_shard_writes_nothing_for_that() {
     let mut broker = Broker::found().await;
     broker.jobs_hang = true;
-    arrive(&mut broker, 0..11_000).await;
-    let retry = broker.produce_as(0, 0, 0).await;
-    assert!(!retry.is_ok_and(|base| base != Offset(0)), "it is stored twice");
+    arrive(&mut broker, 0..5_000).await;
+    let written = broker.written.len();
+    pass(&mut broker, 1200).await;
+    assert!(broker.written[written..].iter().all(|(log, _)| *log == LogId::Catalog));
+    arrive(&mut broker, 5_000..8_000).await;
+    assert_eq!(broker.produce_as(0, 0, 0).await, Ok(Offset(0)));
+}
+
+#[tokio::test]
+async fn time_in_which_a_shard_takes_no_writes_ages_no_row() {
+    let mut broker = flooded().await;
+    let large = BatchBuilder::default().record(Timestamp(1), &sample::noise(1, 100_000)).build();
+    while broker.send(large.clone()).await.is_ok() {}
+    pass(&mut broker, 700).await;
+    broker.now = broker.now + Duration::from_secs(3600);
+    assert_eq!(broker.produce_as(0, 0, 0).await, Ok(Offset(0)));
 }
 
 #[tokio::test(start_paused = true)]
@@ -156,9 +125,11 @@ async fn move_with(producers: u64, shards: u16, disk_size: u64) -> ShardId {
     let mut broker = Broker::start(disk, BootId(2)).await;
     broker.create("scans", 1).await;
     broker.ask(Request::Catalog(Command::AddShards { total: shards, among: [ME].into() })).await;
-    for hundred in 0..producers / 100 {
+    // Beyond half of the table, they must all come within the retry window.
+    let at_once = if producers > 8192 { 400 } else { 100 };
+    for first in (0..producers).step_by(at_once as usize) {
         broker.run_and_archive().await;
-        arrive(&mut broker, hundred * 100..(hundred + 1) * 100).await;
+        arrive(&mut broker, first..first + at_once).await;
     }
     broker.ask(Request::Catalog(Command::Move { partitions: vec![SCANS], to })).await;
     broker.run_and_archive().await;
@@ -170,7 +141,8 @@ async fn move_with(producers: u64, shards: u16, disk_size: u64) -> ShardId {
 
 #[tokio::test(start_paused = true)]
 async fn a_move_whose_hand_over_the_catalog_has_no_room_for_is_called_off() {
-    assert_eq!(move_with(8000, 2, CAPACITY * 4).await, SHARD);
+    assert_eq!(move_with(8000, 2, CAPACITY * 4).await, ShardId(1), "these fit, in parts");
+    assert_eq!(move_with(12_000, 2, CAPACITY * 4).await, SHARD);
 }
 
 #[tokio::test(start_paused = true)]
@@ -187,9 +159,7 @@ async fn a_partition_outlasts_a_target_whose_disk_fills_just_after_the_hand_over
     }
 }
 
-/// A known issue, so it is expected to fail.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "is down: Err(NotLeader)")]
 async fn a_partition_outlasts_a_target_whose_whole_share_shrinks_below_its_producers() {
     fill_the_disk_after_a_hand_over_of(58, 4).await;
 }

@@ -12,8 +12,10 @@ use super::require;
 use crate::ledger::Ledger;
 use crate::ledger::allowance::Allowance;
 use crate::ledger::partition::{Partition, Span};
-use crate::ledger::producers::Uptime;
-use crate::{MoveStage, OutgoingMoves, Rows};
+use crate::producers::Uptime;
+use crate::producers::format::{pack_table, unpack_table};
+use crate::producers::table::Table;
+use crate::{Census, Clock, MoveStage, OutgoingMoves, Rows};
 
 impl Format for Ledger {
     type Proto = proto::Ledger;
@@ -29,7 +31,11 @@ impl Format for Ledger {
             topics,
             unarchived,
             partitions,
-            uptime,
+            has_producer_table,
+            clock,
+            census: _,
+            arriving: _,
+            sweep: _,
             odd_millis,
             allowance,
             log_digest,
@@ -41,10 +47,15 @@ impl Format for Ledger {
             is_writable: *writable,
             topics: topics.to_proto(),
             unarchived_topics: pack_unarchived_topics(unarchived),
-            partitions: partitions.into_iter().map(pack_partition).collect(),
+            partitions: partitions
+                .into_iter()
+                .map(|it| pack_partition(it, clock.horizon))
+                .collect(),
             outgoing_moves: outgoing_moves.0.iter().map(pack_outgoing_move).collect(),
             groups: Some(groups.to_proto()),
-            uptime_millis: u64::from(uptime.0) * 1000 + u64::from(*odd_millis),
+            uptime_millis: u64::from(clock.now.0) * 1000 + u64::from(*odd_millis),
+            retry_window_seconds: has_producer_table.then_some(clock.retry_window),
+            horizon_seconds: clock.horizon.0,
             allowance: Some(allowance.to_proto()),
             log_digest: log_digest.to_proto(),
         }
@@ -53,6 +64,16 @@ impl Format for Ledger {
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         let topics: Vec<TopicId> = live(proto.topics)?;
         require(topics.is_sorted())?;
+        let (has_producer_table, mut census) =
+            (proto.retry_window_seconds.is_some(), Census::default());
+        let unpack = |it| unpack_partition(it, has_producer_table.then_some(&mut census));
+        let partitions = unpack_map(proto.partitions, unpack)?;
+        let clock = Clock {
+            now: Uptime((proto.uptime_millis / 1000).try_into().map_err(|_| Malformed)?),
+            horizon: Uptime(proto.horizon_seconds),
+            retry_window: proto.retry_window_seconds.unwrap_or(Clock::default().retry_window),
+        };
+        require(clock.horizon <= clock.now)?;
         let mut ledger = Self {
             adopted: live(proto.catalog_version)?,
             writable: proto.is_writable,
@@ -62,13 +83,18 @@ impl Format for Ledger {
             outgoing_moves: OutgoingMoves(unpack_map(proto.outgoing_moves, unpack_outgoing_move)?),
             topics,
             unarchived: unpack_unarchived_topics(proto.unarchived_topics)?,
-            partitions: unpack_map(proto.partitions, unpack_partition)?,
-            uptime: Uptime((proto.uptime_millis / 1000).try_into().map_err(|_| Malformed)?),
+            partitions,
+            has_producer_table,
+            clock,
+            census,
+            sweep: Default::default(),
+            arriving: Default::default(),
             odd_millis: (proto.uptime_millis % 1000) as u16,
             allowance: required(proto.allowance)?,
             log_digest: live(proto.log_digest)?,
         };
         ledger.count_producers();
+        ledger.note_arrivals(Vec::from_iter(ledger.partitions.keys().copied()));
         Ok(ledger)
     }
 }
@@ -76,30 +102,46 @@ impl Format for Ledger {
 /// The keys must rise, so that none comes twice.
 fn unpack_map<P, K: Ord, V, M: FromIterator<(K, V)>>(
     protos: Vec<P>,
-    unpack: fn(P) -> Decoded<(K, V)>,
+    unpack: impl FnMut(P) -> Decoded<(K, V)>,
 ) -> Decoded<M> {
     let pairs = protos.into_iter().map(unpack).collect::<Decoded<Vec<_>>>()?;
     require(pairs.is_sorted_by(|a, b| a.0 < b.0))?;
     Ok(pairs.into_iter().collect())
 }
 
-fn pack_partition((id, partition): (&PartitionId, &Partition)) -> proto::Partition {
-    let Partition { start, open, producers, placement_epoch, bytes_taken: _ } = partition;
+fn pack_partition(
+    (id, partition): (&PartitionId, &Partition),
+    horizon: Uptime,
+) -> proto::Partition {
+    let Partition { start, open, producers, version_4, placement_epoch, bytes_taken: _ } =
+        partition;
     proto::Partition {
         id: Some(id.to_proto()),
         log_start_offset: start.to_proto(),
         log_end_offset: open.end.to_proto(),
         placement_epoch: (*placement_epoch != PlacementEpoch::default())
             .then(|| placement_epoch.to_proto()),
-        producers: Some(producers.to_proto()),
+        producers: version_4.as_deref().map(Format::to_proto),
+        producer_table: version_4.is_none().then(|| pack_table(producers, horizon)),
     }
 }
 
-fn unpack_partition(proto: proto::Partition) -> Decoded<(PartitionId, Partition)> {
+/// There is no `census` at version 4.
+fn unpack_partition(
+    proto: proto::Partition,
+    census: Option<&mut Census>,
+) -> Decoded<(PartitionId, Partition)> {
+    let (producers, version_4) = match census {
+        Some(census) => {
+            (unpack_table(proto.producer_table.ok_or(Malformed)?, Table::default(), census)?, None)
+        }
+        None => (Default::default(), Some(Box::new(required(proto.producers)?))),
+    };
     let partition = Partition {
         start: live(proto.log_start_offset)?,
         open: Span::empty(live(proto.log_end_offset)?),
-        producers: required(proto.producers)?,
+        producers,
+        version_4,
         placement_epoch: proto.placement_epoch.map_or(Ok(PlacementEpoch::default()), live)?,
         bytes_taken: 0,
     };

@@ -5,22 +5,19 @@
 //! | module | converts |
 //! |---|---|
 //! | `ledger` | a checkpoint |
-//! | `producers` | a partition's producers, which are most of one |
 
 mod ledger;
-mod producers;
 #[cfg(test)]
 mod samples;
 
 use weir_proto::records::Unit;
 use weir_proto::shard as proto;
-use weir_proto::shard::command::{Cut, EvictProducers, Kind, Limit};
-use weir_types::PartitionId;
+use weir_proto::shard::command::{Cut, EvictProducers, Kind, SetClock, TakeChunks};
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
 
-use crate::ledger::eviction::NO_LIMIT;
-use crate::{Rows, ShardCommand};
+use crate::version_4::format::{pack_limit, unpack_limit};
+use crate::{Clock, ShardCommand, Uptime};
 
 impl Format for ShardCommand {
     type Proto = proto::Command;
@@ -33,6 +30,19 @@ impl Format for ShardCommand {
             Self::Freeze { most_producers: None } => Kind::Freeze(Unit {}),
             &Self::Freeze { most_producers: Some(most) } => Kind::FreezeWithProducers(most),
             Self::Thaw => Kind::Thaw(Unit {}),
+            &Self::SetClock(Clock { now, horizon, retry_window }) => Kind::SetClock(SetClock {
+                uptime_seconds: now.0,
+                horizon_seconds: horizon.0,
+                retry_window_seconds: retry_window,
+            }),
+            Self::TakeChunks { partition, moves, awaited, chunks } => {
+                Kind::TakeChunks(TakeChunks {
+                    partition: Some(partition.to_proto()),
+                    placement_epoch: *moves,
+                    awaited: *awaited,
+                    chunks: chunks.clone(),
+                })
+            }
             Self::EvictProducers { plan, evicted_per_known } => {
                 let limits = plan.iter().map(pack_limit).collect();
                 Kind::EvictProducers(EvictProducers {
@@ -52,6 +62,14 @@ impl Format for ShardCommand {
             Kind::Freeze(Unit {}) => Self::Freeze { most_producers: None },
             Kind::FreezeWithProducers(most) => Self::Freeze { most_producers: Some(most) },
             Kind::Thaw(Unit {}) => Self::Thaw,
+            Kind::SetClock(it) => Self::SetClock(Clock {
+                now: Uptime(it.uptime_seconds),
+                horizon: Uptime(it.horizon_seconds),
+                retry_window: it.retry_window_seconds,
+            }),
+            Kind::TakeChunks(TakeChunks { partition, placement_epoch: moves, awaited, chunks }) => {
+                Self::TakeChunks { partition: required(partition)?, moves, awaited, chunks }
+            }
             Kind::EvictProducers(EvictProducers { limits, evicted_per_known }) => {
                 Self::EvictProducers {
                     plan: limits.into_iter().map(unpack_limit).collect::<Decoded<_>>()?,
@@ -60,21 +78,6 @@ impl Format for ShardCommand {
             }
         })
     }
-}
-
-fn pack_limit(&(partition, Rows { known, temporary }): &(PartitionId, Rows)) -> Limit {
-    let limit = |most: usize| (most < NO_LIMIT).then_some(most as u32);
-    Limit {
-        partition: Some(partition.to_proto()),
-        known: limit(known),
-        temporary: limit(temporary),
-    }
-}
-
-fn unpack_limit(limit: Limit) -> Decoded<(PartitionId, Rows)> {
-    let most = |limit: Option<u32>| limit.map_or(NO_LIMIT, |most| most as usize);
-    let rows = Rows { known: most(limit.known), temporary: most(limit.temporary) };
-    Ok((required(limit.partition)?, rows))
 }
 
 fn require(holds: bool) -> Decoded<()> {

@@ -14,9 +14,11 @@ use weir_types::*;
 
 use super::*;
 use crate::ledger::Ledger;
-use crate::ledger::producers::Producers;
 use crate::packing::Packer;
-use crate::{AppendOutcome, Shard};
+use crate::producers::moving::Chunk;
+use crate::version_4::Producers;
+use crate::version_4::eviction::NO_LIMIT;
+use crate::{AppendOutcome, Departure, Rows, Shard};
 
 fn partition(index: u32) -> PartitionId {
     PartitionId::new(TopicId(7), index)
@@ -47,6 +49,7 @@ fn adopt(version: u64, sealed: u64, leaving: u32) -> ShardCommand {
         unarchived: [(TopicId(5), None)].into(),
         may_shift_epochs: false,
         keeps_log_digest: false,
+        has_producer_table: false,
         amends: None,
     })
 }
@@ -133,6 +136,50 @@ fn shard() -> Shard {
     shard
 }
 
+fn handed_over(shard: &Shard) -> Bytes {
+    let Some(Departure::Last(producers)) = shard.depart(partition(0), &[], 0) else {
+        unreachable!("there are few")
+    };
+    producers
+}
+
+#[test]
+fn a_producers_table_and_its_entries_keep_their_encoding() {
+    let ShardCommand::Adopt(assignment) = adopt(43, 4, 0) else { unreachable!() };
+    let upgrade = ShardCommand::Adopt(ShardAssignment { has_producer_table: true, ..assignment });
+    let mut packer = Packer::with_fingerprints(0, false);
+    packer.set_uptime(Uptime(300));
+    let sequence = Sequence { producer: ProducerId(40), epoch: 0, first: 0 };
+    let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"scan").build();
+    packer.push(partition(0), &batch.sent_by(UserKey::of(b"vans")));
+    let clock = Clock { now: Uptime(500), horizon: Uptime(20), retry_window: 450 };
+    let entries = [
+        ("adopt-producer-table", upgrade.encode()),
+        ("batches-with-uptime", pack(packer, 0, &[(9, 3, 1, 2), (20, 2, 7, 1)])),
+        ("set-clock", ShardCommand::SetClock(clock).encode()),
+    ];
+    let mut shard = shard();
+    for (index, (name, entry)) in (15..).zip(entries) {
+        for stored in check_sample_bytes(&format!("shard/{name}"), &entry) {
+            apply(&mut empty_shard(), 1, stored.into());
+        }
+        apply(&mut shard, index, entry);
+    }
+    apply(&mut shard, 18, cut(2000).encode());
+    assert_eq!((shard.clock(), shard.census().rows_of(UserKey::of(b"vans"))), (clock, 1));
+    let (checkpoint, chunk) = (shard.copy_ledger().encode(), handed_over(&shard));
+    check_sample(
+        "shard/checkpoint-with-producer-table",
+        &format::decode::<Ledger>(&checkpoint).unwrap(),
+    );
+    check_sample("shard/producer-chunk", &format::decode::<Chunk>(&chunk).unwrap());
+    let (partition, chunks) = (partition(0), vec![chunk]);
+    check_sample(
+        "shard/take-chunks",
+        &ShardCommand::TakeChunks { partition, moves: 2, awaited: 1, chunks },
+    );
+}
+
 #[test]
 fn entries_and_checkpoints_are_read_as_they_were_written() {
     let commands = [
@@ -161,7 +208,7 @@ fn entries_and_checkpoints_are_read_as_they_were_written() {
     let checkpoint = shard.copy_ledger().encode();
     check_sample("shard/checkpoint", &format::decode::<Ledger>(&checkpoint).unwrap());
     check_sample_bytes("shard/checkpoint", &checkpoint);
-    let (_, producers) = shard.to_hand_over(partition(0)).unwrap();
+    let producers = handed_over(&shard);
     check_sample("shard/producers", &format::decode::<Producers>(&producers).unwrap());
 }
 
@@ -170,7 +217,7 @@ fn evicted_producers_keep_their_encoding() {
     let (mut shard, entry) = (shard(), evict_keeping(1, 9, 5).encode());
     check_sample_bytes("shard/evict-and-keep-producers", &entry);
     apply(&mut shard, 15, entry);
-    let (_, producers) = shard.to_hand_over(partition(0)).unwrap();
+    let producers = handed_over(&shard);
     let producers = format::decode::<Producers>(&producers).unwrap();
     assert_eq!(producers.evicted.0.len(), 1);
     check_sample("shard/evicted-producers", &producers);
@@ -216,7 +263,7 @@ fn entries_and_checkpoints_with_fingerprints_are_read_as_they_were_written() {
     let again = apply(&mut shard, 16, pack(Packer::with_fingerprints(0, true), 0, &sent));
     assert_eq!(again[2], unknown, "its attempts were forgotten");
     apply(&mut shard, 17, cut(2000).encode());
-    let (_, producers) = shard.to_hand_over(partition(0)).unwrap();
+    let producers = handed_over(&shard);
     let producers = format::decode::<Producers>(&producers).unwrap();
     check_sample("shard/fingerprinted-producers", &producers);
 }

@@ -1,155 +1,75 @@
-//! Chooses the partitions that must evict producers when a shard holds too many.
-//!
-//! Invariant: rows are taken from whoever holds most, first among topics and then among a topic's
-//! partitions. So a topic that is within an even share of the bound loses none to another's flood.
-//! No partition is cut below `LEAST_ROWS`, even if its topic has more partitions than its share has rows.
+//! Applies the rules of [`crate::version_4`] to all of a ledger's partitions.
 
-use std::cmp::Reverse;
-use std::iter::Sum;
-use std::ops::{AddAssign, SubAssign};
+use std::time::Duration;
 
 use weir_types::PartitionId;
 
-/// Every replica stops to look at each row of the partitions that one entry names. So an entry names
-/// no more once they have this many, and the rest wait for the next.
-const ROWS_AT_ONCE: usize = 1 << 14;
-const PARTITIONS_AT_ONCE: usize = 256;
-/// With none, a partition would take every retry for new, and lose count of an unknown producer's attempts
-/// for good. Of the gaps it keeps the oldest and the newest.
-const LEAST_ROWS: usize = 2;
-pub(crate) const NO_LIMIT: usize = u32::MAX as usize;
+use super::Ledger;
+use crate::version_4::{LONGEST_AGE, PRODUCERS_MOVED, eviction};
+use crate::{Rows, Uptime};
 
-/// A count of rows about producers. A producer has them in each partition that it writes to.
-///
-/// The two kinds are bounded apart, or a change of leader would evict the producers that are retrying.
-/// Temporary ones may also take the room that known ones leave.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Rows {
-    /// Each has a producer's last five batches.
-    pub known: usize,
-    /// Each has those under an earlier leader, or follows a gap. They last minutes.
-    pub temporary: usize,
-}
+impl Ledger {
+    /// The clock is the sum of the ranges' ages.
+    pub(crate) fn age_by_a_range(&mut self, age: Duration) {
+        let millis = age.min(LONGEST_AGE).as_millis() as u32 + u32::from(self.odd_millis);
+        let now = Uptime(self.clock.now.0.saturating_add(millis / 1000));
+        (self.clock.now, self.odd_millis) = (now, (millis % 1000) as u16);
+        self.partitions.values_mut().flat_map(|it| &mut it.version_4).for_each(|it| it.expire(now));
+        self.count_producers();
+    }
 
-/// The partitions that are to evict next, and what each may keep. `held` is sorted by partition.
-pub(super) fn plan(held: &[(PartitionId, Rows)], most: usize) -> Vec<(PartitionId, Rows)> {
-    // After a disaster every row is temporary, and each producer adds a gap as it comes back.
-    let unused = most.saturating_sub(held.iter().map(|(_, rows)| rows.known).sum());
-    let known = shares(held, |rows| rows.known, most);
-    let temporary = shares(held, |rows| rows.temporary, most.saturating_add(unused));
-    let kept = known.into_iter().zip(temporary).map(|(known, temporary)| Rows { known, temporary });
-    let mut over: Vec<_> = held.iter().zip(kept).filter(|((_, has), kept)| has != kept).collect();
-    over.sort_by_key(|((_, has), kept)| Reverse(has.total() - kept.total()));
+    pub(crate) fn can_move(&self, id: PartitionId, most_producers: Option<u32>) -> bool {
+        let most = PRODUCERS_MOVED.known.max(most_producers.unwrap_or(0) as usize);
+        let partition = self.partitions.get(&id);
+        partition.is_some_and(|it| it.version_4.as_ref().is_none_or(|it| it.rows().known <= most))
+    }
 
-    let (mut plan, mut rows) = (Vec::new(), 0);
-    for (&(partition, has), kept) in over.into_iter().take(PARTITIONS_AT_ONCE) {
-        if rows < ROWS_AT_ONCE {
-            // More rows will have come by the time that it is applied, and those need not go.
-            let limit = |has, kept| if kept < has { kept } else { NO_LIMIT };
-            let (known, temporary) =
-                (limit(has.known, kept.known), limit(has.temporary, kept.temporary));
-            plan.push((partition, Rows { known, temporary }));
-            rows += has.total();
+    pub(crate) fn plan_eviction(&self, most: usize) -> Vec<(PartitionId, Rows)> {
+        let held = self
+            .partitions
+            .iter()
+            .filter_map(|(&id, it)| Some((id, it.version_4.as_ref()?.rows())));
+        let mut held = Vec::from_iter(held);
+        held.sort_unstable_by_key(|&(id, _)| id);
+        eviction::plan(&held, most)
+    }
+
+    pub(crate) fn evict_producers(&mut self, plan: &[(PartitionId, Rows)], evicted_per_known: u8) {
+        for &(id, most) in plan {
+            if let Some(producers) =
+                self.partitions.get_mut(&id).and_then(|it| it.version_4.as_mut())
+            {
+                producers.evict(most, evicted_per_known, self.clock.now);
+            }
         }
-    }
-    plan
-}
-
-/// What each partition may keep of one kind of row.
-fn shares(held: &[(PartitionId, Rows)], count: fn(Rows) -> usize, most: usize) -> Vec<usize> {
-    let topics = held.chunk_by(|a, b| a.0.topic == b.0.topic);
-    let topics: Vec<Vec<_>> = topics.map(|it| it.iter().map(|it| count(it.1)).collect()).collect();
-    let totals: Vec<usize> = topics.iter().map(|counts| counts.iter().sum()).collect();
-    if totals.iter().sum::<usize>() <= most {
-        return topics.concat();
-    }
-    // Evicting looks at all of a partition's rows, so it makes room for many newcomers at once.
-    let shares = level(&totals, most - most / 16);
-    let kept = topics.iter().zip(shares).flat_map(|(counts, share)| level(counts, share));
-    kept.zip(topics.iter().flatten()).map(|(kept, &has)| kept.max(has.min(LEAST_ROWS))).collect()
-}
-
-/// Cuts the largest counts down to the same size, give or take one, so that all add up to `most`.
-fn level(counts: &[usize], most: usize) -> Vec<usize> {
-    let mut smallest_first = Vec::from_iter(0..counts.len());
-    smallest_first.sort_by_key(|&at| counts[at]);
-    let (mut kept, mut left) = (counts.to_vec(), most);
-    for (served, at) in smallest_first.into_iter().enumerate() {
-        kept[at] = counts[at].min(left / (counts.len() - served));
-        left -= kept[at];
-    }
-    kept
-}
-
-impl Rows {
-    /// The lowest bound that they are within.
-    pub fn least_bound(self) -> usize {
-        self.known.max(self.total().div_ceil(2))
+        self.count_producers();
     }
 
-    fn total(self) -> usize {
-        self.known + self.temporary
-    }
-}
-
-impl AddAssign for Rows {
-    fn add_assign(&mut self, more: Self) {
-        self.known += more.known;
-        self.temporary += more.temporary;
-    }
-}
-
-impl SubAssign for Rows {
-    fn sub_assign(&mut self, fewer: Self) {
-        self.known -= fewer.known;
-        self.temporary -= fewer.temporary;
-    }
-}
-
-impl Sum for Rows {
-    fn sum<I: Iterator<Item = Self>>(each: I) -> Self {
-        let mut sum = Self::default();
-        each.for_each(|rows| sum += rows);
-        sum
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use weir_types::TopicId;
-
-    use super::*;
-
-    fn held(topics: &[&[usize]]) -> Vec<(PartitionId, Rows)> {
-        let mut held = Vec::new();
-        for (topic, counts) in (0..).map(TopicId).zip(topics) {
-            let ids = (0..).map(|index| PartitionId::new(topic, index));
-            held.extend(ids.zip(counts.iter().map(|&known| Rows { known, temporary: 1 })));
-        }
-        held
-    }
-
-    #[test]
-    fn a_flood_over_many_partitions_takes_nothing_from_a_topic_within_its_share() {
-        let plan = plan(&held(&[&[700], &[10; 200]]), 1600);
-        assert_eq!(plan.len(), 200);
-        for (partition, kept) in plan {
-            assert_eq!(
-                (partition.topic, kept),
-                (TopicId(1), Rows { known: 4, temporary: NO_LIMIT })
-            );
+    /// As a leader would, but with no rows set aside.
+    pub(crate) fn evict_down_to(&mut self, most: usize) {
+        while let plan = self.plan_eviction(most)
+            && !plan.is_empty()
+        {
+            self.evict_producers(&plan, 0);
         }
     }
 
-    #[test]
-    fn within_a_topic_the_fullest_partitions_give_way() {
-        let kept = plan(&held(&[&[100, 2000, 900]]), 1600).into_iter();
-        assert!(kept.map(|(id, rows)| (id.index, rows.known)).eq([(1, 700), (2, 700)]));
+    pub(crate) fn count_producers(&mut self) {
+        if !self.has_producer_table {
+            let all = || self.partitions.values().flat_map(|it| &it.version_4);
+            self.producer_rows = all().map(|it| it.rows()).sum();
+            self.evicted_rows = all().map(|it| it.evicted.len()).sum();
+        }
     }
 
-    #[test]
-    fn one_entry_looks_at_few_rows_however_many_the_shard_holds() {
-        assert_eq!(plan(&held(&[&[400; 1300]]), 500_000).len(), ROWS_AT_ONCE.div_ceil(401));
-        assert_eq!(plan(&held(&[&[400; 1300]]), 520_000), []);
+    pub(crate) fn leave_version_4(&mut self) {
+        if !std::mem::replace(&mut self.has_producer_table, true) {
+            for partition in self.partitions.values_mut() {
+                if let Some(old) = partition.version_4.take() {
+                    partition.producers = old.convert(self.clock.now, &mut self.census);
+                }
+            }
+            (self.producer_rows, self.evicted_rows, self.odd_millis) = Default::default();
+        }
     }
 }

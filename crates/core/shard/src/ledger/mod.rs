@@ -4,11 +4,12 @@
 //! read-back days later, gives each batch the same offset.
 
 pub(crate) mod allowance;
-pub(crate) mod eviction;
+mod eviction;
 pub(crate) mod outgoing_moves;
 pub(crate) mod partition;
-pub(crate) mod producers;
+mod sweep;
 
+use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
@@ -18,23 +19,19 @@ use weir_catalog::{PlacementEpoch, ShardAssignment, UnarchivedTopics};
 use weir_group::Groups;
 use weir_types::{
     CatalogVersion, Fingerprint, Header, LogDigest, LogIndex, Offset, PartitionId, Sequence,
-    TopicId, UNSEALED_OFFSET_LIMIT, format,
+    TopicId, UNSEALED_OFFSET_LIMIT, UserKey, format,
 };
 
 use self::allowance::Allowance;
-use self::eviction::Rows;
-use self::partition::{Partition, Span};
-pub(crate) use self::producers::precedes;
-use self::producers::producer::Content;
-use self::producers::{SequenceCheck, Uptime};
+use self::partition::{Partition, Span, last_chunk};
+use self::sweep::Sweep;
 use crate::packing::Row;
-use crate::{AppendOutcome, Appended, Bounds, OutgoingMoves, Refusal};
+use crate::producers::SequenceCheck;
+use crate::producers::producer::Content;
+use crate::{
+    AppendOutcome, Appended, Bounds, Census, Clock, Departure, OutgoingMoves, Refusal, Rows,
+};
 
-/// A range counts for no more uptime than this, so that no one pause makes a shard forget.
-const LONGEST_AGE: Duration = Duration::from_secs(3600);
-/// A partition's producers move with it, through the catalog. Any move can carry this many, which
-/// are under 1 MB. The leader allows more known ones where the logs have room.
-const PRODUCERS_MOVED: Rows = Rows { known: 8192, temporary: 8192 };
 /// How many batches [`Ledger::warm_up`] takes at a time.
 pub(crate) const LOOKED_UP_TOGETHER: usize = 32;
 
@@ -44,18 +41,24 @@ pub(crate) struct Ledger {
     pub adopted: CatalogVersion,
     pub writable: bool,
     pub groups: Groups,
-    /// Summed over the partitions.
+    /// From the first assignment that says so. Until then, `version_4` has the producers.
+    pub has_producer_table: bool,
+    pub clock: Clock,
+    pub census: Census,
+    pub sweep: Sweep,
+    /// At version 4, summed over the partitions.
     pub producer_rows: Rows,
     /// Likewise. These are kept only for retries, and have a bound of their own.
     pub evicted_rows: usize,
     pub outgoing_moves: OutgoingMoves,
+    /// The partitions that await chunks of their producers.
+    pub arriving: BTreeSet<PartitionId>,
     /// The whole cluster's, sorted.
     pub topics: Vec<TopicId>,
     /// As of the last assignment.
     pub unarchived: UnarchivedTopics,
     pub partitions: FxHashMap<PartitionId, Partition>,
-    pub uptime: Uptime,
-    /// What the ranges' ages have come to beyond whole seconds.
+    /// At version 4, what the ranges' ages have come to beyond whole seconds.
     pub odd_millis: u16,
     pub allowance: Allowance,
     /// `None` until an assignment asks for it, so that it begins at the same entry on every replica.
@@ -81,12 +84,16 @@ impl Ledger {
         for (partition, row) in partitions.iter_mut().zip(batches) {
             *partition = self.partitions.get(&row.partition);
         }
-        for (partition, row) in partitions.iter().zip(batches) {
-            if let (Some(partition), Some(sequence)) = (partition, row.header.sequence()) {
-                std::hint::black_box((partition.open.end, partition.bytes_taken));
-                partition.producers.warm_up(sequence.producer);
+        let mut pages = [None; LOOKED_UP_TOGETHER];
+        for ((partition, row), page) in partitions.iter().zip(batches).zip(&mut pages) {
+            if let (Some(partition), Some(Sequence { producer, .. })) =
+                (partition, row.header.sequence())
+            {
+                *page = partition.producers.table.page_of(producer).zip(Some(producer));
+                page.inspect(|(page, _)| page.prefetch());
             }
         }
+        pages.into_iter().flatten().for_each(|(page, producer)| page.prefetch_row(producer));
     }
 
     #[inline]
@@ -95,6 +102,7 @@ impl Ledger {
         id: PartitionId,
         batch: &Header,
         fingerprint: Option<Fingerprint>,
+        user: UserKey,
     ) -> AppendOutcome {
         let Some(partition) = self.partitions.get_mut(&id) else {
             // If its topic is alive, it has moved away or is about to arrive.
@@ -104,23 +112,31 @@ impl Ledger {
         };
         let (start, base) = (partition.start, partition.open.end);
         let count = batch.record_count;
-        let unjudged = if self.outgoing_moves.is_frozen(id) {
-            Some(Refusal::NotLeader)
-        } else if !self.writable {
-            Some(Refusal::ReadOnly)
-        } else {
-            (!self.allowance.covers(count)).then_some(Refusal::LogFull)
-        };
-        let rows = &mut self.producer_rows;
+        let unjudged =
+            if self.outgoing_moves.is_frozen(id) || partition.producers.awaited_chunks > 0 {
+                Some(Refusal::NotLeader)
+            } else if !self.writable {
+                Some(Refusal::ReadOnly)
+            } else {
+                (!self.allowance.covers(count)).then_some(Refusal::LogFull)
+            };
+        let (rows, census, clock) = (&mut self.producer_rows, &mut self.census, self.clock);
         if let Some(refusal) = unjudged {
             if let Some(sequence) = batch.sequence() {
-                partition.producers.passed_over(sequence.producer, rows);
+                match &mut partition.version_4 {
+                    Some(old) => old.passed_over(sequence.producer, rows),
+                    None => partition.producers.passed_over(sequence.producer, clock, census),
+                }
             }
             return AppendOutcome::Refused(refusal);
         }
         if let Some(sequence) = batch.sequence() {
             let content = Content::new(count, fingerprint, batch.append_time());
-            match partition.producers.admit(sequence, content, base, self.uptime, rows) {
+            let check = match &mut partition.version_4 {
+                Some(old) => old.admit(sequence, content, base, clock.now, rows),
+                None => partition.producers.admit((sequence, content, user), base, clock, census),
+            };
+            match check {
                 SequenceCheck::New => {}
                 SequenceCheck::Duplicate(base, earlier_by) => {
                     return AppendOutcome::Duplicate(Appended { base, start, earlier_by });
@@ -138,7 +154,7 @@ impl Ledger {
 
     pub fn leader_changed(&mut self) {
         for partition in self.partitions.values_mut() {
-            partition.producers.leader_changed(partition.open.end);
+            partition.leader_changed(partition.open.end, self.clock.now);
         }
         self.count_producers();
     }
@@ -147,7 +163,7 @@ impl Ledger {
     /// to be its producer's oldest.
     pub fn forget_attempts_if(&mut self, leader_forgot_refusals: bool) {
         if leader_forgot_refusals {
-            self.partitions.values_mut().for_each(|partition| partition.producers.gaps.clear());
+            self.partitions.values_mut().for_each(Partition::forget_attempts);
             self.count_producers();
         }
     }
@@ -161,21 +177,45 @@ impl Ledger {
     }
 
     pub fn next_past(&self, id: PartitionId, batch: Sequence) -> Option<i32> {
-        self.partitions.get(&id)?.producers.next_past(batch)
-    }
-
-    pub fn can_move(&self, id: PartitionId, most_producers: Option<u32>) -> bool {
-        let most = PRODUCERS_MOVED.known.max(most_producers.unwrap_or(0) as usize);
-        self.partitions.get(&id).is_some_and(|it| it.producers.rows().known <= most)
-    }
-
-    pub fn to_hand_over(&self, id: PartitionId) -> Option<(Offset, Bytes)> {
         let partition = self.partitions.get(&id)?;
-        let mut producers = partition.producers.clone();
-        // It was frozen only because all that it knows can go along.
-        producers.keep_only(Rows { known: eviction::NO_LIMIT, ..PRODUCERS_MOVED });
-        producers.evicted.keep_only(PRODUCERS_MOVED.temporary);
-        Some((partition.open.end, format::encode(&producers)))
+        match &partition.version_4 {
+            Some(old) => old.next_past(batch),
+            None => partition.producers.next_past(batch, self.clock),
+        }
+    }
+
+    pub fn depart(&self, id: PartitionId, sent: &[Bytes], most_bytes: usize) -> Option<Departure> {
+        let partition = self.partitions.get(&id)?;
+        Some(match &partition.version_4 {
+            Some(old) => Departure::Last(old.to_hand_over()),
+            None => partition.producers.depart(sent, most_bytes, self.clock),
+        })
+    }
+
+    /// Ignores chunks that the partition is not waiting for, as when two leaders have proposed them.
+    pub fn take_chunks(&mut self, id: PartitionId, moves: u32, awaited: u32, chunks: &[Bytes]) {
+        let is_waiting = |it: &&mut Partition| {
+            (it.placement_epoch.moves, it.producers.awaited_chunks) == (moves, awaited)
+        };
+        let Some(Partition { producers, .. }) = self.partitions.get_mut(&id).filter(is_waiting)
+        else {
+            return;
+        };
+        let chunks = &chunks[..chunks.len().min(awaited as usize)];
+        producers.awaited_chunks =
+            if chunks.is_empty() { 0 } else { awaited - chunks.len() as u32 };
+        for chunk in chunks.iter().filter_map(|it| format::decode(it).ok()) {
+            producers.take_in(chunk, self.clock, &mut self.census);
+        }
+        self.note_arrivals([]);
+    }
+
+    /// No partition but these can have begun to await chunks.
+    pub fn note_arrivals(&mut self, new: impl IntoIterator<Item = PartitionId>) {
+        let awaits = |id: &PartitionId| {
+            self.partitions.get(id).is_some_and(|it| it.producers.awaited_chunks > 0)
+        };
+        self.arriving = self.arriving.iter().copied().chain(new).filter(awaits).collect();
     }
 
     pub fn freeze(&mut self, cut: LogIndex, most_producers: Option<u32>) {
@@ -187,36 +227,13 @@ impl Ledger {
     /// Ends the open range at `index`, and says what it holds.
     pub fn cut(&mut self, index: LogIndex, age: Duration) -> FxHashMap<PartitionId, Span> {
         self.allowance.cut(index);
-        let millis = age.min(LONGEST_AGE).as_millis() as u32 + u32::from(self.odd_millis);
-        self.uptime.0 = self.uptime.0.saturating_add(millis / 1000);
-        self.odd_millis = (millis % 1000) as u16;
-        self.partitions.values_mut().for_each(|partition| partition.producers.expire(self.uptime));
-        self.count_producers();
+        if !self.has_producer_table {
+            self.age_by_a_range(age);
+        }
 
         let written = self.partitions.iter_mut().filter(|(_, p)| p.open.end > p.open.base);
         let close = |span: &mut Span| std::mem::replace(span, Span::empty(span.end));
         written.map(|(&id, partition)| (id, close(&mut partition.open))).collect()
-    }
-
-    pub fn plan_eviction(&self, most: usize) -> Vec<(PartitionId, Rows)> {
-        let mut held: Vec<_> =
-            self.partitions.iter().map(|(&id, p)| (id, p.producers.rows())).collect();
-        held.sort_unstable_by_key(|&(id, _)| id);
-        eviction::plan(&held, most)
-    }
-
-    pub fn evict_producers(&mut self, plan: &[(PartitionId, Rows)], evicted_per_known: u8) {
-        for &(id, most) in plan {
-            if let Some(partition) = self.partitions.get_mut(&id) {
-                partition.producers.evict(most, evicted_per_known, self.uptime);
-            }
-        }
-        self.count_producers();
-    }
-
-    pub fn count_producers(&mut self) {
-        self.producer_rows = self.partitions.values().map(|p| p.producers.rows()).sum();
-        self.evicted_rows = self.partitions.values().map(|p| p.producers.evicted.len()).sum();
     }
 
     /// Ignores an older assignment than the last, which a leader whose catalog lags may propose.
@@ -231,9 +248,15 @@ impl Ledger {
         if assignment.keeps_log_digest {
             self.log_digest.get_or_insert_default();
         }
+        // A revived catalog may have lost the upgrade, though the shard that a partition comes from had it.
+        let mut roles = assignment.move_roles.values();
+        if assignment.has_producer_table || roles.any(|it| last_chunk(Some(it)).is_some()) {
+            self.leave_version_4();
+        }
         self.allowance.sealed(assignment.sealed);
         self.outgoing_moves.adopt(&assignment.move_roles, assignment.sealed);
         self.adopt_partitions(&assignment);
+        self.note_arrivals(assignment.move_roles.keys().copied());
         let ShardAssignment { mut topics, unarchived, amends, .. } = assignment;
         match amends {
             None => self.unarchived = unarchived,
@@ -254,7 +277,12 @@ impl Ledger {
         for (id, from) in moved {
             if let Some(partition) = self.partitions.get_mut(&id) {
                 partition.open = Span::empty(partition.open.end + UNSEALED_OFFSET_LIMIT);
-                partition.producers.records_moved(from, partition.open.end);
+                if let Some(old) = &mut partition.version_4 {
+                    old.records_moved(from, partition.open.end);
+                } else {
+                    partition.producers.records_lost(partition.open.end, self.clock.now);
+                    partition.producers.records_moved(from, self.clock.now, &mut self.census);
+                }
             }
         }
         self.count_producers();
@@ -292,7 +320,11 @@ impl Ledger {
                 entry => {
                     let role = assignment.move_roles.get(&told.id);
                     rows_changed |= role.is_some() || matches!(entry, Entry::Occupied(_));
-                    let new = Partition::new(told, role, self.uptime);
+                    if let Entry::Occupied(gone) = &entry {
+                        self.sweep.abandon(gone.get().producers.table.clone());
+                    }
+                    let census = self.has_producer_table.then_some(&mut self.census);
+                    let new = Partition::new(told, role, self.clock, census);
                     entry.insert_entry(new).into_mut()
                 }
             };
@@ -300,15 +332,19 @@ impl Ledger {
             if told.floor > partition.open.end {
                 rows_changed = true;
                 partition.open = Span::empty(told.floor);
-                partition.producers.records_lost(told.floor);
+                partition.records_lost(told.floor, self.clock.now);
             }
             partition.start = partition.start.max(told.start.min(partition.open.end));
         }
         let had = self.partitions.len();
-        if let Some(amendment) = &assignment.amends {
-            self.partitions.retain(|&id, _| amendment.keeps_partition(id));
-        } else if had > assignment.partitions.len() {
-            self.partitions.retain(|&id, _| assignment.partition(id).is_some());
+        if assignment.amends.is_some() || had > assignment.partitions.len() {
+            let is_gone = |&id: &PartitionId, _: &mut Partition| match &assignment.amends {
+                Some(amendment) => !amendment.keeps_partition(id),
+                None => assignment.partition(id).is_none(),
+            };
+            self.partitions
+                .extract_if(is_gone)
+                .for_each(|(_, it)| self.sweep.abandon(it.producers.table));
         }
         if rows_changed || self.partitions.len() < had {
             self.count_producers();

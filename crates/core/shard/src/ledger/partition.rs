@@ -3,7 +3,11 @@
 use weir_catalog::{MoveRole, PartitionAssignment, PlacementEpoch};
 use weir_types::{Offset, Timestamp, format};
 
-use super::producers::{Producers, Uptime};
+use crate::producers::ageing::Clock;
+use crate::producers::census::Census;
+use crate::producers::moving::Chunk;
+use crate::producers::{Producers, Uptime};
+use crate::version_4;
 
 #[derive(Clone)]
 pub(crate) struct Partition {
@@ -11,32 +15,75 @@ pub(crate) struct Partition {
     /// Its share of the open range. That ends at its next offset.
     pub open: Span,
     pub producers: Producers,
+    /// These take the place of `producers` until the ledger has a producers' table.
+    pub version_4: Option<Box<version_4::Producers>>,
     pub placement_epoch: PlacementEpoch,
     /// Since this replica last read a checkpoint. It only ever tells the planner a rate.
     pub bytes_taken: u64,
 }
 
 impl Partition {
-    /// A partition that is new, or has just moved here.
-    pub fn new(told: &PartitionAssignment, role: Option<&MoveRole>, now: Uptime) -> Self {
-        let handed_over = match role {
-            Some(MoveRole::Arriving(producers)) => format::decode(producers).ok(),
-            Some(MoveRole::Leaving(_)) | None => None,
-        };
-        // Before cluster version 4, there are none if the log that it first arrived in was lost.
-        let mut producers: Producers = handed_over.unwrap_or_default();
-        if told.placement_epoch.moves > 0 {
-            producers.arrived(told.placement_epoch.from, now);
-        }
-        // A hole since it began here is left to `adopt`, which then forgets the producers.
-        let open = Span::empty(told.placement_epoch.from);
-        Self {
+    /// A partition that is new, or has just moved here. There is no `census` at version 4.
+    pub fn new(
+        told: &PartitionAssignment,
+        role: Option<&MoveRole>,
+        clock: Clock,
+        census: Option<&mut Census>,
+    ) -> Self {
+        let PlacementEpoch { from, moves, .. } = told.placement_epoch;
+        let mut partition = Self {
             start: told.start,
-            open,
-            producers,
+            // A hole since it began here is left to `adopt`, which then forgets the producers.
+            open: Span::empty(from),
+            producers: Producers::default(),
+            version_4: None,
             placement_epoch: told.placement_epoch,
             bytes_taken: 0,
+        };
+        let mut old: version_4::Producers = format::decode(handed_over(role)).unwrap_or_default();
+        if moves > 0 {
+            old.arrived(from, clock.now);
         }
+        let Some(census) = census else { return Self { version_4: Some(old.into()), ..partition } };
+        partition.producers = old.convert(clock.now, census);
+        if let Some(last) = last_chunk(role) {
+            partition.producers.awaited_chunks = last.number;
+            partition.producers.take_in(last, clock, census);
+        }
+        partition
+    }
+
+    pub fn leader_changed(&mut self, end: Offset, now: Uptime) {
+        match &mut self.version_4 {
+            Some(old) => old.leader_changed(end),
+            None => self.producers.leader_changed(end, now),
+        }
+    }
+
+    pub fn forget_attempts(&mut self) {
+        match &mut self.version_4 {
+            Some(old) => old.gaps.clear(),
+            None => self.producers.forget_attempts(),
+        }
+    }
+
+    pub fn records_lost(&mut self, end: Offset, now: Uptime) {
+        match &mut self.version_4 {
+            Some(old) => old.records_lost(end),
+            None => self.producers.records_lost(end, now),
+        }
+    }
+}
+
+/// `None` unless the partition comes from a ledger that has a producers' table.
+pub(super) fn last_chunk(role: Option<&MoveRole>) -> Option<Chunk> {
+    format::decode(handed_over(role)).ok()
+}
+
+fn handed_over(role: Option<&MoveRole>) -> &[u8] {
+    match role {
+        Some(MoveRole::Arriving(producers)) => producers,
+        Some(MoveRole::Leaving(_)) | None => &[],
     }
 }
 

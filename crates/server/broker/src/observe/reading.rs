@@ -26,6 +26,9 @@ pub(super) struct Reading {
     /// For each shard that it leads and that holds unsealed records: the seconds until its log
     /// would be full, if nothing more were sealed.
     pub full_in: Vec<(ShardId, f64)>,
+    /// Of each shard that it leads.
+    #[serde(default)]
+    pub producers: Vec<(ShardId, weir_node::ProducerTableSize)>,
     pub ends: Offsets,
     /// The committed offsets of each group that it coordinates.
     pub groups: Arc<Vec<(String, Offsets)>>,
@@ -107,6 +110,7 @@ impl Reading {
         Self {
             totals: Totals::of(parts, started, metrics),
             full_in: full_in.collect(),
+            producers: led.iter().map(|shard| (shard.id, shard.producers)).collect(),
             disk_free: space.disk_free,
             log_attainable: space.short_at.unwrap_or(parts.log_capacity),
             log_used: parts.log.used_bytes(),

@@ -76,6 +76,8 @@ pub struct Settings {
     pub balance: Balance,
     /// New topics.
     pub topics: Topics,
+    /// Idempotent producers.
+    pub producers: Producers,
     /// Consumer groups.
     pub groups: Groups,
     /// What a broker writes to its standard error.
@@ -166,6 +168,21 @@ pub struct Topics {
 
 #[derive(Clone, Debug, Serialize, Deserialize, DocumentedFields)]
 #[serde(default, deny_unknown_fields)]
+pub struct Producers {
+    /// For this long after a batch, its retry is sure to be stored only once. Only time in which the
+    /// shard could take writes counts. Keep it above the clients' `delivery.timeout.ms`.
+    #[serde(with = "duration")]
+    pub retry_window: Duration,
+}
+
+impl Default for Producers {
+    fn default() -> Self {
+        Self { retry_window: weir_node::RETRY_WINDOW }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, DocumentedFields)]
+#[serde(default, deny_unknown_fields)]
 pub struct Groups {
     /// Delete a consumer group that has had no members and no commit for this long. Its consumers
     /// then start where `auto.offset.reset` says, which can skip records. Unless it is set, an
@@ -215,10 +232,9 @@ pub struct Tuning {
     /// however quick the others are. Raise it if one broker is meant to be far from the rest.
     #[serde(with = "duration")]
     pub tolerated_delay: Duration,
-    /// The most idempotent producers that a shard remembers, each counted once for every partition
-    /// that it writes to. Each takes about 160 bytes of memory, and up to five times as many are
-    /// kept for ten minutes after they were evicted, as far as `memory` has room. A small log lowers it.
-    pub max_producers: u32,
+    /// Makes each shard's table of producers smaller than `memory` and `log.capacity` would. It counts
+    /// a producer once for every partition that it writes to.
+    pub max_producers: Option<u32>,
     /// How often retention, deletion, index folds and the expiry of groups look for work.
     #[serde(with = "duration")]
     pub chore_interval: Duration,
@@ -277,7 +293,7 @@ impl Default for Tuning {
             entry_pace: Duration::from_micros(900),
             fetch_pace: Duration::from_millis(8),
             tolerated_delay: Duration::from_millis(25),
-            max_producers: 500_000,
+            max_producers: None,
             chore_interval: Duration::from_secs(10),
             newest_version: None,
         }
@@ -301,8 +317,14 @@ impl Settings {
         );
         ensure!((1..=64).contains(&self.tuning.shard_threads), "set tuning.shard_threads to 1-64");
         ensure!((1..=64).contains(&self.cold.threads), "set cold.threads to 1-64");
-        // With no room to count its attempts, a forgotten producer would be refused for ever.
-        ensure!(self.tuning.max_producers >= 100, "set tuning.max_producers to 100 or more");
+        ensure!(
+            (1..=12 * 3600).contains(&self.producers.retry_window.as_secs()),
+            "set producers.retry_window between 1s and 12h"
+        );
+        ensure!(
+            self.tuning.max_producers.is_none_or(|it| it >= 100),
+            "set tuning.max_producers to 100 or more"
+        );
         ensure!(!self.tuning.chore_interval.is_zero(), "set tuning.chore_interval above zero");
         ensure!(
             self.groups.retention.is_none_or(|retention| retention >= Duration::from_secs(1)),
@@ -390,7 +412,8 @@ impl Settings {
             },
             entry_pace: self.tuning.entry_pace,
             fetch_pace: self.tuning.fetch_pace,
-            max_producers: self.tuning.max_producers as usize,
+            max_producers: self.tuning.max_producers.map(|it| it as usize),
+            retry_window: self.producers.retry_window,
         })
     }
 

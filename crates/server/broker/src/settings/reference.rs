@@ -47,6 +47,7 @@ pub fn settings_reference() -> String {
     text += &section::<RepairSettings>("repair");
     text += &section::<Balance>("balance");
     text += &section::<Topics>("topics");
+    text += &section::<Producers>("producers");
     text += &section::<Groups>("groups");
     text += &section::<Logging>("logging");
     text + &section::<Tuning>("tuning")

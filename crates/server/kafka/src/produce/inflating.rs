@@ -80,8 +80,9 @@ pub fn validate_elsewhere(
     wall: Timestamp,
 ) -> Validating {
     let (user, owner) = (client.user(), client.owner().map(String::from));
+    let key = client.user_key();
     let validate = move || match Batch::validate(bytes.clone(), rules, wall) {
-        Ok(batch) => Ok(in_name_of(owner.as_deref(), batch).noting(reuse)),
+        Ok(batch) => Ok(in_name_of(owner.as_deref(), batch).noting(reuse).sent_by(key)),
         Err(why) => Err(Refused::new(why, &bytes, rules, wall)),
     };
     async move { fairness.inflate(&user, validate).await }.boxed_local()

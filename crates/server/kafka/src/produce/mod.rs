@@ -10,6 +10,7 @@
 
 mod inflating;
 mod response;
+mod waiting_users;
 
 use std::ops::Range;
 use std::task::{Context, Poll, ready};
@@ -19,10 +20,11 @@ use smallvec::SmallVec;
 use uuid::Uuid;
 use weir_access::{Operation, Resource};
 use weir_catalog::TimestampType;
-use weir_node::{Reply, Request, View};
+use weir_node::{Refusal, Reply, Request, View};
 use weir_types::{BadBatch, Batch, BatchView, PartitionId, Timestamp, TopicId};
 
 use self::inflating::{Refused, Validating, in_name_of, validate_elsewhere, validate_here};
+pub use self::waiting_users::WaitingUsers;
 use crate::call::mismatched;
 use crate::client::Client;
 use crate::codec::Malformed;
@@ -208,7 +210,8 @@ impl Checking {
             pipelining::reuse(&view.catalog, profile, acknowledged, frame.version, partition, sent);
         match validate_here(bytes(), rules, wall) {
             Some(Ok(batch)) => {
-                let batch = in_name_of(client.owner(), batch).noting(reuse);
+                let batch =
+                    in_name_of(client.owner(), batch).noting(reuse).sent_by(client.user_key());
                 self.valid.push((partition, batch));
             }
             Some(Err(refused)) => return Err(self.request.blame(place, refused)),
@@ -247,6 +250,9 @@ impl<B: Backend> Producing<B> {
             None => Vec::new(),
         };
         self.request.count(&results, &mut wire.meters.tally());
+        if results.contains(&Err(Refusal::TooManyProducers)) {
+            wire.config.waiting_users.note(client.user());
+        }
         if self.request.acks != 0 {
             self.request.respond(results, wire, client, out);
             return Poll::Ready(Ok(()));

@@ -7,7 +7,9 @@ use weir_group::{
     Committed, ConsumerHeartbeat, Coordinator, GroupChange, GroupEffect, GroupRequest, Groups,
 };
 use weir_log::{Entry, EntryKind};
-use weir_shard::{EntryFormat, ProposalQueue, Shard, ShardCommand};
+use weir_shard::{
+    Admission, Clock, Departure, EntryFormat, ProposalQueue, Shard, ShardCommand, Uptime,
+};
 use weir_types::*;
 
 use crate::Target;
@@ -32,13 +34,15 @@ pub fn start(_: u64) -> Box<dyn Target> {
             queued.expect("the queue is empty");
         }
         let format = EntryFormat { may_compress: true };
-        let packed = queue.pack(now, 0.0, 1 << 30, format, |_| Some(1 << 30));
+        let shard = &Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("it is valid");
+        let admission = &mut Admission { shard, most_rows: 1000, promised: 0, now: Uptime(5) };
+        let packed = queue.pack(now, 0.0, 1 << 30, format, Some(admission), |_| Some(1 << 30));
         packed.expect("an empty log has room").data.to_vec()
     };
     let committed = Committed { offset: Offset(1), leader_epoch: Some(1), metadata: "m".into() };
     let (group, offsets) = (|| "g".to_owned(), vec![(SCANS, committed)]);
     let change = |change| ShardCommand::Group(change).encode().to_vec();
-    let entries = vec![
+    let mut entries = vec![
         adopt(&sealed.past[4].0),
         produce(0..2),
         change(GroupChange::Commit {
@@ -69,6 +73,9 @@ pub fn start(_: u64) -> Box<dyn Target> {
         change(GroupChange::KeepDeletedTopics),
         ShardCommand::Freeze { most_producers: Some(9000) }.encode().to_vec(),
         ShardCommand::Thaw.encode().to_vec(),
+        ShardCommand::SetClock(Clock { now: Uptime(90), horizon: Uptime(9), retry_window: 60 })
+            .encode()
+            .to_vec(),
         ShardCommand::EvictProducers {
             plan: vec![(SCANS, weir_shard::Rows { known: 1, temporary: 0 })],
             evicted_per_known: 2,
@@ -83,6 +90,15 @@ pub fn start(_: u64) -> Box<dyn Target> {
     let mut shard = Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("it is valid");
     assert!(entries[..5].iter().all(|entry| apply(&mut shard, entry.clone())));
     let checkpoint = shard.copy_ledger().encode().to_vec();
+    if let Some(Departure::Last(chunk)) = shard.depart(SCANS, &[], 0) {
+        let take = ShardCommand::TakeChunks {
+            partition: SCANS,
+            moves: 1,
+            awaited: 1,
+            chunks: vec![chunk],
+        };
+        entries.push(take.encode().to_vec());
+    }
     Box::new(Shards { entries, checkpoint })
 }
 

@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use futures::future::join_all;
+use tokio::time::Instant;
 use weir_node::{Appended, Refusal, Reply, Request};
-use weir_types::{Offset, PartitionId, ProducerId, Sequence, Timestamp, TopicId};
+use weir_types::{Offset, PartitionId, ProducerId, Sequence, Timestamp, TopicId, UserKey};
 
 use super::{any_broker, leader_of, next_turn, patiently, some_partitions};
 use crate::oracle::{BatchId, Era, Padding};
@@ -13,6 +14,8 @@ use crate::world::{Cluster, Process, World};
 
 /// As in Kafka.
 pub(super) const MOST_IN_FLIGHT: usize = 5;
+/// No run is issued so many ids, even after a few restores.
+pub(super) const INVENTED_IDS: u64 = 1 << 50;
 
 type Results = Vec<Result<Appended, Refusal>>;
 
@@ -70,21 +73,24 @@ async fn write_some(world: &Rc<World>, cluster: &Cluster, era: Option<Era>) -> O
 /// One producer id's writes to one partition.
 async fn session(world: &Rc<World>) -> Option<()> {
     let (cluster, era) = (world.cluster(), world.oracle.borrow().era());
-    // It must never be forgotten, so it keeps out of the partitions that are flooded.
+    // Version 4 must never evict it, so it keeps out of the partitions that are flooded.
     let is_calm = |id: &PartitionId| world.plan.max_producers.is_none() || id.index > 0;
     let partition = some_partitions(world, &cluster, 1)?.into_iter().find(is_calm)?;
     let producer = producer_id(world, &cluster).await?;
     let (mut unacknowledged, mut next, mut last_base) = (VecDeque::new(), 0, None::<Offset>);
+    // When its last acknowledged batch was made. Its row is no older than that.
+    let mut known_since = Instant::now();
     while next_turn(world).await && world.dice.chance(0.97) {
         for _ in 0..world.dice.within(1..=3).min(MOST_IN_FLIGHT - unacknowledged.len()) {
             let (sequence, count) =
                 (Sequence { producer, epoch: 0, first: next }, world.dice.within(1..=3));
-            unacknowledged.push_back(compose(world, partition, Some(sequence), count));
+            unacknowledged
+                .push_back((compose(world, partition, Some(sequence), count), Instant::now()));
             next += count as i32;
         }
         let Some(leader) = leader_of(world, &cluster, partition) else { continue };
         let mut requests = Vec::new();
-        for &batch in &unacknowledged {
+        for &(batch, _) in &unacknowledged {
             let era = Some(era).filter(|&era| era == world.oracle.borrow().era())?;
             requests.push(send(world, &leader, vec![batch], Some(era)));
             world.rest(0..=2).await;
@@ -92,6 +98,7 @@ async fn session(world: &Rc<World>) -> Option<()> {
         let answers = join_all(requests).await;
         // A revived shard has forgotten its producers, and says so in its own way.
         Some(era).filter(|&era| era == world.oracle.borrow().era())?;
+        (known_since.elapsed() <= world.plan.retry_window()).then_some(())?;
         for answer in answers {
             match answer.map(|results| results[0]) {
                 // The reply is lost on its way, so a batch that was written is sent again.
@@ -99,7 +106,7 @@ async fn session(world: &Rc<World>) -> Option<()> {
                 Some(Ok(Appended { base, .. })) => {
                     assert!(last_base < Some(base), "I2: producer {producer} was reordered");
                     last_base = Some(base);
-                    unacknowledged.pop_front();
+                    known_since = unacknowledged.pop_front()?.1;
                 }
                 Some(Err(Refusal::UnknownPartition)) if world.dice.chance(0.3) => return None,
                 Some(Err(
@@ -173,7 +180,20 @@ pub(super) fn request(
     era: Option<Era>,
 ) -> impl Future<Output = Option<Results>> + use<> {
     world.note(format_args!("{} is sent {ids:?}", to.id));
-    let batches = ids.iter().map(|&id| world.oracle.borrow_mut().records.attempt(id)).collect();
+    let attempt = |&id| {
+        let records = &mut world.oracle.borrow_mut().records;
+        let (partition, batch) = records.attempt(id);
+        let Some(sequence) = batch.view().sequence() else { return (partition, batch) };
+        records.producers.sent(sequence, world.plan.retry_window());
+        // Each producer is a user of its own, and all invented ids are one more user's.
+        let user = if sequence.producer.0 / INVENTED_IDS == 1 {
+            INVENTED_IDS
+        } else {
+            sequence.producer.0
+        };
+        (partition, batch.sent_by(UserKey::of(&user.to_le_bytes())))
+    };
+    let batches = ids.iter().map(attempt).collect();
     let (world, reply) = (world.clone(), to.node_client.ask(Request::Produce(batches)));
     async move {
         let reply = reply.await?;

@@ -30,7 +30,9 @@ pub struct Counts {
     pub refused_as_full: u64,
     /// Batches that were acknowledged only after five later ones of the same producer.
     pub late_retries: u64,
-    pub evictions: u64,
+    /// Floods of ids that met a full table, and batches whose producer had aged out of one.
+    pub full_producer_tables: u64,
+    pub forgotten_producers: u64,
     pub tail_reads: u64,
     /// Those of them that a broker answered which knew of another leader.
     pub follower_reads: u64,
@@ -88,7 +90,8 @@ impl AddAssign for Counts {
         self.acknowledged += more.acknowledged;
         self.refused_as_full += more.refused_as_full;
         self.late_retries += more.late_retries;
-        self.evictions += more.evictions;
+        self.full_producer_tables += more.full_producer_tables;
+        self.forgotten_producers += more.forgotten_producers;
         self.tail_reads += more.tail_reads;
         self.follower_reads += more.follower_reads;
         self.readers_sent_to_leaders += more.readers_sent_to_leaders;

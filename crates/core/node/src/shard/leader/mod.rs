@@ -6,7 +6,8 @@
 //! | `assignment_proposer` | copies the catalog's assignments into the log |
 //! | `sealing` | sees the ranges into the bucket |
 //! | `coordination` | coordinates the groups |
-//! | `eviction` | keeps the number of producers within a bound |
+//! | `producers` | sizes the producers' table, and keeps its time |
+//! | `version_4` | at cluster version 4, keeps the number of producers within a bound |
 //! | `mover` | sees partitions off to other shards |
 //! | `traffic` | measures the load, for the planner |
 //!
@@ -15,11 +16,12 @@
 
 mod assignment_proposer;
 mod coordination;
-mod eviction;
 mod mover;
+pub(crate) mod producers;
 mod read_index;
 pub(crate) mod sealing;
 pub(crate) mod traffic;
+mod version_4;
 
 use std::time::Duration;
 
@@ -30,12 +32,13 @@ use weir_types::{Incarnation, LogId, Moment, Position, ShardId, Term, Ticket};
 
 use self::assignment_proposer::AssignmentProposer;
 use self::coordination::{Coordination, can_read};
-use self::eviction::Eviction;
 use self::mover::Mover;
+use self::producers::ProducerKeeper;
 use self::read_index::ReadIndexQueue;
 pub(crate) use self::read_index::Reader;
 use self::sealing::Sealing;
 use self::traffic::TrafficGauge;
+use self::version_4::Eviction;
 use crate::interface::job::{BlockingJob, BucketJob, ForTail, TailOwner};
 use crate::interface::message::Body;
 use crate::shard::reads::query::{ReplicaTail, Source};
@@ -55,6 +58,7 @@ pub(crate) struct ShardLeader {
     /// They will be sent back to this broker once it follows, a moment behind.
     pub has_readers_in_its_rack: bool,
     pub mover: Mover,
+    pub producers: ProducerKeeper,
     pub gauge: TrafficGauge,
     pub coordination: Coordination,
     id: ShardId,
@@ -83,6 +87,7 @@ impl ShardLeader {
             reads: Reads::new(turn.config.fetch_pace),
             has_readers_in_its_rack: false,
             mover: Mover::new(now, id, term, shard),
+            producers: ProducerKeeper::default(),
             gauge: TrafficGauge::new(now, shard),
             id,
             incarnation,
@@ -138,8 +143,9 @@ impl ShardLeader {
 
     pub fn poll(&mut self, turn: &mut Turn, shard: &Shard, replica: &mut Replica) {
         let checkpoints = shard.checkpoints.memory().min(memory::for_checkpoints(replica.memory()));
-        let evicted = memory::for_evicted_rows(replica.memory(), shard.evicted_rows());
-        self.tail.budget = replica.memory().applied - checkpoints - evicted;
+        let evicted = version_4::for_evicted_rows(replica.memory(), shard.evicted_rows());
+        let producers = shard.census().bytes().min(memory::for_producers(replica.memory()));
+        self.tail.budget = replica.memory().applied - checkpoints - evicted - producers;
         self.admit_confirmed_readers(turn, shard, replica);
         self.mover.poll(turn, shard, replica, &mut self.reads);
         self.gauge.poll(turn.now, shard);

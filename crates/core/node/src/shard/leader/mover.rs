@@ -7,12 +7,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use weir_catalog::{Catalog, Command as CatalogCommand, HandOver, Move, MoveId};
+use weir_log::footprint;
 use weir_raft::Replica;
-use weir_shard::{MoveStage, Room, Shard, ShardCommand};
+use weir_shard::{Departure, MoveStage, Room, Shard, ShardCommand};
 use weir_types::{LogIndex, Moment, PartitionId, ShardId, Term};
 
-use super::eviction;
+use super::version_4;
 use crate::interface::outbox::ReplySlot;
 use crate::interface::shard_event::Purpose;
 use crate::shard::reads::Reads;
@@ -28,19 +30,23 @@ const HOLD_REFUSALS_FOR: Duration = Duration::from_millis(700);
 const TELL_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// The catalog's log may have no room for a hand-over, and the partition is down while it waits.
 const CANCEL_HAND_OVER_AFTER: Duration = Duration::from_secs(10);
-/// A hand-over is one command, which must fit in the 8 MiB that may wait for the archive.
-const MOST_PRODUCERS: u64 = 45_000;
-/// Of all the moves together, since the catalog keeps them until they have arrived.
-const MOST_PRODUCERS_ON_THEIR_WAY: u64 = 1 << 19;
+/// Of chunks, in one command for the catalog or one entry. So many take a few milliseconds.
+const MOST_CHUNK_BYTES: u64 = 256 << 10;
+/// The catalog rejects chunks while much waits for its archive.
+const CARRY_AGAIN_AFTER: Duration = Duration::from_millis(250);
+/// A move with no more bytes of producers than this is tried, however small the catalog's log.
+const ALWAYS_CARRIED: u64 = 256 << 10;
 
 pub(crate) struct Mover {
     here: ShardId,
     term: Term,
     stage: Stage,
-    /// When the catalog may be told of each partition again.
-    tell_at: BTreeMap<PartitionId, Moment>,
-    /// When each move whose hand-over has been proposed is given up.
-    cancel_at: BTreeMap<(PartitionId, MoveId), Moment>,
+    /// When the catalog may be told of each partition again, unless it has more than so many chunks by then.
+    tell_at: BTreeMap<PartitionId, (Moment, usize)>,
+    /// Likewise, when each move whose hand-over has begun is given up.
+    cancel_at: BTreeMap<(PartitionId, MoveId), (Moment, usize)>,
+    /// For each arriving partition, how many chunks it awaited when this leader last proposed some.
+    chunks_proposed: BTreeMap<PartitionId, u32>,
     /// The partitions that have arrived, each with the index from which any cut's checkpoint has its producers.
     arrivals: BTreeMap<(PartitionId, MoveId), LogIndex>,
     held: Vec<HeldRefusal>,
@@ -77,6 +83,7 @@ impl Mover {
             stage,
             tell_at: BTreeMap::new(),
             cancel_at: BTreeMap::new(),
+            chunks_proposed: BTreeMap::new(),
             arrivals: BTreeMap::new(),
             held: Vec::new(),
         }
@@ -105,6 +112,7 @@ impl Mover {
         reads: &mut Reads,
     ) {
         self.advance(turn, shard, replica);
+        self.take_chunks(turn, shard, replica);
         self.cut_after_arrivals(turn, shard, replica);
         self.tell_the_catalog(turn, shard, reads);
         self.send_held_refusals(turn, shard);
@@ -136,7 +144,7 @@ impl Mover {
                     .map(|cut| Stage::Clearing { cut })
             }
             Stage::Cleared if may_go => {
-                propose(ShardCommand::Freeze { most_producers: most_producers(turn) })
+                propose(ShardCommand::Freeze { most_producers: version_4::most_moved(turn) })
                     .map(|cut| Stage::Frozen { cut, thaw_at: now + LONGEST_FREEZE })
             }
             Stage::Cleared => Some(Stage::Idle { until: now }),
@@ -152,6 +160,38 @@ impl Mover {
         self.stage = next.unwrap_or(self.stage);
     }
 
+    /// Copies the producers of arriving partitions from the catalog into the log, as far as that has room.
+    fn take_chunks(&mut self, turn: &Turn, shard: &Shard, replica: &mut Replica) {
+        self.chunks_proposed.retain(|&id, awaited| shard.awaited_chunks(id) == Some(*awaited));
+        // A catalog that lags may have yet to hear of them, and one that has lost the upgrade will get it back.
+        if turn.catalog.version() < shard.adopted() || !turn.out.version.has_producer_table() {
+            return;
+        }
+        for (partition, moves, awaited) in shard.arriving() {
+            let is_current =
+                turn.catalog.placement_epoch(partition).is_some_and(|it| it.moves == moves);
+            if !is_current || self.chunks_proposed.contains_key(&partition) {
+                continue;
+            }
+            // A restore drops the chunks that may name lost batches. The partition then goes on without.
+            let moving = turn.catalog.moves().get(&partition).filter(|it| it.to == self.here);
+            let left = moving
+                .and_then(|it| it.chunks.get(it.chunks.len().checked_sub(awaited as usize)?..));
+            let room = Room::Assignments.bytes_left(replica.fullness(), replica.smallest_quota());
+            let on_disk = room.min(replica.room_to_propose(0).unwrap_or(0));
+            let (most, mut bytes) = (MOST_CHUNK_BYTES.min(on_disk / 4), 0);
+            let fits = |chunk: &&Bytes| {
+                bytes += chunk.len() as u64;
+                bytes <= most.max(chunk.len() as u64)
+            };
+            let chunks = left.unwrap_or_default().iter().take_while(fits).cloned().collect();
+            let entry = ShardCommand::TakeChunks { partition, moves, awaited, chunks }.encode();
+            if footprint(entry.len()) <= room && replica.propose(entry).is_ok() {
+                self.chunks_proposed.insert(partition, awaited);
+            }
+        }
+    }
+
     /// The catalog forgets a partition's producers when it hears of the arrival. By then they must be in
     /// a sealed checkpoint, or a disaster would turn their retries into duplicates (P3).
     fn cut_after_arrivals(&mut self, turn: &Turn, shard: &Shard, replica: &mut Replica) {
@@ -162,6 +202,7 @@ impl Mover {
         let arrived = catalog.moves().iter().filter(|&(&partition, it)| {
             it.to == self.here
                 && it.producers.is_some()
+                && shard.awaited_chunks(partition) == Some(0)
                 && shard.placement_epoch(partition) == catalog.placement_epoch(partition)
         });
         let arrived = arrived.map(|(&partition, it)| (partition, it.id));
@@ -183,12 +224,17 @@ impl Mover {
     }
 
     fn tell_the_catalog(&mut self, turn: &mut Turn, shard: &Shard, reads: &mut Reads) {
-        let (now, catalog, here, term) = (turn.now, turn.catalog, self.here, self.term);
-        self.tell_at.retain(|partition, at| now < *at && catalog.moves().contains_key(partition));
-        self.cancel_at.retain(|(partition, id), _| {
-            catalog.moves().get(partition).is_some_and(|it| it.id == *id)
+        let (now, catalog, here) = (turn.now, turn.catalog, self.here);
+        self.tell_at.retain(|partition, (at, chunks)| {
+            now < *at && catalog.moves().get(partition).is_some_and(|it| it.chunks.len() == *chunks)
         });
-        for (&partition, &Move { id, from, to, ref producers, .. }) in catalog.moves() {
+        self.cancel_at.retain(|(partition, id), (_, chunks)| {
+            catalog
+                .moves()
+                .get(partition)
+                .is_some_and(|it| (it.id, it.chunks.len()) == (*id, *chunks))
+        });
+        for (&partition, moving @ &Move { id, from, to, ref producers, .. }) in catalog.moves() {
             let is_handed_over = producers.is_some();
             if from == here && is_handed_over {
                 // Whoever waits here for its records should look for them elsewhere.
@@ -201,19 +247,12 @@ impl Mover {
             let outgoing = shard.outgoing_moves().get(partition).filter(|&(known, _)| known == id);
             let command = match outgoing {
                 Some((_, MoveStage::Final)) => {
-                    if let Some((end, producers)) = shard.to_hand_over(partition) {
-                        self.hand_over(
-                            turn,
-                            shard,
-                            to,
-                            HandOver { partition, id, end, term, producers },
-                        );
-                    }
+                    self.hand_over(turn, shard, partition, moving);
                     None
                 }
                 Some((_, MoveStage::Open))
                     if !shard.can_move(partition, None)
-                        && !shard.can_move(partition, most_producers(turn)) =>
+                        && !shard.can_move(partition, version_4::most_moved(turn)) =>
                 {
                     tracing::warn!(%partition, "cannot move a partition with so many producers");
                     Some(CatalogCommand::CancelMove { partition, id })
@@ -227,26 +266,67 @@ impl Mover {
                 Some(_) | None => None,
             };
             if let Some(command) = command {
-                self.tell_at.insert(partition, now + TELL_AGAIN_AFTER);
+                self.tell_at.insert(partition, (now + TELL_AGAIN_AFTER, moving.chunks.len()));
                 turn.out.propose(command, Purpose::Unwatched);
             }
         }
     }
 
-    /// Or cancels the move. The catalog takes whichever comes first, and rejects the other.
-    fn hand_over(&mut self, turn: &mut Turn, shard: &Shard, to: ShardId, hand_over: HandOver) {
-        let (now, partition, id) = (turn.now, hand_over.partition, hand_over.id);
-        let bytes = hand_over.producers.len() as u64;
-        // As many as any move may carry are tried, however many move at once.
-        let in_catalog =
-            room_in_the_catalog(turn.catalog).filter(|_| !shard.can_move(partition, None));
-        let fits = room_to_arrive(turn, to).into_iter().chain(in_catalog).all(|room| bytes <= room);
-        let cancel_at =
-            *self.cancel_at.entry((partition, id)).or_insert(now + CANCEL_HAND_OVER_AFTER);
-        self.tell_at.insert(partition, now + TELL_AGAIN_AFTER);
+    /// Sends the next of the partition's producers, or hands it over with the last, or cancels the move.
+    /// Of the last two, the catalog takes whichever comes first and rejects the other.
+    fn hand_over(&mut self, turn: &mut Turn, shard: &Shard, partition: PartitionId, moving: &Move) {
+        let (now, catalog, id, sent) = (turn.now, turn.catalog, moving.id, moving.chunks.len());
+        let in_catalog = room_in_the_catalog(catalog).unwrap_or(u64::MAX);
+        let most = MOST_CHUNK_BYTES
+            .min(in_catalog / 4)
+            .min(quotas::for_catalog(turn.config.log_capacity) / 16) as usize
+            / catalog.moves().len();
+        let Some((departure, bounds)) =
+            shard.depart(partition, &moving.chunks, most).zip(shard.bounds(partition))
+        else {
+            return;
+        };
+        let (more, again_after, command) = match departure {
+            Departure::Chunks(chunks) => {
+                let after = sent as u32;
+                (
+                    size(&chunks),
+                    CARRY_AGAIN_AFTER,
+                    CatalogCommand::CarryProducers { partition, id, after, chunks },
+                )
+            }
+            Departure::Last(producers) => {
+                let hand_over =
+                    HandOver { partition, id, end: bounds.end, term: self.term, producers };
+                (
+                    hand_over.producers.len() as u64,
+                    TELL_AGAIN_AFTER,
+                    CatalogCommand::HandOver(hand_over),
+                )
+            }
+        };
+        let bytes = size(&moving.chunks) + more;
+        let carried = catalog.moves().values().map(|it| size(&it.chunks)).sum::<u64>() + more;
+        let fits = match shard.has_producer_table() {
+            true => {
+                bytes <= room_to_arrive(turn, moving.to)
+                    && (bytes <= ALWAYS_CARRIED || carried <= in_catalog)
+            }
+            false => version_4::may_hand_over(
+                turn,
+                shard,
+                partition,
+                bytes,
+                (room_to_arrive(turn, moving.to), in_catalog),
+            ),
+        };
+        let (cancel_at, _) =
+            *self.cancel_at.entry((partition, id)).or_insert((now + CANCEL_HAND_OVER_AFTER, sent));
+        let again_after = if now < cancel_at { again_after } else { TELL_AGAIN_AFTER };
+        self.tell_at.insert(partition, (now + again_after, sent));
         // It goes first even when it is overdue, so a catalog that was merely away still takes it.
         if fits {
-            turn.out.propose(CatalogCommand::HandOver(hand_over), Purpose::Unwatched);
+            turn.out.propose(command, Purpose::Unwatched);
         }
         if !fits || now >= cancel_at {
             let why = if fits { "the catalog has not taken them" } else { "a log is too small" };
@@ -256,24 +336,17 @@ impl Mover {
     }
 }
 
-/// For one partition's producers. All that arrive are in one entry of the target's log, and by then
-/// no move can be cancelled.
-fn room_to_arrive(turn: &Turn, to: ShardId) -> Option<u64> {
-    let arriving = turn.catalog.moves().values().filter(|it| it.to == to).count();
-    Some(turn.view.shard(to)?.quota? / 2 / arriving.max(1) as u64)
+fn size(chunks: &[Bytes]) -> u64 {
+    chunks.iter().map(|chunk| chunk.len() as u64).sum()
 }
 
-/// Likewise in the catalog, whose log and checkpoint both hold them.
+/// For producers that arrive. The target's checkpoints must hold them, and by then no move can be cancelled.
+fn room_to_arrive(turn: &Turn, to: ShardId) -> u64 {
+    turn.view.shard(to).and_then(|it| it.quota).unwrap_or(u64::MAX) / 2
+}
+
+/// For those of all moves in the catalog, whose log and checkpoint both hold them.
 fn room_in_the_catalog(catalog: &Catalog) -> Option<u64> {
     let capacities = catalog.brokers().values().map(|it| it.log_capacity).filter(|&it| it > 0);
-    Some(capacities.map(quotas::for_catalog).min()? / 4 / catalog.moves().len().max(1) as u64)
-}
-
-/// How many producers each moving partition may take along: between them, all that a shard remembers.
-/// Whether their bytes fit is known only once they are frozen.
-fn most_producers(turn: &Turn) -> Option<u32> {
-    let quota = quotas::for_shard_by_broker(turn.catalog).into_values().min()?;
-    let together = eviction::producers_within(quota).min(MOST_PRODUCERS_ON_THEIR_WAY);
-    let share = together / turn.catalog.moves().len().max(1) as u64;
-    Some(share.min(MOST_PRODUCERS) as u32)
+    Some(capacities.map(quotas::for_catalog).min()? / 4)
 }

@@ -25,6 +25,8 @@ pub(crate) struct OwnEntry {
     pub records: EntryRecords,
     /// One for each of its batches.
     pub slots: Vec<ReplySlot>,
+    /// The most rows that it can add to the producers' table.
+    pub new_rows: usize,
     pub proposed: Proposed,
     /// Since when its oldest batch has waited for this machine, and not for room in the log.
     pub strains_since: Moment,
@@ -37,6 +39,15 @@ impl InFlight {
 
     pub fn bytes(&self) -> u64 {
         self.0.iter().map(|own| own.bytes).sum()
+    }
+
+    pub fn new_rows(&self) -> usize {
+        self.0.iter().map(|own| own.new_rows).sum()
+    }
+
+    /// When the oldest was proposed.
+    pub fn proposed_at(&self) -> Option<Moment> {
+        self.0.front().map(|own| own.proposed.at)
     }
 
     pub fn waits_since(&self) -> Option<Moment> {

@@ -62,6 +62,8 @@ pub(crate) struct ShardReplica {
     truncate_at: Position,
     /// `NEVER` while a checkpoint is being rebuilt.
     rebuild_at: Moment,
+    /// When the sweep of the producers' table may go on.
+    sweep_at: Moment,
     has_put_off_reads: bool,
 }
 
@@ -87,6 +89,7 @@ impl ShardReplica {
             download: CheckpointDownload::default(),
             truncate_at: Position::default(),
             rebuild_at: Moment::START,
+            sweep_at: Moment::START,
             has_put_off_reads: false,
         }
     }
@@ -187,6 +190,7 @@ impl ShardReplica {
             self.drop_sealed_ranges(turn);
         }
         self.seal_if_nobody_leads(turn);
+        self.keep_producers(turn);
         if let Some(leader) = &mut self.leader {
             // Before any batch, so that a partition exists by the time that its first one applies.
             leader.poll(turn, &self.shard, &mut self.raft);
@@ -215,7 +219,8 @@ impl ShardReplica {
         let leader =
             self.leader.as_ref().map_or(Moment::NEVER, |leader| leader.next_wake(&self.raft));
         let follower = self.follower.as_ref().map_or(Moment::NEVER, ShardFollower::next_wake);
-        self.raft.next_wake().min(leader).min(follower).min(self.next_entry_wake(now))
+        let sweep = if self.shard.has_rows_to_sweep() { self.sweep_at } else { Moment::NEVER };
+        self.raft.next_wake().min(sweep).min(leader).min(follower).min(self.next_entry_wake(now))
     }
 
     /// What to announce, if this broker leads.
@@ -275,6 +280,7 @@ impl ShardReplica {
         self.step_down(turn);
         self.stop_following(turn);
         self.in_flight.lose_track(turn);
+        self.proposal_queue.ask_for_rows_again(turn.now, Moment::NEVER);
         turn.out.refuse(self.proposal_queue.expire(turn.now, Duration::ZERO), Refusal::NotLeader);
         turn.out.disown_writes(self.log());
     }

@@ -26,6 +26,10 @@ const WAIT_FOR_FATE: Duration = Duration::from_millis(200);
 const ENTRIES_IN_FLIGHT: usize = 32;
 /// This keeps an overload in the proposal queue, and out of the disks' queues, where votes wait too.
 const BYTES_IN_FLIGHT: u64 = 4 << 20;
+/// A log that has kept a batch waiting for so long, and committed none, takes no writes.
+const STUCK_AFTER: Duration = Duration::from_secs(1);
+/// A sweep of the producers' table then takes a tenth of the thread at most.
+const SWEEP_EVERY: Duration = Duration::from_millis(2);
 
 impl ShardReplica {
     /// Gives the reply slot back if the proposal queue is full.
@@ -42,10 +46,7 @@ impl ShardReplica {
     }
 
     pub(super) fn propose_batches(&mut self, turn: &mut Turn) {
-        while self.may_propose(turn.now)
-            && !turn.view.own.given_up.stops_records()
-            && !turn.view.own.has_mistaken_bucket
-        {
+        while self.may_propose(turn.now) && self.takes_records(turn) {
             let Some(leader) = &mut self.leader else { return };
             let (fullness, quota) = (self.raft.fullness(), self.raft.smallest_quota());
             // It would hold up every batch behind it, and its producer would send it for ever.
@@ -60,11 +61,18 @@ impl ShardReplica {
                 turn.out.answer(slot, Err(Refusal::LogFull));
                 continue;
             }
-            let disk_room = |at_least| self.raft.room_to_propose(at_least);
             let format = EntryFormat { may_compress: turn.config.compresses_log };
-            let Some(packed) =
-                self.proposal_queue.pack(turn.now, fullness, quota, format, disk_room)
-            else {
+            let promised = self.in_flight.new_rows();
+            let mut admission = leader.producers.admission(turn, &self.shard, &self.raft, promised);
+            let disk_room = |at_least| self.raft.room_to_propose(at_least);
+            let Some(packed) = self.proposal_queue.pack(
+                turn.now,
+                fullness,
+                quota,
+                format,
+                admission.as_mut(),
+                disk_room,
+            ) else {
                 break;
             };
             let Packed {
@@ -73,10 +81,13 @@ impl ShardReplica {
                 records,
                 slots,
                 behind_refusals,
+                over_share,
                 since,
                 strains_since,
             } = packed;
             turn.out.refuse(behind_refusals, Refusal::LogFull);
+            turn.out.refuse(over_share, Refusal::TooManyProducers);
+            let new_rows = admission.map_or(0, |it| it.promised - promised);
             if slots.is_empty() {
                 continue;
             }
@@ -91,14 +102,18 @@ impl ShardReplica {
 
             let proposed = Proposed { since, at: turn.now };
             match self.raft.propose(data) {
-                Ok(position) => self.in_flight.push(OwnEntry {
-                    position,
-                    bytes,
-                    records,
-                    slots,
-                    proposed,
-                    strains_since,
-                }),
+                Ok(position) => {
+                    self.leader.iter_mut().for_each(|it| it.producers.proposed(turn.now));
+                    self.in_flight.push(OwnEntry {
+                        position,
+                        bytes,
+                        records,
+                        slots,
+                        new_rows,
+                        proposed,
+                        strains_since,
+                    });
+                }
                 Err(_) => turn.out.refuse(slots, Refusal::NotLeader),
             }
         }
@@ -107,6 +122,23 @@ impl ShardReplica {
             && leader.read_index.ask_at() <= turn.now
         {
             leader.read_index.ask(&mut self.raft);
+        }
+    }
+
+    /// Time counts against a producer's retry only while this leader could take that retry.
+    pub(super) fn keep_producers(&mut self, turn: &Turn) {
+        // Whoever does not lead answers them as it does the rest of its queue.
+        let due = if self.leader.is_some() { turn.now } else { Moment::NEVER };
+        self.proposal_queue.ask_for_rows_again(turn.now, due);
+        let is_open = self.takes_records(turn);
+        let waits_since = self.in_flight.proposed_at().or(self.proposal_queue.waits_since());
+        let is_stuck = waits_since.is_some_and(|since| turn.now - since > STUCK_AFTER);
+        if let Some(leader) = &mut self.leader {
+            leader.producers.poll(turn, self.id, is_open && !is_stuck, &self.shard, &mut self.raft);
+        }
+        if turn.now >= self.sweep_at && self.shard.has_rows_to_sweep() {
+            self.sweep_at = turn.now + SWEEP_EVERY;
+            self.shard.sweep_rows();
         }
     }
 
@@ -122,6 +154,11 @@ impl ShardReplica {
             && (now >= self.next_entry_at || self.proposal_queue.fills_an_entry())
             && self.in_flight.len() < ENTRIES_IN_FLIGHT
             && self.in_flight.bytes() < BYTES_IN_FLIGHT
+    }
+
+    fn takes_records(&self, turn: &Turn) -> bool {
+        !turn.view.own.given_up.stops_records()
+            && !turn.view.own.has_mistaken_bucket
             && self.shard.is_writable()
             && !self.has_diverged
             && self.raft.takes_proposals()

@@ -25,7 +25,12 @@ fn resumed(donor: &Ledger, end: u64, hole: Range<u64>) -> Ledger {
 fn first_copy(ledger: &Ledger, producer: u64, first: i32) -> Option<u64> {
     let sequence = Sequence { producer: ProducerId(producer), epoch: 0, first };
     let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build();
-    match ledger.clone().append(SCANS, &batch.strip().header, batch.fingerprint()) {
+    match ledger.clone().append(
+        SCANS,
+        &batch.strip().header,
+        batch.fingerprint(),
+        UserKey::default(),
+    ) {
         AppendOutcome::Duplicate(it) => Some(it.base.0),
         _ => None,
     }
@@ -33,10 +38,10 @@ fn first_copy(ledger: &Ledger, producer: u64, first: i32) -> Option<u64> {
 
 #[test]
 fn a_retry_is_a_duplicate_just_if_the_restore_kept_its_batch() {
-    // Two producers take turns, so their rows come to lie in each of the three tables.
+    // Two producers take turns, and a donor of version 4 has evicted one.
     let batches = Vec::from_iter((0..5).flat_map(|first| [(7, first), (8, first)]));
     for (new_leader_at, evicts) in [(0, false), (4, false), (7, false), (0, true), (4, true)] {
-        let mut donor = with_scans();
+        let mut donor = if evicts { version_4::with_scans() } else { with_scans() };
         for (at, &(producer, first)) in batches.iter().enumerate() {
             if at == new_leader_at {
                 donor.leader_changed();
@@ -154,7 +159,7 @@ fn nor_are_like_ones_of_kafkajs_if_the_batch_before_a_gap_was_not_read() {
         let batch = batch_of(kafkajs, sealed.last().unwrap().2, b"");
         let fingerprint = batch.fingerprint().map(|it| it.noting(Some(Reuse::Possible)));
         let mut ledger = recalled_of(|_| kafkajs, None, sealed);
-        let outcome = ledger.append(SCANS, &batch.strip().header, fingerprint);
+        let outcome = ledger.append(SCANS, &batch.strip().header, fingerprint, UserKey::default());
         matches!(outcome, AppendOutcome::Appended(..))
     };
     assert!(is_stored(&[(9, 1, 2, b"")]), "it is too old");
@@ -163,11 +168,11 @@ fn nor_are_like_ones_of_kafkajs_if_the_batch_before_a_gap_was_not_read() {
 }
 
 #[test]
-fn of_a_flood_of_producers_only_the_latest_are_recalled() {
+fn every_producer_of_a_flood_is_recalled() {
     let sealed = Vec::from_iter((0..600_000).map(|it| (it, 1, 0, &b""[..])));
     let ledger = recalled_of(ProducerId, None, &sealed);
-    assert!((450_000..=500_000).contains(&ledger.producer_rows.temporary));
-    assert_eq!([0, 599_999].map(|id| first_copy(&ledger, id, 0)), [None, Some(599_999)]);
+    assert_eq!(ledger.census.rows(), 600_000);
+    assert_eq!([0, 599_999].map(|id| first_copy(&ledger, id, 0)), [Some(0), Some(599_999)]);
 }
 
 /// A producer's batch at each offset, of which the copy lacks the `lost`. The donor knows the first
@@ -194,12 +199,16 @@ fn stored_again(batches: u64, known: u64, lost: impl Fn(u64) -> bool) -> Vec<u64
 
     let mut is_stored = |first| {
         let batch = batch_of(ProducerId(7), first as i32, b"");
-        let answer =
-            |_| match ledger.append(SCANS, &batch.clone().strip().header, batch.fingerprint()) {
-                AppendOutcome::Appended(..) => Some(true),
-                AppendOutcome::Duplicate(_) => Some(false),
-                _ => None,
-            };
+        let answer = |_| match ledger.append(
+            SCANS,
+            &batch.clone().strip().header,
+            batch.fingerprint(),
+            UserKey::default(),
+        ) {
+            AppendOutcome::Appended(..) => Some(true),
+            AppendOutcome::Duplicate(_) => Some(false),
+            _ => None,
+        };
         (0..3).find_map(answer).expect("it is refused for good")
     };
     // The answers to those retries are lost too.
@@ -229,7 +238,7 @@ fn a_recalled_batch_of_kafkajs_is_not_acknowledged_again() {
     let mut ledger = recalled_of(|_| kafkajs, None, &sealed);
     let batch = batch_of(kafkajs, 1, b"");
     let fingerprint = batch.fingerprint().map(|it| it.noting(Some(Reuse::Possible)));
-    let outcome = ledger.append(SCANS, &batch.strip().header, fingerprint);
+    let outcome = ledger.append(SCANS, &batch.strip().header, fingerprint, UserKey::default());
     assert!(matches!(outcome, AppendOutcome::Refused(Refusal::MayBeNoRetry)), "{outcome:?}");
 }
 
@@ -239,7 +248,7 @@ fn nor_is_one_whose_id_is_from_before_version_4_though_another_clients_is() {
     let batch = batch_of(ProducerId(7), 1, b"");
     let mut outcome = |reuse| {
         let fingerprint = batch.fingerprint().map(|it| it.noting(reuse));
-        ledger.append(SCANS, &batch.clone().strip().header, fingerprint)
+        ledger.append(SCANS, &batch.clone().strip().header, fingerprint, UserKey::default())
     };
     let of_kafkajs = outcome(Some(Reuse::Possible));
     assert!(matches!(of_kafkajs, AppendOutcome::Refused(Refusal::MayBeNoRetry)), "{of_kafkajs:?}");

@@ -111,6 +111,18 @@ fn logs(out: &mut Exposition, parts: &Parts, status: &Status, own: &Reading) {
         "At the present rate, if nothing more were sealed.",
     )
     .by("shard", own.full_in.iter().map(|(shard, seconds)| (shard, seconds.round())));
+    out.family(
+        "weir_shard_producer_rows",
+        "Pairs of idempotent producer and partition that it remembers.",
+    )
+    .by("shard", own.producers.iter().map(|(shard, table)| (shard, table.rows)));
+    out.family(
+        "weir_shard_producer_rows_limit",
+        "How many it has room for. One user gets three quarters.",
+    )
+    .by("shard", own.producers.iter().map(|(shard, table)| (shard, table.most_rows)));
+    out.family("weir_shard_producer_bytes", "The memory that they take on each replica.")
+        .by("shard", own.producers.iter().map(|(shard, table)| (shard, table.bytes)));
     out.family("weir_shard_unsealed_bytes", "Acknowledged, and not yet safe in the bucket.")
         .by("shard", led_shards().filter_map(|shard| Some((shard.id, shard.unsealed_bytes?))));
     out.family("weir_shard_unsealed_age_seconds", "The age of the oldest unsealed byte.").by(

@@ -57,8 +57,7 @@ fn a_producer_that_reuses_sequences_and_has_skipped_ahead_has_no_batch_taken_for
         assert_eq!([2, 3].map(|first| partition.says(first, "a")), [New; 2]);
         partition.change_leader();
         partition.wait(RETRIES_LAST + 1);
-        partition.producers =
-            weir_types::format::decode(&weir_types::format::encode(&partition.producers)).unwrap();
+        partition.restart();
         assert_eq!([3, 3, 4, 4].map(|first| partition.says(first, "a")), [New; 4]);
     }
 }
@@ -97,8 +96,7 @@ fn a_batch_that_a_new_leader_stored_stays_in_doubt_under_later_ones_and_in_a_che
     assert_eq!([1, 2, 2].map(|first| partition.says(first, "a")), [New, New, IN_DOUBT]);
     partition.change_leader();
     partition.wait(RETRIES_LAST + 1);
-    partition.producers =
-        weir_types::format::decode(&weir_types::format::encode(&partition.producers)).unwrap();
+    partition.restart();
     assert_eq!([1, 2].map(|first| partition.says(first, "a")), [IN_DOUBT; 2]);
     assert_eq!([3, 3].map(|first| partition.says(first, "a")), [New, duplicate(Offset(3))]);
 }
@@ -135,17 +133,11 @@ fn an_unknown_producer_that_sends_one_batch_at_a_time_is_taken_at_once() {
     let mut partition = Partition::of(Pipelining::OneAtATime);
     partition.write(0..1);
     partition.end = Offset(1 << 32);
-    partition.producers.records_lost(partition.end);
+    partition.producers.records_lost(partition.end, partition.clock.now);
     assert_eq!(partition.hears([0, 5, 6]), [duplicate(Offset(0)), New, New]);
-}
-
-#[test]
-fn so_is_one_that_was_evicted_though_the_leader_has_changed_since() {
-    let mut partition = Partition::of(Pipelining::OneAtATime);
-    partition.write(0..3);
-    partition.producers.keep_only(Rows { known: 0, temporary: 0 });
+    partition.wait(2 * PRODUCER_LIFETIME);
     partition.change_leader();
-    assert_eq!(partition.hears([3, 4]), [New, New]);
+    assert_eq!(partition.hears([9, 10]), [New, New]);
 }
 
 #[test]
@@ -163,8 +155,7 @@ fn a_duplicate_is_told_how_much_earlier_its_first_copy_was_dated() {
     let at = |time| Content::new(1, Some(Fingerprint::of([])), Some(Timestamp(time)));
     let (mut partition, wraps) = (Partition::default(), 400 << 32);
     assert_eq!(partition.offer(0, at(wraps - 100)), New);
-    partition.producers =
-        weir_types::format::decode(&weir_types::format::encode(&partition.producers)).unwrap();
+    partition.restart();
     assert_eq!(partition.offer(0, at(wraps + 400)), SequenceCheck::Duplicate(Offset(0), 500));
     assert_eq!(partition.offer(0, at(wraps - 130)), SequenceCheck::Duplicate(Offset(0), -30));
 }

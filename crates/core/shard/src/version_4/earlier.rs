@@ -10,8 +10,9 @@ use std::sync::Arc;
 
 use weir_types::{Offset, ProducerId, Sequence, UNSEALED_OFFSET_LIMIT};
 
-use super::Uptime;
-use super::producer::{Content, FirstCopy, Producer, Table, newest_to_evict, retain};
+use super::{Table, newest_to_evict, retain};
+use crate::producers::Uptime;
+use crate::producers::producer::{Content, FirstCopy, Producer};
 
 /// Every duplicate is looked for under each of them.
 const MOST_LEADERS: usize = 32;

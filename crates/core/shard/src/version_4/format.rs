@@ -6,17 +6,21 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use weir_proto::shard as proto;
+use weir_proto::shard::command::Limit;
 use weir_types::format::Undecodable::Malformed;
-use weir_types::format::{Decoded, Format, live};
+use weir_types::format::{Decoded, Format, live, required};
 use weir_types::varint::{put, put_signed, take, take_signed};
-use weir_types::{Fingerprint, KeyedMap, Offset, ProducerId};
+use weir_types::{Fingerprint, KeyedMap, Offset, PartitionId, ProducerId};
 
-use super::require;
-use crate::ledger::producers::earlier::{EarlierLeaders, Snapshot};
-use crate::ledger::producers::evicted::Evicted;
-use crate::ledger::producers::gaps::{Gap, Gaps};
-use crate::ledger::producers::producer::{Content, Producer, REMEMBERED, Table};
-use crate::ledger::producers::{Producers, Uptime};
+use super::earlier::{EarlierLeaders, Snapshot};
+use super::evicted::Evicted;
+use super::eviction::{NO_LIMIT, Rows};
+use super::gaps::Gaps;
+use super::{Producers, Table};
+use crate::producers::Uptime;
+use crate::producers::format::{signed, unsigned};
+use crate::producers::gaps::Gap;
+use crate::producers::producer::{Content, Producer, REMEMBERED};
 
 const LEAST_ROW_BYTES: usize = 7;
 const USUAL_ROW_BYTES: usize = 32;
@@ -233,7 +237,7 @@ fn unpack_table<T: Row>(table: Option<proto::Table>) -> Decoded<Table<T>> {
     let mut columns = ColumnReader { fingerprints, append_times, last_time: 0 };
     let (count, mut bytes) = (row_count as usize, &rows[..]);
     // A false count must not make us ask for more memory than the rows could fill.
-    require(count <= bytes.len() / LEAST_ROW_BYTES)?;
+    (count <= bytes.len() / LEAST_ROW_BYTES).then_some(()).ok_or(Malformed)?;
     let mut table = KeyedMap::with_capacity(count);
     let (mut id, mut before) = (0u64, Before::default());
     for _ in 0..count {
@@ -242,16 +246,23 @@ fn unpack_table<T: Row>(table: Option<proto::Table>) -> Decoded<Table<T>> {
         row.batches_mut().iter_mut().try_for_each(|batch| columns.fill(batch)).ok_or(Malformed)?;
         table.insert(ProducerId(id), row);
     }
-    require(bytes.is_empty() && columns.is_done() && table.len() == count)?;
+    (bytes.is_empty() && columns.is_done() && table.len() == count)
+        .then_some(())
+        .ok_or(Malformed)?;
     Ok(Arc::new(table))
 }
 
-#[inline(always)]
-fn unsigned<T: TryFrom<u64>>(bytes: &mut &[u8]) -> Option<T> {
-    take(bytes)?.try_into().ok()
+pub(crate) fn pack_limit(&(partition, Rows { known, temporary }): &(PartitionId, Rows)) -> Limit {
+    let limit = |most: usize| (most < NO_LIMIT).then_some(most as u32);
+    Limit {
+        partition: Some(partition.to_proto()),
+        known: limit(known),
+        temporary: limit(temporary),
+    }
 }
 
-#[inline(always)]
-fn signed<T: TryFrom<i64>>(bytes: &mut &[u8]) -> Option<T> {
-    take_signed(bytes)?.try_into().ok()
+pub(crate) fn unpack_limit(limit: Limit) -> Decoded<(PartitionId, Rows)> {
+    let most = |limit: Option<u32>| limit.map_or(NO_LIMIT, |most| most as usize);
+    let rows = Rows { known: most(limit.known), temporary: most(limit.temporary) };
+    Ok((required(limit.partition)?, rows))
 }

@@ -1,69 +1,19 @@
-//! What a partition remembers of its idempotent producers, to tell a retry from a new batch.
-//!
-//! Invariant (I2): a batch is a duplicate only if it has the sequence and the records of one of the
-//! last five that its producer wrote under some leader. It is new only if it continues the producer's
-//! last one, or has sequence 0, or can have overtaken none: because it is the lowest that a producer
-//! which is not known keeps sending, or because its producer sends one at a time. A producer that
-//! reuses sequences has its own rule.
-//!
-//! | module | holds |
-//! |---|---|
-//! | `producer` | a producer's last five batches |
-//! | `earlier` | those that it had written when the leader changed |
-//! | `evicted` | those that it had written when it was evicted |
-//! | `gaps` | its attempts at a batch that seems to skip ahead |
-//! | `recall` | what a restore learns from sealed batches |
-//! | `reuse` | the rule for one that reuses sequences |
-
-pub(crate) mod earlier;
-pub(crate) mod evicted;
-pub(crate) mod gaps;
-pub(crate) mod producer;
-mod recall;
-mod reuse;
-#[cfg(test)]
-mod tests;
+//! A partition's producers, and how they judge a batch.
 
 use std::sync::Arc;
 
 use weir_types::{Offset, Pipelining, ProducerId, Sequence};
 
-use self::earlier::EarlierLeaders;
-use self::evicted::Evicted;
-use self::gaps::Gaps;
-pub(crate) use self::producer::precedes;
-use self::producer::{Age, Content, FirstCopy, Producer, Table, newest_to_evict, retain};
-use self::reuse::remembered;
-use super::LONGEST_AGE;
+use super::earlier::EarlierLeaders;
+use super::evicted::Evicted;
 use super::eviction::Rows;
+use super::gaps::Gaps;
+use super::reuse::remembered;
+use super::{Age, Table, newest_to_evict, retain};
 use crate::Refusal;
-
-/// A day, as in Kafka.
-const PRODUCER_LIFETIME: u32 = 24 * 60 * 60;
-/// How long a client may go on retrying a batch: twice librdkafka's default, and five times Java's.
-const RETRIES_LAST: u32 = 10 * 60;
-
-/// A batch that is sent again is its producer's oldest.
-const ATTEMPTS: u8 = 2;
-/// Except that librdkafka, when an old leader's refusal reaches it, can send the next batch once
-/// more before the refused one is back in its queue.
-const ATTEMPTS_AT_A_NEW_LEADER: u8 = 3;
-
-/// The seconds for which a shard has been taking writes, summed from its cuts. Unlike a wall
-/// clock it cannot jump, and so cannot make a shard forget a producer that is still retrying.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Uptime(pub u32);
-
-impl Uptime {
-    fn is_recent(self, now: Self) -> bool {
-        now.0.saturating_sub(self.0) <= RETRIES_LAST
-    }
-
-    /// A batch is given the uptime at which its range began, though it may have come at the very end.
-    fn may_be_recent(self, now: Self) -> bool {
-        Self(self.0.saturating_add(LONGEST_AGE.as_secs() as u32)).is_recent(now)
-    }
-}
+use crate::producers::producer::{Content, FirstCopy, Producer, precedes};
+use crate::producers::rules::{ATTEMPTS, ATTEMPTS_AT_A_NEW_LEADER};
+use crate::producers::{PRODUCER_LIFETIME, SequenceCheck, Uptime};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Producers {
@@ -75,14 +25,6 @@ pub(crate) struct Producers {
     pub earlier: EarlierLeaders,
     pub evicted: Evicted,
     pub gaps: Gaps,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum SequenceCheck {
-    New,
-    /// With the milliseconds by which the broker dated the first copy earlier.
-    Duplicate(Offset, i32),
-    Refused(Refusal),
 }
 
 impl Producers {
@@ -193,7 +135,7 @@ impl Producers {
         self.earlier.0.iter().chain(&self.evicted.0).filter_map(move |it| it.before.get(&id))
     }
 
-    fn find(&self, batch: Sequence, content: Content) -> Option<FirstCopy> {
+    pub(super) fn find(&self, batch: Sequence, content: Content) -> Option<FirstCopy> {
         let recent = self.known.get(&batch.producer).and_then(|it| it.find(batch, content));
         recent
             .or_else(|| self.earlier.find(batch, content))
@@ -236,14 +178,7 @@ impl Producers {
 
     /// Where its producer's next batch begins, if that is known to be past this one.
     pub fn next_past(&self, batch: Sequence) -> Option<i32> {
-        let known = self.known.get(&batch.producer)?;
-        (known.epoch == batch.epoch && precedes(batch.first, known.next)).then_some(known.next)
-    }
-
-    #[inline]
-    pub fn warm_up(&self, id: ProducerId) {
-        let both_ends = |producer: &Producer| (producer.epoch, producer.base);
-        std::hint::black_box((self.known.get(&id).map(both_ends), self.leader_began));
+        self.known.get(&batch.producer)?.next_past(batch)
     }
 
     pub fn leader_changed(&mut self, end: Offset) {
@@ -275,7 +210,11 @@ impl Producers {
 
     /// Forgets every batch but those whose first offset `is_kept`. To take the retry of a lost one for
     /// a duplicate would lose it for good.
-    pub fn keep_batches(&mut self, is_kept: impl Fn(Offset) -> bool) {
+    pub fn keep_batches(&mut self, is_kept: impl Fn(Offset) -> bool, end: Offset) {
+        // A producer whose last batch is taken back would seem to have skipped that one.
+        if !self.known.values().all(|it| is_kept(it.base)) {
+            self.records_lost(end);
+        }
         Arc::make_mut(&mut self.known).retain(|_, producer| producer.go_back_to(&is_kept));
         let snapshots = self.earlier.0.iter_mut().chain(&mut self.evicted.0);
         snapshots.for_each(|snapshot| snapshot.keep_batches(&is_kept));

@@ -1,11 +1,11 @@
 mod attempts;
 mod contents;
-mod evicted;
 
-use weir_types::Fingerprint;
+use weir_types::{Fingerprint, Pipelining};
 
 use super::SequenceCheck::{New, Refused};
 use super::*;
+use crate::producers::format::{pack_table, unpack_table};
 
 const UNKNOWN: SequenceCheck = Refused(Refusal::UnknownProducer);
 const OVERTAKING: SequenceCheck = Refused(Refusal::Overtaking);
@@ -21,7 +21,8 @@ fn duplicate(base: Offset) -> SequenceCheck {
 struct Partition {
     producers: Producers,
     end: Offset,
-    now: Uptime,
+    clock: Clock,
+    census: Census,
     id: u64,
     epoch: i16,
 }
@@ -33,9 +34,8 @@ impl Partition {
 
     fn offer(&mut self, first: i32, content: Content) -> SequenceCheck {
         let batch = Sequence { producer: ProducerId(self.id), epoch: self.epoch, first };
-        let mut rows = self.producers.rows();
-        let check = self.producers.admit(batch, content, self.end, self.now, &mut rows);
-        assert_eq!(rows, self.producers.rows());
+        let sent = (batch, content, UserKey::default());
+        let check = self.producers.admit(sent, self.end, self.clock, &mut self.census);
         self.end = self.end + if check == New { content.count.into() } else { 0 };
         check
     }
@@ -50,13 +50,17 @@ impl Partition {
     }
 
     fn change_leader(&mut self) {
-        self.producers.leader_changed(self.end);
-        self.wait(0);
+        self.producers.leader_changed(self.end, self.clock.now);
     }
 
     fn wait(&mut self, seconds: u32) {
-        self.now.0 += seconds;
-        self.producers.expire(self.now);
+        self.clock.advance(Uptime(self.clock.now.0 + seconds));
+    }
+
+    fn restart(&mut self) {
+        let packed = pack_table(&self.producers, self.clock.horizon);
+        self.census = Census::default();
+        self.producers = unpack_table(packed, Table::default(), &mut self.census).unwrap();
     }
 }
 
@@ -106,7 +110,6 @@ fn each_of_the_last_five_is_answered_with_its_own_offset_however_far_apart_they_
     // Too far to remember. The one before is then refused, and never given a wrong offset.
     assert_eq!(send((707, 1, 1 << 40)), New);
     assert_eq!(send((706, 1, 1 << 41)), STALE);
-    assert_eq!(size_of::<(ProducerId, Producer)>(), 104);
 }
 
 #[test]
@@ -127,14 +130,14 @@ fn the_last_five_under_each_of_several_leaders_are_duplicates_for_ten_minutes() 
     partition.wait(1);
     partition.write(40..41);
     assert_eq!(partition.send(9, 1), STALE);
-    assert_eq!(partition.producers.rows(), Rows { known: 1, temporary: 0 });
+    assert_eq!(partition.census.bytes(), 86, "only its last five batches are left");
 }
 
 #[test]
 fn an_unknown_producer_begins_at_the_lowest_batch_that_it_sends_again() {
     let mut partition = Partition::default();
     assert_eq!(partition.hears([7, 8, 9, 7, 8, 9]), [UNKNOWN, UNKNOWN, UNKNOWN, New, New, New]);
-    assert_eq!(partition.producers.rows(), Rows { known: 1, temporary: 0 });
+    assert_eq!(partition.census.rows(), 1);
 
     partition.id += 1;
     assert_eq!(partition.hears([8, 9, 7, 8, 9]), [UNKNOWN; 5], "7 was elsewhere at first");
@@ -160,7 +163,7 @@ fn a_new_producers_first_batch_is_not_overtaken_while_it_is_at_an_old_leader() {
 fn attempts_count_for_nothing_once_another_batch_of_the_producer_was_passed_over() {
     let mut partition = Partition::default();
     for _ in 0..3 {
-        partition.producers.passed_over(ProducerId(0), &mut partition.producers.rows());
+        partition.producers.passed_over(ProducerId(0), partition.clock, &mut partition.census);
         assert_eq!(partition.send(8, 1), UNKNOWN);
     }
 }
@@ -181,7 +184,7 @@ fn a_new_leader_calls_a_gap_out_of_order_only_when_nothing_comes_to_fill_it() {
 fn a_producer_goes_on_after_a_days_silence() {
     let mut partition = Partition::default();
     partition.write(0..3);
-    partition.wait(PRODUCER_LIFETIME + 1);
+    partition.wait(PRODUCER_LIFETIME + 3600);
     assert_eq!(partition.hears([3, 3, 4]), [UNKNOWN, New, New]);
 }
 
@@ -190,7 +193,7 @@ fn after_a_disaster_a_sealed_batch_is_still_a_duplicate_and_a_later_one_goes_on(
     let mut partition = Partition::default();
     partition.write(0..1);
     partition.end = Offset(1 << 32);
-    partition.producers.records_lost(partition.end);
+    partition.producers.records_lost(partition.end, partition.clock.now);
     assert_eq!(partition.hears([0, 5, 5, 5]), [duplicate(Offset(0)), UNKNOWN, UNKNOWN, New]);
 }
 
@@ -199,59 +202,8 @@ fn a_batch_that_a_revival_saved_beyond_the_hole_is_a_duplicate_there() {
     let mut partition = Partition::default();
     partition.write(0..3);
     partition.end = partition.end + (1 << 32);
-    partition.producers.records_moved(Offset(1), partition.end);
+    partition.producers.records_moved(Offset(1), partition.clock.now, &mut partition.census);
     partition.change_leader();
     let first_copies = [0, (1 << 32) + 1, (1 << 32) + 2].map(|at| duplicate(Offset(at)));
     assert_eq!(partition.hears([0, 1, 2]), first_copies);
-}
-
-#[test]
-fn eviction_takes_the_rows_that_were_used_longest_ago_and_bounds_each_kind_apart() {
-    let mut partition = Partition::default();
-    for (ids, firsts) in [([1, 2, 3, 4], 0..1), ([4, 1, 3, 2], 1..6)] {
-        partition.change_leader();
-        for id in ids {
-            partition.id = id;
-            partition.write(firsts.clone());
-        }
-    }
-    let most = Rows { known: 2, temporary: 3 };
-    partition.producers.keep_only(most);
-    assert_eq!(partition.producers.rows(), most);
-    let mut hears = |id, first| {
-        partition.id = id;
-        partition.send(first, 1)
-    };
-    assert_eq!([1, 2, 3, 4].map(|id| hears(id, 6)), [UNKNOWN, New, New, UNKNOWN]);
-    assert_eq!([2, 3, 4].map(|id| hears(id, 0)), [1, 2, 3].map(|at| duplicate(Offset(at))));
-}
-
-/// Evicting the least recent would drop each one's first attempt just before its second.
-#[test]
-fn more_unknown_producers_than_there_is_room_to_watch_all_get_through_in_turn() {
-    let most = Rows { known: 10, temporary: 10 };
-    let mut partition = Partition::default();
-    let mut waiting = Vec::from_iter(0..50);
-    for _ in 0..20 {
-        waiting.retain(|&id| {
-            // Others write meanwhile.
-            (partition.id, partition.end) = (id, partition.end.next());
-            let is_refused = partition.send(7, 1) == UNKNOWN;
-            partition.producers.keep_only(most);
-            assert!(partition.producers.rows().temporary <= most.temporary);
-            is_refused
-        });
-    }
-    assert!(waiting.is_empty(), "{waiting:?}");
-}
-
-#[test]
-fn unknown_producers_that_never_return_do_not_keep_a_later_one_out() {
-    let mut partition = Partition::default();
-    for id in 0..50 {
-        (partition.id, partition.end) = (id, partition.end.next());
-        assert_eq!(partition.send(7, 1), UNKNOWN);
-        partition.producers.keep_only(Rows { known: 10, temporary: 10 });
-    }
-    assert_eq!(partition.send(7, 1), New);
 }

@@ -10,9 +10,9 @@ use std::sync::Arc;
 
 use weir_types::{Offset, ProducerId, Sequence};
 
-use super::Uptime;
 use super::earlier::{EarlierLeaders, Snapshot};
-use super::producer::{Content, FirstCopy, Producer};
+use crate::producers::Uptime;
+use crate::producers::producer::{Content, FirstCopy, Producer};
 
 /// A generation takes rows for so many seconds, or until it has its part of all that are allowed.
 /// Every batch of an unknown producer is looked for in each.

@@ -1,38 +1,14 @@
 //! One producer's last five batches in one partition.
 
-use std::sync::Arc;
-
-use weir_types::{Fingerprint, KeyedMap, Offset, ProducerId, Sequence, Timestamp};
+use weir_types::{Fingerprint, Offset, Pipelining, Reuse, Sequence, Timestamp};
 
 use super::Uptime;
 
 /// As many batches as a Kafka producer may have in flight on one connection.
 pub(crate) const REMEMBERED: usize = 5;
 
-/// Shared with a checkpoint until that is encoded. A write before then copies the table.
-pub(crate) type Table<T> = Arc<KeyedMap<ProducerId, T>>;
-
-/// Orders a partition's rows by their last use, the same way on every replica.
-pub(super) type Age = (Offset, ProducerId);
-
-/// If only `most` of these `count` rows may stay, those up to this age must go.
-pub(super) fn newest_to_evict(
-    ages: impl Iterator<Item = Age>,
-    count: usize,
-    most: usize,
-) -> Option<Age> {
-    let last = count.checked_sub(most)?.checked_sub(1)?;
-    Some(*Vec::from_iter(ages).select_nth_unstable(last).1)
-}
-
-/// Copies a shared table only if it loses a row.
-pub(super) fn retain<T: Clone>(table: &mut Table<T>, keeps: impl Fn(ProducerId, &T) -> bool) {
-    if !table.iter().all(|(&id, row)| keeps(id, row)) {
-        let rows = Arc::make_mut(table);
-        rows.retain(|&id, row| keeps(id, row));
-        rows.shrink_to(rows.len() * 2);
-    }
-}
+/// In seconds. Nothing tells when a batch that was skipped fails, so it gets far longer than any request.
+pub(crate) const OVERLAP_LASTS: u16 = 70 * 60;
 
 /// What is remembered of a batch, besides its place.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -52,6 +28,19 @@ impl Content {
         Self { count, fingerprint, append_time: fingerprint.and(time).map_or(0, |it| it.0 as u32) }
     }
 
+    /// Zero if it has none.
+    #[inline]
+    pub fn fingerprint_bits(self) -> u32 {
+        self.fingerprint.map_or(0, |it| it.0.get())
+    }
+
+    /// No sealed record says how new its leader was, and an old id does not say whether it is KafkaJS's.
+    /// Only a batch that is taken for that client's heeds the doubt.
+    pub fn in_doubt(self) -> Self {
+        let in_doubt = |it: Fingerprint| it.noting(Some(Reuse::Possible)).remembered(true);
+        Self { fingerprint: self.fingerprint.map(in_doubt), ..self }
+    }
+
     fn is_same_as(self, other: Self) -> bool {
         let fingerprints = self.fingerprint.zip(other.fingerprint);
         self.count == other.count
@@ -64,7 +53,6 @@ impl Content {
     }
 }
 
-/// With its id it takes 104 bytes, and there may be half a million.
 #[derive(Clone, Debug)]
 pub(crate) struct Producer {
     pub epoch: i16,
@@ -88,7 +76,7 @@ pub(crate) struct FirstCopy {
     pub base: Offset,
     /// How many milliseconds earlier the broker dated it.
     pub earlier_by: i32,
-    /// The later one need not be its retry. See `reuse`.
+    /// The later one need not be its retry. See `Row::judge_with_reuse`.
     pub is_in_doubt: bool,
 }
 
@@ -112,6 +100,31 @@ impl Producer {
             steps_back,
         };
         producer.remember(content, base, now);
+        producer
+    }
+
+    /// From a sealed batch that does not continue what is `known` of its producer.
+    pub fn recalled(
+        batch: Sequence,
+        content: Content,
+        base: Offset,
+        now: Uptime,
+        known: Option<&Self>,
+    ) -> Self {
+        // The batch before it was not read, so nothing shows that none was skipped.
+        let may_skip = batch.first != 0 && known.is_none();
+        let overlaps_for =
+            match may_skip && batch.producer.pipelining() == Pipelining::ReusesSequences {
+                true => OVERLAP_LASTS,
+                // Hardly any other producer has a gap stored, whatever its id says.
+                false => known.map_or(0, |it| it.overlap_after(batch, now)),
+            };
+        let mut producer = Self { overlaps_for, ..Self::new(batch, content, base, now) };
+        // Those before it may lie in a hole, and be sent again ahead of its own retry.
+        if may_skip && overlaps_for == 0 {
+            producer.batches[1] =
+                Content::new(batch.first.cast_unsigned(), Some(Fingerprint::OF_NO_BATCH), None);
+        }
         producer
     }
 
@@ -147,6 +160,35 @@ impl Producer {
             }
         }
         self.recent().next().is_some()
+    }
+
+    /// Forgets its batches before that offset. Returns whether any is left.
+    pub fn keep_from(&mut self, from: Offset) -> bool {
+        let kept = self.recent().take_while(|it| it.base >= from).count();
+        self.batches[kept..].fill(Content::default());
+        kept > 0
+    }
+
+    /// Newest first, each with how far the one before it lies back.
+    #[inline]
+    pub fn batches_and_steps(&self) -> impl Iterator<Item = (Content, u32)> {
+        let used = self.batches.iter().take_while(|content| content.count > 0).count();
+        (0..used)
+            .map(move |at| (self.batches[at], if at + 1 < used { self.steps_back[at] } else { 0 }))
+    }
+
+    /// Where its next batch begins, if that is past this one.
+    pub fn next_past(&self, batch: Sequence) -> Option<i32> {
+        (self.epoch == batch.epoch && precedes(batch.first, self.next)).then_some(self.next)
+    }
+
+    /// For how long its sends may overlap, once this batch is stored.
+    pub fn overlap_after(&self, batch: Sequence, now: Uptime) -> u16 {
+        match self.epoch == batch.epoch {
+            true if precedes(self.next, batch.first) => OVERLAP_LASTS,
+            true => self.overlap_left(now),
+            false => 0,
+        }
     }
 
     #[inline]
@@ -206,7 +248,8 @@ impl Producer {
 }
 
 /// Sequence numbers wrap from 2³¹ - 1 to zero.
-fn wrapped(sequence: i32) -> i32 {
+#[inline]
+pub(super) fn wrapped(sequence: i32) -> i32 {
     sequence & i32::MAX
 }
 

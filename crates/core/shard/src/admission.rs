@@ -1,0 +1,145 @@
+//! Keeps a shard's producers' table within its size (I5), without forgetting anybody who may retry (I2).
+//!
+//! Only the leader decides any of this. It holds back batches before they reach the log, and it logs the
+//! time and the horizon. So brokers with different settings still agree about every batch (I1).
+
+use std::time::Duration;
+
+use weir_types::{Batch, Moment, PartitionId};
+
+use crate::producers::RETRIES_LAST;
+use crate::{Clock, Shard, ShardCommand, Uptime};
+
+/// By default.
+pub const RETRY_WINDOW: Duration = Duration::from_secs(RETRIES_LAST as u64);
+/// A user may have this many times the room that is free: the dynamic threshold of Choudhury and Hahne.
+const SHARE: usize = 7;
+/// The horizon moves in steps of this part of the window at least, since each step costs a sweep.
+const STEPS_IN_A_WINDOW: u32 = 32;
+/// A leader is polled far more often. After a longer silence it was paused, and could take no writes.
+const LONGEST_STEP: Duration = Duration::from_secs(1);
+
+/// Decides which batches of one entry may add rows to the table.
+pub struct Admission<'a> {
+    pub shard: &'a Shard,
+    pub most_rows: usize,
+    /// The most rows that batches which are not yet applied can add.
+    pub promised: usize,
+    /// The time that the entry is to bear.
+    pub now: Uptime,
+}
+
+impl Admission<'_> {
+    /// A producer that has a row is never held back, and neither is one without idempotence.
+    #[inline]
+    pub(crate) fn admits(&mut self, to: PartitionId, batch: &Batch) -> bool {
+        if batch.fingerprint().is_none() {
+            return true;
+        }
+        let census = self.shard.census();
+        let rows = census.rows() + self.promised;
+        // Below that nobody is near a share, and it is cheaper to count the batch than to look for its row.
+        if is_crowded(rows, self.most_rows) {
+            if batch.view().sequence().is_none_or(|it| !self.shard.lacks_row(to, it.producer)) {
+                return true;
+            } else if census.rows_of(batch.user()) + self.promised >= share(rows, self.most_rows) {
+                return false;
+            }
+        }
+        self.promised += 1;
+        true
+    }
+}
+
+/// How many rows a user may have while the table has `rows`. One alone gets three quarters of it. The
+/// last eighth is for those who have few, so that several floods together shut nobody out.
+fn share(rows: usize, most: usize) -> usize {
+    let (free, reserve) = (most.saturating_sub(rows), most / (SHARE + 1));
+    SHARE.saturating_mul(free.saturating_sub(reserve)).max(free.div_ceil(SHARE + 1))
+}
+
+fn is_crowded(rows: usize, most: usize) -> bool {
+    rows >= most / 8 * 5
+}
+
+/// A leader's count of the time in which its shard could take writes. What it has yet to log is lost
+/// with it, which only keeps rows for longer.
+pub struct Timekeeper {
+    /// As the ledger will have it, once all that was proposed is applied.
+    logged: Clock,
+    unlogged: Duration,
+    polled_at: Moment,
+}
+
+impl Timekeeper {
+    pub fn new(now: Moment, shard: &Shard) -> Self {
+        Self { logged: shard.clock(), unlogged: Duration::ZERO, polled_at: now }
+    }
+
+    pub fn tick(&mut self, now: Moment, could_take_writes: bool) {
+        let step = now - std::mem::replace(&mut self.polled_at, now);
+        if could_take_writes && step <= LONGEST_STEP {
+            self.unlogged += step;
+        }
+    }
+
+    /// Rows that arrive from another shard are dated by the ledger's clock. Time that was logged only
+    /// afterwards would age them at once.
+    pub fn drop_unlogged_time(&mut self) {
+        self.unlogged = Duration::ZERO;
+    }
+
+    pub fn now(&self) -> Uptime {
+        Uptime(self.logged.now.0.saturating_add(self.unlogged.as_secs() as u32))
+    }
+
+    /// An entry that bears [`now`](Self::now) has been proposed.
+    pub fn proposed(&mut self) {
+        self.logged.advance(self.now());
+        self.unlogged = Duration::new(0, self.unlogged.subsec_nanos());
+    }
+
+    /// Proposes a new window, or a later horizon once the table is half full. The oldest rows go first,
+    /// so a late retry is known for as long as there is room.
+    pub fn make_room(
+        &mut self,
+        shard: &Shard,
+        most_rows: usize,
+        window: Duration,
+        propose: impl FnOnce(ShardCommand) -> bool,
+    ) {
+        let retry_window = window.as_secs().try_into().unwrap_or(u32::MAX);
+        let mut clock = Clock { now: self.now(), retry_window, ..self.logged };
+        let (rows, least_step) = (shard.census().rows(), retry_window.div_ceil(STEPS_IN_A_WINDOW));
+        let open = clock.latest_horizon().0.saturating_sub(clock.horizon.0);
+        let is_settled = shard.clock().horizon == clock.horizon && !shard.has_rows_to_sweep();
+        if rows > most_rows / 2 && open >= least_step && is_settled {
+            clock.horizon.0 +=
+                if is_crowded(rows, most_rows) { open } else { least_step.max(open / 4) };
+        }
+        if clock != (Clock { now: clock.now, ..self.logged })
+            && propose(ShardCommand::SetClock(clock))
+        {
+            self.proposed();
+            self.logged.set(clock);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lone_user_gets_three_quarters_of_the_table_and_twenty_floods_leave_room_for_a_newcomer() {
+        let (most, mut rows) = (8_000_000, 0);
+        let floods = Vec::from_iter((0..20).map(|_| {
+            let own = (0..).step_by(10).find(|&own| own >= share(rows + own, most)).unwrap();
+            rows += own;
+            own
+        }));
+        assert!((6_000_000..6_200_000).contains(&floods[0]), "{floods:?}");
+        assert!(share(rows, most) > 9_000, "{floods:?}");
+        assert_eq!(share(most, most), 0);
+    }
+}

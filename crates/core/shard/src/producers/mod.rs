@@ -1,0 +1,178 @@
+//! What a partition remembers of its idempotent producers, to tell a retry from a new batch.
+//!
+//! Each producer has one row, whatever has happened to the partition's leaders. The rows of all a
+//! shard's partitions are its *producers' table*.
+//!
+//! Invariant (I2): no row leaves while its producer may still retry. When room is short, the leader
+//! admits fewer new rows instead (`admission`).
+//!
+//! | module | holds |
+//! |---|---|
+//! | `table` | the rows, in pages |
+//! | `row` | one row, and its form in memory |
+//! | `producer` | a producer's last five batches under one leader |
+//! | `rules` | how a row judges a batch |
+//! | `gaps` | the attempts at a batch that seems to skip ahead |
+//! | `ageing` | the clock, and how rows leave |
+//! | `census` | how many rows there are, and whose |
+//! | `moving` | how rows go to another shard |
+//! | `disasters` | what a revival or a restore does to them |
+//! | `format` | their form in a checkpoint |
+
+pub(crate) mod ageing;
+pub(crate) mod census;
+mod disasters;
+pub(crate) mod format;
+pub(crate) mod gaps;
+pub(crate) mod moving;
+pub(crate) mod producer;
+pub(crate) mod row;
+pub(crate) mod rules;
+pub(crate) mod table;
+#[cfg(test)]
+mod tests;
+
+use weir_types::{Offset, ProducerId, Sequence, UserKey};
+
+use self::ageing::Clock;
+use self::census::Census;
+use self::producer::Content;
+pub(crate) use self::producer::precedes;
+use self::row::{Row, Steady, Words};
+use self::rules::Circumstances;
+use self::table::Table;
+use crate::Refusal;
+
+/// A day, as in Kafka.
+pub(crate) const PRODUCER_LIFETIME: u32 = 24 * 60 * 60;
+/// How long a client may go on retrying a batch: twice librdkafka's default, and five times Java's.
+pub(crate) const RETRIES_LAST: u32 = 10 * 60;
+
+/// The seconds for which a shard has been able to take writes, as its leaders have logged them. Unlike a
+/// wall clock it cannot jump, and so cannot make a shard forget a producer that is still retrying.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Uptime(pub u32);
+
+impl Uptime {
+    #[inline]
+    pub(crate) fn is_recent(self, now: Self) -> bool {
+        self >= now.less(RETRIES_LAST)
+    }
+
+    #[inline]
+    pub(crate) fn less(self, seconds: u32) -> Self {
+        Self(self.0.saturating_sub(seconds))
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Producers {
+    pub table: Table,
+    /// The partition's end when its present leader took over, and the time, unless that is its first.
+    pub leader_began: Option<(Offset, Uptime)>,
+    /// Records were lost before this, so a producer whose last batch lies there is not known.
+    pub known_from: Offset,
+    /// Attempts at a batch add up only within one round.
+    pub round: u32,
+    /// When rows last came or went without a trace in their own times.
+    pub rewritten: Uptime,
+    /// So many chunks of rows have yet to arrive from the partition's last shard.
+    pub awaited_chunks: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum SequenceCheck {
+    New,
+    /// With the milliseconds by which the broker dated the first copy earlier.
+    Duplicate(Offset, i32),
+    Refused(Refusal),
+}
+
+impl Producers {
+    /// Judges a batch and, if it is new, remembers that it went to `base`.
+    #[inline]
+    pub fn admit(
+        &mut self,
+        (batch, content, user): (Sequence, Content, UserKey),
+        base: Offset,
+        clock: Clock,
+        census: &mut Census,
+    ) -> SequenceCheck {
+        let at = self.circumstances(base, clock.now);
+        let steady = Steady {
+            base: self.known_from.max(at.leader_began.unwrap_or_default()),
+            changed: clock.horizon,
+            earlier: clock.earliest_retry(),
+        };
+        if let Some(words) = self.table.get_mut(batch.producer)
+            && row::continue_in_place(words, steady, (batch, at.remembered(content)), base, at.now)
+        {
+            return SequenceCheck::New;
+        }
+        self.admit_rarer((batch, content, user), at, clock, census)
+    }
+
+    #[inline(never)]
+    fn admit_rarer(
+        &mut self,
+        (batch, content, user): (Sequence, Content, UserKey),
+        at: Circumstances,
+        clock: Clock,
+        census: &mut Census,
+    ) -> SequenceCheck {
+        let mut row = self.row(batch.producer, clock).unwrap_or(Row { user, ..Row::default() });
+        let gap = row.gap;
+        let check = row.judge(batch, content, at);
+        if check == SequenceCheck::New || row.gap != gap {
+            row.changed = clock.now;
+            row.drop_earlier_before(clock.earliest_retry());
+            self.put(batch.producer, &row, census);
+        }
+        check
+    }
+
+    #[inline]
+    fn circumstances(&self, end: Offset, now: Uptime) -> Circumstances {
+        let (leader_began, since) = self.leader_began.unzip();
+        let is_leader_new = since.is_some_and(|it| it.is_recent(now));
+        Circumstances { end, now, leader_began, is_leader_new, round: self.round }
+    }
+
+    /// Without whatever has lapsed since it was written.
+    fn row(&self, id: ProducerId, clock: Clock) -> Option<Row> {
+        let mut row = self.table.get(id).filter(|it| it.changed() >= clock.horizon)?.to_row();
+        row.gap.take_if(|(round, gap)| *round != self.round || !gap.found.is_recent(clock.now));
+        if row.known.as_ref().is_some_and(|it| it.base < self.known_from) {
+            row.forget_next_sequence();
+        }
+        row.drop_earlier_before(clock.earliest_retry());
+        Some(row)
+    }
+
+    pub fn put(&mut self, id: ProducerId, row: &Row, census: &mut Census) {
+        self.table.put(Words(&row.to_words(id)), census);
+    }
+
+    /// One of its batches was refused unjudged, so no other has shown itself to be the oldest.
+    #[cold]
+    pub fn passed_over(&mut self, id: ProducerId, clock: Clock, census: &mut Census) {
+        if let Some(row) = self.row(id, clock).filter(|row| row.gap.is_some()) {
+            self.put(id, &Row { gap: None, changed: clock.now, ..row }, census);
+        }
+    }
+
+    /// Where its producer's next batch begins, if that is known to be past this one.
+    pub fn next_past(&self, batch: Sequence, clock: Clock) -> Option<i32> {
+        self.row(batch.producer, clock)?.known?.next_past(batch)
+    }
+
+    /// It touches no row. Each is brought up to date by its producer's next batch.
+    pub fn leader_changed(&mut self, end: Offset, now: Uptime) {
+        self.leader_began = Some((end, now));
+        self.forget_attempts();
+    }
+
+    pub fn forget_attempts(&mut self) {
+        self.round = self.round.wrapping_add(1);
+    }
+}

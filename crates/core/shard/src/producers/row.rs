@@ -1,0 +1,258 @@
+//! All that a partition knows of one producer, and how that lies in memory.
+//!
+//! | words | hold |
+//! |---|---|
+//! | 1 | the producer's id |
+//! | 1 | when the row last changed, its user, and which of the following it has |
+//! | 2, and 1 for each batch | its last batches. Unusual ones take twice as many words. |
+//! | 4 | its attempts at a batch that skips ahead |
+//! | as many again for each, and 1 | its last batches under earlier leaders, and the time of the oldest |
+//!
+//! So a producer that has written one batch takes 40 bytes, and one that writes steadily takes 72.
+
+use std::num::NonZeroU32;
+
+use smallvec::SmallVec;
+use weir_types::{Fingerprint, Offset, ProducerId, Sequence, UserKey};
+
+use super::Uptime;
+use super::gaps::Gap;
+use super::producer::{Content, Producer, REMEMBERED, wrapped};
+
+/// A row keeps the batches of no more earlier leaders than this.
+pub(crate) const MOST_LEADERS: usize = 32;
+
+const KNOWN: u64 = 1 << 56;
+const HAS_GAP: u64 = 1 << 57;
+const HAS_EARLIER: u64 = 1 << 58;
+
+/// These share a word with a producer's next sequence number and its epoch.
+const BATCH_COUNT_AT: u32 = 48;
+/// Each batch takes two words.
+const WIDE: u64 = 1 << 51;
+/// A word with `last_seen` and `overlaps_for` comes before the batches.
+const HAS_TIMES: u64 = 1 << 52;
+/// A batch of one word has its fingerprint, so many bits for its count, and the rest for its step.
+const COUNT_BITS: u32 = 10;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Row {
+    /// Whose share of the table it takes.
+    pub user: UserKey,
+    pub changed: Uptime,
+    /// `None` if the partition does not know where the producer's next batch begins.
+    pub known: Option<Producer>,
+    /// With the partition's round in which the attempts were made.
+    pub gap: Option<(u32, Gap)>,
+    /// Oldest first. These are kept only to answer retries.
+    pub earlier: Vec<Producer>,
+}
+
+/// A row as it lies in a table.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Words<'a>(pub &'a [u64]);
+
+type Buffer = SmallVec<[u64; 24]>;
+
+impl Row {
+    pub fn keep_for_retries(&mut self, producer: Producer) {
+        if self.earlier.len() >= MOST_LEADERS {
+            let oldest = (0..self.earlier.len()).min_by_key(|&at| self.earlier[at].base);
+            self.earlier.remove(oldest.expect("there are some"));
+        }
+        self.earlier.push(producer);
+    }
+
+    /// The producer may have written batches that the partition never saw.
+    pub fn forget_next_sequence(&mut self) {
+        if let Some(producer) = self.known.take() {
+            self.keep_for_retries(producer);
+        }
+    }
+
+    /// Only a known producer's, since a later retry of those is refused as stale, and not stored again.
+    pub fn drop_earlier_before(&mut self, earliest_retry: Uptime) {
+        if self.known.is_some() {
+            self.earlier.retain(|it| it.last_seen >= earliest_retry);
+        }
+    }
+
+    pub fn producers_mut(&mut self) -> impl Iterator<Item = &mut Producer> {
+        self.known.iter_mut().chain(&mut self.earlier)
+    }
+
+    pub fn to_words(&self, id: ProducerId) -> Buffer {
+        let flags = flag(self.known.is_some(), KNOWN)
+            | flag(self.gap.is_some(), HAS_GAP)
+            | flag(!self.earlier.is_empty(), HAS_EARLIER);
+        let mut out = Buffer::from_slice(&[id.0, join(self.changed.0, self.user.bits()) | flags]);
+        self.known.iter().for_each(|producer| put_producer(producer, self.changed, &mut out));
+        if let Some((round, gap)) = self.gap {
+            let Gap { epoch, lowest, attempts, short_returns, latest, end, found } = gap;
+            let [a, b] = epoch.to_le_bytes();
+            out.push(end.0);
+            out.push(join(lowest.cast_unsigned(), latest.cast_unsigned()));
+            out.push(join(found.0, u32::from_le_bytes([a, b, attempts, short_returns])));
+            out.push(round.into());
+        }
+        self.earlier.iter().for_each(|producer| put_producer(producer, self.changed, &mut out));
+        out.extend(self.earlier.iter().map(|it| it.last_seen.0.into()).min());
+        out
+    }
+}
+
+impl Words<'_> {
+    #[inline]
+    pub fn id(self) -> ProducerId {
+        ProducerId(self.0[0])
+    }
+
+    #[inline]
+    pub fn changed(self) -> Uptime {
+        Uptime(self.0[1] as u32)
+    }
+
+    #[inline]
+    pub fn user(self) -> UserKey {
+        UserKey::from_bits(split(self.0[1]).1)
+    }
+
+    pub fn to_row(self) -> Row {
+        let (changed, flags, rest) = (self.changed(), self.0[1], &mut &self.0[2..]);
+        let known = (flags & KNOWN != 0).then(|| take_producer(rest, changed));
+        let gap = (flags & HAS_GAP != 0).then(|| {
+            let (end, (lowest, latest)) = (Offset(take(rest)), split(take(rest)));
+            let (lowest, latest) = (lowest.cast_signed(), latest.cast_signed());
+            let (found, small) = split(take(rest));
+            let [a, b, attempts, short_returns] = small.to_le_bytes();
+            let (epoch, found) = (i16::from_le_bytes([a, b]), Uptime(found));
+            (take(rest) as u32, Gap { epoch, lowest, attempts, short_returns, latest, end, found })
+        });
+        let earlier = std::iter::from_fn(|| (rest.len() > 1).then(|| take_producer(rest, changed)));
+        Row { user: self.user(), changed, known, gap, earlier: earlier.collect() }
+    }
+}
+
+/// What a row must meet to take a batch without being unpacked.
+pub(super) struct Steady {
+    /// Its last batch lies here or later.
+    pub base: Offset,
+    /// It has changed since.
+    pub changed: Uptime,
+    /// It holds no batches of an earlier leader from before this.
+    pub earlier: Uptime,
+}
+
+/// Remembers a batch that continues five others, as nearly all do. Returns false, and changes nothing,
+/// if anything else is to be done.
+#[inline]
+pub(super) fn continue_in_place(
+    words: &mut [u64],
+    steady: Steady,
+    (batch, content): (Sequence, Content),
+    base: Offset,
+    now: Uptime,
+) -> bool {
+    let [_, head, last_base, producer, rest @ ..] = words else { return false };
+    let expected = join(batch.first.cast_unsigned(), batch.epoch.cast_unsigned().into())
+        | (REMEMBERED as u64) << BATCH_COUNT_AT;
+    let is_steady = *head & (KNOWN | HAS_GAP) == KNOWN
+        && *producer & !WIDE == expected
+        && *last_base >= steady.base.0
+        && *head as u32 >= steady.changed.0
+        && (*head & HAS_EARLIER == 0 || rest[rest.len() - 1] >= steady.earlier.0.into());
+    let (true, Ok(step)) = (is_steady, u32::try_from(base.0.wrapping_sub(*last_base))) else {
+        return false;
+    };
+    if *producer & WIDE != 0 {
+        rest.copy_within(..2 * REMEMBERED - 2, 2);
+        rest[..2].copy_from_slice(&wide(content, step));
+    } else if let Some(word) = narrow(content, step) {
+        rest.copy_within(..REMEMBERED - 1, 1);
+        rest[0] = word;
+    } else {
+        return false;
+    }
+    let next = wrapped(batch.first.wrapping_add_unsigned(content.count));
+    *producer = join(next.cast_unsigned(), split(*producer).1);
+    (*head, *last_base) = (join(now.0, split(*head).1), base.0);
+    true
+}
+
+fn put_producer(producer: &Producer, changed: Uptime, out: &mut Buffer) {
+    let &Producer { epoch, overlaps_for, last_seen, next, base, .. } = producer;
+    let batches = || producer.batches_and_steps();
+    let is_wide = batches().any(|(content, step)| narrow(content, step).is_none());
+    let has_times = last_seen != changed || overlaps_for > 0;
+    out.push(base.0);
+    out.push(
+        join(next.cast_unsigned(), epoch.cast_unsigned().into())
+            | (batches().count() as u64) << BATCH_COUNT_AT
+            | flag(is_wide, WIDE)
+            | flag(has_times, HAS_TIMES),
+    );
+    if has_times {
+        out.push(join(last_seen.0, overlaps_for.into()));
+    }
+    for (content, step) in batches() {
+        match narrow(content, step).filter(|_| !is_wide) {
+            Some(word) => out.push(word),
+            None => out.extend_from_slice(&wide(content, step)),
+        }
+    }
+}
+
+fn take_producer(words: &mut &[u64], changed: Uptime) -> Producer {
+    let (base, head) = (Offset(take(words)), take(words));
+    let (last_seen, overlaps_for) =
+        if head & HAS_TIMES != 0 { split(take(words)) } else { (changed.0, 0) };
+    let (mut batches, mut steps) = ([Content::default(); REMEMBERED], [0; REMEMBERED]);
+    for at in 0..(head >> BATCH_COUNT_AT & 0b111) as usize {
+        let (fingerprint, rest) = split(take(words));
+        let (count, (step, append_time)) = match head & WIDE {
+            0 => (rest & ((1 << COUNT_BITS) - 1), (rest >> COUNT_BITS, 0)),
+            _ => (rest, split(take(words))),
+        };
+        let fingerprint = NonZeroU32::new(fingerprint).map(Fingerprint);
+        (batches[at], steps[at]) = (Content { count, fingerprint, append_time }, step);
+    }
+    let [steps_back @ .., _] = steps;
+    Producer {
+        epoch: split(head).1 as i16,
+        overlaps_for: overlaps_for as u16,
+        last_seen: Uptime(last_seen),
+        next: head as i32,
+        batches,
+        base,
+        steps_back,
+    }
+}
+
+#[inline]
+fn narrow(content: Content, step: u32) -> Option<u64> {
+    let fits = content.count >> COUNT_BITS | step >> (32 - COUNT_BITS) | content.append_time == 0;
+    fits.then(|| join(content.fingerprint_bits(), content.count | step << COUNT_BITS))
+}
+
+#[inline]
+fn wide(content: Content, step: u32) -> [u64; 2] {
+    [join(content.fingerprint_bits(), content.count), join(step, content.append_time)]
+}
+
+fn take(words: &mut &[u64]) -> u64 {
+    *words.split_off_first().expect("a row has all that its flags announce")
+}
+
+pub(crate) fn flag(is_set: bool, bit: u64) -> u64 {
+    if is_set { bit } else { 0 }
+}
+
+#[inline]
+fn join(low: u32, high: u32) -> u64 {
+    u64::from(low) | u64::from(high) << 32
+}
+
+#[inline]
+fn split(word: u64) -> (u32, u32) {
+    (word as u32, (word >> 32) as u32)
+}

@@ -1,0 +1,199 @@
+//! Judges a batch by its producer's row.
+//!
+//! Invariant (I2): a batch is a duplicate only if it has the sequence and the records of one of the
+//! last five that its producer wrote under some leader. It is new only if it continues the producer's
+//! last one, or has sequence 0, or can have overtaken none: because it is the lowest that a producer
+//! which is not known keeps sending, or because its producer sends one at a time. A producer that
+//! reuses sequences has its own rule.
+
+use weir_types::{Fingerprint, Offset, Pipelining, Reuse, Sequence};
+
+use super::gaps::Gap;
+use super::producer::{Content, FirstCopy, Producer, precedes};
+use super::row::Row;
+use super::{SequenceCheck, Uptime};
+use crate::Refusal;
+
+/// A batch that is sent again is its producer's oldest.
+pub(crate) const ATTEMPTS: u8 = 2;
+/// Except that librdkafka, when an old leader's refusal reaches it, can send the next batch once
+/// more before the refused one is back in its queue.
+pub(crate) const ATTEMPTS_AT_A_NEW_LEADER: u8 = 3;
+
+/// What the rules need to know of the partition.
+#[derive(Clone, Copy)]
+pub(super) struct Circumstances {
+    /// Where a new batch goes.
+    pub end: Offset,
+    pub now: Uptime,
+    pub leader_began: Option<Offset>,
+    /// A client may still have requests with an earlier leader.
+    pub is_leader_new: bool,
+    pub round: u32,
+}
+
+impl Circumstances {
+    /// What is kept of a batch that is stored now.
+    #[inline]
+    pub fn remembered(self, content: Content) -> Content {
+        let fingerprint = content.fingerprint.map(|it| it.remembered(self.is_leader_new));
+        Content { fingerprint, ..content }
+    }
+}
+
+impl Row {
+    pub(super) fn judge(
+        &mut self,
+        batch: Sequence,
+        content: Content,
+        at: Circumstances,
+    ) -> SequenceCheck {
+        if self.continue_with(batch, at.remembered(content), at) {
+            return SequenceCheck::New;
+        }
+        let pipelining =
+            content.fingerprint.map_or(Pipelining::Several, |it| it.pipelining(batch.producer));
+        if pipelining == Pipelining::ReusesSequences
+            && self.known.as_ref().is_none_or(|it| it.epoch <= batch.epoch)
+        {
+            return self.judge_with_reuse(batch, content, at);
+        }
+        if let Some(copy) = self.find(batch, content) {
+            return self.answer_retry(batch, copy, pipelining, at);
+        }
+        if let Some(refusal) = self.refusal_of(batch, pipelining, at) {
+            return SequenceCheck::Refused(refusal);
+        }
+        self.gap = None;
+        let producer = Producer::new(batch, content, at.end, at.now);
+        // A restore lost this batch but kept a later one, whose retry would continue it and be stored twice.
+        if self.known.is_none() && self.earlier.iter().any(|it| it.lacks(batch)) {
+            self.keep_for_retries(producer);
+        } else {
+            self.known = Some(producer);
+        }
+        SequenceCheck::New
+    }
+
+    /// Remembers the batch if it continues its producer's last one.
+    ///
+    /// Java's limit of five requests in flight is for each connection. While it waits for an old
+    /// leader's answers it goes on at the new one, so a batch that it retries when that wait ends can
+    /// lie any distance back. But it is always among the last five that its leader took.
+    pub(super) fn continue_with(
+        &mut self,
+        batch: Sequence,
+        content: Content,
+        at: Circumstances,
+    ) -> bool {
+        let continues = |it: &&mut Producer| (it.epoch, it.next) == (batch.epoch, batch.first);
+        let Some(producer) = self.known.as_mut().filter(continues) else { return false };
+        let under_old_leader = (Some(producer.base) < at.leader_began).then(|| producer.clone());
+        producer.remember(content, at.end, at.now);
+        under_old_leader.into_iter().for_each(|it| self.keep_for_retries(it));
+        self.gap = None;
+        true
+    }
+
+    fn find(&self, batch: Sequence, content: Content) -> Option<FirstCopy> {
+        self.known.iter().chain(&self.earlier).find_map(|it| it.find(batch, content))
+    }
+
+    fn answer_retry(
+        &mut self,
+        batch: Sequence,
+        copy: FirstCopy,
+        pipelining: Pipelining,
+        at: Circumstances,
+    ) -> SequenceCheck {
+        // librdkafka takes this answer for that of every earlier batch too, and never sends those again.
+        if self.known.is_none()
+            && pipelining == Pipelining::Several
+            && self.earlier.iter().any(|it| it.lacks_one_before(batch))
+        {
+            if !self.is_oldest(batch, at) {
+                return SequenceCheck::Refused(Refusal::UnknownProducer);
+            }
+            self.gap = None;
+        }
+        SequenceCheck::Duplicate(copy.base, copy.earlier_by)
+    }
+
+    /// For a batch that is no retry, and continues none.
+    fn refusal_of(
+        &mut self,
+        batch: Sequence,
+        pipelining: Pipelining,
+        at: Circumstances,
+    ) -> Option<Refusal> {
+        let Some(known) = &self.known else {
+            let may_begin = batch.first == 0
+                || pipelining == Pipelining::OneAtATime
+                || self.is_oldest(batch, at);
+            return (!may_begin).then_some(Refusal::UnknownProducer);
+        };
+        if known.epoch > batch.epoch {
+            return Some(Refusal::StaleProducerEpoch);
+        } else if known.epoch < batch.epoch && batch.first == 0 {
+            return None;
+        } else if known.epoch == batch.epoch && precedes(batch.first, known.next) {
+            return Some(Refusal::StaleSequence);
+        }
+        // Told that it is out of order, librdkafka starts a new epoch for all its partitions, and so
+        // writes again whatever had committed without its knowing. So it is asked to retry for as long
+        // as the missing batch may be on its way back from an old leader. One that has sent this leader
+        // five batches has none left there.
+        let (may_overtake, last_write) = (known.fifth_last() < at.leader_began, Some(known.base));
+        let waits = may_overtake && self.attempt(batch, last_write, at) < ATTEMPTS_AT_A_NEW_LEADER;
+        Some(if waits { Refusal::Overtaking } else { Refusal::OutOfOrder })
+    }
+
+    /// Whether a producer that is not known has shown that it will send nothing before this batch.
+    ///
+    /// Kafka takes any batch from such a producer. But if that has overtaken one which was refused
+    /// or is still at an old leader, the retry of that one is out of order for good.
+    fn is_oldest(&mut self, batch: Sequence, at: Circumstances) -> bool {
+        let needed = if at.is_leader_new { ATTEMPTS_AT_A_NEW_LEADER } else { ATTEMPTS };
+        !self.gap.as_mut().is_some_and(|(_, gap)| gap.falls_short(batch))
+            && self.attempt(batch, None, at) >= needed
+    }
+
+    fn attempt(&mut self, batch: Sequence, last_write: Option<Offset>, at: Circumstances) -> u8 {
+        let new = Gap::new(batch, at.end, at.now);
+        self.gap.get_or_insert((at.round, new)).1.attempt(new, last_write)
+    }
+
+    /// For a producer that takes a failed batch's sequence numbers back, as KafkaJS does.
+    ///
+    /// Its next number is the count of its records that are acknowledged or in flight. It has one request
+    /// in flight to each broker. So if it has batches at two, and the earlier one fails, it takes back the
+    /// numbers of the later one, though that was acknowledged. Like records under those numbers then look
+    /// just like a retry. It goes to two brokers when the leader changes, so a batch that is stored while
+    /// the leader is new stays *in doubt*, for as long as it is remembered.
+    ///
+    /// A batch in doubt is acknowledged at most once. One that is like it is stored if there is a sign
+    /// that it is another, and a duplicate if the first is known to have failed. Otherwise it is refused.
+    fn judge_with_reuse(
+        &mut self,
+        batch: Sequence,
+        content: Content,
+        at: Circumstances,
+    ) -> SequenceCheck {
+        let overlaps_for = self.known.as_ref().map_or(0, |it| it.overlap_after(batch, at.now));
+        if let Some(copy) = self.find(batch, content).filter(|_| overlaps_for == 0) {
+            // A connection's word is about the last batch that this leader stored, and no other.
+            let is_last = self.known.as_ref().is_some_and(|it| it.base == copy.base)
+                && Some(copy.base) >= at.leader_began;
+            let reuse = content.fingerprint.and_then(Fingerprint::reuse);
+            // If it is not in doubt, even an acknowledgement of it can only have come too late.
+            if !copy.is_in_doubt || (reuse == Some(Reuse::OfFailed) && is_last) {
+                return SequenceCheck::Duplicate(copy.base, copy.earlier_by);
+            } else if reuse != Some(Reuse::OfAcknowledged) {
+                return SequenceCheck::Refused(Refusal::MayBeNoRetry);
+            }
+        }
+        let producer = Producer::new(batch, at.remembered(content), at.end, at.now);
+        (self.known, self.gap) = (Some(Producer { overlaps_for, ..producer }), None);
+        SequenceCheck::New
+    }
+}

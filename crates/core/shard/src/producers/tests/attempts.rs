@@ -1,0 +1,46 @@
+//! When the attempts at a batch that skips ahead stop adding up, and how long their rows last.
+
+use super::*;
+
+#[test]
+fn attempts_in_one_epoch_do_not_count_for_the_next() {
+    let mut partition = Partition::default();
+    assert_eq!(partition.hears([5]), [UNKNOWN]);
+    partition.epoch = 1;
+    assert_eq!(partition.hears([5, 5]), [UNKNOWN, New]);
+}
+
+#[test]
+fn copies_from_abandoned_connections_do_not_overtake_an_unknown_producers_oldest_batch() {
+    let mut partition = Partition::default();
+    assert_eq!(partition.hears([5, 6, 7, 8, 7, 8, 7, 6, 6]), [UNKNOWN; 9]);
+    assert_eq!(partition.hears([5, 6, 7]), [New; 3]);
+}
+
+#[test]
+fn attempts_are_counted_afresh_once_a_missing_batch_has_come() {
+    let mut partition = Partition::default();
+    partition.write(0..1);
+    partition.change_leader();
+    partition.write(1..2);
+    assert_eq!(partition.hears([4, 4, 2]), [OVERTAKING, OVERTAKING, New]);
+    assert_eq!(partition.hears([4, 4, 4]), [OVERTAKING, OVERTAKING, OUT_OF_ORDER]);
+}
+
+#[test]
+fn an_attempt_counts_until_no_client_can_still_be_retrying() {
+    for (seconds, heard) in [(600, New), (601, UNKNOWN)] {
+        let mut partition = Partition::default();
+        assert_eq!(partition.hears([5]), [UNKNOWN]);
+        partition.wait(seconds);
+        assert_eq!(partition.hears([5]), [heard]);
+    }
+}
+
+#[test]
+fn a_producer_that_has_sent_this_leader_few_batches_may_have_more_with_the_old_one() {
+    let mut partition = Partition::default();
+    partition.change_leader();
+    partition.write(0..1);
+    assert_eq!(partition.hears([3]), [OVERTAKING]);
+}
