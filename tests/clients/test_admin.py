@@ -45,7 +45,7 @@ def test_a_development_cluster_creates_a_topic_on_first_use(absent_topic):
     "name, value",
     [
         ("min.insync.replicas", "3"),
-        ("compression.type", "zstd"),
+        ("compression.type", "brotli"),
         ("segment.bytes", "1"),
         ("unclean.leader.election.enable", "true"),
     ],

@@ -6,6 +6,7 @@ import time
 import pytest
 
 from cluster import wait_until, weir
+from kits import any_request
 from stock import CLIENTS, LIBRDKAFKA, each_client
 from topic import PARTITIONS, Topic, check_read_once, records_of
 
@@ -81,3 +82,31 @@ def test_every_consumer_crosses_the_holes_of_a_copy_and_commits_beyond_them(star
         for group, consumer in consumers.items():
             wait_until(lambda it=group: topic.observer.committed(it, topic.name, PARTITIONS) == ends, f"the commits of {group}")
             wait_until(lambda it=consumer: sorted(record.key for record in records_of(it)) == keys, "each record once")
+
+
+@pytest.mark.weir_only
+def test_an_epoch_ends_where_its_hole_begins_and_the_commands_count_no_hole(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings={"log.capacity": "256MiB", "seal.interval": "1s"})
+
+    def run(*words):
+        return weir(*words, "--bootstrap", cluster.bootstrap)
+
+    def end_of(epoch):
+        topics = [{"Topic": topic.name, "Partitions": [{"LeaderEpoch": epoch}]}]
+        return any_request.ask(cluster.bootstrap, "OffsetForLeaderEpoch", 4, Topics=topics)["Topics"][0]["Partitions"][0]
+
+    with Topic(cluster.bootstrap) as absent:
+        topic, ends = absent.create(), {}
+        for disaster in [restore_and_resume, restore_and_resume, None]:
+            assert not topic.send(topic.start(LIBRDKAFKA, "produce"), topic.new_records(100))
+            (described,) = any_request.ask(cluster.bootstrap, "Metadata", 12, Topics=[{"Name": topic.name}])["Topics"]
+            offsets = sorted(ack["offset"] for ack in topic.acks if ack["partition"] == 0)
+            ends[described["Partitions"][0]["LeaderEpoch"]] = offsets[-1] + 1
+            if disaster:
+                disaster(cluster)
+        assert {epoch: end_of(epoch)["EndOffset"] for epoch in ends} == ends
+
+        assert any_request.commit(cluster.bootstrap, topic.group, topic.name, 0, 1) == 0
+        assert json.loads(run("group", "describe", topic.group, "--json"))["lag"] == len(offsets) - 1
+        last = run("consume", topic.name, "--partition=0", f"--from=-{len(offsets) - 1}", "--until=end", "--json")
+        assert [json.loads(line)["offset"] for line in last.splitlines()] == offsets[1:]

@@ -13,8 +13,8 @@ use weir_group::Split;
 use weir_index::{History, RetentionClass};
 use weir_types::format::{self, Decoded};
 use weir_types::{
-    BootId, BrokerId, CatalogVersion, ClusterId, ClusterVersion, Generation, Incarnation, LogIndex,
-    Offset, PartitionId, ProducerId, ShardId, Timestamp, TopicId,
+    BootId, BrokerId, CatalogVersion, ClusterId, ClusterVersion, Generation, Incarnation,
+    LeaderEpoch, LogIndex, Offset, PartitionId, ProducerId, ShardId, Timestamp, TopicId,
 };
 
 use crate::backlog::Backlog;
@@ -225,6 +225,19 @@ impl Catalog {
     pub fn past_holes(&self, partition: PartitionId, offset: Offset) -> Offset {
         self.numbering(partition)
             .map_or(offset, |numbering| numbering.past_holes(offset, self.archive.through))
+    }
+
+    /// The partition's archived holes, in order.
+    pub fn holes(&self, partition: PartitionId) -> impl Iterator<Item = Range<Offset>> {
+        let holes =
+            self.numbering(partition).into_iter().flat_map(|it| it.shown(self.archive.through));
+        holes.map(|hole| hole.from..hole.to)
+    }
+
+    /// Where the first disaster since that leader epoch may have begun to lose the partition's records.
+    pub fn first_loss_after(&self, partition: PartitionId, epoch: LeaderEpoch) -> Option<Offset> {
+        let mut holes = self.numbering(partition)?.holes.iter();
+        holes.find(|hole| hole.next_epoch > epoch).map(|hole| hole.from)
     }
 
     /// Offsets below this may have been read from a log that is lost, so no end below it is true.

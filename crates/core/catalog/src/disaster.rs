@@ -102,6 +102,7 @@ impl Catalog {
         let Writes::AwaitResume { first_new } = self.writes else { return Accepted::Unchanged };
         let disasters = 1 + std::mem::take(&mut self.unseen_disasters);
         self.make_holes(|partition, _| partition.topic < first_new, disasters, version);
+        self.end_epochs_at_holes(version);
         self.writes = Writes::Allowed(version);
         Accepted::Changed(Outcome::Done, Reveals::Writable)
     }
@@ -182,6 +183,7 @@ impl Catalog {
             *progress =
                 Progress { incarnation, began: version, assignment_version: version, ..*progress };
         }
+        self.end_epochs_at_holes(version);
         self.start_incarnation(shard, replicas);
         self.forget_lost_moves(|catalog, partition| catalog.shard_of(partition) == Some(shard));
         // Like any seal's, this changes the shard's assignment. It then learns that it may take
@@ -214,8 +216,28 @@ impl Catalog {
             if let Some(topic) = topics.get_mut(partition.topic) {
                 let to = from.max(topic.unseen_offsets_end)
                     + u64::from(disasters) * UNSEALED_OFFSET_LIMIT;
-                let hole = Hole { from, to, made: version };
+                let hole = Hole::new(from, to, version);
                 topic.numberings[partition.index as usize].holes.push(hole);
+            }
+        }
+    }
+
+    /// Notes which leader epochs precede the holes that were `made` just now. Their shards must have
+    /// their new incarnations.
+    fn end_epochs_at_holes(&mut self, made: CatalogVersion) {
+        if !self.cluster_version.has_epochs_of_holes() {
+            return;
+        }
+        let terms = Vec::from_iter(self.progress.iter().map(|it| it.incarnation.first_term()));
+        let topics = Arc::make_mut(&mut self.topics);
+        for id in topics.ids().to_vec() {
+            let topic = topics.get_mut(id).expect("it is listed");
+            for (index, numbering) in topic.numberings.iter_mut().enumerate() {
+                if let Some(hole) = numbering.holes.last_mut().filter(|hole| hole.made == made)
+                    && let Some(&term) = terms.get(usize::from(topic.shards[index].0))
+                {
+                    hole.next_epoch = topic.placement_epochs[index].shift.epoch(term);
+                }
             }
         }
     }

@@ -82,5 +82,5 @@ pub use settings::{
 };
 pub use shard_commands::REPLICAS;
 pub use shards::{Closure, Seed, ShardInfo};
-pub use topics::Topic;
+pub use topics::{Topic, check_topic_name};
 pub use unarchived::{TopicOutline, UnarchivedTopics};

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use weir_types::{CatalogVersion, Offset};
+use weir_types::{CatalogVersion, LeaderEpoch, Offset};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Numbering {
@@ -21,12 +21,20 @@ pub(crate) struct Hole {
     pub to: Offset,
     /// The command that made it.
     pub made: CatalogVersion,
+    /// The first leader epoch after the disaster that made it. It is 0 if it ends no epoch.
+    pub next_epoch: LeaderEpoch,
+}
+
+impl Hole {
+    pub fn new(from: Offset, to: Offset, made: CatalogVersion) -> Self {
+        Self { from, to, made, next_epoch: LeaderEpoch(0) }
+    }
 }
 
 impl Numbering {
     /// A partition that begins above 0 does so because of a restore, whose claim is archived.
     pub fn starting_at(start: Offset) -> Self {
-        let hole = Hole { from: Offset(0), to: start, made: CatalogVersion(0) };
+        let hole = Hole::new(Offset(0), start, CatalogVersion(0));
         Self { start, holes: if start > Offset(0) { vec![hole] } else { Vec::new() } }
     }
 
@@ -34,7 +42,7 @@ impl Numbering {
     pub fn raised_by(mut self, skipped: Offset) -> Self {
         if skipped > Offset(0) {
             let (from, to) = (self.start, self.start + skipped.0);
-            self.holes.push(Hole { from, to, made: CatalogVersion(0) });
+            self.holes.push(Hole::new(from, to, CatalogVersion(0)));
             self.start = to;
         }
         self
@@ -68,7 +76,7 @@ impl Numbering {
         holes.fold(among(start, end), u64::saturating_sub)
     }
 
-    fn shown(&self, archived: CatalogVersion) -> impl Iterator<Item = &Hole> {
+    pub fn shown(&self, archived: CatalogVersion) -> impl Iterator<Item = &Hole> {
         self.holes.iter().take_while(move |hole| hole.made <= archived)
     }
 }

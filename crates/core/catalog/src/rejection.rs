@@ -50,6 +50,10 @@ pub enum Rejection {
     #[error("{0:?} cannot name a topic; use 1 to 249 of a-z A-Z 0-9 . _ - (but not . or ..)")]
     BadTopicName(String),
     #[error(
+        "{name} collides with topic {other}, since Kafka's tools take . and _ for the same; choose another name"
+    )]
+    TopicNameCollides { name: String, other: String },
+    #[error(
         "cannot go from {has} to {wanted} partitions; ask for more than {has}, and at most \
          {MAX_PARTITIONS_PER_TOPIC}"
     )]

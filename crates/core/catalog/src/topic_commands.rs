@@ -18,6 +18,9 @@ impl Catalog {
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
         self.topics.check_new(name, partitions)?;
+        if self.cluster_version.refuses_colliding_names() {
+            self.topics.check_no_collision(name)?;
+        }
         let given = settings.iter().map(|(name, value)| (name.as_str(), value.as_str()));
         let settings = TopicSettings::parse(given, self.cluster_version)?;
         self.check_placed()?;

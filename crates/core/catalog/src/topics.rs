@@ -39,6 +39,15 @@ impl Topic {
     }
 }
 
+/// Kafka's rule for what may name a topic.
+pub fn check_topic_name(name: &str) -> Result<(), Rejection> {
+    let legal = |c: char| c.is_ascii_alphanumeric() || matches!(c, '.' | '_' | '-');
+    if matches!(name, "" | "." | "..") || name.len() > MAX_NAME_LENGTH || !name.chars().all(legal) {
+        return Err(Rejection::BadTopicName(name.to_owned()));
+    }
+    Ok(())
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Topics {
     by_id: FxHashMap<TopicId, Arc<Topic>>,
@@ -79,13 +88,7 @@ impl Topics {
     }
 
     pub fn check_new(&self, name: &str, partitions: u32) -> Result<(), Rejection> {
-        let legal = |c: char| c.is_ascii_alphanumeric() || matches!(c, '.' | '_' | '-');
-        if matches!(name, "" | "." | "..")
-            || name.len() > MAX_NAME_LENGTH
-            || !name.chars().all(legal)
-        {
-            return Err(Rejection::BadTopicName(name.to_owned()));
-        }
+        check_topic_name(name)?;
         if self.by_name.contains_key(name) {
             return Err(Rejection::TopicExists(name.to_owned()));
         }
@@ -93,6 +96,18 @@ impl Topics {
             return Err(Rejection::ClusterFull);
         }
         self.check_growth(0, partitions)
+    }
+
+    /// Kafka refuses these too, so a cluster that had both could not be mirrored to one.
+    pub fn check_no_collision(&self, name: &str) -> Result<(), Rejection> {
+        let unified = |byte| if byte == b'.' { b'_' } else { byte };
+        let collides = |other: &&Arc<str>| {
+            other.len() == name.len() && other.bytes().map(unified).eq(name.bytes().map(unified))
+        };
+        let other = name.contains(['.', '_']).then(|| self.by_name.keys().filter(collides).min());
+        other.flatten().map_or(Ok(()), |other| {
+            Err(Rejection::TopicNameCollides { name: name.to_owned(), other: other.to_string() })
+        })
     }
 
     pub fn check_growth(&self, has: u32, wanted: u32) -> Result<(), Rejection> {

@@ -66,6 +66,16 @@ impl ClusterVersion {
         self >= Self::FIFTH
     }
 
+    /// Whether a hole says which leader epochs came before it.
+    pub fn has_epochs_of_holes(self) -> bool {
+        self >= Self::FIFTH
+    }
+
+    /// Whether a new topic's name must differ from every other in more than `.` and `_`.
+    pub fn refuses_colliding_names(self) -> bool {
+        self >= Self::FIFTH
+    }
+
     /// The version of the format that such a cluster writes there.
     pub fn format_of(self, medium: Medium) -> u8 {
         let formats = FORMATS[self.clamp(Self::FIRST, Self::NEWEST).0 as usize - 1];

@@ -35,7 +35,7 @@ macro_rules! apis {
                 match self { $(Self::$name => $flexible_from),* }
             }
 
-            fn max_bytes(self) -> usize {
+            pub fn max_bytes(self) -> usize {
                 match self { $(Self::$name => $max_bytes),* }
             }
         }
@@ -46,16 +46,16 @@ apis! {
     // versions, the first flexible one, the largest frame
     Produce:                 3..=13,  9, 100 * MIB;
     Fetch:                   4..=17, 12,   4 * MIB;
-    ListOffsets:             1..=7,   6,   2 * MIB;
+    ListOffsets:             1..=11,  6,   2 * MIB;
     Metadata:                0..=12,  9,   2 * MIB;
-    OffsetCommit:            2..=9,   8,   4 * MIB;
-    OffsetFetch:             1..=9,   6,   2 * MIB;
+    OffsetCommit:            2..=10,  8,   4 * MIB;
+    OffsetFetch:             1..=10,  6,   2 * MIB;
     FindCoordinator:         0..=4,   3,   MIB;
     JoinGroup:               0..=9,   6,   4 * MIB;
     Heartbeat:               0..=4,   4,  64 * KIB;
     LeaveGroup:              0..=5,   4,   MIB;
     SyncGroup:               0..=5,   4,  16 * MIB;
-    DescribeGroups:          0..=5,   5,   MIB;
+    DescribeGroups:          0..=6,   5,   MIB;
     ListGroups:              0..=5,   3,  64 * KIB;
     ApiVersions:             0..=3,   3,  64 * KIB;
     CreateTopics:            2..=7,   5,   MIB;
@@ -70,6 +70,8 @@ apis! {
     IncrementalAlterConfigs: 0..=1,   1,   MIB;
     OffsetDelete:            0..=0,   i16::MAX, MIB;
     DescribeCluster:         0..=2,   0,  64 * KIB;
+    DescribeQuorum:          0..=2,   0,  64 * KIB;
+    ListConfigResources:     0..=1,   0,  64 * KIB;
     DescribeLogDirs:         1..=4,   2,   MIB;
     ListPartitionReassignments: 0..=0, 0,  MIB;
     DescribeAcls:            1..=3,   2,  64 * KIB;
@@ -120,6 +122,15 @@ impl Api {
     pub fn has_old_format(self, version: i16) -> bool {
         matches!(self, Self::Produce | Self::Fetch | Self::ListOffsets)
             && (0..*self.versions().start()).contains(&version)
+    }
+
+    /// Whether its request has fields of bytes that are not text.
+    pub fn has_blobs(self) -> bool {
+        use Api::*;
+        matches!(
+            self,
+            Produce | JoinGroup | SyncGroup | SaslAuthenticate | AlterUserScramCredentials
+        )
     }
 
     /// The answer to ApiVersions.

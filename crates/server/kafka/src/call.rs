@@ -17,7 +17,7 @@ use crate::budget::{ALLOWANCE, Account};
 use crate::client::Client;
 use crate::codes::{self, Code};
 use crate::frame::Frame;
-use crate::names::NamedTopic;
+use crate::names::{NamedTopic, TopicKey};
 use crate::received::Received;
 use crate::response::Response;
 use crate::{Backend, Closed, Wire};
@@ -77,6 +77,24 @@ impl<'a, B: Backend> Call<'a, B> {
     pub fn topic<'v>(&self, view: &'v View, operation: Operation, name: &str) -> NamedTopic<'v> {
         let allowed = self.wire.authorize(self.client, view, operation, Resource::Topic(name));
         NamedTopic { view, topic: allowed.map(|()| view.catalog.topic(name)) }
+    }
+
+    pub fn topic_by_key<'v>(
+        &self,
+        view: &'v View,
+        operation: Operation,
+        key: &TopicKey,
+    ) -> NamedTopic<'v> {
+        let topic = key.find(view);
+        let name = match (key, topic) {
+            (TopicKey::Name(name), _) => &**name,
+            (TopicKey::Id(_), Some(topic)) => &topic.name,
+            (TopicKey::Id(_), None) => {
+                return NamedTopic { view, topic: Err(Code::UnknownTopicId) };
+            }
+        };
+        let allowed = self.wire.authorize(self.client, view, operation, Resource::Topic(name));
+        NamedTopic { view, topic: allowed.map(|()| topic) }
     }
 
     pub fn may_create(&self, topic: &str) -> Result<(), Code> {

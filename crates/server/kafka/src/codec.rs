@@ -5,6 +5,7 @@
 //! request has more than [`MAX_ELEMENTS`] in a list.
 
 use std::ops::Range;
+use std::str::Utf8Error;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
@@ -15,9 +16,11 @@ use uuid::Uuid;
 /// Enough to name every partition of a very large cluster at once.
 pub const MAX_ELEMENTS: usize = 1 << 16;
 const MAX_FIELDS: usize = 8 * MAX_ELEMENTS;
+/// Each costs one more pass over the request. A join has fewer strings than this.
+const MOST_REPAIRS: usize = 8;
 
 /// A little more than any topic can have.
-pub const LONGEST_TOPIC_NAME: usize = 255;
+const LONGEST_TOPIC_NAME: usize = 255;
 
 /// The bytes are not the request that their header announced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,14 +67,10 @@ impl<'a> Reader<'a> {
         }
     }
 
-    /// A string that may not be null.
-    pub fn text(&mut self) -> Result<&'a str, Malformed> {
-        str::from_utf8(&self.frame[self.string()?.ok_or(Malformed)?]).map_err(|_| Malformed)
-    }
-
-    /// It is compared and repeated for each of its partitions, so it must be short.
-    pub fn topic_name(&mut self) -> Result<&'a str, Malformed> {
-        Some(self.text()?).filter(|name| name.len() <= LONGEST_TOPIC_NAME).ok_or(Malformed)
+    /// It is compared and repeated for each of its partitions, so it must be short. It need not be UTF-8.
+    pub fn topic_name(&mut self) -> Result<&'a [u8], Malformed> {
+        let name = self.string()?.filter(|name| name.len() <= LONGEST_TOPIC_NAME);
+        Ok(&self.frame[name.ok_or(Malformed)?])
     }
 
     pub fn blob(&mut self) -> Result<Option<Range<usize>>, Malformed> {
@@ -217,21 +216,49 @@ pub fn put_size(response: &mut [u8], size: usize) {
 }
 
 /// Also says how many fields it had.
-pub fn decode<T: Decodable>(body: Bytes, version: i16) -> Result<(T, usize), Malformed> {
-    let mut guarded = Guarded { body, fields: MAX_FIELDS };
-    let request = T::decode(&mut guarded, version).map_err(|_| Malformed)?;
-    Ok((request, MAX_FIELDS - guarded.fields))
+///
+/// Clients in C and Go send a string's bytes as they are. Kafka puts U+FFFD for those that are not
+/// UTF-8, whereas the library fails. It reads strings and blobs alike, so in a request that `has_blobs`
+/// only that failure shows which fields are text.
+pub fn decode<T: Decodable>(
+    body: Bytes,
+    version: i16,
+    has_blobs: bool,
+) -> Result<(T, usize), Malformed> {
+    let mut repair = Repair::These(Vec::new());
+    loop {
+        let mut guarded = Guarded { body: body.clone(), fields: MAX_FIELDS, repair: &repair };
+        let error = match T::decode(&mut guarded, version) {
+            Ok(request) => return Ok((request, MAX_FIELDS - guarded.fields)),
+            Err(error) => error,
+        };
+        let bytes_after = guarded.body.len();
+        match &mut repair {
+            _ if !error.is::<Utf8Error>() => return Err(Malformed),
+            Repair::These(_) if !has_blobs => repair = Repair::All,
+            Repair::These(known) if known.len() < MOST_REPAIRS => known.push(bytes_after),
+            Repair::These(_) | Repair::All => return Err(Malformed),
+        }
+    }
+}
+
+/// The fields that are to be made UTF-8.
+enum Repair {
+    /// Each is known by how many bytes of the request come after it.
+    These(Vec<usize>),
+    All,
 }
 
 /// The library allocates a struct for each element that a count claims, as long as `remaining`
 /// shows a byte for each: a hundred times the frame. So this buffer understates what remains.
-struct Guarded {
+struct Guarded<'a> {
     body: Bytes,
     /// How many more may be read.
     fields: usize,
+    repair: &'a Repair,
 }
 
-impl Buf for Guarded {
+impl Buf for Guarded<'_> {
     fn remaining(&self) -> usize {
         self.body.len().min(MAX_ELEMENTS).min(self.fields)
     }
@@ -246,14 +273,22 @@ impl Buf for Guarded {
     }
 }
 
-impl ByteBuf for Guarded {
+impl ByteBuf for Guarded<'_> {
     fn peek_bytes(&mut self, range: Range<usize>) -> Bytes {
         self.body.slice(range)
     }
 
     /// A copy, or a member's few bytes of metadata would keep their whole frame alive for days.
     fn get_bytes(&mut self, size: usize) -> Bytes {
-        Bytes::copy_from_slice(&self.body.split_to(size))
+        let field = self.body.split_to(size);
+        let is_text = match self.repair {
+            Repair::These(known) => known.contains(&self.body.len()),
+            Repair::All => true,
+        };
+        // A response may have to repeat it, and has no room for a longer one.
+        let text = is_text.then(|| String::from_utf8_lossy(&field));
+        let text = text.filter(|text| text.len() <= i16::MAX as usize);
+        Bytes::copy_from_slice(text.as_ref().map_or(&field, |text| text.as_bytes()))
     }
 
     fn try_get_bytes(&mut self, size: usize) -> Result<Bytes, NotEnoughBytesError> {

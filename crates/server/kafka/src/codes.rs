@@ -271,7 +271,9 @@ pub fn catalog(rejection: &Rejection) -> Code {
         Rejection::MayBeRepeated(_) => Code::RequestTimedOut,
         Rejection::TopicExists(_) => Code::TopicAlreadyExists,
         Rejection::UnknownTopic(_) => Code::UnknownTopicOrPartition,
-        Rejection::BadTopicName(_) => Code::InvalidTopicException,
+        Rejection::BadTopicName(_) | Rejection::TopicNameCollides { .. } => {
+            Code::InvalidTopicException
+        }
         Rejection::BadPartitionCount { .. } => Code::InvalidPartitions,
         Rejection::ClusterFull | Rejection::EraUsedUp(_) | Rejection::Fenced { .. } => {
             Code::PolicyViolation

@@ -5,7 +5,7 @@ use futures::future::LocalBoxFuture;
 use kafka_protocol::messages::ApiKey;
 use kafka_protocol::protocol::{Decodable, Encodable};
 
-use crate::admin::{acls, cluster, configs, records, topics, users};
+use crate::admin::{acls, cluster, configs, quorum, records, topics, users};
 use crate::api::Api;
 use crate::api_versions::api_versions;
 use crate::call::Call;
@@ -58,6 +58,8 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         Api::AlterConfigs => run(call, configs::replace),
         Api::IncrementalAlterConfigs => run(call, configs::alter),
         Api::DescribeCluster => run(call, cluster::describe),
+        Api::DescribeQuorum => run(call, quorum::describe),
+        Api::ListConfigResources => run(call, configs::list_resources),
         Api::DescribeLogDirs => run(call, cluster::describe_log_dirs),
         Api::ListPartitionReassignments => run(call, cluster::list_reassignments),
 

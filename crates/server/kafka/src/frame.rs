@@ -87,7 +87,8 @@ impl Frame {
 
     /// With the number of its fields.
     pub fn decode_and_count<T: Decodable>(&self) -> Result<(T, usize), Closed> {
-        codec::decode(self.bytes.slice(self.body..), self.version).map_err(|_| self.malformed())
+        codec::decode(self.bytes.slice(self.body..), self.version, self.api.has_blobs())
+            .map_err(|_| self.malformed())
     }
 
     pub fn malformed(&self) -> Closed {

@@ -12,14 +12,14 @@ use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use tokio::time::{Instant, sleep, timeout_at};
 use uuid::Uuid;
 use weir_access::{Operation, Resource};
-use weir_catalog::{Command, Topic};
+use weir_catalog::{Command, Topic, check_topic_name};
 use weir_node::View;
 use weir_types::{BrokerId, ShardId, Term};
 
 use crate::admin::acls::{NO_OPERATIONS, authorized};
 use crate::admin::wait_until_topics_have_spread;
 use crate::call::{Call, distinct};
-use crate::codec::{LONGEST_TOPIC_NAME, Writer};
+use crate::codec::Writer;
 use crate::codes::{self, Code};
 use crate::names::{self, topic_by_uuid, topic_uuid};
 use crate::quirks::stranded::{leader_to_try, may_lead};
@@ -62,6 +62,7 @@ pub async fn metadata<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed
     let why_missing = |asked: &MetadataRequestTopic| match name_of(asked) {
         None if view.may_lack_topics() => Code::LeaderNotAvailable,
         None => Code::UnknownTopicId,
+        Some(name) if check_topic_name(name).is_err() => Code::InvalidTopicException,
         Some(name) if may_create && let Err(forbidden) = call.may_create(name) => forbidden,
         Some(_) if caught_up && !may_create => Code::UnknownTopicOrPartition,
         Some(name) => rejected.get(name).copied().unwrap_or(Code::LeaderNotAvailable),
@@ -149,11 +150,8 @@ async fn create_missing<B: Backend>(
     let (seen, view) = (call.seen(), call.view());
     let missing =
         asked.iter().filter_map(name_of).filter(|name| view.catalog.topic(name).is_none());
-    let allowed = missing.filter(|name| call.can_create(name));
+    let allowed = missing.filter(|name| check_topic_name(name).is_ok() && call.can_create(name));
     let creations = allowed.take(CREATIONS_PER_REQUEST).map(async |name| {
-        if name.len() > LONGEST_TOPIC_NAME {
-            return Some((name.to_owned(), Code::InvalidTopicException));
-        }
         let command = Command::CreateTopic {
             name: name.to_owned(),
             partitions: call.wire.config.default_partitions,

@@ -1,11 +1,37 @@
 //! Turns a client's names for topics and partitions into ours, and back.
 
+use std::sync::Arc;
+
 use uuid::Uuid;
 use weir_catalog::Topic;
 use weir_node::View;
 use weir_types::{LeaderEpoch, PartitionId, ShardId, TopicId};
 
 use crate::codes::Code;
+
+/// A topic, in the client's words. An id is never taken for a later topic of the same name.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum TopicKey {
+    Name(Arc<str>),
+    Id(Uuid),
+}
+
+impl TopicKey {
+    pub fn find<'a>(&self, view: &'a View) -> Option<&'a Topic> {
+        match self {
+            Self::Name(name) => view.catalog.topic(name),
+            Self::Id(id) => topic_by_uuid(view, *id),
+        }
+    }
+
+    /// What it takes on the wire or in memory, beyond a fixed amount.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Name(name) => name.len(),
+            Self::Id(_) => 0,
+        }
+    }
+}
 
 /// A topic that a request names, or the code for a client that may not use it. That comes first,
 /// since whether a name is taken is itself not for everybody to know.
@@ -17,8 +43,8 @@ pub struct NamedTopic<'a> {
 impl NamedTopic<'_> {
     /// `in_doubt` is said in place of "unknown" by a broker that may have missed its creation.
     pub fn partition(&self, index: i32, in_doubt: Code) -> Result<PartitionId, Code> {
-        locate_at(self.view, self.topic?, index, -1)
-            .map_err(|unknown| if self.view.may_lack_topics() { in_doubt } else { unknown })
+        let partition = self.topic.and_then(|topic| locate_at(self.view, topic, index, -1));
+        partition.map_err(|code| if is_in_doubt(self.view, code) { in_doubt } else { code })
     }
 
     /// For a request to the partition's leader, which says what epoch its client believes in.
@@ -31,8 +57,11 @@ impl NamedTopic<'_> {
 /// For a request to a leader. Some clients give up on a topic that is unknown, so a broker that is not
 /// sure sends them to look for its leader.
 pub fn unless_in_doubt(view: &View, code: Code) -> Code {
-    let is_unknown = matches!(code, Code::UnknownTopicOrPartition | Code::UnknownTopicId);
-    if is_unknown && view.may_lack_topics() { Code::NotLeaderOrFollower } else { code }
+    if is_in_doubt(view, code) { Code::NotLeaderOrFollower } else { code }
+}
+
+fn is_in_doubt(view: &View, code: Code) -> bool {
+    matches!(code, Code::UnknownTopicOrPartition | Code::UnknownTopicId) && view.may_lack_topics()
 }
 
 /// The partition of a topic, if this view knows both.

@@ -30,6 +30,14 @@ use crate::names::epoch;
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
 const NEWEST: i64 = -3;
+/// Those of tiered storage. What is sealed counts as tiered, and the rest as local.
+const EARLIEST_LOCAL: i64 = -4;
+const LATEST_TIERED: i64 = -5;
+const EARLIEST_PENDING_UPLOAD: i64 = -6;
+
+/// Weir's own field, which the `weir` command sends empty. Each partition of the answer then has the
+/// first offset and the end of each of its holes, as 64-bit numbers.
+const HOLES_TAG: i32 = 119;
 
 /// Enough for a topic, whose partitions lie side by side in the bucket, and can share GETs.
 const SEARCHES_AT_ONCE: usize = 128;
@@ -76,21 +84,32 @@ pub async fn list<B: Backend>(
         questions.extend(topic.partitions.iter().map(|asked| {
             let partition =
                 named.partition_at(asked.partition_index, asked.current_leader_epoch)?;
-            match asked.timestamp {
-                LATEST | EARLIEST => Ok((partition, Lookup::Bounds)),
-                NEWEST => Ok((partition, Lookup::Newest)),
-                time @ 0.. => Ok((partition, Lookup::Time(Timestamp(time)))),
+            match (asked.timestamp, call.version()) {
+                (LATEST | EARLIEST, _)
+                | (EARLIEST_LOCAL, 8..)
+                | (LATEST_TIERED, 9..)
+                | (EARLIEST_PENDING_UPLOAD, 11..) => Ok((partition, Lookup::Bounds)),
+                (NEWEST, _) => Ok((partition, Lookup::Newest)),
+                (time @ 0.., _) => Ok((partition, Lookup::Time(Timestamp(time)))),
                 _ => Err(Code::UnsupportedVersion),
             }
         }));
     }
     refuse_repeated_searches(&mut questions);
-    let mut answers = answer(call, &questions).await.into_iter();
+    let mut answers = questions.iter().zip(answer(call, &questions).await);
+    let (view, wants_holes) = (call.view(), request.unknown_tagged_fields.contains_key(&HOLES_TAG));
     let topics = request.topics.into_iter().map(|topic| {
-        let partitions = topic.partitions.iter().zip(&mut answers).map(|(asked, answer)| {
-            listed(asked.timestamp, answer, call.version())
-                .with_partition_index(asked.partition_index)
-        });
+        let partitions =
+            topic.partitions.iter().zip(&mut answers).map(|(asked, (question, answer))| {
+                let holes = question.ok().filter(|_| wants_holes).map(|(partition, _)| {
+                    let edges =
+                        view.catalog.holes(partition).flat_map(|hole| [hole.start, hole.end]);
+                    (HOLES_TAG, edges.flat_map(|edge| edge.0.to_be_bytes()).collect())
+                });
+                listed(asked.timestamp, answer, call.version())
+                    .with_unknown_tagged_fields(holes.into_iter().collect())
+                    .with_partition_index(asked.partition_index)
+            });
         ListOffsetsTopicResponse::default()
             .with_partitions(partitions.collect())
             .with_name(topic.name)
@@ -233,9 +252,14 @@ fn listed(time: i64, answer: Result<Answer, Code>, version: i16) -> ListOffsetsP
         Err(code) => return nothing.with_error_code(code.code()),
     };
     // Clients order positions by epoch first, so it must be the record's own, or else unknown.
+    let at = |offset| (offset, -1, (offset == found.end).then_some(found.epoch));
+    let has_sealed = found.start < found.sealed_end;
     let (offset, timestamp, appended_in) = match (time, found.record) {
-        (LATEST, _) => (found.end, -1, Some(found.epoch)),
-        (EARLIEST, _) => (found.start, -1, (found.start == found.end).then_some(found.epoch)),
+        (LATEST, _) => at(found.end),
+        (EARLIEST, _) => at(found.start),
+        (EARLIEST_LOCAL, _) => at(found.sealed_end),
+        (LATEST_TIERED, _) if has_sealed => at(Offset(found.sealed_end.0 - 1)),
+        (EARLIEST_PENDING_UPLOAD, _) if has_sealed => at(found.sealed_end),
         (_, Some(record)) => (record.offset, record.timestamp.0, Some(record.epoch)),
         (_, None) => return nothing,
     };
@@ -243,8 +267,8 @@ fn listed(time: i64, answer: Result<Answer, Code>, version: i16) -> ListOffsetsP
     nothing.with_offset(offset.0 as i64).with_timestamp(timestamp).with_leader_epoch(epoch)
 }
 
-/// A client asks where an epoch ended to learn whether records that it read were taken back. None
-/// ever are, so every epoch reaches as far as the partition does.
+/// A client asks where an epoch ended to learn whether records that it read were taken back. Only a
+/// disaster takes any. So an epoch ends where the first hole after it begins, or else with the partition.
 pub async fn for_leader_epoch<B: Backend>(
     call: &Call<'_, B>,
     request: OffsetForLeaderEpochRequest,
@@ -258,17 +282,22 @@ pub async fn for_leader_epoch<B: Backend>(
             Ok((partition, Lookup::Bounds))
         }));
     }
-    let mut answers = look_up(call, &questions).await.into_iter();
+    let mut answers = questions.iter().zip(look_up(call, &questions).await);
+    let view = call.view();
     let topics = request.topics.into_iter().map(|topic| {
-        let partitions = topic.partitions.iter().zip(&mut answers).map(|(asked, answer)| {
-            let end = EpochEndOffset::default().with_partition(asked.partition);
-            match answer {
-                Ok(found) => {
-                    end.with_leader_epoch(asked.leader_epoch).with_end_offset(found.end.0 as i64)
-                }
-                Err(code) => end.with_error_code(code.code()),
-            }
-        });
+        let partitions =
+            topic.partitions.iter().zip(&mut answers).map(|(asked, (question, answer))| {
+                let end = EpochEndOffset::default().with_partition(asked.partition);
+                let (partition, found) = match question.and_then(|(id, _)| Ok((id, answer?))) {
+                    Ok(found) => found,
+                    Err(code) => return end.with_error_code(code.code()),
+                };
+                // As in Kafka, an epoch that there has not been has the end -1.
+                let known = u64::try_from(asked.leader_epoch).ok().map(LeaderEpoch);
+                let Some(known) = known.filter(|&it| it <= found.epoch) else { return end };
+                let offset = view.catalog.first_loss_after(partition, known).unwrap_or(found.end);
+                end.with_leader_epoch(asked.leader_epoch).with_end_offset(offset.0 as i64)
+            });
         OffsetForLeaderTopicResult::default()
             .with_partitions(partitions.collect())
             .with_topic(topic.topic)

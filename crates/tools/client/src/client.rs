@@ -110,9 +110,15 @@ impl Client {
         Ok(response)
     }
 
-    pub(crate) async fn serves<R: Request>(&self, at: &Address) -> Result<bool> {
+    /// That version, or else the usual one.
+    pub(crate) async fn serves<R: Request>(
+        &self,
+        at: &Address,
+        version: Option<i16>,
+    ) -> Result<bool> {
         let connection = self.connection(at).await?;
-        let serves = connection.version::<R>().is_ok();
+        let version = version.or_else(|| connection.version::<R>().ok());
+        let serves = version.is_some_and(|version| connection.serves::<R>(version));
         self.known.borrow_mut().idle.insert(at.clone(), connection);
         Ok(serves)
     }

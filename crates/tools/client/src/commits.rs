@@ -2,7 +2,6 @@
 //! while there is none.
 
 use anyhow::{Context, Result};
-use bytes::Bytes;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::offset_commit_request::{
     OffsetCommitRequestPartition, OffsetCommitRequestTopic,
@@ -19,8 +18,8 @@ use crate::partition::by_topic;
 use crate::refusal::check;
 use crate::{Client, Offsets, Partition, Topic};
 
-/// Weir's own field in a commit's topic: the id that it must have.
-const TOPIC_ID_TAG: i32 = 119;
+/// From this version a commit names its topics by their ids.
+const TOPIC_IDS_FROM: i16 = 10;
 
 impl Client {
     pub async fn committed(&self, group: &str) -> Result<Offsets> {
@@ -43,7 +42,7 @@ impl Client {
         .await
     }
 
-    /// Those that are of `topics` do not count for later topics of the same names.
+    /// The offsets are of `topics`, and do not count for later topics of the same names.
     pub async fn commit(&self, group: &str, topics: &[Topic], offsets: &Offsets) -> Result<()> {
         let entry = |index, &offset| {
             OffsetCommitRequestPartition::default()
@@ -52,22 +51,24 @@ impl Client {
         };
         let named = |name: &str| topics.iter().find(|topic| topic.name == name);
         let entries = by_topic(offsets, entry).map(|(name, partitions)| {
-            let id =
-                named(&name).map(|it| (TOPIC_ID_TAG, Bytes::copy_from_slice(it.id.as_bytes())));
             OffsetCommitRequestTopic::default()
+                .with_topic_id(named(&name).map(|topic| topic.id).unwrap_or_default())
                 .with_name(name)
                 .with_partitions(partitions)
-                .with_unknown_tagged_fields(id.into_iter().collect())
         });
         let request = OffsetCommitRequest::default()
             .with_group_id(group_id(group))
             .with_topics(entries.collect());
         self.persist(async |_| {
-            for topic in self.call(&self.coordinator(group).await?, &request).await?.topics {
-                for it in topic.partitions {
-                    let partition = Partition::new(&topic.name, it.partition_index);
+            let (at, by_id) = (self.coordinator(group).await?, Some(TOPIC_IDS_FROM));
+            let is_served = self.serves::<OffsetCommitRequest>(&at, by_id).await?;
+            for answer in self.call_at(&at, &request, by_id.filter(|_| is_served)).await?.topics {
+                let topic = topics.iter().find(|it| is_served && it.id == answer.topic_id);
+                let name = topic.map_or(answer.name.as_str(), |topic| &topic.name);
+                for it in &answer.partitions {
+                    let partition = Partition::new(name, it.partition_index);
                     if it.error_code == ResponseError::UnknownTopicId.code()
-                        && let Some(topic) = named(&topic.name)
+                        && let Some(topic) = topic
                     {
                         self.check_is_same(topic).await?;
                     }

@@ -52,6 +52,11 @@ impl Connection {
         Ok(connection)
     }
 
+    pub fn serves<R: Request>(&self, version: i16) -> bool {
+        let mut served = self.served.iter().filter(|api| api.api_key == R::KEY);
+        served.any(|api| (api.min_version..=api.max_version).contains(&version))
+    }
+
     pub fn version<R: Request>(&self) -> Result<i16> {
         let key = ApiKey::try_from(R::KEY).ok().context("unknown API")?;
         // Later versions name topics by id or batch their keys, which would need other fields.

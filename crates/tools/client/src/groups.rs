@@ -126,7 +126,7 @@ impl Client {
     }
 
     async fn consumer_group(&self, coordinator: &Address, name: &str) -> Result<Option<Group>> {
-        if !self.serves::<ConsumerGroupDescribeRequest>(coordinator).await? {
+        if !self.serves::<ConsumerGroupDescribeRequest>(coordinator, None).await? {
             return Ok(None);
         }
         let request = ConsumerGroupDescribeRequest::default().with_group_ids(vec![group_id(name)]);

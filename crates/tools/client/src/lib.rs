@@ -42,7 +42,7 @@ pub use dialer::Dialer;
 pub use groups::{Group, GroupListing, Member};
 pub use login::{Login, Mechanism};
 pub use metadata::{Placement, Topic};
-pub use offsets::{Offsets, Position};
+pub use offsets::{Offsets, Position, Span};
 pub use partition::Partition;
 pub use producer::{Producer, partition_of_key};
 pub use record::Record;

@@ -92,7 +92,8 @@ impl Client {
 
     async fn require_logins(&self) -> Result<()> {
         let has_logins = self.persist(async |_| {
-            self.serves::<DescribeUserScramCredentialsRequest>(&self.responsive().await?).await
+            self.serves::<DescribeUserScramCredentialsRequest>(&self.responsive().await?, None)
+                .await
         });
         let advice = "this cluster has no logins; docs/security.md says how to turn them on";
         if has_logins.await? { Ok(()) } else { Err(Final(advice.into()).into()) }

@@ -61,7 +61,7 @@ impl Catalog {
                 last.to = offsets.end;
             }
             _ => {
-                let hole = Hole { from: offsets.start, to: offsets.end, made: self.version };
+                let hole = Hole::new(offsets.start, offsets.end, self.version);
                 holes.insert(at, hole);
             }
         }

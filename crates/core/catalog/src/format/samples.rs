@@ -100,7 +100,12 @@ fn applied(version: u64) -> Applied {
 }
 
 fn topics() -> Topics {
-    let hole = |from, made| Hole { from: Offset(from), to: Offset(from + 90), made };
+    let hole = |from, made| Hole {
+        from: Offset(from),
+        to: Offset(from + 90),
+        made,
+        next_epoch: weir_types::LeaderEpoch(from),
+    };
     let holes = vec![hole(0, CatalogVersion(0)), hole(100, CatalogVersion(20))];
     let mut topics = Topics::default();
     topics.next_id = TopicId(9);

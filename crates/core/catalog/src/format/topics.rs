@@ -8,7 +8,7 @@ use weir_proto::catalog as proto;
 use weir_proto::catalog::r#move::HandedOver;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
-use weir_types::{ClusterVersion, Offset, PartitionId, TopicId};
+use weir_types::{ClusterVersion, LeaderEpoch, Offset, PartitionId, TopicId};
 
 use super::require;
 use crate::numbering::{Hole, Numbering};
@@ -44,12 +44,16 @@ impl Format for Topic {
         let (mut log_start_offset, mut table) = (Vec::new(), proto::Holes::default());
         for (partition, Numbering { start, holes }) in (0..).zip(numberings) {
             log_start_offset.push(start.to_proto());
-            for Hole { from, to, made } in holes {
+            for Hole { from, to, made, next_epoch } in holes {
                 table.partition.push(partition);
                 table.from_offset.push(from.to_proto());
                 table.to_offset.push(to.to_proto());
                 table.version.push(made.to_proto());
+                table.next_leader_epoch.push(next_epoch.0);
             }
+        }
+        if table.next_leader_epoch.iter().all(|&epoch| epoch == 0) {
+            table.next_leader_epoch.clear();
         }
         proto::Topic {
             id: id.to_proto(),
@@ -68,11 +72,24 @@ impl Format for Topic {
         let partitions = rows_in(&[proto.shard.len(), proto.log_start_offset.len()])?.len();
         let numbering = |start| Numbering { start: Offset(start), holes: Vec::new() };
         let mut numberings = Vec::from_iter(proto.log_start_offset.into_iter().map(numbering));
-        let proto::Holes { partition, from_offset: from, to_offset: to, version } =
-            proto.holes.ok_or(Malformed)?;
-        for at in rows_in(&[partition.len(), from.len(), to.len(), version.len()])? {
+        let proto::Holes {
+            partition,
+            from_offset: from,
+            to_offset: to,
+            version,
+            next_leader_epoch: mut epoch,
+        } = proto.holes.ok_or(Malformed)?;
+        if epoch.is_empty() {
+            epoch.resize(partition.len(), 0);
+        }
+        for at in rows_in(&[partition.len(), from.len(), to.len(), version.len(), epoch.len()])? {
             require(from[at] <= to[at])?;
-            let hole = Hole { from: live(from[at])?, to: live(to[at])?, made: live(version[at])? };
+            let hole = Hole {
+                from: live(from[at])?,
+                to: live(to[at])?,
+                made: live(version[at])?,
+                next_epoch: LeaderEpoch(epoch[at]),
+            };
             let holes = &mut numberings.get_mut(partition[at] as usize).ok_or(Malformed)?.holes;
             // Most have one, and a first push would make room for four.
             holes.reserve_exact(usize::from(holes.is_empty()));

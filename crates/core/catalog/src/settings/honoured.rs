@@ -40,8 +40,22 @@ pub(super) const RULES: &[Rule] = &[
         since: ClusterVersion::FIRST,
         default: "producer",
         kind: SettingKind::String,
-        allowed: "producer: consumers get each batch as it was sent, and Weir compresses what it stores by itself",
+        allowed: "producer, until `weir upgrade finish` has been run",
         set: |_, value| (value == "producer").then_some(()),
+    },
+    // Applications set this and stop if it is refused. What they want, smaller storage, they get anyway.
+    Rule {
+        name: "compression.type",
+        since: ClusterVersion::FIFTH,
+        default: "producer",
+        kind: SettingKind::String,
+        allowed: "producer, uncompressed, gzip, snappy, lz4 or zstd. With any of them, consumers get \
+            each batch as it was sent, and Weir compresses what it stores by itself",
+        set: |_, value| {
+            ["producer", "uncompressed", "gzip", "snappy", "lz4", "zstd"]
+                .contains(&value)
+                .then_some(())
+        },
     },
     Rule {
         name: "max.compaction.lag.ms",

@@ -123,7 +123,7 @@ fn nothing_expires_by_a_retention_that_has_since_changed() {
 fn a_setting_that_weir_would_not_honour_is_refused_by_name() {
     for (name, value) in [
         ("cleanup.policy", "squash"),
-        ("compression.type", "zstd"),
+        ("compression.type", "brotli"),
         ("min.insync.replicas", "3"),
         ("max.message.bytes", "8388609"),
         ("retention.ms", "-2"),

@@ -26,7 +26,7 @@ use crate::{Backend, leaders, names};
 /// The other kind of endpoint is a controller's.
 const BROKERS: i8 = 1;
 /// A partition's records are in one place, whichever broker is asked.
-const LOG_DIR: &str = "/weir";
+pub(super) const LOG_DIR: &str = "/weir";
 const SIZES_IN_A_TURN: usize = 64;
 
 pub async fn describe<B: Backend>(

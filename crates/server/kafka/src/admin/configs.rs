@@ -6,27 +6,34 @@ use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
 use kafka_protocol::messages::describe_configs_response::{
     DescribeConfigsResourceResult, DescribeConfigsResult, DescribeConfigsSynonym,
 };
+use kafka_protocol::messages::list_config_resources_response::ConfigResource;
 use kafka_protocol::messages::{
     AlterConfigsRequest, AlterConfigsResponse, DescribeConfigsRequest, DescribeConfigsResponse,
-    IncrementalAlterConfigsRequest, IncrementalAlterConfigsResponse, alter_configs_response,
-    incremental_alter_configs_response,
+    IncrementalAlterConfigsRequest, IncrementalAlterConfigsResponse, ListConfigResourcesRequest,
+    ListConfigResourcesResponse, alter_configs_response, incremental_alter_configs_response,
 };
 use kafka_protocol::protocol::StrBytes;
 use tokio::time::Instant;
 use weir_access::{Operation, Resource};
-use weir_catalog::{Command, Rejection, Setting, SettingKind, Topic, TopicSettings, list_items};
+use weir_catalog::{
+    Command, Rejection, Setting, SettingKind, Topic, TopicSettings, check_topic_name, list_items,
+};
 use weir_node::View;
 use weir_types::ClusterVersion;
 
+use super::broker_settings::{self, BrokerSetting};
 use super::submit::submit;
 use super::{Failure, USUAL_WAIT, authorize, code_and_message, each};
 use crate::Backend;
-use crate::call::{Call, distinct, text};
+use crate::call::{Call, ITEM_BYTES, distinct, text};
 use crate::codes::{self, Code};
 
 /// Kinds of resource.
 const TOPIC: i8 = 2;
 const BROKER: i8 = 4;
+const BROKER_LOGGER: i8 = 8;
+const CLIENT_METRICS: i8 = 16;
+const GROUP: i8 = 32;
 
 /// Where a value comes from.
 const SET_ON_TOPIC: i8 = 1;
@@ -79,22 +86,49 @@ fn describe_one<B: Backend>(
         }
         // The defaults that are set across all brokers while they run, of which Weir has none.
         BROKER if name.is_empty() => Ok(Vec::new()),
-        BROKER if name == config.me.to_string() => Ok(vec![
-            of_broker("auto.create.topics.enable", SettingKind::Boolean, config.auto_create_topics),
-            of_broker("broker.id", SettingKind::Int, config.me),
-            of_broker(
-                "default.replication.factor",
-                SettingKind::Int,
-                view.catalog.replicas_wanted(),
-            ),
-            of_broker("num.partitions", SettingKind::Int, config.default_partitions),
-        ]),
+        BROKER if name == config.me.to_string() => {
+            let configured = broker_settings::configured(&view, config).into_iter();
+            let fixed = broker_settings::fixed(&view, config).into_iter();
+            let configured = configured.map(|setting| of_broker(setting, BROKERS_FILE));
+            Ok(configured.chain(fixed.map(|setting| of_broker(setting, DEFAULT))).collect())
+        }
+        // These have no settings that a client could change.
+        BROKER_LOGGER | CLIENT_METRICS | GROUP => Ok(Vec::new()),
         _ => Err(Failure::new(Code::InvalidRequest, "a broker describes only topics and itself")),
     }
 }
 
 fn guarded_by(kind: i8, name: &str) -> Resource<'_> {
-    if kind == TOPIC { Resource::Topic(name) } else { Resource::Cluster }
+    match kind {
+        TOPIC => Resource::Topic(name),
+        GROUP => Resource::Group(name),
+        _ => Resource::Cluster,
+    }
+}
+
+/// ListConfigResources. Its first version asks only for clients' metrics, of which Weir has none.
+pub async fn list_resources<B: Backend>(
+    call: &Call<'_, B>,
+    request: ListConfigResourcesRequest,
+) -> ListConfigResourcesResponse {
+    let (response, kinds) = (ListConfigResourcesResponse::default(), request.resource_types);
+    if let Err(code) = call.may(Operation::DescribeConfigs, Resource::Cluster) {
+        return response.with_error_code(code.code());
+    }
+    if !kinds.iter().all(|it| [TOPIC, BROKER, BROKER_LOGGER, CLIENT_METRICS, GROUP].contains(it)) {
+        return response.with_error_code(Code::UnsupportedVersion.code());
+    }
+    let view = call.view();
+    call.account.reserve(view.catalog.topics().map(|it| ITEM_BYTES + it.name.len()).sum()).await;
+    let topics = view.catalog.topics().map(|topic| (TOPIC, topic.name.clone()));
+    let brokers = view.brokers.keys().map(|id| (BROKER, id.to_string()));
+    let is_asked = |kind: &i8| call.version() > 0 && (kinds.is_empty() || kinds.contains(kind));
+    let (wants_topics, wants_brokers) = (is_asked(&TOPIC), is_asked(&BROKER));
+    let asked = topics.filter(|_| wants_topics).chain(brokers.filter(|_| wants_brokers));
+    let resources = asked.map(|(kind, name)| {
+        ConfigResource::default().with_resource_type(kind).with_resource_name(text(name))
+    });
+    response.with_config_resources(resources.collect())
 }
 
 fn of_topic(setting: Setting, documented: bool) -> DescribeConfigsResourceResult {
@@ -119,16 +153,12 @@ fn documentation(Setting { allowed, has_effect, .. }: Setting) -> String {
     format!("Must be {allowed}.{effect}")
 }
 
-fn of_broker(
-    name: &'static str,
-    kind: SettingKind,
-    value: impl ToString,
-) -> DescribeConfigsResourceResult {
+fn of_broker((name, kind, value): BrokerSetting, source: i8) -> DescribeConfigsResourceResult {
     DescribeConfigsResourceResult::default()
         .with_name(name.into())
-        .with_value(Some(text(value.to_string())))
+        .with_value(Some(text(value)))
         .with_read_only(true)
-        .with_config_source(BROKERS_FILE)
+        .with_config_source(source)
         .with_config_type(config_type(kind))
         .with_documentation(None)
 }
@@ -195,7 +225,12 @@ fn changed_list(list: &str, given: &str, is_added: bool) -> String {
     items.join(",")
 }
 
+fn check_name(topic: &str) -> Result<(), Failure> {
+    check_topic_name(topic).map_err(|bad| Failure::new(codes::catalog(&bad), bad))
+}
+
 fn existing<'v>(view: &'v View, name: &str) -> Result<&'v Topic, Failure> {
+    check_name(name)?;
     view.catalog.topic(name).ok_or_else(|| {
         let rejection = Rejection::UnknownTopic(name.to_owned());
         Failure::new(codes::catalog(&rejection), rejection).unless_in_doubt(view)
@@ -259,6 +294,7 @@ impl Alteration {
             let message = "only topics can be altered; a broker takes its settings when it starts";
             return Err(Failure::new(Code::InvalidRequest, message));
         }
+        check_name(name)?;
         let changes = changes.collect::<Result<Vec<_>, _>>()?;
         // The catalog checks these too, but only if it is up.
         TopicSettings::default()

@@ -3,8 +3,10 @@
 //! Invariant: whatever would mislead is refused at once, with a message that says why.
 
 pub mod acls;
+mod broker_settings;
 pub mod cluster;
 pub mod configs;
+pub mod quorum;
 pub mod records;
 pub mod repeated_deletions;
 mod submit;

@@ -15,8 +15,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use tokio::time::Instant;
-use weir_access::{Operation, Resource};
-use weir_catalog::Topic;
+use weir_access::Operation;
 use weir_node::{Fetch, FetchPartition, View};
 use weir_types::Offset;
 
@@ -25,8 +24,8 @@ pub use racks::{BytesByRack, ReaderRack};
 use self::unready::IfUnready;
 use crate::call::Call;
 use crate::codes::Code;
-use crate::fetcher::{Part, Served, TopicKey, Wanted};
-use crate::names::{locate_at, unless_in_doubt};
+use crate::fetcher::{Part, Served, Wanted};
+use crate::names::{TopicKey, locate_at, unless_in_doubt};
 use crate::response::Response;
 use crate::{Backend, Closed};
 
@@ -123,13 +122,13 @@ impl Limits {
 
 /// Turns the client's names into ids, and refuses what it may not read or this broker does not know.
 /// A partition that is named again is left out: the node's work grows with the square of repeats.
-fn resolve<B>(call: &Call<B>, view: &View, wanted: Vec<(TopicKey, Wanted)>) -> Vec<Part> {
+fn resolve<B: Backend>(call: &Call<B>, view: &View, wanted: Vec<(TopicKey, Wanted)>) -> Vec<Part> {
     let mut parts: Vec<Part> = Vec::with_capacity(wanted.len());
     let mut named = FxHashSet::with_capacity_and_hasher(wanted.len(), Default::default());
     let (mut last_topic, mut known) = (None, Ok(None));
     for (topic, wanted) in wanted {
         if last_topic.as_ref() != Some(&topic) {
-            known = readable(call, view, &topic);
+            known = call.topic_by_key(view, Operation::Read, &topic).topic;
             last_topic = Some(topic.clone());
         }
         let outcome = known.and_then(|known| {
@@ -147,20 +146,6 @@ fn resolve<B>(call: &Call<B>, view: &View, wanted: Vec<(TopicKey, Wanted)>) -> V
     }
     parts.shrink_to_fit();
     parts
-}
-
-/// Whether a name is taken is itself not for everybody to know.
-fn readable<'a, B>(
-    call: &Call<B>,
-    view: &'a View,
-    key: &TopicKey,
-) -> Result<Option<&'a Topic>, Code> {
-    let topic = key.find(view);
-    let name = match key {
-        TopicKey::Name(name) => &**name,
-        TopicKey::Id(_) => &topic.ok_or(Code::UnknownTopicId)?.name,
-    };
-    call.wire.authorize(call.client, view, Operation::Read, Resource::Topic(name)).map(|()| topic)
 }
 
 /// The parts that have been neither refused nor sent elsewhere.

@@ -10,10 +10,10 @@ use crate::api::Api;
 use crate::call::Call;
 use crate::codec::{Writer, put_size};
 use crate::codes::Code;
-use crate::fetcher::TopicKey;
 use crate::frame::Frame;
 use crate::leaders::{Hints, end_partition};
 use crate::meters::{FetchSource, Tally};
+use crate::names::TopicKey;
 use crate::response::{Response, finish};
 
 /// Below this, a copy is cheaper than one more piece in a vectored write.

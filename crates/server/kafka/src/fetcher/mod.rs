@@ -10,5 +10,5 @@ mod session;
 pub use backlog::{Backlog, ReadAhead};
 pub use part::{Part, Served, end_of};
 pub use redirects::Redirects;
-pub use request::{FetchRequest, TopicKey, Wanted};
+pub use request::{FetchRequest, Wanted};
 pub use session::{Session, Sessions};

@@ -4,8 +4,9 @@ use bytes::Bytes;
 use weir_node::{FetchPartition, Slices};
 use weir_types::{BrokerId, Offset, batches, empty_batch_before};
 
-use super::{TopicKey, Wanted};
+use super::Wanted;
 use crate::codes::Code;
+use crate::names::TopicKey;
 
 pub struct Part {
     pub topic: TopicKey,

@@ -1,16 +1,11 @@
 //! Decodes a Fetch, v4 to v17.
 
-use std::sync::Arc;
 use std::time::Duration;
-
-use uuid::Uuid;
-use weir_catalog::Topic;
-use weir_node::View;
 
 use crate::codec::millis;
 use crate::codec::{Malformed, Reader};
 use crate::frame::Frame;
-use crate::names::topic_by_uuid;
+use crate::names::TopicKey;
 
 pub struct FetchRequest {
     pub max_wait: Duration,
@@ -24,13 +19,6 @@ pub struct FetchRequest {
     pub forgotten: Vec<(TopicKey, i32)>,
     /// The consumer's `client.rack`.
     pub rack: Option<String>,
-}
-
-/// A topic, in the client's words. An id is never taken for a later topic of the same name.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-pub enum TopicKey {
-    Name(Arc<str>),
-    Id(Uuid),
 }
 
 /// One partition, in the client's words.
@@ -79,23 +67,6 @@ impl FetchRequest {
     }
 }
 
-impl TopicKey {
-    pub fn find<'a>(&self, view: &'a View) -> Option<&'a Topic> {
-        match self {
-            Self::Name(name) => view.catalog.topic(name),
-            Self::Id(id) => topic_by_uuid(view, *id),
-        }
-    }
-
-    /// What it takes on the wire or in memory, beyond a fixed amount.
-    pub fn bytes(&self) -> usize {
-        match self {
-            Self::Name(name) => name.len(),
-            Self::Id(_) => 0,
-        }
-    }
-}
-
 impl Wanted {
     fn decode(body: &mut Reader, version: i16) -> Result<Self, Malformed> {
         let index = body.i32()?;
@@ -123,7 +94,7 @@ fn by_topic<'a, T>(
     for _ in 0..body.count()? {
         let topic = match has_topic_ids {
             true => TopicKey::Id(body.uuid()?),
-            false => TopicKey::Name(body.topic_name()?.into()),
+            false => TopicKey::Name(String::from_utf8_lossy(body.topic_name()?).into()),
         };
         for _ in 0..body.count()? {
             all.push((topic.clone(), partition(body)?));

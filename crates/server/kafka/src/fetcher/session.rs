@@ -10,10 +10,11 @@ use std::sync::{Arc, Mutex};
 
 use weir_types::Offset;
 
-use super::request::{FetchRequest, TopicKey, Wanted};
+use super::request::{FetchRequest, Wanted};
 use super::{Part, Served};
 use crate::codec::MAX_ELEMENTS;
 use crate::codes::Code;
+use crate::names::TopicKey;
 
 /// What a session takes for a partition, besides its topic's name.
 const PARTITION_BYTES: usize = 128;

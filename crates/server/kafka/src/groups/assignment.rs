@@ -10,7 +10,7 @@ pub fn assigned_partitions(assignment: &[u8]) -> Vec<(&str, u32)> {
 fn read(mut reader: Reader<'_>) -> Result<Vec<(&str, u32)>, Malformed> {
     let (_version, mut partitions) = (reader.i16()?, Vec::new());
     for _ in 0..reader.count()? {
-        let topic = reader.topic_name()?;
+        let topic = str::from_utf8(reader.topic_name()?).map_err(|_| Malformed)?;
         for _ in 0..reader.count()? {
             partitions.push((topic, reader.i32()? as u32));
         }

@@ -17,17 +17,14 @@ use weir_group::{Commit, Committed, GroupRefusal, GroupRequest, Reset, limits};
 use weir_types::{Offset, PartitionId};
 
 use super::membership::{caller, same_client};
-use super::{ask_each, code_for_member};
+use super::{TOPIC_IDS_FROM, ask_each, code_for_member};
 use crate::admin::{deadline, repeated_deletions};
 use crate::call::Call;
 use crate::codes::{self, Code};
-use crate::names::topic_uuid;
+use crate::names::TopicKey;
 use crate::quirks::kafkajs;
 use crate::response::Response;
 use crate::{Backend, Closed};
-
-/// Weir's own field in a commit's topic: its id, so that the offsets count in no later topic of its name.
-const TOPIC_ID_TAG: i32 = 119;
 
 const METADATA_AT_ONCE: usize = 256 << 10;
 
@@ -112,6 +109,7 @@ async fn commit_each<B: Backend>(
         });
         OffsetCommitResponseTopic::default()
             .with_partitions(partitions.collect())
+            .with_topic_id(topic.topic_id)
             .with_name(topic.name)
     });
     OffsetCommitResponse::default().with_topics(topics.collect())
@@ -126,13 +124,10 @@ fn split<B: Backend>(
     let view = call.view();
     let (mut codes, mut parts, mut part) = (Vec::new(), Vec::new(), Part::default());
     for topic in &request.topics {
-        let mut named = call.topic(&view, Operation::Read, &topic.name);
-        if let Some(id) = topic.unknown_tagged_fields.get(&TOPIC_ID_TAG)
-            && let Ok(Some(found)) = named.topic
-            && topic_uuid(&view, found.id).as_bytes() != &id[..]
-        {
-            named.topic = Err(Code::UnknownTopicId);
-        }
+        let named = match call.version() >= TOPIC_IDS_FROM {
+            true => call.topic_by_key(&view, Operation::Read, &TopicKey::Id(topic.topic_id)),
+            false => call.topic(&view, Operation::Read, &topic.name),
+        };
         for asked in &topic.partitions {
             if part.is_full() {
                 parts.push(std::mem::take(&mut part));

@@ -54,7 +54,13 @@ pub async fn classic_groups<B: Backend>(
         }
         let asked = request.include_authorized_operations;
         let operations = authorized(call, asked, Resource::Group(&group));
-        classic_group(description).with_authorized_operations(operations).with_group_id(group)
+        let is_not_found = description.state == GroupState::Dead && call.version() >= 6;
+        let mut described = classic_group(description);
+        if is_not_found {
+            described.error_code = Code::GroupIdNotFound.code();
+            described.error_message = Some("there is no such group".into());
+        }
+        described.with_authorized_operations(operations).with_group_id(group)
     });
     DescribeGroupsResponse::default().with_groups(each_group(groups).await)
 }

@@ -27,6 +27,8 @@ use crate::call::{Call, mismatched};
 use crate::codes::{self, Code};
 use crate::quirks::forgotten_ids;
 
+/// From this version, OffsetCommit and OffsetFetch name topics by their ids.
+const TOPIC_IDS_FROM: i16 = 10;
 /// How many of the groups that one request names are put to their coordinators at a time.
 const GROUPS_AT_ONCE: usize = 64;
 /// A few bytes of request can name a group that takes megabytes to describe.

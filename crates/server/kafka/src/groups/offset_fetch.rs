@@ -6,27 +6,28 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopics;
 use kafka_protocol::messages::offset_fetch_response::{
     OffsetFetchResponseGroup, OffsetFetchResponsePartition, OffsetFetchResponsePartitions,
     OffsetFetchResponseTopic, OffsetFetchResponseTopics,
 };
-use kafka_protocol::messages::{OffsetFetchRequest, OffsetFetchResponse, TopicName};
+use kafka_protocol::messages::{OffsetFetchRequest, OffsetFetchResponse};
 use weir_access::{Operation, Resource};
 use weir_group::{Caller, Committed, GroupRefusal, GroupReply, GroupRequest, limits};
 use weir_node::View;
 use weir_types::PartitionId;
 
 use super::membership::{caller, same_client};
-use super::{ResponseSize, authorize, each_group, make_room};
+use super::{ResponseSize, TOPIC_IDS_FROM, authorize, each_group, make_room};
 use crate::call::{Call, distinct, mismatched, text};
 use crate::codes::{self, Code};
-use crate::names::locate;
+use crate::names::{TopicKey, locate, topic_uuid};
 use crate::quirks::{kafkajs, unstable_offsets};
 use crate::response::Response;
 use crate::{Backend, Closed};
 
 /// Partitions by topic. `None` asks for all that have an offset.
-type Asked = Option<Vec<(TopicName, Vec<i32>)>>;
+type Asked = Option<Vec<(TopicKey, Vec<i32>)>>;
 
 pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let request: OffsetFetchRequest = call.decode().await?;
@@ -55,16 +56,22 @@ async fn fetch_groups<B: Backend>(
 ) -> OffsetFetchResponse {
     let size = ResponseSize::default();
     if call.version() < 8 {
-        let asked = request
-            .topics
-            .map(|all| all.into_iter().map(|t| (t.name, t.partition_indexes)).collect());
+        let asked = request.topics.map(|all| {
+            all.into_iter()
+                .map(|t| (TopicKey::Name(t.name.as_str().into()), t.partition_indexes))
+                .collect()
+        });
         return unbatched(fetch_group(call, &request.group_id, None, asked, &size).await);
     }
+    let key = |topic: &OffsetFetchRequestTopics| match call.version() >= TOPIC_IDS_FROM {
+        true => TopicKey::Id(topic.topic_id),
+        false => TopicKey::Name(topic.name.as_str().into()),
+    };
     let groups =
         distinct(request.groups, |group| group.group_id.clone()).into_iter().map(async |group| {
             let asked = group
                 .topics
-                .map(|all| all.into_iter().map(|t| (t.name, t.partition_indexes)).collect());
+                .map(|all| all.into_iter().map(|t| (key(&t), t.partition_indexes)).collect());
             // Only a member of a consumer group gives an epoch.
             let member = group.member_id.filter(|_| group.member_epoch > 0);
             let caller = member.map(|member| caller(&member, &None, group.member_epoch));
@@ -87,16 +94,12 @@ async fn fetch_group<B: Backend>(
         Ok((offsets, view)) => (0, offsets, view),
         Err(code) => (code.code(), BTreeMap::new(), call.view()),
     };
-    let may_see = |topic: &str| call.may(Operation::Describe, Resource::Topic(topic));
-    let asked = asked.unwrap_or_else(|| {
-        let mut all = named(&view, offsets.keys().copied().collect());
-        all.retain(|(name, _)| call.can(Operation::Describe, Resource::Topic(name)));
-        all
-    });
-    let topics = asked.into_iter().map(|(name, indexes)| {
-        let (known, code) = match may_see(&name) {
-            Err(forbidden) if code == 0 => (None, forbidden.code()),
-            Ok(()) | Err(_) => (view.catalog.topic(&name), code),
+    let asked = asked.unwrap_or_else(|| by_topic(call, &view, offsets.keys().copied().collect()));
+    let topics = asked.into_iter().map(|(key, indexes)| {
+        let (known, code) = match call.topic_by_key(&view, Operation::Describe, &key).topic {
+            _ if code != 0 => (None, code),
+            Ok(known) => (known, 0),
+            Err(code) => (None, code.code()),
         };
         let partitions = indexes.into_iter().map(|index| {
             // The error goes on each partition too, for clients that look nowhere else.
@@ -111,7 +114,11 @@ async fn fetch_group<B: Backend>(
                 None => entry.with_committed_offset(-1),
             }
         });
-        OffsetFetchResponseTopics::default().with_partitions(partitions.collect()).with_name(name)
+        let topic = OffsetFetchResponseTopics::default().with_partitions(partitions.collect());
+        match key {
+            TopicKey::Name(name) => topic.with_name(text(&*name).into()),
+            TopicKey::Id(id) => topic.with_topic_id(id),
+        }
     });
     OffsetFetchResponseGroup::default().with_topics(topics.collect()).with_error_code(code)
 }
@@ -198,23 +205,32 @@ fn ids(view: &View, asked: &Asked) -> Option<Vec<PartitionId>> {
 }
 
 fn each_id(view: &View, asked: &Asked) -> impl Iterator<Item = Option<PartitionId>> {
-    asked.iter().flatten().flat_map(|(name, indexes)| {
-        let known = view.catalog.topic(name);
+    asked.iter().flatten().flat_map(|(key, indexes)| {
+        let known = key.find(view);
         indexes.iter().map(move |&index| Some(locate(known, index)?.0))
     })
 }
 
-/// Takes sorted partitions, and leaves out those of deleted topics.
-fn named(view: &View, partitions: Vec<PartitionId>) -> Vec<(TopicName, Vec<i32>)> {
+/// Takes sorted partitions. Leaves out those of deleted topics, and those that the client may not see.
+fn by_topic<B: Backend>(
+    call: &Call<B>,
+    view: &View,
+    partitions: Vec<PartitionId>,
+) -> Vec<(TopicKey, Vec<i32>)> {
     let topics = partitions.chunk_by(|a, b| a.topic == b.topic).filter_map(|partitions| {
-        let name = text(&view.catalog.topic_by_id(partitions[0].topic)?.name).into();
-        Some((name, partitions.iter().map(|partition| partition.index as i32).collect()))
+        let topic = view.catalog.topic_by_id(partitions[0].topic);
+        let topic = topic.filter(|it| call.can(Operation::Describe, Resource::Topic(&it.name)))?;
+        let key = match call.version() >= TOPIC_IDS_FROM {
+            true => TopicKey::Id(topic_uuid(view, topic.id)),
+            false => TopicKey::Name(topic.name.as_str().into()),
+        };
+        Some((key, partitions.iter().map(|partition| partition.index as i32).collect()))
     });
     topics.collect()
 }
 
 /// Four bytes of request can call up four kilobytes of metadata, so they do so only once.
-fn each_once(asked: Vec<(TopicName, Vec<i32>)>) -> Vec<(TopicName, Vec<i32>)> {
+fn each_once(asked: Vec<(TopicKey, Vec<i32>)>) -> Vec<(TopicKey, Vec<i32>)> {
     let mut merged = BTreeMap::<_, Vec<_>>::new();
     asked.into_iter().for_each(|(name, indexes)| merged.entry(name).or_default().extend(indexes));
     merged.into_iter().map(|(name, indexes)| (name, distinct(indexes, |&index| index))).collect()

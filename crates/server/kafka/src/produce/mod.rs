@@ -281,7 +281,8 @@ impl Part {
     fn topic_name<'a>(&self, frame: &'a Frame, view: &'a View) -> Option<&'a str> {
         let given = &frame.bytes[self.topic.clone()];
         if frame.version < TOPIC_IDS_FROM {
-            return str::from_utf8(given).ok();
+            // No topic has a name that is not UTF-8, nor this one.
+            return Some(str::from_utf8(given).unwrap_or("\u{fffd}"));
         }
         Some(&topic_by_uuid(view, Uuid::from_slice(given).ok()?)?.name)
     }

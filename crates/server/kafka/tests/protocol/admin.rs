@@ -86,7 +86,7 @@ async fn what_weir_would_not_honour_is_refused_at_once_and_in_words() {
         topic("new").with_configs(vec![config])
     };
     for (topic, code, words) in [
-        (with("compression.type", "zstd"), 40, "as it was sent"),
+        (with("compression.type", "brotli"), 40, "as it was sent"),
         (with("segment.bytes", "1"), 40, "segment.bytes"),
         (with("replication.factor", "9"), 40, "knows no"),
         (with(&"x".repeat(32_767), "1"), 40, "knows no"),
@@ -160,7 +160,7 @@ async fn deleting_by_id_never_takes_a_later_topic_of_the_same_name() {
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn metadata_creates_a_topic_only_if_broker_and_client_both_allow_it() {
     for (broker, client, expected) in
-        [(true, true, [0, 17]), (true, false, [3, 3]), (false, true, [3, 3])]
+        [(true, true, [0, 17]), (true, false, [3, 17]), (false, true, [3, 17])]
     {
         let config = WireConfig { auto_create_topics: broker, ..WireConfig::default() };
         let request = metadata(&["new", "no spaces", "new"]).with_allow_auto_topic_creation(client);

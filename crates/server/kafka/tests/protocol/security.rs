@@ -118,11 +118,12 @@ fn needs(api: ApiKey) -> Vec<(ResourceKind, Operation)> {
         Api::DescribeAcls
         | Api::DescribeUserScramCredentials
         | Api::DescribeLogDirs
+        | Api::DescribeQuorum
         | Api::ListPartitionReassignments => vec![(Cluster, Describe)],
         Api::CreateAcls | Api::DeleteAcls | Api::AlterUserScramCredentials => {
             vec![(Cluster, Alter)]
         }
-        Api::DescribeClientQuotas => vec![(Cluster, DescribeConfigs)],
+        Api::DescribeClientQuotas | Api::ListConfigResources => vec![(Cluster, DescribeConfigs)],
         Api::ConsumerGroupHeartbeat => vec![(Group, Read), (Topic, Describe)],
         Api::ConsumerGroupDescribe => vec![(Group, Describe)],
         Api::DescribeCluster

@@ -5,7 +5,7 @@ use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Decodable, Request};
 
 use crate::admin::{create, delete_records, describe, metadata, set, topic};
-use crate::client::{Client, fetch, frame, name, produce};
+use crate::client::{Client, SCANS, fetch, frame, name, produce};
 use crate::fake::{Fake, batch};
 use crate::groups::{commit, offset_fetch};
 use crate::offsets::list_offsets;
@@ -61,7 +61,7 @@ impl Tour {
         })
         .await;
         self.visit(7..=17, fetch(&[(0, 90)]).with_session_epoch(0), |r| r.session_id != 0).await;
-        self.visit(1..=7, list_offsets(-1), |r| r.topics[0].partitions[0].offset == 90).await;
+        self.visit(1..=11, list_offsets(-1), |r| r.topics[0].partitions[0].offset == 90).await;
         self.visit(0..=4, InitProducerIdRequest::default().with_transactional_id(None), |r| {
             r.producer_id == 5
         })
@@ -116,16 +116,19 @@ impl Tour {
             |r| r.members.len() == 1,
         )
         .await;
-        self.visit(2..=9, commit(&[(0, 5)]), |r| r.topics[0].partitions[0].error_code == 0).await;
+        let mut by_id = commit(&[(0, 5)]);
+        by_id.topics[0].topic_id = SCANS;
+        self.visit(2..=10, by_id, |r| r.topics[0].partitions[0].error_code == 0).await;
         self.visit(1..=7, offset_fetch("scans"), |r| {
             r.topics[0].partitions[0].committed_offset == 42
         })
         .await;
         let topic = OffsetFetchRequestTopics::default()
             .with_name(name("scans"))
+            .with_topic_id(SCANS)
             .with_partition_indexes(vec![0]);
         let groups = vec![OffsetFetchRequestGroup::default().with_topics(Some(vec![topic]))];
-        self.visit(8..=9, OffsetFetchRequest::default().with_groups(groups), |r| {
+        self.visit(8..=10, OffsetFetchRequest::default().with_groups(groups), |r| {
             r.groups[0].topics[0].partitions[0].committed_offset == 42
         })
         .await;
@@ -139,7 +142,7 @@ impl Tour {
         .await;
         self.visit(0..=5, ListGroupsRequest::default(), |r| r.groups.len() == 2).await;
         self.visit(
-            0..=5,
+            0..=6,
             DescribeGroupsRequest::default().with_groups(vec![name("billing")]),
             |r| &*r.groups[0].group_state == "Dead",
         )
@@ -168,6 +171,14 @@ impl Tour {
 
     async fn consoles(&mut self) {
         self.visit(0..=2, DescribeClusterRequest::default(), |r| r.brokers.len() == 3).await;
+        let log = describe_quorum_request::TopicData::default()
+            .with_topic_name(name("__cluster_metadata"))
+            .with_partitions(vec![Default::default()]);
+        let quorum = DescribeQuorumRequest::default().with_topics(vec![log]);
+        self.visit(0..=2, quorum, |r| r.topics[0].partitions.len() == 1).await;
+        let resources = ListConfigResourcesRequest::default();
+        self.visit([0], resources.clone(), |r| r.config_resources.is_empty()).await;
+        self.visit([1], resources, |r| &*r.config_resources[0].resource_name == "scans").await;
         let every_partition = DescribeLogDirsRequest::default().with_topics(None);
         self.visit(1..=4, every_partition, |r| r.results[0].topics.len() == 1).await;
         self.visit([0], ListPartitionReassignmentsRequest::default(), |r| r.error_code == 0).await;

@@ -124,13 +124,10 @@ async fn describe(client: &Client, name: &str, json: bool) -> Result<()> {
     let topics = client.topics().await?;
     let led = topics.iter().flat_map(Topic::led).filter(|it| partitions.contains(it));
     let led = Vec::from_iter(led.cloned());
-    let starts = client.offsets(&led, Position::Start).await?;
-    let ends = client.offsets(&led, Position::End).await?;
+    let spans = client.spans(&led).await?;
     let progress = Vec::from_iter(partitions.into_iter().map(|partition| {
-        let [committed, start, end] =
-            [&commits, &starts, &ends].map(|it| it.get(partition).copied());
-        // What has expired will never be read.
-        let lag = end.zip(committed.max(start)).map(|(end, next)| end - next);
+        let (committed, span) = (commits.get(partition).copied(), spans.get(partition));
+        let (end, lag) = span.map(|it| (it.end, it.records_from(committed.unwrap_or(0)))).unzip();
         let member = owners.get(partition).map(|member| member.id.as_str());
         Progress { partition, committed, end, lag, member }
     }));

@@ -140,8 +140,8 @@ async fn trim(
     let topic = client.topic(name).await?;
     let partitions = topic.select(partitions)?;
     let starts = client.offsets_within_ends(&partitions, before).await?;
-    let old = client.offsets(&partitions, Position::Start).await?;
-    let gone: i64 = starts.values().zip(old.values()).map(|(new, old)| 0.max(new - old)).sum();
+    let spans = client.spans(&partitions).await?.into_values().zip(starts.values());
+    let gone: i64 = spans.map(|(span, &new)| span.records_from(0) - span.records_from(new)).sum();
     confirmation.ask(&format!("Delete the oldest {} of {name}?", counted(gone, "offset")))?;
     client.check_is_same(&topic).await?;
     client.delete_records(&starts).await
