@@ -44,7 +44,7 @@ pub use stripped::{HEADER_BYTES, Header, Stripped};
 pub use time::{Moment, Now, Timestamp};
 pub use user_key::UserKey;
 pub use validation::BatchRules;
-pub use version::{ClusterVersion, Medium, PREVIOUS_RELEASE};
+pub use version::{ClusterVersion, Medium, PREVIOUS_RELEASE, TooOld};
 
 /// The checksum of record batches, and of everything that Weir itself stores or sends.
 pub fn crc32c(bytes: &[u8]) -> u32 {

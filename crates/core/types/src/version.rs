@@ -34,6 +34,15 @@ pub struct Formats {
     pub peers: u8,
 }
 
+/// What is of this version needs rules that only earlier builds have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "it is of cluster version {0}, and this build of Weir needs {oldest} or later; go through \
+     commit {PREVIOUS_RELEASE} first, as \"From an older version\" in docs/upgrades.md describes",
+    oldest = ClusterVersion::OLDEST
+)]
+pub struct TooOld(pub ClusterVersion);
+
 /// Where bytes go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Medium {
@@ -74,6 +83,11 @@ impl ClusterVersion {
     /// Whether a new topic's name must differ from every other in more than `.` and `_`.
     pub fn refuses_colliding_names(self) -> bool {
         self >= Self::FIFTH
+    }
+
+    /// `NONE` passes, since it belongs to no cluster yet.
+    pub fn check_runs(self) -> Result<(), TooOld> {
+        if (Self::FIRST..Self::OLDEST).contains(&self) { Err(TooOld(self)) } else { Ok(()) }
     }
 
     /// The version of the format that such a cluster writes there.

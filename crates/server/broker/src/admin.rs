@@ -1,6 +1,7 @@
 //! The admin port: what an operator may see, and the few decisions that only an operator can make.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Path, RawQuery, State};
@@ -10,6 +11,7 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
+use weir_bucket::S3Bucket;
 use weir_catalog::{Catalog, Command, check_shard_count};
 use weir_node::Event;
 use weir_types::{BrokerId, ClusterVersion, Incarnation, LogId, PartitionId, ShardId};
@@ -71,14 +73,14 @@ pub struct Upgrade {
     pub to: ClusterVersion,
 }
 
-pub(crate) fn routes(node: NodeHandle, runtime: &Handle) -> Router {
+pub(crate) fn routes(node: NodeHandle, bucket: Arc<S3Bucket>, runtime: &Handle) -> Router {
     let orders = Orders { pauses: PauseWatch::start(runtime, node.clone()), node: node.clone() };
     let through_the_catalog = Router::new()
         .route("/v1/status", get(status))
         .route("/v1/topics/{topic}/shards", get(shards_of))
         .route("/v1/resume", post(resume))
         .route("/v1/drain", post(drain))
-        .route("/v1/upgrade", post(upgrade))
+        .route("/v1/upgrade", post(move |orders, order| upgrade(orders, order, bucket)))
         .route("/v1/shards", post(add_shards))
         .route("/v1/move", post(move_partition))
         .with_state(orders);
@@ -204,7 +206,18 @@ async fn drain(State(orders): State<Orders>, Json(Drain { broker, undo }): Json<
         .await
 }
 
-async fn upgrade(State(orders): State<Orders>, Json(Upgrade { to }): Json<Upgrade>) -> Answer {
+async fn upgrade(
+    State(orders): State<Orders>,
+    Json(Upgrade { to }): Json<Upgrade>,
+    bucket: Arc<S3Bucket>,
+) -> Answer {
+    if let Err(refusal) = orders.catch_up().await {
+        return refusal;
+    }
+    let catalog = orders.node.view().catalog.clone();
+    if let Err(why) = crate::too_old::check_archive(&bucket, &catalog).await {
+        return (StatusCode::CONFLICT, format!("the upgrade was not finished: {why}"));
+    }
     orders.propose(|_| Ok(Command::Upgrade { to })).await
 }
 

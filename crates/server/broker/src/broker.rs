@@ -58,6 +58,7 @@ pub fn run(settings: &Settings, build: &str) -> Result<()> {
 
     let boot_id = BootId(rand::random());
     let (log, recovered) = founding::open_log(settings, boot_id)?;
+    pools.background.block_on(crate::too_old::check_archive_at_start(settings, &recovered))?;
     // Until here a signal may end the process at once. Now the node claims the proof of the last
     // clean stop, so the next stop must leave another.
     let told_to_stop = weir_process::told_to_stop()?;
@@ -214,7 +215,8 @@ impl<'a> Broker<'a> {
             secret: self.settings.secret()?,
         };
         let observed = observe::routes(parts, self.pools.admin.handle())?;
-        Ok(admin::routes(self.node.clone(), self.pools.admin.handle()).merge(observed))
+        Ok(admin::routes(self.node.clone(), self.bucket.clone(), self.pools.admin.handle())
+            .merge(observed))
     }
 
     fn start_admin_port(&self, listener: std::net::TcpListener, routes: Router) -> Result<()> {
@@ -318,6 +320,9 @@ impl<'a> Broker<'a> {
     async fn found_too_old(&self) -> anyhow::Error {
         self.node.wait_for(|view| view.too_old_for.is_some()).await;
         let version = self.node.view().too_old_for.expect("it stays so");
+        if let Err(too_old) = version.check_runs() {
+            return anyhow::anyhow!("cannot use this cluster's catalog: {too_old}");
+        }
         anyhow::anyhow!(
             "the cluster is at version {version}, and this build of Weir knows only up to {}; \
              start this broker on a newer build",

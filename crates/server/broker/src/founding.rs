@@ -208,7 +208,9 @@ pub(crate) fn open_log(
         knows: settings.newest_version(),
         memory: settings.log_memory(),
     };
-    Ok(Log::open(Arc::new(disk), config)?)
+    Log::open_if(Arc::new(disk), config, |logs| {
+        crate::too_old::check_disk(&settings.data_dir, logs)
+    })
 }
 
 fn open_empty_log(settings: &Settings) -> Result<Log> {

@@ -58,6 +58,7 @@ pub mod still_running;
 mod stopping;
 mod threads;
 mod threads_in_use;
+mod too_old;
 mod versions;
 mod waiting_users;
 

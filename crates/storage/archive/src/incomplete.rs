@@ -170,7 +170,7 @@ async fn read_start(
 ) -> Result<Catalog, ArchiveError> {
     match snapshot {
         ArchiveSegmentNumber::FIRST => starting_point(archive, &[], &mut Vec::new()).await,
-        _ => archive.snapshot(snapshot).await,
+        _ => archive.snapshot(snapshot).await.and_then(crate::replay::unless_too_old),
     }
 }
 
@@ -191,7 +191,7 @@ impl Stretch {
         let (mut newest, mut since) = (None::<Catalog>, None);
         for &number in listed.iter().rev() {
             let catalog = match read_start(archive, number).await {
-                Err(error) if is_absence(&error) => {
+                Err(error) if is_absence(&error) || matches!(error, ArchiveError::TooOld(_)) => {
                     damage.get_or_insert(error);
                     continue;
                 }

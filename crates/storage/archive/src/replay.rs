@@ -91,7 +91,7 @@ pub(crate) async fn starting_point(
     for &number in snapshots.iter().rev().take(2) {
         match archive.snapshot(number).await {
             Err(error @ ArchiveError::Corrupt { .. }) => damage.push(error),
-            result => return result,
+            result => return result.and_then(unless_too_old),
         }
     }
     if let [newest, _] = damage.as_slice() {
@@ -108,8 +108,14 @@ pub(crate) async fn starting_point(
         }
         first => first?.founding,
     };
-    let mut catalog = Catalog::found(founding);
+    let mut catalog = unless_too_old(Catalog::found(founding))?;
     check_is_known(founding.version)?;
     catalog.replay(catalog.first_segment())?;
+    Ok(catalog)
+}
+
+/// This build would apply the commands that follow by other rules than their cluster did.
+pub(crate) fn unless_too_old(catalog: Catalog) -> Result<Catalog, ArchiveError> {
+    catalog.cluster_version().check_runs().map_err(ArchiveError::TooOld)?;
     Ok(catalog)
 }

@@ -51,6 +51,8 @@ pub enum ArchiveError {
         newest = ClusterVersion::NEWEST
     )]
     TooNew(ClusterVersion),
+    #[error("cannot use the catalog's snapshot in the bucket: {0}")]
+    TooOld(weir_types::TooOld),
     #[error(
         "the bucket's cluster is or lately was running (broker {broker} was, {} s ago), and a \
          restore would end it for good, with all that it has not sealed; if any of its disks is \

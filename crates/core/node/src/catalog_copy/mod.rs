@@ -166,7 +166,8 @@ impl CatalogCopy {
             out.outbox.messages.retain(|(_, it)| !matches!(it.body, Body::Replica(..)));
         }
         loop {
-            if self.catalog.cluster_version() > self.knows {
+            let version = self.catalog.cluster_version();
+            if version > self.knows || version.check_runs().is_err() {
                 return settled;
             }
             match self.decoding.pop() {

@@ -32,7 +32,7 @@ pub struct View {
     pub superseded: bool,
     /// Whose logs this broker has. Its disk may know that though it has no catalog.
     pub lineage: Option<Lineage>,
-    /// The cluster is at this version, which this build does not know. The process must end.
+    /// The cluster is at this version, at which this build does not run. The process must end.
     pub too_old_for: Option<ClusterVersion>,
     /// Some replica is mute, and would not be if the proof of the last clean stop were claimed.
     pub awaits_clean_stop: bool,

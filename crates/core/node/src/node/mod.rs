@@ -178,7 +178,7 @@ impl Machine for Node {
             Event::ProducerId(ticket) => self.producer_ids.ask(ticket, &mut self.out),
             Event::Shard(id, news) => self.hear_from_shard(now, id, news),
             Event::Message(from, PeerMessage { version, body }) => {
-                if self.believes_version(from, version) && self.hear_of_version(version) {
+                if self.hear_from_version(from, version) {
                     self.receive(now, from, body);
                 }
             }

@@ -20,7 +20,7 @@ const REPEAT_UPGRADE_EVERY: Duration = Duration::from_secs(1);
 impl Node {
     /// A version that is too new stops this broker, and a stray process on the peer port must not be
     /// able to. One that has not caught up may know none of the cluster's brokers, and believes anybody.
-    pub(super) fn believes_version(&self, from: BrokerId, version: ClusterVersion) -> bool {
+    fn believes_version(&self, from: BrokerId, version: ClusterVersion) -> bool {
         version <= self.config.info.knows
             || !self.caught_up
             || self.copy.catalog.brokers().contains_key(&from)
@@ -30,9 +30,15 @@ impl Node {
         self.out.version != ClusterVersion::NONE
     }
 
+    /// A peer with an old disk may not know of its cluster's last upgrades. Only a broker that knows
+    /// no better takes its version for the cluster's.
+    pub(super) fn hear_from_version(&mut self, from: BrokerId, version: ClusterVersion) -> bool {
+        self.believes_version(from, version) && self.hear_of_version(version.max(self.out.version))
+    }
+
     /// Returns whether this build can take part in a cluster of that version.
     pub(super) fn hear_of_version(&mut self, version: ClusterVersion) -> bool {
-        if version > self.config.info.knows {
+        if version > self.config.info.knows || version.check_runs().is_err() {
             self.too_old_for = Some(version);
             self.out.outbox.view = Some(Arc::new(self.view()));
             return false;

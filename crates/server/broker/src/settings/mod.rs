@@ -310,6 +310,8 @@ impl Settings {
         ensure!(self.log.capacity >= ByteSize::mib(16), "set log.capacity to 16MiB or more");
         ensure!(self.seal.size >= ByteSize::kib(64), "set seal.size to 64KiB or more");
         ensure!(self.seal.size <= ByteSize::gib(2), "set seal.size to 2GiB or less");
+        let oldest = ClusterVersion::OLDEST;
+        ensure!(self.newest_version() >= oldest, "set tuning.newest_version to {oldest} or more");
         ensure!(self.topics.partitions > 0, "set topics.partitions to 1 or more");
         ensure!(
             (1..=64).contains(&self.tuning.client_threads),

@@ -70,7 +70,17 @@ impl Log {
         disk: Arc<dyn Disk>,
         config: LogConfig,
     ) -> Result<(Self, BTreeMap<LogId, Recovered>), LogError> {
+        Self::open_if(disk, config, |_| Ok(()))
+    }
+
+    /// Likewise, but leaves the log as it is if `check` refuses what it holds.
+    pub fn open_if<E: From<LogError>>(
+        disk: Arc<dyn Disk>,
+        config: LogConfig,
+        check: impl FnOnce(&BTreeMap<LogId, Recovered>) -> Result<(), E>,
+    ) -> Result<(Self, BTreeMap<LogId, Recovered>), E> {
         let Recovery { volume, resume, replicas } = recovery::recover(&*disk, &config)?;
+        check(&replicas)?;
         let segment_limit = space::segment_limit(config.capacity, volume.identity.segment_size)?;
         // What it has open already may be full, and must stay usable.
         let files = disk.most_segments().max(volume.segment_map().segment_count());

@@ -1,0 +1,65 @@
+//! Refuses a cluster that has yet to go through the previous release (docs/upgrades.md).
+//!
+//! The catalog is rebuilt by applying commands to a snapshot, and this build lacks the rules of
+//! earlier versions. A shard's entries say themselves how they are applied, so its log may be of any age.
+//!
+//! Invariant: nothing is written to a disk that is refused, and no upgrade is finished while only the
+//! previous release could restore the bucket.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use weir_archive::archived_catalog;
+use weir_bucket::S3Bucket;
+use weir_catalog::{ArchiveError, Catalog, CatalogHeader};
+use weir_log::Recovered;
+use weir_types::{ClusterVersion, LogId, format};
+
+use crate::Settings;
+
+/// A broker must start while the bucket is down.
+const AWAITS_THE_BUCKET: Duration = Duration::from_secs(5);
+
+pub(crate) fn check_disk(dir: &Path, logs: &BTreeMap<LogId, Recovered>) -> Result<()> {
+    let dir = dir.display();
+    let of_disk = logs.values().map(|log| log.cluster_version).max().unwrap_or_default();
+    of_disk.check_runs().with_context(|| format!("cannot use {dir}"))?;
+    let header = checkpoint(logs).and_then(|state| format::decode(state).ok());
+    let Some(CatalogHeader(version)) = header else { return Ok(()) };
+    version.check_runs().with_context(|| format!("cannot use the catalog's snapshot in {dir}"))
+}
+
+/// A bucket that does not answer passes. The upgrade then cannot be finished until it does.
+pub(crate) async fn check_archive_at_start(
+    settings: &Settings,
+    logs: &BTreeMap<LogId, Recovered>,
+) -> Result<()> {
+    let is_unfinished = logs.values().all(|log| log.cluster_version == ClusterVersion::OLDEST);
+    let state = checkpoint(logs).filter(|_| is_unfinished);
+    let Some(Ok(catalog)) = state.map(Catalog::decode) else { return Ok(()) };
+    let bucket = S3Bucket::new(&settings.bucket)?;
+    match tokio::time::timeout(AWAITS_THE_BUCKET, check_archive(&bucket, &catalog)).await {
+        Ok(Err(refusal @ ArchiveError::TooOld(_))) => Err(refusal.into()),
+        _ => Ok(()),
+    }
+}
+
+/// Only a cluster that was founded at an earlier version, and is being upgraded, asks its bucket.
+pub(crate) async fn check_archive(
+    bucket: &S3Bucket,
+    catalog: &Catalog,
+) -> Result<(), ArchiveError> {
+    if catalog.founding().version < ClusterVersion::OLDEST
+        && catalog.cluster_version() == ClusterVersion::OLDEST
+    {
+        archived_catalog(bucket).await?;
+    }
+    Ok(())
+}
+
+fn checkpoint(logs: &BTreeMap<LogId, Recovered>) -> Option<&[u8]> {
+    let log = logs.get(&LogId::Catalog).filter(|log| !log.damage.checkpoint)?;
+    Some(&log.checkpoint.state)
+}
