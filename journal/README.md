@@ -177,6 +177,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [One user took every fetch session](one-user-took-every-session.md).
 - [Expired records stayed beside a neighbour whose retention was lengthened](erasure-beside-a-lengthened-neighbour.md).
 - [Commits between two cluster versions diverged in silence](commits-between-two-versions.md).
+- [A build runs at two cluster versions](running-at-two-versions.md).
 - [Healthy brokers exited beside builds that they took for early ones](finished-builds-taken-for-early-ones.md).
 - [A PUT for every topic filled the log](a-put-for-every-topic.md).
 - [Expired records stayed in a shard with a hundred topics](erasure-among-hundreds-of-topics.md).
@@ -229,6 +230,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A shard's revival was refused during an election of the catalog](a-revival-during-an-election.md).
 - [A damaged best survivor could still be given up while it restarted](a-damaged-survivor-that-restarted.md).
 - [A survivor was given up if a lost voter returned just as it went down](a-lost-voter-that-returned.md).
+- [A revival names what it gives up](a-revival-names-what-it-gives-up.md).
 - [Two troubles named no command, and no broker](troubles-that-named-nothing.md).
 - [The README's first command warned of a variable that nobody had set](a-warning-of-the-builds-own-variable.md).
 - [A lead went back to its preferred leader as an outage of the bucket ended](a-lead-that-went-home-after-an-outage.md).

@@ -12,7 +12,7 @@ from chaos.batches.client import busy_partition
 from chaos.batches.plan import PARTITIONS
 from chaos.faults.catalogue import both_ways, down, ids, kill_at_once
 from chaos.faults.reshaping import move
-from chaos.faults.runbooks import step
+from chaos.faults.runbooks import plan_revival, step
 from chaos.faults.volumes import put_disk_back, take_disk_out
 from chaos.network import BUCKET
 from chaos.processes import Broker
@@ -166,8 +166,9 @@ def follow_the_advice(tempest: Tempest, asked: Broker) -> None:
         tempest.recorder.record("advice", said=advice)
         if logs := [str(item["log"]) for item in advice if "Revive" in str(item["last_resort"]) and not item["bring_back"]]:
             which = "--catalog" if "Catalog" in logs else "--shard=" + ",".join(re.findall(r"\d+", " ".join(logs)))
-            with tempest.interference(0.7):
-                tempest.command("revive", which, "--accept-data-loss", seconds=90)
+            if command := plan_revival(tempest.stage, asked, "revive", which, "--dry-run"):
+                with tempest.interference(0.7):
+                    tempest.command(*command, seconds=90)
         time.sleep(3)
 
 

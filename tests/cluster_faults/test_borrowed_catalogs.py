@@ -18,11 +18,12 @@ from kits.old_disks import (
 )
 from traffic import Topic
 
+from survivors import revival_command
 
 @contextlib.contextmanager
 def reviving(broker):
     wait_until(lambda: "weir revive --catalog" in troubles_of(broker), "the advice")
-    command = [WEIR, "revive", "--catalog", "--accept-data-loss", f"--admin={broker.admin}"]
+    command = [WEIR, *revival_command(broker, "--catalog")]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as revival:
         try:
             yield revival

@@ -14,6 +14,7 @@ from cluster import wait_until
 from kits.late_commands import PATIENCE, QUICK, Operator, WayToTheBucket, finish, pause, relays_between, settle, within
 from test_interrupted_revivals import stall, status_of  # noqa: F401
 
+from survivors import revival_command
 # Nothing is sealed during a test, but for what a new leader finds.
 SETTINGS = QUICK | {"seal.interval": "10m"}
 
@@ -68,8 +69,8 @@ class Scene:
         self.other.kill()
         wait_until(lambda: f"revive --shard {self.id}" in str(self.survivor.status()["troubles"]), "the advice")
 
-    def begin_the_revival(self, flags=""):
-        command = self.operator.begin(f"revive --shard {self.id} --accept-data-loss {flags}")
+    def begin_the_revival(self):
+        command = self.operator.begin(" ".join(revival_command(self.operator.broker, f"--shard={self.id}")))
         wait_until(lambda: re.search("is reviving|cannot revive", str(self.survivor.status()["troubles"])), "the revival to begin")
         time.sleep(0.5)
         return command
@@ -142,7 +143,7 @@ def test_replicas_that_return_to_a_closed_shard_call_its_revival_off(stall, star
 
     # The last step waits until the closure is on the survivor's disk.
     stall(survivor)
-    scene.command = scene.begin_the_revival(f"--gone {scene.returning.id},{scene.other.id}")
+    scene.command = scene.begin_the_revival()
     within(3, lambda: "has closed it" in str(survivor.status()["troubles"]))
     for broker in away:
         broker.restart()
@@ -179,7 +180,7 @@ def test_the_catalogs_revival_does_not_drop_what_was_acknowledged_after_it_had_a
         wait_until(lambda: "revive --catalog" in str(survivor.status()["troubles"]), "the advice")
         way.handle = hold
         if revival == "is_begun":
-            command = operator.begin("revive --catalog --accept-data-loss")
+            command = operator.begin(" ".join(revival_command(survivor, "--catalog")))
             wait_until(lambda: held, "the revival's claim to be on its way")
         for broker in others:
             broker.restart()

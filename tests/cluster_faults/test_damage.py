@@ -10,7 +10,7 @@ import pytest
 
 from cluster import WEIR, http, pause_all, wait_until, weir
 from kits.old_disks import troubles_of
-from survivors import assert_keeps, follow_the_advice, replace_disks
+from survivors import assert_is_not_given_up, assert_keeps, follow_the_advice, printed_command, replace_disks, revival_command
 from traffic import Topic, value_of
 
 # Nothing is sealed, so that the bucket cannot make up for what the logs lose.
@@ -270,26 +270,24 @@ def leave_a_damaged_best_survivor(cluster):
     behind.restart()
     advice = f"go on from broker {damaged.id}'s copy: `weir revive --shard 0 "
     wait_until(lambda: advice in troubles_of(behind), "the advice")
-    return lost, damaged, behind
+    return lost, damaged, behind, revival_command(behind, "--shard=0")
 
 
 def test_a_damaged_best_survivor_is_not_given_up_while_it_restarts(start_cluster):
-    lost, damaged, behind = leave_a_damaged_best_survivor(start_cluster(shards=1, settings=LOGS_ALONE))
+    lost, damaged, behind, command = leave_a_damaged_best_survivor(start_cluster(shards=1, settings=LOGS_ALONE))
     damaged.kill()
     wait_until(lambda: f"shard 0 needs broker {lost.id}, {damaged.id}:" in troubles_of(behind), "it to be missed")
-    dry_run = weir("revive", "--shard=0", "--dry-run", f"--admin={behind.admin}")
-    assert f"needs     --gone {lost.id},{damaged.id}," in dry_run
+    assert_is_not_given_up(damaged, command, behind)
 
 
 def test_nor_is_it_if_the_broker_that_is_asked_has_restarted_too(start_cluster):
-    lost, damaged, behind = leave_a_damaged_best_survivor(start_cluster(shards=1, settings=LOGS_ALONE))
+    lost, damaged, behind, command = leave_a_damaged_best_survivor(start_cluster(shards=1, settings=LOGS_ALONE))
     damaged.kill()
     behind.kill()
     behind.restart()
     advice = f"shard 0 needs broker {lost.id}, {damaged.id}:.*go on from broker {behind.id}'s copy"
     wait_until(lambda: re.search(advice, troubles_of(behind)), "it to be missed")
-    dry_run = weir("revive", "--shard=0", "--dry-run", f"--admin={behind.admin}")
-    assert f"needs     --gone {lost.id},{damaged.id}," in dry_run, "the best survivor would be given up"
+    assert_is_not_given_up(damaged, command, behind)
 
 
 def test_nor_if_that_broker_has_no_copy_and_never_heard_the_survivor(start_cluster):
@@ -308,12 +306,12 @@ def test_nor_if_that_broker_has_no_copy_and_never_heard_the_survivor(start_clust
     damaged.restart()
     behind.restart()
     wait_until(lambda: f"go on from broker {damaged.id}'s copy: `weir revive --shard 0 " in troubles_of(behind), "the advice")
+    command = revival_command(behind, "--shard=0")
     damaged.kill()
     asked.restart()
     advice = f"shard 0 needs broker {lost.id}, {damaged.id}:[^`]*go on from broker {behind.id}'s copy"
     wait_until(lambda: re.search(advice, troubles_of(asked)), "it to be missed")
-    dry_run = weir("revive", "--shard=0", "--dry-run", f"--admin={asked.admin}")
-    assert f"needs     --gone {lost.id},{damaged.id}," in dry_run, "the best survivor would be given up"
+    assert_is_not_given_up(damaged, command, asked)
 
 
 def test_an_entry_with_no_good_copy_is_named_and_never_skipped(start_cluster):
@@ -352,7 +350,7 @@ def test_giving_up_a_lost_entry_keeps_all_before_it_and_reuses_no_offset(start_c
         cluster.wait_for_trouble(f"broker {broker.id}: shard 0: .*no replica has a good copy")
     cluster.wait_for_trouble("weir revive --shard 0")
     weir("revive", "--shard=0", f"--dir={cluster.dir}", succeeds=False)
-    weir("revive", "--shard=0", "--accept-data-loss", f"--dir={cluster.dir}")
+    weir(*printed_command(weir("revive", "--shard=0", "--dry-run", f"--dir={cluster.dir}")))
 
     before = {partition: dict(offsets) for partition, offsets in topic.acknowledged.items()}
     topic.write(100)

@@ -6,14 +6,13 @@ been kept." The archive in the bucket has the whole catalog.
 """
 
 import re
-import shlex
 import subprocess
 
 import pytest
 
 from cluster import WEIR, wait_until, weir
 from kits.old_disks import LOGS_ALONE, holds_within, kill_at_once, spoil_the_catalogs_checkpoint, status_of, troubles_of
-from survivors import assert_keeps
+from survivors import assert_keeps, revival_command
 from traffic import Topic
 
 
@@ -33,8 +32,10 @@ def test_the_shards_records_outlive_the_catalogs_checkpoint(start_cluster, broke
         broker.restart()
 
     def revive(command):
-        command = [WEIR, *shlex.split(command), "--accept-data-loss", f"--admin={asked.admin}"]
-        return subprocess.run(command, capture_output=True, text=True).stderr
+        try:
+            return weir(*revival_command(asked, *command.split()[1:]))
+        except AssertionError as refusal:
+            return str(refusal)
 
     def is_mended():
         if advised := re.search("`weir (revive .*?) --dry-run`", troubles_of(asked)):
@@ -59,7 +60,7 @@ def test_a_disk_without_a_catalog_does_not_take_that_of_a_later_generation(start
     spoil_the_catalogs_checkpoint(broker.data_dir, cluster_id)
     broker.restart()
     wait_until(lambda: "weir revive --catalog" in troubles_of(broker), "the advice")
-    command = [WEIR, "revive", "--catalog", "--accept-data-loss", f"--admin={broker.admin}"]
+    command = [WEIR, *revival_command(broker, "--catalog")]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as revival:
         is_refused = holds_within(30, lambda: "another generation" in str(broker.status()["catalog"]))
         revival.kill()

@@ -7,7 +7,7 @@ import pytest
 from cluster import wait_until, weir
 from kits.old_disks import LOGS_ALONE, QUICK_SEALS, first_acknowledgement, holds_within, image_of, join, kill_at_once
 from kits.old_disks import put_back, reboot, spoil_the_catalogs_checkpoint, status_of, troubles_of, vouch_when_asked
-from survivors import HOLE, follow_the_advice, replace_disks
+from survivors import HOLE, follow_the_advice, replace_disks, revive
 from traffic import Topic
 
 # What a fork takes goes here, so that the other topic shows only what the cluster has lost.
@@ -135,9 +135,9 @@ def test_a_longer_log_that_a_fork_has_sealed_over_is_read_but_takes_no_record(st
     emptied = cluster.brokers[0]
     replace_disks(emptied, cluster.brokers[2])
     wait_until(lambda: "weir revive --catalog" in troubles_of(survivor), "the advice")
-    weir("revive", "--catalog", "--accept-data-loss", f"--admin={survivor.admin}")
+    revive(survivor, "--catalog")
     wait_until(lambda: "weir revive --shard" in troubles_of(survivor), "the advice for the shard")
-    weir("revive", "--shard=0", f"--from={emptied.id}", "--accept-data-loss", f"--admin={survivor.admin}")
+    revive(survivor, "--shard=0", f"--from={emptied.id}")
     assert first_acknowledgement(cluster.brokers, PROBED, 0, b"sealed", seconds=60) >= HOLE
 
 
@@ -153,7 +153,7 @@ def test_nor_does_one_that_comes_back_after_the_catalog_was_revived(start_cluste
     survivor = cluster.brokers[1]
     survivor.restart()
     wait_until(lambda: "weir revive --catalog" in troubles_of(survivor), "the advice")
-    weir("revive", "--catalog", "--accept-data-loss", f"--admin={survivor.admin}")
+    revive(survivor, "--catalog")
     wait_until(lambda: survivor.status()["catalog"]["leader"] == survivor.id, "the revival")
     assert_it_stops_and_is_replaced(cluster)
     assert_nothing_is_lost(cluster, topic)

@@ -6,9 +6,10 @@ import time
 import pytest
 
 import raw_kafka
-from cluster import wait_until, weir
+from cluster import wait_until
 from traffic import Topic, value_of
 
+from survivors import revive
 SETTINGS = {"log.capacity": "96MiB", "seal.interval": "1s", "balance.partitions": "false"}
 
 
@@ -43,7 +44,7 @@ def test_replicas_that_come_back_to_a_revived_shard_take_no_record(start_cluster
     for broker in given_up:
         broker.kill()
     wait_until(lambda: f"revive --shard {shard['id']}" in str(asked.status()["troubles"]), "the advice")
-    weir("revive", f"--shard={shard['id']}", "--accept-data-loss", f"--admin={asked.admin}")
+    revive(asked, f"--shard={shard['id']}")
     topic.write(100)
 
     # Nothing is cut off: they hear every broker that is up, and those all know of the revival.

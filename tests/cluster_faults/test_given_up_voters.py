@@ -4,9 +4,9 @@
 later, even with its old disk."
 """
 
-from cluster import wait_until, weir
+from cluster import wait_until
 from kits.old_disks import LOGS_ALONE, first_acknowledgement, holds_within, status_of, troubles_of
-from survivors import follow_the_advice
+from survivors import follow_the_advice, revive
 from traffic import Topic, value_of
 
 SERIAL = 1 << 40
@@ -63,7 +63,7 @@ def test_replicas_that_reach_a_broker_which_knows_of_the_revival_take_no_record(
 
     leaderless = lambda: [it["id"] for it in voters[0].status()["shards"] if it["leader"] is None]
     wait_until(lambda: shard["id"] in leaderless(), "the shard to stop")
-    weir("revive", f"--shard={shard['id']}", "--accept-data-loss", f"--admin={voters[0].admin}")
+    revive(voters[0], f"--shard={shard['id']}")
     topic.write(100)
 
     # They return while the catalog has no leader. They reach every broker that is up.

@@ -2,7 +2,6 @@
 
 import contextlib
 import re
-import shlex
 import subprocess
 import time
 
@@ -10,7 +9,7 @@ import pytest
 
 from cluster import ROOT, WEIR, wait_until
 from kits.late_commands import relays_between, within
-from survivors import assert_keeps, replace_disks
+from survivors import assert_keeps, replace_disks, revival_command
 from traffic import Topic
 
 # Nothing is sealed, so that the bucket cannot make up for what the logs lose.
@@ -35,7 +34,8 @@ def status_of(broker):
 def advised(broker):
     troubles = (status_of(broker) or {}).get("troubles", [])
     found = re.search("`weir (revive .*?) --dry-run`", "\n".join(troubles))
-    return found and [WEIR, *shlex.split(found[1]), "--accept-data-loss", f"--admin={broker.admin}"]
+    with contextlib.suppress(AssertionError):  # The log may have found a leader since.
+        return found and [WEIR, *revival_command(broker, *found[1].split()[1:])]
 
 
 def is_mended_by_the_advice(broker, seconds):

@@ -12,6 +12,7 @@ from cluster import WEIR, wait_until, weir
 from kits.old_disks import QUICK_SEALS, holds_within, troubles_of
 from traffic import Topic
 
+from survivors import revival_command
 
 def archive(cluster):
     return [file for file in cluster.bucket.files("*") if "slots" in str(file)]
@@ -31,7 +32,7 @@ def test_the_catalog_works_when_its_voters_return_during_a_revival(start_cluster
     # The bucket has a bad minute: it fails each PUT, and stores it all the same.
     before = len(archive(cluster))
     cluster.bucket.set_faults(late_put_rate=1.0)
-    command = [WEIR, "revive", "--catalog", "--accept-data-loss", f"--admin={survivor.admin}"]
+    command = [WEIR, *revival_command(survivor, "--catalog")]
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as revive:
         holds_within(20, lambda: len(archive(cluster)) > before)
         # Meanwhile the operator gets the two machines back, which is the first thing advised.

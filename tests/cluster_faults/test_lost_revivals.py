@@ -7,8 +7,8 @@ import time
 
 import pytest
 
-from cluster import WEIR, wait_until, weir
-from survivors import HOLE, replace_disks
+from cluster import WEIR, wait_until
+from survivors import HOLE, replace_disks, revival_command, revive
 from traffic import Topic
 
 # Nothing is sealed, so that the bucket cannot make up for what the logs lose.
@@ -37,14 +37,14 @@ def test_a_shards_revival_that_is_lost_with_the_catalog_can_be_done_again(start_
         broker.pause()
     replace_disks(absent, other)
     wait_until(lambda: is_advised(survivor, "--catalog"), "advice")
-    weir("revive", "--catalog", "--accept-data-loss", f"--admin={survivor.admin}")
+    revive(survivor, "--catalog")
     wait_until(lambda: len(survivor.status()["catalog"]["in_sync"]) == 3 and is_advised(survivor, "--shard 0"), "advice")
     time.sleep(3)
 
     # The shard is revived while one voter of the catalog is away, and the bucket is slow.
     absent.kill()
     cluster.bucket.set_faults(latency_ms={"p50": 1500, "p99": 1600})
-    command = [WEIR, "revive", "--shard=0", "--accept-data-loss", f"--admin={survivor.admin}"]
+    command = [WEIR, *revival_command(survivor, "--shard=0")]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as revival:
         wait_until(lambda: survivor.status()["shards"][0]["incarnation"] == 1, "the catalog to have the revival")
         if bucket != "stays up":
@@ -61,7 +61,7 @@ def test_a_shards_revival_that_is_lost_with_the_catalog_can_be_done_again(start_
     cluster.bucket.set_faults()
     absent.restart()
     wait_until(lambda: is_advised(absent, "--catalog"), "advice")
-    weir("revive", "--catalog", "--accept-data-loss", f"--admin={absent.admin}")
+    revive(absent, "--catalog")
     for broker in other, survivor:
         broker.restart()
     time.sleep(8)
@@ -69,7 +69,7 @@ def test_a_shards_revival_that_is_lost_with_the_catalog_can_be_done_again(start_
     def has_a_leader():
         status = absent.status()
         if advised := re.search("`weir revive (--shard) (0) --dry-run`", str(status["troubles"])):
-            print(weir("revive", *advised.groups(), "--accept-data-loss", f"--admin={absent.admin}"))
+            print(revive(absent, *advised.groups()))
         return status["shards"][0]["leader"] is not None
 
     wait_until(has_a_leader, "the shard to have a leader", seconds=60)

@@ -7,7 +7,7 @@ import pytest
 from confluent_kafka.admin import NewPartitions
 
 from cluster import wait_until, weir
-from survivors import HOLE, replace_disks
+from survivors import HOLE, replace_disks, revival_command
 from traffic import Topic
 
 SETTINGS = {"log.capacity": "96MiB", "seal.interval": "1s", "balance.partitions": "false"}
@@ -21,7 +21,7 @@ def status_of(broker):
 def revive(asked, *which):
     advice = f"`weir revive {' '.join(which)} "
     wait_until(lambda: advice in str((status_of(asked) or {}).get("troubles")), advice)
-    weir("revive", *which, "--accept-data-loss", f"--admin={asked.admin}")
+    weir(*revival_command(asked, *which))
 
 
 def wait_for_leaders(cluster, shards):

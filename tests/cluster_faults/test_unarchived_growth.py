@@ -9,7 +9,7 @@ import pytest
 from cluster import wait_until, weir
 from kits.old_disks import LOGS_ALONE, first_acknowledgement, holds_within, image_of, join, kill_at_once
 from kits.old_disks import put_back, reboot, status_of, troubles_of, vouch_when_asked
-from survivors import HOLE, follow_the_advice
+from survivors import HOLE, follow_the_advice, revive
 from traffic import Topic
 
 
@@ -52,12 +52,12 @@ def test_a_catalog_revived_on_the_old_disk_does_not_let_its_shard_run_alone(star
     cluster.bucket.set_faults(down=False)
     first.restart()
     wait_until(lambda: "weir revive --catalog" in troubles_of(first), "the advice")
-    weir("revive", "--catalog", "--accept-data-loss", f"--admin={first.admin}")
+    revive(first, "--catalog")
     assert first_acknowledgement([first], topic.name, 0, b"on a fork", seconds=5) is None, "it runs alone"
 
     if the_others == "are gone":
         assert "start the other brokers" in troubles_of(first)
-        weir("revive", "--shard=0", f"--from={first.id}", "--accept-data-loss", f"--admin={first.admin}")
+        revive(first, "--shard=0", f"--from={first.id}")
         assert first_acknowledgement([first], topic.name, 0, b"beyond the hole", seconds=60) == HOLE + 100
     elif the_others == "are gone, and it is vouched for":
         wait_until(lambda: re.search(r"shard 0: .*run `weir vouch --broker N`", troubles_of(first)), "a command to be named")

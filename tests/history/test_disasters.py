@@ -12,6 +12,7 @@ from relay import Relay
 from test_wrong_buckets import keys, s3
 from traffic import MB, Topic
 
+from survivors import printed_command
 QUICK = {"log.capacity": "128MiB", "seal.interval": "300ms", "tuning.chore_interval": "200ms"}
 HOLE = 1 << 32
 
@@ -320,7 +321,7 @@ def test_a_shard_that_has_no_survivor_stops_until_it_is_revived_from_the_bucket(
     cluster.wait_for_trouble("lost its majority.* from the bucket: `weir revive")
     assert "--accept-data-loss" in weir(*revive, succeeds=False)
 
-    weir(*revive, "--accept-data-loss")
+    weir(*printed_command(weir(*revive, "--dry-run")))
     assert_continues_past(seen, topic)
     topic.check(dense=False)
     cluster.wait_in_sync()

@@ -186,7 +186,7 @@ class Operator:
             self.brokers[id].lose_disk()
         for id in lost:
             self.brokers[id].run(self.starting)
-        of_catalog, of_shards = revive.split("weir status\n")
+        of_catalog, of_shards = (f"{dry_run.strip()} | tail -n 1 | sh" for dry_run in revive.split("weir status\n"))
         self.wait_for(lambda status: "revive --catalog" in str(status["troubles"]), "the advice")
         assert "The catalog has a leader again" in self.first.run(of_catalog)
 

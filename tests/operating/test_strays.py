@@ -13,6 +13,7 @@ from cluster import http, weir
 from raw_peers import greeting_of_an_empty_broker, is_a_greeting_without_a_lineage
 from traffic import Topic
 
+from survivors import plan_that_names_nobody
 SMALL = {"log.capacity": "64MiB", "seal.interval": "1s"}
 
 
@@ -57,7 +58,7 @@ def test_a_vouch_that_reaches_another_broker_is_refused(start_cluster):
 def test_a_shard_that_has_a_leader_is_not_revived_on_the_word_of_a_stale_status(start_cluster):
     cluster = start_cluster(brokers=1, settings=SMALL)
     with pytest.raises(urllib.error.HTTPError, match="409"):
-        http(f"{cluster.brokers[0].admin}/v1/revive", "POST", {"shard": 0, "incarnation": 0, "among": [0]})
+        http(f"{cluster.brokers[0].admin}/v1/revive", "POST", {"broker": 0, "plan": plan_that_names_nobody(0, cluster.brokers[0])})
     assert cluster.status()["shards"][0]["incarnation"] == 0
 
 

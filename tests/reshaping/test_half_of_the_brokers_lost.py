@@ -3,6 +3,7 @@
 from kits.operating import add_broker, comes_true, operate
 from traffic import Topic
 
+from survivors import revive
 SETTINGS = {"log.capacity": "128MiB", "repair.after": "3s"}
 
 
@@ -20,7 +21,7 @@ def test_a_cluster_that_lost_half_of_its_brokers_is_repaired_onto_new_ones(start
     is_lost = lambda shard: {2, 3} <= set(shard["replicas"])
     lost = [str(shard["id"]) for shard in first.status()["shards"] if is_lost(shard)]
     cluster.wait_for_all(lambda seen: len(seen["advice"]) == len(lost), "the advice to revive")
-    operate(first, "revive", f"--shard={','.join(lost)}", "--accept-data-loss")
+    revive(first, f"--shard={','.join(lost)}")
     topic.write(1000)
 
     # "More or fewer brokers": add two with new ids, and drain the dead ones.

@@ -8,7 +8,7 @@ import pytest
 
 import raw_kafka
 from cluster import http, wait_until, weir
-from survivors import replace_disks
+from survivors import replace_disks, revive
 from traffic import Topic, value_of
 
 
@@ -88,5 +88,5 @@ def test_so_is_one_whose_new_shard_is_revived_during_the_move(start_cluster):
     with contextlib.suppress(AssertionError):
         wait_until(lambda: shard() == target["id"], "the hand-over", seconds=20)
     wait_until(lambda: f"revive --shard {target['id']}" in str(asked.status()["troubles"]), "the advice")
-    weir("revive", f"--shard={target['id']}", "--accept-data-loss", f"--admin={asked.admin}")
+    revive(asked, f"--shard={target['id']}")
     assert offset_of(cluster, topic, batches[1]) == 1, "the retry was stored again"

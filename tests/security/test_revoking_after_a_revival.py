@@ -7,10 +7,11 @@ import time
 import pytest
 
 import raw_kafka as kafka
-from cluster import wait_until, weir
+from cluster import wait_until
 from raw_groups import array, ask, compact
 from kits.slow_links import Secured, is_whole, settle, status_of
 
+from survivors import revive
 DELETE_TOPICS, CREATE_ACLS, ALTER_CREDENTIALS = 20, 30, 51
 SETTINGS = {"log.capacity": "512MiB", "seal.interval": "1s"}
 
@@ -60,8 +61,7 @@ def test_a_user_who_is_deleted_after_a_revival_loses_its_connections(tmp_path, l
             cluster.bucket.set_faults()
             survivor.restart()
             wait_until(lambda: (status_of(survivor) or {}).get("advice"), "the survivor's advice")
-            revive = ["revive", "--catalog", "--shard=0", "--gone=0,1", "--accept-data-loss"]
-            weir(*revive, f"--admin={survivor.admin}", *cluster.secret_flags)
+            revive(survivor, "--catalog", "--shard=0", *cluster.secret_flags)
             assert delete_user(cluster, survivor, leaver)[0] == 0
 
             other.restart()

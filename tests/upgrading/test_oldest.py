@@ -29,7 +29,7 @@ def roll(cluster, topic, broker, binary):
     cluster.wait_for_all(lambda _: cluster.bucket.stats()["puts"] > objects + 10, "more seals")
 
 
-def test_a_cluster_is_upgraded_under_load_and_restored_from_the_mixed_bucket(start_cluster, earlier):
+def test_a_cluster_is_upgraded_under_load_and_restored_from_the_mixed_bucket(start_cluster):
     cluster = start_cluster(binary=PREVIOUS, settings=SMALL_LOG | {"seal.interval": "1s"})
     topic, first_version = TextTopic(cluster, partitions=12), cluster.status()["cluster_version"]
     topic.write(5000)
@@ -81,8 +81,12 @@ def last_words(broker):
 
 
 def test_a_broker_that_comes_back_with_the_previous_build_exits_and_no_other_does(start_cluster):
-    cluster = start_cluster(settings=SMALL_LOG)
-    cluster.wait_in_sync()
+    cluster = start_cluster(binary=PREVIOUS, settings=SMALL_LOG)
+    for broker in cluster.brokers:
+        replace(broker, WEIR)
+        cluster.wait_in_sync()
+    cluster.wait_for_all(lambda seen: all(it["knows_version"] > 4 for it in seen["brokers"]), "the new builds")
+    weir("upgrade", "finish", f"--dir={cluster.dir}")
     broker = cluster.brokers[2]
     broker.kill(signal.SIGTERM)
     broker.wipe()

@@ -3,8 +3,8 @@
 import shutil
 import subprocess
 
-from cluster import WEIR, weir
-from kits.old_disks import QUICK_SEALS
+from cluster import WEIR, wait_until, weir
+from kits.old_disks import QUICK_SEALS, status_of
 from kits.previous_release import PREVIOUS, needs_previous
 from survivors import follow_the_advice, replace_disks
 from traffic import Topic
@@ -21,6 +21,11 @@ def test_a_copy_of_the_previous_version_that_is_older_than_a_revival_uses_no_off
     cluster.bucket.kill()
     shutil.copytree(cluster.bucket.dir, tmp_path / "copy")
     cluster.bucket.restart()
+    for broker in cluster.brokers:
+        broker.kill()
+        broker.command[0] = WEIR
+    cluster.brokers[2].restart()
+    wait_until(lambda: status_of(cluster.brokers[2]), "the survivor to start")
     replace_disks(*cluster.brokers[:2])
     follow_the_advice(cluster.brokers[2])
     topic.write(10)

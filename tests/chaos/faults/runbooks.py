@@ -14,6 +14,7 @@ import time
 from chaos.faults.catalogue import Unavailable, both_ways, down, fault
 from cluster import WEIR
 
+from survivors import printed_command
 PATIENCE_SECONDS = 120
 
 
@@ -27,6 +28,14 @@ def troubles(stage, broker):
         said = stage.weir("status", f"--admin={broker.admin}", *stage.secret, seconds=10).stdout
         return re.findall(r"^! (.*)", said, re.MULTILINE)
     return []
+
+
+def plan_revival(stage, asked, *dry_run):
+    """The command that this dry run prints, or None if it fails."""
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        ran = stage.weir(*dry_run, f"--admin={asked.admin}", *stage.secret, seconds=60)
+        stage.recorder.record("advice", said=ran.stdout + ran.stderr)
+        return printed_command(ran.stdout) if ran.returncode == 0 else None
 
 
 def follow_the_status(stage, brokers, replaced, interrupt=None):
@@ -46,9 +55,11 @@ def follow_the_status(stage, brokers, replaced, interrupt=None):
             if (disks := re.search(r"disks? of brokers? ([\d, ]+).*`weir vouch --broker N`", line)) and not replaced:
                 commands |= {("vouch", f"--broker={id}"): line for id in re.findall(r"\d+", disks[1])}
             if (revive := re.search(r"`weir (revive .*?) --dry-run`", line)) and replaced:
-                commands[*revive[1].split(), "--dry-run"] = commands[*revive[1].split(), "--accept-data-loss"] = line
+                commands[*revive[1].split(), "--dry-run"] = line
         for command, line in commands.items():
             stage.recorder.record("advice", said=line)
+            if "--dry-run" in command and not (command := plan_revival(stage, asked, *command)):
+                continue
             with interrupt(asked) if interrupt and "--accept-data-loss" in command else contextlib.nullcontext():
                 stage.administer(asked.id, *command, seconds=60)
     return step(stage, "mend the cluster as the status says", False, said=said)

@@ -110,13 +110,13 @@ impl Format for Provenance {
     type Proto = proto::Provenance;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { lineage, fork, knows_of_a_damaged_survivor, ran_alone_in } = *self;
+        let Self { lineage, fork, ran_alone_in } = *self;
         proto::Provenance {
             cluster: lineage.map_or(0, |it| it.cluster.0),
             generation: lineage.map(|it| it.generation.to_proto()).unwrap_or_default(),
             restored_by: lineage.and_then(|it| it.restored_by).to_proto(),
             fork: fork.to_proto(),
-            knows_of_a_damaged_survivor,
+            knows_of_a_damaged_survivor: false,
             ran_alone_in: ran_alone_in.to_proto(),
         }
     }
@@ -130,7 +130,6 @@ impl Format for Provenance {
         Ok(Self {
             lineage: (proto.cluster != 0).then_some(lineage),
             fork: live(proto.fork)?,
-            knows_of_a_damaged_survivor: proto.knows_of_a_damaged_survivor,
             ran_alone_in: live(proto.ran_alone_in)?,
         })
     }

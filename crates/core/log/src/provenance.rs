@@ -9,8 +9,6 @@ pub struct Provenance {
     /// Whose logs these are. The catalog says so too, but may be damaged, or have been dropped.
     pub lineage: Option<Lineage>,
     pub fork: Fork,
-    /// A log without a leader had a damaged replica on another broker, with more than this disk's.
-    pub knows_of_a_damaged_survivor: bool,
     /// While a fork is possible, the last boot in which it began to run alone.
     pub ran_alone_in: Option<BootId>,
 }

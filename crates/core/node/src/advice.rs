@@ -12,8 +12,7 @@ use weir_log::Standing;
 use weir_raft::Remains;
 use weir_types::{BrokerId, CatalogVersion, LogId};
 
-use crate::interface::damage_heard::DamageHeard;
-use crate::{BrokerReport, Holding, View};
+use crate::{BrokerReport, Candidate, CopyEnd, Holding, Stakes, View};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Advice {
@@ -22,14 +21,6 @@ pub struct Advice {
     pub bring_back: Vec<BrokerId>,
     /// What is left if there are none of those, or if they are gone for good.
     pub last_resort: Remedy,
-    /// A revival would be advised even with one of `bring_back` up. So whoever asks for it may have
-    /// counted on that broker's copy, and has to name the brokers that are gone.
-    #[serde(default)]
-    pub may_miss_a_survivor: bool,
-    /// The best survivor may have what the bucket lacks. No other broker can know that an operator
-    /// has counted on it, so the advised command says who is lost, though it would do without.
-    #[serde(default)]
-    pub counts_on_a_survivor: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,12 +55,32 @@ impl View {
         Some(best)
     }
 
+    /// What a revival of the log has to choose from.
+    pub fn stakes(&self, log: LogId) -> Stakes {
+        let (shard, incarnation) = match log {
+            LogId::Catalog => (None, self.catalog.incarnation()),
+            LogId::Shard(id, incarnation) => (Some(id), incarnation),
+        };
+        let held = self.remains_of(log);
+        let reported = self.logs.get(&log).map_or(0, |report| report.applied.0);
+        let candidate = |(&broker, report): (_, &BrokerReport)| {
+            let last = held.get(&broker).and_then(|it| it.last).unwrap_or_default();
+            let keeps = match log {
+                LogId::Catalog => CopyEnd { term: 0, index: report.catalog_version.0 },
+                LogId::Shard(..) => CopyEnd { term: last.term.0, index: last.index.0 },
+            };
+            Candidate { broker, keeps, lacks: reported.saturating_sub(last.index.0) }
+        };
+        let voters = held.values().max_by_key(|it| it.last).map(|it| it.voters.clone());
+        let mut down = BTreeSet::from_iter(self.missing_holders(log, &voters.unwrap_or_default()));
+        down.extend(self.advise(log).into_iter().flat_map(|advice| advice.bring_back));
+        Stakes { shard, incarnation, up: self.brokers.iter().map(candidate).collect(), down }
+    }
+
     /// The brokers that are up and have some log, and so know whose archive to revive the catalog from.
     pub fn holders(&self) -> Vec<BrokerId> {
         let has_log = |it: &BrokerReport| it.holdings.values().any(|it| it.remains.last.is_some());
-        // A disk names its cluster from version 4 on, which is also when that field is sent.
-        let is_fit = |it: &BrokerReport| has_log(it) && it.access_version.is_some();
-        self.brokers.iter().filter(|(_, report)| is_fit(report)).map(|(&id, _)| id).collect()
+        self.brokers.iter().filter(|(_, report)| has_log(report)).map(|(&id, _)| id).collect()
     }
 
     pub fn holding(&self, broker: BrokerId, log: LogId) -> Option<&Holding> {
@@ -118,46 +129,7 @@ impl View {
         // A sole voter cannot tell whether its disk is from before others were added.
         let is_alone = voters.len() == 1 && !unproven.is_empty();
         if is_lost || (waits && !has_majority) {
-            // Whoever reads this advice may restart the broker at once, and then act on it.
-            if self.own.damage_heard == DamageHeard::BeingStored {
-                return None;
-            }
-            let lacks_one = current.len() + unproven.len() >= voters.len() / 2;
-            // A whole voter was up whenever the advice did without `--gone`, so it heard the survivor.
-            let would_remember = matches!(self.own.damage_heard, DamageHeard::NoneBy(me)
-                if current.contains(&me) || unproven.contains(&me));
-            // If no disk can remember that, the operator's command must: it needs `--gone` while the
-            // survivor is still up. That will do for the catalog, which has no records.
-            let rests_on_the_flag =
-                log == LogId::Catalog && self.own.damage_heard == DamageHeard::Unknown;
-            // One that this broker never heard may have been the survivor before it started.
-            let must_name_the_unheard =
-                log != LogId::Catalog || !(would_remember || rests_on_the_flag);
-            let best = from.and_then(|it| copies.get(&it));
-            let is_best_damaged = best.is_some_and(|it| it.standing == Standing::Incomplete);
-            // While a copy that is up was away, any voter may have been the survivor, and have more.
-            let kept_up = self.kept_up.get(&log);
-            let is_any_behind =
-                current.iter().chain(&unproven).any(|id| kept_up.is_none_or(|it| !it.contains(id)));
-            // A voter that would restore the majority was down when the operator decided, and one
-            // that was empty was not counted on. A damaged one restores none, and may have most.
-            let is_given_up = |&broker: &BrokerId| {
-                let left = self.left_with.get(&(broker, log));
-                let was_empty = left.is_some_and(|it| it.last.is_none());
-                let may_be_best = left.map_or(must_name_the_unheard, |it| {
-                    let has_more = it.last > newest.and_then(|it| it.last);
-                    is_any_behind || (it.standing == Standing::Incomplete && has_more)
-                });
-                let would_mend = !is_beyond_repair && !may_be_best;
-                lacks_one
-                    && voters.contains(&broker)
-                    && (would_mend || was_empty)
-                    && !(rests_on_the_flag && is_best_damaged)
-            };
-            let may_miss_a_survivor = !bring_back.iter().all(is_given_up);
-            let last_resort = Remedy::Revive { from };
-            let counts_on_a_survivor = from.is_some_and(|it| self.may_outdo_the_bucket(it, log));
-            Some(Advice { log, bring_back, last_resort, may_miss_a_survivor, counts_on_a_survivor })
+            Some(Advice { log, bring_back, last_resort: Remedy::Revive { from } })
         } else if waits && current.len() <= voters.len() / 2 {
             Some(Advice::to_vouch(log, missing, unproven))
         } else if is_alone && !bring_back.is_empty() {
@@ -174,19 +146,7 @@ impl View {
         let holdings = self.brokers.values().flat_map(|report| report.holdings.values());
         let voters = BTreeSet::from_iter(holdings.flat_map(|it| &it.remains.voters).copied());
         let bring_back = self.missing_holders(LogId::Catalog, &voters);
-        Some(Advice {
-            log: LogId::Catalog,
-            may_miss_a_survivor: !bring_back.is_empty(),
-            bring_back,
-            last_resort: Remedy::Revive { from: None },
-            counts_on_a_survivor: false,
-        })
-    }
-
-    fn may_outdo_the_bucket(&self, survivor: BrokerId, log: LogId) -> bool {
-        log != LogId::Catalog
-            || !self.catalog.is_archived()
-            || self.brokers[&survivor].catalog_version > self.catalog.version()
+        Some(Advice { log: LogId::Catalog, bring_back, last_resort: Remedy::Revive { from: None } })
     }
 
     /// Of the brokers that are down, those that may have the log.
@@ -227,23 +187,7 @@ impl View {
 
 impl Advice {
     fn to_vouch(log: LogId, bring_back: Vec<BrokerId>, unproven: Vec<BrokerId>) -> Self {
-        Self {
-            log,
-            bring_back,
-            last_resort: Remedy::Vouch(unproven),
-            may_miss_a_survivor: false,
-            counts_on_a_survivor: false,
-        }
-    }
-
-    /// Whether the advised command has [`Self::gone_flag`].
-    pub fn names_the_lost(&self) -> bool {
-        self.may_miss_a_survivor || (self.counts_on_a_survivor && !self.bring_back.is_empty())
-    }
-
-    /// The flag of `weir revive` that gives up every broker that is down and may have the log.
-    pub fn gone_flag(&self) -> String {
-        format!("--gone {}", list(&self.bring_back).replace(' ', ""))
+        Self { log, bring_back, last_resort: Remedy::Vouch(unproven) }
     }
 }
 
@@ -274,10 +218,6 @@ impl fmt::Display for Advice {
             ),
             Remedy::Revive { from } => {
                 let from = from.map_or("the bucket".into(), |id| format!("broker {id}'s copy"));
-                let which = match self.names_the_lost() {
-                    true => format!("{which} {}", self.gone_flag()),
-                    false => which,
-                };
                 write!(f, "go on from {from}: `weir revive {which} --dry-run` says what is lost")
             }
         }

@@ -6,12 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use weir_raft::Remains;
 use weir_types::{BrokerId, CatalogVersion, Incarnation, LogId, Moment, ShardId};
 
 use crate::interface::message::BrokerHeartbeat;
 use crate::links::{Breaks, Cuts, Links};
-use crate::{BrokerReport, BucketStanding, Health, Holding, Leader, LogReport};
+use crate::{BrokerReport, BucketStanding, Health, Leader, LogReport};
 
 pub(crate) const BROKER_HEARTBEAT_EVERY: Duration = Duration::from_millis(200);
 const DOWN_AFTER: Duration = Duration::from_millis(1500);
@@ -25,10 +24,6 @@ pub(crate) struct PeerTable {
     pub brokers: BTreeMap<BrokerId, BrokerReport>,
     /// See [`View::lingering`](crate::View::lingering).
     pub lingering: BTreeSet<BrokerId>,
-    /// See [`View::left_with`](crate::View::left_with).
-    pub left_with: BTreeMap<(BrokerId, LogId), Remains>,
-    /// See [`View::kept_up`](crate::View::kept_up).
-    pub kept_up: BTreeMap<LogId, BTreeSet<BrokerId>>,
     /// See [`View::hearsay`](crate::View::hearsay).
     pub hearsay: BTreeMap<LogId, Leader>,
     pub health: Health,
@@ -45,12 +40,10 @@ pub(crate) struct PeerTable {
 
 impl PeerTable {
     pub fn hear(&mut self, now: Moment, from: BrokerId, heartbeat: BrokerHeartbeat) {
-        self.leave_the_absent_behind(from, &heartbeat.broker);
         self.last_heard.insert(from, now);
         self.awaited_by.insert(from, heartbeat.awaited);
         self.heard_by.insert(from, heartbeat.heard_leaders);
         self.lingering.remove(&from);
-        self.left_with.retain(|&(broker, _), _| broker != from);
         if !heartbeat.broker.ready {
             self.breaks.forget(from);
         }
@@ -72,21 +65,7 @@ impl PeerTable {
                 // A script may be waiting for "nothing is unsealed" before it destroys the disks.
                 let headline = |r: &LogReport| (r.leader, r.term, r.unsealed_bytes == 0);
                 self.has_news |= headline(known) != headline(&report);
-                let in_sync = report.in_sync.iter().filter(|it| self.brokers.contains_key(it));
-                self.kept_up.entry(log).or_default().extend(in_sync);
                 *known = report;
-            }
-        }
-    }
-
-    /// A voter that is heard while another is away may go on without it, or be left as the survivor.
-    fn leave_the_absent_behind(&mut self, from: BrokerId, report: &BrokerReport) {
-        for (log, Holding { remains, .. }) in &report.holdings {
-            if remains.last.is_some()
-                && remains.voters.contains(&from)
-                && let Some(voters) = self.kept_up.get_mut(log)
-            {
-                voters.retain(|voter| *voter == from || self.brokers.contains_key(voter));
             }
         }
     }
@@ -99,11 +78,7 @@ impl PeerTable {
     }
 
     fn lose(&mut self, broker: BrokerId) {
-        if let Some(report) = self.brokers.remove(&broker) {
-            let held = report.holdings.into_iter();
-            self.left_with.extend(held.map(|(log, it)| ((broker, log), it.remains)));
-            self.has_news = true;
-        }
+        self.has_news |= self.brokers.remove(&broker).is_some();
         self.awaited_by.remove(&broker);
         self.heard_by.remove(&broker);
         self.forget_leader(broker, |_| true);

@@ -85,6 +85,11 @@ impl ClusterVersion {
         self >= Self::FIFTH
     }
 
+    /// Whether a heartbeat may name its broker's admin port.
+    pub fn announces_admin_ports(self) -> bool {
+        self >= Self::FIFTH
+    }
+
     /// `NONE` passes, since it belongs to no cluster yet.
     pub fn check_runs(self) -> Result<(), TooOld> {
         if (Self::FIRST..Self::OLDEST).contains(&self) { Err(TooOld(self)) } else { Ok(()) }

@@ -13,8 +13,8 @@ use tokio::runtime::Handle;
 use tokio::time::timeout;
 use weir_bucket::S3Bucket;
 use weir_catalog::{Catalog, Command, check_shard_count};
-use weir_node::Event;
-use weir_types::{BrokerId, ClusterVersion, Incarnation, LogId, PartitionId, ShardId};
+use weir_node::{Event, RevivalPlan};
+use weir_types::{BrokerId, ClusterVersion, LogId, PartitionId, ShardId};
 
 use crate::Status;
 use crate::node_handle::NodeHandle;
@@ -37,12 +37,10 @@ pub struct Vouch {
 /// The operator's word that a log's majority is gone for good. It goes on from this broker's copy.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Revive {
-    /// `None` for the catalog.
-    pub shard: Option<ShardId>,
-    /// The one that is given up, so that asking twice revives once.
-    pub incarnation: Incarnation,
+    /// The most that may be given up.
+    pub plan: RevivalPlan,
     /// As in [`Vouch`].
-    pub broker: Option<BrokerId>,
+    pub broker: BrokerId,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -136,19 +134,21 @@ async fn resume(State(orders): State<Orders>) -> Answer {
 }
 
 async fn revive(State(node): State<NodeHandle>, Json(revive): Json<Revive>) -> Answer {
-    let Revive { shard, incarnation, broker } = revive;
-    if let Some(refusal) = broker.and_then(|broker| misdirected(&node, broker)) {
+    let Revive { plan, broker } = revive;
+    if let Some(refusal) = misdirected(&node, broker) {
         return refusal;
     }
+    let RevivalPlan { shard, incarnation, .. } = plan;
     let log = shard.map_or(LogId::Catalog, |shard| LogId::Shard(shard, incarnation));
     let is_led = node.wait_for(|view| view.logs.get(&log).is_some_and(|it| it.leader.is_some()));
     if timeout(LEADERLESS_BEFORE_A_REVIVAL, is_led).await.is_ok() {
         return (StatusCode::CONFLICT, format!("{log} has a leader, and needs no revival"));
     }
-    let catalog = node.view().catalog.clone();
+    let view = node.view();
+    let catalog = &view.catalog;
     let present = match shard {
         Some(shard) => catalog.shards().get(&shard).map(|info| info.incarnation),
-        None if node.view().lineage.is_none() => {
+        None if view.lineage.is_none() => {
             let why = "this broker has no catalog, and its disk does not name its cluster";
             return (StatusCode::CONFLICT, format!("{why}; give --from another"));
         }
@@ -158,6 +158,10 @@ async fn revive(State(node): State<NodeHandle>, Json(revive): Json<Revive>) -> A
         let advice = format!("this broker's catalog has no such {log}; see `weir status`");
         return (StatusCode::CONFLICT, advice);
     }
+    if let Err(refusal) = plan.check(node.me, &view.stakes(log)) {
+        return (StatusCode::CONFLICT, refusal.to_string());
+    }
+    tracing::warn!(%plan, "accepts the plan of a revival");
     node.tell(Event::Revive(log));
     // Or the next status could show a leader and no revival, which would mean that it was called off.
     let shows = node.wait_for(|view| view.is_being_revived(log));

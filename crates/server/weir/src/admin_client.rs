@@ -31,6 +31,7 @@ pub struct Admin {
     url: String,
     client: reqwest::Client,
     secret: Option<Secret>,
+    secret_file: Option<PathBuf>,
 }
 
 /// Asking again would not help.
@@ -55,7 +56,8 @@ impl AdminArgs {
         let secret = secret_file.as_deref().map(read_secret).transpose()?;
         let mut outcome = Err(anyhow::anyhow!("no broker is known; give --admin"));
         for url in urls {
-            let admin = Admin::new(&url, secret.clone())?;
+            let admin =
+                Admin { secret_file: secret_file.clone(), ..Admin::new(&url, secret.clone())? };
             outcome = admin.status().await.map(|status| (admin, status));
             if outcome.as_ref().is_ok_and(|(_, status)| status.caught_up) {
                 break;
@@ -75,12 +77,24 @@ impl Admin {
         let scheme = if url.contains("://") { "" } else { "http://" };
         let client =
             reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(5)).build()?;
-        Ok(Self { url: format!("{scheme}{}", url.trim_end_matches('/')), client, secret })
+        Ok(Self {
+            url: format!("{scheme}{}", url.trim_end_matches('/')),
+            client,
+            secret,
+            secret_file: None,
+        })
     }
 
     /// Another broker of the same cluster.
     pub fn at(self, url: &str) -> Result<Self> {
         Self::new(url, self.secret)
+    }
+
+    /// The flags that take another command to this broker, quoted for a shell.
+    pub fn flags(&self) -> Result<String> {
+        let secret_file = self.secret_file.as_ref().map(|it| it.to_string_lossy());
+        let secret = secret_file.iter().flat_map(|file| ["--secret-file", file]);
+        Ok(shlex::try_join(["--admin", &self.url].into_iter().chain(secret))?)
     }
 
     pub async fn status(&self) -> Result<Status> {

@@ -120,7 +120,10 @@ enum Command {
     #[command(after_help = "Example:\n  weir resume --admin http://127.0.0.1:9142")]
     Resume(admin_client::AdminArgs),
     /// Let a shard or the catalog that has lost its majority go on from its best survivor
-    #[command(after_help = "Example:\n  weir revive --shard 4 --dry-run")]
+    #[command(
+        after_help = "Example:\n  weir revive --shard 4 --dry-run",
+        args_override_self = true
+    )]
     Revive(revive::Args),
     /// Declare that a broker's disk is current, so that it stops waiting for a missing peer
     ///

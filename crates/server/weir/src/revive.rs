@@ -1,6 +1,7 @@
 //! `weir revive`: a log that has lost its majority goes on from its best survivor.
 //!
-//! Invariant: nothing is given up before the command has said what, and has been told that it may.
+//! Invariant: nothing is given up but what a plan names. A dry run prints the command that has the
+//! plan, and the survivor holds that against what it sees when the command comes.
 
 use std::time::{Duration, Instant};
 
@@ -8,7 +9,7 @@ use anstream::println;
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use weir_broker::{CopyStatus, LogStatus, Revive, Status, Survivors};
-use weir_node::{Advice, Remedy};
+use weir_node::{Advice, Remedy, RevivalPlan, Stakes};
 use weir_types::{BrokerId, Incarnation, LogId, ShardId};
 
 use crate::admin_client::{Admin, AdminArgs, has_not_caught_up};
@@ -34,10 +35,10 @@ pub struct Args {
     /// Go on from this broker's copy, even against the advice [default: the best survivor]
     #[arg(long, value_name = "BROKER")]
     from: Option<u16>,
-    /// The brokers that are down and gone for good. If any other that may have a copy is down, nothing is revived
-    #[arg(long, value_name = "BROKER,BROKER…", value_delimiter = ',', conflicts_with = "from")]
-    gone: Vec<u16>,
-    /// Only say what would be kept, and what given up
+    /// What may be given up of each log, exactly as the dry run has printed it
+    #[arg(long, conflicts_with = "from")]
+    plan: Vec<RevivalPlan>,
+    /// Only say what would be kept and what given up, and print the command that does it
     #[arg(long)]
     dry_run: bool,
     /// Confirms that the missing disks are gone for good, with whatever they alone held
@@ -52,73 +53,122 @@ struct Target(Option<ShardId>);
 pub async fn run(args: Args) -> Result<()> {
     let (admin, _) = args.admin.reach().await?;
     let shards = args.shard.iter().map(|&id| Target(Some(ShardId(id))));
-    let mut is_confirmed = true;
-    for target in args.catalog.then_some(Target(None)).into_iter().chain(shards) {
-        let status = settled_status(&admin, target, &args).await?;
-        let from = choose_survivor(&status, target, args.from.map(BrokerId))?;
-        describe(&status, target, from)?;
-        is_confirmed &= args.dry_run || args.accept_data_loss;
-        if let Some(advice) = args.overlooks(&status, target) {
-            let flag = advice.gone_flag();
-            ensure!(
-                !args.is_in_earnest(),
-                "{target} was not revived, since a broker that is down may be its best survivor. \
-                 Start it, and run this again. Only if each of these is gone for good, give {flag}"
-            );
-            println!("  needs     {flag}, if each of these is gone for good");
-        } else if args.is_in_earnest() {
-            revive(&admin, &status, target, from).await?;
-        } else if let Some(advice) = target.advice(&status).filter(|it| it.names_the_lost())
-            && args.gone.is_empty()
-            && args.from.is_none()
-        {
-            let flag = advice.gone_flag();
-            println!(
-                "  add       {flag}, so that broker {from} is waited for if it goes down first"
-            );
+    let mut targets =
+        Vec::from_iter(args.catalog.then_some(Target(None)).into_iter().chain(shards));
+    targets.sort_by_key(|it| it.0);
+    targets.dedup_by_key(|it| it.0);
+    if args.plan.is_empty() {
+        return print_command(&admin, &targets, &args).await;
+    }
+
+    ensure!(
+        args.plan.iter().map(|it| it.shard).eq(targets.iter().map(|it| it.0)),
+        "nothing was changed; give one --plan for each log, in the order of the dry run"
+    );
+    ensure!(
+        args.dry_run || args.accept_data_loss,
+        "nothing was changed; if no missing disk can be brought back, add --accept-data-loss"
+    );
+    for plan in &args.plan {
+        let target = Target(plan.shard);
+        let refused = || format!("{target} was not revived; a new --dry-run says what is at stake");
+        let (survivor, status) =
+            survivor_within(&admin, plan, !args.dry_run).await.with_context(refused)?;
+        describe(&status, target, status.me)?;
+        if !args.dry_run {
+            let order = Revive { plan: plan.clone(), broker: status.me };
+            survivor.post("revive", &order).await.with_context(refused)?;
+            await_revival(&admin, &survivor, &order).await?;
         }
     }
+    Ok(())
+}
+
+async fn print_command(admin: &Admin, targets: &[Target], args: &Args) -> Result<()> {
+    let mut words = Vec::from_iter(args.catalog.then(|| "--catalog".to_owned()));
+    let shards = Vec::from_iter(targets.iter().filter_map(|it| Some(it.0?.to_string())));
+    words.extend((!shards.is_empty()).then(|| format!("--shard {}", shards.join(","))));
+    for &target in targets {
+        let status = survivors_status(admin, target, args.from.map(BrokerId)).await?;
+        describe(&status, target, status.me)?;
+        words.push(format!("--plan {}", target.stakes(&status)?.plan(status.me)));
+    }
+    println!("If no missing disk can be brought back, run:");
+    println!("  weir revive {} --accept-data-loss {}", words.join(" "), admin.flags()?);
     ensure!(
-        is_confirmed,
-        "nothing was changed; if no missing disk can be brought back, add --accept-data-loss"
+        args.dry_run,
+        "nothing was changed; a revival needs both --plan and --accept-data-loss, as printed"
     );
     Ok(())
 }
 
-impl Args {
-    fn is_in_earnest(&self) -> bool {
-        self.accept_data_loss && !self.dry_run
+/// A plan is made by what its survivor sees, since that broker will check it. Across a cut link,
+/// the survivor may know of a better one than the broker that was asked does.
+async fn survivors_status(admin: &Admin, target: Target, from: Option<BrokerId>) -> Result<Status> {
+    let mut status = settled_status(admin, target).await?;
+    let mut survivor = choose_survivor(&status, target, from)?;
+    while survivor != status.me {
+        status = settled_status(&admin_of(admin, &status, survivor)?, target).await?;
+        ensure!(status.me == survivor, "broker {} has the admin port of {survivor}", status.me);
+        survivor = from.unwrap_or(target.stakes(&status)?.best_or(survivor));
     }
+    Ok(status)
+}
 
-    /// The advice, if it names a broker that is down and that the operator may not have given up.
-    /// `--accept-data-loss` speaks of the disks that were missing when the operator decided.
-    fn overlooks<'a>(&self, status: &'a Status, target: Target) -> Option<&'a Advice> {
-        let advice = target.advice(status).filter(|_| self.from.is_none())?;
-        let is_overlooked = match &self.gone[..] {
-            [] => advice.may_miss_a_survivor,
-            gone => advice.bring_back.iter().any(|broker| !gone.contains(&broker.0)),
-        };
-        is_overlooked.then_some(advice)
+/// The broker that can carry out the plan. It may be down only for a restart, and a catalog that
+/// was just revived may be electing a leader, so a refusal must last.
+async fn survivor_within(
+    admin: &Admin,
+    plan: &RevivalPlan,
+    needs_catalog: bool,
+) -> Result<(Admin, Status)> {
+    let (began, target) = (Instant::now(), Target(plan.shard));
+    let look = async |asked: Result<Status>| {
+        let asked = asked?;
+        let from = plan.survivor(&target.stakes(&asked)?);
+        let survivor = admin_of(admin, &asked, from)?;
+        let is_down = || format!("broker {from} is down, and the plan keeps its copy; start it");
+        let status = survivor.status().await.with_context(is_down)?;
+        plan.check(status.me, &target.stakes(&status)?)?;
+        ensure!(
+            !(needs_catalog && target.awaits_catalog(&status)),
+            "the catalog has no leader, and comes first; see `weir status`"
+        );
+        Ok((survivor, status))
+    };
+    loop {
+        let asked = admin.status().await;
+        if let Ok(asked) = &asked {
+            target.check_has_no_leader(asked)?;
+        }
+        match look(asked).await {
+            Err(_) if began.elapsed() < SETTLES_WITHIN => tokio::time::sleep(LOOK_EVERY).await,
+            outcome => return outcome,
+        }
     }
 }
 
+/// `admin` leads to the broker whose `status` this is.
+fn admin_of(admin: &Admin, status: &Status, broker: BrokerId) -> Result<Admin> {
+    if broker == status.me {
+        return Ok(admin.clone());
+    }
+    let announced = status.catalog.survivors.as_ref().and_then(|it| it.admins.get(&broker));
+    let url = announced.or(status.broker(broker).map(|it| &it.admin)).with_context(|| {
+        format!("broker {} does not know broker {broker}; give --admin its admin port", status.me)
+    })?;
+    admin.clone().at(url)
+}
+
 /// A log may lack a leader only for an election, and advice only until its brokers have been heard.
-/// A survivor may be down only for a restart. And a catalog that was just revived hands on its lead.
-async fn settled_status(admin: &Admin, target: Target, args: &Args) -> Result<Status> {
+async fn settled_status(admin: &Admin, target: Target) -> Result<Status> {
     let began = Instant::now();
     loop {
         let status = admin.status().await?;
-        let is_over = began.elapsed() >= SETTLES_WITHIN;
-        let awaits_survivor = args.is_in_earnest() && args.overlooks(&status, target).is_some();
-        let is_advised = target.advice(&status).is_some() && !awaits_survivor;
-        // Only a dry run can do without the catalog, so only that need not wait for one that is lost.
-        let is_settled = match target.awaits_catalog(&status) {
-            true => !args.is_in_earnest() && Target(None).advice(&status).is_some(),
-            false => is_advised,
-        };
-        if target.of(&status)?.0.leader.is_some() {
-            bail!("{target} has a leader, and needs no revival");
-        } else if is_over || is_settled {
+        target.check_has_no_leader(&status)?;
+        // Brokers with new disks say nothing of a shard without the catalog.
+        let first = if target.awaits_catalog(&status) { Target(None) } else { target };
+        if first.advice(&status).is_some() || began.elapsed() >= SETTLES_WITHIN {
             return Ok(status);
         }
         tokio::time::sleep(LOOK_EVERY).await;
@@ -218,7 +268,7 @@ fn describe(status: &Status, target: Target, from: BrokerId) -> Result<()> {
     if let Some(best) = survivors.best.filter(|&best| best != from) {
         println!("  but       broker {best} has more of it");
     }
-    for broker in target.advice(status).into_iter().flat_map(|advice| &advice.bring_back) {
+    for broker in target.stakes(status)?.down {
         println!(
             "  but       broker {broker} is down and may have more: start it, or see that it stays off"
         );
@@ -226,22 +276,9 @@ fn describe(status: &Status, target: Target, from: BrokerId) -> Result<()> {
     Ok(())
 }
 
-async fn revive(admin: &Admin, status: &Status, target: Target, from: BrokerId) -> Result<()> {
-    ensure!(
-        !target.awaits_catalog(status),
-        "the catalog has no leader, and comes first; see `weir status`"
-    );
-    let survivor = match status.broker(from) {
-        _ if from == status.me => admin.clone(),
-        Some(broker) => admin.clone().at(&broker.admin)?,
-        None => {
-            bail!("broker {} does not know broker {from}; give --admin its admin port", status.me)
-        }
-    };
-    let (_, incarnation) = target.of(status)?;
-    let order = Revive { shard: target.0, incarnation, broker: Some(from) };
-    survivor.post("revive", &order).await?;
-
+async fn await_revival(admin: &Admin, survivor: &Admin, order: &Revive) -> Result<()> {
+    let (target, incarnation, from) =
+        (Target(order.plan.shard), order.plan.incarnation, order.broker);
     let mut progress = Progress::new();
     let mut moved_at = Instant::now();
     loop {
@@ -250,7 +287,7 @@ async fn revive(admin: &Admin, status: &Status, target: Target, from: BrokerId) 
         let (log, now_in) = target.of(&status)?;
         let is_revived = now_in > incarnation;
         if log.leader.is_some()
-            && (is_revived || is_called_off(&survivor, target, incarnation).await)
+            && (is_revived || is_called_off(survivor, target, incarnation).await)
         {
             progress.clear();
             match (is_revived, target.0) {
@@ -308,6 +345,21 @@ impl Target {
         ensure!(status.has_catalog(), "{}", has_not_caught_up(status));
         let shard = status.shard(id).with_context(|| format!("there is no shard {id}"))?;
         Ok((&shard.log, shard.incarnation))
+    }
+
+    fn check_has_no_leader(self, status: &Status) -> Result<()> {
+        ensure!(self.of(status)?.0.leader.is_none(), "{self} has a leader, and needs no revival");
+        Ok(())
+    }
+
+    fn stakes(self, status: &Status) -> Result<Stakes> {
+        self.check_has_no_leader(status)?;
+        self.survivors(status)?.stakes.with_context(|| {
+            format!(
+                "broker {} runs an earlier build; ask the survivor, with its own `weir`",
+                status.me
+            )
+        })
     }
 
     fn awaits_catalog(self, status: &Status) -> bool {

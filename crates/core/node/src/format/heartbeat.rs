@@ -192,6 +192,7 @@ impl Format for BrokerReport {
             troubles,
             holdings,
             reviving,
+            admin,
             suspects,
             hears,
             reaches,
@@ -223,6 +224,7 @@ impl Format for BrokerReport {
             suspects: suspects_to_proto(suspects),
             hears: hears.to_proto(),
             reaches: reaches.to_proto(),
+            admin_address: admin.clone(),
         }
     }
 
@@ -241,6 +243,7 @@ impl Format for BrokerReport {
             suspects: suspects_from_proto(proto.suspects)?,
             hears: live(proto.hears)?,
             reaches: live(proto.reaches)?,
+            admin: proto.admin_address,
         })
     }
 }

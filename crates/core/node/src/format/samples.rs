@@ -76,6 +76,7 @@ fn heartbeat(standing: BucketStanding) -> BrokerHeartbeat {
         suspects: [(BrokerId(2), Symptom::SlowDisk)].into(),
         hears: [BrokerId(0), BrokerId(1), BrokerId(2)].into(),
         reaches: [BrokerId(0), BrokerId(1)].into(),
+        admin: Some("b:9142".into()),
     };
     let report = LogReport {
         leader: Some(BrokerId(1)),

@@ -11,7 +11,6 @@
 pub(crate) mod bucket_check;
 pub(crate) mod cluster_time;
 pub(crate) mod config;
-pub(crate) mod damage_heard;
 pub(crate) mod event;
 pub(crate) mod health;
 pub mod job;

@@ -45,10 +45,6 @@ pub struct View {
     /// before they have connected to another broker. A silent broker does not linger, because
     /// trying it would cost a client a timeout.
     pub lingering: BTreeSet<BrokerId>,
-    /// What each replica that is down had, when it was last heard.
-    pub left_with: BTreeMap<(BrokerId, LogId), Remains>,
-    /// The voters that a leader has called in sync, unless another was since heard in their absence.
-    pub kept_up: BTreeMap<LogId, BTreeSet<BrokerId>>,
     /// The leaders that a peer hears, and this broker has not heard for seconds. They are only for
     /// directing clients, who may well reach them.
     pub hearsay: BTreeMap<LogId, Leader>,
@@ -70,7 +66,6 @@ pub struct OwnState {
     pub(crate) catalog_voters_on_disk: BTreeSet<BrokerId>,
     /// The learners that it waits for as the catalog's sole voter. Its copy may not have applied their coming.
     pub(crate) awaited_learners: BTreeSet<BrokerId>,
-    pub(crate) damage_heard: super::damage_heard::DamageHeard,
     pub(crate) stopping: Stopping,
     /// Some peer hears another process under this broker's id.
     pub(crate) is_duplicate: bool,
@@ -210,6 +205,8 @@ pub struct BrokerReport {
     pub holdings: BTreeMap<LogId, Holding>,
     /// The logs that it is reviving, each with what holds that up, if anything does.
     pub reviving: BTreeMap<LogId, Option<String>>,
+    /// Its admin port, while the catalog has no leader. A peer with a new disk has no catalog to say so.
+    pub admin: Option<String>,
     pub suspects: Suspects,
     /// The brokers whose heartbeats it hears.
     pub hears: BTreeSet<BrokerId>,

@@ -51,8 +51,6 @@ impl Node {
             logs: self.peer_table.logs.clone(),
             brokers: self.peer_table.brokers.clone(),
             lingering: self.peer_table.lingering.clone(),
-            left_with: self.peer_table.left_with.clone(),
-            kept_up: self.peer_table.kept_up.clone(),
             hearsay: self.peer_table.hearsay.clone(),
             health: self.peer_table.health.clone(),
             time: self.clocks.agreed(self.can_compare_clocks()),
@@ -86,6 +84,8 @@ impl Node {
         let ready = self.serves_clients() && self.stopping != Stopping::Now;
         let (hears, mut reaches) = self.peer_table.links().of_this_broker(self.config.me);
         reaches.retain(|&it| !self.peer_table.breaks.is_lossy(now, it));
+        let names_its_admin_port = self.out.version.announces_admin_ports()
+            && self.peer_table.leader(LogId::Catalog).is_none();
         let mut heartbeat = BrokerHeartbeat {
             broker: BrokerReport {
                 ready,
@@ -98,6 +98,7 @@ impl Node {
                 troubles: self.troubles(now),
                 holdings: self.holdings(now),
                 reviving: self.revivals(),
+                admin: names_its_admin_port.then(|| self.config.info.admin.clone()),
                 suspects: self.health.detector.suspects(),
                 hears,
                 reaches,

@@ -120,7 +120,6 @@ impl Node {
             may_claim_seeds: self.is_catalog_replicated,
             catalog_voters_on_disk: self.copy.replica.voters_on_disk().clone(),
             awaited_learners: self.awaited_learners(),
-            damage_heard: self.damage_heard(),
             stopping: self.stopping,
             is_duplicate: self.duplicate,
             is_bucket_confirmed: self.bucket_check.may_write(&self.peer_table),

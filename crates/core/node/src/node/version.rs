@@ -20,7 +20,7 @@ const REPEAT_UPGRADE_EVERY: Duration = Duration::from_secs(1);
 impl Node {
     /// A version that is too new stops this broker, and a stray process on the peer port must not be
     /// able to. One that has not caught up may know none of the cluster's brokers, and believes anybody.
-    fn believes_version(&self, from: BrokerId, version: ClusterVersion) -> bool {
+    pub(super) fn believes_version(&self, from: BrokerId, version: ClusterVersion) -> bool {
         version <= self.config.info.knows
             || !self.caught_up
             || self.copy.catalog.brokers().contains_key(&from)

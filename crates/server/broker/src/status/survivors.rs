@@ -1,7 +1,9 @@
 //! What is left of a log that has no leader, so that `weir revive` can say what it would give up.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
-use weir_node::View;
+use weir_node::{Stakes, View};
 use weir_types::{BrokerId, LogId, LogIndex};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -16,6 +18,11 @@ pub struct Survivors {
     pub last_reported: Option<LogIndex>,
     /// The broker that is reviving it, and what holds that up, if anything does.
     pub reviving: Option<(BrokerId, Option<String>)>,
+    /// `None` from a broker of the previous release.
+    pub stakes: Option<Stakes>,
+    /// The admin ports that the catalog's survivors announce, for a broker that has no catalog.
+    #[serde(default)]
+    pub admins: BTreeMap<BrokerId, String>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -38,7 +45,10 @@ impl Survivors {
             Some(CopyStatus { broker, committed, last, cut_off, unsealed_bytes })
         };
         let mut brokers = view.brokers.iter();
+        let announcers = brokers.clone().filter(|_| log == LogId::Catalog);
         Self {
+            stakes: Some(view.stakes(log)),
+            admins: announcers.filter_map(|(&id, it)| Some((id, it.admin.clone()?))).collect(),
             copies: view.brokers.keys().filter_map(copy).collect(),
             best: view.best_survivor(log),
             holders: view.holders(),

@@ -104,8 +104,6 @@ impl Fake {
                 logs,
                 brokers,
                 lingering: Default::default(),
-                left_with: Default::default(),
-                kept_up: Default::default(),
                 hearsay: Default::default(),
                 own: Default::default(),
             })),

@@ -69,7 +69,6 @@ fn manifest() -> Manifest {
                 restored_by: Some(BootId(5)),
             }),
             fork: Fork::RuledOut,
-            knows_of_a_damaged_survivor: true,
             ran_alone_in: Some(BootId(3)),
         },
         boot_id: BootId(4),

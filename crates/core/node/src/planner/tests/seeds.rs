@@ -69,40 +69,5 @@ fn a_lost_shard_gets_advice_though_a_retired_broker_never_took_its_seed() {
         );
     }
     let last_resort = Remedy::Revive { from: None };
-    assert_eq!(
-        view.advice(),
-        [Advice {
-            log,
-            bring_back: Vec::new(),
-            last_resort,
-            may_miss_a_survivor: false,
-            counts_on_a_survivor: false
-        }]
-    );
-}
-
-#[test]
-fn a_damaged_best_copy_of_the_catalog_has_the_lost_named_while_no_disk_can_remember_it() {
-    for (best, needs_gone) in [(Standing::Current, false), (Standing::Incomplete, true)] {
-        let mut stage = Stage::new(3, 1, 1);
-        stage.down.insert(0);
-        let mut view = stage.view();
-        view.logs.remove(&LogId::Catalog);
-        let other = if needs_gone { Standing::Current } else { Standing::Incomplete };
-        for (id, standing) in [(1, other), (2, best)] {
-            let remains = Remains {
-                voters: [0, 1, 2].map(BrokerId).into(),
-                standing,
-                committed: Default::default(),
-                last: Some(Default::default()),
-                cut_off: 0,
-                is_beyond_repair: false,
-            };
-            let holding = Holding { remains, unsealed_bytes: 0, former_voters: Default::default() };
-            let report = view.brokers.get_mut(&BrokerId(id)).unwrap();
-            report.catalog_version = weir_types::CatalogVersion(id.into());
-            report.holdings.insert(LogId::Catalog, holding);
-        }
-        assert_eq!(view.advice()[0].may_miss_a_survivor, needs_gone);
-    }
+    assert_eq!(view.advice(), [Advice { log, bring_back: Vec::new(), last_resort }]);
 }
