@@ -236,6 +236,16 @@ def test_so_is_franz_gos_if_the_connection_ends_just_after_the_answer(operator):
         assert again.delete() == 7, "it is deleted again"
 
 
+def test_a_topic_that_a_repeated_deletion_took_can_be_brought_back_whole(operator):
+    with contextlib.closing(LikeFranzGo(operator.broker)) as client:
+        assert client.delete() == 0
+        operator.run("topic create scans")
+        operator.write("scans", 100)
+        wait_until(lambda: client.delete() == 0, "the repeat to be obeyed")
+    operator.run("topic undelete scans")
+    assert operator.count("scans") == 100
+
+
 def test_clients_that_hear_their_answers_delete_one_name_again_and_again(operator):
     with contextlib.closing(LikeJava(operator.broker)) as client:
         for _ in range(5):

@@ -5,7 +5,7 @@ import time
 from confluent_kafka import TopicPartition
 from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource
 
-from cluster import wait_until
+from cluster import wait_until, weir
 from traffic import MB, Topic
 
 QUICK = {"log.capacity": "128MiB", "seal.interval": "200ms", "tuning.chore_interval": "200ms"}
@@ -103,6 +103,7 @@ def test_a_deleted_topic_leaves_the_bucket_and_starts_empty_when_recreated(start
     write_in_ranges(cluster, 5, doomed)
     admin = doomed.admin()
     admin.delete_topics([doomed.name])[doomed.name].result()
+    weir("topic", "purge", doomed.name, f"--dir={cluster.dir}")
     wait_until(lambda: not cluster.bucket.files(), "every object of records to go")
 
     recreated = Topic(cluster, partitions=6)
@@ -121,6 +122,7 @@ def test_a_deleted_topic_leaves_the_bucket_though_its_neighbours_are_kept_for_ev
 
     admin = doomed.admin()
     admin.delete_topics([doomed.name])[doomed.name].result()
+    weir("topic", "purge", doomed.name, f"--dir={cluster.dir}")
     alter(shortened, "retention.ms", 1)
     wait_until(lambda: stored(cluster) < kept.count() * 1100 + MB // 2, "the bucket to shrink")
     kept.check()
@@ -136,6 +138,7 @@ def test_history_survives_the_folding_of_its_index_and_can_still_be_deleted(star
     topic.check()
     admin = topic.admin()
     admin.delete_topics([topic.name])[topic.name].result()
+    weir("topic", "purge", topic.name, f"--dir={cluster.dir}")
     wait_until(lambda: not cluster.bucket.files(), "every object of records to go")
     assert cluster.verify()["records"] == 0
 

@@ -337,6 +337,7 @@ def test_sealing_deletion_and_restore_work_on_an_s3_that_is_not_ours(start_clust
     cluster.wait_sealed()
     admin = doomed.admin()
     admin.delete_topics([doomed.name])[doomed.name].result()
+    weir("topic", "purge", doomed.name, f"--dir={cluster.dir}")
     wait_until(lambda: moto.stored() < 5 * MB, "the bucket to shrink")
 
     lose_every_disk_and_restore(cluster)

@@ -57,6 +57,34 @@ def test_a_user_may_be_written_as_in_kafka_and_its_password_saved_on_windows(tmp
         assert "created" in weir("topic", "create", "scans", "--user=ops", f"--dir={cluster.dir}", env=variables)
 
 
+def test_undeleting_takes_the_rights_to_delete_and_create_and_a_new_name_the_right_to_read(cluster):
+    def admin(line, **options):
+        return weir(*line.split(), f"--dir={cluster.dir}", **options)
+
+    def clerk(line, succeeds=True):
+        cluster.settle()
+        login = [f"--bootstrap={cluster.bootstrap}", f"--tls-ca={cluster.certificate}", "--user=clerk"]
+        return weir(*line.split(), *login, env={**os.environ, "WEIR_PASSWORD": "ink"}, succeeds=succeeds)
+
+    def needs(line, *rights):
+        for right in rights:
+            assert "no ACL allows" in clerk(line, succeeds=False), right
+            admin(f"acl create clerk --operation {right}")
+        clerk(line)
+
+    name = cluster.create_topic()
+    admin("user create clerk", input="ink")
+    admin(f"group advance {name} --topic {name} --to end")
+    for kind in "group", "topic":
+        admin(f"{kind} delete {name}")
+        assert name not in clerk(f"{kind} list --deleted")
+        admin(f"acl create clerk --operation describe --{kind} {name}")
+        assert name in clerk(f"{kind} list --deleted")
+        assert "no ACL allows" in clerk(f"{kind} purge {name}", succeeds=False)
+    needs(f"topic undelete {name} --as {name}-own", f"delete --topic {name}", f"create --topic {name}-own", f"read --topic {name}")
+    needs(f"group undelete {name}", f"delete --group {name}", f"read --group {name}")
+
+
 def test_a_command_that_lacks_tls_or_a_login_says_which(cluster):
     def complaint(*flags):
         return weir("topic", "list", f"--bootstrap={cluster.bootstrap}", *flags, succeeds=False)

@@ -11,7 +11,7 @@ use crate::{Amendment, MoveRole, PartitionAssignment, ShardAssignment};
 
 impl Amendment {
     pub fn keeps_topic(&self, id: TopicId) -> bool {
-        self.deleted_topics.binary_search(&id).is_err()
+        self.purged_topics.binary_search(&id).is_err()
     }
 
     pub fn keeps_partition(&self, id: PartitionId) -> bool {
@@ -38,19 +38,21 @@ impl ShardAssignment {
         let roles = self.move_roles.iter().filter(|&(&id, role)| {
             matches!(role, MoveRole::Leaving(_)) || last.partition(id) != self.partition(id)
         });
+        let added = |now: &[TopicId], before: &[TopicId]| {
+            now.iter().copied().filter(|id| before.binary_search(id).is_err()).collect()
+        };
+        let mut purged_topics = [&last.topics[..], &last.deleted_topics].concat();
+        purged_topics.retain(|&id| !self.has_topic(id));
+        purged_topics.sort();
         Self {
-            topics: self.topics.iter().copied().filter(|&id| !last.has_topic(id)).collect(),
+            topics: added(&self.topics, &last.topics),
+            deleted_topics: added(&self.deleted_topics, &last.deleted_topics),
             partitions: self.partitions.iter().filter(is_told).copied().collect(),
             move_roles: roles.map(|(&id, role)| (id, role.clone())).collect(),
             unarchived: outlines.map(|(&id, outline)| (id, outline.clone())).collect(),
             amends: Some(Amendment {
                 of: last.version,
-                deleted_topics: last
-                    .topics
-                    .iter()
-                    .copied()
-                    .filter(|&id| !self.has_topic(id))
-                    .collect(),
+                purged_topics,
                 lost_partitions: gone.filter(|id| self.has_topic(id.topic)).collect(),
                 archived_topics: archived.copied().collect(),
             }),
@@ -64,6 +66,6 @@ impl ShardAssignment {
     }
 
     fn has_topic(&self, id: TopicId) -> bool {
-        self.topics.binary_search(&id).is_ok()
+        self.topics.binary_search(&id).is_ok() || self.deleted_topics.binary_search(&id).is_ok()
     }
 }

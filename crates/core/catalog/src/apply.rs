@@ -45,7 +45,12 @@ impl Catalog {
         self.version = version;
         if is_kept {
             let share = user.map(|user| {
-                let outline = topic.and_then(|name| self.topic(&name)).map(TopicOutline::of);
+                let outlined = match (topic, &reveals) {
+                    (Some(name), _) => self.topic(&name),
+                    (None, Reveals::Deletion { id, .. }) => self.stored_topic(*id),
+                    (None, _) => None,
+                };
+                let outline = outlined.map(TopicOutline::of);
                 let logged = outline.map_or(0, |outline| format::encode(&outline).len());
                 Share { user, bytes: charge(&encoded) + logged }
             });
@@ -109,6 +114,11 @@ impl Catalog {
                     Err(NotNow::NoRoom) => Err(Rejection::TooManyUnanswered),
                 }
             }
+            Command::UndeleteTopic { deletion, name } => {
+                self.undelete_topic(deletion, &name, version)
+            }
+            Command::PurgeTopic(deletion) => self.purge_topic(deletion, version),
+            Command::DateDeletions { through, at } => Ok(self.date_deletions(through, at)),
             Command::DeletionsAnswered(deletions) => match self.unanswered.answered(&deletions) {
                 true => Ok(Accepted::DONE),
                 false => Ok(Accepted::Unchanged),
@@ -205,7 +215,7 @@ impl Catalog {
         self.archive.through = through;
         while let Some(reveals) = Arc::make_mut(&mut self.backlog).pop_through(through) {
             match reveals {
-                Reveals::Nothing | Reveals::Topic(_) => {}
+                Reveals::Nothing | Reveals::Topic(_) | Reveals::Deletion { .. } => {}
                 Reveals::Writable => self.assignments_version = version,
                 Reveals::Moves => self.reveal_moves(version),
                 Reveals::Sealed(shard, to) => {

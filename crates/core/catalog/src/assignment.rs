@@ -25,6 +25,10 @@ pub struct ShardAssignment {
     pub writable: bool,
     /// Every live topic, sorted: a shard's groups commit offsets for partitions of any shard.
     pub topics: Vec<TopicId>,
+    /// Those that can still be brought back, sorted. Their partitions stay, but serve no client.
+    pub deleted_topics: Vec<TopicId>,
+    /// See [`Catalog::last_undeletion`].
+    pub last_undeletion: CatalogVersion,
     /// This shard's partitions, sorted.
     pub partitions: Vec<PartitionAssignment>,
     /// Those of them that are moving.
@@ -48,7 +52,7 @@ pub struct Amendment {
     /// The version of the one before.
     pub of: CatalogVersion,
     /// Sorted. Their partitions go with them.
-    pub deleted_topics: Vec<TopicId>,
+    pub purged_topics: Vec<TopicId>,
     /// Sorted. Those of other topics that are no longer this shard's.
     pub lost_partitions: Vec<PartitionId>,
     /// Those that are no longer among the unarchived.
@@ -76,12 +80,16 @@ impl Catalog {
     pub fn assignment(&self, shard: ShardId) -> ShardAssignment {
         let archived = self.archive.through;
         let progress = self.progress(shard);
+        let (topics, deleted_topics) =
+            self.topics.ids().iter().partition(|&&id| self.topic_by_id(id).is_some());
         ShardAssignment {
             version: self.assignment_version(shard),
             incarnation: progress.incarnation,
             sealed: progress.sealed,
             writable: self.is_writable() && progress.began <= archived,
-            topics: self.topics.ids().to_vec(),
+            topics,
+            deleted_topics,
+            last_undeletion: self.last_undeletion(),
             partitions: self.partition_assignments(shard),
             move_roles: self.move_roles(shard),
             unarchived: self.unarchived_topics(),
@@ -117,7 +125,7 @@ impl Catalog {
 
     fn partition_assignments(&self, shard: ShardId) -> Vec<PartitionAssignment> {
         let mut assignments = Vec::new();
-        for topic in self.topics() {
+        for topic in self.stored_topics() {
             for (id, (&on, &placement_epoch)) in
                 topic.partitions().zip(topic.shards.iter().zip(&topic.placement_epochs))
             {

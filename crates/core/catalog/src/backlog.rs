@@ -59,7 +59,7 @@ pub struct Applied {
 }
 
 /// What shards may be told once a command is archived.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) enum Reveals {
     Nothing,
     /// That the shard's log is sealed this far.
@@ -70,6 +70,11 @@ pub(crate) enum Reveals {
     Moves,
     /// Nothing new, but assignments need no longer carry this topic's creation, growth or deletion.
     Topic(TopicId),
+    /// Likewise for a topic that is kept as deleted, and for those that were purged to make room.
+    Deletion {
+        id: TopicId,
+        purged: Vec<TopicId>,
+    },
 }
 
 /// How full a backlog a command may still join.
@@ -151,9 +156,13 @@ impl Backlog {
     }
 
     pub fn changed_topics(&self) -> impl Iterator<Item = TopicId> {
-        self.entries().filter_map(|it| match it.reveals {
-            Reveals::Topic(id) => Some(id),
-            _ => None,
+        self.entries().flat_map(|it| {
+            let (id, purged) = match &it.reveals {
+                Reveals::Topic(id) => (Some(*id), &[][..]),
+                Reveals::Deletion { id, purged } => (Some(*id), &purged[..]),
+                _ => (None, &[][..]),
+            };
+            purged.iter().copied().chain(id)
         })
     }
 

@@ -194,15 +194,29 @@ impl Catalog {
     }
 
     pub fn topic_by_id(&self, id: TopicId) -> Option<&Topic> {
-        self.topics.get(id)
+        self.stored_topic(id).filter(|it| it.is_live())
     }
 
-    /// In order of id.
+    /// The live ones, in order of id.
     pub fn topics(&self) -> impl Iterator<Item = &Topic> {
-        self.topics.iter()
+        self.stored_topics().filter(|it| it.is_live())
     }
 
     pub fn shard_of(&self, partition: PartitionId) -> Option<ShardId> {
+        self.topic_by_id(partition.topic)?.shards.get(partition.index as usize).copied()
+    }
+
+    /// Clients see only the live topics. Whatever keeps records goes by the stored ones, which include
+    /// those that are deleted and can still be brought back.
+    pub fn stored_topics(&self) -> impl Iterator<Item = &Topic> {
+        self.topics.iter()
+    }
+
+    pub fn stored_topic(&self, id: TopicId) -> Option<&Topic> {
+        self.topics.get(id)
+    }
+
+    pub fn stored_shard_of(&self, partition: PartitionId) -> Option<ShardId> {
         self.topics.get(partition.topic)?.shards.get(partition.index as usize).copied()
     }
 
@@ -210,7 +224,7 @@ impl Catalog {
         self.topics.get(topic).map(|it| it.settings.retention_class()).unwrap_or_default()
     }
 
-    /// `None` if the topic is gone.
+    /// `None` if the topic is purged.
     pub fn retention(&self, partition: PartitionId) -> Option<Retention> {
         let settings = &self.topics.get(partition.topic)?.settings;
         Some(Retention { age: settings.retention, bytes: settings.retention_bytes })

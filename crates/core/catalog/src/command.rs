@@ -7,11 +7,13 @@ use weir_access::Acl;
 use weir_index::{Fold, Seal, Swept};
 use weir_types::{
     BootId, BrokerId, CatalogVersion, ClusterVersion, Generation, Incarnation, Offset, PartitionId,
-    ShardId, TopicId,
+    ShardId, Timestamp, TopicId,
 };
 
 use crate::backlog::{Reveals, Urgency};
-use crate::{ArchiveSegmentNumber, BrokerInfo, HandOver, MoveId, Retention, TopicOutline};
+use crate::{
+    ArchiveSegmentNumber, BrokerInfo, HandOver, MoveId, Retention, TopicDeletion, TopicOutline,
+};
 
 /// The archive keeps these for good, so what one does may change only with the cluster version.
 #[derive(Clone, Debug)]
@@ -154,6 +156,18 @@ pub enum Command {
         name: String,
         deletion: weir_group::Deletion,
     },
+    /// Brings a deleted topic back under this name. Like the next two, since cluster version 5.
+    UndeleteTopic {
+        deletion: TopicDeletion,
+        name: String,
+    },
+    /// Gives a deleted topic up for good.
+    PurgeTopic(TopicDeletion),
+    /// The leader's: the deletions up to this version had been made by that time.
+    DateDeletions {
+        through: CatalogVersion,
+        at: Timestamp,
+    },
     /// A broker's: their clients will not send these again.
     DeletionsAnswered(Vec<weir_group::Deletion>),
     /// The only voter's, which has been restarted: it takes in others in this boot. Since cluster version 4.
@@ -218,6 +232,7 @@ impl Command {
         match self.bare() {
             Self::CreateTopic { name, .. }
             | Self::GrowTopic { name, .. }
+            | Self::UndeleteTopic { name, .. }
             | Self::AlterTopic { name, .. } => Some(name),
             _ => None,
         }

@@ -1,12 +1,12 @@
 //! The names of deleted topics, which are held back until every shard has logged the deletion.
 //!
 //! Clients produce by name, and a leader whose copy of the catalog lags takes a name for the deleted
-//! topic. Invariant: by the time that a name is used again, no shard's ledger knows its old id, so
+//! topic. Invariant: by the time that a name is used again, no shard's ledger takes its old id for live, so
 //! such a leader can only refuse.
 
 use std::sync::Arc;
 
-use weir_types::{CatalogVersion, LogId, ShardId};
+use weir_types::{CatalogVersion, LogId, ShardId, TopicId};
 
 use crate::command::Accepted;
 use crate::limits::MAX_TOPICS;
@@ -25,6 +25,12 @@ impl Catalog {
         // This copy may not know of every shard that there was at a later deletion.
         let through = logs.map(adopted).fold(self.version, Ord::min);
         (oldest <= through).then_some(Command::FreeNames { through })
+    }
+
+    pub(crate) fn hold_back_name(&mut self, id: TopicId, version: CatalogVersion) {
+        if let Some(name) = self.topic_by_id(id).map(|topic| topic.name.clone()) {
+            Arc::make_mut(&mut self.deleted_names).insert(name, version);
+        }
     }
 
     pub(crate) fn free_names(&mut self, through: CatalogVersion) -> Accepted {

@@ -164,7 +164,7 @@ impl Catalog {
         let replicas = placement::place(&candidates, held, 0..1, crate::REPLICAS).concat();
 
         let is_arriving = |&id: &PartitionId| {
-            self.shard_of(id) == Some(shard) && self.unarchived_hand_over(id).is_some()
+            self.stored_shard_of(id) == Some(shard) && self.unarchived_hand_over(id).is_some()
         };
         if self.moves.keys().any(is_arriving) {
             return Err(Rejection::NotArchivedYet);
@@ -185,7 +185,9 @@ impl Catalog {
         }
         self.end_epochs_at_holes(version);
         self.start_incarnation(shard, replicas);
-        self.forget_lost_moves(|catalog, partition| catalog.shard_of(partition) == Some(shard));
+        self.forget_lost_moves(|catalog, partition| {
+            catalog.stored_shard_of(partition) == Some(shard)
+        });
         // Like any seal's, this changes the shard's assignment. It then learns that it may take
         // records.
         Ok(Accepted::Changed(Outcome::Done, Reveals::Sealed(shard, self.recorded_end(shard))))
@@ -206,7 +208,7 @@ impl Catalog {
         version: CatalogVersion,
     ) {
         let ends: Vec<_> = self
-            .topics()
+            .stored_topics()
             .flat_map(|topic| topic.partitions().zip(&topic.shards))
             .filter(|&(partition, &shard)| lost(partition, shard))
             .map(|(partition, _)| (partition, self.sealed_end_past_holes(partition)))

@@ -3,7 +3,7 @@
 use weir_group::KnownTopics;
 use weir_types::{CatalogVersion, TopicId};
 
-use crate::Catalog;
+use crate::{Catalog, Lifecycle};
 
 impl KnownTopics for Catalog {
     fn named(&self, name: &str) -> Option<TopicId> {
@@ -19,8 +19,19 @@ impl KnownTopics for Catalog {
     }
 
     /// After a revival, a shard may yet give back a topic that only the lost catalog knew.
-    fn is_deleted(&self, topic: TopicId) -> bool {
-        topic < self.next_topic_id() && self.topic_by_id(topic).is_none() && self.revival.is_none()
+    fn is_purged(&self, topic: TopicId) -> bool {
+        topic < self.next_topic_id() && self.stored_topic(topic).is_none() && self.revival.is_none()
+    }
+
+    fn can_be_undeleted(&self, topic: TopicId) -> bool {
+        self.stored_topic(topic).is_some_and(|it| !it.is_live())
+    }
+
+    fn as_new_as(&self, topic: TopicId) -> TopicId {
+        match self.stored_topic(topic).map(|it| &it.lifecycle) {
+            Some(&Lifecycle::Undeleted { as_new_as, .. }) => as_new_as,
+            _ => topic,
+        }
     }
 
     fn next_id(&self) -> TopicId {

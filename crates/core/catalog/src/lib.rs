@@ -10,7 +10,7 @@
 //! |---|---|---|
 //! | brokers | `broker` | `broker_commands`, `upgrade` |
 //! | shards | `shards` | `shard_commands`, `placement`, `group_splits` |
-//! | topics | `topics`, `settings`, `numbering` | `topic_commands`, `deleted_names` |
+//! | topics | `topics`, `lifecycle`, `settings`, `numbering` | `topic_commands`, `deleted_names`, `undelete` |
 //! | partitions that move | `moves` | `move_commands` |
 //! | commands that come late | `recent_changes` | `requested` |
 //! | users and ACLs | those of `weir-access`, `revocations` | `access_commands` |
@@ -41,6 +41,7 @@ mod format;
 mod group_splits;
 mod history_commands;
 mod known_topics;
+mod lifecycle;
 mod limits;
 mod move_commands;
 mod moves;
@@ -59,6 +60,7 @@ mod shards;
 mod topic_commands;
 mod topics;
 mod unarchived;
+mod undelete;
 mod upgrade;
 
 pub use archive::{ArchiveError, ArchiveSegment, Body, Claim, check_is_known};
@@ -69,6 +71,7 @@ pub use command::{Command, FinalSeals, Outcome};
 pub use disaster::{ANSWER_ROLL_CALL_EVERY, HEARTBEAT_EVERY};
 pub use era::Era;
 pub use format::{CatalogHeader, Notice, pack_unarchived_topics, unpack_unarchived_topics};
+pub use lifecycle::{Lifecycle, TopicDeletion};
 pub use limits::{MAX_MOVES, MAX_UNANSWERED, check_shard_count};
 pub use moves::{EpochShift, HandOver, Move, MoveId, PlacementEpoch};
 pub use recent_changes::Subject;

@@ -47,6 +47,8 @@ pub enum Rejection {
     TopicExists(String),
     #[error("there is no topic {0}")]
     UnknownTopic(String),
+    #[error("that deleted topic has been brought back or purged; see `weir topic list --deleted`")]
+    UnknownDeletion,
     #[error("{0:?} cannot name a topic; use 1 to 249 of a-z A-Z 0-9 . _ - (but not . or ..)")]
     BadTopicName(String),
     #[error(

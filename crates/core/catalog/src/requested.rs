@@ -35,20 +35,29 @@ impl Catalog {
     /// Its broker has allowed the command, but perhaps by rules that no longer hold.
     pub fn allows(&self, by: &Requester, command: &Command) -> bool {
         let may = |operation, on| by.may(&self.access, operation, on);
+        let may_create = |name| {
+            may(Operation::Create, Resource::Cluster)
+                || may(Operation::Create, Resource::Topic(name))
+        };
         let may_delete = |id| {
             let topic = self.topics.get(id);
             topic
                 .is_none_or(|it| by.may(&self.access, Operation::Delete, Resource::Topic(&it.name)))
         };
         match command {
-            Command::CreateTopic { name, .. } => {
-                may(Operation::Create, Resource::Cluster)
-                    || may(Operation::Create, Resource::Topic(name))
-            }
+            Command::CreateTopic { name, .. } => may_create(name),
             Command::DeleteTopic { name } | Command::DeleteTopicOnce { name, .. } => {
                 may(Operation::Delete, Resource::Topic(name))
             }
             Command::DeleteTopicById(id) => may_delete(*id),
+            Command::PurgeTopic(deletion) => may_delete(deletion.topic),
+            Command::UndeleteTopic { deletion, name } => {
+                // ACLs go by name, so another name must not open records to one who could not read them.
+                let old = self.topics.get(deletion.topic).map_or(name, |it| &it.name);
+                may_delete(deletion.topic)
+                    && may_create(name)
+                    && (old == name || may(Operation::Read, Resource::Topic(old)))
+            }
             Command::GrowTopic { name, .. } => may(Operation::Alter, Resource::Topic(name)),
             Command::AlterTopic { name, .. } => may(Operation::AlterConfigs, Resource::Topic(name)),
             Command::RaiseStart(starts) => {
@@ -98,6 +107,7 @@ impl Catalog {
             Command::CreateTopic { name, .. }
             | Command::DeleteTopic { name }
             | Command::DeleteTopicOnce { name, .. }
+            | Command::UndeleteTopic { name, .. }
             | Command::GrowTopic { name, .. } => vec![Subject::topic(name)],
             Command::AlterTopic { name, .. } => vec![Subject::topic(name), Subject::settings(name)],
             // The client named these topics, and its broker may have looked the names up late.
@@ -128,6 +138,7 @@ impl Catalog {
     pub fn changes(&self, command: &Command) -> Vec<Subject> {
         match command.bare() {
             Command::CreateTopic { name, validate_only: false, .. }
+            | Command::UndeleteTopic { name, .. }
             | Command::DeleteTopic { name }
             | Command::DeleteTopicOnce { name, .. } => vec![Subject::topic(name)],
             Command::DeleteTopicById(id) => {
@@ -180,6 +191,9 @@ impl Catalog {
             return Err(Rejection::Outdated);
         }
         let accepted = self.execute(command, version)?;
+        if let Some(by) = by {
+            self.note_deleter(&by.principal.user, version);
+        }
         if subjects.is_empty() {
             return Ok(accepted);
         }

@@ -7,7 +7,7 @@
 //! | what a lost command may have done | what is done about it |
 //! |---|---|
 //! | raised the version, or given out ids | They skip ahead, as at a restore. |
-//! | created, grown or deleted a topic | Assignments carry such changes until they are archived, and each shard gives them back. |
+//! | created, grown, deleted, brought back or purged a topic | Assignments carry such changes until they are archived, and each shard gives them back. |
 //! | raised a log start | The shard that logged it gives that back too. |
 //! | handed a partition over | No shard is told of that before it is archived. |
 //! | cancelled a move | Every move that is not handed over is cancelled. |
@@ -28,7 +28,7 @@ use crate::catalog::ArchiveEnd;
 use crate::command::{Accepted, PRODUCER_ID_BLOCK};
 use crate::limits::MAX_NAME_LENGTH;
 use crate::unarchived::Revival;
-use crate::{Catalog, Command, Outcome, Rejection, placement};
+use crate::{Catalog, Command, Lifecycle, Outcome, Rejection, placement};
 use crate::{TopicOutline, UnarchivedTopics};
 
 /// Far more than the lost catalog can have gone beyond the archive, since its backlog is bounded.
@@ -81,8 +81,8 @@ impl Catalog {
         // Topics go by what they are now, since a command may name one that has been replaced.
         let topics = old.unarchived_topics();
         while self.lost_change(&topics, old.version).is_some_and(|lost| self.apply(lost).is_ok()) {}
-        for topic in old.topics() {
-            if let Some(own) = self.topics.get(topic.id).filter(|it| it.settings != topic.settings)
+        for topic in old.stored_topics() {
+            if let Some(own) = self.topic_by_id(topic.id).filter(|it| it.settings != topic.settings)
             {
                 let (name, changes) = (own.name.clone(), topic.settings.as_changes());
                 let _ = self.apply(Command::AlterTopic {
@@ -103,10 +103,14 @@ impl Catalog {
     }
 
     /// The next command that gives back a change which a shard has logged, and this catalog lost.
-    /// They come in order of id, so a name is freed before its next topic takes it.
+    /// They come in order of id, and undeletions last, so a name is freed before its next topic takes it.
     /// `as_of` is the version of the assignment that had them.
     pub fn lost_change(&self, logged: &UnarchivedTopics, as_of: CatalogVersion) -> Option<Command> {
-        let (&id, outline) = logged.iter().find(|&(&id, outline)| self.lacks(id, outline))?;
+        let lost = logged.iter().filter(|&(&id, outline)| self.lacks(id, outline));
+        let (&id, outline) = lost.min_by_key(|&(&id, outline)| {
+            matches!(outline, Some(TopicOutline { lifecycle: Lifecycle::Undeleted { .. }, .. }))
+                && self.topic_by_id(id).is_none()
+        })?;
         Some(Command::RecoverTopic { id, outline: outline.clone(), as_of: Some(as_of) })
     }
 
@@ -168,7 +172,7 @@ impl Catalog {
     /// now would be to take them for a deleted topic's, and a sweep would remove them.
     pub(crate) fn may_be_recovered(&self, partition: PartitionId) -> bool {
         match self.topics.get(partition.topic) {
-            Some(_) => self.revival.is_some() && self.shard_of(partition).is_none(),
+            Some(_) => self.revival.is_some() && self.stored_shard_of(partition).is_none(),
             None => self.may_be_lost(partition.topic),
         }
     }
@@ -184,11 +188,12 @@ impl Catalog {
             return Ok(Accepted::Unchanged);
         }
         match outline {
-            Some(outline) => self.recover_partitions(id, outline, as_of)?,
-            None => {
-                self.note_deletion(id);
-                self.delete_topic(id, version);
+            Some(outline) => {
+                let (name, lifecycle) = (outline.name.clone(), outline.lifecycle.clone());
+                self.recover_partitions(id, outline, as_of)?;
+                self.recover_lifecycle(id, &name, lifecycle, version);
             }
+            None => self.remove_topic(id, version),
         }
         self.assignments_version = version;
         Ok(Accepted::Changed(Outcome::Done, Reveals::Topic(id)))
@@ -200,13 +205,46 @@ impl Catalog {
         }
     }
 
+    fn recover_lifecycle(
+        &mut self,
+        id: TopicId,
+        name: &str,
+        logged: Lifecycle,
+        version: CatalogVersion,
+    ) {
+        let since = logged.version();
+        let Some(topic) = self.topics.get(id).filter(|it| it.lifecycle.version() < since) else {
+            return;
+        };
+        match logged {
+            Lifecycle::Created => {}
+            Lifecycle::Deleted { .. } => {
+                self.mark_deleted(id, logged, version);
+                Arc::make_mut(&mut self.topics).change(id, |topic| topic.name = name.to_owned());
+            }
+            // Its deletion was lost too. That comes first, since another topic may have taken its name.
+            Lifecycle::Undeleted { .. } if topic.is_live() => {
+                self.mark_deleted(id, Lifecycle::deleted(CatalogVersion(since.0 - 1)), version);
+            }
+            Lifecycle::Undeleted { .. } => {
+                let free = names_for(name, id).find(|name| self.topic(name).is_none());
+                self.mark_undeleted(
+                    id,
+                    &free.expect("there are more names than topics"),
+                    since,
+                    version,
+                );
+            }
+        }
+    }
+
     fn recover_partitions(
         &mut self,
         id: TopicId,
         outline: TopicOutline,
         as_of: Option<CatalogVersion>,
     ) -> Result<(), Rejection> {
-        let TopicOutline { name, settings, mut partitions } = outline;
+        let TopicOutline { name, settings, mut partitions, .. } = outline;
         // Earlier versions guessed, and took a shard that was revived before a second revival of
         // the catalog for one that had lost the partition.
         let guess = || self.revival.as_ref().map_or(self.version, |revival| revival.earliest);
@@ -232,7 +270,10 @@ impl Catalog {
     fn lacks(&self, id: TopicId, logged: &Option<TopicOutline>) -> bool {
         match (self.topics.get(id), logged) {
             _ if self.revival.is_none() => false,
-            (Some(topic), Some(outline)) => topic.shards.len() < outline.partitions.len(),
+            (Some(topic), Some(outline)) => {
+                topic.shards.len() < outline.partitions.len()
+                    || topic.lifecycle.version() < outline.lifecycle.version()
+            }
             (Some(_), None) => true,
             (None, _) => self.may_be_lost(id),
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use weir_types::{CatalogVersion, Offset, PartitionId, TopicId, UNSEALED_OFFSET_LIMIT};
+use weir_types::{CatalogVersion, Offset, PartitionId, UNSEALED_OFFSET_LIMIT};
 
 use crate::backlog::Reveals;
 use crate::command::Accepted;
@@ -34,16 +34,6 @@ impl Catalog {
         topics.grow(id, partitions, &shards);
         self.assignments_version = version;
         Ok(Accepted::Changed(Outcome::Created(id), Reveals::Topic(id)))
-    }
-
-    pub(crate) fn delete_topic(&mut self, id: TopicId, version: CatalogVersion) -> Accepted {
-        let Some(topic) = self.topics.get(id) else { return Accepted::Unchanged };
-        Arc::make_mut(&mut self.deleted_names).insert(topic.name.clone(), version);
-        Arc::make_mut(&mut self.topics).delete(id);
-        self.forget_moves(|_, partition| partition.topic == id);
-        self.note_deletion(id);
-        self.assignments_version = version;
-        Accepted::Changed(Outcome::Done, Reveals::Topic(id))
     }
 
     pub(crate) fn grow_topic(

@@ -3,20 +3,22 @@
 //! Invariant: a topic id is given out once, in all generations together.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use weir_types::{KeyedMap, Offset, PartitionId, ShardId, TopicId};
+use weir_types::{CatalogVersion, KeyedMap, Offset, PartitionId, ShardId, TopicId};
 
 use crate::limits::{MAX_NAME_LENGTH, MAX_PARTITIONS, MAX_PARTITIONS_PER_TOPIC, MAX_TOPICS};
 use crate::numbering::Numbering;
-use crate::{PlacementEpoch, Rejection, TopicSettings};
+use crate::{Lifecycle, PlacementEpoch, Rejection, TopicDeletion, TopicSettings};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Topic {
     pub id: TopicId,
+    /// A deleted topic has the name that it had, which may be another's by now.
     pub name: String,
+    pub lifecycle: Lifecycle,
     /// By partition.
     pub shards: Vec<ShardId>,
     /// By partition.
@@ -33,6 +35,16 @@ pub struct Topic {
 }
 
 impl Topic {
+    /// `None` if it is live.
+    pub fn deletion(&self) -> Option<TopicDeletion> {
+        let Lifecycle::Deleted { version, .. } = self.lifecycle else { return None };
+        Some(TopicDeletion { version, topic: self.id })
+    }
+
+    pub(crate) fn is_live(&self) -> bool {
+        self.deletion().is_none()
+    }
+
     pub fn partitions(&self) -> impl Iterator<Item = PartitionId> + use<> {
         let id = self.id;
         (0..self.shards.len() as u32).map(move |index| PartitionId::new(id, index))
@@ -48,6 +60,7 @@ pub fn check_topic_name(name: &str) -> Result<(), Rejection> {
     Ok(())
 }
 
+/// Deleted ones are among them, but have no name to be found by, and count toward no limit.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Topics {
     by_id: FxHashMap<TopicId, Arc<Topic>>,
@@ -55,6 +68,9 @@ pub(crate) struct Topics {
     /// Sorted.
     ids: Vec<TopicId>,
     partitions_on: BTreeMap<ShardId, u32>,
+    deletions: Arc<BTreeSet<TopicDeletion>>,
+    deleted_partitions: usize,
+    pub last_undeletion: CatalogVersion,
     pub next_id: TopicId,
 }
 
@@ -83,6 +99,15 @@ impl Topics {
         self.ids.iter().filter_map(|&id| self.get(id))
     }
 
+    pub fn deletions(&self) -> &BTreeSet<TopicDeletion> {
+        &self.deletions
+    }
+
+    /// How many topics are deleted, and how many partitions those have.
+    pub fn deleted_counts(&self) -> (usize, usize) {
+        (self.deletions.len(), self.deleted_partitions)
+    }
+
     pub fn existing(&self, name: &str) -> Result<&Topic, Rejection> {
         self.named(name).ok_or_else(|| Rejection::UnknownTopic(name.to_owned()))
     }
@@ -92,7 +117,7 @@ impl Topics {
         if self.by_name.contains_key(name) {
             return Err(Rejection::TopicExists(name.to_owned()));
         }
-        if self.ids.len() >= MAX_TOPICS {
+        if self.by_name.len() >= MAX_TOPICS {
             return Err(Rejection::ClusterFull);
         }
         self.check_growth(0, partitions)
@@ -120,10 +145,15 @@ impl Topics {
         Ok(())
     }
 
-    /// Adds a topic that has no partitions yet.
-    pub fn create(&mut self, name: &str, settings: TopicSettings) -> TopicId {
+    pub fn take_id(&mut self) -> TopicId {
         let id = self.next_id;
         self.next_id = id.next();
+        id
+    }
+
+    /// Adds a topic that has no partitions yet.
+    pub fn create(&mut self, name: &str, settings: TopicSettings) -> TopicId {
+        let id = self.take_id();
         self.create_as(id, name, settings);
         id
     }
@@ -134,6 +164,7 @@ impl Topics {
         self.insert(Arc::new(Topic {
             id,
             name: name.to_owned(),
+            lifecycle: Lifecycle::Created,
             shards: Vec::new(),
             placement_epochs: Vec::new(),
             settings,
@@ -148,7 +179,10 @@ impl Topics {
         let Some(topic) = self.by_id.get_mut(&id).map(Arc::make_mut) else { return };
         topic.fresh_start = topic.fresh_start.max(fresh_start);
         for &(shard, first) in partitions.iter().skip(topic.shards.len()) {
-            *self.partitions_on.entry(shard).or_default() += 1;
+            match topic.is_live() {
+                true => *self.partitions_on.entry(shard).or_default() += 1,
+                false => self.deleted_partitions += 1,
+            }
             topic.shards.push(shard);
             let epoch = PlacementEpoch::first(first);
             topic.placement_epochs.push(epoch.raised_by(topic.epochs_skipped_by_time()));
@@ -198,20 +232,39 @@ impl Topics {
         *self.partitions_on.entry(to).or_default() += 1;
     }
 
-    pub fn delete(&mut self, id: TopicId) {
-        let Some(topic) = self.by_id.remove(&id) else { return };
-        Arc::make_mut(&mut self.by_name).remove(topic.name.as_str());
-        self.ids.retain(|&other| other != id);
-        for shard in &topic.shards {
-            self.partitions_on.entry(*shard).and_modify(|count| *count -= 1);
+    /// For a change of a topic's name, or of whether it is deleted.
+    pub fn change(&mut self, id: TopicId, change: impl FnOnce(&mut Topic)) {
+        if let Some(mut topic) = self.remove(id) {
+            change(Arc::make_mut(&mut topic));
+            self.insert(topic);
         }
     }
 
-    pub fn insert(&mut self, topic: Arc<Topic>) {
-        for &shard in &topic.shards {
-            *self.partitions_on.entry(shard).or_default() += 1;
+    pub fn remove(&mut self, id: TopicId) -> Option<Arc<Topic>> {
+        let topic = self.by_id.remove(&id)?;
+        self.ids.remove(self.ids.binary_search(&id).expect("every topic's id is listed"));
+        if let Some(deletion) = topic.deletion() {
+            Arc::make_mut(&mut self.deletions).remove(&deletion);
+            self.deleted_partitions -= topic.shards.len();
+        } else {
+            Arc::make_mut(&mut self.by_name).remove(topic.name.as_str());
+            for shard in &topic.shards {
+                self.partitions_on.entry(*shard).and_modify(|count| *count -= 1);
+            }
         }
-        Arc::make_mut(&mut self.by_name).insert(topic.name.as_str().into(), topic.id);
+        Some(topic)
+    }
+
+    pub fn insert(&mut self, topic: Arc<Topic>) {
+        if let Some(deletion) = topic.deletion() {
+            Arc::make_mut(&mut self.deletions).insert(deletion);
+            self.deleted_partitions += topic.shards.len();
+        } else {
+            Arc::make_mut(&mut self.by_name).insert(topic.name.as_str().into(), topic.id);
+            for &shard in &topic.shards {
+                *self.partitions_on.entry(shard).or_default() += 1;
+            }
+        }
         self.ids.insert(self.ids.partition_point(|&id| id < topic.id), topic.id);
         self.by_id.insert(topic.id, topic);
     }

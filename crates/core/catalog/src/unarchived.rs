@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use weir_types::{CatalogVersion, Offset, ShardId, TopicId};
 
-use crate::{Topic, TopicSettings};
+use crate::{Lifecycle, Topic, TopicSettings};
 
 /// Kept from a revival until every shard has logged an assignment of the revived catalog.
 #[derive(Clone, Debug)]
@@ -14,17 +14,19 @@ pub(crate) struct Revival {
     pub latest: CatalogVersion,
     /// A lost command may have created this topic, or any later one.
     pub first_lost: TopicId,
-    /// Those of them that are known to be deleted, and that a late shard must not bring back.
+    /// Those of them that are known to be purged, and that a late shard must not bring back.
     pub deleted: BTreeSet<TopicId>,
 }
 
-/// The topics that were created, grown or deleted (`None`) by commands that are not yet archived.
+/// The topics that were created, grown, deleted, brought back or purged (`None`) by commands that are
+/// not yet archived.
 pub type UnarchivedTopics = BTreeMap<TopicId, Option<TopicOutline>>;
 
 /// Enough to create a topic again, around the records that its shards hold.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TopicOutline {
     pub(crate) name: String,
+    pub(crate) lifecycle: Lifecycle,
     pub(crate) settings: TopicSettings,
     /// Each partition's shard and first offset.
     pub(crate) partitions: Vec<(ShardId, Offset)>,
@@ -34,6 +36,7 @@ impl TopicOutline {
     pub(crate) fn of(topic: &Topic) -> Self {
         let firsts = topic.numberings.iter().map(|numbering| numbering.first());
         let partitions = topic.shards.iter().copied().zip(firsts).collect();
-        Self { name: topic.name.clone(), settings: topic.settings.clone(), partitions }
+        let (name, lifecycle) = (topic.name.clone(), topic.lifecycle.clone());
+        Self { name, lifecycle, settings: topic.settings.clone(), partitions }
     }
 }

@@ -294,7 +294,7 @@ impl KnownTopics for Topics {
         CatalogVersion(1)
     }
 
-    fn is_deleted(&self, _: TopicId) -> bool {
+    fn is_purged(&self, _: TopicId) -> bool {
         self.are_deleted
     }
 

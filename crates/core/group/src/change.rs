@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_types::{PartitionId, ShardId};
+use weir_types::{PartitionId, ShardId, Timestamp, TopicId};
 
 use crate::{
-    Committed, ConsumersChange, Deletion, GroupMetadata, GroupRefusal, PersistentMap, Split,
+    Committed, ConsumersChange, Deletion, DeletionId, GroupMetadata, GroupRefusal, PersistentMap,
+    Split,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,6 +42,30 @@ pub enum GroupChange {
         deletion: Deletion,
         /// How many deletions may be unanswered.
         most: usize,
+    },
+    /// Deletes these offsets, or without a list the group, so that they can be brought back. Like the
+    /// next four, since cluster version 5.
+    DeleteAndKeep {
+        group: String,
+        partitions: Option<Vec<PartitionId>>,
+        /// These two are as in `DeleteOnce`, for a client that may send it again by itself.
+        once: Option<Deletion>,
+        most: usize,
+    },
+    /// Keeps the group's offsets in a deleted topic until that is back, or is purged.
+    SetAside {
+        group: String,
+        topic: TopicId,
+    },
+    Undelete {
+        group: String,
+        id: DeletionId,
+    },
+    Purge(Vec<DeletionId>),
+    /// The deletions up to this one had been made by that time.
+    DateDeletions {
+        through: DeletionId,
+        at: Timestamp,
     },
     /// Their clients will not repeat these.
     DeletionsAnswered(Vec<Deletion>),

@@ -10,7 +10,6 @@ use std::collections::BTreeMap;
 
 use weir_types::{Offset, PartitionId};
 
-use crate::topic_id_fence::TopicIdFence;
 use crate::{Caller, Committed, GroupRefusal, limits};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -54,14 +53,14 @@ pub(crate) struct Screened {
 
 impl Commit {
     /// Takes the offsets and resets out of it.
-    pub(crate) fn screen(&mut self, fence: TopicIdFence) -> Screened {
+    pub(crate) fn screen(&mut self, is_fenced: impl Fn(PartitionId) -> bool) -> Screened {
         let ends = &self.ends;
         let given = self.offsets.drain(..).map(|(id, it)| (id, check(it, ends.get(&id))));
         let resets = self.resets.drain(..).map(|(id, to)| (id, resolve(to, ends.get(&id))));
 
         let (mut results, mut offsets, mut in_doubt) = (Vec::new(), Vec::new(), Vec::new());
         for (partition, checked) in given.chain(resets) {
-            if fence.excludes(partition.topic) {
+            if is_fenced(partition) {
                 in_doubt.push(partition);
                 results.push(Err(GroupRefusal::UnknownMember));
             } else {

@@ -170,11 +170,17 @@ impl Expiry {
         out: &mut Outbox,
     ) -> (usize, Option<PartitionId>) {
         let (mut offsets, mut looked_at) = (group.offsets.range(from..), 0);
-        let mut deleted = Vec::new();
+        let (mut deleted, mut set_aside) = (Vec::new(), None);
         for (&partition, _) in offsets.by_ref().take(OFFSETS_IN_A_STEP) {
             looked_at += 1;
-            if topics.is_deleted(partition.topic) {
+            let topic = partition.topic;
+            if topics.is_purged(topic) {
                 deleted.push(partition);
+            } else if topics.can_be_undeleted(topic) && set_aside.replace(topic) != Some(topic) {
+                out.propose(
+                    GroupChange::SetAside { group: name.to_owned(), topic },
+                    Awaited::Nobody,
+                );
             }
         }
         if !deleted.is_empty() {

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use weir_types::{PartitionId, TopicId};
 
+use crate::deleted_offsets::KeptDeletions;
 use crate::shares::Shares;
 use crate::stored_group::Group;
 use crate::{
@@ -39,6 +40,7 @@ pub struct Groups {
     /// and a member that is refused for that ends with a fatal error.
     pub(crate) kept_room: usize,
     pub(crate) unanswered: Unanswered,
+    pub(crate) deleted: KeptDeletions,
 }
 
 impl Groups {
@@ -58,7 +60,23 @@ impl Groups {
                 self.delete_offsets(group, partitions)
             }
             GroupChange::DeleteOnce { group, partitions, deletion, most } => {
-                self.delete_once(group, partitions.as_deref(), *deletion, *most)
+                self.delete_once(group, partitions.as_deref(), Some(*deletion), *most)
+            }
+            GroupChange::DeleteAndKeep { group, partitions, once, most } => {
+                let partitions = partitions.as_deref();
+                self.keeping(group, partitions, None, |it| {
+                    it.delete_once(group, partitions, *once, *most)
+                })
+            }
+            GroupChange::SetAside { group, topic } => self.set_aside(group, *topic),
+            GroupChange::Undelete { group, id } => self.undelete(group, *id),
+            GroupChange::Purge(ids) => {
+                ids.iter().for_each(|&id| self.deleted.remove(None, id));
+                Ok(GroupOutcome::Done)
+            }
+            GroupChange::DateDeletions { through, at } => {
+                self.deleted.date(*through, *at);
+                Ok(GroupOutcome::Done)
             }
             GroupChange::DeletionsAnswered(deletions) => {
                 self.unanswered.answered(deletions);
@@ -73,9 +91,14 @@ impl Groups {
             }
             GroupChange::Split { shard, shards } => {
                 if *shards > self.split.shards {
-                    // A deletion's repeat must come to the shard that knows of it. But a name that an
-                    // adopted split has passed on may be a group's elsewhere by now.
-                    let deleted = self.unanswered.hashes().filter(|&it| !self.split.passes_on(it));
+                    // A deletion's repeat, or its undoing, must come to the shard that knows of it. But a name
+                    // that an adopted split has passed on may be a group's elsewhere by now.
+                    let kept = self.deleted.all().map(|it| split::hash(&it.group));
+                    let deleted = self
+                        .unanswered
+                        .hashes()
+                        .chain(kept)
+                        .filter(|&it| !self.split.passes_on(it));
                     let held = self.names().map(split::hash).chain(deleted);
                     self.split = Split::new(*shard, *shards, held);
                 }
@@ -100,6 +123,7 @@ impl Groups {
                 GroupOutcome::Done
             }),
         };
+        self.make_room();
         outcome.unwrap_or_else(GroupOutcome::Refused)
     }
 
@@ -111,20 +135,19 @@ impl Groups {
     /// The change that keeps the room which `limit` gives them, unless they have that already.
     pub fn room_to_keep(&self, limit: usize) -> Option<GroupChange> {
         let room = self.left_by_split(limit);
-        let is_due = room > self.kept_room && self.weight() >= WEIGHT_THAT_KEEPS_ROOM;
+        let is_due = room > self.kept_room
+            && self.weight() + self.deleted.weight() >= WEIGHT_THAT_KEEPS_ROOM;
         is_due.then_some(GroupChange::KeepRoom(room))
     }
 
-    /// Forgets the offsets of deleted topics, unless that is left to the leader.
+    /// Forgets the offsets of purged topics, unless that is left to the leader.
     pub fn retain_topics(&mut self, keep: impl Fn(TopicId) -> bool) {
         if self.keeps_deleted_topics {
             return;
         }
         let gone = self.from(Bound::Unbounded).filter_map(|(name, group)| {
-            let gone = group.topics().filter(|&topic| !keep(topic)).flat_map(|topic| {
-                group.offsets.range(PartitionId::new(topic, 0)..=PartitionId::new(topic, u32::MAX))
-            });
-            let gone = Vec::from_iter(gone.map(|(partition, _)| *partition));
+            let gone = group.topics().filter(|&topic| !keep(topic));
+            let gone = Vec::from_iter(gone.flat_map(|topic| group.partitions_of(topic)));
             (!gone.is_empty()).then(|| (name.to_owned(), gone))
         });
         for (name, partitions) in Vec::from_iter(gone) {
@@ -149,7 +172,7 @@ impl Groups {
         self.groups.len()
     }
 
-    /// At least the bytes that they take in a checkpoint, besides a few counters.
+    /// At least the bytes that they take in a checkpoint, besides a few counters and the deleted offsets.
     pub fn weight(&self) -> usize {
         self.weights.total() + self.split.weight() + self.unanswered.weight()
     }
@@ -285,7 +308,7 @@ impl Groups {
         Ok(GroupOutcome::Done)
     }
 
-    fn delete_offsets(
+    pub(crate) fn delete_offsets(
         &mut self,
         name: &str,
         partitions: &[PartitionId],
@@ -300,11 +323,11 @@ impl Groups {
         &mut self,
         name: &str,
         partitions: Option<&[PartitionId]>,
-        deletion: Deletion,
+        deletion: Option<Deletion>,
         most: usize,
     ) -> Result<GroupOutcome, GroupRefusal> {
         // One that finds nothing to delete is not noted. Its repeat is then like a first one that is late.
-        if self.has(name, partitions) {
+        if let Some(deletion) = deletion.filter(|_| self.has(name, partitions)) {
             self.unanswered.admit(deletion, most).map_err(|why| match why {
                 NotNow::MayRepeat(earlier) => GroupRefusal::MayBeRepeated(earlier),
                 NotNow::NoRoom => GroupRefusal::Busy,
@@ -337,6 +360,11 @@ impl Groups {
             {
                 self.delete(&name)?;
             }
+            for it in
+                Vec::from_iter(self.deleted.all().filter(|it| !split.holds(&it.group)).cloned())
+            {
+                self.deleted.remove(it.topic, it.id);
+            }
         }
         Ok(GroupOutcome::Done)
     }
@@ -351,14 +379,25 @@ impl Groups {
         if !self.admits(name, user, *limit) {
             return Err(GroupRefusal::Full);
         }
+        self.grow_within(name, user, self.left_by_split(*limit).max(self.kept_room), edit)
+    }
+
+    /// Likewise, but a new group may also take the room that is kept for its owner's old ones.
+    pub(crate) fn grow_within<T>(
+        &mut self,
+        name: &str,
+        user: &str,
+        limit: usize,
+        edit: impl FnOnce(&mut Group, usize) -> T,
+    ) -> Result<T, GroupRefusal> {
         if self.get(name).is_none() {
             if !self.split.holds(name) {
                 return Err(GroupRefusal::OnAnotherShard);
             }
-            self.insert(name, Group { owner: user.as_str().into(), ..Group::default() });
+            self.insert(name, Group { owner: user.into(), ..Group::default() });
         }
         let group = self.get(name).expect("it is there by now");
-        let room = self.weights.room(&group.owner, self.left_by_split(*limit).max(self.kept_room));
+        let room = self.weights.room(&group.owner, limit);
         let most = limits::GROUP_BYTES.min(group.weight + room);
         self.changes.0 = self.changes.0.saturating_add(1);
         let now = (self.changes, self.clock);

@@ -12,7 +12,8 @@
 //! What groups may take is in `limits`, and `shares` divides that among users. A costly request waits
 //! in the `queue`, and a costly metadata write for its `metadata_pace`. `expiry` gives back what
 //! idle groups no longer need, and `split` says which shard holds a group. A deletion stays among the
-//! `unanswered` until its client is known not to repeat it.
+//! `unanswered` until its client is known not to repeat it, and what it took among the `deleted_offsets`,
+//! for `undelete`.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -25,6 +26,7 @@ mod consumer_heartbeat;
 mod coordinator;
 mod correlation_ids;
 mod delay;
+mod deleted_offsets;
 mod expiry;
 mod format;
 mod group_metadata;
@@ -46,6 +48,7 @@ mod stored_group;
 mod subscription;
 mod topic_id_fence;
 mod unanswered;
+mod undelete;
 
 pub use assignor::{AssignmentJob, Targets};
 pub use change::{Absences, ChangeCount, ChangeId, Charge, Delays, GroupChange, GroupOutcome};
@@ -53,6 +56,7 @@ pub use commit::{Commit, End, Reset};
 pub use consumer_heartbeat::*;
 pub use coordinator::Coordinator;
 pub use correlation_ids::CorrelationIds;
+pub use deleted_offsets::{DeletedOffsets, DeletionId};
 pub use expiry::ExpiryRules;
 pub use group_metadata::GroupMetadata;
 pub use groups::Groups;

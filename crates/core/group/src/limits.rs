@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-// Every replica must refuse the same changes (I1), so the first five are part of the log's format.
+// Every replica must refuse the same changes (I1), so the first seven are part of the log's format.
 // Each weight is at least what its thing takes in a checkpoint.
 
 /// The groups of one shard.
@@ -12,6 +12,10 @@ pub const GROUPS: usize = 40_000;
 pub const GROUP_BYTES: usize = 12 << 20;
 /// What a group weighs with no name, owner, members or offsets.
 pub const GROUP_OVERHEAD: usize = 128;
+/// The deletions of offsets that one shard keeps, so that they can be undone.
+pub const KEPT_DELETIONS: usize = 2 * GROUPS;
+/// What one of those weighs with no name, owner or offsets.
+pub const DELETION_OVERHEAD: usize = 96;
 /// What a topic in a subscription weighs at least. Otherwise empty names would come by the million.
 pub const TOPIC_WEIGHT: usize = 24;
 /// A run of neighbouring partitions that a member of a consumer group owns.

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use weir_types::PartitionId;
 
 use crate::{
-    Assignor, Committed, Consumer, Deletion, GroupGeneration, HeartbeatAnswer, MemberEpoch,
-    PartitionSet,
+    Assignor, Committed, Consumer, DeletedOffsets, Deletion, GroupGeneration, HeartbeatAnswer,
+    MemberEpoch, PartitionSet,
 };
 
 /// The variant with the request's name, or `Refused` for the request as a whole.
@@ -18,7 +18,7 @@ pub enum GroupReply {
     Synced(Synced),
     /// To a consumer group's heartbeat.
     Heartbeat(HeartbeatAnswer),
-    /// To a classic heartbeat, and to deleting a group.
+    /// To a classic heartbeat, and to deleting, undeleting or purging a group.
     Done,
     /// To leaving, committing and deleting offsets: one result an item, in the request's order.
     Each(Vec<Result<(), GroupRefusal>>),
@@ -28,6 +28,8 @@ pub enum GroupReply {
     DescribedConsumers(ConsumerDescription),
     /// Sorted. If there are [`crate::limits::LISTED_AT_ONCE`], more may follow.
     Listed(Vec<GroupListing>),
+    /// Oldest first, and likewise.
+    ListedDeleted(Vec<Arc<DeletedOffsets>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -64,6 +66,8 @@ pub enum GroupRefusal {
     Busy,
     #[error("there is no such group")]
     UnknownGroup,
+    #[error("those offsets have been brought back or purged; see `weir group list --deleted`")]
+    UnknownDeletion,
     #[error("the group has members; stop them first")]
     NotEmpty,
     #[error("this client has deleted it before, and may not have heard so; ask again to confirm")]

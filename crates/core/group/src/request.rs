@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_types::{Offset, PartitionId};
 
-use crate::{Commit, ConsumerHeartbeat, Deletion, GroupRefusal, limits};
+use crate::{Commit, ConsumerHeartbeat, Deletion, DeletionId, GroupRefusal, limits};
 
 /// Roughly what an item of a list takes in memory, besides its strings.
 const ITEM_BYTES: usize = 64;
@@ -64,6 +64,20 @@ pub enum GroupRequest {
         partitions: Vec<(String, PartitionId)>,
         once: Option<Deletion>,
     },
+    /// The deletions that follow this one, and can be undone.
+    ListDeleted {
+        after: DeletionId,
+    },
+    /// Brings back the offsets that one deletion took.
+    Undelete {
+        group: String,
+        id: DeletionId,
+    },
+    /// Gives them up for good.
+    Purge {
+        group: String,
+        id: DeletionId,
+    },
     /// A broker's: is refused if such a deletion would find anything. It is answered at once, from what
     /// has been applied, so it never sees a commit that was sent after it.
     Peek {
@@ -87,9 +101,11 @@ impl GroupRequest {
             | Self::Describe { group }
             | Self::Delete { group, .. }
             | Self::Peek { group, .. }
+            | Self::Undelete { group, .. }
+            | Self::Purge { group, .. }
             | Self::DeleteOffsets { group, .. } => Some(group),
             Self::ConsumerHeartbeat(heartbeat) => Some(&heartbeat.group),
-            Self::List { .. } | Self::DeletionsAnswered(_) => None,
+            Self::List { .. } | Self::ListDeleted { .. } | Self::DeletionsAnswered(_) => None,
         }
     }
 
@@ -101,6 +117,9 @@ impl GroupRequest {
             | Self::FetchOffsetsAfter { .. }
             | Self::Describe { .. }
             | Self::List { .. }
+            | Self::ListDeleted { .. }
+            | Self::Undelete { .. }
+            | Self::Purge { .. }
             | Self::Delete { .. }
             | Self::DeleteOffsets { .. } => true,
             Self::Join(_)
@@ -157,6 +176,9 @@ impl GroupRequest {
             | Self::FetchOffsetsAfter { .. }
             | Self::Describe { .. }
             | Self::List { .. }
+            | Self::ListDeleted { .. }
+            | Self::Undelete { .. }
+            | Self::Purge { .. }
             | Self::Delete { .. } => Ok(()),
         }
     }
@@ -187,6 +209,9 @@ impl GroupRequest {
             | Self::FetchOffsetsAfter { .. }
             | Self::Describe { .. }
             | Self::List { .. }
+            | Self::ListDeleted { .. }
+            | Self::Undelete { .. }
+            | Self::Purge { .. }
             | Self::Delete { .. } => 0,
         }
     }
@@ -291,4 +316,11 @@ pub struct Committed {
     /// The client's own note of the last record's leader epoch, handed back as it came.
     pub leader_epoch: Option<i32>,
     pub metadata: String,
+}
+
+impl Committed {
+    /// At least the bytes that it takes in a checkpoint.
+    pub(crate) fn weight(&self) -> usize {
+        32 + self.metadata.len()
+    }
 }

@@ -77,9 +77,15 @@ impl Group {
         })
     }
 
+    /// Those in which it has an offset.
+    pub fn partitions_of(&self, topic: TopicId) -> impl Iterator<Item = PartitionId> {
+        let all = PartitionId::new(topic, 0)..=PartitionId::new(topic, u32::MAX);
+        self.offsets.range(all).map(|(partition, _)| *partition)
+    }
+
     /// Walks all of it.
     pub fn weigh(&mut self, name: &str) {
-        let offsets: usize = self.offsets.into_iter().map(|(_, it)| offset_weight(it)).sum();
+        let offsets: usize = self.offsets.into_iter().map(|(_, it)| it.weight()).sum();
         let consumers = self.consumers.as_ref().map_or(0, Consumers::weight);
         let bare = limits::GROUP_OVERHEAD + name.len() + self.owner.len();
         self.weight = bare + self.group_metadata.weight() + consumers + offsets;
@@ -96,13 +102,13 @@ impl Group {
         if old.is_some_and(|old| new.offset < old.offset) {
             return Err(GroupRefusal::Backward);
         }
-        self.reweigh(old.map_or(0, offset_weight), offset_weight(new), most)?;
+        self.reweigh(old.map_or(0, Committed::weight), new.weight(), most)?;
         self.offsets.insert_cow(partition, new.clone());
         Ok(())
     }
 
     pub fn delete_offset(&mut self, partition: PartitionId) {
-        self.weight -= self.offsets.remove_cow(&partition).as_ref().map_or(0, offset_weight);
+        self.weight -= self.offsets.remove_cow(&partition).as_ref().map_or(0, Committed::weight);
     }
 
     pub fn set_metadata(
@@ -163,8 +169,4 @@ impl Group {
         self.weight = after;
         Ok(())
     }
-}
-
-fn offset_weight(committed: &Committed) -> usize {
-    32 + committed.metadata.len()
 }

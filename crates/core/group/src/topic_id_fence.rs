@@ -17,11 +17,21 @@ pub trait KnownTopics {
     /// `None` if there is no such topic.
     fn partition_count(&self, topic: TopicId) -> Option<u32>;
 
-    /// Rises whenever a topic is created, grown or deleted.
+    /// Rises whenever a topic is created, grown, deleted or brought back.
     fn topics_version(&self) -> CatalogVersion;
 
-    /// False if in doubt.
-    fn is_deleted(&self, topic: TopicId) -> bool;
+    /// Whether it is gone for good. False if in doubt.
+    fn is_purged(&self, topic: TopicId) -> bool;
+
+    /// Whether it is deleted, and not yet purged.
+    fn can_be_undeleted(&self, _topic: TopicId) -> bool {
+        false
+    }
+
+    /// Its own id, unless it was brought back. It then took its name as late as a topic with this id.
+    fn as_new_as(&self, topic: TopicId) -> TopicId {
+        topic
+    }
 
     /// No topic has had this id, or a higher one.
     fn next_id(&self) -> TopicId;
@@ -35,8 +45,8 @@ impl TopicIdFence {
     /// For a member that has no assignment, or none that a coordinator can read: all is within it.
     pub const NONE: Self = Self(None);
 
-    pub fn excludes(self, topic: TopicId) -> bool {
-        self.0.is_some_and(|first_unknown| topic >= first_unknown)
+    pub fn excludes(self, topic: TopicId, topics: &dyn KnownTopics) -> bool {
+        self.0.is_some_and(|first_unknown| topics.as_new_as(topic) >= first_unknown)
     }
 
     /// The fence of a consumer that goes from one assignment to the next.
@@ -45,7 +55,8 @@ impl TopicIdFence {
     /// up afterwards. So its fence never passes a topic that has taken a name which it held.
     pub fn after(self, held: &[u8], assigned: &[u8], topics: &dyn KnownTopics) -> Self {
         let held = subscription::assigned_topics(held);
-        let is_replaced = |name: &&str| topics.named(name).is_some_and(|it| self.excludes(it));
+        let is_replaced =
+            |name: &&str| topics.named(name).is_some_and(|it| self.excludes(it, topics));
         if held.iter().flatten().any(is_replaced) {
             return self;
         }

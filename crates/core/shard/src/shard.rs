@@ -162,7 +162,7 @@ impl Shard {
             }
             Decoded::Command(ShardCommand::Group(change)) => {
                 self.open.dirty = true;
-                Applied::Group(self.ledger.groups.apply(&change))
+                Applied::Group(self.ledger.change_groups(&change))
             }
             Decoded::Command(ShardCommand::Freeze { most_producers }) => {
                 self.ledger.freeze(entry.position.index, most_producers);
@@ -387,13 +387,24 @@ impl Shard {
         self.ledger.adopted
     }
 
-    /// In the whole cluster, as of the last assignment.
+    /// The live ones in the whole cluster, as of the last assignment.
     pub fn topics(&self) -> &[weir_types::TopicId] {
         &self.ledger.topics
     }
 
+    pub fn is_deleted(&self, topic: weir_types::TopicId) -> bool {
+        self.ledger.is_deleted(topic)
+    }
+
+    /// Whether a catalog of that version may know a live topic by a name that it no longer has.
+    pub fn may_have_renamed_since(&self, version: CatalogVersion) -> bool {
+        version < self.ledger.last_undeletion
+    }
+
     pub fn newest_archived_topic(&self) -> Option<weir_types::TopicId> {
-        self.topics().iter().copied().rfind(|id| !self.ledger.unarchived.contains_key(id))
+        let Ledger { topics, deleted_topics, unarchived, .. } = &self.ledger;
+        let newest = |all: &Vec<_>| all.iter().copied().rfind(|id| !unarchived.contains_key(id));
+        newest(topics).max(newest(deleted_topics))
     }
 
     pub(crate) fn log_digest(&self) -> Option<LogDigest> {

@@ -85,6 +85,11 @@ impl ClusterVersion {
         self >= Self::FIFTH
     }
 
+    /// Whether a deleted topic, or a group's deleted offsets, can be brought back.
+    pub fn can_undelete(self) -> bool {
+        self >= Self::FIFTH
+    }
+
     /// Whether a heartbeat may name its broker's admin port.
     pub fn announces_admin_ports(self) -> bool {
         self >= Self::FIFTH

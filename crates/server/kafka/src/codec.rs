@@ -101,7 +101,7 @@ impl<'a> Reader<'a> {
             let count = self.varint()?;
             for _ in 0..self.add_elements(count)? {
                 let (tag, size) = (self.varint()?, self.varint()?);
-                found = Some(self.skip(size)?).filter(|_| tag == wanted.into()).or(found);
+                found = Some(self.skip(size)?).filter(|_| tag == usize::from(wanted)).or(found);
             }
         }
         Ok(found)

@@ -235,6 +235,7 @@ pub fn group(refusal: &GroupRefusal) -> Code {
         GroupRefusal::UnreleasedInstance => Code::UnreleasedInstanceId,
         GroupRefusal::FencedEpoch => Code::FencedMemberEpoch,
         GroupRefusal::StaleEpoch => Code::StaleMemberEpoch,
+        GroupRefusal::UnknownDeletion => Code::ResourceNotFound,
         GroupRefusal::UnknownGroup | GroupRefusal::HasClassicMembers => Code::GroupIdNotFound,
         GroupRefusal::NotEmpty => Code::NonEmptyGroup,
         // It says nothing of the group, nor of what became of the first copy. At REQUEST_TIMED_OUT,
@@ -271,6 +272,7 @@ pub fn catalog(rejection: &Rejection) -> Code {
         Rejection::MayBeRepeated(_) => Code::RequestTimedOut,
         Rejection::TopicExists(_) => Code::TopicAlreadyExists,
         Rejection::UnknownTopic(_) => Code::UnknownTopicOrPartition,
+        Rejection::UnknownDeletion => Code::ResourceNotFound,
         Rejection::BadTopicName(_) | Rejection::TopicNameCollides { .. } => {
             Code::InvalidTopicException
         }

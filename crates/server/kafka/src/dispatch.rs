@@ -13,7 +13,9 @@ use crate::groups::{
     self, commits, consumer, describe, find_coordinator, membership, offset_fetch,
 };
 use crate::response::Response;
-use crate::{Backend, Closed, fetch, metadata, offsets, producer_id, security, unsupported};
+use crate::{
+    Backend, Closed, fetch, metadata, offsets, producer_id, security, undelete, unsupported,
+};
 
 pub type Running<'a> = LocalBoxFuture<'a, Result<Response, Closed>>;
 
@@ -52,7 +54,12 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
 
         Api::CreateTopics => run(call, topics::create),
         Api::CreatePartitions => run(call, topics::grow),
-        Api::DeleteTopics => run(call, topics::delete),
+        Api::DeleteTopics => {
+            run(call, async |call, request| match undelete::answer(call, &request).await {
+                Some(response) => response,
+                None => topics::delete(call, request).await,
+            })
+        }
         Api::DeleteRecords => run(call, records::delete),
         Api::DescribeConfigs => run(call, configs::describe),
         Api::AlterConfigs => run(call, configs::replace),

@@ -54,6 +54,7 @@ mod received;
 mod response;
 mod routing;
 mod security;
+mod undelete;
 mod unsent;
 mod unsupported;
 

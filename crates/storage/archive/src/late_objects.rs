@@ -105,7 +105,7 @@ impl<'a> Recent<'a> {
             late.keys.extend(missing);
         }
         // A partition that has moved since took its producers along.
-        for shard in lost.iter().filter_map(|it| catalog.shard_of(it.partition)) {
+        for shard in lost.iter().filter_map(|it| catalog.stored_shard_of(it.partition)) {
             late.unfit.entry(shard).or_default();
         }
         catalog.lose_extents(kept, lost);

@@ -52,7 +52,7 @@ pub struct Skipped {
 impl Skipped {
     pub fn all(catalog: &Catalog) -> Vec<Self> {
         let skipped = catalog.skipped_records().map(|(id, offsets)| Self {
-            topic: catalog.topic_by_id(id.topic).expect("it has that partition").name.to_string(),
+            topic: catalog.stored_topic(id.topic).expect("it has that partition").name.to_string(),
             partition: id.index,
             first_offset: offsets.start.0,
             last_offset: offsets.end.0 - 1,

@@ -141,6 +141,7 @@ fn start(me: BrokerId, boot_id: BootId, founding: Option<Founding>) -> (Lockstep
         tolerated_delay: Duration::from_millis(25),
         plan: PlanRules::default(),
         group_expiry: weir_node::ExpiryRules::default(),
+        undelete_window: Duration::from_secs(86_400),
         entry_pace: Duration::ZERO,
         fetch_pace: Duration::ZERO,
         max_producers: Some(100),

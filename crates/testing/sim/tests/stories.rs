@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use weir_node::{SealRules, ShardMemory};
 use weir_sim::Act::{LoseTheCatalog, Recover, Restore, Revive, Strike};
-use weir_sim::{Act, Counts, Fate, Fault, Illness, Plan, run};
+use weir_sim::{Act, Counts, Fate, Fault, Illness, Plan, Twist, run};
 
 const TELLINGS: u64 = 4;
 
@@ -102,6 +102,19 @@ fn a_leader_that_does_not_hear_the_catalog_takes_no_record_for_a_recreated_topic
     let acts = [Recover, wait(1000), Strike(Fault::DeafenLearners), wait(5000)].repeat(8);
     let counts = tell(2 * TELLINGS, |seed| Plan { brokers: 5, shards: 5, ..story(seed, &acts) });
     assert!(counts.recreated_topics > 2 * TELLINGS, "{counts:?}");
+}
+
+#[test]
+fn undeleted_topics_and_groups_lose_nothing_through_faults_moves_and_disasters() {
+    let strikes = [Fault::DeafenLearners, Fault::MovePartitions, Fault::Kill].map(Strike);
+    let disasters = [Revive, LoseTheCatalog(Fate::Wiped), Restore { with_survivors: false }];
+    let acts = [strikes, strikes, disasters].concat();
+    let acts =
+        Vec::from_iter(acts.into_iter().flat_map(|act| [Recover, wait(1000), act, wait(3000)]));
+    let plan = |seed| Plan { brokers: 5, shards: 5, ..story(seed, &acts) }.twisted(Twist::Undelete);
+    let counts = tell(2 * TELLINGS, plan);
+    assert!(counts.undeleted_topics > 10 * TELLINGS, "{counts:?}");
+    assert!(counts.undeleted_offsets > 10 * TELLINGS, "{counts:?}");
 }
 
 #[test]

@@ -44,6 +44,10 @@ fn advice(code: Code) -> &'static str {
         Code::NonEmptyGroup | Code::UnknownMemberId | Code::GroupSubscribedToTopic => {
             "the group has members; stop them first"
         }
+        Code::GroupMaxSizeReached | Code::InvalidCommitOffsetSize => {
+            "the groups are at their size limit; delete some"
+        }
+        Code::ResourceNotFound => "it is not there any more; look, and ask again",
         Code::InvalidUpdateVersion => "it has changed meanwhile; look, and ask again",
         Code::PolicyViolation => "a committed offset never moves backward",
         Code::OffsetOutOfRange => "the partition has no such offset; see `weir topic describe`",

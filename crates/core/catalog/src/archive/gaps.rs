@@ -12,7 +12,7 @@ impl Catalog {
     /// Raises the log starts to those of `latest`, whose deletions may have reached the bucket.
     /// A topic that it has deleted comes back empty.
     pub fn release_as(&mut self, latest: &Self) {
-        let partitions = self.topics().flat_map(|topic| topic.partitions());
+        let partitions = self.stored_topics().flat_map(|topic| topic.partitions());
         let start = |id| {
             let end = self.sealed_end_past_holes(id);
             (id, latest.start(id).map_or(end, |start| start.min(end)))

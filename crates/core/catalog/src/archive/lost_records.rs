@@ -36,7 +36,8 @@ impl Catalog {
     /// The offsets of records that a restore from a copy did not find, if others follow them and they
     /// have not been released since. No disaster leaves so narrow a hole.
     pub fn skipped_records(&self) -> impl Iterator<Item = (PartitionId, Range<Offset>)> {
-        let partitions = self.topics().flat_map(|topic| topic.partitions().zip(&topic.numberings));
+        let partitions =
+            self.stored_topics().flat_map(|topic| topic.partitions().zip(&topic.numberings));
         partitions.flat_map(|(partition, numbering)| {
             let holes = numbering.holes.iter().filter(|it| is_narrow(it.from..it.to));
             let holes = holes.filter(|it| it.to > numbering.start);

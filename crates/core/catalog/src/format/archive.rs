@@ -165,6 +165,10 @@ impl Format for Reveals {
             }),
             Self::Writable => unarchived::Reveals::Writable(Unit {}),
             Self::Moves => unarchived::Reveals::Moves(Unit {}),
+            Self::Deletion { id, purged } => unarchived::Reveals::Deletion(unarchived::Deletion {
+                topic: id.to_proto(),
+                purged_topics: purged.to_proto(),
+            }),
             Self::Topic(id) => unarchived::Reveals::Topic(id.to_proto()),
         })
     }
@@ -177,6 +181,9 @@ impl Format for Reveals {
             }
             Some(unarchived::Reveals::Writable(Unit {})) => Self::Writable,
             Some(unarchived::Reveals::Moves(Unit {})) => Self::Moves,
+            Some(unarchived::Reveals::Deletion(it)) => {
+                Self::Deletion { id: live(it.topic)?, purged: live(it.purged_topics)? }
+            }
             Some(unarchived::Reveals::Topic(id)) => Self::Topic(live(id)?),
         })
     }

@@ -8,7 +8,9 @@ use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
 use weir_types::{PartitionId, TopicId};
 
-use super::topics::{pack_placement_epochs, unpack_placement_epochs};
+use super::topics::{
+    pack_lifecycle, pack_placement_epochs, unpack_lifecycle, unpack_placement_epochs,
+};
 use super::{require, rows};
 use crate::{
     Amendment, MoveRole, PartitionAssignment, ShardAssignment, TopicOutline, UnarchivedTopics,
@@ -24,6 +26,8 @@ impl Format for ShardAssignment {
             sealed,
             writable,
             topics,
+            deleted_topics,
+            last_undeletion,
             partitions,
             move_roles,
             unarchived,
@@ -43,6 +47,8 @@ impl Format for ShardAssignment {
             sealed_index: sealed.to_proto(),
             is_writable: *writable,
             topics: topics.to_proto(),
+            deleted_topics: deleted_topics.to_proto(),
+            last_undeletion_version: last_undeletion.to_proto(),
             partitions: Some(pack_partitions(partitions.iter().map(|it| it.id))),
             log_start_offset,
             floor_offset,
@@ -63,6 +69,7 @@ impl Format for ShardAssignment {
         let (starts, floors) = (proto.log_start_offset, proto.floor_offset);
         let placement_epochs = unpack_placement_epochs(proto.placement_epochs, ids.len())?;
         require(ids.is_sorted_by(|a, b| a < b) && proto.topics.is_sorted_by(|a, b| a < b))?;
+        require(proto.deleted_topics.is_sorted_by(|a, b| a < b))?;
         let partitions = rows_in(&[ids.len(), starts.len(), floors.len()])?.map(|at| {
             let (start, floor) = (live(starts[at])?, live(floors[at])?);
             Ok(PartitionAssignment {
@@ -78,6 +85,8 @@ impl Format for ShardAssignment {
             sealed: live(proto.sealed_index)?,
             writable: proto.is_writable,
             topics: live(proto.topics)?,
+            deleted_topics: live(proto.deleted_topics)?,
+            last_undeletion: live(proto.last_undeletion_version)?,
             partitions: partitions.collect::<Decoded<_>>()?,
             move_roles: proto.moves.into_iter().map(unpack_move_role).collect::<Decoded<_>>()?,
             unarchived: unpack_unarchived_topics(proto.unarchived_topics)?,
@@ -93,10 +102,10 @@ impl Format for Amendment {
     type Proto = shard_assignment::Amendment;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { of, deleted_topics, lost_partitions, archived_topics } = self;
+        let Self { of, purged_topics, lost_partitions, archived_topics } = self;
         shard_assignment::Amendment {
             of_version: of.to_proto(),
-            deleted_topics: deleted_topics.to_proto(),
+            deleted_topics: purged_topics.to_proto(),
             lost_partitions: lost_partitions.to_proto(),
             archived_topics: archived_topics.to_proto(),
         }
@@ -105,11 +114,11 @@ impl Format for Amendment {
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         let amendment = Self {
             of: live(proto.of_version)?,
-            deleted_topics: live(proto.deleted_topics)?,
+            purged_topics: live(proto.deleted_topics)?,
             lost_partitions: live(proto.lost_partitions)?,
             archived_topics: live(proto.archived_topics)?,
         };
-        require(amendment.deleted_topics.is_sorted() && amendment.lost_partitions.is_sorted())?;
+        require(amendment.purged_topics.is_sorted() && amendment.lost_partitions.is_sorted())?;
         Ok(amendment)
     }
 }
@@ -154,15 +163,17 @@ impl Format for TopicOutline {
     type Proto = proto::TopicOutline;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { name, settings, partitions } = self;
+        let Self { name, lifecycle, settings, partitions } = self;
         let (shard, first_offset) =
             partitions.iter().map(|(shard, first)| (shard.to_proto(), first.to_proto())).unzip();
         let settings = Some(settings.to_proto());
-        proto::TopicOutline { name: name.clone(), settings, shard, first_offset }
+        let lifecycle = pack_lifecycle(lifecycle);
+        proto::TopicOutline { name: name.clone(), settings, lifecycle, shard, first_offset }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         let partitions = rows(live(proto.shard)?, live(proto.first_offset)?)?;
-        Ok(Self { name: proto.name, settings: required(proto.settings)?, partitions })
+        let lifecycle = unpack_lifecycle(proto.lifecycle)?;
+        Ok(Self { name: proto.name, lifecycle, settings: required(proto.settings)?, partitions })
     }
 }

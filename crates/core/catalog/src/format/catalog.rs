@@ -85,6 +85,7 @@ impl Format for Catalog {
             assignments_version: assignments_version.to_proto(),
             topics: topics.iter().map(Format::to_proto).collect(),
             next_topic_id: topics.next_id.to_proto(),
+            last_undeletion_version: topics.last_undeletion.to_proto(),
             deleted_topic_names: deleted_names.to_proto(),
             moves: moves.iter().map(pack_move).collect(),
             next_producer_id: next_producer.to_proto(),
@@ -102,6 +103,8 @@ impl Format for Catalog {
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         let first_founding = required(proto.founding)?;
         let Shards { progress, placed, splits, losses } = unpack_shards(proto.shards)?;
+        let mut topics = unpack_topics(proto.topics, live(proto.next_topic_id)?)?;
+        topics.last_undeletion = live(proto.last_undeletion_version)?;
         Ok(Self {
             founding: Founding { brokers: live(proto.generation_broker_count)?, ..first_founding },
             first_founding,
@@ -118,7 +121,7 @@ impl Format for Catalog {
             shards: Arc::new(placed),
             progress: Arc::new(progress),
             losses: Arc::new(losses),
-            topics: Arc::new(unpack_topics(proto.topics, live(proto.next_topic_id)?)?),
+            topics: Arc::new(topics),
             deleted_names: live(proto.deleted_topic_names)?,
             moves: Arc::new(proto.moves.into_iter().map(unpack_move).collect::<Decoded<_>>()?),
             group_splits: Arc::new(splits),

@@ -84,6 +84,15 @@ impl Format for Command {
                 })
             }
             Self::GrowsIn(boot) => Kind::GrowsIn(boot.to_proto()),
+            Self::UndeleteTopic { deletion, name } => Kind::UndeleteTopic(UndeleteTopic {
+                deletion: Some(deletion.to_proto()),
+                name: name.clone(),
+            }),
+            Self::PurgeTopic(deletion) => Kind::PurgeTopic(deletion.to_proto()),
+            Self::DateDeletions { through, at } => Kind::DateDeletions(DateDeletions {
+                through_version: through.to_proto(),
+                at_ms: at.to_proto(),
+            }),
             Self::FreeNames { through } => {
                 Kind::FreeNames(FreeNames { through_version: through.to_proto() })
             }
@@ -235,6 +244,13 @@ impl Format for Command {
             }
             Kind::DeletionsAnswered(it) => Self::DeletionsAnswered(live(it.deletions)?),
             Kind::GrowsIn(boot) => Self::GrowsIn(live(boot)?),
+            Kind::UndeleteTopic(it) => {
+                Self::UndeleteTopic { deletion: required(it.deletion)?, name: it.name }
+            }
+            Kind::PurgeTopic(it) => Self::PurgeTopic(live(it)?),
+            Kind::DateDeletions(it) => {
+                Self::DateDeletions { through: live(it.through_version)?, at: live(it.at_ms)? }
+            }
             Kind::FreeNames(it) => Self::FreeNames { through: live(it.through_version)? },
             Kind::Access(it) => Self::Access(live(it)?),
 
@@ -340,5 +356,18 @@ impl Format for HandOver {
             term: live(proto.term)?,
             producers: proto.producers,
         })
+    }
+}
+
+impl Format for crate::TopicDeletion {
+    type Proto = TopicDeletion;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { version, topic } = self;
+        TopicDeletion { topic: topic.to_proto(), version: version.to_proto() }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self { version: live(proto.version)?, topic: live(proto.topic)? })
     }
 }

@@ -75,7 +75,12 @@ fn settings() -> TopicSettings {
 
 fn outline() -> TopicOutline {
     let partitions = vec![(ShardId(0), Offset(0)), (SHARD, Offset(1 << 40))];
-    TopicOutline { name: "scans".into(), settings: settings(), partitions }
+    TopicOutline {
+        name: "scans".into(),
+        lifecycle: Lifecycle::Created,
+        settings: settings(),
+        partitions,
+    }
 }
 
 fn split() -> weir_group::Split {
@@ -112,6 +117,7 @@ fn topics() -> Topics {
     topics.insert(Arc::new(Topic {
         id: TOPIC,
         name: "scans".into(),
+        lifecycle: Lifecycle::Created,
         shards: vec![ShardId(0), SHARD],
         placement_epochs: vec![PlacementEpoch::default(), PLACEMENT_EPOCH],
         settings: settings(),
@@ -346,6 +352,41 @@ fn unanswered_deletions_keep_their_encoding() {
 }
 
 #[test]
+fn deleted_topics_keep_their_encoding() {
+    let (version, at) = (CatalogVersion(45), Timestamp(1 << 41));
+    let deleted = Lifecycle::Deleted { version, by: "van".into(), at: Some(at) };
+    let undeleted = Lifecycle::Undeleted { version, as_new_as: TopicId(8) };
+    for (name, lifecycle) in [("deleted-topic", deleted.clone()), ("undeleted-topic", undeleted)] {
+        let mut topics = topics();
+        topics.change(TOPIC, |topic| topic.lifecycle = lifecycle);
+        topics.last_undeletion = version;
+        let mut backlog = Backlog::default();
+        backlog.push(applied(45), Reveals::Deletion { id: TOPIC, purged: vec![TopicId(2)] }, None);
+        let catalog = Catalog {
+            topics: Arc::new(topics),
+            backlog: Arc::new(backlog),
+            ..Catalog::found(FOUNDING)
+        };
+        check_sample(&format!("catalog/{name}"), &catalog);
+    }
+    let assignment = ShardAssignment {
+        deleted_topics: vec![TOPIC],
+        last_undeletion: version,
+        unarchived: [(TOPIC, Some(TopicOutline { lifecycle: deleted, ..outline() }))].into(),
+        ..Default::default()
+    };
+    check_sample("catalog/assignment-with-deleted-topic", &assignment);
+    let deletion = TopicDeletion { version, topic: TOPIC };
+    for (name, command) in [
+        ("undelete-topic", Command::UndeleteTopic { deletion, name: "old-scans".into() }),
+        ("purge-topic", Command::PurgeTopic(deletion)),
+        ("date-deletions", Command::DateDeletions { through: version, at }),
+    ] {
+        check_sample(&format!("catalog/commands/{name}"), &command);
+    }
+}
+
+#[test]
 fn every_command_keeps_its_encoding() {
     for (name, command) in commands() {
         check_sample(&format!("catalog/commands/{name}"), &command);
@@ -364,6 +405,8 @@ fn an_assignment_keeps_its_encoding() {
         sealed: LogIndex(80),
         writable: true,
         topics: vec![TopicId(1), TOPIC],
+        deleted_topics: Vec::new(),
+        last_undeletion: CatalogVersion(0),
         partitions: vec![
             unmoved,
             PartitionAssignment { id: PARTITION, placement_epoch: PLACEMENT_EPOCH, ..unmoved },
@@ -378,7 +421,7 @@ fn an_assignment_keeps_its_encoding() {
     check_sample("catalog/shard-assignment", &assignment);
     let amends = Some(crate::Amendment {
         of: CatalogVersion(45),
-        deleted_topics: vec![TopicId(2)],
+        purged_topics: vec![TopicId(2)],
         lost_partitions: vec![PartitionId::new(TOPIC, 9)],
         archived_topics: vec![TopicId(1)],
     });

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use weir_index::rows_in;
 use weir_proto::catalog as proto;
+use weir_proto::catalog::lifecycle::{Deleted, Kind};
 use weir_proto::catalog::r#move::HandedOver;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
@@ -13,7 +14,7 @@ use weir_types::{ClusterVersion, LeaderEpoch, Offset, PartitionId, TopicId};
 use super::require;
 use crate::numbering::{Hole, Numbering};
 use crate::topics::Topics;
-use crate::{Move, PlacementEpoch, Topic, TopicSettings};
+use crate::{Lifecycle, Move, PlacementEpoch, Topic, TopicSettings};
 
 pub(super) fn unpack_topics(stored: Vec<proto::Topic>, next_id: TopicId) -> Decoded<Topics> {
     require(stored.is_sorted_by(|a, b| a.id < b.id))?;
@@ -21,7 +22,7 @@ pub(super) fn unpack_topics(stored: Vec<proto::Topic>, next_id: TopicId) -> Deco
     topics.next_id = next_id;
     for topic in stored {
         let topic: Topic = live(topic)?;
-        require(topic.id < next_id && topics.named(&topic.name).is_none())?;
+        require(topic.id < next_id && (!topic.is_live() || topics.named(&topic.name).is_none()))?;
         topics.insert(Arc::new(topic));
     }
     Ok(topics)
@@ -34,6 +35,7 @@ impl Format for Topic {
         let Self {
             id,
             name,
+            lifecycle,
             shards,
             placement_epochs,
             settings,
@@ -58,6 +60,7 @@ impl Format for Topic {
         proto::Topic {
             id: id.to_proto(),
             name: name.clone(),
+            lifecycle: pack_lifecycle(lifecycle),
             settings: Some(settings.to_proto()),
             shard: shards.to_proto(),
             log_start_offset,
@@ -98,6 +101,7 @@ impl Format for Topic {
         Ok(Self {
             id: live(proto.id)?,
             name: proto.name,
+            lifecycle: unpack_lifecycle(proto.lifecycle)?,
             shards: live(proto.shard)?,
             placement_epochs: unpack_placement_epochs(proto.placement_epochs, partitions)?,
             settings: required(proto.settings)?,
@@ -106,6 +110,28 @@ impl Format for Topic {
             unseen_offsets_end: live(proto.unseen_offsets_end)?,
         })
     }
+}
+
+pub(super) fn pack_lifecycle(lifecycle: &Lifecycle) -> Option<proto::Lifecycle> {
+    let kind = match lifecycle {
+        Lifecycle::Created => return None,
+        Lifecycle::Deleted { version: _, by, at } => {
+            Kind::Deleted(Deleted { user: by.clone(), at_ms: at.to_proto() })
+        }
+        Lifecycle::Undeleted { version: _, as_new_as } => {
+            Kind::UndeletedAsNewAs(as_new_as.to_proto())
+        }
+    };
+    Some(proto::Lifecycle { version: lifecycle.version().to_proto(), kind: Some(kind) })
+}
+
+pub(super) fn unpack_lifecycle(proto: Option<proto::Lifecycle>) -> Decoded<Lifecycle> {
+    let Some(proto) = proto else { return Ok(Lifecycle::Created) };
+    let version = live(proto.version)?;
+    Ok(match proto.kind.ok_or(Malformed)? {
+        Kind::Deleted(it) => Lifecycle::Deleted { version, by: it.user, at: live(it.at_ms)? },
+        Kind::UndeletedAsNewAs(id) => Lifecycle::Undeleted { version, as_new_as: live(id)? },
+    })
 }
 
 impl Format for TopicSettings {

@@ -5,3 +5,4 @@ mod late_commands;
 mod placement;
 mod revocations;
 mod topics;
+mod undelete;

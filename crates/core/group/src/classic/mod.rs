@@ -141,7 +141,11 @@ impl ClassicGroup {
             let metadata = member.profile.metadata(&self.agreement.protocol);
             let subscribed = metadata.and_then(|it| subscription::topics(it)).into_iter().flatten();
             let names = subscribed.filter_map(|name| str::from_utf8(name).ok());
-            unread.extend(names.filter(|it| topics.named(it).is_some_and(|id| id >= first_new)));
+            unread.extend(
+                names.filter(|it| {
+                    topics.named(it).is_some_and(|id| topics.as_new_as(id) >= first_new)
+                }),
+            );
         }
         if unread.is_empty() {
             return;

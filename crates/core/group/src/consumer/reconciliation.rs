@@ -52,7 +52,7 @@ impl ConsumerGroup {
             MemberEpoch::LEAVE => return self.leave(ticket, &heartbeat, out),
             MemberEpoch::STEP_AWAY => self.step_away(&heartbeat)?,
             MemberEpoch::JOIN => self.join(&heartbeat, topics.next_id())?,
-            _ => self.stay(now, &mut heartbeat)?,
+            _ => self.stay(now, &mut heartbeat, topics)?,
         };
         let Consumer { epoch, is_away, .. } = step.consumer;
         let epoch = if is_away { MemberEpoch::STEP_AWAY } else { epoch };
@@ -92,6 +92,7 @@ impl ConsumerGroup {
         &mut self,
         now: Moment,
         heartbeat: &mut ConsumerHeartbeat,
+        topics: &dyn KnownTopics,
     ) -> Result<Step, GroupRefusal> {
         let saved = self.identify(&heartbeat.member, heartbeat.instance.as_deref())?.saved.clone();
         if saved.is_away || ![saved.epoch, saved.previous_epoch].contains(&heartbeat.epoch) {
@@ -118,7 +119,7 @@ impl ConsumerGroup {
             _ => Cause::Request,
         };
         if heartbeat.epoch == saved.epoch {
-            self.reconcile(now, heartbeat, &mut step);
+            self.reconcile(now, heartbeat, topics, &mut step);
         }
         // A client says everything again after an error, and may have dropped an answer.
         let says_everything = heartbeat.rebalance_timeout.is_some();
@@ -150,7 +151,13 @@ impl ConsumerGroup {
         Ok(())
     }
 
-    fn reconcile(&mut self, now: Moment, heartbeat: &ConsumerHeartbeat, step: &mut Step) {
+    fn reconcile(
+        &mut self,
+        now: Moment,
+        heartbeat: &ConsumerHeartbeat,
+        topics: &dyn KnownTopics,
+        step: &mut Step,
+    ) {
         let (member, consumer) = (&self.members[heartbeat.member.as_str()], &mut step.consumer);
         if !consumer.revoking.is_empty() {
             // Only one that has really joined again knows the epoch of that join, and it then owned
@@ -175,7 +182,7 @@ impl ConsumerGroup {
         (consumer.previous_epoch, consumer.epoch) = (consumer.epoch, self.next_epoch());
         step.changes_the_log = true;
         // All that it owns is in its target, so it has given up any earlier topic of the same name.
-        if step.granted.runs().last().is_some_and(|run| consumer.fence.excludes(run.topic)) {
+        if step.granted.runs().iter().any(|run| consumer.fence.excludes(run.topic, topics)) {
             consumer.fence = TopicIdFence(Some(targets.next_topic));
             consumer.fence_epoch = consumer.epoch;
         }

@@ -1,14 +1,19 @@
 //! Estimates what a request will cost, and so whether it waits for its turn in the `queue`.
 
 use super::Coordinator;
-use crate::{GroupRequest, Groups, limits};
+use crate::{GroupRequest, Groups, KnownTopics, limits};
 
 /// A heartbeat, a commit or a fetch of offsets that is no larger than this never waits for its turn.
 const SMALL_REQUEST_BYTES: usize = 16 << 10;
 
 impl Coordinator {
     /// How many members or offsets a request looks at, and how many bytes. `None` if it is cheap.
-    pub(super) fn size(&self, groups: &Groups, request: &GroupRequest) -> Option<(usize, usize)> {
+    pub(super) fn size(
+        &self,
+        groups: &Groups,
+        topics: &dyn KnownTopics,
+        request: &GroupRequest,
+    ) -> Option<(usize, usize)> {
         let name = request.group().unwrap_or_default();
         let stored = || groups.get(name).map_or((0, 0), |it| (it.offsets.len(), it.weight));
         let (members, weight) = self.live.size(name);
@@ -23,7 +28,7 @@ impl Coordinator {
                 unless_small((items + walked / limits::RUN_WEIGHT, bytes + walked))
             }
             // It sets off a roll call, as a leave does.
-            GroupRequest::Commit(commit) if self.may_expel(commit) => {
+            GroupRequest::Commit(commit) if self.may_expel(commit, topics) => {
                 Some((members + items, bytes))
             }
             GroupRequest::Commit(_)
@@ -40,6 +45,10 @@ impl Coordinator {
             GroupRequest::List { .. } => {
                 let listed = limits::LISTED_AT_ONCE.min(groups.count());
                 Some((listed, listed * limits::ID_BYTES))
+            }
+            GroupRequest::ListDeleted { .. } => Some((limits::LISTED_AT_ONCE, bytes)),
+            GroupRequest::Undelete { id, .. } | GroupRequest::Purge { id, .. } => {
+                Some((groups.deleted.get(name, *id).map_or(0, |it| it.offsets.len()), bytes))
             }
             GroupRequest::Delete { .. } => Some(stored()),
             GroupRequest::Join(_) | GroupRequest::Sync(_) | GroupRequest::Leave(_) => {

@@ -13,7 +13,7 @@ mod schedule;
 use std::ops::Bound;
 use std::time::Duration;
 
-use weir_types::{Moment, Term, Ticket};
+use weir_types::{ClusterVersion, Moment, Term, Ticket};
 
 use self::roll_call::RollCalls;
 use self::schedule::Schedule;
@@ -36,6 +36,7 @@ pub struct Coordinator {
     /// Where the loading of the groups that an earlier coordinator left goes on, until it is done.
     load_from: Option<String>,
     roll_calls: RollCalls,
+    version: ClusterVersion,
     session_timeout: Duration,
     ids: MemberIds,
     schedule: Schedule,
@@ -51,6 +52,7 @@ impl Coordinator {
             live: LiveGroups::default(),
             load_from: Some(String::new()),
             roll_calls: RollCalls::default(),
+            version: ClusterVersion::NONE,
             session_timeout: expiry.session_timeout,
             ids: MemberIds::new(term),
             schedule: Schedule::default(),
@@ -65,6 +67,11 @@ impl Coordinator {
         self.outbox.limit = limits::stored_bytes(quota);
     }
 
+    /// It proposes nothing that this version does not allow.
+    pub fn set_version(&mut self, version: ClusterVersion) {
+        self.version = version;
+    }
+
     pub fn request(
         &mut self,
         now: Moment,
@@ -76,7 +83,7 @@ impl Coordinator {
     ) {
         if let Err(refusal) = request.check() {
             self.outbox.refuse(ticket, refusal);
-        } else if self.size(groups, &request).is_none() || self.queue.is_open(now) {
+        } else if self.size(groups, topics, &request).is_none() || self.queue.is_open(now) {
             self.serve(now, groups, topics, ticket, request);
         } else {
             // Where nobody logs in, each real group has a line of its own.
@@ -224,7 +231,7 @@ impl Coordinator {
         ticket: Ticket,
         request: GroupRequest,
     ) {
-        if let Some((items, bytes)) = self.size(groups, &request) {
+        if let Some((items, bytes)) = self.size(groups, topics, &request) {
             self.queue.charge_for_reading(now, items, bytes);
         }
         match self.answer(now, groups, topics, ticket, request) {
@@ -266,7 +273,7 @@ impl Coordinator {
                 self.consumer_heartbeat(now, groups, topics, ticket, *heartbeat)?;
                 None
             }
-            GroupRequest::Commit(commit) => self.commit(now, groups, ticket, commit)?,
+            GroupRequest::Commit(commit) => self.commit(now, groups, topics, ticket, commit)?,
             GroupRequest::FetchOffsets { group, partitions, caller } => {
                 if let Some((live, caller)) = self.live.consumer(&group).zip(caller) {
                     live.check_epoch(&caller)?;
@@ -292,6 +299,20 @@ impl Coordinator {
             }
             GroupRequest::DeleteOffsets { group, partitions, once } => {
                 self.delete_offsets(ticket, group, &partitions, once)?;
+                None
+            }
+            GroupRequest::ListDeleted { after } => {
+                let page = groups.deleted.of(None, after).take(limits::LISTED_AT_ONCE);
+                Some(GroupReply::ListedDeleted(page.cloned().collect()))
+            }
+            GroupRequest::Undelete { group, id } => {
+                groups.deleted.get(&group, id).ok_or(GroupRefusal::UnknownDeletion)?;
+                self.outbox.propose(GroupChange::Undelete { group, id }, Awaited::Whole(ticket));
+                None
+            }
+            GroupRequest::Purge { group, id } => {
+                groups.deleted.get(&group, id).ok_or(GroupRefusal::UnknownDeletion)?;
+                self.outbox.propose(GroupChange::Purge(vec![id]), Awaited::Whole(ticket));
                 None
             }
             GroupRequest::Peek { group, partitions } => {

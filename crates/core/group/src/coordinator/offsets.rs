@@ -7,13 +7,17 @@ use crate::commit::Screened;
 use crate::live::LiveGroup;
 use crate::outbox::Awaited;
 use crate::topic_id_fence::TopicIdFence;
-use crate::{Commit, Deletion, GroupChange, GroupRefusal, GroupReply, Groups, inspection, limits};
+use crate::{
+    Commit, Deletion, GroupChange, GroupRefusal, GroupReply, Groups, KnownTopics, inspection,
+    limits,
+};
 
 impl Coordinator {
     pub(super) fn commit(
         &mut self,
         now: Moment,
         groups: &Groups,
+        topics: &dyn KnownTopics,
         ticket: Ticket,
         mut commit: Commit,
     ) -> Result<Option<GroupReply>, GroupRefusal> {
@@ -30,7 +34,13 @@ impl Coordinator {
             None if caller.is_some() => return Err(GroupRefusal::UnknownMember),
             None => TopicIdFence::NONE,
         };
-        let Screened { results, offsets, has_recreated_topics } = commit.screen(fence);
+        // A consumer group's member may have owned a partition all the while that its topic was deleted.
+        let consumer = self.live.consumer(&commit.group).zip(caller);
+        let consumer = consumer.and_then(|(live, caller)| live.check_epoch(caller).ok());
+        let is_fenced = |it: PartitionId| {
+            fence.excludes(it.topic, topics) && !consumer.is_some_and(|own| own.owns(it))
+        };
+        let Screened { results, offsets, has_recreated_topics } = commit.screen(is_fenced);
         let Commit { group, user, caller, .. } = commit;
         // A consumer group assigns by topic id, so its member is told to give up the old topic anyway.
         if let Some(caller) = caller.as_ref().filter(|_| has_recreated_topics) {
@@ -57,12 +67,12 @@ impl Coordinator {
         Ok(None)
     }
 
-    pub(super) fn may_expel(&self, commit: &Commit) -> bool {
+    pub(super) fn may_expel(&self, commit: &Commit, topics: &dyn KnownTopics) -> bool {
         let Some(LiveGroup::Classic(live)) = self.live.get(&commit.group) else { return false };
         let fence = live.fence(commit.caller.as_ref());
         let given = commit.offsets.iter().map(|(partition, _)| partition);
         let mut partitions = given.chain(commit.resets.iter().map(|(partition, _)| partition));
-        commit.caller.is_some() && partitions.any(|it| fence.excludes(it.topic))
+        commit.caller.is_some() && partitions.any(|it| fence.excludes(it.topic, topics))
     }
 
     pub(super) fn delete_offsets(
@@ -91,6 +101,9 @@ impl Coordinator {
     ) -> GroupChange {
         let most = limits::unanswered(self.outbox.limit);
         match (once, partitions) {
+            (once, partitions) if self.version.can_undelete() => {
+                GroupChange::DeleteAndKeep { group, partitions, once, most }
+            }
             (Some(deletion), partitions) => {
                 GroupChange::DeleteOnce { group, partitions, deletion, most }
             }

@@ -3,6 +3,7 @@
 //! Invariant: nothing takes more bytes in a checkpoint than it weighs.
 
 mod consumers;
+mod deleted_offsets;
 mod deletions;
 mod offsets;
 #[cfg(test)]
@@ -22,7 +23,7 @@ use crate::stored_group::Group;
 use crate::topic_id_fence::TopicIdFence;
 use crate::*;
 
-format_as_inner!(ChangeCount(u64), GroupGeneration(i32));
+format_as_inner!(ChangeCount(u64), DeletionId(u64), GroupGeneration(i32));
 
 impl Format for Groups {
     type Proto = proto::Groups;
@@ -39,6 +40,7 @@ impl Format for Groups {
             keeps_deleted_topics,
             kept_room,
             unanswered,
+            deleted,
         } = self;
         let groups = groups.into_iter().map(|(name, group)| {
             let Group {
@@ -80,6 +82,8 @@ impl Format for Groups {
             keeps_deleted_topics: *keeps_deleted_topics,
             kept_room_bytes: kept_room.to_proto(),
             unanswered: unanswered.to_proto(),
+            deleted_offsets: deleted.all().map(|it| it.to_proto()).collect(),
+            last_deletion_id: deleted.last_id.to_proto(),
         }
     }
 
@@ -92,6 +96,7 @@ impl Format for Groups {
             keeps_deleted_topics: proto.keeps_deleted_topics,
             kept_room: live(proto.kept_room_bytes)?,
             unanswered: live(proto.unanswered)?,
+            deleted: deleted_offsets::from_proto(proto.deleted_offsets, proto.last_deletion_id)?,
             ..Self::default()
         };
         require(proto.groups.is_sorted_by(|a, b| a.id < b.id))?;
@@ -175,6 +180,26 @@ impl Format for GroupChange {
                     most_unanswered: most.to_proto(),
                 })
             }
+            Self::DeleteAndKeep { group, partitions, once, most } => {
+                Kind::DeleteAndKeep(DeleteOnce {
+                    group: group.clone(),
+                    whole_group: partitions.is_none(),
+                    partitions: partitions.to_proto().unwrap_or_default(),
+                    deletion: once.to_proto(),
+                    most_unanswered: most.to_proto(),
+                })
+            }
+            Self::SetAside { group, topic } => {
+                Kind::SetAside(SetAside { group: group.clone(), topic: topic.to_proto() })
+            }
+            Self::Undelete { group, id } => {
+                Kind::Undelete(Undelete { group: group.clone(), id: id.to_proto() })
+            }
+            Self::Purge(ids) => Kind::Purge(Purge { ids: ids.to_proto() }),
+            Self::DateDeletions { through, at } => Kind::DateDeletions(DateDeletions {
+                through_id: through.to_proto(),
+                at_ms: at.to_proto(),
+            }),
             Self::DeletionsAnswered(deletions) => {
                 Kind::DeletionsAnswered(proto::Deletions { deletions: deletions.to_proto() })
             }
@@ -236,6 +261,18 @@ impl Format for GroupChange {
                 deletion: required(it.deletion)?,
                 most: live(it.most_unanswered)?,
             },
+            Kind::DeleteAndKeep(it) => Self::DeleteAndKeep {
+                group: it.group,
+                partitions: live((!it.whole_group).then_some(it.partitions))?,
+                once: live(it.deletion)?,
+                most: live(it.most_unanswered)?,
+            },
+            Kind::SetAside(it) => Self::SetAside { group: it.group, topic: live(it.topic)? },
+            Kind::Undelete(it) => Self::Undelete { group: it.group, id: live(it.id)? },
+            Kind::Purge(it) => Self::Purge(live(it.ids)?),
+            Kind::DateDeletions(it) => {
+                Self::DateDeletions { through: live(it.through_id)?, at: live(it.at_ms)? }
+            }
             Kind::DeletionsAnswered(it) => Self::DeletionsAnswered(live(it.deletions)?),
             Kind::Expire(it) => Self::Expire {
                 group: it.group,

@@ -223,3 +223,27 @@ fn unanswered_deletions_are_read_as_they_were_written() {
         assert_eq!(decode(&encode(&change)), Ok(change));
     }
 }
+
+#[test]
+fn deleted_offsets_are_read_as_they_were_written_and_weigh_what_they_did() {
+    let (mut groups, group, id) = (groups(), || String::from("billing"), DeletionId(1));
+    let (partitions, at) = (Some(vec![partition(7, 2)]), weir_types::Timestamp(1 << 41));
+    let changes = [
+        (
+            "delete-and-keep",
+            GroupChange::DeleteAndKeep { group: group(), partitions, once: None, most: 8 },
+        ),
+        ("set-aside", GroupChange::SetAside { group: group(), topic: TopicId(2) }),
+        ("date-deletions", GroupChange::DateDeletions { through: id, at }),
+        ("purge", GroupChange::Purge(vec![DeletionId(9)])),
+        ("undelete", GroupChange::Undelete { group: "other".into(), id }),
+    ];
+    for (name, change) in changes {
+        check_sample(&format!("group/{name}"), &change);
+        groups.apply(&change);
+        assert_eq!(decode(&encode(&change)), Ok(change));
+    }
+    assert_eq!(groups.deleted.weight(), 280);
+    check_sample("group/groups-with-deleted-offsets", &groups);
+    assert_eq!(decode(&encode(&groups)), Ok(groups));
+}

@@ -17,3 +17,4 @@ mod room;
 mod splits;
 mod stage;
 mod static_members;
+mod undelete;

@@ -56,6 +56,24 @@ fn a_recreated_topic_never_gets_the_old_offset_and_the_member_starts_over() {
 }
 
 #[test]
+fn an_undeleted_topic_never_gets_the_position_of_the_topic_that_had_its_name_meanwhile() {
+    let mut stage = Stage::new();
+    stage.topics.create("scans");
+    let member = take(&mut stage, newcomer(), &["scans", "routes"]);
+    stage.topics.undelete(SCANS.topic);
+    check_it_starts_over(&mut stage, &member, SCANS);
+}
+
+#[test]
+fn a_member_of_a_consumer_group_goes_on_committing_in_a_topic_that_was_back_before_it_noticed() {
+    let (mut stage, mut member) = (Stage::new(), crate::consumer::Client::new("a", &["scans"]));
+    crate::consumer::converge(&mut stage, [&mut member]);
+    stage.topics.undelete(SCANS.topic);
+    crate::consumer::converge(&mut stage, [&mut member]);
+    assert_eq!(stage.ask(commit(Some(&member.caller()), &[(SCANS, 7)])), accepted());
+}
+
+#[test]
 fn a_new_coordinator_knows_which_topics_are_newer_than_an_assignment() {
     let mut stage = Stage::new();
     let member = take(&mut stage, newcomer(), &["scans", "routes"]);

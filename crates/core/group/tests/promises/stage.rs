@@ -21,6 +21,8 @@ pub struct Created {
     /// With their numbers of partitions, which is 0 once they are deleted.
     topics: Vec<(&'static str, u32)>,
     version: CatalogVersion,
+    /// The id that each topic used up as it was brought back.
+    undeleted: BTreeMap<TopicId, TopicId>,
 }
 
 impl Created {
@@ -31,6 +33,14 @@ impl Created {
         self.topics.push((name, 0));
         self.resize(id, 1);
         PartitionId::new(id, 0)
+    }
+
+    /// Deletes whichever topic has its name, and brings this one back.
+    pub fn undelete(&mut self, topic: TopicId) {
+        let unused = self.create(self.topics[topic.0 as usize].0).topic;
+        self.resize(unused, 0);
+        self.resize(topic, 1);
+        self.undeleted.insert(topic, unused);
     }
 
     pub fn resize(&mut self, topic: TopicId, partitions: u32) {
@@ -52,8 +62,12 @@ impl KnownTopics for Created {
         self.version
     }
 
-    fn is_deleted(&self, topic: TopicId) -> bool {
+    fn is_purged(&self, topic: TopicId) -> bool {
         topic < self.next_id() && self.partition_count(topic).is_none()
+    }
+
+    fn as_new_as(&self, topic: TopicId) -> TopicId {
+        self.undeleted.get(&topic).copied().unwrap_or(topic)
     }
 
     fn next_id(&self) -> TopicId {

@@ -28,6 +28,8 @@ pub struct NodeConfig {
     pub tolerated_delay: Duration,
     pub plan: PlanRules,
     pub group_expiry: ExpiryRules,
+    /// How long a deleted topic, or a group's deleted offsets, can be brought back.
+    pub undelete_window: Duration,
     /// A busy shard proposes an entry at most this often. An idle one does not wait.
     pub entry_pace: Duration,
     /// A consumer that keeps up with a busy partition is answered at most this often.

@@ -16,6 +16,7 @@ use crate::interface::view::Stopping;
 
 const REGISTER_EVERY: Duration = Duration::from_millis(500);
 const FREE_NAMES_EVERY: Duration = Duration::from_millis(100);
+const PURGE_EVERY: Duration = Duration::from_millis(250);
 
 impl Node {
     pub(super) fn housekeeping(&mut self, now: Moment) {
@@ -30,6 +31,7 @@ impl Node {
         self.repeat_lost_upgrade(now);
         self.reserve_producer_ids(now);
         self.free_names(now);
+        self.purge_deleted_topics(now);
         self.sweep_unanswered(now);
         self.name_the_boot_that_grows(now);
         self.follow_placement();
@@ -91,6 +93,20 @@ impl Node {
         {
             self.free_names_at = now + FREE_NAMES_EVERY;
             self.copy.proposals.propose(now, free, Purpose::Unwatched);
+        }
+    }
+
+    /// A deletion is dated by the later clocks and ages by the earlier ones, so no one clock purges early.
+    fn purge_deleted_topics(&mut self, now: Moment) {
+        if self.copy.leading.is_none() || now < self.purge_at {
+            return;
+        }
+        self.purge_at = now + PURGE_EVERY;
+        let (catalog, time) = (&self.copy.catalog, self.clocks.agreed(self.can_compare_clocks()));
+        let expired = time.for_expiry().map(|it| it - self.config.undelete_window);
+        let dates = time.at_the_latest().and_then(|it| catalog.deletions_to_date(it));
+        for command in dates.into_iter().chain(catalog.topics_to_purge(expired)) {
+            self.copy.proposals.propose(now, command, Purpose::Unwatched);
         }
     }
 

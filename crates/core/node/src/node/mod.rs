@@ -93,6 +93,7 @@ pub struct Node {
     register_at: Moment,
     upgrade_at: Moment,
     free_names_at: Moment,
+    purge_at: Moment,
     unanswered: UnansweredSweep,
     revivals: revivals::Chores,
 }
@@ -142,6 +143,7 @@ impl Node {
             register_at: now,
             upgrade_at: now,
             free_names_at: now,
+            purge_at: now,
             unanswered: UnansweredSweep::default(),
             revivals: revivals::Chores::default(),
             config: Arc::new(config),

@@ -58,7 +58,7 @@ impl Node {
         }
     }
 
-    fn can_compare_clocks(&self) -> bool {
+    pub(super) fn can_compare_clocks(&self) -> bool {
         self.copy.catalog.brokers().len() > 1
     }
 

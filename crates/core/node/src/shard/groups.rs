@@ -89,5 +89,6 @@ fn commits_to_a_deleted_topic(request: &GroupRequest, catalog: &Catalog, shard: 
     let offsets = commit.offsets.iter().map(|(partition, _)| partition);
     let mut partitions = offsets.chain(commit.resets.iter().map(|(partition, _)| partition));
     catalog.version() < shard.adopted()
-        && partitions.any(|it| shard.topics().binary_search(&it.topic).is_err())
+        && (shard.may_have_renamed_since(catalog.version())
+            || partitions.any(|it| shard.topics().binary_search(&it.topic).is_err()))
 }

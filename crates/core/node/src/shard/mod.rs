@@ -131,11 +131,19 @@ impl ShardMachine {
     fn produce(&mut self, now: Moment, Produce { routed_by, batches }: Produce) {
         let Surroundings { view, out, .. } = &mut self.around;
         let may_have_moved = view.catalog.version() != routed_by;
+        // A topic that is brought back under another name must not get the records of its old name's heir.
+        let may_be_renamed = |partition: PartitionId, replica: &ShardReplica| {
+            let topic = may_have_moved.then(|| view.catalog.topic_by_id(partition.topic)).flatten();
+            topic.is_some_and(|it| it.lifecycle.version() > routed_by)
+                || replica.shard().may_have_renamed_since(view.catalog.version())
+        };
         for (partition, batch, slot) in batches {
             let shard =
                 if may_have_moved { view.catalog.shard_of(partition) } else { Some(self.id) };
             match (shard, &mut self.placement.replica) {
-                (Some(shard), Some(replica)) if shard == self.id => {
+                (Some(shard), Some(replica))
+                    if shard == self.id && !may_be_renamed(partition, replica) =>
+                {
                     if let Err(slot) = replica.produce(now, partition, batch, slot) {
                         out.answer(slot, Err(Refusal::QueueFull));
                     }

@@ -153,7 +153,7 @@ impl Broker {
         let (log, recovered) = open_with(me, capacity, &disk, boot_id);
         let config = NodeConfig {
             me,
-            info: BrokerInfo { knows, ..BrokerInfo::default() },
+            info: BrokerInfo { knows, log_capacity: capacity, ..BrokerInfo::default() },
             boot_id,
             log_capacity: capacity,
             memory,
@@ -162,6 +162,7 @@ impl Broker {
             tolerated_delay: Duration::from_millis(25),
             plan: weir_node::PlanRules::default(),
             group_expiry: ExpiryRules::default(),
+            undelete_window: Duration::from_secs(86_400),
             entry_pace: Duration::ZERO,
             fetch_pace: Duration::ZERO,
             max_producers: None,

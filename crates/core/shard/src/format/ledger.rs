@@ -29,6 +29,8 @@ impl Format for Ledger {
             evicted_rows: _,
             outgoing_moves,
             topics,
+            deleted_topics,
+            last_undeletion,
             unarchived,
             partitions,
             has_producer_table,
@@ -46,6 +48,8 @@ impl Format for Ledger {
             catalog_version: adopted.to_proto(),
             is_writable: *writable,
             topics: topics.to_proto(),
+            deleted_topics: deleted_topics.to_proto(),
+            last_undeletion_version: last_undeletion.to_proto(),
             unarchived_topics: pack_unarchived_topics(unarchived),
             partitions: partitions
                 .into_iter()
@@ -63,7 +67,7 @@ impl Format for Ledger {
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         let topics: Vec<TopicId> = live(proto.topics)?;
-        require(topics.is_sorted())?;
+        require(topics.is_sorted() && proto.deleted_topics.is_sorted())?;
         let (has_producer_table, mut census) =
             (proto.retry_window_seconds.is_some(), Census::default());
         let unpack = |it| unpack_partition(it, has_producer_table.then_some(&mut census));
@@ -82,6 +86,8 @@ impl Format for Ledger {
             evicted_rows: 0,
             outgoing_moves: OutgoingMoves(unpack_map(proto.outgoing_moves, unpack_outgoing_move)?),
             topics,
+            deleted_topics: live(proto.deleted_topics)?,
+            last_undeletion: live(proto.last_undeletion_version)?,
             unarchived: unpack_unarchived_topics(proto.unarchived_topics)?,
             partitions,
             has_producer_table,

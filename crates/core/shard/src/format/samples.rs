@@ -49,8 +49,7 @@ fn adopt(version: u64, sealed: u64, leaving: u32) -> ShardCommand {
         unarchived: [(TopicId(5), None)].into(),
         may_shift_epochs: false,
         keeps_log_digest: false,
-        has_producer_table: false,
-        amends: None,
+        ..ShardAssignment::default()
     })
 }
 
@@ -335,4 +334,11 @@ fn a_checkpoint_that_breaks_an_invariant_is_refused() {
     let mut least = sound;
     *table(&mut least) = rows(&[[1, 0, 1, 0, 0, 1, 0], [1, 0, 1, 0, 0, 1, 0]]);
     assert!(Ledger::from_proto(least).is_ok());
+}
+
+#[test]
+fn a_ledger_with_deleted_topics_keeps_its_encoding() {
+    let (deleted_topics, last_undeletion) = (vec![TopicId(3)], CatalogVersion(40));
+    let ledger = crate::ledger::Ledger { deleted_topics, last_undeletion, ..Default::default() };
+    check_sample("shard/ledger-with-deleted-topics", &ledger);
 }

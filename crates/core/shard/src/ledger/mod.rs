@@ -8,6 +8,7 @@ mod eviction;
 pub(crate) mod outgoing_moves;
 pub(crate) mod partition;
 mod sweep;
+mod topics;
 
 use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
@@ -53,8 +54,12 @@ pub(crate) struct Ledger {
     pub outgoing_moves: OutgoingMoves,
     /// The partitions that await chunks of their producers.
     pub arriving: BTreeSet<PartitionId>,
-    /// The whole cluster's, sorted.
+    /// The whole cluster's live ones, sorted.
     pub topics: Vec<TopicId>,
+    /// Likewise those that can still be brought back. Their partitions stay, and take no records.
+    pub deleted_topics: Vec<TopicId>,
+    /// When a topic was last brought back.
+    pub last_undeletion: CatalogVersion,
     /// As of the last assignment.
     pub unarchived: UnarchivedTopics,
     pub partitions: FxHashMap<PartitionId, Partition>,
@@ -104,6 +109,7 @@ impl Ledger {
         fingerprint: Option<Fingerprint>,
         user: UserKey,
     ) -> AppendOutcome {
+        let is_deleted = self.is_deleted(id.topic);
         let Some(partition) = self.partitions.get_mut(&id) else {
             // If its topic is alive, it has moved away or is about to arrive.
             let is_alive = self.topics.binary_search(&id.topic).is_ok();
@@ -112,14 +118,15 @@ impl Ledger {
         };
         let (start, base) = (partition.start, partition.open.end);
         let count = batch.record_count;
-        let unjudged =
-            if self.outgoing_moves.is_frozen(id) || partition.producers.awaited_chunks > 0 {
-                Some(Refusal::NotLeader)
-            } else if !self.writable {
-                Some(Refusal::ReadOnly)
-            } else {
-                (!self.allowance.covers(count)).then_some(Refusal::LogFull)
-            };
+        let unjudged = if is_deleted {
+            Some(Refusal::UnknownPartition)
+        } else if self.outgoing_moves.is_frozen(id) || partition.producers.awaited_chunks > 0 {
+            Some(Refusal::NotLeader)
+        } else if !self.writable {
+            Some(Refusal::ReadOnly)
+        } else {
+            (!self.allowance.covers(count)).then_some(Refusal::LogFull)
+        };
         let (rows, census, clock) = (&mut self.producer_rows, &mut self.census, self.clock);
         if let Some(refusal) = unjudged {
             if let Some(sequence) = batch.sequence() {
@@ -257,18 +264,7 @@ impl Ledger {
         self.outgoing_moves.adopt(&assignment.move_roles, assignment.sealed);
         self.adopt_partitions(&assignment);
         self.note_arrivals(assignment.move_roles.keys().copied());
-        let ShardAssignment { mut topics, unarchived, amends, .. } = assignment;
-        match amends {
-            None => self.unarchived = unarchived,
-            Some(amendment) => {
-                topics.extend(self.topics.iter().filter(|&&id| amendment.keeps_topic(id)));
-                topics.sort();
-                topics.dedup();
-                amendment.archived_topics.iter().for_each(|id| drop(self.unarchived.remove(id)));
-                self.unarchived.extend(unarchived);
-            }
-        }
-        self.adopt_topics(topics);
+        self.adopt_topics(assignment);
     }
 
     /// Each partition's records from that offset on are put after a hole. One that is not here has
@@ -286,18 +282,6 @@ impl Ledger {
             }
         }
         self.count_producers();
-    }
-
-    /// Forgets the groups' offsets in the topics that have been deleted.
-    fn adopt_topics(&mut self, topics: Vec<TopicId>) {
-        // A commit can be ahead of the assignments, so a topic that is newer than any in them may
-        // exist.
-        let newest = self.topics.last().max(topics.last()).copied();
-        let live = |topic| Some(topic) > newest || topics.binary_search(&topic).is_ok();
-        if !self.topics.iter().copied().all(live) {
-            self.groups.retain_topics(live);
-        }
-        self.topics = topics;
     }
 
     /// Nearly every assignment leaves the partitions as they were, and then this is one pass.

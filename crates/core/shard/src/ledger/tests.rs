@@ -43,6 +43,42 @@ fn a_late_assignment_forgets_the_offsets_of_a_deleted_topic_but_not_those_of_a_n
     assert_eq!(ledger.groups.offsets("g").count(), 0);
 }
 
+#[test]
+fn offsets_come_back_with_their_topic_whether_the_ledger_or_its_leader_set_them_aside() {
+    for is_left_to_the_leader in [false, true] {
+        let (mut ledger, group) = (with_scans(), || String::from("g"));
+        let offsets = vec![(SCANS, Committed::default())];
+        ledger.change_groups(&GroupChange::Commit {
+            group: group(),
+            charge: Default::default(),
+            from_member: true,
+            offsets,
+        });
+        if is_left_to_the_leader {
+            ledger.change_groups(&GroupChange::KeepDeletedTopics);
+        }
+        let deleted = |version| ShardAssignment {
+            deleted_topics: vec![SCANS.topic],
+            ..assignment(version, &[])
+        };
+        let set_aside = GroupChange::SetAside { group: group(), topic: SCANS.topic };
+        let purged = assignment(5, &[]);
+        for (told, groups) in [
+            (deleted(2), 0),
+            (assignment(3, &[0]), 1),
+            (deleted(4), 0),
+            (purged, 0),
+            (assignment(6, &[0]), 0),
+        ] {
+            ledger.adopt(told);
+            if is_left_to_the_leader {
+                ledger.change_groups(&set_aside);
+            }
+            assert_eq!(ledger.groups.count(), groups);
+        }
+    }
+}
+
 const SCANS: PartitionId = PartitionId { topic: TopicId(0), index: 0 };
 
 fn with_scans() -> Ledger {

@@ -80,6 +80,8 @@ pub struct Settings {
     pub producers: Producers,
     /// Consumer groups.
     pub groups: Groups,
+    /// Bringing deleted topics and groups back.
+    pub undelete: Undelete,
     /// What a broker writes to its standard error.
     pub logging: Logging,
     /// Few clusters need any of these.
@@ -199,6 +201,21 @@ impl Default for Groups {
     fn default() -> Self {
         let ExpiryRules { retention, session_timeout, .. } = ExpiryRules::default();
         Self { retention, session_timeout }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, DocumentedFields)]
+#[serde(default, deny_unknown_fields)]
+pub struct Undelete {
+    /// How long a deleted topic, or a group's deleted offsets, can be brought back. After that it is
+    /// purged. Give every broker the same value.
+    #[serde(with = "duration")]
+    pub window: Duration,
+}
+
+impl Default for Undelete {
+    fn default() -> Self {
+        Self { window: Duration::from_secs(24 * 3600) }
     }
 }
 
@@ -412,6 +429,7 @@ impl Settings {
                 retention: self.groups.retention,
                 session_timeout: self.groups.session_timeout,
             },
+            undelete_window: self.undelete.window,
             entry_pace: self.tuning.entry_pace,
             fetch_pace: self.tuning.fetch_pace,
             max_producers: self.tuning.max_producers.map(|it| it as usize),

@@ -49,6 +49,7 @@ pub fn settings_reference() -> String {
     text += &section::<Topics>("topics");
     text += &section::<Producers>("producers");
     text += &section::<Groups>("groups");
+    text += &section::<Undelete>("undelete");
     text += &section::<Logging>("logging");
     text + &section::<Tuning>("tuning")
 }

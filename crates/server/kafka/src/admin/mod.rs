@@ -9,7 +9,7 @@ pub mod configs;
 pub mod quorum;
 pub mod records;
 pub mod repeated_deletions;
-mod submit;
+pub mod submit;
 pub mod topics;
 pub mod users;
 
@@ -41,28 +41,28 @@ const COMMANDS_AT_ONCE: usize = 32;
 const MESSAGE_BYTES: usize = 1 << 10;
 
 /// Why one item of an admin request was not done.
-struct Failure {
-    code: Code,
-    message: String,
+pub(crate) struct Failure {
+    pub code: Code,
+    pub message: String,
     /// It may have been done all the same, or may yet be.
     is_fate_unknown: bool,
 }
 
 impl Failure {
-    fn new(code: Code, message: impl ToString) -> Self {
+    pub fn new(code: Code, message: impl ToString) -> Self {
         let mut message = message.to_string();
         message.truncate(message.floor_char_boundary(MESSAGE_BYTES));
         Self { code, message, is_fate_unknown: false }
     }
 
     /// For "no such topic", which an admin client's caller takes for final.
-    fn unless_in_doubt(self, view: &weir_node::View) -> Self {
+    pub fn unless_in_doubt(self, view: &weir_node::View) -> Self {
         let why = "this broker is out of touch with the catalog, and may have missed that topic";
         if view.may_lack_topics() { Self::new(crate::codes::CATALOG_DOWN, why) } else { self }
     }
 }
 
-fn authorize<B: Backend>(
+pub(crate) fn authorize<B: Backend>(
     call: &Call<B>,
     operation: Operation,
     on: Resource,

@@ -25,7 +25,7 @@ const VERDICT_WITHIN: Duration = Duration::from_millis(500);
 ///
 /// `decide` authorizes and builds it, anew for each attempt. The catalog checks that what it saw in
 /// this broker's view still holds.
-pub(super) async fn submit<B: Backend>(
+pub(crate) async fn submit<B: Backend>(
     call: &Call<'_, B>,
     deadline: Instant,
     decide: impl Fn() -> Result<Command, Failure>,

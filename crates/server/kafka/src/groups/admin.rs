@@ -9,7 +9,8 @@ use kafka_protocol::messages::{
 use kafka_protocol::protocol::StrBytes;
 use weir_access::{Operation, Resource};
 use weir_group::{GroupListing, GroupReply, GroupRequest, GroupType, limits};
-use weir_types::ShardId;
+use weir_node::View;
+use weir_types::{BrokerId, ShardId};
 
 use super::{ask, each_group, make_room};
 use crate::Backend;
@@ -27,13 +28,8 @@ pub async fn list<B: Backend>(
     call: &Call<'_, B>,
     request: ListGroupsRequest,
 ) -> ListGroupsResponse {
-    let (view, me) = (call.view(), call.wire.config.me);
-    // A shard with no leader is asked too, or its groups would be missing and nobody would say so.
-    let mine = view.catalog.shards().keys().filter(|&&shard| match view.leader(shard) {
-        Some(leader) => leader.broker == me,
-        None => view.replicas(shard).contains(&me),
-    });
-    let (mine, mut listings) = (Vec::from_iter(mine.copied()), Vec::new());
+    let view = call.view();
+    let (mine, mut listings) = (shards_to_list(&view, call.wire.config.me), Vec::new());
     for listed in join_all(mine.iter().map(|&shard| list_shard(call, shard))).await {
         match listed {
             Ok(listed) => listings.extend(listed),
@@ -65,6 +61,15 @@ pub async fn list<B: Backend>(
         response.unknown_tagged_fields.insert(LISTED_SHARDS_TAG, field);
     }
     response
+}
+
+/// A shard with no leader is asked too, or its groups would be missing and nobody would say so.
+pub(crate) fn shards_to_list(view: &View, me: BrokerId) -> Vec<ShardId> {
+    let mine = view.catalog.shards().keys().filter(|&&shard| match view.leader(shard) {
+        Some(leader) => leader.broker == me,
+        None => view.replicas(shard).contains(&me),
+    });
+    mine.copied().collect()
 }
 
 /// The shard's groups that this client may know of, a page at a time.

@@ -48,7 +48,7 @@ impl ResponseSize {
     }
 }
 
-fn make_room<B: Backend>(call: &Call<B>, bytes: usize) -> Result<(), Code> {
+pub(crate) fn make_room<B: Backend>(call: &Call<B>, bytes: usize) -> Result<(), Code> {
     if call.has_room_for(bytes) { Ok(()) } else { Err(codes::RESPONSE_FULL) }
 }
 
@@ -65,11 +65,17 @@ async fn each_group<T>(groups: impl Iterator<Item = impl Future<Output = T>>) ->
 }
 
 /// The coordinator's reply, or the code of whoever refused.
-async fn ask<B: Backend>(call: &Call<'_, B>, request: GroupRequest) -> Result<GroupReply, Code> {
+pub(crate) async fn ask<B: Backend>(
+    call: &Call<'_, B>,
+    request: GroupRequest,
+) -> Result<GroupReply, Code> {
     authorize(call, &request)?;
     let reply = match request {
         GroupRequest::Delete { once, .. } | GroupRequest::DeleteOffsets { once, .. } => {
             delete(call, request, once).await
+        }
+        GroupRequest::Undelete { .. } | GroupRequest::Purge { .. } => {
+            delete(call, request, None).await
         }
         _ => call.ask_group(request).await.map_err(codes::coordinator),
     };
@@ -125,8 +131,13 @@ fn authorize<B: Backend>(call: &Call<B>, request: &GroupRequest) -> Result<(), C
         | FetchOffsetsAfter { .. }
         | Describe { .. }
         | List { .. }
+        | ListDeleted { .. }
         | Peek { .. } => Operation::Describe,
-        Delete { .. } | DeleteOffsets { .. } | DeletionsAnswered(_) => Operation::Delete,
+        Delete { .. }
+        | DeleteOffsets { .. }
+        | DeletionsAnswered(_)
+        | Undelete { .. }
+        | Purge { .. } => Operation::Delete,
     };
     call.may(operation, request.group().map_or(Resource::Cluster, Resource::Group))
 }

@@ -211,6 +211,8 @@ fn agree_on_group(request: GroupRequest) -> GroupReply {
             GroupReply::Synced(Synced { assignment: "yours".into(), ..Default::default() })
         }
         GroupRequest::Heartbeat(_)
+        | GroupRequest::Undelete { .. }
+        | GroupRequest::Purge { .. }
         | GroupRequest::Delete { .. }
         | GroupRequest::Peek { .. }
         | GroupRequest::DeletionsAnswered(_) => GroupReply::Done,
@@ -234,6 +236,7 @@ fn agree_on_group(request: GroupRequest) -> GroupReply {
             let members = vec![DescribedMember { instance, ..Default::default() }];
             GroupReply::Described(Description { members, ..Default::default() })
         }
+        GroupRequest::ListDeleted { .. } => GroupReply::ListedDeleted(Vec::new()),
         GroupRequest::List { .. } => GroupReply::Listed(vec![GroupListing {
             state: GroupState::Stable,
             ..Default::default()

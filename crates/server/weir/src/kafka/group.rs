@@ -9,6 +9,7 @@ use serde_json::json;
 use weir_client::{Client, Group, GroupListing, Member, Offsets, Partition, Position, Topic};
 
 use super::connecting::ClientArgs;
+use super::undelete::{self, Deleted};
 use super::{Confirmation, note_if_none, position, report};
 use crate::table::{counted, or_dash, print_json, print_table, printable};
 
@@ -27,7 +28,11 @@ pub struct Args {
 enum Command {
     /// List the groups
     #[command(after_help = "Example:\n  weir group list")]
-    List,
+    List {
+        /// List the deletions of groups and of offsets that can still be undone
+        #[arg(long)]
+        deleted: bool,
+    },
     /// Show a group's members, and its lag in each partition
     #[command(after_help = "Example:\n  weir group describe billing")]
     Describe { name: String },
@@ -43,6 +48,17 @@ enum Command {
         /// Only its offsets in this topic
         #[arg(long, short)]
         topic: Option<String>,
+        #[command(flatten)]
+        confirmation: Confirmation,
+    },
+    /// Undo the latest deletion of a group, or of some of its offsets. It keeps any higher offset that it has
+    #[command(after_help = "Example:\n  weir group undelete billing")]
+    Undelete(Deleted),
+    /// Give up a group's deleted offsets for good. Those that it has now are left alone
+    #[command(after_help = "Example:\n  weir group purge billing")]
+    Purge {
+        #[command(flatten)]
+        which: Deleted,
         #[command(flatten)]
         confirmation: Confirmation,
     },
@@ -80,7 +96,8 @@ struct Progress<'a> {
 pub async fn run(Args { command, json, client }: Args) -> Result<()> {
     let client = client.connect().await?;
     match command {
-        Command::List => list(&client, json).await,
+        Command::List { deleted: false } => list(&client, json).await,
+        Command::List { deleted: true } => undelete::list_groups(&client, json).await,
         Command::Describe { name } => describe(&client, &name, json).await,
         Command::Advance(args) => advance(&client, args, json).await,
         Command::Delete { name, topic: None, confirmation } => {
@@ -94,6 +111,14 @@ pub async fn run(Args { command, json, client }: Args) -> Result<()> {
             client.check_is_same(&found).await?;
             client.delete_commits(&name, &found.select(&[])?).await?;
             report(json, "Group", &name, &format!("cleared of its offsets in {topic}"))
+        }
+        Command::Undelete(which) => {
+            undelete::undelete_group(&client, &which).await?;
+            report(json, "Group", &which.name, "given its offsets back")
+        }
+        Command::Purge { which, confirmation } => {
+            undelete::purge_group(&client, &which, &confirmation).await?;
+            report(json, "Group", &which.name, "purged of its deleted offsets")
         }
     }
 }

@@ -7,6 +7,7 @@ pub mod group;
 mod json_record;
 pub mod produce;
 pub mod topic;
+mod undelete;
 pub mod user;
 
 use std::cell::Cell;
@@ -39,7 +40,7 @@ fn assignment(text: &str) -> Result<(String, String), &'static str> {
     Ok((name.into(), value.into()))
 }
 
-/// For what cannot be undone.
+/// For what destroys or skips something.
 #[derive(clap::Args)]
 struct Confirmation {
     /// Do not ask first. Nothing is asked unless the input is a terminal

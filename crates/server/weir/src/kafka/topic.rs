@@ -6,6 +6,7 @@ use serde_json::json;
 use weir_client::{Client, Placement, Position, Topic};
 
 use super::connecting::ClientArgs;
+use super::undelete::{self, Deleted};
 use super::{Confirmation, assignment, position};
 use crate::table::{commas, counted, or_dash, print_json, print_table};
 
@@ -40,7 +41,11 @@ enum Command {
     },
     /// List the topics
     #[command(after_help = "Example:\n  weir topic list")]
-    List,
+    List {
+        /// List those that are deleted, and can still be brought back
+        #[arg(long)]
+        deleted: bool,
+    },
     /// Show a topic's settings, and each partition's brokers and offsets
     #[command(after_help = "Example:\n  weir topic describe scans")]
     Describe {
@@ -71,10 +76,27 @@ enum Command {
         #[command(flatten)]
         confirmation: Confirmation,
     },
-    /// Delete a topic, and all its records
+    /// Delete a topic, and all its records. It can be brought back for a day
     #[command(after_help = "Example:\n  weir topic delete scans")]
     Delete {
         name: String,
+        #[command(flatten)]
+        confirmation: Confirmation,
+    },
+    /// Bring a deleted topic back, with its records, its settings and its groups' offsets
+    #[command(after_help = "Example:\n  weir topic undelete scans --as old-scans")]
+    Undelete {
+        #[command(flatten)]
+        which: Deleted,
+        /// Give it this name. No live topic is ever replaced [default: the name that it had]
+        #[arg(long = "as", value_name = "NAME")]
+        new_name: Option<String>,
+    },
+    /// Give up the deleted topics of this name for good. A live one is left alone
+    #[command(after_help = "Example:\n  weir topic purge scans")]
+    Purge {
+        #[command(flatten)]
+        which: Deleted,
         #[command(flatten)]
         confirmation: Confirmation,
     },
@@ -97,7 +119,8 @@ struct Changes {
 pub async fn run(Args { command, json, client }: Args) -> Result<()> {
     let client = client.connect().await?;
     let (name, done) = match command {
-        Command::List => return list(&client, json).await,
+        Command::List { deleted: false } => return list(&client, json).await,
+        Command::List { deleted: true } => return undelete::list_topics(&client, json).await,
         Command::Describe { name, all_settings } => {
             return describe(&client, &name, all_settings, json).await;
         }
@@ -125,6 +148,15 @@ pub async fn run(Args { command, json, client }: Args) -> Result<()> {
             };
             client.decide(delete).await?;
             (name, "deleted")
+        }
+        Command::Undelete { which, new_name } => {
+            let name = new_name.unwrap_or_else(|| which.name.clone());
+            undelete::undelete_topic(&client, &which, &name).await?;
+            (name, "brought back")
+        }
+        Command::Purge { which, confirmation } => {
+            undelete::purge_topics(&client, &which, &confirmation).await?;
+            (which.name, "purged")
         }
     };
     super::report(json, "Topic", &name, done)

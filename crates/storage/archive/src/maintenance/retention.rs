@@ -133,7 +133,7 @@ impl Trimmer<'_> {
 
     fn due(&self, catalog: &Catalog, wall: Timestamp) -> Vec<Due> {
         let mut due = Vec::new();
-        for partition in catalog.topics().flat_map(|topic| topic.partitions()) {
+        for partition in catalog.stored_topics().flat_map(|topic| topic.partitions()) {
             let Some(retention) = catalog.retention(partition) else { continue };
             let Some(start) = catalog.start(partition) else { continue };
             let sealed_end = catalog.history().sealed_end(partition);

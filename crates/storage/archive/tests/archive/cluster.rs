@@ -149,7 +149,18 @@ impl Cluster {
         self.catalog.lock().unwrap().clone()
     }
 
+    /// A topic that it deletes is purged at once, as where `undelete.window` is 0.
     pub fn apply(&self, command: Command) -> Result<Outcome, Rejection> {
+        let is_deletion = matches!(command, Command::DeleteTopic { .. });
+        let outcome = self.apply_only(command)?;
+        if is_deletion && let Some((deletion, _)) = self.now().deleted_topics().next_back() {
+            // A revived catalog takes no purge yet.
+            let _ = self.apply_only(Command::PurgeTopic(deletion));
+        }
+        Ok(outcome)
+    }
+
+    pub fn apply_only(&self, command: Command) -> Result<Outcome, Rejection> {
         let mut catalog = Catalog::clone(&self.now());
         let result = catalog.apply(command);
         // As a broker does that restarts from a checkpoint.

@@ -94,6 +94,41 @@ async fn a_survivor_never_takes_over_another_clusters_bucket_or_a_restored_ones(
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_shard_gives_back_undeletions_and_purges_even_of_topics_that_swapped_names() {
+    let old = Cluster::found(1);
+    let [a, b, back, purged, again, gone] =
+        ["a", "b", "back", "purged", "again", "gone"].map(|it| old.topic(it, 1, &[]));
+    old.apply_only(delete("back")).unwrap();
+    archive(&old).await;
+    let survivor = old.now();
+    ["a", "b", "purged", "again", "gone"]
+        .into_iter()
+        .for_each(|it| drop(old.apply_only(delete(it)).unwrap()));
+    old.apply(Command::FreeNames { through: old.now().version() }).unwrap();
+    let deletion = |id| old.now().stored_topic(id).unwrap().deletion().unwrap();
+    let too_soon = Command::PurgeTopic(deletion(back));
+    for (id, name) in [(a, "b"), (b, "a"), (back, "back"), (again, "again")] {
+        old.apply(Command::UndeleteTopic { deletion: deletion(id), name: name.into() }).unwrap();
+    }
+    old.apply(Command::PurgeTopic(deletion(purged))).unwrap();
+    old.apply(grow("again", 2)).unwrap();
+
+    let new = revived(&old, &survivor).await;
+    assert_eq!(new.apply(too_soon), Err(Rejection::AwaitsShards));
+    new.apply(delete("again")).unwrap();
+    give_back(&new, &old.now().assignment(SHARD));
+    let now = new.now();
+    assert_eq!(
+        Vec::from_iter(now.topics().map(|it| (it.id, &*it.name))),
+        [(a, "b"), (b, "a"), (back, "back")]
+    );
+    assert_eq!(
+        Vec::from_iter(now.deleted_topics().map(|(_, it)| (it.id, it.shards.len()))),
+        [(gone, 1), (again, 2)]
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_shard_gives_back_the_topics_that_were_created_grown_and_deleted_in_lost_commands() {
     let old = Cluster::found(1);
     let (grown, replaced) = (old.topic("grown", 1, &[]), old.topic("replaced", 1, &[]));

@@ -25,6 +25,11 @@ pub async fn run(world: Rc<World>) {
     let mut passing = Passing::default();
     while next_turn(&world).await {
         let Some(catalog) = world.cluster().catalog() else { continue };
+        world.oracle.borrow_mut().check_purges(
+            &catalog,
+            world.wall(),
+            world.plan.undelete_window(),
+        );
         if catalog.topic(FIRST_TOPIC).is_none() {
             create(&world, FIRST_TOPIC.into(), world.plan.partitions, Vec::new()).await;
             continue;
@@ -141,7 +146,11 @@ impl Passing {
     }
 
     async fn go(&mut self, world: &Rc<World>, id: TopicId) {
-        let era = world.oracle.borrow().era();
+        let (era, asked_at) = (world.oracle.borrow().era(), world.wall());
+        let keeper = world
+            .cluster()
+            .catalog()
+            .filter(|it| it.cluster_version().can_undelete() && it.topic_by_id(id).is_some());
         world.oracle.borrow_mut().topics.may_be_deleted(id);
         // A revived catalog gives a topic back under another name, if its own has been taken.
         let named = world.cluster().catalog().and_then(|it| Some(it.topic(&self.name())?.id));
@@ -152,6 +161,9 @@ impl Passing {
         match command(world, &world.cluster(), delete).await {
             Some(Ok(_)) if era == world.oracle.borrow().era() => {
                 world.oracle.borrow_mut().topics.deleted(id);
+                if let Some(catalog) = keeper {
+                    world.oracle.borrow_mut().topics.kept_from(id, asked_at, catalog.incarnation());
+                }
                 self.deleted = Some((id, era));
             }
             // The deletion may come later, and take a successor of the same name.

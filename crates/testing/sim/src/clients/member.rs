@@ -238,7 +238,11 @@ pub(super) async fn fetch_offsets(world: &Rc<World>, group: &'static str) -> Opt
     .await
 }
 
-async fn ask(world: &Rc<World>, group: &str, request: GroupRequest) -> Option<GroupReply> {
+pub(super) async fn ask(
+    world: &Rc<World>,
+    group: &str,
+    request: GroupRequest,
+) -> Option<GroupReply> {
     patiently(send(world, &*coordinator(world, group)?, group, request)?).await
 }
 

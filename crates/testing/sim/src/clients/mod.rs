@@ -12,6 +12,7 @@ pub mod member;
 pub mod operator;
 pub mod producer;
 mod stock_producer;
+pub mod undelete;
 mod uplink;
 
 use std::rc::Rc;
@@ -38,6 +39,9 @@ pub fn start(world: &Rc<World>) -> Vec<JoinHandle<()>> {
         spawn_local(producer::idempotent(world.clone()));
         spawn_local(stock_producer::run(world.clone(), Link::Quick));
         spawn_local(consumer::run(world.clone()));
+    }
+    if world.plan.undeletes {
+        spawn_local(undelete::run(world.clone()));
     }
     if world.plan.reads_from_followers {
         spawn_local(consumer::run_at_any_replica(world.clone()));

@@ -47,12 +47,28 @@ pub async fn write_one(world: &Rc<World>, partition: PartitionId) -> bool {
 /// Writes to a deleted topic at every broker that still takes its name for it. That is where a
 /// record for the recreated topic would go, so none may be acknowledged.
 pub async fn write_to_replaced(world: Rc<World>, topic: TopicId, era: Era) {
+    write_where_known(&world, topic, |_| true, era).await;
+}
+
+/// Likewise for one that has come back under another name.
+pub async fn write_by_old_name(world: &Rc<World>, name: &str, topic: TopicId, era: Era) {
+    write_where_known(world, topic, |known_as| known_as == name, era).await;
+}
+
+async fn write_where_known(
+    world: &Rc<World>,
+    topic: TopicId,
+    is_old: impl Fn(&str) -> bool,
+    era: Era,
+) {
     let mut requests = Vec::new();
     for broker in world.cluster().serving() {
         let view = broker.node_client.view();
-        let Some(topic) = view.catalog.topic_by_id(topic) else { continue };
-        let batches = topic.partitions().map(|to| compose(&world, to, None, 1));
-        requests.push(send(&world, &broker, batches.collect(), Some(era)));
+        let Some(topic) = view.catalog.topic_by_id(topic).filter(|it| is_old(&it.name)) else {
+            continue;
+        };
+        let batches = topic.partitions().map(|to| compose(world, to, None, 1));
+        requests.push(send(world, &broker, batches.collect(), Some(era)));
     }
     let is_taken = join_all(requests).await.iter().flatten().flatten().any(Result::is_ok);
     let is_promised = era == world.oracle.borrow().era();
@@ -137,7 +153,7 @@ async fn session(world: &Rc<World>) -> Option<()> {
 /// Where the partition's last hole ends, by that broker's catalog.
 fn floor(broker: &Process, partition: PartitionId) -> Offset {
     let catalog = &broker.node_client.view().catalog;
-    let assignment = catalog.shard_of(partition).map(|shard| catalog.assignment(shard));
+    let assignment = catalog.stored_shard_of(partition).map(|shard| catalog.assignment(shard));
     let mut all = assignment.into_iter().flat_map(|it| it.partitions);
     all.find(|it| it.id == partition).map_or(Offset(0), |it| it.floor)
 }

@@ -1,9 +1,9 @@
 //! Which topics must exist, and which must not.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use weir_catalog::Catalog;
-use weir_types::TopicId;
+use weir_types::{Incarnation, Timestamp, TopicId};
 
 #[derive(Default)]
 pub struct Topics {
@@ -12,6 +12,8 @@ pub struct Topics {
     deleted: BTreeSet<TopicId>,
     /// Somebody has asked for their deletion, in whatever era.
     doomed: BTreeSet<TopicId>,
+    /// Those that can be brought back, when their deletion was asked for, and which catalog had them.
+    kept: BTreeMap<TopicId, (Timestamp, Incarnation)>,
 }
 
 impl Topics {
@@ -34,6 +36,18 @@ impl Topics {
         self.deleted.insert(id);
     }
 
+    pub fn kept_from(&mut self, id: TopicId, asked_at: Timestamp, by: Incarnation) {
+        self.kept.insert(id, (asked_at, by));
+    }
+
+    /// Only those that were deleted before `expired` may be purged.
+    pub(super) fn check_purges(&mut self, catalog: &Catalog, expired: Timestamp) {
+        self.kept.retain(|_, (asked_at, by)| *asked_at > expired && *by == catalog.incarnation());
+        for &id in self.kept.keys().filter(|&&id| id < catalog.next_topic_id()) {
+            assert!(catalog.stored_topic(id).is_some(), "P1: topic {id} was purged too soon");
+        }
+    }
+
     pub fn check(&self, catalog: &Catalog) {
         for &id in &self.live {
             assert!(catalog.topic_by_id(id).is_some(), "P1: topic {id} was created, and is gone");
@@ -46,5 +60,6 @@ impl Topics {
     pub(super) fn lose_unarchived(&mut self) {
         self.live.clear();
         self.deleted.clear();
+        self.kept.clear();
     }
 }

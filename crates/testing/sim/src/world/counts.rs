@@ -17,6 +17,9 @@ pub struct Counts {
     pub duplicates: u64,
     /// Topics that were created under the name of a deleted one.
     pub recreated_topics: u64,
+    pub undeleted_topics: u64,
+    /// Offsets that were found again after their topic or their group was brought back.
+    pub undeleted_offsets: u64,
     pub disasters: u64,
     pub upgrades: u64,
     /// How often the operator followed advice to revive a log, and to vouch for disks.
@@ -79,6 +82,8 @@ impl AddAssign for Counts {
         self.clean_stops += more.clean_stops;
         self.duplicates += more.duplicates;
         self.recreated_topics += more.recreated_topics;
+        self.undeleted_topics += more.undeleted_topics;
+        self.undeleted_offsets += more.undeleted_offsets;
         self.disasters += more.disasters;
         self.upgrades += more.upgrades;
         self.revivals += more.revivals;

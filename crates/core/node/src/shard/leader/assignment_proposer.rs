@@ -118,7 +118,7 @@ impl AssignmentProposer {
 
 /// Without these, records that were deleted would be back once their partition moved.
 fn lost_starts(catalog: &Catalog, shard: &Shard) -> Option<CatalogCommand> {
-    let partitions = catalog.topics().flat_map(|topic| topic.partitions());
+    let partitions = catalog.stored_topics().flat_map(|topic| topic.partitions());
     let starts = partitions.filter_map(|id| Some((id, shard.bounds(id)?.start)));
     let lost = Vec::from_iter(starts.filter(|&(id, start)| catalog.start(id) < Some(start)));
     (!lost.is_empty()).then_some(CatalogCommand::RaiseStart(lost))

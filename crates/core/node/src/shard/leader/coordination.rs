@@ -56,19 +56,20 @@ impl Coordination {
         self.coordinator.set_quota(replica.smallest_wanted_quota());
     }
 
-    pub fn request(
-        &mut self,
-        now: Moment,
-        catalog: &Catalog,
-        shard: &Shard,
-        ticket: Ticket,
-        call: GroupCall,
-    ) {
+    pub fn request(&mut self, turn: &Turn, shard: &Shard, ticket: Ticket, call: GroupCall) {
         if matches!(call.request, GroupRequest::Delete { .. } | GroupRequest::DeleteOffsets { .. })
         {
             self.deletions.insert(ticket);
         }
-        self.coordinator.request(now, shard.groups(), catalog, ticket, call, &mut self.effects);
+        self.coordinator.set_version(turn.out.version);
+        self.coordinator.request(
+            turn.now,
+            shard.groups(),
+            turn.catalog,
+            ticket,
+            call,
+            &mut self.effects,
+        );
     }
 
     pub fn applied(&mut self, now: Moment, outcome: GroupOutcome) {
@@ -104,6 +105,13 @@ impl Coordination {
             self.coordinator.propose(GroupChange::KeepDeletedTopics, &mut self.effects);
         }
         if let Some(change) = shard.groups().room_to_keep(self.coordinator.stored_bytes_limit()) {
+            self.coordinator.propose(change, &mut self.effects);
+        }
+        let (time, groups) = (turn.view.time, shard.groups());
+        let dates = time.at_the_latest().and_then(|now| groups.deletions_to_date(now));
+        let expired = time.for_expiry().map(|now| now - turn.config.undelete_window);
+        for change in dates.into_iter().chain(expired.and_then(|it| groups.deletions_to_purge(it)))
+        {
             self.coordinator.propose(change, &mut self.effects);
         }
         self.split(turn, id, incarnation, shard);
@@ -209,8 +217,14 @@ impl Coordination {
 }
 
 /// A copy of the catalog that is older than the log lacks the names of the newest topics, whose offsets
-/// would read as "none". But a topic that both know has the same name in both.
+/// would read as "none". But a topic that both know has the same name in both, unless it was brought back.
+/// A log that has yet to hear of such a topic's return still has its offsets set aside.
 pub(super) fn can_read(request: &GroupRequest, catalog: &Catalog, shard: &Shard) -> bool {
+    if shard.may_have_renamed_since(catalog.version())
+        || shard.adopted() < catalog.last_undeletion()
+    {
+        return false;
+    }
     catalog.version() >= shard.adopted()
         || matches!(request, GroupRequest::FetchOffsets { partitions: Some(asked), .. }
             if asked.iter().all(|it| shard.topics().binary_search(&it.topic).is_ok()))

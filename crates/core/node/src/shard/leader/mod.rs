@@ -111,7 +111,7 @@ impl ShardLeader {
         if call.request.is_read() {
             self.read_index.wait(turn.now, is_busy, Reader::Group(ticket, Box::new(call)));
         } else {
-            self.coordination.request(turn.now, turn.catalog, shard, ticket, call);
+            self.coordination.request(turn, shard, ticket, call);
         }
     }
 
@@ -265,7 +265,7 @@ impl ShardLeader {
                     turn.out.reply(ticket, Reply::Group(Err(Refusal::CatchingUp)));
                 }
                 Reader::Group(ticket, call) => {
-                    self.coordination.request(turn.now, turn.catalog, shard, ticket, *call);
+                    self.coordination.request(turn, shard, ticket, *call);
                 }
             }
         }

@@ -259,6 +259,12 @@ impl Source<'_> {
         if self.catalog.shard_of(partition).ok_or(Refusal::UnknownPartition)? != self.id {
             return Err(Refusal::NotLeader);
         }
+        // The client may mean a later topic of that name, which this copy of the catalog lacks.
+        if self.shard.is_deleted(partition.topic)
+            || self.shard.may_have_renamed_since(self.catalog.version())
+        {
+            return Err(Refusal::NotLeader);
+        }
         // Unless the ledger and the catalog agree, one of them has yet to hear of a move.
         let agrees = |it: &_| Some(*it) == self.catalog.placement_epoch(partition);
         let shift = self.shard.placement_epoch(partition).filter(agrees).map(|it| it.shift);

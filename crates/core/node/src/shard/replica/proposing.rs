@@ -46,6 +46,11 @@ impl ShardReplica {
     }
 
     pub(super) fn propose_batches(&mut self, turn: &mut Turn) {
+        // These were queued before this replica had applied that far.
+        if self.shard.may_have_renamed_since(turn.catalog.version()) {
+            turn.out
+                .refuse(self.proposal_queue.expire(turn.now, Duration::ZERO), Refusal::NotLeader);
+        }
         while self.may_propose(turn.now) && self.takes_records(turn) {
             let Some(leader) = &mut self.leader else { return };
             let (fullness, quota) = (self.raft.fullness(), self.raft.smallest_quota());

@@ -1,0 +1,138 @@
+//! Deleted topics, from their deletion until they are brought back or purged.
+
+use weir_catalog::{Catalog, Command, Founding, Outcome, Rejection, TopicDeletion};
+use weir_types::{ClusterVersion, Timestamp};
+
+use crate::commands::{SHARD, create, founding, register};
+use crate::placement::placed;
+
+/// Its name is free again at once.
+fn delete_as(user: &str, catalog: &mut Catalog, name: &str) -> TopicDeletion {
+    let (user, host) = (user.into(), vec![10, 0, 0, 9].into());
+    let by =
+        weir_proto::access::Requester { user, is_super_user: true, host, ..Default::default() };
+    let (by, delete) =
+        (weir_types::format::live(by).unwrap(), Command::DeleteTopic { name: name.into() });
+    catalog
+        .apply(Command::Requested {
+            seen: catalog.version(),
+            command: delete.into(),
+            by: Some(Box::new(by)),
+        })
+        .unwrap();
+    catalog.apply(Command::FreeNames { through: catalog.version() }).unwrap();
+    catalog.deleted_topics().next_back().unwrap().0
+}
+
+fn delete(catalog: &mut Catalog, name: &str) -> TopicDeletion {
+    delete_as("admin", catalog, name)
+}
+
+fn undelete(deletion: TopicDeletion, name: &str) -> Command {
+    Command::UndeleteTopic { deletion, name: name.into() }
+}
+
+/// As the leader does. Returns the names of those that are left.
+fn purge(catalog: &mut Catalog, expired: Option<i64>) -> Vec<String> {
+    while let Some(purge) = catalog.topics_to_purge(expired.map(Timestamp)).into_iter().next() {
+        catalog.apply(purge).unwrap();
+    }
+    catalog.deleted_topics().map(|(_, topic)| topic.name.clone()).collect()
+}
+
+#[test]
+fn an_undeleted_topic_is_as_it_was_and_never_replaces_a_live_one() {
+    let mut catalog = placed(3, 1, 2);
+    catalog.apply(create("scans", 4, &[("retention.ms", "-1")])).unwrap();
+    let (before, partitions) =
+        (catalog.topic("scans").unwrap().clone(), catalog.assignment(SHARD).partitions);
+    let deletion = delete(&mut catalog, "scans");
+    assert!(catalog.topic("scans").or(catalog.topic_by_id(before.id)).is_none());
+    let assignment = catalog.assignment(SHARD);
+    assert_eq!((assignment.deleted_topics, assignment.partitions), (vec![before.id], partitions));
+
+    let Ok(Outcome::Created(heir)) = catalog.apply(create("scans", 1, &[])) else { panic!() };
+    let mut catalog = Catalog::decode(&catalog.encode()).unwrap();
+    assert_eq!(
+        catalog.apply(undelete(deletion, "scans")),
+        Err(Rejection::TopicExists("scans".into()))
+    );
+    assert_eq!(
+        catalog.apply(undelete(deletion, "a b")),
+        Err(Rejection::BadTopicName("a b".into()))
+    );
+    catalog.apply(undelete(deletion, "old")).unwrap();
+    let after = catalog.topic("old").unwrap();
+    assert_eq!(
+        (after.id, &after.shards, &after.settings),
+        (before.id, &before.shards, &before.settings)
+    );
+    assert_eq!(catalog.topic("scans").unwrap().id, heir);
+}
+
+#[test]
+fn a_late_purge_undeletion_or_deletion_does_nothing_to_a_topic_that_was_brought_back() {
+    let mut catalog = placed(3, 1, 2);
+    catalog.apply(create("scans", 1, &[])).unwrap();
+    let first = delete(&mut catalog, "scans");
+    let command = Command::DeleteTopic { name: "scans".into() }.into();
+    let repeat = Command::Requested { seen: catalog.version(), command, by: None };
+    let command = undelete(first, "scans").into();
+    catalog.apply(Command::Requested { seen: catalog.version(), command, by: None }).unwrap();
+    assert_eq!(catalog.apply(repeat), Err(Rejection::Outdated));
+    assert_eq!(catalog.apply(Command::PurgeTopic(first)), Err(Rejection::UnknownDeletion));
+    let second = delete(&mut catalog, "scans");
+    for late in [Command::PurgeTopic(first), undelete(first, "scans")] {
+        assert_eq!(catalog.apply(late), Err(Rejection::UnknownDeletion));
+    }
+    catalog.apply(Command::PurgeTopic(second)).unwrap();
+    assert_eq!(catalog.apply(undelete(second, "scans")), Err(Rejection::UnknownDeletion));
+    assert!(catalog.assignment(SHARD).partitions.is_empty());
+}
+
+#[test]
+fn a_deleted_topic_ages_from_the_first_time_that_it_is_given() {
+    let mut catalog = placed(3, 1, 2);
+    for (name, at) in [("early", 100), ("late", 200)] {
+        catalog.apply(create(name, 1, &[])).unwrap();
+        delete(&mut catalog, name);
+        assert_eq!(purge(&mut catalog.clone(), Some(i64::MAX)), [name]);
+        catalog.apply(catalog.deletions_to_date(Timestamp(at)).unwrap()).unwrap();
+    }
+    assert!(catalog.deletions_to_date(Timestamp(300)).is_none());
+    assert_eq!(purge(&mut catalog, None), ["early", "late"]);
+    assert_eq!(purge(&mut catalog, Some(199)), ["late"]);
+    assert!(purge(&mut catalog, Some(200)).is_empty());
+}
+
+#[test]
+fn deleted_topics_crowd_out_no_live_one_and_a_user_who_churns_loses_only_its_own() {
+    let mut catalog = placed(3, 1, 2);
+    catalog.apply(create("scans", 1, &[])).unwrap();
+    let scans = delete_as("ann", &mut catalog, "scans");
+    let names = Vec::from_iter((0..20).map(|number| format!("large-{number}")));
+    let fill = |catalog: &mut Catalog| {
+        names.iter().for_each(|name| drop(catalog.apply(create(name, 10_000, &[])).unwrap()));
+    };
+    fill(&mut catalog);
+    assert_eq!(catalog.apply(undelete(scans, "scans")), Err(Rejection::ClusterFull));
+    names.iter().for_each(|name| _ = delete_as("bob", &mut catalog, name));
+    fill(&mut catalog);
+    delete_as("bob", &mut catalog, &names[0]);
+    assert_eq!(
+        purge(&mut catalog, None),
+        [&["scans".to_owned()], &names[1..], &names[..1]].concat()
+    );
+    let unarchived = catalog.assignment(SHARD).unarchived;
+    assert_eq!(unarchived.values().filter(|it| it.is_none()).count(), 1);
+}
+
+#[test]
+fn a_deletion_is_for_good_until_the_upgrade_is_finished() {
+    let mut catalog =
+        Catalog::found(Founding { version: ClusterVersion::OLDEST, ..founding(1, 1, 1) });
+    catalog.apply(register(0, None)).unwrap();
+    catalog.apply(create("scans", 1, &[])).unwrap();
+    catalog.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
+    assert_eq!(catalog.stored_topics().count(), 0);
+}

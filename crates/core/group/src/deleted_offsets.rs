@@ -1,0 +1,108 @@
+//! Offsets that were deleted, with their group or with their topic, and can still be brought back.
+//!
+//! Each deletion is kept apart. A group that was deleted in order to start over, and then again by
+//! mistake, must get its second position back, and not the higher first one.
+
+use std::ops::Bound;
+use std::sync::Arc;
+
+use weir_types::{PartitionId, Timestamp, TopicId};
+
+use crate::shares::Shares;
+use crate::{Committed, PersistentMap, limits};
+
+/// Counts the deletions of one shard's groups, from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct DeletionId(pub u64);
+
+/// What one deletion took from one group.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DeletedOffsets {
+    pub id: DeletionId,
+    pub group: Arc<str>,
+    pub(crate) owner: Arc<str>,
+    /// `Some` if they went because this topic was deleted. They come back, or are purged, with it.
+    pub(crate) topic: Option<TopicId>,
+    /// The log has no clock, so its leader adds this a moment later. A topic's need none.
+    pub at: Option<Timestamp>,
+    /// Sorted, and never empty.
+    pub offsets: Arc<[(PartitionId, Committed)]>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct KeptDeletions {
+    by_topic: PersistentMap<(Option<TopicId>, DeletionId), Arc<DeletedOffsets>>,
+    by_owner: PersistentMap<(Arc<str>, DeletionId), Option<TopicId>>,
+    weights: Shares,
+    pub last_id: DeletionId,
+}
+
+impl DeletedOffsets {
+    fn weight(&self) -> usize {
+        let offsets: usize = self.offsets.iter().map(|(_, it)| it.weight()).sum();
+        limits::DELETION_OVERHEAD + self.group.len() + self.owner.len() + offsets
+    }
+}
+
+impl KeptDeletions {
+    /// At least the bytes that they take in a checkpoint.
+    pub fn weight(&self) -> usize {
+        self.weights.total()
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Arc<DeletedOffsets>> {
+        self.by_topic.into_iter().map(|(_, it)| it)
+    }
+
+    /// Those that went with this topic, or without one, those that clients deleted. Oldest first.
+    pub fn of(
+        &self,
+        topic: Option<TopicId>,
+        after: DeletionId,
+    ) -> impl DoubleEndedIterator<Item = &Arc<DeletedOffsets>> {
+        let last = Bound::Included((topic, DeletionId(u64::MAX)));
+        self.by_topic.range((Bound::Excluded((topic, after)), last)).map(|(_, it)| it)
+    }
+
+    /// One that a client made.
+    pub fn get(&self, group: &str, id: DeletionId) -> Option<&Arc<DeletedOffsets>> {
+        self.by_topic.get(&(None, id)).filter(|it| &*it.group == group)
+    }
+
+    pub fn insert(&mut self, deleted: DeletedOffsets) {
+        self.weights.replace(&deleted.owner, 0, deleted.weight());
+        self.by_owner.insert_cow((deleted.owner.clone(), deleted.id), deleted.topic);
+        let earlier = self.by_topic.insert_cow((deleted.topic, deleted.id), Arc::new(deleted));
+        assert!(earlier.is_none(), "each deletion has an id of its own");
+    }
+
+    pub fn remove(&mut self, topic: Option<TopicId>, id: DeletionId) {
+        if let Some(deleted) = self.by_topic.remove_cow(&(topic, id)) {
+            self.by_owner.remove_cow(&(deleted.owner.clone(), id));
+            self.weights.replace(&deleted.owner, deleted.weight(), 0);
+        }
+    }
+
+    /// Those of clients that have no time yet, newest first.
+    pub fn undated(&self) -> impl Iterator<Item = &Arc<DeletedOffsets>> {
+        self.of(None, DeletionId(0)).rev().take_while(|it| it.at.is_none())
+    }
+
+    pub fn date(&mut self, through: DeletionId, at: Timestamp) {
+        for undated in Vec::from_iter(self.undated().filter(|it| it.id <= through).cloned()) {
+            self.remove(None, undated.id);
+            self.insert(DeletedOffsets { at: Some(at), ..Arc::unwrap_or_clone(undated) });
+        }
+    }
+
+    /// Purges the oldest of the owner who has most, so that one user's churn costs the others nothing.
+    pub fn shrink_to(&mut self, room: usize) {
+        while self.weight() > room || self.by_topic.len() > limits::KEPT_DELETIONS {
+            let owner = self.weights.users().max_by_key(|it| self.weights.held(it));
+            let first = (Arc::from(owner.expect("each has an owner")), DeletionId(0));
+            let (&(_, id), &topic) =
+                self.by_owner.range(first..).next().expect("the owner has some");
+            self.remove(topic, id);
+        }
+    }
+}

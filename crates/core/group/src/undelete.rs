@@ -1,0 +1,142 @@
+//! Keeps the offsets that are deleted, and brings them back.
+//!
+//! Invariants: bringing offsets back lowers none (P7). Deleted offsets count against nobody's share,
+//! and have only the room that the live ones leave.
+
+use std::ops::Bound;
+
+use weir_types::{PartitionId, Timestamp, TopicId};
+
+use crate::stored_group::Group;
+use crate::{DeletedOffsets, DeletionId, GroupChange, GroupOutcome, GroupRefusal, Groups, limits};
+
+const PURGES_AT_ONCE: usize = 256;
+
+impl Groups {
+    /// The leader's change that gives the newest deletions their time, if any lacks it.
+    pub fn deletions_to_date(&self, now: Timestamp) -> Option<GroupChange> {
+        let through = self.deleted.undated().next()?.id;
+        Some(GroupChange::DateDeletions { through, at: now })
+    }
+
+    /// The leader's change that purges some of what was deleted before `expired`.
+    pub fn deletions_to_purge(&self, expired: Timestamp) -> Option<GroupChange> {
+        let kept = self.deleted.of(None, DeletionId(0));
+        let old = kept.take_while(|it| it.at.is_some_and(|at| at <= expired));
+        let old = Vec::from_iter(old.map(|it| it.id).take(PURGES_AT_ONCE));
+        (!old.is_empty()).then_some(GroupChange::Purge(old))
+    }
+
+    /// Sets aside the offsets in deleted topics, unless that is left to the leader.
+    pub fn set_topics_aside(&mut self, is_deleted: impl Fn(TopicId) -> bool) {
+        if self.keeps_deleted_topics {
+            return;
+        }
+        let due = self.from(Bound::Unbounded).flat_map(|(name, group)| {
+            group.topics().filter(|&it| is_deleted(it)).map(|topic| (name.to_owned(), topic))
+        });
+        for (name, topic) in Vec::from_iter(due) {
+            self.set_aside(&name, topic).expect("the group was just found");
+        }
+    }
+
+    /// Gives the groups their offsets in a topic that is back.
+    pub fn undelete_topic(&mut self, topic: TopicId) {
+        for deleted in Vec::from_iter(self.deleted.of(Some(topic), DeletionId(0)).cloned()) {
+            self.deleted.remove(Some(topic), deleted.id);
+            // Its owner has filled the room meanwhile. They wait as if a client had deleted them.
+            if self.merge(&deleted).is_err() {
+                self.keep(DeletedOffsets { topic: None, ..(*deleted).clone() });
+            }
+        }
+        self.make_room();
+    }
+
+    pub fn purge_topic(&mut self, topic: TopicId) {
+        for id in Vec::from_iter(self.deleted.of(Some(topic), DeletionId(0)).map(|it| it.id)) {
+            self.deleted.remove(Some(topic), id);
+        }
+    }
+
+    pub(crate) fn set_aside(
+        &mut self,
+        name: &str,
+        topic: TopicId,
+    ) -> Result<GroupOutcome, GroupRefusal> {
+        let group = self.get(name).ok_or(GroupRefusal::UnknownGroup)?;
+        let partitions = Vec::from_iter(group.partitions_of(topic));
+        let partitions = &partitions[..];
+        self.keeping(name, Some(partitions), Some(topic), |it| it.delete_offsets(name, partitions))
+    }
+
+    /// Runs `delete`, which takes these offsets, or without a list all, and keeps them if it succeeds.
+    pub(crate) fn keeping(
+        &mut self,
+        name: &str,
+        partitions: Option<&[PartitionId]>,
+        topic: Option<TopicId>,
+        delete: impl FnOnce(&mut Self) -> Result<GroupOutcome, GroupRefusal>,
+    ) -> Result<GroupOutcome, GroupRefusal> {
+        let Group { owner, offsets, .. } = self.get(name).ok_or(GroupRefusal::UnknownGroup)?;
+        let mut taken: Vec<_> = match partitions {
+            Some(some) => {
+                some.iter().filter_map(|id| Some((*id, offsets.get(id)?.clone()))).collect()
+            }
+            None => offsets.into_iter().map(|(id, it)| (*id, it.clone())).collect(),
+        };
+        taken.sort_by_key(|(id, _)| *id);
+        taken.dedup_by_key(|(id, _)| *id);
+        let (group, owner, id) = (name.into(), owner.clone(), DeletionId::default());
+        let outcome = delete(self)?;
+        if !taken.is_empty() {
+            self.keep(DeletedOffsets { id, group, owner, topic, at: None, offsets: taken.into() });
+        }
+        Ok(outcome)
+    }
+
+    pub(crate) fn undelete(
+        &mut self,
+        name: &str,
+        id: DeletionId,
+    ) -> Result<GroupOutcome, GroupRefusal> {
+        let deleted = self.deleted.get(name, id).ok_or(GroupRefusal::UnknownDeletion)?.clone();
+        self.merge(&deleted)?;
+        self.deleted.remove(None, id);
+        Ok(GroupOutcome::Done)
+    }
+
+    /// Purges as much as it takes for all to fit in a checkpoint.
+    pub(crate) fn make_room(&mut self) {
+        self.deleted.shrink_to(self.logged_room().saturating_sub(self.weight()));
+    }
+
+    /// Until the log has a [`GroupChange::KeepRoom`], the groups are so small that they fit anywhere.
+    fn logged_room(&self) -> usize {
+        if self.kept_room > 0 { self.kept_room } else { limits::stored_bytes(u64::MAX) }
+    }
+
+    /// Under the next id.
+    fn keep(&mut self, deleted: DeletedOffsets) {
+        self.deleted.last_id.0 += 1;
+        self.deleted.insert(DeletedOffsets { id: self.deleted.last_id, ..deleted });
+        self.make_room();
+    }
+
+    /// All or nothing. The group keeps any offset of its own that is as high.
+    fn merge(&mut self, deleted: &DeletedOffsets) -> Result<(), GroupRefusal> {
+        let DeletedOffsets { group: name, owner, offsets, .. } = deleted;
+        if self.get(name).is_none() && self.counts.room(owner, limits::GROUPS) == 0 {
+            return Err(GroupRefusal::Full);
+        }
+        self.grow_within(name, owner, self.logged_room(), |group, most| {
+            let mut merged = group.clone();
+            for (partition, old) in offsets.iter() {
+                if merged.offsets.get(partition).is_none_or(|it| it.offset < old.offset) {
+                    merged.commit(*partition, old, most)?;
+                }
+            }
+            *group = merged;
+            Ok(())
+        })?
+    }
+}

@@ -1,0 +1,128 @@
+//! Deleted offsets are kept, and can be brought back.
+
+use weir_group::GroupRefusal::*;
+use weir_group::*;
+use weir_types::format::encode;
+use weir_types::{ClusterVersion, PartitionId, ShardId, Timestamp};
+
+use crate::stage::*;
+
+const QUOTA: u64 = 3 << 20;
+
+fn stage() -> Stage {
+    let mut stage = Stage::new();
+    stage.coordinator.set_version(ClusterVersion::NEWEST);
+    stage.coordinator.set_quota(QUOTA);
+    stage.groups.apply(&GroupChange::KeepRoom(limits::stored_bytes(QUOTA)));
+    stage
+}
+
+fn delete(stage: &mut Stage, group: &str) {
+    assert_eq!(
+        stage.ask_in_turn(GroupRequest::Delete { group: group.into(), once: None }),
+        GroupReply::Done
+    );
+}
+
+fn undelete(stage: &mut Stage, group: &str, id: u64) -> GroupReply {
+    stage.ask_in_turn(GroupRequest::Undelete { group: group.into(), id: DeletionId(id) })
+}
+
+fn kept(stage: &mut Stage) -> Vec<u64> {
+    match stage.ask_in_turn(GroupRequest::ListDeleted { after: DeletionId(0) }) {
+        GroupReply::ListedDeleted(all) => all.iter().map(|it| it.id.0).collect(),
+        other => panic!("not listed: {other:?}"),
+    }
+}
+
+fn commits_widely(stage: &mut Stage, user: &str, group: &str, partitions: u32) -> bool {
+    let offsets =
+        (0..partitions).map(|index| (PartitionId::new(SCANS.topic, index), at(u64::MAX))).collect();
+    let commit = Commit { group: group.into(), user: user.into(), offsets, ..Commit::default() };
+    stage.ask_in_turn(GroupRequest::Commit(commit))
+        == GroupReply::Each(vec![Ok(()); partitions as usize])
+}
+
+#[test]
+fn an_undeleted_group_keeps_the_higher_of_two_offsets_and_comes_back_only_once() {
+    let mut stage = stage();
+    stage.ask(commit(None, &[(SCANS, 70), (ROUTES, 5)]));
+    delete(&mut stage, GROUP);
+    stage.ask(commit(None, &[(SCANS, 3), (ROUTES, 9)]));
+    stage.fail_over();
+    assert_eq!(undelete(&mut stage, "another group", 1), refused(UnknownDeletion));
+    assert_eq!(undelete(&mut stage, GROUP, 1), GroupReply::Done);
+    assert_eq!((stage.committed(SCANS), stage.committed(ROUTES)), (Some(70), Some(9)));
+    assert_eq!(undelete(&mut stage, GROUP, 1), refused(UnknownDeletion));
+}
+
+#[test]
+fn a_group_that_started_over_and_lost_its_offsets_again_gets_its_second_position_back() {
+    let mut stage = stage();
+    for offset in [1000, 300] {
+        assert_eq!(stage.ask(commit(None, &[(SCANS, offset)])), accepted());
+        let partitions = vec![("scans".into(), SCANS); 2];
+        stage.ask_in_turn(GroupRequest::DeleteOffsets {
+            group: GROUP.into(),
+            partitions,
+            once: None,
+        });
+    }
+    assert_eq!((kept(&mut stage), stage.committed(SCANS)), (vec![1, 2], None));
+    undelete(&mut stage, GROUP, 2);
+    assert_eq!(stage.committed(SCANS), Some(300));
+}
+
+#[test]
+fn deleted_offsets_are_purged_on_request_or_by_the_time_that_they_were_given() {
+    let mut stage = stage();
+    for at in [100, 200, 300] {
+        stage.ask(commit(None, &[(SCANS, 1)]));
+        delete(&mut stage, GROUP);
+        stage.groups.apply(&stage.groups.deletions_to_date(Timestamp(at)).unwrap());
+    }
+    assert_eq!(stage.groups.deletions_to_date(Timestamp(400)), None);
+    assert_eq!(stage.groups.deletions_to_purge(Timestamp(99)), None);
+    stage.groups.apply(&stage.groups.deletions_to_purge(Timestamp(199)).unwrap());
+    stage.ask_in_turn(GroupRequest::Purge { group: GROUP.into(), id: DeletionId(3) });
+    assert_eq!(kept(&mut stage), [2]);
+}
+
+#[test]
+fn deleted_offsets_take_no_room_from_live_ones_and_a_user_who_churns_loses_only_its_own() {
+    let fill = |stage: &mut Stage| {
+        (0..).take_while(|n| commits_widely(stage, "bob", &format!("live-{n}"), 100)).count()
+    };
+    let (mut stage, room) = (stage(), fill(&mut self::stage()));
+    commits_widely(&mut stage, "ann", GROUP, 100);
+    delete(&mut stage, GROUP);
+    for _ in 0..10 * room {
+        assert!(commits_widely(&mut stage, "bob", "churn", 100));
+        delete(&mut stage, "churn");
+    }
+    assert_eq!(fill(&mut stage), room);
+    assert!(encode(&stage.groups).len() <= limits::stored_bytes(QUOTA));
+    assert_eq!(undelete(&mut stage, GROUP, 1), GroupReply::Done);
+}
+
+#[test]
+fn offsets_that_no_longer_fit_when_their_topic_is_back_wait_until_there_is_room() {
+    let mut stage = stage();
+    assert!(commits_widely(&mut stage, "", GROUP, 2000));
+    stage.groups.set_topics_aside(|_| true);
+    assert!(commits_widely(&mut stage, "", "other", 2000));
+    stage.groups.undelete_topic(SCANS.topic);
+    assert_eq!((undelete(&mut stage, GROUP, 2), stage.committed(SCANS)), (refused(Full), None));
+    delete(&mut stage, "other");
+    assert_eq!(undelete(&mut stage, GROUP, 2), GroupReply::Done);
+    assert_eq!(stage.groups.offsets(GROUP).count(), 2000);
+}
+
+#[test]
+fn a_deleted_group_stays_on_its_shard_when_shards_are_added() {
+    let mut stage = stage();
+    stage.ask(commit(None, &[(SCANS, 70)]));
+    delete(&mut stage, GROUP);
+    stage.groups.apply(&GroupChange::Split { shard: ShardId(0), shards: 1000 });
+    assert_eq!(undelete(&mut stage, GROUP, 1), GroupReply::Done);
+}

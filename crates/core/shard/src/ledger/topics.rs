@@ -1,0 +1,77 @@
+//! Which topics the ledger takes for live, and which for deleted.
+//!
+//! Invariant: the groups have offsets set aside only for topics that are deleted. So they have their
+//! offsets again from the very entry that brings a topic back.
+
+use weir_catalog::ShardAssignment;
+use weir_group::{GroupChange, GroupOutcome};
+use weir_types::TopicId;
+
+use super::Ledger;
+
+impl Ledger {
+    #[inline]
+    pub fn is_deleted(&self, topic: TopicId) -> bool {
+        has(&self.deleted_topics, topic)
+    }
+
+    pub fn change_groups(&mut self, change: &GroupChange) -> GroupOutcome {
+        match change {
+            // It has come back since the leader looked.
+            GroupChange::SetAside { topic, .. } if !self.is_deleted(*topic) => GroupOutcome::Done,
+            _ => self.groups.apply(change),
+        }
+    }
+
+    pub(super) fn adopt_topics(&mut self, assignment: ShardAssignment) {
+        let ShardAssignment { topics: mut live, deleted_topics: mut deleted, unarchived, .. } =
+            assignment;
+        self.last_undeletion = assignment.last_undeletion;
+        match assignment.amends {
+            None => self.unarchived = unarchived,
+            Some(amendment) => {
+                let amended = |before: &[TopicId], joined: &[TopicId], left: &[TopicId]| {
+                    let stays = |id: &&TopicId| amendment.keeps_topic(**id) && !has(left, **id);
+                    let mut all =
+                        Vec::from_iter(before.iter().filter(stays).chain(joined).copied());
+                    all.sort();
+                    all.dedup();
+                    all
+                };
+                (live, deleted) = (
+                    amended(&self.topics, &live, &deleted),
+                    amended(&self.deleted_topics, &deleted, &live),
+                );
+                amendment.archived_topics.iter().for_each(|id| drop(self.unarchived.remove(id)));
+                self.unarchived.extend(unarchived);
+            }
+        }
+        self.follow_with_offsets(&live, &deleted);
+        (self.topics, self.deleted_topics) = (live, deleted);
+    }
+
+    /// The groups' offsets go, and come back, with their topics.
+    fn follow_with_offsets(&mut self, live: &[TopicId], deleted: &[TopicId]) {
+        // A commit can be ahead of the assignments, so a topic that is newer than any in them may
+        // exist.
+        let lists = [&self.topics, &self.deleted_topics, live, deleted];
+        let newest = lists.iter().filter_map(|it| it.last().copied()).max();
+        let is_stored = |topic| Some(topic) > newest || has(live, topic) || has(deleted, topic);
+        if !self.topics.iter().chain(&self.deleted_topics).copied().all(is_stored) {
+            self.groups.retain_topics(is_stored);
+        }
+        if !deleted.iter().all(|&topic| self.is_deleted(topic)) {
+            self.groups.set_topics_aside(|topic| has(deleted, topic));
+        }
+        for &topic in self.deleted_topics.iter().filter(|&&topic| !has(deleted, topic)) {
+            match has(live, topic) {
+                true => self.groups.undelete_topic(topic),
+                false => self.groups.purge_topic(topic),
+            }
+        }
+    }
+}
+
+fn has(sorted: &[TopicId], topic: TopicId) -> bool {
+    sorted.binary_search(&topic).is_ok()
+}

@@ -1,0 +1,211 @@
+//! Lists, brings back and purges deleted topics and offsets.
+//!
+//! Kafka has no request for that, so it travels as JSON in a tagged field of a DeleteTopics that names
+//! no topic. A broker that does not know the field does nothing, and answers without it.
+
+use futures::future::try_join_all;
+use kafka_protocol::messages::{DeleteTopicsRequest, DeleteTopicsResponse};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use weir_access::{Operation, Resource};
+use weir_catalog::{Command, Rejection, TopicDeletion};
+use weir_group::{DeletedOffsets, DeletionId, GroupReply, GroupRequest, limits};
+use weir_types::ShardId;
+
+use crate::admin::submit::submit;
+use crate::admin::{Failure, authorize, deadline, wait_until_topics_have_spread};
+use crate::call::Call;
+use crate::codes::{self, Code};
+use crate::names::topic_uuid;
+use crate::{Backend, groups};
+
+const UNDELETE_TAG: i32 = 120;
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+enum Asked {
+    ListTopics,
+    UndeleteTopic { id: u64, name: String },
+    PurgeTopic { id: u64 },
+    ListGroups,
+    UndeleteGroup { id: u64, name: String },
+    PurgeGroup { id: u64, name: String },
+}
+
+#[derive(Default, Serialize)]
+struct Answer {
+    error_code: i16,
+    error_message: String,
+    topics: Vec<DeletedTopic>,
+    groups: Vec<DeletedGroup>,
+    /// As in ListGroups, these two let a client tell that some broker has listed each shard.
+    shard_count: usize,
+    listed_shards: Vec<u16>,
+}
+
+#[derive(Serialize)]
+struct DeletedTopic {
+    id: u64,
+    name: String,
+    topic_id: String,
+    partitions: usize,
+    deleted_at_ms: Option<i64>,
+}
+
+#[derive(Serialize)]
+struct DeletedGroup {
+    id: u64,
+    name: String,
+    offsets: usize,
+    topics: Vec<String>,
+    deleted_at_ms: Option<i64>,
+}
+
+/// `None` for an ordinary DeleteTopics.
+pub(super) async fn answer<B: Backend>(
+    call: &Call<'_, B>,
+    request: &DeleteTopicsRequest,
+) -> Option<DeleteTopicsResponse> {
+    let names_no_topic = request.topics.is_empty() && request.topic_names.is_empty();
+    let field = request.unknown_tagged_fields.get(&UNDELETE_TAG).filter(|_| names_no_topic)?;
+    let answer =
+        carry_out(call, field, deadline(request.timeout_ms)).await.unwrap_or_else(|failure| {
+            Answer {
+                error_code: failure.code.code(),
+                error_message: failure.message,
+                ..Answer::default()
+            }
+        });
+    let field = serde_json::to_vec(&answer).expect("it has only strings and numbers");
+    Some(DeleteTopicsResponse::default().with_unknown_tagged_field(UNDELETE_TAG, field.into()))
+}
+
+async fn carry_out<B: Backend>(
+    call: &Call<'_, B>,
+    field: &[u8],
+    deadline: Instant,
+) -> Result<Answer, Failure> {
+    let asked =
+        serde_json::from_slice(field).map_err(|why| Failure::new(Code::InvalidRequest, why))?;
+    let view = call.view();
+    if !view.catalog.cluster_version().can_undelete() {
+        let why = "deletions are for good until `weir upgrade finish`";
+        return Err(Failure::new(Code::UnsupportedVersion, why).unless_in_doubt(&view));
+    }
+    let unexplained = |code| Failure::new(code, "");
+    match asked {
+        Asked::ListTopics => return list_topics(call),
+        Asked::ListGroups => return list_groups(call).await.map_err(unexplained),
+        Asked::UndeleteTopic { id, name } => {
+            submit(call, deadline, || undeletion(call, id, &name)).await?;
+            wait_until_topics_have_spread(call).await;
+        }
+        Asked::PurgeTopic { id } => {
+            submit(call, deadline, || Ok(Command::PurgeTopic(own_deletion(call, id)?.0))).await?;
+            wait_until_topics_have_spread(call).await;
+        }
+        Asked::UndeleteGroup { id, name: group } => {
+            authorize(call, Operation::Read, Resource::Group(&group))?;
+            let request = GroupRequest::Undelete { group, id: DeletionId(id) };
+            groups::ask(call, request).await.map_err(unexplained)?;
+        }
+        Asked::PurgeGroup { id, name: group } => {
+            let request = GroupRequest::Purge { group, id: DeletionId(id) };
+            groups::ask(call, request).await.map_err(unexplained)?;
+        }
+    }
+    Ok(Answer::default())
+}
+
+fn undeletion<B: Backend>(call: &Call<B>, id: u64, name: &str) -> Result<Command, Failure> {
+    let (deletion, old) = own_deletion(call, id)?;
+    let forbidden = |code| Failure::new(code, "no ACL allows this user to create that topic");
+    call.may_create(name).map_err(forbidden)?;
+    if old != name {
+        authorize(call, Operation::Read, Resource::Topic(&old))?;
+    }
+    Ok(Command::UndeleteTopic { deletion, name: name.to_owned() })
+}
+
+/// With the topic's name, if this user may delete a topic of that name.
+fn own_deletion<B: Backend>(call: &Call<B>, id: u64) -> Result<(TopicDeletion, String), Failure> {
+    let (view, gone) = (call.view(), Rejection::UnknownDeletion);
+    let found = view.catalog.deleted_topics().find(|(it, _)| it.version.0 == id);
+    let (deletion, topic) =
+        found.ok_or_else(|| Failure::new(codes::catalog(&gone), &gone).unless_in_doubt(&view))?;
+    // The message leaves out the name, which whoever guessed an id may not be allowed to learn.
+    let forbidden = |code| Failure::new(code, "no ACL allows this user to delete that topic");
+    call.may(Operation::Delete, Resource::Topic(&topic.name)).map_err(forbidden)?;
+    Ok((deletion, topic.name.clone()))
+}
+
+fn list_topics<B: Backend>(call: &Call<B>) -> Result<Answer, Failure> {
+    let view = call.view();
+    if view.may_lack_topics() {
+        return Err(Failure::new(
+            codes::CATALOG_DOWN,
+            "this broker is out of touch with the catalog",
+        ));
+    }
+    let all = view.catalog.deleted_topics();
+    let seen = all.filter(|(_, it)| call.can(Operation::Describe, Resource::Topic(&it.name)));
+    let topics = seen.map(|(deletion, topic)| DeletedTopic {
+        id: deletion.version.0,
+        name: topic.name.clone(),
+        topic_id: topic_uuid(&view, topic.id).to_string(),
+        partitions: topic.shards.len(),
+        deleted_at_ms: topic.lifecycle.deleted_at().map(|it| it.0),
+    });
+    Ok(Answer { topics: topics.collect(), ..Answer::default() })
+}
+
+async fn list_groups<B: Backend>(call: &Call<'_, B>) -> Result<Answer, Code> {
+    let view = call.view();
+    let mine = groups::admin::shards_to_list(&view, call.wire.config.me);
+    let listed = try_join_all(mine.iter().map(|&shard| list_shard(call, shard))).await?;
+    Ok(Answer {
+        groups: listed.into_iter().flatten().collect(),
+        shard_count: view.catalog.shards().len(),
+        listed_shards: mine.iter().map(|it| it.0).collect(),
+        ..Answer::default()
+    })
+}
+
+async fn list_shard<B: Backend>(
+    call: &Call<'_, B>,
+    shard: ShardId,
+) -> Result<Vec<DeletedGroup>, Code> {
+    let may_see_all = call.can(Operation::Describe, Resource::Cluster);
+    let (mut listed, mut next) = (Vec::new(), Some(DeletionId::default()));
+    while let Some(after) = next {
+        let Ok(GroupReply::ListedDeleted(page)) =
+            call.ask_shard(shard, GroupRequest::ListDeleted { after }).await
+        else {
+            return Err(codes::LIST_INCOMPLETE);
+        };
+        next = page.get(limits::LISTED_AT_ONCE - 1).map(|last| last.id);
+        for deleted in page {
+            if may_see_all || call.can(Operation::Describe, Resource::Group(&deleted.group)) {
+                let group = describe(call, &deleted);
+                let names = group.topics.iter().chain([&group.name]);
+                groups::make_room(call, names.map(|it| 64 + it.len()).sum())?;
+                listed.push(group);
+            }
+        }
+    }
+    Ok(listed)
+}
+
+fn describe<B: Backend>(call: &Call<B>, deleted: &DeletedOffsets) -> DeletedGroup {
+    let view = call.view();
+    let by_topic = deleted.offsets.chunk_by(|(a, _), (b, _)| a.topic == b.topic);
+    let topics = by_topic.filter_map(|offsets| view.catalog.stored_topic(offsets[0].0.topic));
+    let seen = topics.filter(|it| call.can(Operation::Describe, Resource::Topic(&it.name)));
+    DeletedGroup {
+        id: deleted.id.0,
+        name: deleted.group.to_string(),
+        offsets: deleted.offsets.len(),
+        topics: seen.map(|it| it.name.clone()).collect(),
+        deleted_at_ms: deleted.at.map(|it| it.0),
+    }
+}

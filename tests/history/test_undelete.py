@@ -1,0 +1,123 @@
+"""A deleted topic or group can be brought back until it is purged (P1)."""
+
+import time
+
+import pytest
+
+from cluster import wait_until, weir
+from kits.late_commands import Operator
+from test_disasters import lose_every_disk_and_restore
+from test_wrong_clocks import DAY, clocks  # noqa: F401
+
+QUICK = {"log.capacity": "128MiB", "seal.interval": "300ms", "tuning.chore_interval": "200ms", "topics.auto_create": "false"}
+
+
+def with_scans(cluster):
+    """The topic has 100 records, and the group billing has read 70 of them."""
+    operator = Operator(cluster.brokers[0])
+    operator.run("topic create scans --partitions 1 --set retention.ms=-1")
+    operator.write("scans", 100)
+    operator.run("group advance billing --topic scans --to 70")
+    return operator
+
+
+def offsets(operator):
+    return {it["topic"]: it["committed"] for it in operator.json("group describe billing")["partitions"]}
+
+
+def deleted(operator, kind):
+    return [it["name"] for it in operator.json(f"{kind} list --deleted")]
+
+
+def refusal(operator, line):
+    return weir(*operator.arguments(line), succeeds=False)
+
+
+@pytest.mark.parametrize("meanwhile", ["nothing", "a crash of every broker", "a restore"])
+def test_an_undeleted_topic_has_its_records_its_settings_and_its_groups_offsets(start_cluster, meanwhile):
+    cluster = start_cluster(settings=QUICK)
+    operator = with_scans(cluster)
+    cluster.wait_sealed()
+    cluster.bucket.set_faults(down=True)
+    operator.write("scans", 50, "unsealed")
+    records = operator.read("scans")
+    operator.run("topic delete scans")
+    assert operator.topics() == {} and deleted(operator, "topic") == ["scans"]
+    wait_until(lambda: operator.json("group list") == [], "the group to go with its only topic")
+    if meanwhile == "a crash of every broker":
+        for broker in cluster.brokers:
+            broker.kill()
+        for broker in cluster.brokers:
+            broker.restart()
+        cluster.wait_in_sync()
+    cluster.bucket.set_faults()
+    cluster.wait_sealed()
+    if meanwhile == "a restore":
+        lose_every_disk_and_restore(cluster)
+        weir("resume", f"--admin={cluster.brokers[0].admin}")
+
+    operator.run("topic undelete scans")
+    assert offsets(operator) == {"scans": 70}
+    assert operator.read("scans") == records and operator.retention("scans") == -1
+    operator.write("scans", 1, "later")
+    assert operator.read("scans") == [*records, "later-0"]
+    end = operator.json("topic describe scans")["partitions"][0]["end"]
+    assert end > 1 << 32 if meanwhile == "a restore" else end == 151
+    assert deleted(operator, "topic") == []
+
+
+def test_a_topic_whose_name_is_taken_comes_back_under_another(start_cluster):
+    operator = with_scans(start_cluster(brokers=1, settings=QUICK))
+    for count in 2, 3:
+        operator.run("topic delete scans")
+        operator.run("topic create scans")
+        operator.write("scans", count)
+    assert "--as NAME" in refusal(operator, "topic undelete scans")
+    first, _ = operator.json("topic list --deleted")
+    operator.run(f"topic undelete scans --id {first['id']} --as first")
+    operator.run("topic undelete scans --as second")
+    assert {name: operator.count(name) for name in operator.topics()} == {"first": 100, "second": 2, "scans": 3}
+    assert offsets(operator) == {"first": 70}
+
+
+@pytest.mark.parametrize("deletion", ["group delete billing", "group delete billing --topic scans"])
+def test_an_undeleted_group_keeps_the_higher_of_two_offsets(start_cluster, deletion):
+    operator = with_scans(start_cluster(settings=QUICK))
+    for meanwhile, expected in (10, 70), (90, 90):
+        operator.run(deletion)
+        assert [(it["name"], it["topics"]) for it in operator.json("group list --deleted")] == [("billing", ["scans"])]
+        operator.run(f"group advance billing --topic scans --to {meanwhile}")
+        operator.run("group undelete billing")
+        assert offsets(operator) == {"scans": expected}
+    assert "no deleted group billing" in refusal(operator, "group undelete billing")
+
+
+@pytest.mark.parametrize("by", ["a command", "the time"])
+def test_what_is_purged_cannot_come_back_and_leaves_the_bucket(start_cluster, by):
+    cluster = start_cluster(brokers=1, settings=QUICK | ({"undelete.window": "2s"} if by == "the time" else {}))
+    operator = with_scans(cluster)
+    cluster.wait_sealed()
+    assert cluster.bucket.files()
+    for kind, name in ("group", "billing"), ("topic", "scans"):
+        operator.run(f"{kind} delete {name}")
+        if by == "a command":
+            operator.run(f"{kind} purge {name}")
+        wait_until(lambda: deleted(operator, kind) == [], "the purge")
+        assert f"no deleted {kind}" in refusal(operator, f"{kind} undelete {name}")
+    wait_until(lambda: not cluster.bucket.files(), "the records to leave the bucket")
+
+
+@pytest.mark.parametrize("shift", [2 * DAY, -2 * DAY])
+def test_one_wrong_clock_purges_nothing(clocks, start_cluster, shift):  # noqa: F811
+    cluster = start_cluster(shards=1, settings=QUICK)
+    operator, status = with_scans(cluster), cluster.status()
+    for kind, name, leader in ("group", "billing", status["shards"][0]["leader"]), ("topic", "scans", status["catalog"]["leader"]):
+        clocks.shift(cluster.brokers[leader], shift)
+        operator.run(f"{kind} delete {name}")
+        dated = wait_until(lambda: operator.json(f"{kind} list --deleted")[0]["deleted_at_ms"], "its time")
+        assert abs(dated / 1000 - time.time()) < 600
+        time.sleep(1)
+        clocks.shift(cluster.brokers[leader], 0)
+        time.sleep(1)
+        operator.run(f"{kind} undelete {name}")
+    assert offsets(operator) == {"scans": 70}
