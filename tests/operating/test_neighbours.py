@@ -78,6 +78,9 @@ def test_at_the_limit_of_open_files_a_newcomer_takes_the_place_of_the_idlest(sta
             connections.append(crowd.enter_context(kafka.connect(broker.kafka)))
             assert is_served(connections[-1]) and is_served(busy)
         cluster.wait_for_trouble("closing the idlest to stay within 188; raise the limit on open files")
+        # The producer was put out too. Left to its timer, it could come back in the middle of the count, and put out another.
+        topic.send(producer, 100)
+        topic.settle(producer)
         served = [connection for connection in connections if is_served(connection)]
         assert 150 < len(served) <= 200 and served == connections[-len(served) :]
         topic.send(producer, 100_000)
