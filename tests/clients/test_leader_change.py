@@ -136,8 +136,9 @@ def carry_on_through(ordeal, cluster, client):
         wait_to_read(stored, consumer)
         # A consumer that loses its coordinator may go back to its last commit.
         assert set(records_of(consumer)) == set(stored)
-        if client.name == "franz-go":
-            # Closed while it backs off from a coordinator that has just moved, it sends no commit.
+        if client.name in ("franz-go", "java"):
+            # Closed while it backs off from a coordinator that has just moved, franz-go sends no commit.
+            # Closed just after a partition's leader has changed, Java leaves that partition out of its commit.
             topic.wait_committed(stored)
         consumer.finish()
         topic.wait_committed(stored)
