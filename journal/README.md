@@ -73,6 +73,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [The backup window](the-backup-window.md). One wait before every deletion, and where it is kept.
 - [Detecting a broker that has the wrong bucket](a-broker-with-the-wrong-bucket.md). Why reading the bucket cannot tell a copy from the original.
 - [Believing only what an answer of the bucket proves](what-an-answer-proves.md). A redirect that lost records, hedged PUTs, and SlowDown on reads.
+- [One uploader for leaders, drains and revivals](one-uploader.md).
 - [Draining a backlog into a throttled bucket](sealing-under-a-throttle.md). A backlog that grew with requests to spare.
 - [Searching petabytes for orphaned objects](searching-for-orphans.md). Sixteen listings, merged.
 

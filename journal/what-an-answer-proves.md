@@ -49,7 +49,7 @@ The second design sends no hedge for 150 s after any PUT has stood still and the
 | objects, and the bucket's cap | the bytes alone | doubling | no hedge on a slow link |
 |---|---|---|---|
 | 1 of 28 MB, 0.4 MB/s | 70 s | 122 s | 85 s, and then 70 s |
-| 3 of 28 MB, 0.4 MB/s | 210 s | 307 s | 225 s |
+| 3 of 28 MB, 0.4 MB/s | 210 s | 307 s | 225 s, and then 210 s |
 | 8 of 32 MB, 5 MB/s | 51 s | 54 s | 54 s, and then 51 s |
 
 ## SlowDown on cold reads

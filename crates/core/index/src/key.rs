@@ -4,8 +4,9 @@
 //! proved an orphan without being read, and another cluster's never is (I8).
 
 use std::fmt;
+use std::time::Duration;
 
-use weir_types::{ClusterId, Generation, Incarnation, LogIndex, ShardId, Term, crc32c};
+use weir_types::{BootId, ClusterId, Generation, Incarnation, LogIndex, ShardId, Term, crc32c};
 
 /// The directory of every data, checkpoint and index object.
 pub const OBJECTS: &str = "objects/";
@@ -31,8 +32,16 @@ pub struct RangeName {
 pub struct Attempt(pub u64);
 
 impl Attempt {
+    /// A term has one leader, so no one else can ever use it.
     pub fn of_leader(term: Term, count: u64) -> Self {
         Self(term.0 << 32 | count)
+    }
+
+    /// For a replica that seals without leading. Several may do so at once, and one many times, so it is
+    /// drawn from the random boot id and the time. Its top bit is set, which no leader's term reaches.
+    pub fn of_replica(boot: BootId, uptime: Duration, count: u64) -> Self {
+        let since_boot = (uptime.as_nanos() as u64).wrapping_add(count << 48);
+        Self(1 << 63 | boot.0.wrapping_add(since_boot))
     }
 }
 

@@ -13,7 +13,9 @@ use tokio::time::Instant;
 use weir_archive::revive;
 use weir_bucket::{Bucket, Pacer, UploadWindow, download_checkpoint, run_upload};
 use weir_index::{BucketError, Layout, ObjectRef, ReadFailure, Seal, Upload};
-use weir_node::job::{BucketJob, Done, Finished, ForRevival, ForTail, TailOwner, Uploaded};
+use weir_node::job::{
+    BucketJob, Done, Finished, ForRevival, UploadContents, UploadOwner, Uploaded,
+};
 use weir_shard::Shard;
 use weir_types::{LogId, ShardId, Timestamp};
 
@@ -61,16 +63,19 @@ impl BucketJobs {
                 }
                 return None;
             }
-            BucketJob::Upload { upload, pace, .. } => {
+            // No leader hurries or abandons it.
+            BucketJob::Upload { owner: UploadOwner::Revival, upload, .. } => {
+                self.window.enqueue(upload)
+            }
+            BucketJob::Upload { upload, contents, .. } => {
                 self.window.enqueue(upload);
-                pacer = pace.map(Pacer::new);
+                pacer = contents.pace.map(Pacer::new);
                 uploads.push(UploadHandle {
                     shard: upload.range.shard,
                     pacer: pacer.clone(),
                     abandon,
                 });
             }
-            BucketJob::UploadSalvaged { upload, .. } => self.window.enqueue(upload),
             _ => {}
         }
         Some(AdmittedJob { job, window: self.window.clone(), pacer, abandoned })
@@ -86,9 +91,8 @@ impl AdmittedJob {
     pub async fn run(self, bucket: &dyn Bucket, wall: Timestamp) -> Done {
         let Self { job, window, pacer, abandoned } = self;
         match job {
-            BucketJob::Upload {
-                term, mut upload, runs, filling, since_cut, checkpoint, ..
-            } => {
+            BucketJob::Upload { owner, mut upload, contents } => {
+                let UploadContents { runs, checkpoint, filling, since_cut, .. } = contents;
                 let lay_out = || Layout::new(runs, filling).packed();
                 let mut seal = tokio::select! {
                     biased;
@@ -98,14 +102,10 @@ impl AdmittedJob {
                 if let Ok(seal) = &mut seal {
                     seal.cut_at = since_cut.map(|time| wall - time);
                 }
-                let (log, uploaded) = (log_of(&upload), Box::new(Uploaded { upload, seal }));
-                Done(log, Finished::ForTail(TailOwner::Leader(term), ForTail::Uploaded(uploaded)))
-            }
-            BucketJob::UploadSalvaged { mut upload, runs, checkpoint } => {
-                let lay_out = || Layout::new(runs, None).packed();
-                let seal = send(bucket, &window, None, &mut upload, lay_out, checkpoint).await;
-                let (log, uploaded) = (log_of(&upload), Box::new(Uploaded { upload, seal }));
-                Done(log, Finished::ForRevival(ForRevival::Uploaded(uploaded)))
+                Done(
+                    log_of(&upload),
+                    Finished::Uploaded(Box::new(Uploaded { owner, upload: *upload, seal })),
+                )
             }
             BucketJob::HurryUploads(..) | BucketJob::AbandonUploads(_) => {
                 unreachable!("it is done when it is admitted")
@@ -209,9 +209,7 @@ mod tests {
             BatchBuilder::default().record(Timestamp(0), &sample::noise(1, 4 << 20)).build();
         let (bytes, partition) = (batch.bytes().to_vec().into(), PartitionId::new(TopicId(0), 0));
         let chunk = Chunk { bytes, base: Offset(0), end: Offset(1), max_timestamp: Timestamp(0) };
-        let upload = BucketJob::Upload {
-            term: Term(1),
-            upload: Upload::new(range, Term(1), Attempt(1)),
+        let contents = UploadContents {
             runs: vec![FinishedRun {
                 partition,
                 retention_class: Default::default(),
@@ -222,6 +220,8 @@ mod tests {
             checkpoint: Bytes::new(),
             pace: Some(Pace { bytes: 4 << 20, over: Duration::from_secs(8) }),
         };
+        let upload = Box::new(Upload::new(range, Term(1), Attempt(1)));
+        let upload = BucketJob::Upload { owner: UploadOwner::Leader(Term(1)), upload, contents };
         let (jobs, bucket, began) = (BucketJobs::default(), MemoryBucket::new(1), Instant::now());
         let upload = jobs.admit(upload).unwrap().run(&bucket, Timestamp(0));
         let follow = async {

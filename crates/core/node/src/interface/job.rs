@@ -17,7 +17,7 @@ use weir_shard::{
     CheckpointRebuild, Contents, LedgerCopy, ReadBack, Salvage, Salvaged, Slab, SlabOrder,
 };
 use weir_types::format::Undecodable;
-use weir_types::{BootId, BrokerId, LogId, LogIndex, Position, ShardId, Term};
+use weir_types::{BootId, BrokerId, LogId, LogIndex, Moment, Position, ShardId, Term};
 
 use crate::Proofs;
 pub use crate::interface::bucket_check::CheckJob;
@@ -94,23 +94,14 @@ pub enum BlockingJob {
 /// Work that waits for the bucket.
 pub enum BucketJob {
     Upload {
-        term: Term,
-        upload: Upload,
-        runs: Vec<FinishedRun>,
-        filling: Option<Filling>,
-        since_cut: Option<Duration>,
-        checkpoint: Bytes,
-        pace: Option<Pace>,
+        owner: UploadOwner,
+        upload: Box<Upload>,
+        contents: UploadContents,
     },
     /// The pace of each upload of the shard is to end within this time. It has no result.
     HurryUploads(ShardId, Duration),
     /// Makes the shard's uploads fail at once. It has no result of its own.
     AbandonUploads(ShardId),
-    UploadSalvaged {
-        upload: Upload,
-        runs: Vec<FinishedRun>,
-        checkpoint: Bytes,
-    },
     ReviveCatalog {
         survivor: Box<Catalog>,
         up: BTreeSet<BrokerId>,
@@ -140,7 +131,7 @@ pub enum BucketJob {
 
 impl BucketJob {
     pub fn is_upload(&self) -> bool {
-        matches!(self, Self::Upload { .. } | Self::UploadSalvaged { .. })
+        matches!(self, Self::Upload { .. })
     }
 }
 
@@ -162,6 +153,7 @@ pub enum Finished {
     /// Of use only to that owner, which may have ended meanwhile.
     ForTail(TailOwner, ForTail),
     ForRevival(ForRevival),
+    Uploaded(Box<Uploaded>),
 }
 
 pub enum ForGroups {
@@ -171,15 +163,16 @@ pub enum ForGroups {
 
 pub enum ForRevival {
     Read(Box<Result<Salvaged, ReadBackError>>),
-    Uploaded(Box<Uploaded>),
     Catalog(Result<Box<Catalog>, ArchiveError>),
     Archived(Result<Box<Catalog>, ArchiveError>),
 }
 
 #[derive(Clone, Copy, Debug)]
 pub enum TailOwner {
-    /// The shard leader of this term, or a replica that drains its log under it.
+    /// The shard leader of this term.
     Leader(Term),
+    /// The drain that began then.
+    Drain(Moment),
     Follower,
 }
 
@@ -187,10 +180,29 @@ pub enum TailOwner {
 pub enum ForTail {
     ReadBack { to: LogIndex, contents: Result<Option<Contents>, ReadBackError> },
     Slab(Slab),
-    Uploaded(Box<Uploaded>),
+}
+
+/// Who has asked a replica for an upload, and gets its seal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum UploadOwner {
+    Leader(Term),
+    /// The drain that began then.
+    Drain(Moment),
+    Revival,
+}
+
+/// A range's records and checkpoint, and what is known of their timing.
+#[derive(Default)]
+pub struct UploadContents {
+    pub runs: Vec<FinishedRun>,
+    pub checkpoint: Bytes,
+    pub filling: Option<Filling>,
+    pub since_cut: Option<Duration>,
+    pub pace: Option<Pace>,
 }
 
 pub struct Uploaded {
+    pub owner: UploadOwner,
     /// As far as it has come. After an error, the next job goes on with it.
     pub upload: Upload,
     pub seal: Result<Seal, BucketError>,

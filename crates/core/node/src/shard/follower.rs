@@ -113,7 +113,6 @@ impl ShardFollower {
                 self.tail.read_back(now, to, contents.ok().flatten())
             }
             ForTail::Slab(slab) => self.tail.add_slab(slab),
-            ForTail::Uploaded(_) => unreachable!("a follower's tail is never uploaded"),
         }
     }
 

@@ -30,6 +30,7 @@ mod revival_rest;
 mod seeds;
 mod tombstones;
 mod turn;
+mod uploader;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -45,7 +46,7 @@ use self::replica::ShardReplica;
 use self::revival::Revivals;
 use self::turn::Turn;
 use crate::LedShard;
-use crate::interface::job::Finished;
+use crate::interface::job::{Finished, UploadOwner};
 use crate::interface::machine::next_housekeeping;
 use crate::interface::message::Body;
 use crate::interface::shard_event::Produce;
@@ -215,6 +216,15 @@ impl ShardMachine {
                 self.housekeeping_at = now;
                 self.revivals.finished(now, log, finished);
             }
+            (Finished::Uploaded(uploaded), replica) if uploaded.owner == UploadOwner::Revival => {
+                let seal = match replica {
+                    Some(replica) => replica.uploader.finished(*uploaded),
+                    None => uploaded.seal,
+                };
+                self.housekeeping_at = now;
+                self.revivals.uploaded(now, log, seal);
+            }
+            (Finished::Uploaded(uploaded), Some(replica)) => replica.uploaded(now, *uploaded),
             // Its replica has been dropped, or the job has no result.
             _ => {}
         }
@@ -224,7 +234,7 @@ impl ShardMachine {
     fn housekeeping(&mut self, now: Moment) -> bool {
         let turn = &mut self.around.turn(now);
         self.placement.follow_the_view(turn);
-        self.revivals.poll(turn, self.placement.replica.as_ref());
+        self.revivals.poll(turn, self.placement.replica.as_mut());
         self.placement.is_active(turn) || !self.revivals.is_empty()
     }
 

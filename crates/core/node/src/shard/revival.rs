@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 
 use weir_catalog::{Command, FinalSeals, Outcome, Rejection, UnarchivedTopics};
-use weir_index::{Attempt, BucketError, FinishedRun, HistoryRejection, Seal, Upload};
+use weir_index::{BucketError, HistoryRejection, Seal};
 use weir_shard::{RangeEnd, Salvaged};
 use weir_types::{CatalogVersion, Incarnation, LogId, LogIndex, Moment, Position, ShardId};
 
@@ -20,14 +20,12 @@ use super::revival_pause::RevivalPause;
 use super::revival_rest::{Rest, rest_of};
 use crate::Refusal;
 use crate::catalog_copy::revival::{TRY_AGAIN_AFTER, UNSURE_OF_THE_BUCKET};
-use crate::interface::job::{BlockingJob, BucketJob, ForRevival, ReadBackError, Uploaded};
+use crate::interface::job::{BlockingJob, ForRevival, ReadBackError, UploadContents, UploadOwner};
 use crate::interface::shard_event::Purpose;
-use crate::shard::leader::sealing::range_name;
 use crate::shard::replica::ShardReplica;
 use crate::shard::turn::Turn;
+use crate::shard::uploader::LogSpan;
 
-/// No leader's term comes near this, so no leader's upload has the name of a survivor's.
-const SURVIVORS_ATTEMPT: u64 = 1 << 63;
 const WAITS_FOR_A_CHECKPOINT: &str =
     "its log is damaged, and it waits for the shard's last checkpoint from the bucket";
 const DOES_NOT_CONTINUE: &str = "its copy does not continue the shard's sealed history, as after \
@@ -40,8 +38,6 @@ const DOES_NOT_CONTINUE: &str = "its copy does not continue the shard's sealed h
 pub(super) struct Revivals {
     by_log: BTreeMap<LogId, ShardRevival>,
     pauses: BTreeMap<LogId, RevivalPause>,
-    /// Counts the polls, so that each job has a name of its own.
-    polls: u64,
 }
 
 #[derive(Default)]
@@ -59,8 +55,6 @@ struct ShardRevival {
     /// As of the last assignment that has been read.
     unarchived: UnarchivedTopics,
     adopted: CatalogVersion,
-    /// An upload that failed goes on with the objects that have not landed.
-    unfinished: Option<(Upload, Vec<FinishedRun>)>,
     try_at: Moment,
     failure: Option<String>,
 }
@@ -86,7 +80,13 @@ impl Revivals {
         self.by_log.is_empty()
     }
 
-    pub fn poll(&mut self, turn: &mut Turn, replica: Option<&ShardReplica>) {
+    pub fn poll(&mut self, turn: &mut Turn, mut replica: Option<&mut ShardReplica>) {
+        // A range that is salvaged again may have other bytes, so a failed upload must not outlast its step.
+        if let Some(replica) = &mut replica
+            && !self.by_log.get(&replica.log()).is_some_and(ShardRevival::is_at_an_upload)
+        {
+            replica.uploader.forget(UploadOwner::Revival);
+        }
         let is_over = |log| turn.view.leader_of(log).is_some() || is_replaced(turn.catalog, &log);
         self.by_log.retain(|&log, revival| {
             revival.is_called_off |= is_over(log);
@@ -99,9 +99,7 @@ impl Revivals {
             if pause.is_on() {
                 continue;
             }
-            self.polls += 1;
-            let name = turn.config.boot_id.0.wrapping_add(self.polls);
-            revival.poll(turn, log, replica.filter(|it| it.log() == log), name);
+            revival.poll(turn, log, replica.as_deref_mut().filter(|it| it.log() == log));
         }
     }
 
@@ -109,11 +107,14 @@ impl Revivals {
         let revival = self.by_log.get_mut(&log).expect("a revival outlives its jobs");
         match done {
             ForRevival::Read(range) => revival.read(now, *range),
-            ForRevival::Uploaded(uploaded) => revival.uploaded(now, *uploaded),
             ForRevival::Catalog(_) | ForRevival::Archived(_) => {
                 unreachable!("that job is the node's")
             }
         }
+    }
+
+    pub fn uploaded(&mut self, now: Moment, log: LogId, seal: Result<Seal, BucketError>) {
+        self.by_log.get_mut(&log).expect("a revival outlives its jobs").uploaded(now, seal);
     }
 
     /// A command that fails is proposed again. This only lets the operator see why it takes so long.
@@ -145,8 +146,11 @@ impl ShardRevival {
         matches!(self.step, Step::Reading(_) | Step::Uploading(..))
     }
 
-    /// `name` is one that this broker has never used, nor any other.
-    pub fn poll(&mut self, turn: &mut Turn, log: LogId, replica: Option<&ShardReplica>, name: u64) {
+    fn is_at_an_upload(&self) -> bool {
+        matches!(self.step, Step::Upload(..) | Step::Uploading(..))
+    }
+
+    pub fn poll(&mut self, turn: &mut Turn, log: LogId, replica: Option<&mut ShardReplica>) {
         let LogId::Shard(id, incarnation) = log else { return };
         let recorded = turn.catalog.recorded_end(id);
         // A lost leader's seal may arrive at any time. It replaces what has been uploaded for the
@@ -154,7 +158,7 @@ impl ShardRevival {
         let first = self.seals.committed.as_ref().or(self.seals.uncertain.as_ref());
         let is_outdated = recorded > first.map_or(self.known, |seal| seal.range.from);
         // The log itself may have changed too, under a leader that came and went, or by a repair.
-        let log_end = replica.and_then(|replica| replica.raft.remains().last);
+        let log_end = replica.as_ref().and_then(|replica| replica.raft.remains().last);
         let has_changed = log_end != self.log_end && !matches!(self.step, Step::Begin);
         if (is_outdated || has_changed) && !self.is_busy() {
             *self = Self { known: recorded, ..Self::default() };
@@ -183,6 +187,7 @@ impl ShardRevival {
             // The entries after the damage can be kept, once that has been downloaded.
             Step::Begin
                 if replica
+                    .as_ref()
                     .filter(|it| !it.raft.damage().is_empty())
                     .is_some_and(|it| it.checkpoint_in_the_bucket(turn.catalog).is_some()) =>
             {
@@ -222,17 +227,14 @@ impl ShardRevival {
                 waiting
             }
             Step::Upload(rest, range) => {
-                let of = range_name(turn.catalog, id, incarnation, rest.from, range.to.index);
-                self.unfinished.take_if(|(upload, _)| upload.range != of);
-                let begin = || {
-                    let attempt = Attempt(name | SURVIVORS_ATTEMPT);
-                    let upload = Upload::new(of, range.to.term, attempt);
-                    let upload = Upload { log_digest: range.log_digest, ..upload };
-                    (upload, range.contents.runs(|topic| turn.catalog.retention_class(topic)))
+                let replica = replica.expect("a revival begins again when its replica goes");
+                let span = LogSpan { from: rest.from, to: range.to, log_digest: range.log_digest };
+                let contents = UploadContents {
+                    runs: range.contents.runs(|topic| turn.catalog.retention_class(topic)),
+                    checkpoint: range.after.clone(),
+                    ..UploadContents::default()
                 };
-                let (upload, runs) = self.unfinished.get_or_insert_with(begin).clone();
-                let checkpoint = range.after.clone();
-                turn.out.transfer(BucketJob::UploadSalvaged { upload, runs, checkpoint });
+                replica.uploader.start(turn, UploadOwner::Revival, span, contents);
                 Step::Uploading(rest, range)
             }
             Step::Record(rest, seal) if recorded >= seal.range.to => Step::Read(rest),
@@ -265,16 +267,11 @@ impl ShardRevival {
         }
     }
 
-    pub fn uploaded(&mut self, now: Moment, Uploaded { upload, seal }: Uploaded) {
+    pub fn uploaded(&mut self, now: Moment, seal: Result<Seal, BucketError>) {
         let Step::Uploading(rest, range) = std::mem::take(&mut self.step) else {
             unreachable!("a revival outlives its jobs")
         };
         self.failure = None;
-        if matches!(seal, Ok(_) | Err(BucketError::AlreadyExists)) {
-            self.unfinished = None;
-        } else if let Some((unfinished, _)) = &mut self.unfinished {
-            *unfinished = upload;
-        }
         self.step = match seal {
             Err(error) => {
                 self.fail(now, &error);

@@ -2,11 +2,13 @@
 
 use std::collections::VecDeque;
 
+use weir_bucket::MemoryBucket;
 use weir_log::{Change, Space};
 use weir_node::{Lookup, Reply, Request};
 use weir_types::*;
 
 use crate::broker::*;
+use crate::unsealed::OneKeyHangs;
 
 const LOG: LogId = LogId::Shard(SHARD, Incarnation(0));
 
@@ -184,4 +186,20 @@ async fn a_superseded_catalog_is_to_be_revived_whoever_says_that_it_leads_it() {
         broker.turn().await;
         assert_eq!(broker.view.as_ref().unwrap().logs[&LogId::Catalog].leader, None);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_key_that_is_never_answered_does_not_stop_a_revival() {
+    let (mut broker, writes) = three_unsealed_ranges().await;
+    keep_as_a_follower(&mut broker, writes);
+    let mut broker = Broker::start(broker.disk, BootId(4)).await;
+    broker.held_uploads = Some(VecDeque::new());
+    broker.revive(LOG).await;
+    let (bucket, mut runs) = (OneKeyHangs(MemoryBucket::new(1), Default::default()), 0);
+    while broker.run_an_upload_into(&bucket).await {
+        runs += 1;
+        assert!(runs < 20, "it still sends {:?}", bucket.1);
+    }
+    let sealed_end = broker.view.unwrap().catalog.history().sealed_end(SCANS);
+    assert_eq!(sealed_end, Offset(UNSEALED_OFFSET_LIMIT + 3));
 }

@@ -57,7 +57,7 @@ async fn a_broker_that_prepares_to_leave_seals_early_and_goes_on_serving() {
 }
 
 /// It answers no PUT of the first key that it was sent, and does all else.
-struct OneKeyHangs(MemoryBucket, OnceLock<String>);
+pub struct OneKeyHangs(pub MemoryBucket, pub OnceLock<String>);
 
 #[async_trait::async_trait]
 impl Bucket for OneKeyHangs {

@@ -39,11 +39,12 @@ pub(crate) use self::read_index::Reader;
 use self::sealing::Sealing;
 use self::traffic::TrafficGauge;
 use self::version_4::Eviction;
-use crate::interface::job::{BlockingJob, BucketJob, ForTail, TailOwner};
+use crate::interface::job::{BlockingJob, BucketJob, ForTail, TailOwner, UploadOwner};
 use crate::interface::message::Body;
 use crate::shard::reads::query::{ReplicaTail, Source};
 use crate::shard::reads::{Reads, WORK_IN_A_TURN};
 use crate::shard::turn::Turn;
+use crate::shard::uploader::Uploader;
 use crate::{Refusal, Reply, memory};
 
 /// Beyond twice `seal.interval`. A request that hangs brings no error to tell of.
@@ -61,10 +62,10 @@ pub(crate) struct ShardLeader {
     pub producers: ProducerKeeper,
     pub gauge: TrafficGauge,
     pub coordination: Coordination,
+    pub sealing: Sealing,
     id: ShardId,
     incarnation: Incarnation,
     assignment_proposer: AssignmentProposer,
-    sealing: Sealing,
     is_seal_overdue: bool,
     eviction: Eviction,
 }
@@ -92,7 +93,7 @@ impl ShardLeader {
             id,
             incarnation,
             assignment_proposer: AssignmentProposer::new(shard),
-            sealing: Sealing::new(turn, term, shard),
+            sealing: Sealing::new(turn, UploadOwner::Leader(term), shard),
             is_seal_overdue: false,
             eviction: Eviction::default(),
             coordination: Coordination::new(turn, LogId::Shard(id, incarnation), term, shard),
@@ -137,11 +138,16 @@ impl ShardLeader {
                 self.tail.read_back(now, to, contents.ok().flatten())
             }
             ForTail::Slab(slab) => self.tail.add_slab(slab),
-            ForTail::Uploaded(uploaded) => self.sealing.uploaded(now, *uploaded),
         }
     }
 
-    pub fn poll(&mut self, turn: &mut Turn, shard: &Shard, replica: &mut Replica) {
+    pub fn poll(
+        &mut self,
+        turn: &mut Turn,
+        shard: &Shard,
+        replica: &mut Replica,
+        uploader: &mut Uploader,
+    ) {
         let checkpoints = shard.checkpoints.memory().min(memory::for_checkpoints(replica.memory()));
         let evicted = version_4::for_evicted_rows(replica.memory(), shard.evicted_rows());
         let producers = shard.census().bytes().min(memory::for_producers(replica.memory()));
@@ -159,7 +165,7 @@ impl ShardLeader {
         {
             self.follow_the_catalog(turn, shard, replica);
             self.coordination.keep_house(turn, id, incarnation, shard);
-            self.sealing.upload_and_record(turn, id, incarnation, shard, &mut self.tail);
+            self.sealing.upload_and_record(turn, id, shard, &mut self.tail, uploader);
         }
         // After the assignment, so that whoever leads next knows every topic that has a commit.
         let is_assigned = self.assignment_proposer.withheld_bytes().is_none()
@@ -210,10 +216,6 @@ impl ShardLeader {
     /// The age of the oldest unsealed record.
     pub fn unsealed_for(&self, now: Moment) -> Duration {
         self.sealing.unsealed_for(now)
-    }
-
-    pub fn failed_put(&self, shard: &Shard) -> Option<u64> {
-        self.sealing.failed_put(shard)
     }
 
     pub fn trouble(&self, shard: &Shard, fullness: f64) -> Option<String> {

@@ -12,10 +12,10 @@
 use std::time::Duration;
 
 use weir_shard::{Applied, RecentEntries, Shard, Tail};
-use weir_types::{Moment, Position, Term};
+use weir_types::{Moment, Position};
 
 use super::ShardReplica;
-use crate::interface::job::{BlockingJob, ForTail, TailOwner};
+use crate::interface::job::{BlockingJob, ForTail, TailOwner, UploadOwner};
 use crate::shard::leader::sealing::Sealing;
 use crate::shard::turn::Turn;
 
@@ -29,8 +29,8 @@ pub(super) enum Draining {
 }
 
 pub(super) struct Drain {
-    /// Names its jobs and its objects, as a leader's term does. No election reaches it.
-    term: Term,
+    /// Tells its jobs from those of an earlier drain.
+    began: Moment,
     tail: Tail,
     sealing: Sealing,
 }
@@ -62,7 +62,12 @@ impl ShardReplica {
                 .get(&self.id)
                 .is_some_and(|it| it.incarnation == self.incarnation);
         match &mut self.draining {
-            _ if !is_needed => self.draining = Draining::NotNeeded,
+            _ if !is_needed => {
+                if let Some(sealing) = self.draining.sealing() {
+                    self.uploader.forget(sealing.owner);
+                }
+                self.draining = Draining::NotNeeded;
+            }
             Draining::NotNeeded => self.draining = Draining::NeededSince(turn.now),
             Draining::NeededSince(since) if turn.now - *since < WAIT_FOR_A_LEADER => {}
             Draining::NeededSince(_) => {
@@ -74,12 +79,12 @@ impl ShardReplica {
                 )));
             }
             Draining::UnderWay(drain) => {
-                let Drain { term, tail, sealing } = &mut **drain;
-                sealing.upload_and_record(turn, self.id, self.incarnation, shard, tail);
+                let Drain { began, tail, sealing } = &mut **drain;
+                sealing.upload_and_record(turn, self.id, shard, tail, &mut self.uploader);
                 if let Some(range) = tail.poll(turn.now, shard, self.raft.persisted()) {
                     turn.out.start(BlockingJob::ReadBack {
                         log,
-                        owner: TailOwner::Leader(*term),
+                        owner: TailOwner::Drain(*began),
                         range,
                     });
                 }
@@ -90,14 +95,10 @@ impl ShardReplica {
 
 impl Drain {
     fn new(turn: &Turn, shard: &Shard, memory: u64) -> Self {
-        // An object's key has 32 bits for the term. Several replicas may drain at once, and one
-        // many times, so 31 of them are drawn from this boot and moment.
-        let seed = turn.config.boot_id.0 ^ (turn.now - Moment::START).as_nanos() as u64;
-        let term = Term(1 << 31 | u64::from(weir_types::crc32c(&seed.to_le_bytes()) >> 1));
         Self {
-            term,
+            began: turn.now,
             tail: Tail::new(memory, turn.config.seal.size, RecentEntries::default()),
-            sealing: Sealing::new(turn, term, shard),
+            sealing: Sealing::new(turn, UploadOwner::Drain(turn.now), shard),
         }
     }
 }
@@ -108,16 +109,16 @@ impl Draining {
         drain.sealing.sealer.awaited_checkpoint
     }
 
-    pub fn finished(&mut self, now: Moment, term: Term, finished: ForTail) {
-        match (self, finished) {
-            (Self::UnderWay(drain), _) if drain.term != term => {}
-            (Self::UnderWay(drain), ForTail::ReadBack { to, contents }) => {
-                drain.tail.read_back(now, to, contents.ok().flatten());
-            }
-            (Self::UnderWay(drain), ForTail::Uploaded(uploaded)) => {
-                drain.sealing.uploaded(now, *uploaded);
-            }
-            _ => {}
+    pub fn sealing(&mut self) -> Option<&mut Sealing> {
+        let Self::UnderWay(drain) = self else { return None };
+        Some(&mut drain.sealing)
+    }
+
+    pub fn finished(&mut self, now: Moment, began: Moment, finished: ForTail) {
+        if let (Self::UnderWay(drain), ForTail::ReadBack { to, contents }) = (self, finished)
+            && drain.began == began
+        {
+            drain.tail.read_back(now, to, contents.ok().flatten());
         }
     }
 }

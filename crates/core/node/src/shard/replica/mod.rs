@@ -23,7 +23,7 @@ use weir_types::{BrokerId, Incarnation, LogId, LogIndex, Moment, Position, Shard
 use self::draining::Draining;
 use self::in_flight::InFlight;
 use self::lost_checkpoint::CheckpointDownload;
-use crate::interface::job::{ForGroups, ForTail, ReadBackError, TailOwner};
+use crate::interface::job::{ForGroups, ForTail, ReadBackError, TailOwner, Uploaded};
 use crate::interface::message::EndsRequest;
 use crate::interface::outbox::ReplySlot;
 use crate::interface::query::Query;
@@ -31,6 +31,7 @@ use crate::shard::follower::ShardFollower;
 use crate::shard::leader::sealing::has_diverged;
 use crate::shard::leader::{Reader, ShardLeader};
 use crate::shard::turn::Turn;
+use crate::shard::uploader::Uploader;
 use crate::{Holding, LogReport, NodeConfig, Refusal, Reply};
 
 /// A shard is busy for this long after its pace has allowed the next entry.
@@ -40,6 +41,7 @@ pub(crate) struct ShardReplica {
     pub id: ShardId,
     pub incarnation: Incarnation,
     pub raft: Replica,
+    pub uploader: Uploader,
     /// Something changed that the other brokers should hear of at once.
     pub has_news: bool,
     /// When `entry_pace` allows the next entry.
@@ -73,6 +75,7 @@ impl ShardReplica {
             id,
             incarnation,
             raft,
+            uploader: Uploader::new(id, incarnation),
             has_news: false,
             next_entry_at: Moment::START,
             // A stand-in: the replica hands over its checkpoint before its first entry.
@@ -171,9 +174,19 @@ impl ShardReplica {
             (TailOwner::Leader(term), Some(leader), _) if leader.term == term => {
                 leader.finished(now, finished);
             }
-            (TailOwner::Leader(term), ..) => self.draining.finished(now, term, finished),
+            (TailOwner::Drain(began), ..) => self.draining.finished(now, began, finished),
             (TailOwner::Follower, _, Some(follower)) => follower.finished(now, finished),
-            (TailOwner::Follower, _, None) => {}
+            (TailOwner::Leader(_) | TailOwner::Follower, ..) => {}
+        }
+    }
+
+    /// Of a leader or a drain, which may have ended meanwhile.
+    pub fn uploaded(&mut self, now: Moment, uploaded: Uploaded) {
+        let (owner, to) = (uploaded.owner, uploaded.upload.range.to);
+        let seal = self.uploader.finished(uploaded);
+        let leaders = self.leader.iter_mut().map(|leader| &mut leader.sealing);
+        if let Some(sealing) = leaders.chain(self.draining.sealing()).find(|it| it.owner == owner) {
+            sealing.uploaded(now, to, seal);
         }
     }
 
@@ -193,7 +206,7 @@ impl ShardReplica {
         self.keep_producers(turn);
         if let Some(leader) = &mut self.leader {
             // Before any batch, so that a partition exists by the time that its first one applies.
-            leader.poll(turn, &self.shard, &mut self.raft);
+            leader.poll(turn, &self.shard, &mut self.raft, &mut self.uploader);
             self.propose_batches(turn);
             self.apply_committed(turn);
         }
@@ -272,7 +285,7 @@ impl ShardReplica {
     }
 
     pub fn failed_put(&self) -> Option<u64> {
-        self.leader.as_ref()?.failed_put(&self.shard)
+        self.uploader.failed_put(self.leader.as_ref()?.sealing.owner, self.shard.sealed_through())
     }
 
     /// This broker no longer holds the replica.
