@@ -32,3 +32,5 @@ To pass over a confirmed broker that is out of reach would end that, and so woul
 Let the cluster's bucket be down, and the others be restarted on a copy that is older than that broker's marker. Every broker then sees just what it would if they had been restarted on the right bucket, and the marker deleted.
 
 **Test.** `the_missing_marker_of_a_broker_that_has_lost_the_bucket_stops_no_other` is expected to fail.
+
+**Since cluster version 5 the cure is in.** It looks for the restore's claim with one GET, and only if there is a marker to delete. Its test is `a_survivor_of_a_restore_leaves_the_marker_of_the_restored_broker_with_its_id`. The test above still stands for a marker that somebody else deletes.

@@ -21,6 +21,10 @@ The generation has a band as well, so the era needs no field, and late objects o
 
 **Two snapshots begin an era.** With one, the spare would have been an earlier era's, possibly one that arrived late.
 
+**A forgotten `--era`.** A cluster notes its bucket's name and prefix under `archive/home/`, and a plain restore refuses any other. The endpoint is left out, since one bucket has several.
+
+**A prefix that is founded again.** A new cluster's archive keys end in its id, but for the first segment, which says whose the archive is. To skip strangers' segments in a replay would have saved the restore, but not the sealing once it reached that number.
+
 **Exhaustion.** A revival, a restore, a new topic or a block of producer ids is refused if it would reach the next band. The status warns three disasters earlier, when a clean stop and a restore still lose nothing.
 A command that raises the era of a running cluster would avoid that stop. It was not built, since it takes 13 restores or revivals of the catalog in one era to need it.
 

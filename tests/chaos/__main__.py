@@ -33,9 +33,7 @@ def setting(text):
 
 
 def parse():
-    parser = argparse.ArgumentParser(
-        "scripts/chaos", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
+    parser = argparse.ArgumentParser("scripts/chaos", description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     commands = parser.add_subparsers(required=True)
 
     whole = commands.add_parser("run", help="start a cluster, hurt it and check it (the default)")

@@ -156,10 +156,7 @@ def what_was_acknowledged_is_visible(history):
 @claim
 def searches_find_the_first_record_of_that_time(history):
     timestamps = history.timestamps()
-    newest_so_far = {
-        partition: list(itertools.accumulate((time for _, time in records), max))
-        for partition, records in timestamps.items()
-    }
+    newest_so_far = {partition: list(itertools.accumulate((time for _, time in records), max)) for partition, records in timestamps.items()}
     for event in history.successes("search"):
         records = timestamps[event["partition"]]
         index = bisect.bisect_left(newest_so_far.get(event["partition"], []), event["time"])
@@ -323,11 +320,7 @@ def answers_come_in_bounded_time(history):
             if any(cut["start"] < event["end"] and event["start"] < cut["end"] for cut in cuts):
                 continue
             # The clock starts again when a paused broker, or a starved client, runs again.
-            excuses = [
-                silence["end"]
-                for silence in silences
-                if silence["broker"] in (None, event["broker"]) and silence["start"] < event["end"]
-            ]
+            excuses = [silence["end"] for silence in silences if silence["broker"] in (None, event["broker"]) and silence["start"] < event["end"]]
             if event["end"] - max([event["start"], *excuses]) > allowed:
                 yield f"{event['op']} took {event['end'] - event['start']:.1f} s", [event]
 

@@ -21,14 +21,15 @@ from chaos.probe import Router, new_records
 EVERYWHERE = [f"everywhere/{index}" for index in range(32)]
 
 
-def lose_every_broker(stage, while_read_only):
+def lose_every_broker(stage, while_read_only, era=0):
+    """With an era, the bucket is restored as a copy would be."""
     if not (ends := seal_everything(stage)):
         return
     write_doomed(stage)
     destroy(stage)
     stage.verify()
-    stage.recorder.record("disaster", how="restore", sealed_ends=ends)
-    stage.start("restore")
+    stage.recorder.record("disaster", how="restore", sealed_ends=ends, era=era)
+    stage.start("restore", era=era)
     sweep(stage.target, stage.recorder, "restored")
     while_read_only()
     with Router(stage.target, stage.recorder, "restored") as router:

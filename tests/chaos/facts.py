@@ -10,6 +10,10 @@ HOLE = 1 << 32
 CLAIMS = []
 
 
+def first_offset(era):
+    return 2**52 + era * 2**48
+
+
 def claim(function):
     CLAIMS.append(function)
     return function
@@ -46,7 +50,7 @@ class History:
         for event in self.events:
             if event["op"] == "disaster":
                 for partition, end in event["sealed_ends"].items():
-                    self.holes[partition].append(range(end, end + HOLE))
+                    self.holes[partition].append(range(end, first_offset(event["era"]) if event.get("era") else end + HOLE))
             if event["op"] == "produce":
                 for key, _ in event["sent"]:
                     self.attempts[key].append(event)

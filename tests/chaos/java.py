@@ -41,8 +41,7 @@ def login(target):
         "ssl.truststore.type=PEM",
         f"ssl.truststore.location={target.settings['ssl.ca.location']}",
         "sasl.mechanism=SCRAM-SHA-256",
-        "sasl.jaas.config=org.apache.kafka.common.security.scram.ScramLoginModule required"
-        f' username="{user}" password="{password}";',
+        f'sasl.jaas.config=org.apache.kafka.common.security.scram.ScramLoginModule required username="{user}" password="{password}";',
     ]
 
 

@@ -75,9 +75,7 @@ def load(target, recorder, with_java=False, more_writers=None):
         writers["java-producers"], readers["java-consumers"] = java.producers, java.consumers
         later["java-kip-848"] = java.kip_848_consumers
     processes = {
-        name: spawn.Process(
-            target=run_clients, args=(clients, name, target, recorder.folder, stop), daemon=True
-        )
+        name: spawn.Process(target=run_clients, args=(clients, name, target, recorder.folder, stop), daemon=True)
         for side, stop in [(writers, stop_writing), (readers | later, stop_reading)]
         for name, clients in side.items()
     }

@@ -52,11 +52,7 @@ class Nemesis:
         with contextlib.suppress(Unavailable), self.draw(names or list(self.faults)) as out:
             time.sleep(self.random.uniform(0.5, 8))
             if out is not None:
-                spared = [
-                    partition
-                    for partition, (_, replicas) in self.placement.items()
-                    if 2 * len(set(replicas) - out) > len(replicas)
-                ]
+                spared = [partition for partition, (_, replicas) in self.placement.items() if 2 * len(set(replicas) - out) > len(replicas)]
                 self.expect_progress(spared, [], self.others(*out))
 
     def storm(self):
@@ -104,9 +100,7 @@ class Nemesis:
         start, deadline = self.recorder.now(), time.monotonic() + PROGRESS_SECONDS
         with Router(self.stage.target, self.recorder, "nemesis", brokers) as router:
             for partition in partitions:
-                router.at_leader(
-                    partition, lambda p: p.produce(partition, new_records(1, 9)), deadline
-                )
+                router.at_leader(partition, lambda p: p.produce(partition, new_records(1, 9)), deadline)
                 router.at_leader(partition, lambda p: p.list_offset(partition), deadline)
             for group in groups:
                 router.at_coordinator(group, lambda p: p.committed(group, SCANS[0]), deadline)

@@ -94,9 +94,7 @@ class Probe:
 
     def log_in(self):
         if token := self.target.plain_token():
-            self.round_trip(
-                SaslHandshakeRequest(version=1, mechanism="PLAIN"), SaslHandshakeResponse
-            )
+            self.round_trip(SaslHandshakeRequest(version=1, mechanism="PLAIN"), SaslHandshakeResponse)
             request = SaslAuthenticateRequest(version=1, auth_bytes=token)
             answer = self.round_trip(request, SaslAuthenticateResponse)
             assert answer.error_code == 0, f"a good login was refused: {answer}"
@@ -122,9 +120,7 @@ class Probe:
         start = self.recorder.now()
         response = self.exchange(request, response_type, asked.get("wait", 0))
         got = {"error": None} if response is None else outcome(response)
-        return self.recorder.record(
-            op, start, client=self.client, broker=self.broker, **asked, **got
-        )
+        return self.recorder.record(op, start, client=self.client, broker=self.broker, **asked, **got)
 
     def placement(self, topics):
         """{partition: (leader, replicas)} as this broker sees it; empty if it does not answer."""
@@ -187,9 +183,7 @@ class Probe:
 
         topic, index = split(partition)
         Topic = FetchRequest.FetchTopic
-        wanted = Topic.FetchPartition(
-            partition=index, fetch_offset=offset, partition_max_bytes=max_bytes
-        )
+        wanted = Topic.FetchPartition(partition=index, fetch_offset=offset, partition_max_bytes=max_bytes)
         topic_id = self.topic_id(topic)
         request = FetchRequest(
             version=random.randint(13, NEWEST_FETCH) if topic_id else 11,
@@ -217,9 +211,7 @@ class Probe:
         topic, index = split(partition)
         Topic = ListOffsetsRequest.ListOffsetsTopic
         wanted = [Topic.ListOffsetsPartition(partition_index=index, timestamp=which)]
-        request = ListOffsetsRequest(
-            version=5, replica_id=-1, topics=[Topic(name=topic, partitions=wanted)]
-        )
+        request = ListOffsetsRequest(version=5, replica_id=-1, topics=[Topic(name=topic, partitions=wanted)])
         op = op or {LATEST: "latest", EARLIEST: "earliest"}.get(which, "search")
         asked = {"partition": partition, "time": which, "wait": SEARCH_SECONDS * (op == "search")}
         return self.attempt(op, request, ListOffsetsResponse, outcome, **asked)
@@ -232,9 +224,7 @@ class Probe:
         topic, index = split(partition)
         Topic = DeleteRecordsRequest.DeleteRecordsTopic
         wanted = [Topic.DeleteRecordsPartition(partition_index=index, offset=offset)]
-        request = DeleteRecordsRequest(
-            version=1, topics=[Topic(name=topic, partitions=wanted)], timeout_ms=3000
-        )
+        request = DeleteRecordsRequest(version=1, topics=[Topic(name=topic, partitions=wanted)], timeout_ms=3000)
         asked = {"partition": partition, "offset": offset, "wait": 3}
         return self.attempt("trim", request, DeleteRecordsResponse, outcome, **asked)
 
@@ -254,12 +244,8 @@ class Probe:
 
         topic, index = split(partition)
         Topic = OffsetCommitRequest.OffsetCommitRequestTopic
-        offsets = [
-            Topic.OffsetCommitRequestPartition(partition_index=index, committed_offset=offset)
-        ]
-        request = OffsetCommitRequest(
-            version=7, group_id=group, topics=[Topic(name=topic, partitions=offsets)]
-        )
+        offsets = [Topic.OffsetCommitRequestPartition(partition_index=index, committed_offset=offset)]
+        request = OffsetCommitRequest(version=7, group_id=group, topics=[Topic(name=topic, partitions=offsets)])
         asked = {"group": group, "partition": partition, "offset": offset}
         return self.attempt(op, request, OffsetCommitResponse, outcome, **asked)
 
@@ -280,9 +266,7 @@ class Probe:
         def outcome(response):
             return {"error": response.error_code, "id": response.producer_id}
 
-        request = InitProducerIdRequest(
-            version=1, transactional_id=None, transaction_timeout_ms=30_000
-        )
+        request = InitProducerIdRequest(version=1, transactional_id=None, transaction_timeout_ms=30_000)
         return self.attempt("producer_id", request, InitProducerIdResponse, outcome)
 
     def create_topic(self, topic, partitions, settings=None, op="create"):

@@ -75,6 +75,6 @@ def run(folder, port, options):
                 lose_a_majority(stage, nemesis.random, interrupted=options.harsh)
         freight.sweep("freight-sweep")
         if recovered:
-            lose_every_broker(stage, lambda: freight.sweep("freight-restored"))
+            lose_every_broker(stage, lambda: freight.sweep("freight-restored"), era=options.seed % 2 * (1 + options.seed % 15))
         stage.verify()
         stage.record_bucket()

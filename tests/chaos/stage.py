@@ -97,12 +97,12 @@ class Stage(contextlib.AbstractContextManager):
         places = {BUCKET: BUCKET} | {broker.id: broker.place for broker in self.brokers}
         return self.network.cut([(places[sender], places[receiver]) for sender, receiver in directions])
 
-    def start(self, how="found", count=None):
+    def start(self, how="found", count=None, era=0):
         """`how` is the command that begins the cluster, with `count` brokers: found or restore."""
         brokers = self.brokers[:count]
         if not self.bucket.child:
             self.start_bucket()
-        flags = [f"--config={brokers[0].config}", f"--brokers={len(brokers)}"]
+        flags = [f"--config={brokers[0].config}", f"--brokers={len(brokers)}", *([f"--era={era}"] if era else [])]
         done = self.weir(how, *flags, *(["--accept-data-loss"] if how == "restore" else []), binary=brokers[0].binary)
         assert done.returncode == 0, f"weir {how} failed: {done.stderr}"
         for broker in brokers:
@@ -157,9 +157,7 @@ class Stage(contextlib.AbstractContextManager):
 
     def verify(self):
         done = self.weir("verify", f"--config={self.brokers[0].config}", "--json")
-        self.recorder.record(
-            "verify", code=done.returncode, said=(done.stdout + done.stderr)[-2000:]
-        )
+        self.recorder.record("verify", code=done.returncode, said=(done.stdout + done.stderr)[-2000:])
 
     def settle(self, unsealed_bytes, seconds=120, brokers=None):
         """Waits until all brokers see all replicas in sync, no change going on, and little unsealed.
@@ -175,10 +173,7 @@ class Stage(contextlib.AbstractContextManager):
             return (
                 status
                 and status["caught_up"]
-                and all(
-                    change.startswith("the upgrade") or (but_for_quarantine and "has limped" in change)
-                    for change in status["changes"]
-                )
+                and all(change.startswith("the upgrade") or (but_for_quarantine and "has limped" in change) for change in status["changes"])
                 and all(map(whole, [status["catalog"], *status["shards"]]))
                 and all(shard["unsealed_bytes"] is not None for shard in status["shards"])
                 and all(shard["unsealed_bytes"] <= unsealed_bytes for shard in status["shards"])

@@ -45,9 +45,7 @@ def produce(target, recorder, codec, stop):
     def delivered(number, error, message):
         start, partition, sent = waiting.pop(number)
         got = {"error": None} if error else {"error": 0, "offset": message.offset()}
-        recorder.record(
-            "produce", start, client=client, number=number, partition=partition, sent=[sent], **got
-        )
+        recorder.record("produce", start, client=client, number=number, partition=partition, sent=[sent], **got)
         if error:
             recorder.record("client_failed", client=client, why=str(error))
 
@@ -97,9 +95,7 @@ def poll(consumer, recorder, positions, **who):
         read.setdefault(partition, []).append([message.offset(), *record])
     for partition, records in read.items():
         expected = positions.get(partition)
-        recorder.record(
-            "consume", start, partition=partition, offset=expected, records=records, **who
-        )
+        recorder.record("consume", start, partition=partition, offset=expected, records=records, **who)
         positions[partition] = records[-1][0] + 1
     return read
 
@@ -128,9 +124,7 @@ def commit(consumer, recorder, positions, **who):
         done = set()
     for partition, offset in positions.items():
         error = 0 if partition in done else None
-        recorder.record(
-            "commit", start, partition=partition, offset=offset, error=error, member=True, **who
-        )
+        recorder.record("commit", start, partition=partition, offset=offset, error=error, member=True, **who)
 
 
 def replay(target, recorder, stop):

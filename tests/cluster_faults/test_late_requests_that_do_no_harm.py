@@ -7,7 +7,6 @@ import struct
 import subprocess
 import time
 
-import pytest
 
 import raw_groups
 from cluster import WEIR, Cluster, wait_until, weir
@@ -122,11 +121,6 @@ def test_every_put_and_delete_may_be_made_again_later_and_after_a_restore(start_
         assert cluster.bucket.stats()["overwrites"] == 0
 
 
-@pytest.mark.xfail(
-    strict=False,
-    raises=pytest.RaisesExc(AssertionError, match="cannot be restored"),
-    reason="the archive's keys name no cluster",
-)
 def test_a_late_put_of_the_cluster_that_had_the_prefix_before_does_not_stop_a_restore(start_cluster, tmp_path):
     with Cluster(tmp_path / "earlier", brokers=1, settings=QUICK) as earlier:
         topic = Topic(earlier.start(), partitions=1)

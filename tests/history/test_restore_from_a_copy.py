@@ -401,6 +401,25 @@ def test_a_restore_from_a_copy_needs_a_new_era_and_suggests_none(start_cluster):
     assert "in era 15" in weir("status", f"--admin={broker.admin}")
 
 
+def test_a_copy_under_another_prefix_is_not_restored_without_an_era(start_cluster, tmp_path):
+    cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
+    (broker,) = cluster.brokers
+    write_and_seal_one(cluster, Topic(cluster, partitions=1))
+    wait_until(lambda: cluster.bucket.files("archive/home/*"), "the cluster to say where it runs")
+    for process in [broker, cluster.bucket]:
+        process.kill()
+    broker.wipe()
+    (archive,) = cluster.bucket.dir.glob("*/archive")
+    shutil.move(shutil.copytree(archive.parent, tmp_path / "copy"), archive.parent / "copy")
+    cluster.bucket.restart()
+
+    command = [*RESTORE, "--brokers=1", f"--config={cluster.dir}/broker-0.toml"]
+    assert "Would restore" in weir(*command, "--dry-run")
+    refused = subprocess.run([WEIR, *command, "--set=bucket.prefix=copy"], capture_output=True, text=True)
+    assert refused.returncode != 0 and "this is a copy; give --era" in refused.stderr
+    assert "begins era 1" in weir(*command, "--set=bucket.prefix=copy", "--era=1")
+
+
 def test_objects_that_reach_the_copy_after_its_restore_stop_neither_sealing_nor_the_next_restore(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
     topic, (broker,) = Topic(cluster, partitions=1), cluster.brokers

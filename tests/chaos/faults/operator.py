@@ -1,6 +1,5 @@
 """The operator's changes, which go on in the background while other faults strike."""
 
-
 from chaos.faults.catalogue import Unavailable, fault
 from chaos.plan import SCANS, split
 

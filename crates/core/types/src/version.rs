@@ -65,6 +65,11 @@ impl ClusterVersion {
     pub const WITH_ERAS: Self = Self::FIFTH;
     pub const NEWEST: Self = Self(FORMATS.len() as u32);
 
+    /// Whether the archive's keys name a cluster that was founded at this version.
+    pub fn names_cluster_in_archive(self) -> bool {
+        self >= Self::FIFTH
+    }
+
     /// Whether objects stay for `backup.window` after the archive has ceased to need them.
     pub fn has_backup_window(self) -> bool {
         self >= Self::FIFTH

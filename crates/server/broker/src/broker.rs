@@ -361,6 +361,7 @@ fn maintenance_config(settings: &Settings) -> MaintenanceConfig {
         chore_interval,
         backup_window,
         orphan_interval,
+        home: Some(settings.bucket.home()),
         ..MaintenanceConfig::default()
     }
 }

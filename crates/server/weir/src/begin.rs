@@ -107,6 +107,10 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
         era.map_or(Ok(()), |era| arrived.check_era(era))?;
         Some(arrived)
     } else {
+        match weir_archive::check_is_home(&bucket, &settings.bucket.home()).await {
+            Err(error @ ArchiveError::IsACopy) => bail!("{error}; {GIVE_AN_ERA}"),
+            checked => checked?,
+        }
         match Progress::during("reading the archive", check_has_checkpoints(&bucket)).await {
             Err(error @ (ArchiveError::Missing { .. } | ArchiveError::Corrupt { .. })) => {
                 bail!("{error}. If there is none, see --skip-missing --dry-run")

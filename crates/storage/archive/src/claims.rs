@@ -21,10 +21,10 @@ pub async fn look_for_a_claim(
     let mut among = BTreeSet::new();
     for number in (catalog.archive_end().next_segment.0..).take(MOST_SEGMENTS) {
         let number = ArchiveSegmentNumber(number);
-        let segment = Archive(bucket).segment(number).await?;
+        let segment = Archive::of(bucket, catalog.founding()).segment(number).await?;
         // What followed the claim may have been pruned, which only a revived catalog does.
         if segment.is_none() && !among.is_empty() {
-            match Archive(bucket).check_never_pruned(number).await {
+            match Archive::of(bucket, catalog.founding()).check_never_pruned(number).await {
                 Err(ArchiveError::Overtaken { .. }) => return Ok(Some(Claim::Revived)),
                 checked => checked?,
             }

@@ -88,7 +88,7 @@ struct Stretch {
 impl Arrived {
     /// Only reads. The copy may have taken as long as `window`, or lag by that much.
     pub async fn find(bucket: &dyn Bucket, window: Duration) -> Result<Self, ArchiveError> {
-        let archive = Archive(bucket);
+        let archive = Archive::find(bucket).await?;
         let stretch = Stretch::read(archive, window).await?;
         let recent = Recent::new(&stretch.since, &stretch.newest, stretch.segments.values());
         let (latest, mut first_error) = (stretch.latest(), None);
@@ -144,7 +144,8 @@ pub async fn restore_what_has_arrived(
     by: BootId,
 ) -> Result<Catalog, ArchiveError> {
     arrived.check_era(era)?;
-    let (archive, mut catalog) = (Archive(bucket), arrived.catalog.clone());
+    let (archive, mut catalog) =
+        (Archive::of(bucket, arrived.catalog.founding()), arrived.catalog.clone());
     probe(bucket).await?;
     archive.declare_intent(arrived.end).await?;
     let claim = catalog.next_segment(Body::Claim { brokers, by, from_a_copy: true });
@@ -242,7 +243,10 @@ impl Stretch {
         while let number = catalog.archive_end().next_segment
             && (number < end || !catalog.is_archived())
         {
-            let segment = self.segments.get(&number).ok_or(Archive::missing(number));
+            let segment = self
+                .segments
+                .get(&number)
+                .ok_or(Archive::of(bucket, start.founding()).missing(number));
             match segment.and_then(|it| catalog.replay(it.clone())) {
                 Err(ArchiveError::Missing { .. } | ArchiveError::UnfinishedRestore { .. })
                     if may_give_up && catalog.is_archived() =>

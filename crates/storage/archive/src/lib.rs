@@ -8,12 +8,13 @@
 //! |---|---|
 //! | the archive's objects | `store`, `replay`, `ownership` |
 //! | the way to the bucket | `maintenance` |
-//! | the way back | `restore`, `incomplete`, `late_objects`, `stand_ins`, `recall`, `roll_call`, `heartbeat`, `survivor`, `verify` |
+//! | the way back | `restore`, `incomplete`, `late_objects`, `stand_ins`, `recall`, `roll_call`, `heartbeat`, `home`, `survivor`, `verify` |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod claims;
 mod heartbeat;
+mod home;
 mod incomplete;
 mod late_objects;
 mod maintenance;
@@ -31,6 +32,7 @@ mod verify;
 
 pub use claims::look_for_a_claim;
 pub use heartbeat::{BucketHeartbeat, LATELY};
+pub use home::check_is_home;
 pub use incomplete::{Arrived, restore_what_has_arrived};
 pub use maintenance::{Absence, LocalBroker, MaintenanceConfig, maintain};
 pub use ownership::{check_holds_archive, newest_segment_beyond, owner};

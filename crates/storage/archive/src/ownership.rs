@@ -16,11 +16,12 @@ pub async fn check_holds_archive(
     bucket: &dyn Bucket,
     catalog: &Catalog,
 ) -> Result<(), ArchiveError> {
-    let (archive, last) = (Archive(bucket), catalog.archive_end().next_segment.previous());
+    let (archive, last) =
+        (Archive::of(bucket, catalog.founding()), catalog.archive_end().next_segment.previous());
     let found = match archive.segment(last.unwrap_or_default()).await? {
         Some(segment) => segment,
         // A catalog that lags may name a segment that has been pruned since.
-        None => match archive.newest_segment().await? {
+        None => match Archive::find(bucket).await?.newest_segment().await? {
             Some(newest) => newest,
             None => return last.map_or(Ok(()), |_| Err(ArchiveError::Empty)),
         },
@@ -42,7 +43,8 @@ pub async fn newest_segment_beyond(
     bucket: &dyn Bucket,
     catalog: &Catalog,
 ) -> Result<Option<ArchiveSegment>, ArchiveError> {
-    let (archive, next) = (Archive(bucket), catalog.archive_end().next_segment);
+    let (archive, next) =
+        (Archive::of(bucket, catalog.founding()), catalog.archive_end().next_segment);
     // An old disk may serve if there is none, so a listing that lags must not be the only witness.
     let has_next = archive.segment(next).await?.is_some();
     let Some(number) = archive.segments(next).await?.pop() else {
@@ -57,5 +59,9 @@ pub async fn newest_segment_beyond(
 
 /// The cluster and the generation that last wrote to the archive, if there is one.
 pub async fn owner(bucket: &dyn Bucket) -> Result<Option<(ClusterId, Generation)>, ArchiveError> {
-    Ok(Archive(bucket).newest_segment().await?.map(|it| (it.founding.cluster, it.generation)))
+    Ok(Archive::find(bucket)
+        .await?
+        .newest_segment()
+        .await?
+        .map(|it| (it.founding.cluster, it.generation)))
 }

@@ -28,7 +28,8 @@ pub async fn check_unused(bucket: &dyn Bucket) -> Result<(), ArchiveError> {
 pub async fn claim_unused(bucket: &dyn Bucket, catalog: &Catalog) -> Result<Catalog, ArchiveError> {
     check_unused(bucket).await?;
     probe(bucket).await?;
-    let held = Archive(bucket).fill(catalog.first_segment()).await?.founding;
+    let held =
+        Archive::of(bucket, catalog.founding()).fill(catalog.first_segment()).await?.founding;
     if held.cluster != catalog.cluster() {
         return Err(ArchiveError::Foreign { found: held.cluster });
     }
@@ -40,7 +41,7 @@ pub async fn bare_claim(
     bucket: &dyn Bucket,
     cluster: ClusterId,
 ) -> Result<Option<Catalog>, ArchiveError> {
-    let newest = Archive(bucket).newest_segment().await?;
+    let newest = Archive::find(bucket).await?.newest_segment().await?;
     let is_bare = |it: &ArchiveSegment| it.number == ArchiveSegmentNumber::FIRST;
     let founding = newest.filter(is_bare).map(|segment| segment.founding);
     Ok(founding.filter(|founding| founding.cluster == cluster).map(Catalog::found))
@@ -49,7 +50,7 @@ pub async fn bare_claim(
 /// Fails if any broker of the archive's present generation is running and can reach the bucket.
 /// To find that none is takes [`ROLL_CALL_LASTS`](crate::ROLL_CALL_LASTS).
 pub async fn check_not_running(bucket: &dyn Bucket) -> Result<(), ArchiveError> {
-    let newest = Archive(bucket).newest_segment().await?.ok_or(ArchiveError::Empty)?;
+    let newest = Archive::find(bucket).await?.newest_segment().await?.ok_or(ArchiveError::Empty)?;
     let running = RollCall(newest.founding.cluster, newest.generation).call(bucket).await?;
     running.first().map_or(Ok(()), |&broker| Err(ArchiveError::StillRunning { broker }))
 }
@@ -60,7 +61,7 @@ pub async fn check_not_lately_running(
     bucket: &dyn Bucket,
     now: Timestamp,
 ) -> Result<(), ArchiveError> {
-    let newest = Archive(bucket).newest_segment().await?.ok_or(ArchiveError::Empty)?;
+    let newest = Archive::find(bucket).await?.newest_segment().await?.ok_or(ArchiveError::Empty)?;
     match BucketHeartbeat::recent(bucket, newest.founding.cluster, newest.generation, now).await? {
         Some(BucketHeartbeat { broker, at, .. }) => {
             let ago = Duration::from_millis(now.0.saturating_sub(at.0).try_into().unwrap_or(0));
@@ -72,7 +73,7 @@ pub async fn check_not_lately_running(
 
 /// The present generation's catalog, as far as the archive has it.
 pub async fn archived_catalog(bucket: &dyn Bucket) -> Result<Catalog, ArchiveError> {
-    Ok(read_catalog(Archive(bucket)).await?.0)
+    Ok(read_catalog(Archive::find(bucket).await?).await?.0)
 }
 
 /// The catalog that [`restore`] would build now. It only reads, so no broker may be given it.
@@ -93,7 +94,7 @@ pub async fn restore(
     boot_id: BootId,
 ) -> Result<Catalog, ArchiveError> {
     let (archive, body) =
-        (Archive(bucket), Body::Claim { brokers, by: boot_id, from_a_copy: false });
+        (Archive::find(bucket).await?, Body::Claim { brokers, by: boot_id, from_a_copy: false });
     loop {
         match try_restore(archive, &body).await {
             Err(ArchiveError::Overtaken { segment }) => archive.give_notice(segment).await?,
@@ -106,7 +107,7 @@ pub async fn restore(
 /// fills the segment after `checked` as soon as it can, and so defeats the claim.
 pub async fn prepare_claim(bucket: &dyn Bucket, checked: &Catalog) -> Result<(), ArchiveError> {
     probe(bucket).await?;
-    Archive(bucket).declare_intent(checked.archive_end().next_segment).await
+    Archive::of(bucket, checked.founding()).declare_intent(checked.archive_end().next_segment).await
 }
 
 /// Like [`restore`], but only if the archive still ends where it did in `checked`, which was read
@@ -119,7 +120,7 @@ pub async fn restore_if_unchanged(
 ) -> Result<Catalog, ArchiveError> {
     checked.check_room_for_a_disaster()?;
     let claim = checked.next_segment(Body::Claim { brokers, by: boot_id, from_a_copy: false });
-    claim_if_unchanged(Archive(bucket), &claim).await?;
+    claim_if_unchanged(Archive::of(bucket, checked.founding()), &claim).await?;
     checked.replay(claim).map(|()| checked)
 }
 
@@ -140,7 +141,7 @@ pub(crate) async fn claim_if_unchanged(
 async fn try_restore(archive: Archive<'_>, body: &Body) -> Result<Catalog, ArchiveError> {
     let (mut catalog, _) = try_read_catalog(archive).await?;
     catalog.check_room_for_a_disaster()?;
-    probe(archive.0).await?;
+    probe(archive.bucket).await?;
     let first_tried = catalog.archive_end().next_segment;
     let claimed = claim(archive, &mut catalog, body).await;
     // A claim in a segment that had been pruned fences nobody.

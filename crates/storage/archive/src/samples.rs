@@ -20,7 +20,7 @@ const FOUNDING: Founding = Founding {
 #[tokio::test]
 async fn the_archives_objects_and_their_keys_keep_their_encoding() {
     let (bucket, first) = (MemoryBucket::new(1), ArchiveSegmentNumber::FIRST);
-    let (archive, founded) = (Archive(&bucket), Catalog::found(FOUNDING));
+    let (archive, founded) = (Archive::of(&bucket, FOUNDING), Catalog::found(FOUNDING));
     archive.fill(founded.first_segment()).await.unwrap();
     archive.write_snapshot(&founded).await.unwrap();
     archive.give_notice(ArchiveSegmentNumber(12)).await.unwrap();
@@ -52,4 +52,15 @@ async fn a_snapshot_of_a_later_cluster_version_is_refused_by_name_whatever_it_ho
     bucket.replace(&key, Some([&body[..], &crc32c(&body).to_be_bytes()].concat().into()));
     let refusal = archived_catalog(&bucket).await.unwrap_err();
     assert_eq!(refusal, ArchiveError::TooNew(ClusterVersion(later)));
+}
+
+#[tokio::test]
+async fn every_key_but_the_first_names_a_cluster_that_was_founded_at_version_5() {
+    let founding = Founding { cluster: ClusterId(77), version: ClusterVersion::FIFTH, ..FOUNDING };
+    let bucket = MemoryBucket::new(1);
+    let archive = Archive::of(&bucket, founding);
+    archive.fill(Catalog::found(founding).first_segment()).await.unwrap();
+    archive.give_notice(ArchiveSegmentNumber(12)).await.unwrap();
+    let keys = ["archive/notices/00000000000000000012-c77", "archive/slots/00000000000000000000"];
+    assert_eq!(bucket.keys(), keys);
 }

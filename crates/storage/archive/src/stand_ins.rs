@@ -24,13 +24,13 @@ use crate::store::Archive;
 
 /// Fails if a restored shard could not start. It only reads.
 pub async fn check_has_checkpoints(bucket: &dyn Bucket) -> Result<(), ArchiveError> {
-    let (catalog, _) = read_catalog(Archive(bucket)).await?;
+    let (catalog, _) = read_catalog(Archive::find(bucket).await?).await?;
     for shard in catalog.history().shards() {
         let checkpoint = catalog.history().checkpoint(shard);
         if let Some(checkpoint) = checkpoint
             && let Err(failure) = download_checkpoint(bucket, &checkpoint).await
             // A cluster that still runs deletes each checkpoint once it has the next.
-            && read_catalog(Archive(bucket)).await?.0.history().checkpoint(shard) == Some(checkpoint)
+            && read_catalog(Archive::find(bucket).await?).await?.0.history().checkpoint(shard) == Some(checkpoint)
         {
             return Err(archive_error(failure));
         }

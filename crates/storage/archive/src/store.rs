@@ -1,15 +1,21 @@
 //! The archive's objects: their keys, and a checksum on each.
+//!
+//! The first segment says whose the archive is. Every later key ends in that cluster's id, so a late
+//! write of a cluster that had the prefix before is never read. One that was founded before cluster
+//! version 5 keeps its keys without that.
+
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use prost::Message;
 use weir_bucket::{Bucket, KEYS_PER_DELETE, LISTING_PAGE, retry};
 use weir_catalog::{
-    ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Catalog, CatalogHeader, Notice,
+    ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Catalog, CatalogHeader, Founding, Notice,
     check_is_known,
 };
 use weir_index::BucketError;
 use weir_types::format::{Format, decode_versioned, encode_versioned};
-use weir_types::{ClusterVersion, Medium, crc32c};
+use weir_types::{ClusterId, ClusterVersion, Medium, crc32c};
 
 const SEGMENTS: &str = "archive/slots/";
 const SNAPSHOTS: &str = "archive/snapshots/";
@@ -20,13 +26,41 @@ const INTENTS: &str = "archive/intents/";
 const READS_BEFORE_CORRUPT: usize = 5;
 
 #[derive(Clone, Copy)]
-pub(crate) struct Archive<'a>(pub &'a dyn Bucket);
+pub(crate) struct Archive<'a> {
+    pub bucket: &'a dyn Bucket,
+    /// If the keys name it.
+    cluster: Option<ClusterId>,
+}
+
+impl<'a> Archive<'a> {
+    pub fn of(bucket: &'a dyn Bucket, founding: Founding) -> Self {
+        let cluster = founding.version.names_cluster_in_archive().then_some(founding.cluster);
+        Self { bucket, cluster }
+    }
+
+    /// That of whichever cluster has the bucket.
+    pub async fn find(bucket: &'a dyn Bucket) -> Result<Self, ArchiveError> {
+        match (Self { bucket, cluster: None }).existing_segment(ArchiveSegmentNumber::FIRST).await {
+            Err(ArchiveError::Missing { .. } | ArchiveError::Corrupt { .. }) => {}
+            first => return Ok(Self::of(bucket, first?.founding)),
+        }
+        // Late writes are few, so it is the cluster that has most.
+        let mut counts = BTreeMap::new();
+        let first = Self { bucket, cluster: None }.key(SEGMENTS, ArchiveSegmentNumber::FIRST);
+        for listed in retry(|| bucket.list(SEGMENTS, Some(&first))).await? {
+            let cluster = listed.key.rsplit_once("-c").and_then(|(_, id)| id.parse().ok());
+            *counts.entry(cluster.map(ClusterId)).or_insert(0) += 1;
+        }
+        let most = counts.into_iter().max_by_key(|&(_, count)| count);
+        Ok(Self { bucket, cluster: most.and_then(|(cluster, _)| cluster) })
+    }
+}
 
 impl Archive<'_> {
     /// Writes a segment unless it is taken, and returns what it holds then. After a lost reply that
     /// is what was offered, but a deposed leader may have put less there, and a restore its claim.
     pub async fn fill(self, segment: ArchiveSegment) -> Result<ArchiveSegment, ArchiveError> {
-        match self.create(&key(SEGMENTS, segment.number), &segment).await {
+        match self.create(&self.key(SEGMENTS, segment.number), &segment).await {
             Ok(()) => Ok(segment),
             Err(BucketError::AlreadyExists) => self.existing_segment(segment.number).await,
             Err(error) => Err(error.into()),
@@ -37,7 +71,7 @@ impl Archive<'_> {
         self,
         number: ArchiveSegmentNumber,
     ) -> Result<Option<ArchiveSegment>, ArchiveError> {
-        let key = key(SEGMENTS, number);
+        let key = self.key(SEGMENTS, number);
         self.read(&key).await?.map(|body| decode(&key, &body)).transpose()
     }
 
@@ -45,11 +79,11 @@ impl Archive<'_> {
         self,
         number: ArchiveSegmentNumber,
     ) -> Result<ArchiveSegment, ArchiveError> {
-        self.segment(number).await?.ok_or_else(|| Self::missing(number))
+        self.segment(number).await?.ok_or_else(|| self.missing(number))
     }
 
-    pub fn missing(number: ArchiveSegmentNumber) -> ArchiveError {
-        ArchiveError::Missing { key: key(SEGMENTS, number) }
+    pub fn missing(self, number: ArchiveSegmentNumber) -> ArchiveError {
+        ArchiveError::Missing { key: self.key(SEGMENTS, number) }
     }
 
     /// Fails unless all are of the cluster that founded the archive. One that had the prefix before
@@ -67,7 +101,7 @@ impl Archive<'_> {
         let segments = segments.map(|it| (SEGMENTS, it.number, it.founding.cluster));
         match std::iter::once(snapshot).chain(segments).find(|&(.., found)| found != owner) {
             Some((prefix, number, found)) => {
-                Err(ArchiveError::Stray { key: key(prefix, number), found, owner })
+                Err(ArchiveError::Stray { key: self.key(prefix, number), found, owner })
             }
             None => Ok(()),
         }
@@ -79,7 +113,7 @@ impl Archive<'_> {
         loop {
             let listed = self.segments(ArchiveSegmentNumber::FIRST).await?.pop();
             let Some(newest) = listed.filter(|&it| Some(it) > gone) else {
-                return gone.map_or(Ok(None), |number| Err(Self::missing(number)));
+                return gone.map_or(Ok(None), |number| Err(self.missing(number)));
             };
             match self.segment(newest).await? {
                 None => gone = Some(newest),
@@ -105,7 +139,7 @@ impl Archive<'_> {
 
     /// Every command that `catalog` has applied must be archived already.
     pub async fn write_snapshot(self, catalog: &Catalog) -> Result<(), ArchiveError> {
-        self.write_catalog(&key(SNAPSHOTS, catalog.archive_end().next_segment), catalog).await
+        self.write_catalog(&self.key(SNAPSHOTS, catalog.archive_end().next_segment), catalog).await
     }
 
     pub async fn write_catalog(self, key: &str, catalog: &Catalog) -> Result<(), ArchiveError> {
@@ -113,7 +147,7 @@ impl Archive<'_> {
     }
 
     pub async fn snapshot(self, number: ArchiveSegmentNumber) -> Result<Catalog, ArchiveError> {
-        self.read_catalog(key(SNAPSHOTS, number)).await
+        self.read_catalog(self.key(SNAPSHOTS, number)).await
     }
 
     pub async fn read_catalog(self, key: String) -> Result<Catalog, ArchiveError> {
@@ -137,7 +171,7 @@ impl Archive<'_> {
 
     /// Asks the generation that filled this segment to leave a later one free for a restore's claim.
     pub async fn give_notice(self, filled: ArchiveSegmentNumber) -> Result<(), ArchiveError> {
-        self.create_if_absent(&key(NOTICES, filled), &Notice(filled)).await
+        self.create_if_absent(&self.key(NOTICES, filled), &Notice(filled)).await
     }
 
     /// Whether the generation that began with this claim has been given notice.
@@ -148,11 +182,11 @@ impl Archive<'_> {
     /// Says that a restore's claim to this segment may be on its way. Once the segment is filled,
     /// that means nothing.
     pub async fn declare_intent(self, segment: ArchiveSegmentNumber) -> Result<(), ArchiveError> {
-        self.create_if_absent(&key(INTENTS, segment), &Notice(segment)).await
+        self.create_if_absent(&self.key(INTENTS, segment), &Notice(segment)).await
     }
 
     pub async fn has_intent(self, segment: ArchiveSegmentNumber) -> Result<bool, ArchiveError> {
-        Ok(self.read(&key(INTENTS, segment)).await?.is_some())
+        Ok(self.read(&self.key(INTENTS, segment)).await?.is_some())
     }
 
     /// Fails if the segment may have been pruned at some time, and so may have been filled twice.
@@ -164,6 +198,14 @@ impl Archive<'_> {
         if beyond.is_empty() { Ok(()) } else { Err(ArchiveError::Overtaken { segment }) }
     }
 
+    /// Padded, so that a listing is in order.
+    fn key(self, prefix: &str, number: ArchiveSegmentNumber) -> String {
+        match self.cluster.filter(|_| number > ArchiveSegmentNumber::FIRST) {
+            Some(cluster) => format!("{prefix}{:020}-c{cluster}", number.0),
+            None => format!("{prefix}{:020}", number.0),
+        }
+    }
+
     async fn create(
         self,
         key: &str,
@@ -171,7 +213,7 @@ impl Archive<'_> {
     ) -> Result<(), BucketError> {
         let body = encode_versioned(ClusterVersion::FIRST.format_of(Medium::Bucket), value);
         let checksum = Bytes::copy_from_slice(&crc32c(&body).to_be_bytes());
-        retry(|| self.0.create(key, vec![body.clone(), checksum.clone()])).await
+        retry(|| self.bucket.create(key, vec![body.clone(), checksum.clone()])).await
     }
 
     async fn create_if_absent(
@@ -188,7 +230,7 @@ impl Archive<'_> {
     /// The object without its checksum.
     async fn read(self, key: &str) -> Result<Option<Bytes>, ArchiveError> {
         for _ in 0..READS_BEFORE_CORRUPT {
-            let bytes = match retry(|| self.0.get(key, None)).await {
+            let bytes = match retry(|| self.bucket.get(key, None)).await {
                 Err(BucketError::NotFound) => return Ok(None),
                 bytes => bytes?,
             };
@@ -207,11 +249,13 @@ impl Archive<'_> {
         first: ArchiveSegmentNumber,
     ) -> Result<Vec<ArchiveSegmentNumber>, ArchiveError> {
         let mut numbers = Vec::new();
-        let mut after = first.previous().map(|number| key(prefix, number));
+        let mut after = first.previous().map(|number| self.key(prefix, number));
         loop {
-            let page = retry(|| self.0.list(prefix, after.as_deref())).await?;
-            let names = page.iter().filter_map(|listed| listed.key.strip_prefix(prefix));
-            numbers.extend(names.filter_map(|name| name.parse().ok()).map(ArchiveSegmentNumber));
+            let page = retry(|| self.bucket.list(prefix, after.as_deref())).await?;
+            numbers.extend(page.iter().filter_map(|listed| {
+                let number = listed.key.strip_prefix(prefix)?.split('-').next()?.parse().ok()?;
+                Some(ArchiveSegmentNumber(number)).filter(|&it| self.key(prefix, it) == listed.key)
+            }));
             // Going on to an empty page would chase a busy leader for ever.
             let Some(last) = page.get(LISTING_PAGE - 1) else { return Ok(numbers) };
             after = Some(last.key.clone());
@@ -224,8 +268,8 @@ impl Archive<'_> {
         numbers: &[ArchiveSegmentNumber],
     ) -> Result<(), ArchiveError> {
         for numbers in numbers.chunks(KEYS_PER_DELETE) {
-            let keys: Vec<_> = numbers.iter().map(|&number| key(prefix, number)).collect();
-            retry(|| self.0.delete(&keys)).await?;
+            let keys: Vec<_> = numbers.iter().map(|&number| self.key(prefix, number)).collect();
+            retry(|| self.bucket.delete(&keys)).await?;
         }
         Ok(())
     }
@@ -234,9 +278,4 @@ impl Archive<'_> {
 fn decode<T: Format<Proto: Message + Default>>(key: &str, body: &[u8]) -> Result<T, ArchiveError> {
     let value = decode_versioned(Medium::Bucket, body);
     value.map_err(|why| ArchiveError::Unreadable { key: key.to_owned(), why })
-}
-
-/// Padded, so that a listing is in order.
-fn key(prefix: &str, number: ArchiveSegmentNumber) -> String {
-    format!("{prefix}{:020}", number.0)
 }

@@ -25,7 +25,7 @@ pub async fn revive(
     up: BTreeSet<BrokerId>,
     boot_id: BootId,
 ) -> Result<Catalog, ArchiveError> {
-    let archive = Archive(bucket);
+    let archive = Archive::find(bucket).await?;
     let mut catalog = match read_catalog(archive).await {
         Ok((catalog, _)) => catalog,
         Err(ArchiveError::Empty)
@@ -35,6 +35,8 @@ pub async fn revive(
         }
         Err(error) => return Err(error),
     };
+    // An empty archive does not say how its keys go.
+    let archive = Archive::of(bucket, catalog.founding());
     let (first_tried, claim) =
         (catalog.archive_end().next_segment, Body::Revival { up, by: boot_id });
     let mut races_lost = 0;

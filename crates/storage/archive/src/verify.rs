@@ -190,7 +190,7 @@ impl Verification {
         bucket: &dyn Bucket,
         report: &mut Report,
     ) -> Result<Arc<Round>, String> {
-        let catalog = read_archive(Archive(bucket), report).await.map_err(|it| it.to_string())?;
+        let catalog = read_archive(bucket, report).await.map_err(|it| it.to_string())?;
         report.cluster = Some(catalog.cluster());
         report.generation = catalog.generation();
         report.topics = catalog.topics().count();
@@ -275,7 +275,7 @@ impl Round {
         let past_holes = |partition, offset| catalog.past_holes(partition, offset);
         let mut findings = self.audit.finish(catalog.history(), &starts, &past_holes);
         if !findings.problems.is_empty()
-            && let Ok((later, _)) = read_catalog(Archive(bucket)).await
+            && let Ok((later, _)) = read_catalog(Archive::of(bucket, catalog.founding())).await
         {
             let starts = |partition| later.start(partition);
             let past_holes = |partition, offset| later.past_holes(partition, offset);
@@ -301,7 +301,8 @@ impl Report {
     }
 }
 
-async fn read_archive(archive: Archive<'_>, report: &mut Report) -> Result<Catalog, ArchiveError> {
+async fn read_archive(bucket: &dyn Bucket, report: &mut Report) -> Result<Catalog, ArchiveError> {
+    let archive = Archive::find(bucket).await?;
     let (catalog, damage) = read_catalog(archive).await?;
     damage.iter().for_each(|error| report.note(error));
     // A replay may start after these, but neither is ever pruned, and the generation before is

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use tokio::time::timeout;
 use weir_archive::{BucketHeartbeat, RollCall, check_holds_archive, look_for_a_claim};
 use weir_bucket::{Bucket, retry};
-use weir_catalog::{ArchiveError, Catalog};
+use weir_catalog::{ArchiveError, Catalog, Claim};
 use weir_index::BucketError;
 use weir_node::job::{CheckJob, Checked, Marker};
 use weir_types::Timestamp;
@@ -21,9 +21,9 @@ pub(crate) async fn run(job: CheckJob, bucket: &dyn Bucket, wall: Timestamp) -> 
         CheckJob::Peer(question) => {
             Checked::Peer(question, has_marker(bucket, question.marker).await.ok())
         }
-        CheckJob::DeleteEarlierMarkers(marker) => {
+        CheckJob::DeleteEarlierMarkers(catalog, marker) => {
             // The next process tries again.
-            let _ = delete_earlier_markers(bucket, marker).await;
+            let _ = delete_earlier_markers(bucket, &catalog, marker).await;
             Checked::MarkersDeleted
         }
         CheckJob::Trial(marker, bytes) => Checked::Trial(trial(bucket, marker, bytes, wall).await),
@@ -119,14 +119,25 @@ async fn has_marker(bucket: &dyn Bucket, marker: Marker) -> Result<bool, BucketE
 }
 
 /// Deletes those that the broker's earlier processes wrote.
-async fn delete_earlier_markers(bucket: &dyn Bucket, marker: Marker) -> Result<(), BucketError> {
+async fn delete_earlier_markers(
+    bucket: &dyn Bucket,
+    catalog: &Catalog,
+    marker: Marker,
+) -> Result<(), ArchiveError> {
     let directory = directory_of(marker);
     let listed = retry(|| bucket.list(&directory, None)).await?;
     let mut keys = Vec::from_iter(listed.into_iter().map(|listed| listed.key));
     let is_a_boot_id = |name: &str| name.len() == 16 && u64::from_str_radix(name, 16).is_ok();
     let is_ours = |name: &str| is_a_boot_id(name) || name.starts_with(TRIAL);
     keys.retain(|key| *key != key_of(marker) && is_ours(&key[directory.len()..]));
-    if keys.is_empty() { Ok(()) } else { retry(|| bucket.delete(&keys)).await }
+    // A restored broker of the same id writes its marker only after the restore's claim. So if the
+    // listing has that marker, this look finds the claim.
+    if !keys.is_empty()
+        && !matches!(look_for_a_claim(bucket, catalog).await?, Some(Claim::Restored(_)))
+    {
+        retry(|| bucket.delete(&keys)).await?;
+    }
+    Ok(())
 }
 
 fn directory_of(marker: Marker) -> String {
@@ -135,4 +146,33 @@ fn directory_of(marker: Marker) -> String {
 
 fn key_of(marker: Marker) -> String {
     format!("{}{:016x}", directory_of(marker), marker.boot_id.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_archive::{archived_catalog, claim_unused, restore};
+    use weir_bucket::MemoryBucket;
+    use weir_catalog::Founding;
+    use weir_types::{BootId, BrokerId, ClusterId, ClusterVersion};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_survivor_of_a_restore_leaves_the_marker_of_the_restored_broker_with_its_id() {
+        let (bucket, cluster, version) =
+            (MemoryBucket::new(1), ClusterId(1), ClusterVersion::NEWEST);
+        let founding = Founding { cluster, brokers: 1, shards: 1, replicas: 1, version };
+        claim_unused(&bucket, &Catalog::found(founding)).await.unwrap();
+        let old = archived_catalog(&bucket).await.unwrap();
+        let new = restore(&bucket, 1, BootId(9)).await.unwrap();
+        let [survivors, restored] =
+            [1, 2].map(|boot| Marker { cluster, broker: BrokerId(0), boot_id: BootId(boot) });
+        write_marker(&bucket, survivors).await.unwrap();
+        write_marker(&bucket, restored).await.unwrap();
+
+        delete_earlier_markers(&bucket, &old, survivors).await.unwrap();
+        assert_eq!(has_marker(&bucket, restored).await, Ok(true));
+        delete_earlier_markers(&bucket, &new, restored).await.unwrap();
+        assert_eq!(has_marker(&bucket, survivors).await, Ok(false));
+    }
 }

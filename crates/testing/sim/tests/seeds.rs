@@ -43,6 +43,24 @@ fn every_promise_holds_while_the_cluster_keeps_changing_shape() {
 }
 
 #[test]
+fn every_backup_is_whole_and_every_promise_holds_in_a_new_era() {
+    let (mut failures, mut counts) = (Vec::new(), Counts::default());
+    let threads = available_parallelism().map_or(1, usize::from);
+    run_many(
+        0..SEEDS / 8,
+        threads,
+        |seed| Plan::of(seed).backed_up(),
+        |run| {
+            counts += run.counts;
+            failures.extend(run.failure.map(|failure| format!("seed {} {failure}", run.seed)));
+        },
+    );
+    let failures = failures.join("\n");
+    assert!(failures.is_empty(), "`weir-sim replay --backed-up SEED` shows each:\n{failures}");
+    assert!(counts.backups > SEEDS / 8, "few backups were made: {counts:?}");
+}
+
+#[test]
 fn every_promise_holds_when_one_broker_has_a_smaller_log() {
     let mut failures = Vec::new();
     let threads = available_parallelism().map_or(1, usize::from);

@@ -76,6 +76,8 @@ pub enum ArchiveError {
          records, since a copy of the bucket may not show the last"
     )]
     EraTaken(crate::Era),
+    #[error("the cluster ran in another bucket or prefix, so this is a copy")]
+    IsACopy,
     #[error(transparent)]
     Rejected(#[from] crate::Rejection),
     #[error("{key} is missing from the bucket; put it back from a copy or an older version")]

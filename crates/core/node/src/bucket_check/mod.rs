@@ -217,7 +217,7 @@ impl BucketCheck {
                 self.settings = Settings::Right;
                 self.stage = Stage::Resting { until: now + RECHECK_EVERY };
                 if catalog.is_writable() {
-                    start(CheckJob::DeleteEarlierMarkers(marker));
+                    start(CheckJob::DeleteEarlierMarkers(catalog.clone(), marker));
                 }
             }
             (Stage::Asking { .. }, Some(false)) => {

@@ -12,7 +12,7 @@ pub enum CheckJob {
     Own(Arc<Catalog>, Option<Marker>),
     /// Looks for another broker's marker.
     Peer(Question),
-    DeleteEarlierMarkers(Marker),
+    DeleteEarlierMarkers(Arc<Catalog>, Marker),
     /// Puts an object of this size beside the marker, and deletes it.
     Trial(Marker, u64),
     DeleteTrials(Marker),

@@ -11,8 +11,10 @@ use tokio::time::sleep;
 use weir_bucket::{probe, retry};
 use weir_catalog::{ArchiveError, ArchiveSegment, ArchiveSegmentNumber, Catalog, Command};
 use weir_index::BucketError;
+use weir_types::ClusterVersion;
 
 use super::Maintenance;
+use crate::home::make_home;
 use crate::store::Archive;
 
 pub(super) const TASK: &str = "archive";
@@ -55,6 +57,19 @@ pub(super) async fn keep_first_segment(maintenance: &Maintenance<'_>) {
             error => error.into(),
         });
         maintenance.rest("first slot", result, maintenance.config.orphan_interval).await;
+    }
+}
+
+pub(super) async fn note_home(maintenance: &Maintenance<'_>) {
+    let Some(home) = &maintenance.config.home else { return };
+    while let catalog = maintenance.broker.catalog()
+        && catalog.cluster_version() < ClusterVersion::WITH_ERAS
+    {
+        maintenance.broker.changed(catalog.version()).await;
+    }
+    // Archiving raises the alarm for a bucket that fails.
+    while make_home(maintenance.bucket, home).await.is_err() {
+        sleep(maintenance.config.chore_interval).await;
     }
 }
 

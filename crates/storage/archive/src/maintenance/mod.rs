@@ -49,6 +49,8 @@ pub struct MaintenanceConfig {
     pub segments_per_snapshot: u64,
     /// How many roots of the index are folded into one.
     pub fanout: usize,
+    /// The bucket's name and prefix, by which a restore knows a copy.
+    pub home: Option<String>,
     /// Names the objects that folds write. Draw it at random for each call of [`maintain`].
     pub seed: u64,
 }
@@ -63,6 +65,7 @@ impl Default for MaintenanceConfig {
             deletes_per_second: 1000,
             segments_per_snapshot: 512,
             fanout: FANOUT,
+            home: None,
             seed: 0,
         }
     }
@@ -118,6 +121,7 @@ impl Maintenance<'_> {
             self.broker.changed(catalog.version()).await;
         }
         futures::join!(
+            archiving::note_home(self),
             horizon::run(self),
             snapshots::run(self),
             retention::run(self),
@@ -163,6 +167,6 @@ impl Maintenance<'_> {
     }
 
     fn archive(&self) -> Archive<'_> {
-        Archive(self.bucket)
+        Archive::of(self.bucket, self.broker.catalog().founding())
     }
 }

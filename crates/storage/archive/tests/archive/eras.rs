@@ -233,15 +233,49 @@ async fn the_epoch_rises_if_a_partition_moved_through_24_revived_shards() {
     assert!(new.first_epoch(scans) > old.first_epoch(scans));
 }
 
+/// Its archive's keys name no cluster.
+async fn sealed_at_version_4(records: usize) -> (Cluster, PartitionId) {
+    let founding = Founding { version: ClusterVersion::FOURTH, ..founding(1, 3, 1) };
+    let cluster = Cluster::start(MemoryBucket::new(1), Catalog::found(founding), 1);
+    let scans = PartitionId::new(cluster.topic("scans", 1, &[("retention.ms", "-1")]), 0);
+    cluster.seal(SHARD, records).await;
+    archive(&cluster).await;
+    (cluster, scans)
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_writes_of_the_cluster_that_had_the_prefix_stop_neither_sealing_nor_a_restore() {
+    let earlier = Cluster::start(MemoryBucket::new(2), Catalog::found(founding(2, 3, 1)), 2);
+    for _ in 0..12 {
+        apply_and_archive(&earlier, Command::ReserveProducerIds).await;
+    }
+    let (own, scans) = sealed(1).await;
+    for late in ["slots/", "snapshots/"].map(|part| earlier.keys(part).pop().unwrap()) {
+        own.bucket.replace(&late, earlier.bucket.peek(&late));
+    }
+    assert_eq!(archived_catalog(&own.bucket).await.unwrap().cluster(), own.now().cluster());
+    let maintenance = own.maintenance();
+    own.seal(SHARD, 20).await;
+    drop(maintenance);
+    assert_eq!(*own.raised.lock().unwrap(), [""; 0]);
+    lose(&own, &format!("slots/{:020}", 0), 0);
+    assert_eq!(own.restored().await.read(scans).await.len(), 21);
+    assert_eq!(restored(&own).await.read(scans).await.len(), 21);
+}
+
 /// The restore would go back from that snapshot, if the newest names an object that is late.
 #[tokio::test(start_paused = true)]
 async fn another_clusters_snapshot_is_named_though_it_is_not_the_newest() {
-    let mut earlier = Cluster::start(MemoryBucket::new(2), Catalog::found(founding(2, 3, 1)), 2);
+    let mut earlier = Cluster::start(
+        MemoryBucket::new(2),
+        Catalog::found(Founding { version: ClusterVersion::FOURTH, ..founding(2, 3, 1) }),
+        2,
+    );
     earlier.config.segments_per_snapshot = 1000;
     snapshot(&mut earlier).await;
     let late = earlier.keys("snapshots/").pop().unwrap();
 
-    let (mut own, scans) = sealed(0).await;
+    let (mut own, scans) = sealed_at_version_4(0).await;
     own.config.segments_per_snapshot = 1000;
     for _ in 0..3 {
         own.seal(SHARD, 1).await;
@@ -265,8 +299,11 @@ async fn another_clusters_snapshot_is_named_though_it_is_not_the_newest() {
 #[tokio::test(start_paused = true)]
 async fn a_late_object_of_another_cluster_is_named_and_nothing_of_it_is_restored() {
     for part in ["slots/", "snapshots/"] {
-        let mut earlier =
-            Cluster::start(MemoryBucket::new(2), Catalog::found(founding(2, 3, 1)), 2);
+        let mut earlier = Cluster::start(
+            MemoryBucket::new(2),
+            Catalog::found(Founding { version: ClusterVersion::FOURTH, ..founding(2, 3, 1) }),
+            2,
+        );
         earlier.config.segments_per_snapshot = 1000;
         earlier.topic("scans", 1, &[]);
         for _ in 0..30 {
@@ -279,7 +316,7 @@ async fn a_late_object_of_another_cluster_is_named_and_nothing_of_it_is_restored
             late = earlier.keys(part).pop().unwrap();
         }
 
-        let (own, scans) = sealed(3).await;
+        let (own, scans) = sealed_at_version_4(3).await;
         own.bucket.replace(&late, earlier.bucket.peek(&late));
         let error = Arrived::find(&own.bucket, NO_WINDOW).await.err().expect("it is refused");
         assert!(error.to_string().contains(&late), "{error}");
@@ -436,11 +473,7 @@ async fn either_of_a_new_eras_snapshots_is_enough_for_a_restore() {
 /// The operator reads what an old cluster has not sealed from the latest offset on.
 #[tokio::test(start_paused = true)]
 async fn a_copy_of_version_4_is_upgraded_and_ends_where_its_records_do_until_it_is_resumed() {
-    let founding = Founding { version: ClusterVersion::FOURTH, ..founding(1, 3, 1) };
-    let old = Cluster::start(MemoryBucket::new(1), Catalog::found(founding), 1);
-    old.topic("scans", 1, &[("retention.ms", "-1")]);
-    old.seal(SHARD, 2).await;
-    archive(&old).await;
+    let (old, _) = sealed_at_version_4(2).await;
     let new = restored(&old).await;
     assert_eq!((floor(&new, 0), new.now().cluster_version()), (Offset(0), ClusterVersion::FIFTH));
     assert_eq!(floor(&resumed(new).await, 0), Era(1).first_offset());

@@ -75,8 +75,8 @@ async fn a_segment_that_is_pruned_while_a_broker_stands_still_is_not_called_miss
 
     let (mut check, gets) = (pin!(check_holds_archive(bucket, &lagging)), bucket.counts().gets);
     bucket.set_faults(Faults { latency_p50: Duration::from_secs(1), ..Faults::default() });
-    // It looks for its own last segment, lists the others, and then asks for the newest.
-    while bucket.counts().gets < gets + 2 {
+    // It looks for its own last segment and the first, lists the others, and then asks for the newest.
+    while bucket.counts().gets < gets + 3 {
         assert!(timeout(Duration::from_millis(10), &mut check).await.is_err());
     }
     bucket.set_faults(Faults::default());
@@ -90,12 +90,13 @@ async fn a_newest_segment_that_is_lost_before_it_is_read_is_called_missing_at_on
     let (bucket, newest) = (&cluster.bucket, cluster.keys("slots/").pop().unwrap());
     let (mut owner, gets) = (pin!(weir_archive::owner(bucket)), bucket.counts().gets);
     bucket.set_faults(Faults { latency_p50: Duration::from_secs(1), ..Faults::default() });
-    while bucket.counts().gets == gets {
+    // The first segment says whose keys to list.
+    while bucket.counts().gets < gets + 2 {
         assert!(timeout(Duration::from_millis(10), &mut owner).await.is_err());
     }
     bucket.replace(&newest, None);
     assert_eq!(owner.await, Err(ArchiveError::Missing { key: newest }));
-    assert_eq!(bucket.counts().gets, gets + 1);
+    assert_eq!(bucket.counts().gets, gets + 2);
 }
 
 #[tokio::test(start_paused = true)]

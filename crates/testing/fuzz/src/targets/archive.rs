@@ -25,7 +25,7 @@ pub fn start(_: u64) -> Box<dyn Target> {
     };
     let (segments, snapshots) = (named("archive/slots"), named("archive/snapshots"));
     let newest = snapshots.last().expect("maintenance has taken a snapshot");
-    let number = |key: &str| key[key.len() - 20..].to_owned();
+    let number = |key: &str| key.rsplit('/').next().map(str::to_owned);
     let later = segments.iter().filter(|(key, _)| number(key) >= number(&newest.0));
     let late = [newest].into_iter().chain(later).cloned().collect();
     Box::new(Archive { stages: [runtime.block_on(young(past)), late], runtime })

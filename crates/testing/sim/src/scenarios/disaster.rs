@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use tokio::task::spawn_local;
 use tokio::time::sleep;
-use weir_catalog::Command;
+use weir_archive::{Arrived, restore_what_has_arrived};
+use weir_catalog::{ArchiveError, Catalog, Command, Era};
 use weir_types::BootId;
 
 use crate::clients::admin;
@@ -40,12 +41,28 @@ pub async fn restore_on(world: &Rc<World>, brokers: u16) {
         if !std::mem::take(&mut is_first_try) {
             faults::calm(world);
         }
-        let restored = weir_archive::restore(&*world.bucket, brokers, boot_id).await;
+        let (bucket, is_gone) = (&*world.bucket, world.cluster().is_destroyed.get());
+        let restored = match world.plan.backup_window.filter(|_| is_gone) {
+            None => weir_archive::restore(bucket, brokers, boot_id).await,
+            Some(window) => restore_into_an_era(world, window, brokers).await,
+        };
         restored.inspect_err(|error| world.note(format_args!("restore fails: {error}"))).ok()
     };
     let catalog = world.eventually("P2: the cluster is restored", restore).await;
     world.note(format_args!("RESTORED generation {}", catalog.generation()));
     Cluster::begin(world, &catalog);
+}
+
+async fn restore_into_an_era(
+    world: &World,
+    window: Duration,
+    brokers: u16,
+) -> Result<Catalog, ArchiveError> {
+    let arrived = Arrived::find(&*world.bucket, window).await?;
+    // This bucket is the original, so it shows every era.
+    let era = (1..).map(Era).find(|&it| arrived.check_era(it).is_ok()).expect("one is free");
+    restore_what_has_arrived(&*world.bucket, &arrived, era, brokers, BootId(world.dice.number()))
+        .await
 }
 
 /// The operator keeps trying, through whatever faults come next.

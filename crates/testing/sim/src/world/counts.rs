@@ -22,6 +22,7 @@ pub struct Counts {
     pub undeleted_offsets: u64,
     pub disasters: u64,
     pub upgrades: u64,
+    pub backups: u64,
     /// How often the operator followed advice to revive a log, and to vouch for disks.
     pub revivals: u64,
     pub vouches: u64,
@@ -85,6 +86,7 @@ impl AddAssign for Counts {
         self.undeleted_topics += more.undeleted_topics;
         self.undeleted_offsets += more.undeleted_offsets;
         self.disasters += more.disasters;
+        self.backups += more.backups;
         self.upgrades += more.upgrades;
         self.revivals += more.revivals;
         self.vouches += more.vouches;

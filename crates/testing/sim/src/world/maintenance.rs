@@ -25,7 +25,7 @@ pub async fn run(world: Rc<World>, machine: Rc<Machine>, node_client: Arc<NodeCl
             segments_per_snapshot: world.dice.within(2..=30),
             fanout: world.plan.fanout,
             seed: world.dice.number(),
-            backup_window: Duration::ZERO,
+            backup_window: world.plan.backup_window.unwrap_or_default(),
             ..MaintenanceConfig::default()
         };
         let broker =

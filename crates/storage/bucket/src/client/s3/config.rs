@@ -59,6 +59,11 @@ impl BucketConfig {
         format!("{}/{}/{}", self.endpoint.as_deref().unwrap_or(""), self.name, self.prefix)
     }
 
+    /// Likewise, but the same at each of the bucket's endpoints.
+    pub fn home(&self) -> String {
+        format!("{}/{}", self.name, self.prefix.trim_matches('/'))
+    }
+
     pub(super) fn target(&self, variables: &Variables) -> Result<Target, BucketError> {
         if let Some((name, advice)) = UNSUPPORTED.iter().find(|(name, _)| variables.is_on(name)) {
             return Err(misconfigured(format!("{name} is not supported; unset it, and {advice}")));
