@@ -52,6 +52,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 
 ## The bucket
 
+- [Retention for records with no usable date](records-with-no-usable-date.md).
 - [Uploading large ranges, so that nothing needs compacting](big-ranges.md).
 - [Seeking into history, with big ranges](seeking-into-history.md). Why a replay began late with big ranges.
 - [Pacing uploads, and other causes of tail latency on separate machines](pacing-uploads.md). A range leaves as slowly as it came, and what else a real network put in the tail.
@@ -79,6 +80,8 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 
 ## Clients
 
+- [What to answer when a fetch's records are not ready](a-fetch-whose-records-are-not-ready.md).
+- [Answers that differed from Kafka's](answers-held-against-kafka.md). Text that is not UTF-8, the end of an epoch, and lag over a hole.
 - [Serving Kafka's protocol: pipelining, decoding by hand, and memory](the-kafka-protocol.md).
 - [Reading from followers, without a stale high watermark](reading-from-followers.md). A read index in one round trip, a tail only for what is read, and how four clients leave a follower.
 - [Where a follower's readers lose their time](where-a-followers-readers-lose-time.md). Verdicts, the wait before asking the leader, two cures that gained nothing, and the targets.

@@ -71,12 +71,12 @@ def test_retention_moves_the_start_of_an_idle_partition_exactly_within_an_extent
 
     # Most likely they are not even sealed yet.
     alter(topic, "retention.ms", 76 * hour + hour // 2)
-    assert wait_until(lambda: topic.bounds(0)[0], "the log start to move") == 24
+    assert wait_until(lambda: topic.bounds(0)[0], "the log start to move") == 20, "the batch of the first young record, 24"
     assert len(cluster.bucket.files()) == 1
 
     # Three batches are too little, so four are kept.
     alter(topic, "retention.bytes", 35_000)
-    wait_until(lambda: topic.bounds(0)[0] > 24, "the log start to move again")
+    wait_until(lambda: topic.bounds(0)[0] > 20, "the log start to move again")
     assert topic.bounds(0) == (60, 100)
 
 

@@ -1,4 +1,4 @@
-"""One wrong clock among the producers must not stop retention, or not without a word."""
+"""One wrong clock among the producers must cost no record, and must not stop retention without a word."""
 
 import subprocess
 import time
@@ -7,12 +7,13 @@ import pytest
 from confluent_kafka import KafkaError, TopicPartition
 from confluent_kafka.admin import ConfigResource
 
-from cluster import WEIR, wait_until
+from cluster import WEIR, wait_until, weir
 from traffic import Topic
 
 QUICK = {"log.capacity": "128MiB", "seal.interval": "200ms", "tuning.chore_interval": "200ms"}
 HOUR = 3_600_000
 YEAR_2099 = 4_070_908_800_000
+YEAR_2020 = 1_577_836_800_000
 NO_LIMIT = str(2**63 - 1)
 
 
@@ -63,13 +64,34 @@ def test_a_record_from_the_future_that_holds_up_retention_is_a_trouble_with_a_cu
     assert not send_batch(topic, [expired] * 5 + [YEAR_2099] + [expired] * 4)
 
     cluster.wait_for_trouble("partition 0 of scans .* offset 5.*kafka-delete-records.* offset 6")
-    wait_until(lambda: topic.bounds(0) == (5, 10), "the start to reach that record")
+    assert topic.bounds(0) == (0, 10), "its whole batch stays"
 
     admin = topic.admin()
     (deleted,) = admin.delete_records([TopicPartition(topic.name, 0, 6)]).values()
     deleted.result()
     wait_until(lambda: topic.bounds(0) == (10, 10), "retention to go on")
     wait_until(lambda: "scans" not in troubles(cluster), "the trouble to end")
+
+
+@pytest.mark.parametrize("codec", ["none", "zstd"])
+@pytest.mark.parametrize("dates", [[1000, 2000], [1000, YEAR_2020], [YEAR_2020, 1000, YEAR_2020]], ids=["all", "first", "inner"])
+def test_a_record_dated_before_2000_ages_from_its_arrival(start_cluster, dates, codec):
+    cluster = start_cluster(brokers=1, shards=1, settings=QUICK)
+    topic = Topic(cluster, partitions=1, config={"retention.ms": str(HOUR)})
+    # So the batches share an extent, and their arrival is read back from the log.
+    cluster.bucket.set_faults(down=True)
+    for batch in [[YEAR_2020] * 3, dates, [YEAR_2020]]:
+        assert not send_batch(topic, batch, codec)
+    cluster.stop()
+    cluster.start()
+    cluster.wait_sealed()
+    end = 4 + len(dates)
+    wait_until(lambda: topic.bounds(0)[0], "the expired batch to go")
+    time.sleep(1)  # Five more turns of retention.
+    assert topic.bounds(0) == (3, end)
+
+    weir("topic", "alter", topic.name, "--set=retention.ms=1000", "--bootstrap", cluster.bootstrap)
+    wait_until(lambda: topic.bounds(0) == (end, end), "the rest to expire")
 
 
 def troubles(cluster):

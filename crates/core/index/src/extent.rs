@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use weir_types::{BatchView, Offset, PartitionId, Timestamp};
+use weir_types::{ArrivalTime, BatchView, Offset, PartitionId, Timestamp};
 
 use crate::packed_extent::unpack;
 use crate::{ObjectKey, Place, ReadFailure};
@@ -23,6 +23,8 @@ pub struct Extent {
     /// Of its first record. Until that expires, retention need not look inside.
     pub first_timestamp: Timestamp,
     pub max_timestamp: Timestamp,
+    /// The latest among those of its records that age from their arrival.
+    pub arrival: Option<ArrivalTime>,
     /// The size of its batches, as a fetch returns them, however they are stored.
     pub bytes: u64,
     pub object: ObjectKey,

@@ -13,7 +13,9 @@ use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_types::{BatchView, ClusterVersion, Medium, Offset, PartitionId, Timestamp, TopicId};
+use weir_types::{
+    ArrivalTime, BatchView, ClusterVersion, Medium, Offset, PartitionId, Timestamp, TopicId,
+};
 
 use crate::packed_extent::{Guess, pack};
 use crate::{Draft, Extent};
@@ -65,6 +67,7 @@ pub struct Chunk {
     pub base: Offset,
     pub end: Offset,
     pub max_timestamp: Timestamp,
+    pub arrival: Option<ArrivalTime>,
 }
 
 /// How quickly a range filled, which says how many PUTs it can afford.
@@ -113,6 +116,7 @@ pub struct ExtentDraft {
     offsets: Range<Offset>,
     first_timestamp: Timestamp,
     max_timestamp: Timestamp,
+    arrival: Option<ArrivalTime>,
     batch_bytes: usize,
     /// What will be stored: the tail's own buffers, until it is packed.
     pieces: Vec<Bytes>,
@@ -158,6 +162,7 @@ impl ExtentDraft {
             offsets: chunks[0].base..chunks[chunks.len() - 1].end,
             first_timestamp: first_batch.map_or(max_timestamp, BatchView::first_timestamp),
             max_timestamp,
+            arrival: chunks.iter().filter_map(|chunk| chunk.arrival).max(),
             batch_bytes: chunks.iter().map(|chunk| chunk.bytes.len()).sum(),
             pieces: chunks.into_iter().map(|chunk| chunk.bytes).collect(),
         }
@@ -170,6 +175,7 @@ impl ExtentDraft {
             end: self.offsets.end,
             first_timestamp: self.first_timestamp,
             max_timestamp: self.max_timestamp,
+            arrival: self.arrival,
             bytes: self.batch_bytes as u64,
             object: object.key,
             place: object.push(self.pieces),
@@ -281,6 +287,7 @@ mod tests {
                 base: Offset(0),
                 end: Offset(1),
                 max_timestamp: Timestamp(0),
+                arrival: None,
             }],
         };
         Layout::new((0..topics).map(run).collect(), Some(filling))

@@ -42,6 +42,7 @@ pub(crate) fn point_at(page: &[Extent], object: ObjectKey, place: Place) -> Exte
         end: page[page.len() - 1].end,
         first_timestamp: page[0].first_timestamp,
         max_timestamp: timestamps.max().unwrap_or(Timestamp::MIN),
+        arrival: page.iter().filter_map(|extent| extent.arrival).max(),
         bytes: page.iter().map(|extent| extent.bytes).fold(0, u64::saturating_add),
         object,
         place,

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use weir_types::{Offset, PartitionId, Timestamp};
+use weir_types::{ArrivalTime, Offset, PartitionId, Timestamp};
 
 use crate::{Extent, ObjectKey, ObjectRef, Place};
 
@@ -23,6 +23,7 @@ pub struct Row {
     pub records: u64,
     pub first_timestamp: Timestamp,
     pub max_timestamp: Timestamp,
+    pub arrival: Option<ArrivalTime>,
     pub bytes: u64,
     /// A position in the table's objects.
     pub object: u32,
@@ -37,19 +38,49 @@ impl Row {
             end,
             first_timestamp,
             max_timestamp,
+            arrival,
             bytes,
             object: _,
             place,
         } = *extent;
         let records = end.0.saturating_sub(base.0);
-        Self { partition, base, records, first_timestamp, max_timestamp, bytes, object, place }
+        Self {
+            partition,
+            base,
+            records,
+            first_timestamp,
+            max_timestamp,
+            arrival,
+            bytes,
+            object,
+            place,
+        }
     }
 
     pub fn extent(&self, object: ObjectKey) -> Extent {
-        let Self { partition, base, records, first_timestamp, max_timestamp, bytes, place, .. } =
-            *self;
+        let Self {
+            partition,
+            base,
+            records,
+            first_timestamp,
+            max_timestamp,
+            arrival,
+            bytes,
+            place,
+            ..
+        } = *self;
         let end = base + records;
-        Extent { partition, base, end, first_timestamp, max_timestamp, bytes, object, place }
+        Extent {
+            partition,
+            base,
+            end,
+            first_timestamp,
+            max_timestamp,
+            arrival,
+            bytes,
+            object,
+            place,
+        }
     }
 
     pub fn has_offsets(&self) -> bool {

@@ -73,7 +73,9 @@ impl Packer {
 
     #[inline]
     pub fn push(&mut self, partition: PartitionId, batch: &Batch) {
-        let Stripped { header, records } = batch.strip();
+        let Stripped { mut header, records } = batch.strip();
+        // Like the users, it came with cluster version 5.
+        header.arrival = self.last_user.and(header.arrival);
         varint::put(&mut self.table, partition.topic.0.into());
         varint::put(&mut self.table, partition.index.into());
         header.encode(self.last_time, &mut self.table);

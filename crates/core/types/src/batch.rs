@@ -8,7 +8,7 @@ use std::num::NonZeroU32;
 use bytes::Bytes;
 use twox_hash::XxHash32;
 
-use crate::{LeaderEpoch, Offset, Pipelining, ProducerId, Timestamp, UserKey, crc32c};
+use crate::{ArrivalTime, LeaderEpoch, Offset, Pipelining, ProducerId, Timestamp, UserKey, crc32c};
 
 /// Where each field of the header starts.
 pub(crate) mod at {
@@ -41,39 +41,45 @@ pub(crate) mod attribute {
 
 /// A batch that has passed [`Batch::validate`], so that every consumer can read it.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Batch(pub(crate) Bytes, pub(crate) Option<Fingerprint>, pub(crate) UserKey);
+pub struct Batch {
+    pub(crate) bytes: Bytes,
+    pub(crate) fingerprint: Option<Fingerprint>,
+    pub(crate) user: UserKey,
+    /// Only if some record ages from it.
+    pub(crate) arrival: Option<ArrivalTime>,
+}
 
 impl Batch {
     pub fn view(&self) -> BatchView<'_> {
-        BatchView(&self.0)
+        BatchView(&self.bytes)
     }
 
     pub fn bytes(&self) -> &Bytes {
-        &self.0
+        &self.bytes
     }
 
     /// `None` unless the producer is idempotent.
     pub fn fingerprint(&self) -> Option<Fingerprint> {
-        self.1
+        self.fingerprint
     }
 
     /// Whose share of the producers' table it takes.
     #[inline]
     pub fn user(&self) -> UserKey {
-        self.2
+        self.user
     }
 
     #[must_use]
     #[inline]
     pub fn sent_by(self, user: UserKey) -> Self {
-        Self(self.0, self.1, user)
+        Self { user, ..self }
     }
 
     /// Notes that its producer reuses sequences. The bytes stay as they are.
     #[must_use]
     #[inline]
     pub fn noting(self, reuse: Option<Reuse>) -> Self {
-        Self(self.0, self.1.map(|it| it.noting(reuse)), self.2)
+        Self { fingerprint: self.fingerprint.map(|it| it.noting(reuse)), ..self }
     }
 
     /// The batch as it is judged and stored when this user sends it. A producer id that is another's
@@ -86,10 +92,10 @@ impl Batch {
         if own == producer {
             return self;
         }
-        let mut bytes = self.0.to_vec();
+        let mut bytes = self.bytes.to_vec();
         put(&mut bytes, at::PRODUCER_ID, own.0.to_be_bytes());
         renew_checksum(&mut bytes);
-        Self(bytes.into(), self.1, self.2)
+        Self { bytes: bytes.into(), ..self }
     }
 }
 

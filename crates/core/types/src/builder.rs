@@ -61,10 +61,7 @@ impl BatchBuilder {
         put(&mut batch, at::BASE_SEQUENCE, first.to_be_bytes());
         put(&mut batch, at::RECORD_COUNT, count.to_be_bytes());
         renew_checksum(&mut batch);
-        Batch(
-            batch.into(),
-            self.sequence.map(|_| Fingerprint::of(undated(&self.records))),
-            UserKey::default(),
-        )
+        let fingerprint = self.sequence.map(|_| Fingerprint::of(undated(&self.records)));
+        Batch { bytes: batch.into(), fingerprint, user: UserKey::default(), arrival: None }
     }
 }

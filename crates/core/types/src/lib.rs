@@ -4,6 +4,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod arrival_time;
 mod bad_batch;
 mod batch;
 mod builder;
@@ -27,6 +28,7 @@ mod validation;
 pub mod varint;
 mod version;
 
+pub use arrival_time::ArrivalTime;
 pub use bad_batch::BadBatch;
 pub use batch::{
     Batch, BatchView, Fingerprint, Reuse, Sequence, batches, empty_batch_before, stamp,

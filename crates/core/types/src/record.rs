@@ -6,7 +6,8 @@ use std::ops::Range;
 use crate::batch::{at, attribute};
 use crate::reading::Reading;
 use crate::{
-    BadBatch, BatchView, Compression, Effort, Fingerprint, LeaderEpoch, Offset, Timestamp, varint,
+    ArrivalTime, BadBatch, BatchView, Compression, Effort, Fingerprint, LeaderEpoch, Offset,
+    Timestamp, varint,
 };
 
 /// The answer to a search by time.
@@ -30,6 +31,22 @@ impl<'a> BatchView<'a> {
             let timestamp = self.time_of_record(written);
             if found.is_none() && offset >= from && timestamp >= time {
                 found = Some(RecordTime { offset, timestamp, epoch: self.leader_epoch() });
+            }
+        })
+        .ok()?;
+        found
+    }
+
+    /// The first record at or after offset `from` that ages from its arrival.
+    pub fn find_aging_from_arrival(self, from: Offset) -> Option<Offset> {
+        if self.append_time().is_some() || self.end_offset() <= from {
+            return None;
+        }
+        let mut found = None;
+        self.walk(Effort::FULL, Reading::Lenient, |delta, written, _| {
+            let offset = self.base_offset() + delta.into();
+            if offset >= from && written < ArrivalTime::COUNTS_BEFORE {
+                found.get_or_insert(offset);
             }
         })
         .ok()?;

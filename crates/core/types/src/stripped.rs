@@ -9,10 +9,14 @@ use bytes::BytesMut;
 
 use crate::batch::{at, attribute, put, put_framing};
 use crate::varint::{self, put_signed, take_signed};
-use crate::{Batch, BatchView, LeaderEpoch, Offset, ProducerId, Sequence, Timestamp, stamp};
+use crate::{
+    ArrivalTime, Batch, BatchView, LeaderEpoch, Offset, ProducerId, Sequence, Timestamp, stamp,
+};
 
 /// The size of a batch's header as Kafka has it.
 pub const HEADER_BYTES: usize = at::RECORDS;
+/// A bit above those of the attributes, where they are encoded: the time of arrival ends the header.
+const HAS_ARRIVAL: u64 = 1 << u16::BITS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stripped<'a> {
@@ -34,6 +38,8 @@ pub struct Header {
     pub producer: i64,
     pub producer_epoch: i16,
     pub base_sequence: i32,
+    /// Only if some record ages from it. Kafka's header has no such field.
+    pub arrival: Option<ArrivalTime>,
 }
 
 impl Header {
@@ -42,27 +48,37 @@ impl Header {
     pub fn encode(&self, near: Timestamp, out: &mut Vec<u8>) {
         varint::put(out, self.records_bytes.into());
         out.extend_from_slice(&self.checksum);
-        varint::put(out, self.attributes.into());
+        varint::put(out, u64::from(self.attributes) | self.arrival.map_or(0, |_| HAS_ARRIVAL));
         varint::put(out, self.record_count.into());
         put_signed(out, self.max_timestamp.0.wrapping_sub(near.0));
         put_signed(out, self.time_spread);
         put_signed(out, self.producer);
         put_signed(out, self.producer_epoch.into());
         put_signed(out, self.base_sequence.into());
+        if let Some(arrival) = self.arrival {
+            varint::put(out, arrival.0.get().into());
+        }
     }
 
     #[inline]
     pub fn decode(near: Timestamp, bytes: &mut &[u8]) -> Option<Self> {
+        let records_bytes = varint::take(bytes)?.try_into().ok()?;
+        let checksum = bytes.split_off(..4)?.try_into().ok()?;
+        let attributes = varint::take(bytes)?;
         Some(Self {
-            records_bytes: varint::take(bytes)?.try_into().ok()?,
-            checksum: bytes.split_off(..4)?.try_into().ok()?,
-            attributes: varint::take(bytes)?.try_into().ok()?,
+            records_bytes,
+            checksum,
+            attributes: (attributes & !HAS_ARRIVAL).try_into().ok()?,
             record_count: varint::take(bytes)?.try_into().ok().filter(|&count| count > 0)?,
             max_timestamp: Timestamp(near.0.wrapping_add(take_signed(bytes)?)),
             time_spread: take_signed(bytes)?,
             producer: take_signed(bytes)?,
             producer_epoch: take_signed(bytes)?.try_into().ok()?,
             base_sequence: take_signed(bytes)?.try_into().ok()?,
+            arrival: match attributes & HAS_ARRIVAL {
+                0 => None,
+                _ => Some(ArrivalTime::from_seconds(varint::take(bytes)?.try_into().ok()?)?),
+            },
         })
     }
 
@@ -108,7 +124,9 @@ impl Header {
 impl Batch {
     #[inline]
     pub fn strip(&self) -> Stripped<'_> {
-        self.view().strip()
+        let mut stripped = self.view().strip();
+        stripped.header.arrival = self.arrival;
+        stripped
     }
 }
 
@@ -127,6 +145,7 @@ impl<'a> BatchView<'a> {
             producer: i64::from_be_bytes(self.field(at::PRODUCER_ID)),
             producer_epoch: i16::from_be_bytes(self.field(at::PRODUCER_EPOCH)),
             base_sequence: i32::from_be_bytes(self.field(at::BASE_SEQUENCE)),
+            arrival: None,
         };
         Stripped { header, records }
     }

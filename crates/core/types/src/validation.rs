@@ -10,7 +10,7 @@ use bytes::Bytes;
 use crate::batch::{FORMAT_V2, at, attribute, put, renew_checksum};
 use crate::reading::Reading;
 use crate::record::undated;
-use crate::{BadBatch, Batch, BatchView, Effort, Fingerprint, Timestamp, UserKey};
+use crate::{ArrivalTime, BadBatch, Batch, BatchView, Effort, Fingerprint, Timestamp, UserKey};
 
 /// What a topic asks of its batches.
 #[derive(Clone, Copy, Debug)]
@@ -94,9 +94,10 @@ impl Batch {
         let batch = BatchView::first_of(&bytes).filter(whole).ok_or(BadBatch::NotOneBatch)?;
         check_header(batch)?;
 
-        let (mut newest, mut fault) = (Timestamp::MIN, None);
+        let (mut newest, mut ages_from_arrival, mut fault) = (Timestamp::MIN, false, None);
         let records = batch.walk(effort, Reading::Strict, |_, timestamp, has_key| {
             newest = newest.max(timestamp);
+            ages_from_arrival |= timestamp < ArrivalTime::COUNTS_BEFORE;
             // As in Kafka, a bad time outranks another record's missing key.
             if matches!(fault, None | Some(BadBatch::NoKey)) {
                 fault = rules.check(timestamp, has_key, wall).err().or(fault);
@@ -104,6 +105,8 @@ impl Batch {
         })?;
         fault.map_or(Ok(()), Err)?;
         let fingerprint = batch.sequence().map(|_| Fingerprint::of(undated(&records)));
+        let arrival = (ages_from_arrival && !rules.append_time).then(|| ArrivalTime::at(wall));
+        let user = UserKey::default();
 
         // Records with no timestamp would otherwise be as old as 1970, and expire once sealed.
         let is_undated = newest == Timestamp::UNSET;
@@ -111,7 +114,7 @@ impl Batch {
         let time_type = if rules.append_time { attribute::LOG_APPEND_TIME } else { 0 };
         let attributes = (batch.attributes() & !attribute::LOG_APPEND_TIME) | time_type;
         if attributes == batch.attributes() && max_timestamp == batch.max_timestamp() {
-            return Ok(Self(bytes, fingerprint, UserKey::default()));
+            return Ok(Self { bytes, fingerprint, user, arrival });
         }
         // Some clients leave the header's highest timestamp unset. Like Kafka we correct it, because
         // retention and searches by time look no deeper.
@@ -119,7 +122,7 @@ impl Batch {
         put(&mut corrected, at::ATTRIBUTES, attributes.to_be_bytes());
         put(&mut corrected, at::MAX_TIMESTAMP, max_timestamp.0.to_be_bytes());
         renew_checksum(&mut corrected);
-        Ok(Self(corrected.into(), fingerprint, UserKey::default()))
+        Ok(Self { bytes: corrected.into(), fingerprint, user, arrival })
     }
 }
 

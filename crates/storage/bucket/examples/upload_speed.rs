@@ -19,6 +19,7 @@ fn full_range() -> Vec<FinishedRun> {
         base: Offset(n),
         end: Offset(n + 1),
         max_timestamp: Timestamp(0),
+        arrival: None,
     };
     let run = |index| FinishedRun {
         partition: PartitionId::new(TopicId(1), index),

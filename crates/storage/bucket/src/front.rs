@@ -1,6 +1,6 @@
 //! Works out where retention puts a partition's log start.
 //!
-//! The index says which extent the start falls in. To find the very record, that extent must be
+//! The index says which extent the start falls in. To find the very batch, that extent must be
 //! read, which costs far more. So these are two steps, and the second may come late or never.
 //!
 //! Invariant: after either step, every record that is to be kept lies at or after the start.
@@ -9,12 +9,14 @@ use bytes::Bytes;
 use weir_index::{Extent, History, ReadFailure};
 use weir_types::{Offset, PartitionId, Timestamp, batches};
 
-use crate::{Bucket, IndexSource, SizedStart, find_time, read_extent, start_for_size};
+use crate::lookup::find_first;
+use crate::{Bucket, IndexSource, SizedStart, read_extent, start_for_size};
 
 /// Records go from the front of a partition for as long as either rule lets them.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Keep {
-    /// Everything from the first record of this time or later.
+    /// Everything from the first batch that has a record of this time or later. For a record that is
+    /// dated before 2000, the time of its arrival counts.
     pub since: Option<Timestamp>,
     /// The fewest batches that make up this many of the newest sealed bytes.
     pub bytes: Option<u64>,
@@ -24,7 +26,9 @@ pub struct Keep {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Front {
     pub start: Offset,
-    /// The timestamp at the start, if it is known: nothing more expires before that does.
+    /// The record for whose sake the batch at the start is kept.
+    pub kept_for: Offset,
+    /// The time from which that record ages, if it is known: nothing more expires before it does.
     pub oldest: Option<Timestamp>,
     edge: Option<Edge>,
 }
@@ -51,16 +55,22 @@ pub async fn find_front(
         None => SizedStart { start, surplus: 0 },
     };
     let since = keep.since.unwrap_or(Timestamp::MIN);
-    let Some(extent) = find_time(history, index, partition, start, since).await? else {
+    let is_young = |it: &Extent| it.max_timestamp >= since || young_arrival(it, since).is_some();
+    let Some(extent) = find_first(history, index, partition, start, is_young).await? else {
         let start = start.max(history.sealed_end(partition));
-        return Ok(Front { start, oldest: None, edge: None });
+        return Ok(Front { start, kept_for: start, oldest: None, edge: None });
     };
     // The rule of time may have moved the start on, past the extent in which the surplus lay.
     let surplus = if extent.base <= start { surplus } else { 0 };
     let oldest = (extent.base >= start).then_some(extent.first_timestamp);
     let may_have_expired = oldest.unwrap_or(Timestamp::MIN) < since;
     let edge = (may_have_expired || surplus > 0).then_some(Edge { extent, since, surplus });
-    Ok(Front { start: start.max(extent.base), oldest, edge })
+    let start = start.max(extent.base);
+    Ok(Front { start, kept_for: start, oldest, edge })
+}
+
+fn young_arrival(extent: &Extent, since: Timestamp) -> Option<Timestamp> {
+    extent.arrival.map(|arrival| arrival.timestamp()).filter(|&arrival| arrival >= since)
 }
 
 impl Front {
@@ -91,7 +101,7 @@ pub struct DownloadedFront {
 }
 
 impl DownloadedFront {
-    /// This may inflate a batch or two, of up to 64 MiB each.
+    /// This may inflate batches, of up to 64 MiB each.
     pub fn open(self) -> Front {
         let Self { front, bytes } = self;
         let Some(Edge { extent, since, surplus }) = front.edge else { return front };
@@ -100,11 +110,14 @@ impl DownloadedFront {
             bytes_so_far += batch.bytes().len() as u64;
             bytes_so_far <= surplus
         });
-        let first = wanted.find_map(|batch| batch.find_time(front.start, since));
-        Front {
-            start: first.map_or(extent.end, |record| record.offset),
-            oldest: first.map(|record| record.timestamp),
-            edge: None,
-        }
+        let kept = wanted.find_map(|batch| {
+            let dated = batch.find_time(front.start, since).map(|it| (it.timestamp, it.offset));
+            let (oldest, kept_for) = dated.or_else(|| {
+                Some((young_arrival(&extent, since)?, batch.find_aging_from_arrival(front.start)?))
+            })?;
+            let start = front.start.max(batch.base_offset());
+            Some(Front { start, kept_for, oldest: Some(oldest), edge: None })
+        });
+        kept.unwrap_or(Front { start: extent.end, kept_for: extent.end, oldest: None, edge: None })
     }
 }

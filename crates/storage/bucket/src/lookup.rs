@@ -47,8 +47,19 @@ pub async fn find_time(
     from: Offset,
     time: Timestamp,
 ) -> Result<Option<Extent>, ReadFailure> {
+    find_first(history, index, partition, from, |extent| extent.max_timestamp >= time).await
+}
+
+/// The first extent that ends after `from` and `is_wanted`. A pointer must be wanted if any of its extents is.
+pub(crate) async fn find_first(
+    history: &History,
+    index: &dyn IndexSource,
+    partition: PartitionId,
+    from: Offset,
+    is_wanted: impl Fn(&Extent) -> bool,
+) -> Result<Option<Extent>, ReadFailure> {
     let from = from.max(swept(history, partition));
-    let matches = |extent: &Extent| extent.end > from && extent.max_timestamp >= time;
+    let matches = |extent: &Extent| extent.end > from && is_wanted(extent);
     Ok(search(history, index, partition, matches).await?.first().copied())
 }
 

@@ -58,6 +58,7 @@ fn next_seal(history: &History, shard: ShardId, partitions: u32, ranges: u64) ->
             bytes: ranges * BYTES_PER_RANGE / 2,
             object: key(Kind::Data(row / 18)),
             place,
+            arrival: None,
         }
     });
     let objects = (0..45).map(|number| object(Kind::Data(number))).collect();

@@ -208,7 +208,13 @@ mod tests {
         let batch =
             BatchBuilder::default().record(Timestamp(0), &sample::noise(1, 4 << 20)).build();
         let (bytes, partition) = (batch.bytes().to_vec().into(), PartitionId::new(TopicId(0), 0));
-        let chunk = Chunk { bytes, base: Offset(0), end: Offset(1), max_timestamp: Timestamp(0) };
+        let chunk = Chunk {
+            bytes,
+            base: Offset(0),
+            end: Offset(1),
+            max_timestamp: Timestamp(0),
+            arrival: None,
+        };
         let contents = UploadContents {
             runs: vec![FinishedRun {
                 partition,

@@ -101,8 +101,13 @@ impl FakeBroker {
             let (base, from) = (Offset(number * 2), LogIndex(number));
             let mut bytes = batch(Compression::None, 0).bytes().to_vec();
             stamp(&mut bytes, base, LeaderEpoch(1));
-            let chunk =
-                Chunk { bytes: bytes.into(), base, end: base + 2, max_timestamp: Timestamp(20) };
+            let chunk = Chunk {
+                bytes: bytes.into(),
+                base,
+                end: base + 2,
+                max_timestamp: Timestamp(20),
+                arrival: None,
+            };
             let runs = vec![FinishedRun {
                 partition: SCANS,
                 retention_class: Default::default(),

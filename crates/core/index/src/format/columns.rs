@@ -6,19 +6,22 @@
 use weir_proto::tier as proto;
 use weir_types::format::Decoded;
 use weir_types::format::Undecodable::Malformed;
-use weir_types::{Offset, PartitionId, Timestamp, TopicId};
+use weir_types::{ArrivalTime, Offset, PartitionId, Timestamp, TopicId};
 
 use crate::Place;
 use crate::table::Row;
 
 pub(super) fn pack_rows(rows: &[Row]) -> proto::Extents {
     let is_data = rows.iter().all(|row| row.bytes == u64::from(row.place.length));
+    let has_arrivals = rows.iter().any(|row| row.arrival.is_some());
+    let arrivals = rows.iter().map(|row| row.arrival.map_or(0, |it| it.0.get()));
     proto::Extents {
         partitions: Some(pack_partitions(rows.iter().map(|row| row.partition))),
         base_offset_delta: deltas(rows.iter().map(|row| row.base.0.cast_signed())),
         offsets: rows.iter().map(|row| row.records).collect(),
         first_timestamp_delta: deltas(rows.iter().map(|row| row.first_timestamp.0)),
         max_timestamp_delta: deltas(rows.iter().map(|row| row.max_timestamp.0)),
+        arrival_s: if has_arrivals { arrivals.collect() } else { Vec::new() },
         batch_bytes: if is_data { Vec::new() } else { rows.iter().map(|row| row.bytes).collect() },
         object: rows.iter().map(|row| row.object).collect(),
         places: Some(pack_places(rows.iter().map(|row| row.place))),
@@ -35,12 +38,17 @@ pub(super) fn unpack_rows(table: Option<proto::Extents>) -> Decoded<Vec<Row>> {
     if bytes.is_empty() {
         bytes.extend(places.iter().map(|place| u64::from(place.length)));
     }
+    let mut arrivals = table.arrival_s;
+    if arrivals.is_empty() {
+        arrivals.resize(places.len(), 0);
+    }
     let rows = rows_in(&[
         partitions.len(),
         base.len(),
         offsets.len(),
         first.len(),
         max.len(),
+        arrivals.len(),
         bytes.len(),
         object.len(),
         places.len(),
@@ -51,6 +59,7 @@ pub(super) fn unpack_rows(table: Option<proto::Extents>) -> Decoded<Vec<Row>> {
         records: offsets[at],
         first_timestamp: Timestamp(first[at]),
         max_timestamp: Timestamp(max[at]),
+        arrival: ArrivalTime::from_seconds(arrivals[at]),
         bytes: bytes[at],
         object: object[at],
         place: places[at],

@@ -40,6 +40,7 @@ fn extent(topic: u32, kind: Kind) -> Extent {
         end: Offset(u64::from(falling) * 1_100),
         first_timestamp: Timestamp(1_800_000_000_000 + i64::from(falling)),
         max_timestamp: Timestamp(1_800_000_009_000 + i64::from(falling)),
+        arrival: None,
         bytes: if kind.level() == 0 { PLACE.length.into() } else { 1 << 40 },
         object: object(kind).key,
         place: Place { position: topic * 80, ..PLACE },
@@ -111,6 +112,9 @@ fn what_an_object_holds_keeps_its_encoding() {
     let contents = |kind, parts| Contents { key: object(kind).key, parts };
     let extents = vec![extent(1, DATA[1]), extent(2, DATA[1])];
     check_sample("tier/data-contents", &contents(DATA[1], Parts::Data(extents)));
+    let arrival = weir_types::ArrivalTime::from_seconds(1_800_000_020);
+    let extents = vec![Extent { arrival, ..extent(1, DATA[1]) }, extent(2, DATA[1])];
+    check_sample("tier/data-contents-with-arrival", &contents(DATA[1], Parts::Data(extents)));
 
     let child = |kind| Child { object: object(kind), witness: extent(1, kind) };
     let index = IndexContents { children: DATA.map(child).to_vec(), pages: vec![PLACE] };

@@ -240,6 +240,7 @@ impl<'a> TableReader<'a> {
         }
         let [size, count, time, time_spread, producer, sequence, epoch, attributes, leader] = row;
         let header = Header {
+            arrival: None,
             checksum,
             records_bytes: size.try_into().ok()?,
             record_count: count.try_into().ok().filter(|&count| count > 0)?,

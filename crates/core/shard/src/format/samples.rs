@@ -150,6 +150,10 @@ fn a_producers_table_and_its_entries_keep_their_encoding() {
     packer.set_uptime(Uptime(300));
     let sequence = Sequence { producer: ProducerId(40), epoch: 0, first: 0 };
     let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"scan").build();
+    let arrived = Timestamp(1_800_000_000_000);
+    let batch =
+        weir_types::Batch::validate(batch.bytes().clone(), weir_types::BatchRules::LAX, arrived)
+            .unwrap();
     packer.push(partition(0), &batch.sent_by(UserKey::of(b"vans")));
     let clock = Clock { now: Uptime(500), horizon: Uptime(20), retry_window: 450 };
     let entries = [

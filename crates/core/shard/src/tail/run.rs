@@ -8,7 +8,9 @@ use std::ops::{Range, RangeInclusive};
 
 use bytes::{Bytes, BytesMut};
 use weir_index::Chunk;
-use weir_types::{BatchView, LeaderEpoch, Limit, Offset, Stripped, Timestamp, batches};
+use weir_types::{
+    ArrivalTime, BatchView, LeaderEpoch, Limit, Offset, Stripped, Timestamp, batches,
+};
 
 use super::stock::Stock;
 use crate::Slices;
@@ -28,6 +30,7 @@ pub(crate) struct Run {
     /// The same for the last full chunk, where a consumer at the tail often still is.
     earlier_rows: Vec<(Offset, usize)>,
     newest: Option<Timestamp>,
+    arrival: Option<ArrivalTime>,
     /// The last copy that was made of the growing chunk's end, and where in the chunk it ends.
     lent: Cell<(Bytes, usize)>,
 }
@@ -64,6 +67,7 @@ impl Run {
         let spare = self.growing.spare_capacity_mut();
         prefetch(&spare[..spare.len().min(size + size / 2)]);
         self.newest = self.newest.max(Some(batch.header.max_timestamp));
+        self.arrival = self.arrival.max(batch.header.arrival);
         taken as u64
     }
 
@@ -76,7 +80,7 @@ impl Run {
         self.rows.clear();
         self.lent.take();
         self.full_bytes += bytes.len();
-        self.full.push(Chunk { bytes, base, end, max_timestamp });
+        self.full.push(Chunk { bytes, base, end, max_timestamp, arrival: self.arrival.take() });
     }
 
     pub fn holds(&self, offset: Offset) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! Finding a partition's oldest extent takes index reads, too many to repeat for every partition
 //! on every turn. So each look is remembered, and made again only when its answer can have changed.
-//! Finding the oldest record in that extent means reading it, and for that partitions take turns.
+//! Finding the oldest batch in that extent means reading it, and for that partitions take turns.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -88,7 +88,7 @@ impl Trimmer<'_> {
             (time - CLOCKS_DIFFER_BY > wall).then_some((
                 topic,
                 partition.index,
-                look.front.start,
+                look.front.kept_for,
                 time,
             ))
         });
@@ -148,7 +148,7 @@ impl Trimmer<'_> {
         due
     }
 
-    /// The second step: moves some of the starts to the very record, by reading their extents.
+    /// The second step: moves some of the starts to the very batch, by reading their extents.
     async fn read_some_extents(&mut self) -> Result<(), ReadFailure> {
         let maintenance = self.maintenance;
         let read = |(partition, front): (PartitionId, Front)| async move {

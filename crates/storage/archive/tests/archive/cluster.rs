@@ -206,7 +206,13 @@ impl Cluster {
                 let mut bytes =
                     BatchBuilder::default().record(time, &value).build().bytes().to_vec();
                 stamp(&mut bytes, base, LeaderEpoch(1));
-                Chunk { bytes: bytes.into(), base, end: base + 1, max_timestamp: time }
+                Chunk {
+                    bytes: bytes.into(),
+                    base,
+                    end: base + 1,
+                    max_timestamp: time,
+                    arrival: None,
+                }
             };
             runs.push(FinishedRun {
                 partition: partition.id,

@@ -33,26 +33,33 @@ async fn fill(world: &mut World, rng: &mut StdRng, disorder: i64) -> Vec<Sent> {
                 times.map(|time| Sent { time, bytes: before..before + bytes.len() as u64 }),
             );
             let max_timestamp = times.into_iter().max().unwrap();
-            chunks.push(Chunk { bytes: bytes.into(), base, end: base + 3, max_timestamp });
+            chunks.push(Chunk {
+                bytes: bytes.into(),
+                base,
+                end: base + 3,
+                max_timestamp,
+                arrival: None,
+            });
         }
-        let runs = vec![FinishedRun {
-            partition: partition(1),
-            retention_class: Default::default(),
-            chunks,
-        }];
-        let (range, attempt) = (world.next_range(SHARD), world.attempt());
-        let seal =
-            upload(&world.bucket, range, attempt, Layout::new(runs, None), Bytes::new()).await;
-        world.record(seal.unwrap()).unwrap();
-        while let Some(fold) = world.next_fold(SHARD).await {
-            world.history.fold(fold).unwrap();
-        }
+        seal(world, chunks).await;
     }
     sent
 }
 
+/// Seals one range, and folds the index as far as it will go.
+async fn seal(world: &mut World, chunks: Vec<Chunk>) {
+    let runs =
+        vec![FinishedRun { partition: partition(1), retention_class: Default::default(), chunks }];
+    let (range, attempt) = (world.next_range(SHARD), world.attempt());
+    let seal = upload(&world.bucket, range, attempt, Layout::new(runs, None), Bytes::new()).await;
+    world.record(seal.unwrap()).unwrap();
+    while let Some(fold) = world.next_fold(SHARD).await {
+        world.history.fold(fold).unwrap();
+    }
+}
+
 #[tokio::test]
-async fn the_start_is_the_first_record_that_both_time_and_size_would_keep() {
+async fn the_start_is_the_first_batch_that_both_time_and_size_would_keep() {
     for seed in 0..40 {
         let (mut world, rng) = (World::new(seed), &mut StdRng::seed_from_u64(seed));
         let sent = fill(&mut world, rng, seed as i64 % 2 * 30).await;
@@ -66,7 +73,8 @@ async fn the_start_is_the_first_record_that_both_time_and_size_would_keep() {
                     && bytes.is_none_or(|bytes| all_bytes - record.bytes.end < bytes)
             };
             let expected = (from..sent.len()).find(|&at| is_kept(&sent[at]));
-            let expected = Offset(expected.unwrap_or(sent.len()) as u64);
+            let kept_for = expected.unwrap_or(sent.len());
+            let expected = Offset(from.max(kept_for - kept_for % 3) as u64);
 
             // A second look is needed only when the first has used up its extent.
             let (index, keep) = (Uncached(&world.bucket), Keep { since, bytes });
@@ -78,7 +86,10 @@ async fn the_start_is_the_first_record_that_both_time_and_size_would_keep() {
                 assert!(start <= rough.start && rough.start <= exact.start);
                 start = exact.start;
                 if let Some(oldest) = exact.oldest {
-                    assert_eq!(oldest, sent[start.0 as usize].time);
+                    assert_eq!(
+                        (exact.kept_for.0 as usize, oldest),
+                        (kept_for, sent[kept_for].time)
+                    );
                     break;
                 }
             }
@@ -94,7 +105,8 @@ async fn a_record_with_no_timestamp_is_kept_for_as_long_as_one_of_the_time_that_
     let rules = BatchRules { max_bytes: 1000, ..BatchRules::LAX };
     let batch = Batch::validate(sent.bytes().clone(), rules, arrived).unwrap();
     let (bytes, max_timestamp) = (batch.bytes().clone(), batch.view().max_timestamp());
-    let chunks = vec![Chunk { bytes, base: Offset(0), end: Offset(1), max_timestamp }];
+    let chunks =
+        vec![Chunk { bytes, base: Offset(0), end: Offset(1), max_timestamp, arrival: None }];
     let runs =
         vec![FinishedRun { partition: partition(1), retention_class: Default::default(), chunks }];
     let seal = upload(
@@ -108,6 +120,32 @@ async fn a_record_with_no_timestamp_is_kept_for_as_long_as_one_of_the_time_that_
     world.record(seal.unwrap()).unwrap();
 
     for (since, start) in [(arrived, 0), (Timestamp(arrived.0 + 1), 1)] {
+        let (index, keep) = (Uncached(&world.bucket), Keep { since: Some(since), bytes: None });
+        let front =
+            find_front(&world.history, &index, partition(1), Offset(0), keep).await.unwrap();
+        assert_eq!(front.exact(&world.bucket).await.unwrap().start, Offset(start));
+    }
+}
+
+#[tokio::test]
+async fn a_record_dated_before_2000_ages_from_its_arrival_under_a_folded_index() {
+    let (old, arrived) = (ArrivalTime::COUNTS_BEFORE, Timestamp(1_800_000_000_000));
+    let mut world = World::new(0);
+    for base in (0..24).step_by(2).map(Offset) {
+        let second = if base == Offset(4) { Timestamp(old.0 - 1) } else { old };
+        let sent = BatchBuilder::default().record(old, b"a").record(second, b"b").build();
+        let batch = Batch::validate(sent.bytes().clone(), BatchRules::LAX, arrived).unwrap();
+        assert_eq!(batch.bytes(), sent.bytes());
+        let (Header { max_timestamp, arrival, .. }, mut bytes) =
+            (batch.strip().header, sent.bytes().to_vec());
+        stamp(&mut bytes, base, LeaderEpoch(1));
+        seal(
+            &mut world,
+            vec![Chunk { bytes: bytes.into(), base, end: base + 2, max_timestamp, arrival }],
+        )
+        .await;
+    }
+    for (since, start) in [(arrived, 4), (Timestamp(arrived.0 + 1), 24)] {
         let (index, keep) = (Uncached(&world.bucket), Keep { since: Some(since), bytes: None });
         let front =
             find_front(&world.history, &index, partition(1), Offset(0), keep).await.unwrap();

@@ -19,6 +19,7 @@ fn large_run(topic: u32, chunks: u64) -> FinishedRun {
         base: Offset(n * 100),
         end: Offset(n * 100 + 100),
         max_timestamp: Timestamp(n as i64),
+        arrival: None,
     };
     FinishedRun {
         partition: partition(topic),

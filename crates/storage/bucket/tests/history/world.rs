@@ -23,7 +23,13 @@ pub fn chunk(partition: PartitionId, base: Offset, time: i64) -> Chunk {
         .record(Timestamp(time - 1), value.as_bytes());
     let mut bytes = batch.build().bytes().to_vec();
     stamp(&mut bytes, base, LeaderEpoch(1));
-    Chunk { bytes: bytes.into(), base, end: base + 2, max_timestamp: Timestamp(time) }
+    Chunk {
+        bytes: bytes.into(),
+        base,
+        end: base + 2,
+        max_timestamp: Timestamp(time),
+        arrival: None,
+    }
 }
 
 pub struct World {

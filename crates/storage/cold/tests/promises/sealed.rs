@@ -87,5 +87,5 @@ fn chunk(partition: PartitionId, bases: &[Offset]) -> Chunk {
     let bytes = bases.iter().map(|&base| batch(partition, base)).collect::<Vec<_>>().concat();
     let max_timestamp = batches(&bytes).map(BatchView::max_timestamp).max().unwrap();
     let (base, end) = (bases[0], bases[bases.len() - 1] + RECORDS_A_BATCH);
-    Chunk { bytes: bytes.into(), base, end, max_timestamp }
+    Chunk { bytes: bytes.into(), base, end, max_timestamp, arrival: None }
 }
