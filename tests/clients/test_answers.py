@@ -69,8 +69,11 @@ def test_a_name_that_no_topic_can_have_is_invalid_and_not_unknown(absent_topic, 
 
 
 def test_names_that_differ_only_in_dots_and_underscores_collide(absent_topic):
-    codes = [create(absent_topic, absent_topic.name + end) for end in [".a_b", "_a.b", "-a_b"]]
-    assert codes == [0, INVALID_TOPIC, 0]
+    codes = [create(absent_topic, absent_topic.name + end) for end in [".a_b", "_a.b", "_a_b", "-a_b", "-a.b"]]
+    assert codes == [0, INVALID_TOPIC, INVALID_TOPIC, 0, INVALID_TOPIC]
+    first = absent_topic.name + ".a_b"
+    absent_topic.observer.admin.delete_topics([first])[first].result()
+    assert create(absent_topic, absent_topic.name + "_a.b") == 0
 
 
 def test_a_produce_or_a_fetch_of_a_name_that_is_not_utf8_is_answered(absent_topic):

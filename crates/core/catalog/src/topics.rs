@@ -65,6 +65,8 @@ pub fn check_topic_name(name: &str) -> Result<(), Rejection> {
 pub(crate) struct Topics {
     by_id: FxHashMap<TopicId, Arc<Topic>>,
     by_name: Arc<KeyedMap<Arc<str>, TopicId>>,
+    /// Those of them that have a `.` in their name, by that name with `_` in its place.
+    dotted: Arc<BTreeSet<(String, TopicId)>>,
     /// Sorted.
     ids: Vec<TopicId>,
     partitions_on: BTreeMap<ShardId, u32>,
@@ -125,13 +127,12 @@ impl Topics {
 
     /// Kafka refuses these too, so a cluster that had both could not be mirrored to one.
     pub fn check_no_collision(&self, name: &str) -> Result<(), Rejection> {
-        let unified = |byte| if byte == b'.' { b'_' } else { byte };
-        let collides = |other: &&Arc<str>| {
-            other.len() == name.len() && other.bytes().map(unified).eq(name.bytes().map(unified))
-        };
-        let other = name.contains(['.', '_']).then(|| self.by_name.keys().filter(collides).min());
-        other.flatten().map_or(Ok(()), |other| {
-            Err(Rejection::TopicNameCollides { name: name.to_owned(), other: other.to_string() })
+        let unified = name.replace('.', "_");
+        let dotted = self.dotted.range((unified.clone(), TopicId(0))..).next();
+        let dotted =
+            dotted.filter(|(other, _)| *other == unified).and_then(|&(_, id)| self.get(id));
+        dotted.or(self.named(&unified)).map_or(Ok(()), |other| {
+            Err(Rejection::TopicNameCollides { name: name.to_owned(), other: other.name.clone() })
         })
     }
 
@@ -248,6 +249,9 @@ impl Topics {
             self.deleted_partitions -= topic.shards.len();
         } else {
             Arc::make_mut(&mut self.by_name).remove(topic.name.as_str());
+            if topic.name.contains('.') {
+                Arc::make_mut(&mut self.dotted).remove(&(topic.name.replace('.', "_"), id));
+            }
             for shard in &topic.shards {
                 self.partitions_on.entry(*shard).and_modify(|count| *count -= 1);
             }
@@ -261,6 +265,9 @@ impl Topics {
             self.deleted_partitions += topic.shards.len();
         } else {
             Arc::make_mut(&mut self.by_name).insert(topic.name.as_str().into(), topic.id);
+            if topic.name.contains('.') {
+                Arc::make_mut(&mut self.dotted).insert((topic.name.replace('.', "_"), topic.id));
+            }
             for &shard in &topic.shards {
                 *self.partitions_on.entry(shard).or_default() += 1;
             }
