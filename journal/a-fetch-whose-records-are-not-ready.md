@@ -16,7 +16,7 @@ These objections come from what the clients are known to do with such answers. N
 
 **The choice** combines the first three. A fetch that continues a session has the partition left out, as the protocol allows. Any other is held for 3 s more. Then the partition is left out
 for librdkafka and KafkaJS, which Weir already recognised, and gets code 6 for the rest. With the bucket down for over 15 s, all nine clients kept their member ids and generations, read their warm
-partitions, and afterwards read every record once. brod itself was not run.
+partitions, and afterwards read every record once. brod itself was not run. By its source, kafka-go gives up a held fetch at its `MaxWait`, and connects again.
 
 Beside another partition's records, the rest still get an unready partition empty. To hold such a fetch would let the bucket delay the tail. Kafka gives the same answer at a limit of bytes,
 so a client that fetches several partitions at once must accept it, and brod fetches one at a time.
