@@ -104,7 +104,7 @@ def play_and_check(name: str, seed: int, seconds: int, folder: Path) -> bool:
     scenario, draw, recorder = SCENARIOS[name], random.Random(seed), Recorder(folder / "history", "nemesis")
     size, settings = draw.choice(scenario.brokers), settings_for(scenario, draw)
     print(f"{name}, seed {seed}: {size} brokers, seal.interval {settings['seal.interval']}", flush=True)
-    recorder.record("scenario", name=name, settings=settings, has_many_producers=scenario.has_many_producers)
+    recorder.record("scenario", name=name, settings=settings)
     with Fleet(folder, size, recorder, settings, draw) as stage:
         if any("clock" in fault for fault in scenario.faults):
             stage.loosen_clocks()
@@ -131,7 +131,6 @@ def settings_for(scenario: Scenario, draw: random.Random) -> dict[str, object]:
         "tuning.chore_interval": "1s",
         "tuning.client_threads": draw.choice([1, 2]),
         "tuning.shard_threads": draw.choice([1, 2]),
-        **({"tuning.max_producers": 100} if scenario.has_many_producers else {}),
     }
 
 

@@ -17,6 +17,7 @@ from cluster import wait_until, weir
 from kits import record_requests as wire
 from kits.forgetting import producer_rows
 from proxy import put_proxies_before
+from test_holes import restore_and_resume
 
 pytestmark = pytest.mark.weir_only
 
@@ -183,3 +184,31 @@ def test_an_address_that_invents_ids_waits_alone_and_the_status_names_it(start_c
     wait_until(is_named, "the status to name it")
     assert errors("127.0.0.1", range(50)) == [0] * 50
     cluster.wait_for_all(lambda status: "127.0.0.2" not in str(status), "the trouble to end")
+
+
+def test_a_cut_uploads_only_the_rows_that_changed_and_a_restore_knows_them_all(start_cluster):
+    settings = {"seal.size": "1MiB", "seal.interval": "1s", "backup.window": "0s", "tuning.chore_interval": "200ms"}
+    cluster = start_cluster(shards=1, settings={"log.capacity": "512MiB"} | settings)
+    wire.create_topic(cluster.brokers[0].kafka, "scans")
+
+    def offsets(ids):
+        def ask():
+            connection = wire.Connection(cluster.leader().kafka)
+            connection.send_produce([("scans", 0, wire.batch(wire.record(b"a scan"), sequence=(id, 0, 0))) for id in ids])
+            answers = connection.receive_produce()
+            return not any(it.error for it in answers) and [it.base for it in answers]
+
+        return wait_until(ask, "every batch to be acknowledged")
+
+    offsets(range(10_000))
+    for id in range(10_000, 10_006):
+        cluster.wait_sealed()
+        before = cluster.bucket.stats()["put_bytes"]
+        assert offsets([id]) == [id]
+    cluster.wait_sealed()
+    assert cluster.bucket.stats()["put_bytes"] - before < 20_000, "the rows take 110 kB"
+    assert max(it.stat().st_size for it in cluster.bucket.files("*.checkpoint")) > 100_000
+    assert cluster.verify()["records"] == 10_006
+
+    restore_and_resume(cluster)
+    assert offsets(range(10_006)) == list(range(10_006))

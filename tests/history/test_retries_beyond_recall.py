@@ -3,8 +3,6 @@
 import struct
 import time
 
-import pytest
-
 import raw_kafka as kafka
 from cluster import wait_until, weir
 from test_restore_from_a_copy import SETTINGS, restore_without
@@ -17,11 +15,6 @@ def batch_from(seconds_ago, value, sequence):
     return struct.pack(">q", 0) + kafka.sized(struct.pack(">ibI", -1, 2, kafka.crc32c(checked)) + checked)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="^the retry was stored again"),
-    reason="a stand-in recalls only a partition's last 64 ranges, if the records before them are dated ten minutes earlier",
-)
 def test_a_retry_is_stored_once_however_far_back_its_batch_lies_in_a_copy_with_no_checkpoint(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS | {"seal.interval": "20ms"})
     (broker,), topic = cluster.brokers, Topic(cluster, partitions=1)

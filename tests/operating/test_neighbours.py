@@ -99,12 +99,16 @@ def test_producers_that_come_and_go_do_not_grow_the_checkpoint(start_cluster):
 
     def checkpoint_after(producers):
         with kafka.connect(cluster.bootstrap) as connection, connection.makefile("rb") as answers:
-            for _ in range(producers // 1000):
-                for producer in itertools.islice(ids, 1000):
+
+            def are_taken(some):
+                for producer in some:
                     first = kafka.batch(kafka.record(b""), sequence=(1 << 20 | producer, 0, 0))
                     connection.sendall(kafka.produce_frame(topic.name, 0, first))
-                for _ in range(1000):
-                    assert kafka.produce_error(topic.name, kafka.receive(answers)) == 0
+                return {kafka.produce_error(topic.name, kafka.receive(answers)) for _ in some} == {0}
+
+            for _ in range(producers // 1000):
+                some = list(itertools.islice(ids, 1000))
+                wait_until(lambda: are_taken(some), "room for more producers")
         cluster.wait_sealed()
         return cluster.bucket.files("*.checkpoint")[-1].stat().st_size
 

@@ -112,7 +112,7 @@ def applications_get_each_record_once_and_no_error(facts: Facts) -> Violations:
                 yield f"{reader} read two records in partition {index} at {offset}", []
         last: dict[tuple[int, int], int] = {}
         # A group can meet a record that a revival has moved in both of its places.
-        may_repeat = facts.has_many_producers or (facts.disasters and reader != "audit")
+        may_repeat = facts.disasters and reader != "audit"
         for (index, offset), value in sorted(log.items()):
             if value <= last.get((index, value % MOST_PRODUCERS), 0) and not may_repeat:
                 yield f"{value} is repeated or out of order in partition {index} at {offset}", []

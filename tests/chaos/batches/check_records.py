@@ -114,19 +114,13 @@ def a_restored_cluster_waits_for_resume(facts: Facts) -> Violations:
             yield "it took a write before it was resumed", [ack]
 
 
-def unsure_producers(facts: Facts) -> set[tuple[str, int]]:
-    """Those that may have been evicted between a batch and its retry."""
-    return {(it.partition, it.producer) for it in facts.of["produce"] if facts.has_many_producers and it.error in FATE_UNKNOWN}
-
-
 @claim_about_batches
 def a_producers_batches_are_stored_once_and_in_order(facts: Facts) -> Violations:
-    unsure = unsure_producers(facts)
     for partition, batches in facts.swept.items():
         expected: dict[int, int] = {}
         stored, is_whole = set(), not facts.last_sweeps[partition].first and not facts.disasters
         for batch in batches:
-            if not (attempts := facts.attempts[batch.digest]) or (partition, attempts[0].producer) in unsure:
+            if not (attempts := facts.attempts[batch.digest]):
                 continue
             producer, sequence = attempts[0].producer, attempts[0].sequence
             due = expected.get(producer, 0 if is_whole else sequence)
@@ -140,12 +134,11 @@ def a_producers_batches_are_stored_once_and_in_order(facts: Facts) -> Violations
 
 @claim_about_batches
 def a_retry_is_answered_like_its_original(facts: Facts) -> Violations:
-    unsure = unsure_producers(facts)
     lost = (ack for ack in facts.acks if facts.may_be_lost(ack) and facts.kept_at.get(ack.partition, {}).get(ack.digest) != ack.offset)
-    may_be_refused = unsure | {(ack.partition, ack.producer) for ack in lost}
+    may_be_refused = {(ack.partition, ack.producer) for ack in lost}
     for attempts in facts.attempts.values():
         for one, other in itertools.pairwise(it for it in attempts if it.error == 0):
-            if one.offset != other.offset and not facts.may_be_lost(one) and (one.partition, one.producer) not in unsure:
+            if one.offset != other.offset and not facts.may_be_lost(one):
                 yield "a retry got another offset", [one, other]
         for it in attempts:
             if it.misnumbered and it.error == 0:

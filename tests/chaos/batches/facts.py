@@ -55,7 +55,6 @@ class Facts:
         self.resumed_at = {event["generation"]: event["start"] for event in history.of("resume")}
         self.pauses = [Event(**event) for event in history.of("silence") if "host" in event]
         self.had_wrong_clocks = any(fault["name"] == "wrong_clock" for fault in history.of("fault"))
-        self.has_many_producers = any(event["has_many_producers"] for event in history.of("scenario"))
 
         self.attempts: dict[str, list[Event]] = defaultdict(list)
         for attempt in self.of["produce"]:

@@ -97,6 +97,7 @@ impl Catalog {
         let seed = Seed {
             index: self.history.recorded_end(shard),
             checkpoint: self.history.checkpoint(shard),
+            bases: self.history.checkpoint_bases(shard).to_vec(),
             voters: voters.clone(),
         };
         let incarnation = self.progress(shard).incarnation;
@@ -148,8 +149,8 @@ impl Catalog {
     /// Whether this is the checkpoint that a shard's present incarnation starts from. It is kept
     /// even once there is a newer one, because a slow broker may not have fetched it yet.
     pub fn is_seed(&self, key: &ObjectKey) -> bool {
-        let seed = self.shards.get(&key.range.shard).and_then(|info| info.seed.checkpoint);
-        seed.is_some_and(|checkpoint| checkpoint.key == *key)
+        let seed = self.shards.get(&key.range.shard).map(|info| &info.seed);
+        seed.is_some_and(|seed| seed.checkpoint.iter().chain(&seed.bases).any(|it| it.key == *key))
     }
 
     pub(crate) fn check_placed(&self) -> Result<(), Rejection> {

@@ -32,6 +32,8 @@ pub struct Seed {
     pub index: LogIndex,
     /// `None` if the shard never sealed anything.
     pub checkpoint: Option<ObjectRef>,
+    /// If that is a delta, the checkpoints that it builds on.
+    pub bases: Vec<ObjectRef>,
     pub voters: BTreeSet<BrokerId>,
 }
 

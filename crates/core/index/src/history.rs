@@ -19,6 +19,8 @@ use crate::{Attempt, Extent, ObjectKey, ObjectRef, RangeName, Seal};
 
 /// Older ones are forgotten, which leaves them to be found as orphans.
 const SUPERSEDED_CHECKPOINTS: usize = 256;
+/// A restore reads them one after the other.
+const MOST_DELTAS: usize = 30;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct History {
@@ -30,7 +32,10 @@ pub struct History {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct ShardHistory {
     pub checkpoint: Option<ObjectRef>,
-    /// Of the entry at which that was taken.
+    /// If that is a delta, the checkpoints that it builds on. The first is whole.
+    pub bases: Vec<ObjectRef>,
+    pub retries_after: Option<LogIndex>,
+    /// Of the entry at which the checkpoint was taken.
     pub last_term: Term,
     /// Of the log through that entry.
     pub log_digest: Option<LogDigest>,
@@ -139,6 +144,33 @@ impl History {
         self.shards.get(&shard)?.checkpoint
     }
 
+    /// The checkpoints that the newest builds on, oldest first.
+    pub fn checkpoint_bases(&self, shard: ShardId) -> &[ObjectRef] {
+        self.shards.get(&shard).map_or(&[], |shard| &shard.bases)
+    }
+
+    /// No checkpoint of an earlier cut is needed.
+    pub fn checkpoints_from(&self, shard: ShardId) -> LogIndex {
+        self.checkpoint_bases(shard).first().map_or(self.recorded_end(shard), |it| it.key.range.to)
+    }
+
+    /// The checkpoint on which this range's may be a delta. Once the deltas outweigh the whole one, or are
+    /// many, a new whole one is due.
+    pub fn base_for(&self, range: RangeName) -> Option<ObjectRef> {
+        let newest = self.checkpoint(range.shard)?;
+        let follows =
+            RangeName { from: newest.key.range.to, to: range.to, ..newest.key.range } == range;
+        let bases = self.checkpoint_bases(range.shard);
+        let mut sizes = bases.iter().chain([&newest]).map(ObjectRef::size);
+        let (whole, deltas) = (sizes.next()?, sizes.sum::<u64>());
+        (follows && deltas < whole && bases.len() < MOST_DELTAS).then_some(newest)
+    }
+
+    /// The shard's batches up to this entry are past their retry window. `None` before cluster version 5.
+    pub fn retries_after(&self, shard: ShardId) -> Option<LogIndex> {
+        self.shards.get(&shard)?.retries_after
+    }
+
     /// The end of the partition's last extent, even if that has been released.
     pub fn sealed_end(&self, partition: PartitionId) -> Offset {
         last_end(self.holdings_of(partition))
@@ -170,7 +202,11 @@ impl History {
             return Err(HistoryRejection::NotAtEnd { end });
         }
         let mut objects = seal.objects().iter().chain(std::iter::once(&seal.checkpoint));
-        if range.to <= range.from || objects.any(|object| object.key.range != range) {
+        let has_its_base = seal.base.is_none() || seal.base == self.checkpoint(range.shard);
+        if range.to <= range.from
+            || !has_its_base
+            || objects.any(|object| object.key.range != range)
+        {
             return Err(HistoryRejection::Malformed);
         }
         let holdings = self.check_density(&seal, next)?;
@@ -178,11 +214,10 @@ impl History {
 
         let shard = Arc::make_mut(self.shards.entry(range.shard).or_default());
         (shard.last_term, shard.log_digest) = (seal.last_term, seal.log_digest);
-        if let Some(old) = shard.checkpoint.replace(seal.checkpoint) {
-            shard.superseded.push_back(old.key);
-        }
-        if shard.superseded.len() > SUPERSEDED_CHECKPOINTS {
-            shard.superseded.pop_front();
+        shard.retries_after = shard.retries_after.max(seal.retries_after);
+        shard.bases.extend(shard.checkpoint.replace(seal.checkpoint));
+        if seal.base.is_none() {
+            shard.supersede_bases();
         }
         if !seal.objects().is_empty() {
             shard.roots.push(Root { name: seal.checkpoint.key.into(), table: seal.table });
@@ -194,6 +229,7 @@ impl History {
     pub fn replace_checkpoint(&mut self, stand_in: ObjectRef) {
         let shard = Arc::make_mut(self.shards.entry(stand_in.key.range.shard).or_default());
         let lost = shard.checkpoint.replace(stand_in);
+        shard.supersede_bases();
         assert_eq!(lost.map(|it| it.key.range), Some(stand_in.key.range));
     }
 
@@ -322,6 +358,13 @@ impl History {
             holdings.append(&mut first_holdings);
             holdings.sort_by_key(|holding| (holding.partition, holding.shard));
         }
+    }
+}
+
+impl ShardHistory {
+    fn supersede_bases(&mut self) {
+        self.superseded.extend(self.bases.drain(..).map(|it| it.key));
+        self.superseded.drain(..self.superseded.len().saturating_sub(SUPERSEDED_CHECKPOINTS));
     }
 }
 

@@ -36,6 +36,8 @@ pub(crate) struct Contents {
 pub enum Parts {
     Data(Vec<Extent>),
     Checkpoint(Place),
+    /// What has changed since the checkpoint that it names.
+    CheckpointDelta(Place, ObjectRef),
     Index(IndexContents),
 }
 

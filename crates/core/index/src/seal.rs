@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_types::{LogDigest, Term, Timestamp};
+use weir_types::{LogDigest, LogIndex, Term, Timestamp};
 
 use crate::{Attempt, BucketError, Extent, Kind, Layout, ObjectRef, RangeName, Table};
 
@@ -17,6 +17,10 @@ pub struct Seal {
     /// Of the log through that entry, if the shard kept one by then.
     pub log_digest: Option<LogDigest>,
     pub checkpoint: ObjectRef,
+    /// If that is a delta, the checkpoint of the range before.
+    pub base: Option<ObjectRef>,
+    /// The batches up to here are past their retry window.
+    pub retries_after: Option<LogIndex>,
     /// All that the shard had acknowledged by this time is in this range or an earlier one. Only
     /// the leader that proposed the cut knows it.
     pub cut_at: Option<Timestamp>,
@@ -41,6 +45,9 @@ pub struct Upload {
     pub range: RangeName,
     pub last_term: Term,
     pub log_digest: Option<LogDigest>,
+    pub retries_after: Option<LogIndex>,
+    /// The checkpoint on which its own may be a delta, and the shard's uptime there, in seconds.
+    pub base: Option<(ObjectRef, u32)>,
     pub attempt: Attempt,
     /// Its place in the broker's queue of uploads, which it gets at its first run and then keeps.
     pub rank: Option<u64>,
@@ -52,8 +59,8 @@ pub struct Upload {
 
 impl Upload {
     pub fn new(range: RangeName, last_term: Term, attempt: Attempt) -> Self {
-        let (log_digest, rank, layout, progress) = Default::default();
-        Self { range, last_term, log_digest, attempt, rank, layout, progress }
+        let (log_digest, retries_after, base, rank, layout, progress) = Default::default();
+        Self { range, last_term, log_digest, retries_after, base, attempt, rank, layout, progress }
     }
 }
 

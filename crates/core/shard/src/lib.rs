@@ -10,7 +10,7 @@
 //! |---|---|
 //! | making an entry | `proposal_queue`, `admission`, `refused`, `packing`, `compressing`, `command`, `room` |
 //! | applying it, on every replica | `shard`, `ledger`, `producers`, `checkpoint` |
-//! | commands and checkpoints as bytes | `format` |
+//! | commands and checkpoints as bytes | `format`, `delta` |
 //! | what a client is told | `answer` |
 //! | the leader's records in memory, and a follower's for its readers | `tail` |
 //! | the way to the bucket | `sealer` |
@@ -24,6 +24,7 @@ mod answer;
 mod checkpoint;
 mod command;
 mod compressing;
+mod delta;
 mod format;
 mod kept_checkpoints;
 mod ledger;
@@ -44,6 +45,7 @@ pub use admission::{Admission, RETRY_WINDOW, Timekeeper};
 pub use answer::{AppendOutcome, Appended, Bounds, Records, Refusal, Slices};
 pub use checkpoint::LedgerCopy;
 pub use command::ShardCommand;
+pub use delta::delta_of;
 pub use kept_checkpoints::KeptCheckpoints;
 pub use ledger::outgoing_moves::{MoveStage, OutgoingMoves};
 pub use packing::{EntryRecords, LazyRecords};

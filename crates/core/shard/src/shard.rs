@@ -25,7 +25,7 @@ use crate::ledger::{LOOKED_UP_TOGETHER, Ledger};
 use crate::packing::{EntryRecords, RowReader};
 use crate::{
     AppendOutcome, Bounds, Census, Clock, Departure, LedgerCopy, MoveStage, OutgoingMoves, Rows,
-    ShardCommand,
+    ShardCommand, Uptime,
 };
 
 pub struct Shard {
@@ -45,6 +45,10 @@ pub struct Range {
     pub to: Position,
     /// Of the whole log through `to`.
     pub log_digest: Option<LogDigest>,
+    /// The ledger's time at `from`.
+    pub began: Uptime,
+    /// The batches up to here are past their retry window. `None` at version 4.
+    pub retries_after: Option<LogIndex>,
     pub record_bytes: u64,
     /// How long it took to fill. Only the sealer's own cuts say.
     pub age: Option<Duration>,
@@ -59,6 +63,7 @@ const PAGES_IN_A_SWEEP: usize = 128;
 
 struct OpenRange {
     from: LogIndex,
+    began: Uptime,
     record_bytes: u64,
     footprint: u64,
     /// The part of that which its latest assignment takes.
@@ -72,9 +77,10 @@ struct OpenRange {
 }
 
 impl OpenRange {
-    fn after(from: LogIndex) -> Self {
+    fn after(from: LogIndex, began: Uptime) -> Self {
         Self {
             from,
+            began,
             record_bytes: 0,
             footprint: 0,
             last_assignment: 0,
@@ -116,8 +122,8 @@ impl Shard {
     }
 
     pub fn restore(at: LogIndex, checkpoint: Bytes) -> Result<Self, Undecodable> {
-        let ledger = format::decode(&checkpoint)?;
-        let open = OpenRange::after(at);
+        let ledger: Ledger = format::decode(&checkpoint)?;
+        let open = OpenRange::after(at, ledger.clock.now);
         let checkpoints = KeptCheckpoints::starting_with(at, checkpoint);
         Ok(Self { ledger, unsealed: VecDeque::new(), open, checkpoints, entry_bytes: 0 })
     }
@@ -238,11 +244,22 @@ impl Shard {
 
     fn cut(&mut self, to: Position, age: Duration) -> Applied {
         let spans = self.ledger.cut(to.index, age);
-        let OpenRange { from, record_bytes, .. } =
-            std::mem::replace(&mut self.open, OpenRange::after(to.index));
+        let OpenRange { from, began, record_bytes, .. } =
+            std::mem::replace(&mut self.open, OpenRange::after(to.index, self.ledger.clock.now));
         let age = Some(age).filter(|age| !age.is_zero());
         let log_digest = self.log_digest();
-        self.unsealed.push_back(Range { from, to, log_digest, record_bytes, age, spans });
+        let retries_after =
+            self.has_producer_table().then(|| self.ledger.date_range(from, to.index));
+        self.unsealed.push_back(Range {
+            from,
+            to,
+            log_digest,
+            began,
+            retries_after,
+            record_bytes,
+            age,
+            spans,
+        });
         Applied::Cut(to.index)
     }
 
@@ -346,6 +363,11 @@ impl Shard {
 
     pub fn census(&self) -> &Census {
         &self.ledger.census
+    }
+
+    /// Whether a whole checkpoint would be a large part of what a range of this size writes.
+    pub fn has_many_producers(&self, range_bytes: u64) -> bool {
+        self.census().bytes() > range_bytes / 16
     }
 
     pub fn clock(&self) -> Clock {

@@ -124,6 +124,11 @@ impl StandIn {
         }
     }
 
+    /// It should now learn only of batches that are within their retry window.
+    pub fn is_crowded(&self) -> bool {
+        self.ledger.census.rows() >= MOST_ROWS
+    }
+
     pub fn groups_mut(&mut self) -> &mut Groups {
         &mut self.ledger.groups
     }

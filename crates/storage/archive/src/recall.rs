@@ -1,7 +1,8 @@
 //! Reads the last restored batches that a stand-in's donor does not know, for their producers' retries.
 //!
 //! With no donor that could be ninety days of records. So it goes back only as far as a batch can lie
-//! whose producer is still waiting for its answer.
+//! whose producer is still waiting for its answer. Since cluster version 5, the seals say how far that is.
+//! Beyond that it goes by the records' times, for a bounded number of producers.
 
 use std::time::Duration;
 
@@ -28,12 +29,15 @@ pub(crate) async fn recall_producers(
 ) -> Result<(), ReadFailure> {
     let walks = Vec::from_iter(stand_in.unknown_from().map(|(id, from)| {
         let from = from.max(catalog.start(id).unwrap_or_default());
-        recent_extents(bucket, Backward::new(catalog.history(), id, from))
+        recent_extents(bucket, catalog, Backward::new(catalog.history(), id, from))
     }));
     let extents: Vec<_> = stream::iter(walks).buffered(PARALLEL_READS).try_concat().await?;
     let read = |extent: Extent| async move { (extent, read_extent(bucket, &extent).await) };
     let mut reads = stream::iter(extents).map(read).buffered(PARALLEL_READS);
     while let Some((extent, read)) = reads.next().await {
+        if stand_in.is_crowded() && !may_be_retried(catalog, &extent) {
+            continue;
+        }
         for batch in batches(&unless_lost(read)?) {
             stand_in.recall(extent.partition, batch);
         }
@@ -44,6 +48,7 @@ pub(crate) async fn recall_producers(
 /// Oldest first.
 async fn recent_extents(
     bucket: &dyn Bucket,
+    catalog: &Catalog,
     mut walk: Backward,
 ) -> Result<Vec<Extent>, ReadFailure> {
     let (mut found, mut ranges, mut newest) = (Vec::<Extent>::new(), 0, Timestamp::MIN);
@@ -51,13 +56,20 @@ async fn recent_extents(
         ranges += usize::from(found.last().is_none_or(|it| it.object.range != extent.object.range));
         newest = newest.max(extent.max_timestamp);
         let is_old = extent.max_timestamp + RETRIES_LAST < newest;
-        if ranges > if is_old { LEAST_RANGES } else { MOST_RANGES } {
+        if ranges > if is_old { LEAST_RANGES } else { MOST_RANGES }
+            && !may_be_retried(catalog, &extent)
+        {
             break;
         }
         found.push(extent);
     }
     found.reverse();
     Ok(found)
+}
+
+fn may_be_retried(catalog: &Catalog, extent: &Extent) -> bool {
+    let range = extent.object.range;
+    catalog.history().retries_after(range.shard).is_some_and(|after| range.to > after)
 }
 
 /// An object that is lost must not stop the restore. No consumer can read its records, so it does no

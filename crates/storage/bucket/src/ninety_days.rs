@@ -64,6 +64,8 @@ fn next_seal(history: &History, shard: ShardId, partitions: u32, ranges: u64) ->
     let objects = (0..45).map(|number| object(Kind::Data(number))).collect();
     let table = Arc::new(Table::new(objects, extents.collect()).unwrap());
     Seal {
+        base: None,
+        retries_after: None,
         cut_at: None,
         range,
         last_term: Default::default(),

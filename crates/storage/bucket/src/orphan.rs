@@ -82,6 +82,7 @@ impl<'a> Judge<'a> {
     async fn is_named(&mut self, key: &ObjectKey) -> Result<bool, ReadFailure> {
         let shard = key.range.shard;
         if self.history.checkpoint(shard).is_some_and(|newest| newest.key == *key)
+            || self.history.checkpoint_bases(shard).iter().any(|base| base.key == *key)
             || self.history.superseded_checkpoints(shard).contains(key)
         {
             return Ok(true);

@@ -25,17 +25,38 @@ pub async fn read_extent(bucket: &dyn Bucket, extent: &Extent) -> Result<Bytes, 
     read_patiently(bucket, extent.object, Some(extent.range()), open).await
 }
 
-/// Reads back what an upload stored, for a log that starts anew from it.
+/// Reads back what an upload stored, for a log that starts anew from it. A delta is appended to its bases.
 pub async fn download_checkpoint(
     bucket: &dyn Bucket,
     checkpoint: &ObjectRef,
 ) -> Result<Bytes, ReadFailure> {
+    let (mut next, mut layers) = (Some(*checkpoint), Vec::new());
+    while let Some(object) = next {
+        let (layer, base) = download_layer(bucket, &object).await?;
+        layers.insert(0, layer);
+        next = base;
+    }
+    Ok(if let [whole] = &layers[..] { whole.clone() } else { layers.concat().into() })
+}
+
+async fn download_layer(
+    bucket: &dyn Bucket,
+    checkpoint: &ObjectRef,
+) -> Result<(Bytes, Option<ObjectRef>), ReadFailure> {
     let open = |parts, object: &Bytes| {
-        let Parts::Checkpoint(place) = parts else {
-            return Err(ReadFailure::malformed(checkpoint.key));
+        let (place, base) = match parts {
+            Parts::Checkpoint(place) => (place, None),
+            Parts::CheckpointDelta(place, base) if base.key.range.to < checkpoint.key.range.to => {
+                (place, Some(base))
+            }
+            _ => return Err(ReadFailure::malformed(checkpoint.key)),
         };
         let state = place.slice(object, 0);
-        if place.holds(&state) { Ok(state) } else { Err(ReadFailure::Corrupt(checkpoint.key)) }
+        if place.holds(&state) {
+            Ok((state, base))
+        } else {
+            Err(ReadFailure::Corrupt(checkpoint.key))
+        }
     };
     read_whole(bucket, checkpoint, open).await
 }

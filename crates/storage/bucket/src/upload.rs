@@ -12,7 +12,7 @@ use weir_index::{
     Attempt, BucketError, Closed, Draft, Extent, ExtentDraft, Kind, Layout, ObjectKey, ObjectRef,
     Parts, RangeName, Seal, Table, Upload,
 };
-use weir_types::Term;
+use weir_types::{ClusterVersion, Medium, Term};
 
 use crate::client::{Backoff, Rank};
 use crate::landings::Landings;
@@ -78,9 +78,18 @@ impl Run<'_> {
         data.sort_by_key(|(object, _)| object.key);
         let (objects, extents): (Vec<_>, Vec<_>) = data.into_iter().unzip();
         let table = Table::new(objects, extents.concat()).expect("every chunk holds a record");
-        let Upload { range, last_term, log_digest, .. } = *self.upload;
+        let Upload { range, last_term, log_digest, retries_after, base, .. } = *self.upload;
         let (checkpoint, table) = (checkpoint?, table.into());
-        Ok(Seal { range, last_term, log_digest, checkpoint, cut_at: None, table })
+        Ok(Seal {
+            range,
+            last_term,
+            log_digest,
+            checkpoint,
+            base: base.map(|(base, _)| base),
+            retries_after,
+            cut_at: None,
+            table,
+        })
     }
 
     async fn put_data(
@@ -103,7 +112,12 @@ impl Run<'_> {
     ) -> Result<ObjectRef, BucketError> {
         let mut draft = Draft::new(self.key(Kind::Checkpoint));
         let place = draft.push([state]);
-        self.put(bucket, draft.close(Parts::Checkpoint(place))).await
+        let mut parts = Parts::Checkpoint(place);
+        if let Some((base, _)) = self.upload.base {
+            draft.format = ClusterVersion::FIFTH.format_of(Medium::Bucket);
+            parts = Parts::CheckpointDelta(place, base);
+        }
+        self.put(bucket, draft.close(parts)).await
     }
 
     async fn put(&self, bucket: &dyn Bucket, closed: Closed) -> Result<ObjectRef, BucketError> {

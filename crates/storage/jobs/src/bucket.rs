@@ -16,7 +16,7 @@ use weir_index::{BucketError, Layout, ObjectRef, ReadFailure, Seal, Upload};
 use weir_node::job::{
     BucketJob, Done, Finished, ForRevival, UploadContents, UploadOwner, Uploaded,
 };
-use weir_shard::Shard;
+use weir_shard::{Shard, Uptime, delta_of};
 use weir_types::{LogId, ShardId, Timestamp};
 
 use crate::bucket_check;
@@ -154,6 +154,11 @@ async fn send(
 ) -> Result<Seal, BucketError> {
     let began = Instant::now();
     let layout = upload.layout.take().unwrap_or_else(|| off_the_runtime(lay_out));
+    // Every run comes to the same bytes.
+    let delta =
+        upload.base.and_then(|(_, since)| off_the_runtime(|| delta_of(&checkpoint, Uptime(since))));
+    upload.base = upload.base.filter(|_| delta.is_some());
+    let checkpoint = delta.unwrap_or(checkpoint);
     let paced = pacer.as_ref().map(|pacer| {
         pacer.after_packing(began.elapsed(), layout.stored_bytes());
         pacer.govern(bucket)

@@ -138,6 +138,18 @@ fn forgotten_producers_go_on_in_order_through_changes_of_leader_and_a_restore() 
 }
 
 #[test]
+fn hundreds_of_producers_outlive_moves_and_a_restore_from_a_chain_of_deltas() {
+    let moves = [Recover, wait(3000), Strike(Fault::MovePartitions), wait(2000)].repeat(3);
+    let acts = [&moves[..], &[Restore { with_survivors: false }], &moves].concat();
+    let counts = tell(TELLINGS, |seed| Plan {
+        max_producers: Some(500),
+        upgrade_after: None,
+        ..story(seed, &acts)
+    });
+    assert!(counts.seeds_from_deltas > 0 && counts.partitions_moved > TELLINGS, "{counts:?}");
+}
+
+#[test]
 fn no_batch_on_a_slow_uplink_overtakes_one_that_a_filling_log_refused() {
     let acts = [Recover, Act::LoseTheBucket, wait(250_000)];
     let plan = |seed| Plan {

@@ -244,14 +244,14 @@ impl Format for Seed {
     type Proto = proto::Seed;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { index, checkpoint, voters } = self;
+        let Self { index, checkpoint, bases, voters } = self;
         let (checkpoint, voters) = (checkpoint.to_proto(), voters.to_proto());
-        proto::Seed { index: index.to_proto(), checkpoint, voters }
+        proto::Seed { index: index.to_proto(), checkpoint, bases: bases.to_proto(), voters }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         let (checkpoint, voters) = (live(proto.checkpoint)?, live(proto.voters)?);
-        Ok(Self { index: live(proto.index)?, checkpoint, voters })
+        Ok(Self { index: live(proto.index)?, checkpoint, bases: live(proto.bases)?, voters })
     }
 }
 

@@ -144,6 +144,7 @@ fn catalog() -> Catalog {
         closed: Some(Closure { by: BROKER, at: CatalogVersion(52) }),
         seed: Seed {
             index: RANGE.to,
+            bases: Vec::new(),
             checkpoint: Some(live(object(RANGE, Kind::Checkpoint)).unwrap()),
             voters: brokers([0, 1, 7]),
         },

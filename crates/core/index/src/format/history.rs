@@ -56,11 +56,14 @@ impl Format for ShardHistory {
     type Proto = proto::ShardHistory;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { checkpoint, last_term, log_digest, superseded, roots } = self;
+        let Self { checkpoint, bases, retries_after, last_term, log_digest, superseded, roots } =
+            self;
         proto::ShardHistory {
             checkpoint: checkpoint.to_proto(),
             last_term: last_term.to_proto(),
             log_digest: log_digest.to_proto(),
+            checkpoint_bases: bases.to_proto(),
+            retries_after_index: retries_after.to_proto(),
             superseded_checkpoints: superseded.to_proto(),
             roots: roots.iter().map(encode).collect(),
         }
@@ -71,6 +74,8 @@ impl Format for ShardHistory {
             checkpoint: live(proto.checkpoint)?,
             last_term: live(proto.last_term)?,
             log_digest: live(proto.log_digest)?,
+            bases: live(proto.checkpoint_bases)?,
+            retries_after: live(proto.retries_after_index)?,
             superseded: live(proto.superseded_checkpoints)?,
             roots: proto.roots.into_iter().map(|root| decode(&root)).collect::<Decoded<_>>()?,
         })
@@ -122,12 +127,15 @@ impl Format for Seal {
     type Proto = proto::Seal;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { range, last_term, log_digest, checkpoint, cut_at, table } = self;
+        let Self { range, last_term, log_digest, checkpoint, base, retries_after, cut_at, table } =
+            self;
         proto::Seal {
             range: Some(range.to_proto()),
             checkpoint: Some(checkpoint.to_proto()),
             last_term: last_term.to_proto(),
             log_digest: log_digest.to_proto(),
+            checkpoint_base: base.to_proto(),
+            retries_after_index: retries_after.to_proto(),
             cut_at: cut_at.to_proto(),
             table: Some(table.to_proto()),
         }
@@ -139,6 +147,8 @@ impl Format for Seal {
             checkpoint: required(proto.checkpoint)?,
             last_term: live(proto.last_term)?,
             log_digest: live(proto.log_digest)?,
+            base: live(proto.checkpoint_base)?,
+            retries_after: live(proto.retries_after_index)?,
             cut_at: live(proto.cut_at)?,
             table: required(proto.table)?,
         })

@@ -119,6 +119,12 @@ impl Format for Contents {
                 Stored::Data(pack_rows(&rows))
             }
             Parts::Checkpoint(place) => Stored::Checkpoint(place.to_proto()),
+            Parts::CheckpointDelta(place, base) => {
+                Stored::CheckpointDelta(proto::CheckpointDelta {
+                    place: Some(place.to_proto()),
+                    base: Some(base.to_proto()),
+                })
+            }
             Parts::Index(index) => Stored::Index(index.to_proto()),
         };
         proto::Contents { key: Some(key.to_proto()), parts: Some(parts) }
@@ -130,6 +136,9 @@ impl Format for Contents {
         let parts = match proto.parts.ok_or(Malformed)? {
             Stored::Data(extents) => Parts::Data(extents_in(&[key], Some(extents))?),
             Stored::Checkpoint(place) => Parts::Checkpoint(live(place)?),
+            Stored::CheckpointDelta(it) => {
+                Parts::CheckpointDelta(required(it.place)?, required(it.base)?)
+            }
             Stored::Index(index) => Parts::Index(live(index)?),
         };
         Ok(Self { key, parts })

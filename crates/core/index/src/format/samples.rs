@@ -63,6 +63,8 @@ fn history() -> History {
         checkpoint: Some(object(Kind::Checkpoint)),
         last_term: Term(9),
         log_digest: Some(DIGEST),
+        bases: Vec::new(),
+        retries_after: None,
         superseded: [object(Kind::Checkpoint).key].into(),
         roots: vec![root(INDEX), root(DATA)],
     };
@@ -83,7 +85,16 @@ fn what_the_catalog_holds_and_is_told_keeps_its_encoding() {
     check_sample("tier/history", &history());
     let (checkpoint, cut_at) = (object(Kind::Checkpoint), Some(Timestamp(1_800_000_010_000)));
     let (last_term, log_digest, table) = (Term(9), Some(DIGEST), root(DATA).table);
-    let seal = Seal { range: RANGE, last_term, log_digest, checkpoint, cut_at, table };
+    let seal = Seal {
+        range: RANGE,
+        last_term,
+        log_digest,
+        checkpoint,
+        base: None,
+        retries_after: None,
+        cut_at,
+        table,
+    };
     check_sample("tier/seal", &seal);
     let inputs: Vec<RootName> = vec![object(Kind::Index(1)).key.into()];
     check_sample("tier/fold", &Fold { inputs: inputs.clone(), root: root(INDEX) });

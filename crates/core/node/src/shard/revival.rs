@@ -228,7 +228,12 @@ impl ShardRevival {
             }
             Step::Upload(rest, range) => {
                 let replica = replica.expect("a revival begins again when its replica goes");
-                let span = LogSpan { from: rest.from, to: range.to, log_digest: range.log_digest };
+                let span = LogSpan {
+                    from: rest.from,
+                    to: range.to,
+                    log_digest: range.log_digest,
+                    ..LogSpan::default()
+                };
                 let contents = UploadContents {
                     runs: range.contents.runs(|topic| turn.catalog.retention_class(topic)),
                     checkpoint: range.after.clone(),

@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 
 use weir_index::{Attempt, BucketError, Fate, Progress, RangeName, Seal, Upload};
+use weir_shard::Uptime;
 use weir_types::{Incarnation, LogDigest, LogIndex, Moment, Position, ShardId};
 
 use crate::interface::job::{BucketJob, UploadContents, UploadOwner, Uploaded};
@@ -27,10 +28,14 @@ pub(crate) struct Uploader {
 }
 
 /// The part of the log that an upload holds.
+#[derive(Default)]
 pub(crate) struct LogSpan {
     pub from: LogIndex,
     pub to: Position,
     pub log_digest: Option<LogDigest>,
+    pub retries_after: Option<LogIndex>,
+    /// The ledger's time at `from`, if its checkpoint may be a delta on the one there.
+    pub changes_since: Option<Uptime>,
 }
 
 #[derive(Default)]
@@ -73,6 +78,8 @@ impl Uploader {
             Some(failed) => failed,
             None => Upload {
                 log_digest: span.log_digest,
+                retries_after: span.retries_after,
+                base: turn.catalog.history().base_for(range).zip(span.changes_since.map(|it| it.0)),
                 ..Upload::new(range, span.to.term, self.next_attempt(turn, owner))
             },
         };

@@ -5,17 +5,17 @@ use weir_proto::records::Unit;
 use weir_proto::shard as proto;
 use weir_proto::shard::outgoing_move::Stage;
 use weir_types::format::Undecodable::Malformed;
-use weir_types::format::{Decoded, Format, live, required};
-use weir_types::{PartitionId, TopicId};
+use weir_types::format::{Decoded, Format, decode, live, required};
+use weir_types::{LogIndex, PartitionId, TopicId};
 
 use super::require;
+use crate::delta::Layer;
 use crate::ledger::Ledger;
 use crate::ledger::allowance::Allowance;
 use crate::ledger::partition::{Partition, Span};
 use crate::producers::Uptime;
 use crate::producers::format::{pack_table, unpack_table};
-use crate::producers::table::Table;
-use crate::{Census, Clock, MoveStage, OutgoingMoves, Rows};
+use crate::{Clock, MoveStage, OutgoingMoves, Rows};
 
 impl Format for Ledger {
     type Proto = proto::Ledger;
@@ -38,6 +38,7 @@ impl Format for Ledger {
             census: _,
             arriving: _,
             sweep: _,
+            dated_cuts,
             odd_millis,
             allowance,
             log_digest,
@@ -60,18 +61,33 @@ impl Format for Ledger {
             uptime_millis: u64::from(clock.now.0) * 1000 + u64::from(*odd_millis),
             retry_window_seconds: has_producer_table.then_some(clock.retry_window),
             horizon_seconds: clock.horizon.0,
+            dated_cuts: dated_cuts
+                .iter()
+                .map(|(index, at)| proto::ledger::DatedCut { index: index.0, uptime_seconds: at.0 })
+                .collect(),
+            deltas: Vec::new(),
             allowance: Some(allowance.to_proto()),
             log_digest: log_digest.to_proto(),
         }
     }
 
-    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+    fn from_proto(mut proto: Self::Proto) -> Decoded<Self> {
+        let deltas = std::mem::take(&mut proto.deltas);
+        let whole = Self::default().followed_by(proto)?;
+        deltas.iter().try_fold(whole, |base, delta| base.followed_by(decode::<Layer>(delta)?.0))
+    }
+}
+
+impl Ledger {
+    /// Nothing is left of this one but the rows of the tables that `proto` has only in part.
+    fn followed_by(mut self, proto: proto::Ledger) -> Decoded<Self> {
         let topics: Vec<TopicId> = live(proto.topics)?;
         require(topics.is_sorted() && proto.deleted_topics.is_sorted())?;
-        let (has_producer_table, mut census) =
-            (proto.retry_window_seconds.is_some(), Census::default());
-        let unpack = |it| unpack_partition(it, has_producer_table.then_some(&mut census));
+        let has_producer_table = proto.retry_window_seconds.is_some();
+        let unpack = |it| unpack_partition(it, has_producer_table.then_some(&mut self));
         let partitions = unpack_map(proto.partitions, unpack)?;
+        let Self { partitions: replaced, census, mut sweep, .. } = self;
+        replaced.into_values().for_each(|it| sweep.abandon(it.producers.table));
         let clock = Clock {
             now: Uptime((proto.uptime_millis / 1000).try_into().map_err(|_| Malformed)?),
             horizon: Uptime(proto.horizon_seconds),
@@ -93,7 +109,12 @@ impl Format for Ledger {
             has_producer_table,
             clock,
             census,
-            sweep: Default::default(),
+            sweep,
+            dated_cuts: proto
+                .dated_cuts
+                .iter()
+                .map(|it| (LogIndex(it.index), Uptime(it.uptime_seconds)))
+                .collect(),
             arriving: Default::default(),
             odd_millis: (proto.uptime_millis % 1000) as u16,
             allowance: required(proto.allowance)?,
@@ -132,14 +153,20 @@ fn pack_partition(
     }
 }
 
-/// There is no `census` at version 4.
+/// There is no `base` at version 4.
 fn unpack_partition(
     proto: proto::Partition,
-    census: Option<&mut Census>,
+    base: Option<&mut Ledger>,
 ) -> Decoded<(PartitionId, Partition)> {
-    let (producers, version_4) = match census {
-        Some(census) => {
-            (unpack_table(proto.producer_table.ok_or(Malformed)?, Table::default(), census)?, None)
+    let id = required(proto.id)?;
+    let (producers, version_4) = match base {
+        Some(base) => {
+            let table = proto.producer_table.ok_or(Malformed)?;
+            let earlier = match table.is_partial {
+                true => base.partitions.remove(&id).ok_or(Malformed)?.producers.table,
+                false => Default::default(),
+            };
+            (unpack_table(table, earlier, &mut base.census)?, None)
         }
         None => (Default::default(), Some(Box::new(required(proto.producers)?))),
     };
@@ -151,7 +178,7 @@ fn unpack_partition(
         placement_epoch: proto.placement_epoch.map_or(Ok(PlacementEpoch::default()), live)?,
         bytes_taken: 0,
     };
-    Ok((required(proto.id)?, partition))
+    Ok((id, partition))
 }
 
 fn pack_outgoing_move(

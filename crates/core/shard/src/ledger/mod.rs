@@ -10,8 +10,8 @@ pub(crate) mod partition;
 mod sweep;
 mod topics;
 
-use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,12 +27,14 @@ use self::allowance::Allowance;
 use self::partition::{Partition, Span, last_chunk};
 use self::sweep::Sweep;
 use crate::packing::Row;
-use crate::producers::SequenceCheck;
 use crate::producers::producer::Content;
+use crate::producers::{SequenceCheck, Uptime};
 use crate::{
     AppendOutcome, Appended, Bounds, Census, Clock, Departure, OutgoingMoves, Refusal, Rows,
 };
 
+/// A restore that recalls producers reads one part in so many more than their window.
+const DATED_CUTS_IN_A_WINDOW: u32 = 8;
 /// How many batches [`Ledger::warm_up`] takes at a time.
 pub(crate) const LOOKED_UP_TOGETHER: usize = 32;
 
@@ -45,6 +47,8 @@ pub(crate) struct Ledger {
     /// From the first assignment that says so. Until then, `version_4` has the producers.
     pub has_producer_table: bool,
     pub clock: Clock,
+    /// Oldest first: the latest cut whose batches are past their retry window, and a few since.
+    pub dated_cuts: VecDeque<(LogIndex, Uptime)>,
     pub census: Census,
     pub sweep: Sweep,
     /// At version 4, summed over the partitions.
@@ -71,6 +75,23 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
+    /// Notes a range that has just been cut. Returns an entry up to which no batch can be retried any more,
+    /// unless it was taken before the ledger had a producers' table, or before a restore made it up.
+    pub fn date_range(&mut self, from: LogIndex, to: LogIndex) -> LogIndex {
+        let (cuts, clock) = (&mut self.dated_cuts, self.clock);
+        match cuts.back() {
+            None => cuts.push_back((from, clock.now)),
+            Some(&(_, at)) if at < clock.now.less(clock.retry_window / DATED_CUTS_IN_A_WINDOW) => {
+                cuts.push_back((to, clock.now))
+            }
+            Some(_) => {}
+        }
+        while cuts.get(1).is_some_and(|&(_, at)| at < clock.latest_horizon()) {
+            cuts.pop_front();
+        }
+        cuts[0].0
+    }
+
     pub fn bounds(&self, id: PartitionId) -> Option<Bounds> {
         let partition = self.partitions.get(&id)?;
         Some(Bounds { start: partition.start, end: partition.open.end })

@@ -32,7 +32,8 @@ impl Clock {
     }
 
     pub(crate) fn advance(&mut self, to: Uptime) {
-        self.now = self.now.max(to);
+        // No sweep could take a row of the very last second.
+        self.now = self.now.max(to).min(Uptime(u32::MAX / 2));
         let expired = self.now.less(PRODUCER_LIFETIME).0;
         self.forget_before(Uptime(expired - expired % EXPIRY_STEP));
     }

@@ -124,7 +124,11 @@ impl Producers {
         let gap = row.gap;
         let check = row.judge(batch, content, at);
         if check == SequenceCheck::New || row.gap != gap {
-            row.changed = clock.now;
+            // A client whose other batches are held is slow to come back. If a short window let its first
+            // attempt age out before its second, it would never get in.
+            let postdated =
+                if row.gap.is_some() { RETRIES_LAST.saturating_sub(clock.retry_window) } else { 0 };
+            row.changed = Uptime(clock.now.0.saturating_add(postdated));
             row.drop_earlier_before(clock.earliest_retry());
             self.put(batch.producer, &row, census);
         }

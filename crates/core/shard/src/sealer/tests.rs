@@ -36,6 +36,8 @@ fn an_upload_is_hastened_once_when_the_log_is_to_be_short() {
     (sealer.has_time, sealer.keeps_log_short) = (true, true);
     let inherited = Range {
         log_digest: None,
+        began: Default::default(),
+        retries_after: None,
         from: LogIndex(0),
         to: Position { term: Term(1), index: LogIndex(9) },
         record_bytes: 96_000_000,

@@ -167,7 +167,16 @@ fn seal_of(range: &Range) -> Seal {
     let key = ObjectKey { range, attempt: Attempt(1), kind: Kind::Checkpoint };
     let checkpoint = ObjectRef { key, contents: Place { position: 0, length: 0, checksum: 0 } };
     let table = Table::new(Vec::new(), Vec::new()).unwrap().into();
-    Seal { range, last_term: Term(1), log_digest: None, checkpoint, cut_at: None, table }
+    Seal {
+        range,
+        last_term: Term(1),
+        log_digest: None,
+        checkpoint,
+        base: None,
+        retries_after: None,
+        cut_at: None,
+        table,
+    }
 }
 
 #[test]

@@ -100,7 +100,7 @@ async fn step(
     shard: ShardId,
 ) -> Result<Step, Trouble> {
     let starts = |partition| horizon::start(horizon, archived, partition);
-    let (history, kept) = (archived.history(), horizon.recorded_end(shard));
+    let (history, kept) = (archived.history(), horizon.history().checkpoints_from(shard));
     let found = sweep(maintenance.bucket, history, shard, &starts, kept, INDEX_READS_PER_STEP);
     let Some(found) = found.await? else { return Ok(Step::Finished) };
     maintenance.delete(archived, &found.doomed).await?;

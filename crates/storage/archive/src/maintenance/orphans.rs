@@ -71,7 +71,10 @@ async fn clear(maintenance: &Maintenance<'_>, listed: &[Listed]) -> Result<(), T
     // The history remembers only so many superseded checkpoints, and the others look like orphans.
     let horizon = maintenance.horizon(&archived);
     let is_kept = |key: &ObjectKey| {
-        let first = horizon.as_ref().map(|it| it.recorded_end(key.range.shard)).unwrap_or_default();
+        let first = horizon
+            .as_ref()
+            .map(|it| it.history().checkpoints_from(key.range.shard))
+            .unwrap_or_default();
         let superseded_since = first..archived.recorded_end(key.range.shard);
         key.kind == Kind::Checkpoint && superseded_since.contains(&key.range.to)
     };

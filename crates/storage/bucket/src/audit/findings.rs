@@ -40,8 +40,13 @@ impl Findings {
     /// Drops the problems that only come of a running cluster's deletions. The arguments are of a
     /// catalog that was archived by the audit's end, which covers every one of those (I8).
     pub fn excuse_deletions(&mut self, history: &History, starts: Starts, past_holes: PastHoles) {
-        let is_checkpoint = |key| {
-            history.shards().filter_map(|shard| history.checkpoint(shard)).any(|it| it.key == key)
+        let is_checkpoint = |key: ObjectKey| {
+            let shard = key.range.shard;
+            history
+                .checkpoint(shard)
+                .iter()
+                .chain(history.checkpoint_bases(shard))
+                .any(|it| it.key == key)
         };
         self.problems.retain(|problem| match *problem {
             Problem::Unreadable(ReadFailure::Missing(key)) => match self.missed.get(&key) {

@@ -80,6 +80,7 @@ impl Forgery {
         match contents.parts.as_mut().expect("Weir wrote them") {
             Parts::Data(extents) => self.in_places(&mut extents.places),
             Parts::Checkpoint(place) => *place = self.new.to_proto(),
+            Parts::CheckpointDelta(delta) => delta.place = Some(self.new.to_proto()),
             Parts::Index(index) => self.in_places(&mut index.pages),
         }
         [&stored[..1], &contents.encode_to_vec()].concat()

@@ -37,6 +37,8 @@ pub struct Counts {
     /// Floods of ids that met a full table, and batches whose producer had aged out of one.
     pub full_producer_tables: u64,
     pub forgotten_producers: u64,
+    /// Shards whose last incarnation began from a checkpoint that is a delta.
+    pub seeds_from_deltas: u64,
     pub tail_reads: u64,
     /// Those of them that a broker answered which knew of another leader.
     pub follower_reads: u64,
@@ -99,6 +101,7 @@ impl AddAssign for Counts {
         self.late_retries += more.late_retries;
         self.full_producer_tables += more.full_producer_tables;
         self.forgotten_producers += more.forgotten_producers;
+        self.seeds_from_deltas += more.seeds_from_deltas;
         self.tail_reads += more.tail_reads;
         self.follower_reads += more.follower_reads;
         self.readers_sent_to_leaders += more.readers_sent_to_leaders;

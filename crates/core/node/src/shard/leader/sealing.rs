@@ -72,8 +72,16 @@ impl Sealing {
                     let to = range.to.index;
                     // Until a restored cluster is resumed, another restore must give the same time.
                     let cut_at = self.sealer.cut_at(to).filter(|_| turn.catalog.is_writable());
-                    let span =
-                        LogSpan { from: range.from, to: range.to, log_digest: range.log_digest };
+                    // A base that is not archived could be lost with the catalog, and replaced by another.
+                    let may_be_a_delta = range.from == shard.sealed_through()
+                        && shard.has_many_producers(turn.config.seal.size);
+                    let span = LogSpan {
+                        from: range.from,
+                        to: range.to,
+                        log_digest: range.log_digest,
+                        retries_after: range.retries_after,
+                        changes_since: may_be_a_delta.then_some(range.began),
+                    };
                     let contents = UploadContents {
                         runs,
                         checkpoint,

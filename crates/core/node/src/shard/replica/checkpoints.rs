@@ -16,6 +16,11 @@ use crate::memory;
 use crate::shard::turn::Turn;
 
 const REBUILD_AGAIN_AFTER: Duration = Duration::from_millis(250);
+/// A truncation writes the whole checkpoint, while the entries already hold what has changed. So with many
+/// producers it waits until it frees this many times what it writes.
+const FREES_AT_LEAST: u64 = 4;
+const LONGEST_PUT_OFF: Duration = Duration::from_secs(600);
+const PUT_OFF_BELOW_FULLNESS: f64 = 0.2;
 
 impl ShardReplica {
     /// On every replica, a cut's checkpoint is encoded, and replaces its range once that is sealed.
@@ -31,10 +36,38 @@ impl ShardReplica {
                 }
             }
             Applied::Sealed(range) => {
-                self.truncate(range.to);
+                if self.may_put_off_truncation(turn)
+                    && let Some(state) = self.shard.checkpoints.get(range.to.index)
+                    && self.raft.usage().used < FREES_AT_LEAST * state.len() as u64
+                {
+                    self.shard.checkpoints.forget_before(range.to.index);
+                    self.put_off_truncation = Some((
+                        range.to,
+                        self.put_off_truncation.map_or(turn.now, |(_, since)| since),
+                    ));
+                } else {
+                    self.truncate(range.to);
+                }
                 self.has_news |= self.leader.is_some() && self.unsealed_bytes() == 0;
             }
             Applied::Group(_) | Applied::Evicted | Applied::Nothing => {}
+        }
+    }
+
+    fn may_put_off_truncation(&self, turn: &Turn) -> bool {
+        self.shard.has_many_producers(turn.config.seal.size)
+            && self.put_off_truncation.is_none_or(|(_, since)| turn.now - since < LONGEST_PUT_OFF)
+            && self.raft.fullness() < PUT_OFF_BELOW_FULLNESS
+            && self.raft.usage().lacks == 0
+            && !self.raft.is_full()
+            && self.raft.damage().is_empty()
+    }
+
+    pub(super) fn truncate_if_overdue(&mut self, turn: &Turn) {
+        if let Some((at, _)) =
+            self.put_off_truncation.filter(|_| !self.may_put_off_truncation(turn))
+        {
+            self.truncate(at);
         }
     }
 
@@ -52,6 +85,7 @@ impl ShardReplica {
     /// Drops the log through a cut that is sealed, as soon as its checkpoint is at hand. Those before it
     /// are forgotten, so no earlier cut can displace a truncation that waits for room.
     pub(super) fn truncate(&mut self, at: Position) {
+        self.put_off_truncation.take_if(|(put_off, _)| put_off.index <= at.index);
         if at.index > self.truncate_at.index {
             self.truncate_at = at;
         }

@@ -62,6 +62,8 @@ pub(crate) struct ShardReplica {
     download: CheckpointDownload,
     /// The last cut that is sealed. The log is truncated there once its checkpoint is at hand.
     truncate_at: Position,
+    /// A later one, at which the log is not yet worth truncating, and since when none has been.
+    put_off_truncation: Option<(Position, Moment)>,
     /// `NEVER` while a checkpoint is being rebuilt.
     rebuild_at: Moment,
     /// When the sweep of the producers' table may go on.
@@ -91,6 +93,7 @@ impl ShardReplica {
             has_diverged: false,
             download: CheckpointDownload::default(),
             truncate_at: Position::default(),
+            put_off_truncation: None,
             rebuild_at: Moment::START,
             sweep_at: Moment::START,
             has_put_off_reads: false,
@@ -210,6 +213,7 @@ impl ShardReplica {
             self.propose_batches(turn);
             self.apply_committed(turn);
         }
+        self.truncate_if_overdue(turn);
         self.rebuild_a_checkpoint_if_needed(turn);
         self.refuse_the_overdue(turn);
         self.in_flight.waits_since().inspect(|&since| turn.out.activity.waited(turn.now - since));

@@ -23,6 +23,15 @@ fn no_horizon_takes_a_row_within_its_retry_window() {
 }
 
 #[test]
+fn an_unknown_producers_first_attempt_outlasts_a_short_window() {
+    let mut ledger = with_scans();
+    ledger.clock.retry_window = 2;
+    assert!(!takes(&mut ledger, 7, 5));
+    forget_at(&mut ledger, 500);
+    assert!(takes(&mut read_back(&ledger), 7, 5));
+}
+
+#[test]
 fn with_room_a_producer_is_forgotten_after_a_day_of_silence_and_no_sooner() {
     let mut ledger = with_scans();
     for hour in 1..=60 {
@@ -97,4 +106,44 @@ fn neither_a_sweep_nor_a_restart_changes_an_answer_or_a_checkpoint() {
         }
     }
     assert!(ledgers[1].census.rows() < ledgers[0].census.rows());
+}
+
+#[test]
+fn a_chain_of_deltas_reads_back_as_the_whole_checkpoint_and_each_holds_only_what_changed() {
+    let mut ledger = with_scans();
+    assert!((0..5000).all(|producer| takes(&mut ledger, producer, 0)));
+    forget_at(&mut ledger, 1);
+    let mut chain = format::encode(&ledger).to_vec();
+    for minute in 1..30 {
+        let (since, new) = (ledger.clock.now, u64::from(minute) * 5000);
+        forget_at(&mut ledger, 60 * minute);
+        assert!((new..new + 500).all(|producer| takes(&mut ledger, producer, 0)));
+        ledger.leader_changed();
+        assert!(takes(&mut ledger, 7, minute as i32) && !takes(&mut ledger, new, 5));
+        forget_at(&mut ledger, 60 * minute + 1);
+
+        let whole = format::encode(&ledger);
+        let delta = crate::delta_of(&whole, since).unwrap();
+        assert!(delta.len() < whole.len() / 8, "{} of {}", delta.len(), whole.len());
+        chain.extend(delta);
+        let mut read: Ledger = format::decode(&chain).unwrap();
+        assert_eq!(format::encode(&read), whole);
+        [&mut read, &mut ledger].into_iter().for_each(|it| it.sweep_rows(usize::MAX));
+        assert_eq!(read.census.bytes(), ledger.census.bytes());
+    }
+    let since = ledger.clock.now;
+    ledger.skip_a_hole([(SCANS, Offset(0))].into_iter());
+    assert_eq!(crate::delta_of(&format::encode(&ledger), since), None, "every row has changed");
+}
+
+#[test]
+fn a_range_names_a_cut_before_every_batch_that_may_be_retried_and_not_long_before() {
+    let mut ledger = with_scans();
+    for second in 1..5000 {
+        ledger.clock.advance(Uptime(second as u32));
+        let after = ledger.date_range(LogIndex(second - 1), LogIndex(second)).0;
+        assert!((second.saturating_sub(680)..=second.saturating_sub(601)).contains(&after));
+        ledger = read_back(&ledger);
+    }
+    assert!(ledger.dated_cuts.len() <= 10);
 }
