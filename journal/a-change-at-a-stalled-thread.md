@@ -7,10 +7,10 @@
 **Fix.** Each client thread now has that watch, and notes the catalog's version at every look. A pause of over 40 ms shows for the next five looks. A change that is found then, with bytes behind it, gets the version from before the pause.
 But it is never dated before the last answer on its connection to a change, Metadata or ApiVersions, if nothing lay unread at that answer.
 
-**Tests.** `test_nor_does_one_that_gets_more_behind_it_once_its_broker_knows_of_the_later_one`, and `a_short_pause_shows_at_once_and_for_a_few_looks`.
+**Tests.** `test_a_change_that_gets_more_behind_it_while_its_thread_stalls_does_not_undo_a_later_one`, and `a_short_pause_shows_at_once_and_for_a_few_looks`.
 
 **A connection that moved got past that.** A thread that stalls at work passes for a swamped one, and hands its connections to threads that have had no pause. With one of four threads held so, the shorter retention was set in 4 of 6 tries.
-Now only a produce or a consumer's request moves a connection while a pause shows, and it was set in none. The tests are `a_change_is_dated_before_the_pause_also_if_its_connection_is_due_at_another_thread` and, for the last answer, `but_never_before_an_answer_that_its_client_waited_for`.
+Now only a produce or a consumer's request moves a connection while a pause shows, and it was set in none. The tests are `a_change_is_dated_before_the_pause_also_if_its_connection_is_due_at_another_thread` and, for the last answer, `a_change_is_never_dated_before_an_answer_that_its_client_waited_for`.
 
 **What was tried first.** Each of three brokers was stopped for 50 ms about three times a second, while honest clients changed settings at one of them. These got 41:
 
@@ -37,7 +37,7 @@ Each client thread wakes a hundred times a second, which took about 0.004 of a c
 A connection that gets bytes notes the version that its thread has counted, and keeps it until it is empty again, on whichever thread. A change with bytes behind it gets that version, and so does a long one under TLS.
 The watch for short pauses is left only for [changes that delete nothing](a-change-given-up-within-a-second.md).
 
-**Test.** `test_nor_does_one_that_does_so_in_a_stall_too_short_to_be_noticed`. With stalls of about 3 ms, none of 450 rounds undid the later change. The three ways that were found by reading have no test of their own.
+**Test.** `test_a_change_that_gets_more_behind_it_while_its_thread_stalls_does_not_undo_a_later_one`. With stalls of about 3 ms, none of 450 rounds undid the later change. The three ways that were found by reading have no test of their own.
 
 **Cost.** Each client thread wakes for each new view, which was not measured. A change that would delete, and has a request behind it, gets 41 if its subject changed through another connection and its thread has not run since.
 On a busy machine, two connections took turns to shorten a retention, each with a request behind. At one broker none of 1,200 was refused. At two brokers 45% were, and 39% before, since one is behind the other.

@@ -32,4 +32,4 @@ So it only narrows the race, and holds a socket for two minutes after each such 
 | Wait longer. | A longer pause still gets through, and a script that deletes, creates and deletes within that time is refused. |
 | Send bytes for a while, until a proxy passes the reset on. | A client that wakes in that while resets too, and is obeyed. A script behind a slower proxy is refused. |
 
-**Test.** `test_so_does_one_whose_client_stood_still_before_that_reset`.
+**Test.** `test_a_repeated_topic_deletion_is_refused_if_the_client_stood_still_between_its_close_and_its_reset`.

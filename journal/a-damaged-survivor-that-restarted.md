@@ -26,7 +26,7 @@ It stores that fact before it gives the advice, and keeps it until every log has
 Before version 4 no disk can store that. A shard's revival takes the refusal, [now at every version](a-lost-voter-that-returned.md). Before version 4 the catalog's needs `--gone` already while a damaged best survivor is up. Whoever has counted on that one
 has then named the others, and that command never gives it up.
 
-**Test.** `test_nor_is_it_if_the_broker_that_is_asked_has_restarted_too`, `test_nor_if_that_broker_has_no_copy_and_never_heard_the_survivor`,
+**Test.** `test_a_damaged_best_survivor_is_not_given_up_if_the_broker_that_is_asked_has_restarted`, `test_a_damaged_best_survivor_is_not_given_up_by_a_broker_that_has_no_copy_and_never_heard_it`,
 and `a_damaged_best_copy_of_the_catalog_has_the_lost_named_while_no_disk_can_remember_it`.
 
 **Cost.** One more field in the log's manifest, in cluster version 4. `--gone` is needed in two more cases, both at a broker that has not heard a lost voter since it started:

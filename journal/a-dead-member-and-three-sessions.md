@@ -15,7 +15,7 @@ The first change still gives a whole session, which is what spares live members 
 ## Coordinators that never last four seconds
 
 A live member may take three seconds to come, so nobody is called absent, or put out, in a reign's first four. While no reign is longer, a dead member stays.
-`so_it_is_if_no_coordinator_lasts_four_seconds` is expected to fail.
+`a_dead_member_is_put_out_though_no_coordinator_lasts_four_seconds` is expected to fail.
 
 To count such reigns was tried: the roll was called after one second, and a successor gave only what was left. That put the dead member out. But a coordinator cannot know that its reign will be short,
 and after a second a live member looks like a dead one. So healthy groups were logged as absent at each change, and `nothing_is_logged_of_a_healthy_group_or_before_the_cluster_version_allows_it` failed.

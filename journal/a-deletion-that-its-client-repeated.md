@@ -26,7 +26,7 @@ or at any later time if its broker stopped meanwhile or did not learn its fate.
 
 **Two things that were taken for an answer that had arrived.** One was any further request on the connection, but franz-go and sarama send those without waiting.
 The other was that somebody with the same client id was told that the topic was gone, and each of Kafka's tools calls itself `adminclient-1`. Neither counts now:
-`test_so_it_is_if_the_client_has_sent_more_without_waiting_for_the_answer` and `test_so_it_is_if_a_namesake_of_the_client_has_found_the_topic_gone`.
+`test_a_repeated_topic_deletion_is_refused_if_the_client_sent_more_without_waiting_for_the_answer` and `test_a_repeated_topic_deletion_is_refused_if_a_namesake_of_the_client_has_found_the_topic_gone`.
 
 **Later:** [for groups, and in a table of their own](deletions-that-may-be-repeated.md). And [not every early end of a connection counts](a-connection-that-ended-after-its-answer.md).
 

@@ -16,4 +16,4 @@ A stand-in then leaves out just the groups whose names an earlier shard really k
 **Cost.** A group that was deleted from an old shard after that shard's time, and began again on a new one, comes back as it was before its deletion. Requests reached only that one before too.
 The restore reads the checkpoint of each shard that has yet to split. No format changes.
 
-**Tests.** `a_group_is_restored_only_on_the_shard_that_its_requests_reach` and `its_requests_reach_it_from_the_start_though_the_first_shard_needs_no_stand_in`. `a_group_of_an_added_shard_keeps_its_offsets_though_its_split_is_lost` fails with the rule that was undone.
+**Tests.** `a_group_is_restored_only_on_the_shard_that_its_requests_reach` and `requests_reach_a_restored_group_at_once_though_the_first_shard_needs_no_stand_in`. `a_group_of_an_added_shard_keeps_its_offsets_though_its_split_is_lost` fails with the rule that was undone.

@@ -31,7 +31,7 @@ No fix exists for the third. The coordinator gets the same from a member that jo
 No cure was tried for the other two, and it would leave the third. For the first, every aiokafka that joins would have to be refused so, and each that seeks would then lose its first commit.
 
 **Still open for old releases.** aiokafka 0.13 to 0.15 pass the tests, and 0.12 fails both cases. It commits in version 2, as other clients that greet in v0 do, so it is not told apart, and its refused commit still makes it forget its id.
-The rule was not widened to those clients, which were not tried with it. The coordinator's `nor_can_a_member_whose_session_ran_out` and `nor_can_it_commit_as_an_outsider_at_the_next_coordinator` script that commit, and are expected to fail.
+The rule was not widened to those clients, which were not tried with it. The coordinator's `a_member_whose_session_ran_out_cannot_commit_as_an_outsider` and `an_expelled_member_cannot_commit_as_an_outsider_at_the_next_coordinator` script that commit, and are expected to fail.
 
 **Still open, and no fix exists.** aiokafka also leaves by itself, when its program has not polled for `max_poll_interval_ms`. It then forgets its id whatever it is answered, and the program's next `commit()` is an outsider's. Take two histories:
 

@@ -8,4 +8,4 @@ They stay among those that it is asking about, and it asks about no others until
 
 **Fix.** None. A dead broker sends nothing that could be worded better. Against Kafka 4.4 the same steps gave the same error, and no record in 30 s. It skips nothing.
 
-**Test.** `test_it_reads_all_if_its_assignment_changes_while_it_asks_a_former_coordinator[kill]`, which is expected to fail.
+**Test.** `test_librdkafka_reads_all_if_its_assignment_changes_while_it_asks_a_former_coordinator[kill]`, which is expected to fail.

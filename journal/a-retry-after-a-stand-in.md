@@ -8,7 +8,7 @@
 So each producer's row goes back to its last batch that lies below the partition's sealed end and in no hole. No offset is used twice, so such a batch is the very one that was restored.
 The resumption's hole then leaves those rows good only for retries, as after any restore.
 
-**Tests.** `test_a_retry_of_a_batch_that_the_restore_kept_is_stored_once`, `test_a_retry_of_a_batch_that_the_restore_gave_up_is_stored`, `a_retry_is_a_duplicate_just_if_the_restore_kept_its_batch` and `nor_is_a_batch_kept_that_an_earlier_revival_lost`.
+**Tests.** `test_a_retry_of_a_batch_that_the_restore_kept_is_stored_once`, `test_a_retry_of_a_batch_that_the_restore_gave_up_is_stored`, `a_retry_is_a_duplicate_just_if_the_restore_kept_its_batch` and `a_stand_in_keeps_no_batch_that_an_earlier_revival_lost`.
 
 **Cost.** A stand-in is as large as other checkpoints. No format changes.
 
@@ -20,11 +20,11 @@ To give up every record that is newer than the donor would cure that, but lose r
 **Fix.** A sealed batch has its producer, its sequence and its leader epoch, and its fingerprint can be computed again. So the restore reads each partition from where the donor ends, and adds to the rows (`archive/recall.rs`).
 Only restored batches are read, so no lost one passes for a duplicate. A stored gap marks its producer as one whose sends overlap, as it did when it was judged.
 So does a batch of KafkaJS whose predecessor was not read, since it may follow a gap. At first it did not, and [like records under its numbers](kafkajs-reuses-acknowledged-numbers.md) were acknowledged and not stored:
-`nor_are_like_ones_of_kafkajs_if_the_batch_before_a_gap_was_not_read`. Such a producer's true retry is stored twice, as it was before. The two look the same, and that does less harm.
+`like_records_of_kafkajs_are_no_retry_if_the_batch_before_a_gap_was_not_read`. Such a producer's true retry is stored twice, as it was before. The two look the same, and that does less harm.
 Every other batch of KafkaJS that is recalled is in doubt, as one is that a new leader stored, since no record says how new its leader was. Otherwise like records under its numbers would be acknowledged and not stored:
 `a_recalled_batch_of_kafkajs_is_not_acknowledged_again`. Its true retry is then refused too.
 At first that missed KafkaJS with an id from before cluster version 4, which says nothing of its client. So every recalled batch is marked, and only KafkaJS's rule reads the mark:
-`nor_is_one_whose_id_is_from_before_version_4_though_another_clients_is`.
+`a_recalled_batch_with_an_id_from_before_version_4_is_acknowledged_again_but_not_to_kafkajs`.
 
 It does not read ninety days. A shard expects retries for ten minutes, so it stops ten minutes before the partition's newest record. Producers choose those times, so it reads at least the partition's last 64 ranges, and at most 1,024.
 An object that is lost is passed over.

@@ -7,7 +7,7 @@ This came with [the holes](an-object-that-one-partition-lacked.md). Before, no b
 
 **Fix.** A batch that fills a lost place in an earlier row begins no row. It is remembered among the earlier ones, so its own retry is a duplicate too, and the producer stays unknown until it sends something new.
 A row that is recalled from the records, and begins past a hole, has one such place for all that came before.
-Each hole takes one of the 32 places for earlier rows. If all are taken, the batch replaces its producer's oldest row. At first it began a row then, and the bug was back: `so_it_is_after_more_holes_than_leaders_are_remembered`.
+Each hole takes one of the 32 places for earlier rows. If all are taken, the batch replaces its producer's oldest row. At first it began a row then, and the bug was back: `only_lost_batches_are_stored_again_after_more_holes_than_leaders_are_remembered`.
 Only a restore at cluster version 4 marks such places, so no other log is applied differently.
 
 **Test.** `test_a_producer_that_retries_in_order_has_no_batch_that_was_kept_stored_twice`.

@@ -51,7 +51,7 @@ If a partition has no evicted rows yet, the next ones may join such a generation
 That seed still fails, but in two runs it stored no batch twice across a disaster. The first stored three twice before any hole, which were not traced. The second noted each row that was dropped, and stored five twice.
 All five were one producer's, in flight at a loss of power. Ten seconds after each was stored, later evictions pushed its row out of the ten that its partition sets aside, and the retry came within two more. That is the limit above.
 
-**Tests.** `a_retry_after_a_disaster_is_stored_once_though_the_other_producers_come_back_first`, `so_it_is_if_the_leader_had_lately_changed_and_its_row_gives_way`, `rows_of_earlier_leaders_that_give_way_take_no_more_room_and_the_newest_stay` and `a_row_of_an_earlier_leader_pushes_out_none_that_was_evicted`.
+**Tests.** `a_retry_after_a_disaster_is_stored_once_though_the_other_producers_come_back_first`, `a_retry_after_a_disaster_is_stored_once_if_the_leader_had_changed_and_its_row_gives_way`, `rows_of_earlier_leaders_that_give_way_take_no_more_room_and_the_newest_stay` and `a_row_of_an_earlier_leader_pushes_out_none_that_was_evicted`.
 
 **Cost.** To set them aside changes how an eviction is applied, so it needs cluster version 4. No format changes. Known and temporary rows together are still at most twice the bound.
 A shard with few producers can come nearer to that: with 2,500 and ten restarts, the checkpoint of a 16 MiB log grew to 739 KiB, where it had been 475.

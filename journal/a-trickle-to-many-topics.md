@@ -17,7 +17,7 @@ Beyond that, no topic's records leave the bucket in time, which is worse than th
 
 **Fix.** A range keeps 64 expiring topics apart for each second that it took to fill, from 64 to 512 (`index/layout.rs`). One that lasted `seal.interval` gets 512, since no client can hasten that. No format changed.
 
-**Test.** `a_trickle_to_many_topics_does_not_multiply_the_puts_of_a_busy_shard`. `test_so_they_do_among_a_hundred_topics` still passes.
+**Test.** `a_trickle_to_many_topics_does_not_multiply_the_puts_of_a_busy_shard`. `test_records_leave_the_bucket_by_their_own_retention` still passes.
 
 **Cost.** None with up to 64 topics a shard. A range that fills in 6 s keeps 384 apart, and one of a log that is kept short for a restart about 64.
 Beyond those, a lengthened neighbour keeps expired records again: `so_do_a_hundred_in_a_range_that_filled_in_a_second` is expected to fail.

@@ -6,7 +6,7 @@
 
 **Fix.** It gets UNKNOWN_SERVER_ERROR (-1). No client retries that, and it says nothing of the group, nor of what became of the first copy. These answers have no room for a message.
 
-**Tests.** `test_so_does_one_of_a_group_or_its_offsets_after_a_restart`, and its neighbours.
+**Tests.** `test_a_repeated_deletion_of_a_group_or_its_offsets_spares_later_commits_after_a_restart`, and its neighbours.
 By hand, Java, librdkafka, franz-go, sarama, kafka-go, KafkaJS and kafka-python were each given that code, and none asked again. aiokafka has no such call.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ It puts the partition back among those to start, with the offset of the answer, 
 One that reads uncommitted now gets it too, beside the group's 14.
 
 **Tests.** `test_librdkafka_skips_no_record_for_having_been_told_to_wait`, `librdkafka_is_told_to_ask_again_by_an_offset_that_is_not_taken_for_none`.
-`test_it_reads_all_if_its_assignment_changes_while_it_asks_a_former_coordinator[resume]` failed four times of four with the offset -1.
+`test_librdkafka_reads_all_if_its_assignment_changes_while_it_asks_a_former_coordinator[resume]` failed four times of four with the offset -1.
 
 **Cost.** It leans on a constant of librdkafka's public header, and on that library taking an answer's offset as it is. The tests use 2.16. Under a dozen changes of coordinator, 2.0.2 skipped nothing with `poll` either.

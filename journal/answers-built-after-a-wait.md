@@ -6,6 +6,6 @@
 
 **Fix.** Both wait for room, and are charged for their partitions, before they build the answer. They now take 68 MB and 183 MB.
 
-**Test.** `test_small_requests_whose_large_answers_are_built_after_a_wait`.
+**Test.** `test_small_requests_whose_large_answers_are_built_after_a_wait_take_bounded_memory`.
 
 **Cost.** At its user's share, such a request waits.

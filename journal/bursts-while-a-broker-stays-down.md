@@ -8,7 +8,7 @@
 
 **A cure that was not taken.** To let only the transfers of leads wait made it worse: 23 of the 27 bursts then moved partitions.
 
-**Tests.** `nor_do_they_chase_every_burst_while_a_broker_stays_down`, `a_second_loss_is_spread_as_quickly_as_the_first`.
+**Tests.** `leads_do_not_chase_every_burst_while_a_broker_stays_down`, `a_second_loss_is_spread_as_quickly_as_the_first`.
 
 **Cost.** From then on, a broker that carries too much but keeps up waits as long as in a healthy cluster. Bursts are still followed in those five minutes.
 They begin again when the balancer forgets what it has seen, as it does at a new leader of the catalog and under overload.

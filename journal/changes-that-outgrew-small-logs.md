@@ -6,6 +6,6 @@
 
 **Fix.** The catalog's leader knows the size. It leaves a user's change, as it leaves a seal, while that user has its share of a quarter of the catalog's quota. Revocations and super users' changes are not held.
 
-**Test.** `test_on_small_logs_its_changes_stop_neither_producers_nor_another_users_changes`.
+**Test.** `test_a_users_changes_on_small_logs_without_the_bucket_stop_neither_producers_nor_another_users_changes`.
 
 **Cost.** Below a `log.capacity` of about 430 MiB, a user gets fewer changes in an outage: about 250 KB of them at 16 MiB.

@@ -16,7 +16,7 @@ with topics and rate both scaled down fifty times, and a bucket that takes 0.5 s
 | 5 | 136 | 190 |
 | 1 | 88 | 96 |
 
-**Test.** `deletion_keeps_up_with_eighteen_busy_shards_of_five_hundred_topics` used to reckon from one range's layout. It now runs maintenance, as does `so_it_does_in_a_bucket_that_takes_seconds`.
+**Test.** `deletion_keeps_up_with_eighteen_busy_shards_of_five_hundred_topics` used to reckon from one range's layout. It now runs maintenance, as does `deletion_keeps_up_with_eighteen_busy_shards_in_a_bucket_that_takes_seconds`.
 
 **Cost.** None with up to five shards. Nine now delete a large topic at up to 2,000 objects a second, and eighteen at 4,000, which is why not every shard has a rate of its own.
 The keys are spread over 16 prefixes, for each of which S3 allows 3,500 writes a second. This was not run against S3.

@@ -7,7 +7,7 @@
 **Fix.** The 512 largest topics that expire lie apart in every range (`index/layout.rs`). 4,000 partitions on nine shards are 445 each, so none shares even if each is a topic of its own. No format changed.
 That [let deletion fall behind](a-trickle-to-many-topics.md), so a range that fills in under 8 s now gets fewer. The costs below are from before that.
 
-**Test.** `test_so_they_do_among_a_hundred_topics`, and `topics_that_expire_lie_apart_as_far_as_the_puts_can_be_afforded`.
+**Test.** `test_records_leave_the_bucket_by_their_own_retention`, and `topics_that_expire_lie_apart_as_far_as_the_puts_can_be_afforded`.
 
 **Cost.** None with up to 64 topics a shard. One shard, 40 s, a bucket that takes 0.5 s at p50 and 2 s at p99, one run each on a busy machine:
 

@@ -78,7 +78,7 @@ KafkaJS chooses a partition anew for each attempt at a record without a key, and
 1. A record is stored in partition 0, and its answer is lost. The retry goes to partition 1.
 2. The same record is stored in partition 0, and acknowledged. The application sends it again, and it goes to partition 1.
 
-The requests are the same, and the second history must store both (`test_a_like_send_that_goes_to_another_partition_is_stored_too`). Nor can both be refused as above. The brokers need see no fault at all:
+The requests are the same, and the second history must store both (`test_two_like_sends_of_kafkajs_to_different_partitions_are_both_stored`). Nor can both be refused as above. The brokers need see no fault at all:
 KafkaJS times out on a connection that stays open, and the other partition may have another leader. And it deals a send's records out afresh, so no batch need be like an earlier one.
 So a healthy cluster would have to refuse any record without a key that its producer has sent before, to any partition. Applications that repeat a value could then not run.
 

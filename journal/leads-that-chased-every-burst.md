@@ -7,7 +7,7 @@ which is less than the balancer rests after a step. So each transfer was forgott
 
 **Fix.** Transfers are remembered for five minutes at least, which is the default of `balance.after`.
 
-**Test.** `nor_do_they_chase_every_burst_if_balance_after_is_short`: leads moved in all 27 bursts, and now move in five at most. And that seed.
+**Test.** `leads_do_not_chase_every_burst_if_balance_after_is_short`: leads moved in all 27 bursts, and now move in five at most. And that seed.
 
 **Cost.** With a short `balance.after`, a broker that keeps up can wait as long as by default before it sheds leads, which is 68 s at most. Partitions move as soon as before,
 so a burst that outlasts `balance.after` now often moves partitions, which pauses them, where a transfer used to come first. In the planner's test, with partitions allowed to move,

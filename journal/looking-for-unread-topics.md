@@ -13,7 +13,7 @@ And it took the topic's age from the fence, which stays behind a topic that was 
 **Fix.** It looks only while nobody waits and the queue has credit. It reads every member's subscription. A topic is new if it was created since the last look, and the fence serves only for the first.
 
 **Test.** In that order: `heartbeats_between_creations_of_topics_keep_no_other_user_waiting`, `other_topics_bring_no_rebalance_while_the_leader_holds_one_that_was_created_again`,
-`test_so_does_one_whose_leader_does_not_subscribe_to_that_topic` and `a_group_rebalances_for_a_topic_that_was_created_while_its_leader_assigned`.
+`test_a_group_reads_a_recreated_topic_that_its_leader_does_not_subscribe_to` and `a_group_rebalances_for_a_topic_that_was_created_while_its_leader_assigned`.
 
 **Cost.** A busy coordinator looks at a later heartbeat. The group of case 2 still rebalances once for each new coordinator.
 

@@ -8,4 +8,4 @@
 
 **Cost.** The broker writes nothing while it waits. The simulator's disk cannot wait, so there the broker still ends, and is started again.
 
-**Tests.** `a_log_that_runs_out_of_room_while_reads_fail_waits_for_them`, and `one_that_has_ended_for_that_starts_with_all_its_entries_and_has_room_again`.
+**Tests.** `a_log_that_runs_out_of_room_while_reads_fail_waits_for_them`, and `a_log_that_ran_out_of_room_while_reads_failed_restarts_with_all_its_entries_and_with_room`.

@@ -9,7 +9,7 @@ A broker that has restarted knows of neither, nor does any other former coordina
 **Fix.** librdkafka gets NOT_COORDINATOR for the group, which makes it look for the coordinator, and [an unstable offset](an-unstable-offset-taken-for-none.md) for each partition, which makes it repeat the request.
 That needs no memory of the client. Those that do not name themselves as librdkafka, or send a version before 7, are hung up on as before.
 
-**Tests.** `test_so_does_a_consumer_whose_connection_was_given_no_assignment`, `librdkafka_is_told_to_ask_again_by_an_offset_that_is_not_taken_for_none`.
+**Tests.** `test_a_consumer_whose_connection_was_given_no_assignment_reads_though_its_coordinator_moves`, `librdkafka_is_told_to_ask_again_by_an_offset_that_is_not_taken_for_none`.
 
 **Cost.** librdkafka's `committed` now waits for the new coordinator, where it failed at once. If the assignment changes while the request is under way, the application still sees the error, though librdkafka then asks again.
 

@@ -8,7 +8,7 @@
 After 2 s the client is hung up on. And a command names who asked for it, and the catalog judges it again as it applies it.
 That is exact, where comparing versions would have let the items of one CreateAcls reject each other.
 
-**Tests.** `test_a_user_who_was_deleted_meanwhile_gets_nothing_from_a_restarted_broker`, `test_nor_does_it_delete_a_topic_as_the_broker_starts_in_a_healthy_cluster`.
+**Tests.** `test_a_user_who_was_deleted_meanwhile_gets_nothing_from_a_restarted_broker`, `test_a_deleted_user_deletes_no_topic_as_a_broker_starts_in_a_healthy_cluster`.
 
 **Cost.** Two new fields, from cluster version 4. While the catalog has no leader, a broker that has missed a change of users or ACLs lets nobody log in, and gives its leads to replicas that have not missed it.
 If there is none, new connections cannot use that shard until the catalog is back.

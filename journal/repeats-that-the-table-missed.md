@@ -10,7 +10,7 @@ The [table of unanswered deletions](deletions-that-may-be-repeated.md) did not k
 
 **Fix.** A split also keeps the names in the table, whose hashes are now the upper half of each subject. It never takes back one that has been passed on.
 
-**Tests.** `test_so_does_one_of_groups_after_shards_were_added` and `a_name_stays_while_its_deletion_may_be_repeated_unless_it_has_left_already`.
+**Tests.** `test_a_repeated_group_deletion_spares_later_commits_after_shards_were_added` and `a_name_stays_while_its_deletion_may_be_repeated_unless_it_has_left_already`.
 
 **Cost.** Four bytes for each such name, until the next split.
 
@@ -22,7 +22,7 @@ The [table of unanswered deletions](deletions-that-may-be-repeated.md) did not k
 
 **Fix.** It is a hash of the names and partitions that the request has. That costs nothing.
 
-**Test.** `test_so_does_one_of_offsets_whose_topics_have_changed`.
+**Test.** `test_a_repeated_deletion_of_offsets_spares_later_commits_though_its_topics_have_changed`.
 
 ## In a request of over 4,096 partitions
 
@@ -32,7 +32,7 @@ The [table of unanswered deletions](deletions-that-may-be-repeated.md) did not k
 
 **Fix.** The parts are cut from all that the request names, in order of name.
 
-**Test.** `test_so_does_one_of_more_offsets_than_one_entry_takes`.
+**Test.** `test_a_repeated_deletion_of_more_offsets_than_one_entry_takes_spares_later_commits`.
 
 **Cost.** A sort. As before, whoever does mean such a deletion again may be refused once for each part.
 

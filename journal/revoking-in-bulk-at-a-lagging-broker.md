@@ -6,7 +6,7 @@
 
 **Fix.** The catalog remembers 4,096. A heartbeat carries the last 64, or all that its receiver was last heard to lack.
 
-**Tests.** `test_while_the_catalog_has_no_leader_it_alone_is_turned_away[in_bulk]`, `a_broker_that_lags_is_told_whose_rights_it_must_doubt`.
+**Tests.** `test_a_lagging_broker_turns_away_only_the_deleted_user_while_the_catalog_has_no_leader[in_bulk]`, `a_broker_that_lags_is_told_whose_rights_it_must_doubt`.
 
 **Cost.** Up to 50 KB in the catalog, and in each heartbeat to a broker that lags. One that has missed even more, or one of everybody, cannot know who may still write, and serves only `admin`.
 It hands its leads to any replica that knows more. If there is none and the catalog has no majority, those shards wait for it, since to go on would let revoked users write.
@@ -23,5 +23,5 @@ It hands its leads to any replica that knows more. If there is none and the cata
 
 **Cost.** From cluster version 4, such a denial is compared with every ACL, as such a removal already was. That was not measured.
 
-**What is left,** as a known issue. A broker hears who may have lost rights, and not which. So it still stops everybody if the allowance was for `User:*`, or if over 1,024 users had one: `test_nor_does_one_of_something_that_everybody_was_allowed` is expected to fail.
+**What is left,** as a known issue. A broker hears who may have lost rights, and not which. So it still stops everybody if the allowance was for `User:*`, or if over 1,024 users had one: `test_a_missed_denial_to_everybody_stops_no_producer_that_it_does_not_concern` is expected to fail.
 It is the lesser harm. A cure would have a peer that is no leader hand over its users and ACLs, and has not been tried.

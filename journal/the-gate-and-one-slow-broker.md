@@ -8,4 +8,4 @@
 
 **Cost.** If a slow bucket has filled the logs of only a few leaders, the wait goes on, since nothing tells that from a fault of theirs. With one leader in all there is nobody to compare with, and it passes.
 
-**Test.** `test_it_stops_at_a_broker_that_alone_uploads_too_slowly`.
+**Test.** `test_a_rolling_restart_stops_at_a_broker_that_alone_uploads_too_slowly`.

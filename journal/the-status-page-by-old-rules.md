@@ -6,6 +6,6 @@
 
 **Fix.** It takes no password from the catalog while the broker serves no client, or knows its rules to be old.
 
-**Test.** `test_nor_does_it_read_the_status_page`.
+**Test.** `test_a_deleted_user_cannot_read_the_status_page_of_a_lagging_broker`.
 
 **Cost.** To look at such a broker takes the secret, or the password of `admin`.

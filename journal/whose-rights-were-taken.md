@@ -8,6 +8,6 @@
 A connection whose user is named after its broker's version does nothing until the broker has those rules, and is closed after 2 s. It waits, because a healthy broker is often a few milliseconds behind.
 That is decided before every turn of a connection, so it covers requests that were queued too.
 
-**Tests.** `test_it_writes_nothing_once_its_broker_has_heard_of_newer_rules`, `test_while_the_catalog_has_no_leader_it_alone_is_turned_away`, `a_broker_that_lags_is_told_whose_rights_it_must_doubt`.
+**Tests.** `test_a_deleted_user_writes_nothing_once_a_lagging_broker_has_heard_of_newer_rules`, `test_a_lagging_broker_turns_away_only_the_deleted_user_while_the_catalog_has_no_leader`, `a_broker_that_lags_is_told_whose_rights_it_must_doubt`.
 
 **Cost.** Up to 800 bytes in each broker heartbeat. A broker that has missed over 64 revocations, or one for `User:*`, serves only `admin` until it has them, even while the catalog has no leader. [That was too few](revoking-in-bulk-at-a-lagging-broker.md).

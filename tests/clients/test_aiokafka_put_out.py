@@ -157,7 +157,7 @@ def test_a_member_whose_session_ran_out_gives_a_new_topic_no_old_position(topic,
         check_no_position_is_stored(topic)
 
 
-def test_nor_does_one_that_keeps_committing_as_it_joins_again(topic):
+def test_aiokafka_that_keeps_committing_as_it_rejoins_gives_a_new_topic_no_old_position(topic):
     with reader(topic, BRIEF | {"enable_auto_commit": False}) as consumer:
         outlast_its_session(topic, consumer)
         deadline = time.monotonic() + 60
@@ -177,21 +177,21 @@ def commit_behind_its_sync(topic, mishap):
         check_no_position_is_stored(topic)
 
 
-def test_nor_does_one_that_commits_just_behind_its_sync(topic):
-    commit_behind_its_sync(topic, mishap=None)
-
-
-@pytest.mark.xfail(
+STORES_THE_OLD_POSITION = pytest.mark.xfail(
     strict=True,
     raises=pytest.RaisesExc(AssertionError, match="the old topic's position was stored"),
     reason="only one connection refuses it, and only until the group's offsets are asked for",
 )
-@pytest.mark.parametrize("mishap", ["reconnects", "asks", "waits"])
+
+
+@pytest.mark.parametrize(
+    "mishap", [pytest.param(None, id="no mishap"), *(pytest.param(it, marks=STORES_THE_OLD_POSITION) for it in ["reconnects", "asks", "waits"])]
+)
 def test_a_commit_that_overlaps_a_rejoin_gives_a_new_topic_no_old_position(topic, mishap):
     commit_behind_its_sync(topic, mishap)
 
 
-def test_nor_does_one_that_was_put_out_by_the_last_coordinator(start_cluster):
+def test_aiokafka_that_the_last_coordinator_put_out_gives_a_new_topic_no_old_position(start_cluster):
     cluster = start_cluster(shards=1, settings=SETTINGS)
     cluster.wait_in_sync()
     # Only its commit can tell it that the topic is another.
@@ -216,7 +216,7 @@ def test_a_static_member_comes_back_though_the_answer_to_its_join_is_lost(topic)
         assert run(consumer, "asyncio.wait_for(first_offset(), 60)") == "0"
 
 
-def test_one_that_assigns_itself_the_new_topic_commits_for_it(topic):
+def test_aiokafka_that_was_put_out_can_assign_itself_the_new_topic_and_commit_for_it(topic):
     with reader(topic, BRIEF | {"enable_auto_commit": False}) as consumer:
         outlast_its_session(topic, consumer)
         topic.wait_for_members(1)

@@ -92,7 +92,7 @@ def test_what_cannot_join_is_told_why(topic):
 
 
 @pytest.mark.weir_only
-def test_an_older_tool_sees_the_members_too(topic):
+def test_an_older_tool_sees_the_members_of_a_consumer_protocol_group(topic):
     topic.start(LIBRDKAFKA, "consume", assignor="uniform")
     topic.wait_for_members(1)
     described = KafkaAdminClient(bootstrap_servers=topic.bootstrap).describe_groups([topic.group])[topic.group]

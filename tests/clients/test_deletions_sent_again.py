@@ -117,8 +117,9 @@ def repeat_after_a_silence(operator, seconds):
         assert second.delete() == 0, "whoever means the new topic asks again"
 
 
-def test_a_deletion_is_refused_once_if_the_last_answer_may_not_have_arrived(operator):
-    repeat_after_a_silence(operator, 2.5)
+@pytest.mark.parametrize("silence", [2.5, 0], ids=["closed after a silence", "closed just after the answer"])
+def test_a_deletion_is_refused_once_if_the_last_answer_may_not_have_arrived(operator, silence):
+    repeat_after_a_silence(operator, silence)
 
 
 def assert_that_a_repeat_is_refused(operator):
@@ -127,7 +128,7 @@ def assert_that_a_repeat_is_refused(operator):
         assert again.delete() == 7 and "scans" in operator.topics(), "it is deleted again"
 
 
-def test_so_it_is_if_the_client_has_sent_more_without_waiting_for_the_answer(operator):
+def test_a_repeated_topic_deletion_is_refused_if_the_client_sent_more_without_waiting_for_the_answer(operator):
     """As franz-go does with the calls of two goroutines. It hears neither answer."""
     operator.run("topic create routes")
     with contextlib.closing(LikeFranzGo(operator.broker)) as unheard:
@@ -137,7 +138,7 @@ def test_so_it_is_if_the_client_has_sent_more_without_waiting_for_the_answer(ope
         assert_that_a_repeat_is_refused(operator)
 
 
-def test_so_it_is_if_a_namesake_of_the_client_has_found_the_topic_gone(operator):
+def test_a_repeated_topic_deletion_is_refused_if_a_namesake_of_the_client_has_found_the_topic_gone(operator):
     """Each of Kafka's tools calls itself adminclient-1. One hangs, and its operator begins again with another."""
     with contextlib.closing(LikeJava(operator.broker)) as unheard:
         assert unheard.delete() == 0
@@ -146,7 +147,7 @@ def test_so_it_is_if_a_namesake_of_the_client_has_found_the_topic_gone(operator)
         assert_that_a_repeat_is_refused(operator)
 
 
-def test_so_it_is_after_thousands_of_other_changes(operator):
+def test_a_repeated_topic_deletion_is_refused_after_thousands_of_other_changes(operator):
     operator.run("topic create routes")
     setting = struct.pack(">i", 1) + string("retention.ms") + b"\0" + string("-1")
     change = frame(44, 0, struct.pack(">i", 1) + b"\2" + string("routes") + setting + b"\0")
@@ -158,24 +159,20 @@ def test_so_it_is_after_thousands_of_other_changes(operator):
         assert_that_a_repeat_is_refused(operator)
 
 
-def test_so_it_is_if_the_connection_breaks_with_that_answer_unread(operator):
+def test_a_repeated_topic_deletion_is_refused_if_the_connection_broke_with_the_answer_unread(operator):
     with contextlib.closing(LikeJava(operator.broker)) as unheard:
         unheard.begin_to_delete()
         assert unheard.socket.recv(1, socket.MSG_PEEK)
     assert_that_a_repeat_is_refused(operator)
 
 
-def test_so_it_is_if_the_name_is_in_use_again_when_the_connection_ends(operator):
+def test_a_repeated_topic_deletion_is_refused_if_the_name_was_in_use_again_when_the_connection_ended(operator):
     with contextlib.closing(LikeJava(operator.broker)) as unheard:
         assert unheard.delete() == 0
         operator.run("topic create scans")
     time.sleep(0.2)
     with contextlib.closing(LikeJava(operator.broker)) as again:
         assert again.delete() == 7 and "scans" in operator.topics()
-
-
-def test_so_it_is_if_the_connection_ends_just_after_that_answer(operator):
-    repeat_after_a_silence(operator, 0)
 
 
 def lose_javas_answers(start_cluster, what, client_id):
@@ -222,12 +219,12 @@ LOOKS_LIKE_A_NEW_CLIENT = pytest.mark.xfail(
 
 
 @LOOKS_LIKE_A_NEW_CLIENT
-def test_so_are_those_of_a_java_client_that_looks_like_one_of_kafkas_tools(start_cluster):
+def test_repeated_deletions_are_refused_from_a_java_client_that_looks_like_one_of_kafkas_tools(start_cluster):
     lose_javas_answers(start_cluster, "topic", "adminclient-1")
 
 
 @LOOKS_LIKE_A_NEW_CLIENT
-def test_so_is_franz_gos_if_the_connection_ends_just_after_the_answer(operator):
+def test_franz_gos_repeated_deletion_is_refused_if_the_connection_ended_just_after_the_answer(operator):
     with contextlib.closing(LikeFranzGo(operator.broker)) as first:
         assert first.delete() == 0
     time.sleep(0.2)
@@ -281,7 +278,7 @@ def test_a_deletion_of_a_group_that_java_repeats_spares_later_commits(start_clus
 
 
 @pytest.mark.parametrize("api", ["DeleteGroups", "OffsetDelete"])
-def test_so_does_one_of_a_group_or_its_offsets_after_a_restart(start_cluster, api):
+def test_a_repeated_deletion_of_a_group_or_its_offsets_spares_later_commits_after_a_restart(start_cluster, api):
     cluster = start_cluster(brokers=1, shards=1, settings=QUICK)
     broker, operator = cluster.brokers[0], Operator(cluster.brokers[0])
     operator.run("topic create scans")
@@ -318,7 +315,7 @@ def like_java(broker):
 
 
 @pytest.mark.parametrize("meanwhile", [["topic delete scans --yes", "topic create scans"], ["topic create routes"]], ids=["replaced", "created"])
-def test_so_does_one_of_offsets_whose_topics_have_changed(operator, meanwhile):
+def test_a_repeated_deletion_of_offsets_spares_later_commits_though_its_topics_have_changed(operator, meanwhile):
     address, topics = operator.broker.kafka, [{"Name": it, "Partitions": [{"PartitionIndex": 0}]} for it in ("scans", "routes")]
     delete = lambda link: link.ask("OffsetDelete", 0, GroupId="billing", Topics=topics)["ErrorCode"]
     assert wire.commit(address, "billing", "scans", 0, 0) == 0
@@ -331,7 +328,7 @@ def test_so_does_one_of_offsets_whose_topics_have_changed(operator, meanwhile):
         assert (delete(again), wire.committed(address, "billing", "scans", 0)) == (UNKNOWN_SERVER_ERROR, 40)
 
 
-def test_so_does_one_of_groups_after_shards_were_added(operator):
+def test_a_repeated_group_deletion_spares_later_commits_after_shards_were_added(operator):
     broker, groups = operator.broker, [f"billing-{number}" for number in range(12)]
     commit = lambda group, offset: wire.commit(broker.kafka, group, "scans", 0, offset)
     delete = lambda link: {it["ErrorCode"] for it in link.ask("DeleteGroups", 1, GroupsNames=groups)["Results"]}
@@ -346,7 +343,7 @@ def test_so_does_one_of_groups_after_shards_were_added(operator):
         assert {wire.committed(broker.kafka, group, "scans", 0) for group in groups} == {40}
 
 
-def test_so_does_one_whose_connection_ended_while_its_answer_was_on_its_way_to_the_socket(operator):
+def test_a_repeated_group_deletion_is_refused_if_the_connection_ended_with_the_answer_on_its_way_to_the_socket(operator):
     """That takes microseconds. So the client hangs up ever nearer to the moment of the answer."""
     address, wait, until = operator.broker.kafka, 0.0003, time.monotonic() + 4
     while time.monotonic() < until:
@@ -366,7 +363,7 @@ def test_so_does_one_whose_connection_ended_while_its_answer_was_on_its_way_to_t
                 assert again.ask("DeleteGroups", 1, GroupsNames=[group])["Results"][0]["ErrorCode"] == UNKNOWN_SERVER_ERROR
 
 
-def test_so_does_one_whose_connection_was_closed_in_order_and_then_reset(operator):
+def test_a_repeated_topic_deletion_is_refused_if_the_connection_was_closed_in_order_and_then_reset(operator):
     """Java closes a socket for writing at once, and altogether when it next looks at its sockets."""
     with contextlib.closing(LikeJava(operator.broker)) as unheard:
         unheard.begin_to_delete()
@@ -380,7 +377,7 @@ def test_so_does_one_whose_connection_was_closed_in_order_and_then_reset(operato
     assert_that_a_repeat_is_refused(operator)
 
 
-def test_so_does_one_whose_client_stood_still_before_that_reset(operator):
+def test_a_repeated_topic_deletion_is_refused_if_the_client_stood_still_between_its_close_and_its_reset(operator):
     with contextlib.closing(LikeJava(operator.broker)) as unheard:
         unheard.begin_to_delete()
         assert unheard.socket.recv(1, socket.MSG_PEEK)
@@ -390,7 +387,7 @@ def test_so_does_one_whose_client_stood_still_before_that_reset(operator):
 
 
 @pytest.mark.parametrize("meanwhile", ["reordered", "created"])
-def test_so_does_one_of_more_offsets_than_one_entry_takes(operator, meanwhile):
+def test_a_repeated_deletion_of_more_offsets_than_one_entry_takes_spares_later_commits(operator, meanwhile):
     operator.run("topic create routes --partitions 4095")
     address, sizes = operator.broker.kafka, {"parcels": 1, "routes": 4095, "scans": 1}
     topics = [{"Name": name, "Partitions": [{"PartitionIndex": it} for it in range(size)]} for name, size in sizes.items()]
@@ -411,7 +408,7 @@ def test_so_does_one_of_more_offsets_than_one_entry_takes(operator, meanwhile):
         assert (delete(again, topics), wire.committed(address, "billing", "scans", 0)) == (0, -1)
 
 
-def test_so_does_one_that_comes_to_the_next_coordinator(start_cluster):
+def test_a_group_deletion_that_is_repeated_at_the_next_coordinator_spares_later_commits(start_cluster):
     cluster = start_cluster(shards=1, settings=QUICK)
     operator = Operator(cluster.brokers[0])
     operator.run("topic create scans")

@@ -255,7 +255,7 @@ def test_a_retry_that_kafkajs_sends_to_another_partition_is_stored_once(start_sc
     assert scene.stored(partitions=2)["without a key"] == 1, "it is stored twice"
 
 
-def test_a_like_send_that_goes_to_another_partition_is_stored_too(start_scene):
+def test_two_like_sends_of_kafkajs_to_different_partitions_are_both_stored(start_scene):
     """The broker gets just the requests of the retry above."""
     scene = start_scene(partitions=2)
     scene.send([{"value": "without a key"}])

@@ -194,7 +194,7 @@ def test_a_member_reads_though_its_coordinator_moves_just_after_assigning(start_
         member.close()
 
 
-def test_so_does_a_consumer_whose_connection_was_given_no_assignment(start_cluster):
+def test_a_consumer_whose_connection_was_given_no_assignment_reads_though_its_coordinator_moves(start_cluster):
     """As a member's is, when it returns to a former coordinator that has restarted."""
     cluster = start_cluster(shards=1, settings=SMALL_LOG)
     cluster.wait_in_sync()
@@ -229,7 +229,7 @@ GIVES_UP = pytest.mark.xfail(
 
 
 @pytest.mark.parametrize("fate", ["resume", pytest.param("kill", marks=GIVES_UP)])
-def test_it_reads_all_if_its_assignment_changes_while_it_asks_a_former_coordinator(start_cluster, fate):
+def test_librdkafka_reads_all_if_its_assignment_changes_while_it_asks_a_former_coordinator(start_cluster, fate):
     """librdkafka then starts a partition from the offset in the refusal."""
     # A broker that is taken to limp resets its connections, which is the other case.
     cluster = start_cluster(shards=1, settings=SMALL_LOG | {"tuning.tolerated_delay": "1h"})

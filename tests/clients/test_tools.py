@@ -161,7 +161,7 @@ def test_get_offsets_finds_ends_and_times(topic):
 
 
 @pytest.mark.weir_only
-def test_get_offsets_finds_the_same_in_sealed_history(shared_cluster, topic):
+def test_get_offsets_finds_ends_and_times_in_sealed_history(shared_cluster, topic):
     stored = topic.produce(LIBRDKAFKA, rounds=3, codec="zstd")
     shared_cluster.wait_sealed()
     check_get_offsets(topic, stored)

@@ -280,7 +280,7 @@ def test_a_damaged_best_survivor_is_not_given_up_while_it_restarts(start_cluster
     assert_is_not_given_up(damaged, command, behind)
 
 
-def test_nor_is_it_if_the_broker_that_is_asked_has_restarted_too(start_cluster):
+def test_a_damaged_best_survivor_is_not_given_up_if_the_broker_that_is_asked_has_restarted(start_cluster):
     lost, damaged, behind, command = leave_a_damaged_best_survivor(start_cluster(shards=1, settings=LOGS_ALONE))
     damaged.kill()
     behind.kill()
@@ -290,7 +290,7 @@ def test_nor_is_it_if_the_broker_that_is_asked_has_restarted_too(start_cluster):
     assert_is_not_given_up(damaged, command, behind)
 
 
-def test_nor_if_that_broker_has_no_copy_and_never_heard_the_survivor(start_cluster):
+def test_a_damaged_best_survivor_is_not_given_up_by_a_broker_that_has_no_copy_and_never_heard_it(start_cluster):
     cluster = start_cluster(brokers=4, shards=1, settings=LOGS_ALONE)
     cluster.wait_in_sync()
     status = cluster.status()

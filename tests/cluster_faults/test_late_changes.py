@@ -160,39 +160,35 @@ def retention_after_a_change_was_given_up(
     return operator.retention("scans")
 
 
-def test_a_change_that_was_given_up_within_a_second_does_not_undo_a_later_one(start_cluster):
-    # Now and then a broker that wakes learns of the later change before it reads the request.
-    assert retention_after_a_change_was_given_up(start_cluster, 3000000, "a pause", rounds=10) == 3000000
+UNDONE = pytest.RaisesExc(AssertionError, match="assert 2000000 == ")
 
 
-def test_nor_does_one_that_comes_last_in_a_long_request(start_cluster):
-    others = [f"other-{number}" for number in range(40)]
-    assert retention_after_a_change_was_given_up(start_cluster, 3000000, "a pause", before=others) == 3000000
-
-
-def test_nor_does_one_that_was_given_up_at_once(start_cluster):
-    assert retention_after_a_change_was_given_up(start_cluster, 3000000, "a pause", rounds=30, patience=0) == 3000000
-
-
-def test_nor_does_one_that_deletes_nothing(start_cluster):
-    assert retention_after_a_change_was_given_up(start_cluster, 1000000, "a pause") == 1000000
-
-
-def test_nor_does_one_that_has_lain_behind_another_request(start_cluster):
-    assert retention_after_a_change_was_given_up(start_cluster, 1000000, "a pause", ahead=frame(18, 0, b"")) == 1000000
-
-
-def test_nor_does_one_that_would_delete_and_has_another_request_behind_it(start_cluster):
-    assert retention_after_a_change_was_given_up(start_cluster, 3000000, "a pause", behind=frame(18, 0, b"")) == 3000000
-
-
-def test_nor_does_one_that_deletes_nothing_and_has_another_request_behind_it(start_cluster):
-    assert retention_after_a_change_was_given_up(start_cluster, 1000000, "a pause", behind=frame(18, 0, b"")) == 1000000
-
-
-def test_nor_does_one_that_is_too_long_for_that_request_to_be_read_with_it(start_cluster):
-    unknown = [f"{number:0200}" for number in range(50)]
-    assert retention_after_a_change_was_given_up(start_cluster, 1000000, "a pause", behind=frame(18, 0, b""), after=unknown) == 1000000
+@pytest.mark.parametrize(
+    ("last_word", "how"),
+    [
+        # Now and then a broker that wakes learns of the later change before it reads the request.
+        pytest.param(3000000, {"rounds": 10}, id="would delete"),
+        pytest.param(3000000, {"before": [f"other-{number}" for number in range(40)]}, id="would delete, last in a long request"),
+        pytest.param(3000000, {"rounds": 30, "patience": 0}, id="would delete, given up at once"),
+        pytest.param(3000000, {"behind": frame(18, 0, b"")}, id="would delete, a request behind"),
+        pytest.param(1000000, {}, id="deletes nothing"),
+        pytest.param(1000000, {"ahead": frame(18, 0, b"")}, id="deletes nothing, a request ahead"),
+        pytest.param(1000000, {"behind": frame(18, 0, b"")}, id="deletes nothing, a request behind"),
+        pytest.param(
+            1000000,
+            {"behind": frame(18, 0, b""), "after": [f"{number:0200}" for number in range(50)]},
+            id="deletes nothing, too long for the request behind to be read with it",
+        ),
+        pytest.param(
+            1000000,
+            {"rounds": 10, "patience": 0},
+            id="deletes nothing, given up at once",
+            marks=pytest.mark.xfail(raises=UNDONE, reason="it looks like two clients that ask at once; on a busy machine the pause is longer"),
+        ),
+    ],
+)
+def test_a_change_that_was_given_up_within_a_second_does_not_undo_a_later_one(start_cluster, last_word, how):
+    assert retention_after_a_change_was_given_up(start_cluster, last_word, "a pause", **how) == last_word
 
 
 def test_a_creation_that_has_lain_unread_is_told_that_the_topic_exists(start_cluster):
@@ -214,14 +210,6 @@ def test_a_creation_that_has_lain_unread_is_told_that_the_topic_exists(start_clu
             codes = sorted(it.receive()["Topics"][0]["ErrorCode"] for it in (link, other))
     # On a busy machine the pause is a long one, and then it is refused.
     assert codes == [0, 36] or (codes == [0, 41] and time.monotonic() - ran_at > 0.75)
-
-
-UNDONE = pytest.RaisesExc(AssertionError, match="assert 2000000 == ")
-
-
-@pytest.mark.xfail(raises=UNDONE, reason="it looks like two clients that ask at once; on a busy machine the pause is longer")
-def test_nor_does_one_that_deletes_nothing_and_was_given_up_at_once(start_cluster):
-    assert retention_after_a_change_was_given_up(start_cluster, 1000000, "a pause", rounds=10, patience=0) == 1000000
 
 
 @contextlib.contextmanager
@@ -274,15 +262,12 @@ def retention_after_a_thread_has_stalled(start_cluster, patience, rounds=1):
     return operator.retention("scans")
 
 
-def test_nor_does_one_that_gets_more_behind_it_once_its_broker_knows_of_the_later_one(start_cluster):
-    assert retention_after_a_thread_has_stalled(start_cluster, patience=0.1) == 3000000
-
-
-def test_nor_does_one_that_does_so_in_a_stall_too_short_to_be_noticed(start_cluster):
-    assert retention_after_a_thread_has_stalled(start_cluster, patience=0.003, rounds=10) == 3000000
+@pytest.mark.parametrize(("patience", "rounds"), [(0.1, 1), (0.003, 10)], ids=["a long stall", "a stall too short to be noticed"])
+def test_a_change_that_gets_more_behind_it_while_its_thread_stalls_does_not_undo_a_later_one(start_cluster, patience, rounds):
+    assert retention_after_a_thread_has_stalled(start_cluster, patience, rounds) == 3000000
 
 
 @pytest.mark.xfail(strict=True, raises=UNDONE, reason="a request that is held on its way to the broker cannot be told from a new one")
-def test_nor_does_one_that_the_network_has_held(start_cluster):
+def test_a_config_change_delayed_in_the_network_does_not_undo_a_newer_change(start_cluster):
     # A broker that is starved for a moment has yet to learn of the later change, and so refuses this one.
     assert retention_after_a_change_was_given_up(start_cluster, 3000000, "the network", rounds=5) == 3000000

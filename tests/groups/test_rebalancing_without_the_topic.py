@@ -35,7 +35,7 @@ def test_a_librdkafka_group_that_rebalanced_while_its_topic_was_gone_reads_the_n
         newcomer.close()
 
 
-def test_so_does_one_whose_leader_does_not_subscribe_to_that_topic(start_cluster):
+def test_a_group_reads_a_recreated_topic_that_its_leader_does_not_subscribe_to(start_cluster):
     cluster = start_cluster(brokers=1, settings=QUICK)
     operator, read = Operator(cluster.brokers[0]), []
     for topic in "scans", "routes", "vans":

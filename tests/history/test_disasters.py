@@ -194,7 +194,7 @@ def test_a_running_cluster_is_restored_over_only_by_accepting_the_loss(start_clu
     assert "generation 1" in restore(cluster, tmp_path / "new", "--accept-data-loss")
 
 
-def test_a_running_cluster_that_is_cut_off_from_its_bucket_is_found_too(start_cluster, tmp_path):
+def test_a_restore_finds_a_running_cluster_that_is_cut_off_from_its_bucket(start_cluster, tmp_path):
     cluster = start_cluster(settings=QUICK)
     with Relay(cluster.bucket.url) as relay:
         go_through(relay, cluster)

@@ -12,9 +12,9 @@ from traffic import Topic
 QUICK = {"log.capacity": "128MiB", "seal.interval": "500ms", "tuning.chore_interval": "200ms"}
 
 
-@pytest.mark.parametrize("neighbour_keeps", ["-1"])
-def test_records_leave_the_bucket_by_their_own_retention(start_cluster, neighbour_keeps):
-    erase_beside_a_neighbour(start_cluster, neighbour_keeps)
+@pytest.mark.parametrize("larger", [8, 100], ids=["among ten topics", "among a hundred topics"])
+def test_records_leave_the_bucket_by_their_own_retention(start_cluster, larger):
+    erase_beside_a_neighbour(start_cluster, "-1", larger=larger)
 
 
 def erase_beside_a_neighbour(start_cluster, neighbour_keeps, larger=8):
@@ -41,7 +41,3 @@ def erase_beside_a_neighbour(start_cluster, neighbour_keeps, larger=8):
     wait_until(lambda: private.bounds(0) == (1, 1), "the record to expire")
     time.sleep(10)
     assert not holders(), "this topic's retention was never changed"
-
-
-def test_so_they_do_among_a_hundred_topics(start_cluster):
-    erase_beside_a_neighbour(start_cluster, "-1", larger=100)

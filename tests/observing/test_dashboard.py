@@ -42,7 +42,7 @@ def prometheus(cluster, directory, port):
         server.wait()
 
 
-def test_every_query_finds_numbers(tmp_path, ports):
+def test_every_query_of_the_dashboard_finds_numbers(tmp_path, ports):
     queries = {it["expr"] for panel in DASHBOARD["panels"] for it in panel.get("targets", [])}
     for name, value in VARIABLES.items():
         queries = {query.replace(name, value) for query in queries}

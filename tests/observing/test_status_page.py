@@ -39,7 +39,7 @@ def follow(page, within, name):
     page.locator(within).get_by_role("link", name=name, exact=True).first.click()
 
 
-def test_it_shows_a_working_cluster_and_needs_nothing_from_elsewhere(start_cluster, page):
+def test_the_status_page_shows_a_working_cluster_and_needs_nothing_from_elsewhere(start_cluster, page):
     cluster = start_cluster()
     topic = Topic(cluster, partitions=1)
     topic.write(1500)
@@ -63,7 +63,7 @@ def test_it_shows_a_working_cluster_and_needs_nothing_from_elsewhere(start_clust
 
 
 @pytest.mark.parametrize("protocol", ["classic", "consumer"])
-def test_it_leads_from_the_cluster_to_a_topic_a_partition_a_group_and_a_broker(start_cluster, page, protocol):
+def test_the_status_page_leads_from_the_cluster_to_a_topic_a_partition_a_group_and_a_broker(start_cluster, page, protocol):
     cluster = start_cluster(settings={"seal.interval": "1s"})
     topic = TextTopic(cluster, partitions=1)
     topic.write(500)
@@ -109,7 +109,7 @@ def test_it_leads_from_the_cluster_to_a_topic_a_partition_a_group_and_a_broker(s
         expect(page.locator("h1")).to_have_text("Not found")
 
 
-def test_it_searches_among_4000_partitions_and_1200_groups(start_cluster, page):
+def test_the_status_page_searches_among_4000_partitions_and_1200_groups(start_cluster, page):
     cluster = start_cluster()
     topic = Topic(cluster, "region-0", partitions=2000)
     Topic(cluster, "region-1", partitions=2000)
@@ -147,7 +147,7 @@ def commit_for(cluster, groups, topic):
         list(threads.map(lambda group: wait_until(lambda: commit(group), "a commit"), groups))
 
 
-def test_it_says_in_plain_words_what_is_wrong(start_cluster, page):
+def test_the_status_page_says_in_plain_words_what_is_wrong(start_cluster, page):
     cluster = start_cluster(settings={"seal.interval": "1s"})
     page.goto(cluster.brokers[0].admin)
     verdict = page.locator("#verdict")
@@ -173,7 +173,7 @@ def test_it_says_in_plain_words_what_is_wrong(start_cluster, page):
     expect(verdict).to_contain_text("All is well")
 
 
-def test_on_a_secured_cluster_it_asks_for_a_password_and_then_works(tmp_path, page):
+def test_the_status_page_of_a_secured_cluster_asks_for_a_password_and_then_works(tmp_path, page):
     with Secured(tmp_path) as cluster:
         login = {"username": "admin", "password": cluster.admin_password}
         logged_in = page.context.browser.new_page(http_credentials=login)

@@ -58,7 +58,7 @@ def offset_of(cluster, topic, batch):
     return wait_until(acknowledgement, "an acknowledgement", seconds=60)[0]
 
 
-def test_so_is_one_whose_new_shard_is_revived_during_the_move(start_cluster):
+def test_a_retry_is_stored_once_if_its_partitions_new_shard_is_revived_during_the_move(start_cluster):
     settings = {"log.capacity": "96MiB", "seal.interval": "5s", "balance.partitions": "false"}
     cluster = start_cluster(brokers=6, shards=2, settings=settings)
     cluster.wait_in_sync()

@@ -44,7 +44,7 @@ def produce_frame(topic, ids):
 
 
 @pytest.mark.parametrize("ids", [ordinary_ids, colliding_ids])
-def test_nor_do_they_without_logins_where_any_id_is_taken(start_cluster, ids):
+def test_chosen_producer_ids_hold_up_no_shard_of_a_cluster_without_logins(start_cluster, ids):
     """With logins a forged id may be refused before it reaches a table. Here it cannot be."""
     cluster = start_cluster(shards=1, settings={"log.capacity": "512MiB"})
     topic = Topic(cluster, partitions=1)

@@ -17,7 +17,7 @@ SMALL = {"log.capacity": "64MiB"}
 DELETE_TOPICS = 20
 
 
-def test_it_does_not_say_that_all_is_well(start_cluster):
+def test_a_broker_that_was_drained_while_away_does_not_say_that_all_is_well(start_cluster):
     """`weir status --check` exits with 1 while anything is wrong."""
     cluster = start_cluster(brokers=4, settings=SMALL)
     first, drained = cluster.brokers[0], cluster.brokers[1]
@@ -35,7 +35,7 @@ def test_it_does_not_say_that_all_is_well(start_cluster):
 
 # A pause stands for a frozen machine, or a broken link.
 @pytest.mark.parametrize("go, come", [("kill", "restart"), ("pause", "resume")])
-def test_a_user_who_was_deleted_meanwhile_cannot_delete_a_topic_through_it(tmp_path, go, come):
+def test_a_deleted_user_cannot_delete_a_topic_through_a_broker_that_was_drained_while_away(tmp_path, go, come):
     """A broker keeps old rules only while it hears of no newer ones."""
     with Secured(tmp_path, brokers=4, **SMALL).start() as cluster:
         topic = cluster.create_topic()

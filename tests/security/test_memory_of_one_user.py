@@ -32,14 +32,14 @@ def growth_mb(cluster, login, request, connections, seconds=12):
     return growth
 
 
-def test_a_user_with_no_acl_asks_for_the_coordinators_of_empty_names(tmp_path):
+def test_a_user_with_no_acl_who_asks_for_the_coordinators_of_empty_names_takes_bounded_memory(tmp_path):
     keys = 65_000
     request = kafka.frame(raw_groups.FIND_COORDINATOR, 4, b"\0\0" + raw_groups.compact(b"\1" * keys, keys) + b"\0")
     with Secured(tmp_path, brokers=1, shards=1, **ONE_THREAD) as cluster:
         assert growth_mb(cluster.start(), cluster.add_user(), request, 200) < MOST_GROWTH_MB
 
 
-def test_a_reader_of_one_topic_fetches_on_many_connections_and_reads_nothing(tmp_path, monkeypatch):
+def test_a_user_who_fetches_on_many_connections_and_reads_nothing_takes_bounded_memory(tmp_path, monkeypatch):
     monkeypatch.setattr(kafka, "crc32c", crc32c.crc32c)
     with Secured(tmp_path, brokers=1, shards=1, **ONE_THREAD, **{"seal.interval": "10m"}) as cluster:
         topic = cluster.start().create_topic(1)
@@ -54,7 +54,7 @@ def test_a_reader_of_one_topic_fetches_on_many_connections_and_reads_nothing(tmp
 
 
 @pytest.mark.parametrize("api", ["DescribeLogDirs", "Metadata"])
-def test_small_requests_whose_large_answers_are_built_after_a_wait(tmp_path, api):
+def test_small_requests_whose_large_answers_are_built_after_a_wait_take_bounded_memory(tmp_path, api):
     with Secured(tmp_path, brokers=1, shards=1, **ONE_THREAD, **{"topics.auto_create": "true"}) as cluster:
         user = cluster.start().add_user(("ALL", "TOPIC", "*"), ("DESCRIBE", "BROKER", "kafka-cluster"))
         names = [cluster.create_topic(10_000) for _ in range(12)] + ["the catalog rejects this name"]

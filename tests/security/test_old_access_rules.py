@@ -79,7 +79,7 @@ def test_a_user_who_was_deleted_meanwhile_gets_nothing_from_a_restarted_broker(t
         assert not logged_in, f"the deleted user logged in; its record was acknowledged: {bool(wrote)}"
 
 
-def test_nor_does_it_delete_a_topic_as_the_broker_starts_in_a_healthy_cluster(tmp_path):
+def test_a_deleted_user_deletes_no_topic_as_a_broker_starts_in_a_healthy_cluster(tmp_path):
     with Secured(tmp_path, shards=1, **LOGS_ALONE) as cluster:
         cluster.start()
         Topic(cluster).write(100)

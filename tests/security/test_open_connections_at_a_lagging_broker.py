@@ -50,7 +50,7 @@ def answer_to(link, request):
         return ask(link, request)
 
 
-def test_it_deletes_no_group_and_is_soon_hung_up_on(deleted):
+def test_a_deleted_user_deletes_no_group_at_a_lagging_broker_and_is_soon_hung_up_on(deleted):
     answer = answer_to(deleted.link, kafka.frame(raw_groups.DELETE, 0, raw_groups.array([kafka.string("billing")])))
     assert not answer or answer[-2:] != bytes(2), "a deleted user has deleted a group"
     metadata = kafka.frame(kafka.METADATA, 1, struct.pack(">i", -1))
@@ -63,11 +63,11 @@ def assert_writes_nothing(deleted):
     assert error != 0, "a deleted user's record was acknowledged"
 
 
-def test_it_writes_nothing_once_its_broker_has_heard_of_newer_rules(deleted):
+def test_a_deleted_user_writes_nothing_once_a_lagging_broker_has_heard_of_newer_rules(deleted):
     assert_writes_nothing(deleted)
 
 
-def test_nor_does_it_read_the_status_page(deleted):
+def test_a_deleted_user_cannot_read_the_status_page_of_a_lagging_broker(deleted):
     with pytest.raises(OSError, match="401"):
         http(f"{deleted.broker.admin}/", headers=basic_login(deleted.login["user"], deleted.login["password"]))
     assert deleted.broker.status()
@@ -81,21 +81,22 @@ def deny_reading(as_admin, users):
 
 
 @pytest.mark.parametrize("others", [0, 1000], ids=["by_itself", "in_bulk"])
-def test_while_the_catalog_has_no_leader_it_alone_is_turned_away(tmp_path, ports, others):
+def test_a_lagging_broker_turns_away_only_the_deleted_user_while_the_catalog_has_no_leader(tmp_path, ports, others):
     miss_revocations(tmp_path, ports, [f"van-{number}" for number in range(others)])
 
 
-def test_a_missed_denial_to_everybody_stops_no_producer_that_it_does_not_concern(tmp_path, ports):
-    miss_revocations(tmp_path, ports, ["*"])
-
-
-@pytest.mark.xfail(
+HANGS_UP_ON_OTHERS = pytest.mark.xfail(
     strict=True,
     raises=pytest.RaisesExc(AssertionError, match="another user was hung up on"),
     reason="its broker is told who may have lost rights, and not which",
 )
-def test_nor_does_one_of_something_that_everybody_was_allowed(tmp_path, ports):
-    miss_revocations(tmp_path, ports, ["*"], everybody_reads=True)
+
+
+@pytest.mark.parametrize(
+    "everybody_reads", [pytest.param(False, id="a new denial"), pytest.param(True, id="of what everybody was allowed", marks=HANGS_UP_ON_OTHERS)]
+)
+def test_a_missed_denial_to_everybody_stops_no_producer_that_it_does_not_concern(tmp_path, ports, everybody_reads):
+    miss_revocations(tmp_path, ports, ["*"], everybody_reads=everybody_reads)
 
 
 def miss_revocations(tmp_path, ports, denied, everybody_reads=False):

@@ -112,7 +112,7 @@ def delete_through_an_open_connection(cluster, disks):
         assert has_topic, "a deleted user has deleted a topic"
 
 
-def test_nor_does_it_on_a_connection_that_it_already_had(tmp_path, disks):
+def test_a_deleted_user_deletes_no_topic_on_a_connection_that_it_already_had(tmp_path, disks):
     with Secured(tmp_path, brokers=4, shards=1, **SETTINGS) as cluster:
         delete_through_an_open_connection(cluster.start(), disks)
 

@@ -60,7 +60,7 @@ def test_a_user_cannot_put_off_its_own_deletion_while_the_bucket_is_down(tmp_pat
         assert code == 0 and not writes, f"its deletion got {code}, {message}; it still logs in and writes: {writes}"
 
 
-def test_on_small_logs_its_changes_stop_neither_producers_nor_another_users_changes(tmp_path):
+def test_a_users_changes_on_small_logs_without_the_bucket_stop_neither_producers_nor_another_users_changes(tmp_path):
     with Secured(tmp_path, shards=1, **{"log.capacity": "16MiB"}) as cluster:
         topic = cluster.start().create_topic(1)
         thief, ops = [cluster.add_user(("ALL", "TOPIC", topic)) for _ in range(2)]

@@ -94,7 +94,7 @@ def test_every_cluster_version_has_a_fixture(shared_cluster):
     assert {it.parent.name for it in FIXTURES} == {f"v{n}" for n in range(1, newest + 1)}
 
 
-def test_its_data_folders_are_served_and_written_on(unpacked):
+def test_a_fixtures_data_folders_are_served_and_written_on(unpacked):
     cluster, account = unpacked
     cluster.start()
     if cluster.binary != WEIR:
@@ -110,7 +110,7 @@ def test_its_data_folders_are_served_and_written_on(unpacked):
     assert cluster.verify()["records"] == topic.count()
 
 
-def test_its_bucket_alone_is_verified_and_restored(unpacked):
+def test_a_fixtures_bucket_alone_is_verified_and_restored(unpacked):
     cluster, account = unpacked
     assert account["sealed"] != account["all"]
     for broker in range(3):

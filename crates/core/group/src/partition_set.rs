@@ -114,7 +114,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_agrees_with_a_plain_set() {
+    fn a_partition_set_agrees_with_a_plain_set() {
         let mut rng = StdRng::seed_from_u64(0);
         let all = || (0..24).map(|it| PartitionId::new(TopicId(it / 8), it % 8));
         for _ in 0..2000 {

@@ -193,7 +193,7 @@ mod tests {
     }
 
     #[test]
-    fn a_jump_of_every_clock_at_once_is_doubted_too() {
+    fn a_jump_of_every_clock_at_once_is_doubted() {
         let mut clocks = showing(&[0]);
         clocks.read(at(1), time(DAY), true);
         for id in [1, 2] {

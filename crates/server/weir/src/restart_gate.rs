@@ -116,24 +116,24 @@ mod tests {
     const ALL: [bool; 3] = [true; 3];
 
     #[test]
-    fn it_passes_a_bucket_so_slow_that_small_writes_are_late() {
+    fn a_rolling_restart_passes_a_bucket_so_slow_that_small_writes_are_late() {
         assert!(may_go_on(&status([true, false, false], &[FULL])));
         assert!(may_go_on(&status([true, true, false], &[FULL, FULL, ""])));
     }
 
     #[test]
-    fn it_passes_a_bucket_so_slow_that_uploads_time_out() {
+    fn a_rolling_restart_passes_a_bucket_so_slow_that_uploads_time_out() {
         assert!(may_go_on(&status(ALL, &[TIMED_OUT, FULL, TIMED_OUT])));
         assert!(may_go_on(&status([true, true, false], &[TIMED_OUT])));
     }
 
     #[test]
-    fn it_passes_a_slow_bucket_once_the_restarts_have_given_some_logs_room() {
+    fn a_rolling_restart_passes_a_slow_bucket_once_it_has_given_some_logs_room() {
         assert!(may_go_on(&status(ALL, &[BEHIND, BEHIND, FULL])));
     }
 
     #[test]
-    fn it_passes_a_sole_leader_that_is_slow_and_was_not_restarted() {
+    fn a_rolling_restart_passes_a_sole_leader_that_is_slow_and_was_not_restarted() {
         for trouble in [TIMED_OUT, BEHIND] {
             let status = Status { me: BrokerId(2), ..status(ALL, &[trouble]) };
             assert!(may_go_on(&status), "{trouble}");
@@ -154,7 +154,7 @@ mod tests {
     const FAILED: Option<bool> = Some(false);
 
     #[test]
-    fn it_passes_uploads_that_time_out_beside_a_leader_with_nothing_to_upload() {
+    fn a_rolling_restart_passes_uploads_that_time_out_beside_a_leader_with_nothing_to_upload() {
         for shards in [&[TIMED_OUT, TIMED_OUT, ""][..], &[TIMED_OUT, "", ""], &[TIMED_OUT]] {
             for trials in [[FAILED; 3], [LANDED, LANDED, None]] {
                 assert!(may_go_on(&after_trials(trials, shards)), "the restart is held up");
@@ -163,7 +163,7 @@ mod tests {
     }
 
     #[test]
-    fn it_stops_unless_the_trials_show_that_the_bucket_is_at_fault() {
+    fn a_rolling_restart_stops_unless_the_trials_show_that_the_bucket_is_at_fault() {
         for trials in [[None; 3], [FAILED, FAILED, None], [FAILED, FAILED, LANDED]] {
             assert!(!may_go_on(&after_trials(trials, &[TIMED_OUT, TIMED_OUT, ""])), "{trials:?}");
         }
@@ -173,7 +173,7 @@ mod tests {
     }
 
     #[test]
-    fn it_stops_at_a_broker_that_has_lost_the_bucket() {
+    fn a_rolling_restart_stops_at_a_broker_that_has_lost_the_bucket() {
         assert!(!may_go_on(&status([false, true, true], &[FULL, FULL, FULL])));
         assert!(!may_go_on(&status([true, false, true], &[FULL, TIMED_OUT, FULL])));
         for trouble in [
@@ -187,7 +187,7 @@ mod tests {
     }
 
     #[test]
-    fn it_stops_at_a_broker_whose_large_puts_alone_fail() {
+    fn a_rolling_restart_stops_at_a_broker_whose_large_puts_alone_fail() {
         for shards in [
             &[TIMED_OUT][..],
             &[BEHIND],
@@ -201,7 +201,7 @@ mod tests {
     }
 
     #[test]
-    fn it_waits_for_replicas_however_slow_the_bucket_is() {
+    fn a_rolling_restart_waits_for_replicas_however_slow_the_bucket_is() {
         let mut status = status(ALL, &[FULL]);
         assert!(may_go_on(&status));
         status.shards[0].log.in_sync.pop();

@@ -26,6 +26,6 @@ fn the_catalog_rejects_a_command_that_a_later_one_has_overtaken() {
 }
 
 #[test]
-fn until_the_upgrade_is_finished_its_leader_drops_such_a_command() {
+fn the_catalogs_leader_drops_an_overtaken_command_until_the_upgrade_is_finished() {
     hold_commands(Some(Duration::from_secs(3600)));
 }

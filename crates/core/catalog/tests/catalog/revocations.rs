@@ -233,7 +233,7 @@ fn new_passwords_for_a_whole_fleet_leave_room_for_producers_to_start() {
 }
 
 #[test]
-fn nor_do_producers_take_the_room_for_revocations() {
+fn producers_do_not_take_the_room_for_revocations() {
     let mut stage = Stage::new();
     stage.reserve_all_producer_ids();
     stage.ask("ops", delete("thief")).unwrap();

@@ -14,7 +14,7 @@ fn whatever_happens_offsets_only_grow_and_every_request_is_answered_once() {
 }
 
 #[test]
-fn the_same_holds_with_metadata_writes_that_wait_their_turn() {
+fn offsets_only_grow_and_requests_are_answered_once_when_metadata_writes_wait_their_turn() {
     run(41);
 }
 

@@ -145,7 +145,7 @@ fn commits_as_an_outsider_after(put_out: impl Fn(&mut Stage, &Caller, PartitionI
 
 #[test]
 #[should_panic(expected = "the old topic's position was stored")] // A known issue.
-fn nor_can_it_commit_as_an_outsider_at_the_next_coordinator() {
+fn an_expelled_member_cannot_commit_as_an_outsider_at_the_next_coordinator() {
     commits_as_an_outsider_after(|stage, member, recreated| {
         stage.ask(commit(Some(member), &[(recreated, 900)]));
         stage.fail_over();
@@ -154,7 +154,7 @@ fn nor_can_it_commit_as_an_outsider_at_the_next_coordinator() {
 
 #[test]
 #[should_panic(expected = "the old topic's position was stored")] // A known issue.
-fn nor_can_a_member_whose_session_ran_out() {
+fn a_member_whose_session_ran_out_cannot_commit_as_an_outsider() {
     commits_as_an_outsider_after(|stage, member, _| {
         stage.wait(10 * SESSION);
         assert_eq!(stage.heartbeat(member), refused(UnknownMember));

@@ -18,7 +18,7 @@ async fn a_batch_that_overtakes_one_sent_to_the_old_leader_is_asked_to_retry() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn so_is_one_that_overtakes_the_first_of_its_producer_or_epoch() {
+async fn a_batch_that_overtakes_the_first_of_its_producer_or_epoch_is_asked_to_retry() {
     let mut broker = Broker::found().await;
     assert_eq!(broker.produce_as(7, 0, 0).await, Ok(Offset(0)));
     assert_eq!(broker.produce_as(8, 0, 1).await, Err(Refusal::UnknownProducer));

@@ -210,7 +210,7 @@ fn a_damaged_entry_that_no_majority_had_does_not_stop_the_log() {
 }
 
 #[test]
-fn nor_does_one_that_outlived_another_leaders_entry_in_its_place() {
+fn a_damaged_entry_that_outlived_another_leaders_entry_in_its_place_does_not_stop_the_log() {
     for loses_power in [false, true] {
         let (mut cluster, committed, alone) = with_a_sole_damaged_copy();
         // As in Raft's figure 8: B led one term and A the next, and neither reached anybody.

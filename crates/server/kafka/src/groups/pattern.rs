@@ -196,7 +196,7 @@ mod tests {
     }
 
     #[test]
-    fn one_that_is_invalid_or_would_be_slow_is_refused() {
+    fn a_pattern_that_is_invalid_or_would_be_slow_is_refused() {
         for invalid in ["a)|(b", "(?=a)b", r"(a)\1", "*", "\\"] {
             assert!(matches!(Matcher::new(invalid), Err(BadPattern::Invalid(_))), "{invalid}");
         }
@@ -208,7 +208,7 @@ mod tests {
     }
 
     #[test]
-    fn one_that_would_fold_the_case_of_all_unicode_again_and_again_is_refused() {
+    fn a_pattern_that_would_fold_the_case_of_all_unicode_again_and_again_is_refused() {
         let classes = r"[\S]".repeat(40);
         for flags in [r"(?i)\pL", "(?iu)", "(?x)( ?u:(?i)a)"] {
             let refusal = Matcher::new(&format!("{flags}{classes}")).err();

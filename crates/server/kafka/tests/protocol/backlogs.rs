@@ -63,7 +63,7 @@ fn tight() -> (Rc<Wire<Fake>>, Fake) {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
-async fn it_gets_a_copy_of_what_was_read_back_while_it_was_away() {
+async fn a_slow_consumer_gets_a_copy_of_what_was_read_back_while_it_was_away() {
     let ((wire, fake), records) = (tight(), batch_at(60, 1000));
     let mut client = passed_over(&wire, &fake, &records).await;
     assert!(records.is_unique(), "the range is kept in memory");
@@ -74,7 +74,7 @@ async fn it_gets_a_copy_of_what_was_read_back_while_it_was_away() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
-async fn it_gets_none_after_a_seek_or_once_the_records_are_deleted() {
+async fn a_slow_consumer_gets_no_copy_after_a_seek_or_once_the_records_are_deleted() {
     for (offset, answer, code) in [(59, tail(&[]), 0), (60, Err(Refusal::OutOfRange), 1)] {
         let (wire, fake) = tight();
         let mut client = passed_over(&wire, &fake, &batch_at(60, 1000)).await;
@@ -102,7 +102,7 @@ async fn copies_take_a_third_of_the_budget_at_most_and_go_with_their_connections
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
-async fn it_gets_none_that_the_node_does_not_vouch_for_now() {
+async fn a_slow_consumer_gets_no_copy_that_the_node_does_not_vouch_for_now() {
     let behind = tail(&[]).map(|it| Fetched { end: Offset(60), ..it });
     let at_leader = tail(&[]).map(|it| Fetched { records: Records::AtLeader, ..it });
     for (answer, code) in [(Err(Refusal::NotLeader), 6), (at_leader, 6), (behind, 0), (cold(), 0)] {
@@ -113,7 +113,7 @@ async fn it_gets_none_that_the_node_does_not_vouch_for_now() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
-async fn it_gets_none_of_a_former_topic_of_that_name() {
+async fn a_slow_consumer_gets_no_copy_from_a_former_topic_of_the_same_name() {
     let (wire, fake) = tight();
     let mut client = passed_over(&wire, &fake, &batch_at(60, 1000)).await;
     fake.apply(Command::DeleteTopic { name: "scans".into() }).unwrap();
@@ -123,7 +123,7 @@ async fn it_gets_none_of_a_former_topic_of_that_name() {
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
-async fn it_gets_none_that_a_revival_has_given_up_during_its_fetch() {
+async fn a_slow_consumer_gets_no_copy_that_a_revival_has_given_up_during_its_fetch() {
     let (wire, fake) = tight();
     let mut client = passed_over(&wire, &fake, &batch_at(60, 1000)).await;
     client.send(&fetch(&[(1, 60)]), 12).await;

@@ -76,7 +76,7 @@ async fn a_change_is_dated_before_the_pause_also_if_its_connection_is_due_at_ano
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
-async fn but_never_before_an_answer_that_its_client_waited_for() {
+async fn a_change_is_never_dated_before_an_answer_that_its_client_waited_for() {
     let fake = Fake::new();
     let (mut client, _) = client_of(&fake).await;
     lengthen_after_a_pause(&fake, &mut client).await;

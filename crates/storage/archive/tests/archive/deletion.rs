@@ -220,7 +220,7 @@ async fn deletion_keeps_up_with_eighteen_busy_shards_of_five_hundred_topics() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn so_it_does_in_a_bucket_that_takes_seconds() {
+async fn deletion_keeps_up_with_eighteen_busy_shards_in_a_bucket_that_takes_seconds() {
     let (latency_p50, latency_p99) = (Duration::from_millis(500), Duration::from_secs(2));
     let faults = Faults { latency_p50, latency_p99, ..Faults::default() };
     assert_eighteen_busy_shards_hold_less_than(240, faults).await;

@@ -41,7 +41,7 @@ async fn deletions_that_arrive_out_of_order_and_early_cost_no_other_topic_a_reco
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_do_they_cost_their_own_partition_its_newer_records() {
+async fn deletions_that_arrive_early_do_not_cost_their_own_partition_its_newer_records() {
     let (old, [_, brief]) = deleted_ahead_of_the_archive(1000, 1..5).await;
     let end = restored(&old).await.now().history().sealed_end(brief);
     assert_eq!(end, Offset(8), "its newest is given up");

@@ -90,7 +90,7 @@ async fn a_late_object_costs_only_what_came_after_it_and_the_cluster_goes_on() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn it_fences_the_old_cluster_and_can_be_run_again_if_it_ends_after_its_claim() {
+async fn a_restore_of_a_copy_fences_the_old_cluster_and_can_be_run_again_after_its_claim() {
     let (old, scans) = sealed_without_checkpoints(5).await;
     assert!(matches!(check_has_checkpoints(&old.bucket).await, Err(ArchiveError::Missing { .. })));
     lose(&old, ".data", 1);
@@ -246,7 +246,7 @@ async fn going_back_does_not_bring_back_records_whose_objects_are_deleted() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_does_one_that_overtakes_an_earlier_deletion() {
+async fn a_deletion_that_overtakes_an_earlier_deletion_costs_no_other_topic_a_record() {
     let (mut old, scans) = sealed(0).await;
     old.config.segments_per_snapshot = 1000;
     let brief = old.topic("brief", 1, &[("retention.ms", "600000")]);

@@ -70,7 +70,7 @@ async fn a_partition_that_has_moved_since_its_late_object_goes_on() {
 
 /// The later segments do not follow from the earlier ones without it.
 #[tokio::test(start_paused = true)]
-async fn a_copy_that_lacks_the_snapshot_of_such_a_restore_is_restored_and_reuses_no_offset() {
+async fn a_copy_that_lacks_the_snapshot_of_a_partial_restore_is_restored_and_reuses_no_offset() {
     let (mut old, scans) = sealed(0).await;
     old.config.segments_per_snapshot = 1000;
     old.seal(SHARD, 3).await;

@@ -11,7 +11,7 @@ use crate::disaster::sealed;
 use crate::incomplete::{NO_WINDOW, restored};
 
 #[tokio::test(start_paused = true)]
-async fn it_goes_back_through_every_level_of_the_index() {
+async fn a_backward_walk_goes_through_every_level_of_the_index() {
     let (cluster, scans) = sealed(40).await;
     assert!(cluster.now().history().roots(SHARD).iter().any(|it| it.name.level > 1));
     for from in [0, 7, 39, 40] {

@@ -78,7 +78,7 @@ async fn a_group_is_restored_only_on_the_shard_that_its_requests_reach() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn its_requests_reach_it_from_the_start_though_the_first_shard_needs_no_stand_in() {
+async fn requests_reach_a_restored_group_at_once_though_the_first_shard_needs_no_stand_in() {
     for (changes, home) in [(vec![], ADDED), (vec![commit()], SHARD)] {
         let (mut old, _) = sealed(2).await;
         old.config.segments_per_snapshot = 1000;

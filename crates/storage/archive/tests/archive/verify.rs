@@ -212,7 +212,7 @@ async fn records_that_came_late_are_checked_with_the_time_that_they_bear() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn one_that_is_stopped_again_and_again_goes_on_through_folds_and_forgets_no_problem() {
+async fn a_check_that_is_stopped_again_and_again_goes_on_through_folds_and_forgets_no_problem() {
     let (cluster, _) = sealed(100).await;
     let (_maintenance, bucket) = (cluster.maintenance(), &cluster.bucket);
     let (lost, latency) = (&cluster.keys(".data")[7], Duration::from_millis(10));

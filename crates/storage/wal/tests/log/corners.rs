@@ -279,7 +279,7 @@ fn a_log_that_runs_out_of_room_while_reads_fail_waits_for_them() {
 }
 
 #[test]
-fn one_that_has_ended_for_that_starts_with_all_its_entries_and_has_room_again() {
+fn a_log_that_ran_out_of_room_while_reads_failed_restarts_with_all_its_entries_and_with_room() {
     for first_failure in [1, 100, 400, 700] {
         let (disk, mut log) = seeded();
         (1..first_failure).for_each(|index| fragment(&mut log, index).unwrap());

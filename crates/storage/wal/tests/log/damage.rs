@@ -325,7 +325,7 @@ fn two_spoiled_writes_at_the_end_are_damage_even_with_no_mark() {
 }
 
 #[test]
-fn so_are_two_that_lie_in_unreadable_sectors() {
+fn two_writes_at_the_end_that_lie_in_unreadable_sectors_are_damage() {
     // Some of these lie at the start of a segment, or across the end of one.
     for last in 41..80 {
         let (disk, mut log) = filled();

@@ -56,7 +56,7 @@ fn a_mark_that_has_outlived_the_machine_proves_nothing() {
 
 #[test]
 #[cfg(target_os = "linux")]
-fn nor_does_one_that_was_rolled_back_with_its_log() {
+fn a_mark_that_was_rolled_back_with_its_log_proves_nothing() {
     let root = TempDir::new().unwrap();
     seed(&mut open(disk(&root).unwrap()).0);
     let folders = [root.path().to_owned(), root.path().join("data")];

@@ -58,7 +58,7 @@ fn a_read_gives_one_entry_however_large_and_no_more_than_it_was_asked_for() {
 }
 
 #[test]
-fn a_read_of_empty_entries_is_bounded_too() {
+fn a_read_of_empty_entries_is_bounded() {
     let (_, mut log) = seeded();
     append(&mut log, A, 1, 1..=100, 0);
     let read = log.reader().read(A, LogIndex(1), LogIndex(100), 10 * footprint(0) as usize);

@@ -162,7 +162,7 @@ fn writes_do_not_grow_with_the_restarts_of_a_log_that_is_never_truncated() {
 }
 
 #[test]
-fn nor_with_its_overwrites_and_damage_only_puts_that_off() {
+fn the_manifest_does_not_grow_with_overwrites_once_their_damage_is_repaired() {
     let (disk, mut log) = seeded();
     let at_first = manifest_size(&disk, &mut log);
     for index in 1..=100 {

@@ -70,7 +70,7 @@ fn the_right_disk_is_whole_after_starts_on_an_old_copy_but_for_what_rejoined_the
 }
 
 #[test]
-fn so_is_one_whose_process_died_between_a_write_and_its_mark() {
+fn the_right_disk_is_whole_after_an_old_copy_though_it_died_between_a_write_and_its_mark() {
     let (disk, mut log) = seeded();
     log.write(&[(A, Change::Upgrade(ClusterVersion::FOURTH))]).unwrap();
     let old = disk.image();
@@ -169,7 +169,7 @@ fn a_disk_that_comes_back_to_an_earlier_machine_is_not_taken_for_damaged() {
 }
 
 #[test]
-fn nor_is_one_that_was_rolled_back_and_has_rejoined_while_it_was_away() {
+fn a_disk_that_was_rolled_back_and_rejoined_on_another_machine_is_not_taken_for_damaged() {
     let (first, _) = seeded();
     let second = MemoryDisk::new(2);
     second.roll_back(&first.image());

@@ -39,7 +39,7 @@ fn a_former_voter_is_retired_only_once_its_removal_is_on_disk() {
 }
 
 #[test]
-fn nor_is_one_whose_removal_from_a_shard_is_only_on_the_leaders_disk() {
+fn a_broker_is_not_retired_while_its_removal_from_a_shard_is_only_on_the_leaders_disk() {
     let mut stage = Stage::new(4, 1, 4);
     let (&id, shard) = stage.catalog.shards().first_key_value().unwrap();
     let (log, broker) = (LogId::Shard(id, shard.incarnation), shard.replicas[1]);

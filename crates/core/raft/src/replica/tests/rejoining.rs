@@ -37,7 +37,7 @@ impl Subject {
 }
 
 #[test]
-fn a_voter_that_is_first_heard_of_in_the_second_round_is_asked_twice_too() {
+fn a_voter_that_is_first_heard_of_in_the_second_round_is_asked_twice() {
     let (mut mute, four) = (Subject::open(unproven(THREE)), &[0, 1, 2, 3]);
     mute.is_answered(&[1, 2], THREE, 2, at(2, 4));
     mute.is_answered(&[1, 2, 3], four, 3, at(2, 4));

@@ -72,7 +72,7 @@ fn a_producer_goes_on_from_a_batch_that_was_given_up_or_from_one_after_it() {
 }
 
 #[test]
-fn nor_is_a_batch_kept_that_an_earlier_revival_lost() {
+fn a_stand_in_keeps_no_batch_that_an_earlier_revival_lost() {
     let mut donor = with_scans();
     assert!((0..4).all(|first| takes(&mut donor, 7, first)));
     let copies = |ledger: Ledger| [0, 1, 2, 3].map(|first| first_copy(&ledger, 7, first));
@@ -132,7 +132,7 @@ fn batches_that_the_donor_does_not_know_are_recalled_from_the_records() {
 }
 
 #[test]
-fn so_are_the_last_five_under_each_leader_and_before_records_that_are_left_out() {
+fn the_last_five_batches_under_each_leader_and_before_left_out_records_are_recalled() {
     for (epoch, base, first) in [(2, 6, 6), (1, 100, 50)] {
         let before = (0..6).map(|it| (it, 1, it as i32, &b""[..]));
         let after = (0..6).map(|it| (base + it, epoch, first + it as i32, &b""[..]));
@@ -153,7 +153,7 @@ fn other_records_are_no_retry_of_a_recalled_batch_nor_are_like_ones_after_a_gap(
 }
 
 #[test]
-fn nor_are_like_ones_of_kafkajs_if_the_batch_before_a_gap_was_not_read() {
+fn like_records_of_kafkajs_are_no_retry_if_the_batch_before_a_gap_was_not_read() {
     let kafkajs = ProducerId(7).issue(Pipelining::ReusesSequences, None);
     let is_stored = |sealed: &[Sealed]| {
         let batch = batch_of(kafkajs, sealed.last().unwrap().2, b"");
@@ -226,7 +226,7 @@ fn only_lost_batches_are_stored_again_wherever_the_donor_ends_among_the_holes() 
 }
 
 #[test]
-fn so_it_is_after_more_holes_than_leaders_are_remembered() {
+fn only_lost_batches_are_stored_again_after_more_holes_than_leaders_are_remembered() {
     assert_eq!(stored_again(101, 0, |at| at % 2 == 1), [97, 99]);
 }
 
@@ -243,7 +243,7 @@ fn a_recalled_batch_of_kafkajs_is_not_acknowledged_again() {
 }
 
 #[test]
-fn nor_is_one_whose_id_is_from_before_version_4_though_another_clients_is() {
+fn a_recalled_batch_with_an_id_from_before_version_4_is_acknowledged_again_but_not_to_kafkajs() {
     let mut ledger = recalled(None, &[(0, 1, 0, b"other"), (1, 2, 1, b"")]);
     let batch = batch_of(ProducerId(7), 1, b"");
     let mut outcome = |reuse| {

@@ -119,7 +119,7 @@ fn evicted_after_a_change_of_leader_and_a_disaster(saved_from: u64, per_known: u
 }
 
 #[test]
-fn so_it_is_if_the_leader_had_lately_changed_and_its_row_gives_way() {
+fn a_retry_after_a_disaster_is_stored_once_if_the_leader_had_changed_and_its_row_gives_way() {
     for (saved_from, base) in [(31, Offset(0)), (0, Offset(UNSEALED_OFFSET_LIMIT))] {
         let mut ledger = evicted_after_a_change_of_leader_and_a_disaster(saved_from, 5);
         assert_eq!(duplicate_of(&mut ledger, 0), Some(base), "it is stored twice");

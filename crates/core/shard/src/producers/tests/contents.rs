@@ -102,7 +102,7 @@ fn a_batch_that_a_new_leader_stored_stays_in_doubt_under_later_ones_and_in_a_che
 }
 
 #[test]
-fn so_does_the_first_that_it_sees_of_a_producer() {
+fn the_first_batch_that_a_new_leader_sees_of_a_producer_stays_in_doubt() {
     let mut partition = Partition::of(Pipelining::ReusesSequences);
     partition.change_leader();
     assert_eq!([1, 1].map(|first| partition.says(first, "a")), [New, IN_DOUBT]);

@@ -181,7 +181,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn so_do_those_of_several_users_together() {
+    async fn the_rewinds_of_several_users_together_leave_room_for_those_of_another() {
         let (recent, member) = (RecentRewinds::default(), Presence::default());
         let thieves = ["a", "b", "c", "d", "e", "f", "g", "h"];
         for thief in thieves {
