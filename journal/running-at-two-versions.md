@@ -27,3 +27,8 @@ neither build restores. So `weir upgrade finish` demands the bucket's answer, in
 No field of the greeting tells all of version 4's early builds from its release: the build's name came 502 commits before the release, the checksum 139, and the last early build 53.
 So the list of those to refuse became a list of one to accept. Later builds say in their greeting which version they know, and need no list.
 The cost is that the 52 finished builds before the release must also go through it.
+
+## A log that version 3 restored
+
+Its indexes show no incarnation, and that outlives the upgrade. A voter with a damaged checkpoint used to keep such a log for up to a minute, until a shared shard showed its generation.
+Every disk of version 4 names its generation, so that wait is deleted. CI no longer builds version 3, so a fixture holds the state.

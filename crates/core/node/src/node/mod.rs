@@ -72,8 +72,6 @@ pub struct Node {
     stored_provenance: (Provenance, FlushId),
     /// Its catalog has yet to get its voice, and may then be beginning a fork. See [`strangers`].
     may_begin_a_fork: bool,
-    /// Set on hearing of a later catalog, of which its own damaged log may or may not be a copy.
-    keeps_doubtful_log_until: Option<Moment>,
     /// See [`Event::Duplicate`].
     duplicate: bool,
     readiness: BTreeMap<LogId, readiness::Seen>,
@@ -107,7 +105,6 @@ impl Node {
         let copy = CatalogCopy::open(now, &config, recovered.remove(&LogId::Catalog));
         let mut node = Self {
             may_begin_a_fork: !strangers::was_just_founded(&copy.replica),
-            keeps_doubtful_log_until: None,
             copy,
             shards: BTreeMap::new(),
             own_state: OwnState::default(),

@@ -29,11 +29,6 @@ pub(super) struct Chores {
     abandoned_since: Option<Moment>,
 }
 
-/// Meanwhile this broker answers no other voter, and one that has no proof needs every answer.
-const KEEPS_A_DOUBTFUL_LOG: Duration = Duration::from_secs(5);
-/// A voter that it does not hear may yet speak for the log. But the others may hear that one well.
-const AWAITS_A_SILENT_VOTER: Duration = Duration::from_secs(60);
-
 impl Node {
     pub(super) fn mind_revivals(&mut self, now: Moment) {
         self.copy.holds_changes = self.peer_table.is_anybody_reviving(LogId::Catalog);
@@ -79,30 +74,19 @@ impl Node {
     }
 
     /// A log whose checkpoint is damaged may be the very one that the peer has, and needed for its
-    /// majority. It is kept a while, for some heartbeat to show whether it is, or that it is not needed.
+    /// majority. It is, if cluster version 3 restored that log, whose indexes then show no incarnation.
     pub(super) fn hear_of_incarnation(&mut self, now: Moment, heartbeat: &BrokerHeartbeat) {
         let (later, theirs) = (heartbeat.incarnation, &heartbeat.broker.holdings);
         if later <= self.copy.incarnation() || !self.copy.doubts_its_incarnation() {
             return self.follow_catalog(now, later);
         }
         // A peer without a log shows nothing, and has no vote that waits for this broker's answer.
-        let Some(remains) = theirs.get(&LogId::Catalog).map(|it| &it.remains) else { return };
-        let Some(last) = remains.last else { return };
-        let are_all_up = remains.voters.iter().all(|it| self.peer_table.brokers.contains_key(it));
-        let latest = now + if are_all_up { KEEPS_A_DOUBTFUL_LOG } else { AWAITS_A_SILENT_VOTER };
-        let until = self.keeps_doubtful_log_until.map_or(latest, |it| it.min(latest));
-        self.keeps_doubtful_log_until = Some(until);
+        let Some(last) = theirs.get(&LogId::Catalog).and_then(|it| it.remains.last) else { return };
         let was_restored = incarnations::of_index(last.index) < later;
-        // A restore begins every shard in a new incarnation, so no older disk has such a log. And a
-        // disk that knows its lineage is turned away by any other generation.
-        let own = self.peer_table.brokers.get(&self.config.me).map(|it| &it.holdings);
-        let is_shared = |log: &LogId| {
-            matches!(log, LogId::Shard(_, it) if *it > Incarnation(0))
-                && own.is_some_and(|own| own.contains_key(log))
-        };
-        if was_restored && (self.provenance.lineage.is_some() || theirs.keys().any(is_shared)) {
+        // A disk that knows its lineage is turned away by any other generation.
+        if was_restored && self.provenance.lineage.is_some() {
             self.copy.correct_incarnation(later);
-        } else if !was_restored || heartbeat.leading.contains_key(&LogId::Catalog) || now >= until {
+        } else {
             self.follow_catalog(now, later);
         }
     }
