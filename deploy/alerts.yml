@@ -28,7 +28,7 @@ groups:
 
       - alert: WeirProducesRefused
         expr: >
-          sum by (reason) (rate(weir_refusals_total{reason=~"log_full|queue_full|no_majority"}[1m])) > 0
+          sum by (reason) (rate(weir_refusals_total{reason=~"log_full|queue_full|no_majority|too_few_voters"}[1m])) > 0
         for: 2m
         labels: {severity: page}
         annotations:

@@ -22,6 +22,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Rejoining Raft with an old or empty disk](rejoining.md).
 - [Fencing a replaced disk](fencing-a-replaced-disk.md). Disk ids that spread with every message, and two live processes with one id.
 - [Proving after a clean reboot that a disk is current](a-clean-reboot.md). A proof in the bucket that only one copy of a disk can claim; marks left behind; five voters.
+- [A single broker, or three voters](a-single-broker-or-three-voters.md). Why three voters alone do not stop a fork, and growth as a new generation on the same logs.
 - [Catching up a follower without delaying acknowledgements](catching-up.md). How a laggard was sent its log ten times over, and bad disks timed.
 - [Detecting and replacing a leader that is slow but alive](limping-brokers.md). Peers judge a slow leader and replace it, without a storm under overload; how clients hear of it.
 - [Judging a slow broker by the harm that it does](judging-by-harm.md). A weak machine is not a limping one; what a change of leader cost; every fault's figures.

@@ -5,7 +5,7 @@ import time
 
 from chaos import crowd, leavers, one_by_one
 from chaos.disasters import lose_a_majority, lose_every_broker
-from chaos.faults.runbooks import see_three_replicas, upgrade
+from chaos.faults.runbooks import grow, see_three_replicas, upgrade
 from chaos.freight import Freight
 from chaos.history import Recorder
 from chaos.load import load, sweep
@@ -60,6 +60,8 @@ def run(folder, port, options):
         stage.start(count=founders)
         with Freight(stage.target, recorder, options.rate) as freight:
             with load(stage.target, recorder, options.java, options.more_writers()) as start_kip_848:
+                if options.grow:
+                    grow(stage)
                 for broker in stage.brokers[founders:]:
                     time.sleep(5)
                     broker.start()

@@ -1,36 +1,36 @@
-"""A sole broker's old disk harms nobody, and gives no bad advice, whatever else has happened (P1, P9)."""
+"""A single broker's old disk harms nobody, and gives no bad advice, whatever else has happened (P1, P9)."""
 
+import re
 import time
 
 import pytest
 
-from cluster import wait_until, weir
-from kits.old_disks import LOGS_ALONE, QUICK_SEALS, first_acknowledgement, holds_within, image_of, join, kill_at_once
-from kits.old_disks import put_back, reboot, spoil_the_catalogs_checkpoint, status_of, troubles_of, vouch_when_asked
+from cluster import WEIR, wait_until, weir
+from kits.old_disks import LOGS_ALONE, QUICK_SEALS, first_acknowledgement, grow, holds_within, image_of, is_whole, join
+from kits.old_disks import kill_at_once, put_back, reboot, spoil_the_catalogs_checkpoint, status_of, troubles_of
+from kits.old_disks import vouch_when_asked
+from kits.previous_release import PREVIOUS, needs_previous
 from survivors import HOLE, follow_the_advice, replace_disks, revive
 from traffic import Topic
 
 # What a fork takes goes here, so that the other topic shows only what the cluster has lost.
 PROBED = "probed"
+# For what cannot happen once growth begins a new generation.
+at_version_4 = pytest.mark.parametrize(
+    "start_single", [pytest.param("grown at version 4", marks=needs_previous)], indirect=True
+)
 
 
-def is_whole(broker):
-    status = status_of(broker)
-    logs = [status["catalog"], *status["shards"]] if status and status["caught_up"] else []
-    return logs and all(len(log["in_sync"]) == 3 for log in logs)
-
-
-def run_alone(start_cluster, tmp_path, the_bucket, starts, entries=0):
+def run_alone(start_single, tmp_path, the_bucket, starts, entries=0):
     """The first broker runs alone on its old disk, and crashes. The others' log has so many `entries` more."""
-    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
+    cluster = start_single()
     (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
     cluster_id = first.status()["cluster"]
     Topic(cluster, PROBED, partitions=1)
     topic.write(100)
     image = image_of(first, tmp_path / "image")
     objects = set(cluster.bucket.files("*"))
-    others = [join(cluster), join(cluster)]
-    wait_until(lambda: all(map(is_whole, cluster.brokers)), "every log to have three voters")
+    others = grow(cluster)
     for _ in range(entries):
         assert first_acknowledgement(cluster.brokers, PROBED, 0, b"on three disks", seconds=60) is not None
     topic.write(900)
@@ -62,9 +62,9 @@ def run_alone(start_cluster, tmp_path, the_bucket, starts, entries=0):
     return cluster, cluster_id, topic
 
 
-def fork(start_cluster, tmp_path, the_bucket):
+def fork(start_single, tmp_path, the_bucket):
     """Then every machine is rebooted."""
-    cluster, cluster_id, topic = run_alone(start_cluster, tmp_path, the_bucket, starts=4)
+    cluster, cluster_id, topic = run_alone(start_single, tmp_path, the_bucket, starts=4)
     reboot(cluster, *cluster.brokers)
     cluster.bucket.set_faults(down=False)
     return cluster, cluster_id, topic
@@ -83,44 +83,21 @@ def assert_it_stops_and_is_replaced(cluster):
 
 def assert_nothing_is_lost(cluster, topic):
     wait_until(lambda: all(map(is_whole, cluster.brokers)), "the cluster to be whole")
+    cluster.bucket.set_faults(down=False)
     assert sum(map(len, topic.read().values())) == topic.count()
 
 
-def test_a_fork_that_the_archive_could_not_know_of_harms_no_other_log(start_cluster, tmp_path):
-    cluster, _, _ = fork(start_cluster, tmp_path, "forgets the growth")
+@at_version_4
+def test_a_fork_that_the_archive_could_not_know_of_harms_no_other_log(start_single, tmp_path):
+    cluster, _, _ = fork(start_single, tmp_path, "forgets the growth")
     assert_it_stops_and_is_replaced(cluster)
     # The fork has written to the archive, so the operator has to choose, and still can.
     wait_until(lambda: "the archive has gone on" in troubles_of(cluster.brokers[1]), "the others to elect a leader")
 
 
-def test_a_fork_that_the_archive_could_not_know_of_costs_the_others_no_record(start_cluster, tmp_path):
-    """The cluster grows as far as it will while the bucket is down. Whatever two disks have acknowledged is kept."""
-    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
-    (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
-    topic.write(100)
-    image = image_of(first, tmp_path / "image")
-    cluster.bucket.set_faults(down=True)
-    others = [join(cluster), join(cluster)]
-    has_grown = lambda: all(map(is_whole, cluster.brokers))
-    if not holds_within(8, has_grown):
-        cluster.bucket.set_faults(down=False)
-        wait_until(has_grown, "every log to have three voters")
-        cluster.bucket.set_faults(down=True)
-    topic.write(900)
-
-    kill_at_once(first, *others)
-    reboot(cluster, *cluster.brokers)
-    put_back(first, image)
-    cluster.bucket.set_faults(down=False)
-    first.restart()
-    assert first_acknowledgement([first], topic.name, 0, b"on a fork", seconds=8) is None, "it runs alone"
-    for broker in others:
-        broker.restart()
-    assert_nothing_is_lost(cluster, topic)
-
-
-def test_a_longer_log_that_a_fork_has_sealed_over_is_read_but_takes_no_record(start_cluster, tmp_path):
-    cluster, _, topic = run_alone(start_cluster, tmp_path, "forgets the growth", starts=2, entries=40)
+@at_version_4
+def test_a_longer_log_that_a_fork_has_sealed_over_is_read_but_takes_no_record(start_single, tmp_path):
+    cluster, _, topic = run_alone(start_single, tmp_path, "forgets the growth", starts=2, entries=40)
     reboot(cluster, *cluster.brokers)
     assert_it_stops_and_is_replaced(cluster)
     survivor = cluster.brokers[1]
@@ -141,15 +118,15 @@ def test_a_longer_log_that_a_fork_has_sealed_over_is_read_but_takes_no_record(st
     assert first_acknowledgement(cluster.brokers, PROBED, 0, b"sealed", seconds=60) >= HOLE
 
 
-def test_a_fork_whose_checkpoint_is_damaged_harms_nobody(start_cluster, tmp_path):
-    cluster, cluster_id, topic = fork(start_cluster, tmp_path, "is down")
+def test_a_fork_whose_checkpoint_is_damaged_harms_nobody(start_single, tmp_path):
+    cluster, cluster_id, topic = fork(start_single, tmp_path, "is down")
     spoil_the_catalogs_checkpoint(cluster.brokers[0].data_dir, cluster_id)
     assert_it_stops_and_is_replaced(cluster)
     assert_nothing_is_lost(cluster, topic)
 
 
-def test_nor_does_one_that_comes_back_after_the_catalog_was_revived(start_cluster, tmp_path):
-    cluster, _, topic = fork(start_cluster, tmp_path, "is down")
+def test_a_fork_that_comes_back_after_the_catalog_was_revived_harms_nobody(start_single, tmp_path):
+    cluster, _, topic = fork(start_single, tmp_path, "is down")
     survivor = cluster.brokers[1]
     survivor.restart()
     wait_until(lambda: "weir revive --catalog" in troubles_of(survivor), "the advice")
@@ -160,8 +137,8 @@ def test_nor_does_one_that_comes_back_after_the_catalog_was_revived(start_cluste
 
 
 @pytest.mark.parametrize("disk", ["new", "wiped"])
-def test_nor_does_one_that_first_meets_an_empty_disk(start_cluster, tmp_path, disk):
-    cluster, _, topic = run_alone(start_cluster, tmp_path, "is down", starts=3)
+def test_a_fork_that_first_meets_an_empty_disk_harms_nobody(start_single, tmp_path, disk):
+    cluster, _, topic = run_alone(start_single, tmp_path, "is down", starts=3)
     first, second, third = cluster.brokers
     first.restart()
     if disk == "new":
@@ -177,62 +154,23 @@ def test_nor_does_one_that_first_meets_an_empty_disk(start_cluster, tmp_path, di
     assert_nothing_is_lost(cluster, topic)
 
 
-def test_a_fork_that_has_crashed_since_still_stops_when_it_hears_the_bucket(start_cluster, tmp_path):
-    cluster, _, topic = run_alone(start_cluster, tmp_path, "is down", starts=1)
+def test_a_fork_that_has_crashed_since_still_stops_when_it_hears_the_bucket(start_single, tmp_path):
+    cluster, _, topic = run_alone(start_single, tmp_path, "is down", starts=1)
     first = cluster.brokers[0]
     first.restart()
     assert first_acknowledgement([first], topic.name, 0, b"on a fork", seconds=60) is not None
     cluster.bucket.set_faults(down=False)
-    holds_within(30, lambda: "the archive has gone on" in troubles_of(first))
+    holds_within(30, lambda: re.search("the archive has gone on|generation 1", troubles_of(first)))
     offset = first_acknowledgement([first], topic.name, 0, b"lost", seconds=2)
     assert offset is None, f"it still takes records, at {offset}: {troubles_of(first)}"
 
 
-def test_a_single_broker_that_restarted_during_an_outage_grows_once_that_is_over(start_cluster):
-    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
-    (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
-    cluster.bucket.set_faults(down=True)
-    first.kill()
-    first.restart()
-    join(cluster), join(cluster)
-    wait_until(lambda: "takes in no new broker" in troubles_of(first), "it to say why they wait")
-    topic.write(100)
-    cluster.bucket.set_faults(down=False)
-    assert_nothing_is_lost(cluster, topic)
-
-
-def test_a_disk_from_when_the_others_had_joined_but_did_not_vote_waits_for_them(start_cluster, tmp_path):
-    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
-    (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
-    topic.write(100)
-    # A new leader plans nothing for two seconds, in which they register.
-    first.kill()
-    others = [join(cluster), join(cluster)]
-    first.restart()
-    wait_until(lambda: sum(it["ready"] for it in (status_of(first) or {}).get("brokers", [])) == 3, "them to join")
-    image = image_of(first, tmp_path / "image")
-    wait_until(lambda: all(map(is_whole, cluster.brokers)), "every log to have three voters")
-    topic.write(900)
-
-    kill_at_once(first, *others)
-    cluster.bucket.set_faults(down=True)
-    reboot(cluster, first)
-    put_back(first, image)
-    first.restart()
-    assert first_acknowledgement([first], topic.name, 0, b"on a fork", seconds=10) is None, "it runs alone"
-    assert "the catalog needs broker" in troubles_of(first)
-    for broker in others:
-        broker.restart()
-    cluster.bucket.set_faults(down=False)
-    assert_nothing_is_lost(cluster, topic)
-
-
-def test_an_old_disk_advises_no_revival_while_the_others_can_mend_it(start_cluster, tmp_path):
-    cluster = start_cluster(brokers=1, shards=1, settings=QUICK_SEALS)
+@at_version_4
+def test_an_old_disk_advises_no_revival_while_the_others_can_mend_it(start_single, tmp_path):
+    cluster = start_single(QUICK_SEALS)
     (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
     image = image_of(first, tmp_path / "image")
-    others = [join(cluster), join(cluster)]
-    wait_until(lambda: all(map(is_whole, cluster.brokers)), "every log to have three voters")
+    others = grow(cluster)
     for _ in range(10):
         topic.write(10)
         cluster.wait_sealed()
@@ -254,37 +192,130 @@ def test_an_old_disk_advises_no_revival_while_the_others_can_mend_it(start_clust
     wait_until(lambda: all(map(is_whole, cluster.brokers)), "it to rejoin")
 
 
-@pytest.mark.parametrize("restart", ["after a crash", "after a power cut", "of a revived catalog"])
-def test_a_single_broker_shares_no_log_before_the_archive_knows_of_the_others(start_cluster, tmp_path, restart):
-    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
-    (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
-    if restart == "of a revived catalog":
-        image = image_of(first, tmp_path / "image")
-        Topic(cluster, PROBED, partitions=1)
-        wait_until(lambda: any(PROBED.encode() in it.read_bytes() for it in cluster.bucket.files("slots/*")), "the archive")
-        first.kill()
-        reboot(cluster, first)
-        put_back(first, image)
-        first.restart()
-        wait_until(lambda: "weir revive --catalog" in troubles_of(first), "the advice")
-        follow_the_advice(first)
-    topic.write(100)
-    cluster.bucket.set_faults(down=True)
-    join(cluster), join(cluster)
-    wait_until(lambda: len(first.status()["brokers"]) > 1, "one to register")
-    first.kill()
-    if restart == "after a power cut":
-        reboot(cluster, first)
+@pytest.mark.parametrize("rebooted", ["nobody", "the fork", "all"])
+def test_a_fork_stops_and_harms_nobody_once_it_hears_the_others(start_single, tmp_path, rebooted):
+    cluster, _, topic = run_alone(start_single, tmp_path, "is down", starts=4, entries=50)
+    first, *others = cluster.brokers
+    reboot(cluster, *{"nobody": [], "the fork": [first], "all": cluster.brokers}[rebooted])
     first.restart()
-    if restart == "after a power cut":
-        vouch_when_asked(first)
-    topic.write(900)
-
-    def is_shared():
-        status = first.status()
-        return any(len(log["in_sync"]) > 1 for log in [status["catalog"], *status["shards"]])
-
-    assert not holds_within(5, is_shared), "an old disk of the first could now seal over what the others hold"
-    assert "takes in no new broker" in troubles_of(first)
-    cluster.bucket.set_faults(down=False)
+    if rebooted == "nobody":
+        assert first_acknowledgement([first], PROBED, 0, b"on a fork", seconds=60) is not None
+    for broker in others:
+        broker.restart()
+    wait_until(lambda: "old disk:" in troubles_of(first), "it to say that its disk is old")
+    assert first_acknowledgement([first], PROBED, 0, b"lost", seconds=2) is None
+    if rebooted != "all":
+        assert first_acknowledgement(others, PROBED, 0, b"another record", seconds=60) > 50
+    assert_it_stops_and_is_replaced(cluster)
     assert_nothing_is_lost(cluster, topic)
+
+
+def test_a_fork_that_has_been_told_so_takes_no_record_after_a_restart(start_single, tmp_path):
+    cluster, _, _ = run_alone(start_single, tmp_path, "is down", starts=1)
+    first = cluster.brokers[0]
+    for broker in cluster.brokers:
+        broker.restart()
+    wait_until(lambda: "old disk:" in troubles_of(first), "it to say that its disk is old")
+    kill_at_once(*cluster.brokers)
+    first.restart()
+    assert first_acknowledgement([first], PROBED, 0, b"lost", seconds=30) is None, "it has forgotten"
+
+    # If the others are gone for good, it is all that is left.
+    weir("vouch", f"--broker={first.id}", f"--admin={first.admin}")
+    assert first_acknowledgement([first], PROBED, 0, b"kept", seconds=60) is not None
+
+
+def put_back_the_first_broker(start_single, tmp_path, restarts=0):
+    """On its disk from before the others joined, and after so many restarts. Every broker is then down."""
+    cluster = start_single()
+    (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
+    for _ in range(restarts):
+        first.kill()
+        first.restart()
+    topic.write(100)
+    image = image_of(first, tmp_path / "image")
+    grow(cluster)
+    topic.write(900)
+    kill_at_once(*cluster.brokers)
+    reboot(cluster, *cluster.brokers)
+    put_back(first, image)
+    return cluster, topic
+
+
+@pytest.mark.parametrize("restarts", [0, 1])
+@pytest.mark.parametrize("the_bucket", ["is up", "is down"])
+def test_a_single_brokers_old_disk_that_hears_nobody_acknowledges_nothing(start_single, tmp_path, the_bucket, restarts):
+    cluster, topic = put_back_the_first_broker(start_single, tmp_path, restarts)
+    first, *others = cluster.brokers
+    cluster.bucket.set_faults(down=the_bucket == "is down")
+    first.restart()
+    offset = first_acknowledgement([first], topic.name, 0, b"on a fork", seconds=12)
+    assert offset is None, f"it runs alone, and the record at {offset} is lost"
+    assert not first.status()["caught_up"], "it serves old records"
+    for broker in others:
+        broker.restart()
+    # A disk of version 4 that has run only once holds the start of the others' logs, and catches up.
+    if restarts or cluster.binary == WEIR:
+        assert_it_stops_and_is_replaced(cluster)
+    assert_nothing_is_lost(cluster, topic)
+
+
+def leads_the_catalog(broker):
+    status = status_of(broker)
+    return status and status["caught_up"] and status["catalog"]["leader"] == broker.id
+
+
+def hand_over(cluster, images):
+    """At version 4, a second broker takes the first one's place, whose disk is copied before and after it joins."""
+    (first,) = cluster.brokers
+    known_to = lambda broker: len((status_of(broker) or {}).get("brokers", []))
+    image_of(first, images / "alone")
+    # A new leader plans nothing for two seconds. After that the shard has two replicas, and a drain is refused.
+    first.kill()
+    second = join(cluster)
+    first.restart()
+    wait_until(lambda: known_to(first) == 2, "the second broker to register")
+    second.pause()
+    image_of(first, images / "joined")
+    try:
+        weir("drain", f"--broker={first.id}", "--no-wait", f"--admin={first.admin}")
+    except AssertionError:
+        second.resume()
+        if not holds_within(10, lambda: len(first.status()["shards"][0]["replicas"]) == 2):
+            raise
+        pytest.skip("this machine is too busy to drain it within those two seconds")
+    second.resume()
+    wait_until(lambda: leads_the_catalog(second) and known_to(second) == 1, "the first to be retired")
+    first.kill()
+    first.command[0] = WEIR
+    return first, second
+
+
+@needs_previous
+@pytest.mark.parametrize("image", ["alone", "joined"])
+def test_a_retired_first_brokers_old_disk_stops_and_its_successor_goes_on(start_cluster, tmp_path, image):
+    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE, binary=PREVIOUS)
+    topic = Topic(cluster, partitions=1)
+    topic.write(10)
+    first, second = hand_over(cluster, tmp_path)
+    second.kill()
+    second.restart()
+    assert first_acknowledgement([second], topic.name, 0, b"on the true log", seconds=120) is not None
+
+    # They meet only once the old disk has been vouched for.
+    second.pause()
+    cluster.bucket.set_faults(down=True)
+    reboot(cluster, first)
+    put_back(first, tmp_path / image)
+    first.restart()
+    if image == "alone":
+        vouch_when_asked(first)
+        wait_until(lambda: leads_the_catalog(first), "it to run alone")
+    else:
+        wait_until(lambda: "the catalog needs broker 1" in troubles_of(first), "it to wait for the second")
+        assert "names no other voter" in weir("vouch", f"--admin={first.admin}", succeeds=False)
+    second.resume()
+
+    assert holds_within(30, lambda: not first.status()["caught_up"]), "the old disk goes on"
+    assert first_acknowledgement([first], topic.name, 0, b"on a fork", seconds=5) is None
+    assert first_acknowledgement([second], topic.name, 0, b"on the true log", seconds=120) is not None

@@ -32,7 +32,6 @@ def test_voters_that_read_of_the_revival_in_the_bucket_take_no_record(start_clus
     for broker in lost:
         broker.kill()
     follow_the_advice(survivor)
-    topic.write(100)
 
     # Their zone gets its power back just while the survivor is being restarted.
     survivor.kill()

@@ -4,29 +4,24 @@ import signal
 
 import pytest
 
-from cluster import wait_until, weir
+from cluster import wait_until
 from kits.old_disks import LOGS_ALONE, QUICK_SEALS, first_acknowledgement, forget_if_ended, holds_within
-from kits.old_disks import image_of, join, kill_at_once, put_back, reboot, status_of, troubles_of, vouch_when_asked
+from kits.old_disks import grow, image_of, is_whole, kill_at_once, put_back, reboot, status_of, troubles_of
+from kits.old_disks import vouch_when_asked
 from survivors import follow_the_advice
 from traffic import Topic
-
-
-def is_whole(broker):
-    status = status_of(broker)
-    logs = [status["catalog"], *status["shards"]] if status and status["caught_up"] else []
-    return logs and all(len(log["in_sync"]) == 3 for log in logs)
 
 
 @pytest.mark.parametrize("bucket", ["up", "down"])
 def test_a_disk_from_when_it_was_the_only_replica_leads_no_second_log(start_cluster, tmp_path, bucket):
     cluster = start_cluster(shards=1, settings=LOGS_ALONE)
     topic = Topic(cluster, partitions=1)
+    topic.write(100)
     *others, old = cluster.brokers
     for broker in others:
         broker.kill()
         broker.wipe()
     follow_the_advice(old)
-    topic.write(100)
     # It is the only disk that is left, so the operator takes a snapshot of it.
     snapshot = image_of(old, tmp_path / "snapshot")
     cluster.bucket.set_faults(down=bucket == "down")
@@ -107,16 +102,13 @@ def test_a_single_broker_whose_proof_is_spent_reuses_no_sealed_offset(start_clus
 
 
 @pytest.mark.parametrize("others_are", ["down", "up"])
-def test_the_first_broker_of_a_grown_cluster_does_not_lead_alone_on_an_old_disk(
-    start_cluster, tmp_path, others_are
-):
-    cluster = start_cluster(brokers=1, shards=1, settings=QUICK_SEALS)
+def test_the_first_broker_of_a_grown_cluster_does_not_lead_alone_on_an_old_disk(start_single, tmp_path, others_are):
+    cluster = start_single(QUICK_SEALS)
     (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
     topic.write(100)
     cluster.wait_sealed()
     image = image_of(first, tmp_path / "image")
-    others = [join(cluster), join(cluster)]
-    cluster.wait_for_all(lambda it: len(it["catalog"]["in_sync"]) == 3, "the catalog to grow")
+    others = grow(cluster)
     topic.write(900)
     cluster.wait_sealed()
 
@@ -125,7 +117,7 @@ def test_the_first_broker_of_a_grown_cluster_does_not_lead_alone_on_an_old_disk(
     reboot(cluster, first)
     put_back(first, image)
     first.restart()
-    holds_within(10, lambda: "old cop" in troubles_of(first))
+    holds_within(10, lambda: "gone on without" in troubles_of(first))
     assert_reuses_no_offset([first], topic, seconds=10)
 
 
@@ -202,192 +194,6 @@ def test_nor_does_one_whose_mark_dir_lies_beside_its_data_dir(start_cluster, tmp
     laggard.restart()
     offset = first_acknowledgement([old, laggard], topic.name, 0, b"another record", seconds=30)
     assert offset is None or offset > max(topic.acknowledged[0]), "the old disk passes for current"
-
-
-def assert_it_rejoins_unaided(broker):
-    said = set()
-
-    def is_settled():
-        is_over = is_whole(broker)
-        said.update(it for it in troubles_of(broker).split(" | ") if "old disk" in it)
-        return is_over or said
-
-    wait_until(is_settled, "it to rejoin or to stop")
-    assert all("old disk:" in it for it in said), f"it advises a revival: {said}"
-    assert not said, "it asks to be wiped"
-
-
-def test_a_sole_brokers_old_disk_that_never_ran_alone_catches_up_by_itself(start_cluster, tmp_path):
-    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
-    (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
-    topic.write(100)
-    image = image_of(first, tmp_path / "image")
-    join(cluster), join(cluster)
-    wait_until(lambda: all(map(is_whole, cluster.brokers)), "every log to have three voters")
-
-    first.kill()
-    reboot(cluster, first)
-    put_back(first, image)
-    first.restart()
-    assert_it_rejoins_unaided(first)
-
-
-def test_so_does_one_that_was_rebooted_while_it_really_was_alone(start_cluster, tmp_path):
-    cluster = start_cluster(brokers=1, shards=1, settings=QUICK_SEALS)
-    (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
-    first.kill()
-    reboot(cluster, first)
-    first.restart()
-    for _ in range(2):
-        topic.write(100)
-        cluster.wait_sealed()
-    image = image_of(first, tmp_path / "image")
-    join(cluster), join(cluster)
-    wait_until(lambda: all(map(is_whole, cluster.brokers)), "every log to have three voters")
-
-    first.kill()
-    reboot(cluster, first)
-    put_back(first, image)
-    first.restart()
-    assert_it_rejoins_unaided(first)
-
-
-def grow_after_a_restart(start_cluster, tmp_path, is_copied_before_it):
-    """The first broker is then down, and has its old disk again."""
-    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
-    (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
-    first.kill()
-    first.restart()
-    topic.write(100)
-    image = image_of(first, tmp_path / "image")
-    if is_copied_before_it:
-        first.kill()
-        first.restart()
-    join(cluster), join(cluster)
-    wait_until(lambda: all(map(is_whole, cluster.brokers)), "every log to have three voters")
-    first.kill()
-    reboot(cluster, first)
-    put_back(first, image)
-    return cluster, topic
-
-
-def test_but_one_that_has_run_alone_since_then_stops(start_cluster, tmp_path):
-    cluster, topic = grow_after_a_restart(start_cluster, tmp_path, is_copied_before_it=False)
-    first, *others = cluster.brokers
-    kill_at_once(*others)
-    cluster.bucket.set_faults(down=True)
-    first.restart()
-    vouch_when_asked(first)
-    assert first_acknowledgement([first], topic.name, 0, b"on a fork", seconds=60) is not None
-    first.kill()
-    reboot(cluster, first)
-    for broker in [*others, first]:
-        broker.restart()
-    assert holds_within(30, lambda: "old disk:" in troubles_of(first)), f"it goes on: {troubles_of(first)}"
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="it asks to be wiped"),
-    reason="the cluster may have gone on from an earlier copy than this one",
-)
-def test_an_old_disk_from_before_the_last_restart_alone_catches_up_too(start_cluster, tmp_path):
-    cluster, _ = grow_after_a_restart(start_cluster, tmp_path, is_copied_before_it=True)
-    cluster.brokers[0].restart()
-    assert_it_rejoins_unaided(cluster.brokers[0])
-
-
-def put_back_the_first_broker(start_cluster, tmp_path):
-    """On its disk from before the others joined. Neither they nor the bucket can tell it better."""
-    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
-    (first,), topic = cluster.brokers, Topic(cluster, partitions=1)
-    probed = Topic(cluster, "probed", partitions=1)
-    topic.write(100)
-    image = image_of(first, tmp_path / "image")
-    others = [join(cluster), join(cluster)]
-    wait_until(lambda: all(map(is_whole, cluster.brokers)), "every log to have three voters")
-    topic.write(900)
-    probed.write(50)
-
-    cluster.bucket.set_faults(down=True)
-    kill_at_once(first, *others)
-    reboot(cluster, first)
-    put_back(first, image)
-    first.restart()
-    return cluster, topic, probed
-
-
-def fork_the_first_broker(start_cluster, tmp_path, starts=4):
-    """The operator vouches for it by mistake. Each start takes it to a higher term."""
-    cluster, topic, probed = put_back_the_first_broker(start_cluster, tmp_path)
-    first = cluster.brokers[0]
-    vouch_when_asked(first)
-    for start in range(starts):
-        if start:
-            first.kill()
-            first.restart()
-        assert first_acknowledgement([first], probed.name, 0, b"on a fork", seconds=60) is not None
-    return cluster, topic, probed
-
-
-def assert_it_can_be_replaced(cluster, topic):
-    first = cluster.brokers[0]
-    first.kill()
-    first.wipe()
-    first.restart()
-    wait_until(lambda: all(map(is_whole, cluster.brokers)), "it to rejoin")
-    assert sum(map(len, topic.read().values())) == topic.count()
-
-
-def test_an_old_disk_that_has_run_alone_stops_and_harms_nobody_once_it_hears_the_others(start_cluster, tmp_path):
-    cluster, topic, probed = fork_the_first_broker(start_cluster, tmp_path)
-    first, *others = cluster.brokers
-    for broker in others:
-        broker.restart()
-    wait_until(lambda: "old disk:" in troubles_of(first), "it to say that its disk is old")
-    assert first_acknowledgement([first, *others], probed.name, 0, b"another record", seconds=60) >= 50
-    assert_it_can_be_replaced(cluster, topic)
-
-
-@pytest.mark.parametrize("rebooted", ["it", "all"])
-def test_nor_does_it_harm_them_if_it_is_rebooted_before_it_hears_them(start_cluster, tmp_path, rebooted):
-    cluster, topic, probed = fork_the_first_broker(start_cluster, tmp_path)
-    first, *others = cluster.brokers
-    first.kill()
-    reboot(cluster, first, *(others if rebooted == "all" else []))
-    for broker in [*others, first]:
-        broker.restart()
-    holds_within(20, lambda: "old disk:" in troubles_of(first))
-    offset = first_acknowledgement([first], probed.name, 0, b"another record", seconds=2)
-    assert offset is None, f"it still takes records, at {offset}: {troubles_of(first)}"
-    assert_it_can_be_replaced(cluster, topic)
-
-
-def test_an_old_disk_that_has_been_told_so_takes_no_record_after_a_restart(start_cluster, tmp_path):
-    cluster, _, probed = fork_the_first_broker(start_cluster, tmp_path, starts=1)
-    first, *others = cluster.brokers
-    for broker in others:
-        broker.restart()
-    wait_until(lambda: "old disk:" in troubles_of(first), "it to say that its disk is old")
-    kill_at_once(first, *others)
-    first.restart()
-    assert first_acknowledgement([first], probed.name, 0, b"lost", seconds=30) is None, "it has forgotten"
-
-    # If the others are gone for good, it is all that is left.
-    weir("vouch", f"--broker={first.id}", f"--admin={first.admin}")
-    assert first_acknowledgement([first], probed.name, 0, b"kept", seconds=60) is not None
-
-
-def test_an_old_disk_that_hears_nobody_acknowledges_no_record_that_is_then_lost(start_cluster, tmp_path):
-    cluster, topic, probed = put_back_the_first_broker(start_cluster, tmp_path)
-    first, *others = cluster.brokers
-    offset = first_acknowledgement([first], probed.name, 0, b"on a fork", seconds=12)
-    assert offset is None, f"it runs alone, and the record at {offset} is lost"
-    for broker in others:
-        broker.restart()
-    wait_until(lambda: all(map(is_whole, cluster.brokers)), "it to catch up by itself")
-    assert sum(map(len, topic.read().values())) == topic.count()
-    assert probed.bounds(0)[1] == probed.count()
 
 
 @pytest.mark.parametrize("way_out", ["the bucket", "a vouch"])

@@ -135,12 +135,12 @@ def test_voters_that_were_given_up_come_back_and_reuse_no_offset(start_cluster, 
     wait_until(lambda: advice in str(survivor.status()["troubles"]), "the advice to wait")
     follow_the_advice(survivor)
     assert_keeps(topic, kept)
-    assert_goes_on_past_a_hole(topic)
 
     for broker in lost:
         broker.restart() if how == "with their disks" else broker.resume()
     has_grown = lambda status: all(len(it["in_sync"]) == 3 for it in [status["catalog"], *status["shards"]])
     cluster.wait_for_all(has_grown, "the old voters to join the new logs")
+    assert_goes_on_past_a_hole(topic)
     survivor.kill()
     cluster.bootstrap = lost[0].kafka
     assert_goes_on_past_a_hole(topic)

@@ -271,7 +271,7 @@ def test_a_cluster_is_founded_by_hand_once(start_cluster, tmp_path):
         assert "already belongs" in weir("found", f"--config={configs[0]}")
 
 
-@pytest.mark.parametrize("brokers", [1, 2, 3, 5])
+@pytest.mark.parametrize("brokers", [1, 3, 5])
 def test_dev_starts_again_after_a_reboot_and_on_other_ports(start_cluster, brokers):
     cluster = start_cluster(brokers=brokers, settings=SMALL)
     topic = Topic(cluster, partitions=8)

@@ -22,7 +22,6 @@ def test_a_cluster_that_lost_half_of_its_brokers_is_repaired_onto_new_ones(start
     lost = [str(shard["id"]) for shard in first.status()["shards"] if is_lost(shard)]
     cluster.wait_for_all(lambda seen: len(seen["advice"]) == len(lost), "the advice to revive")
     revive(first, f"--shard={','.join(lost)}")
-    topic.write(1000)
 
     # "More or fewer brokers": add two with new ids, and drain the dead ones.
     add_broker(cluster)
@@ -37,4 +36,5 @@ def test_a_cluster_that_lost_half_of_its_brokers_is_repaired_onto_new_ones(start
         return len(seen["brokers"]) == 4 and all(len(log["in_sync"]) == 3 for log in logs)
 
     assert comes_true(is_repaired, 60), "nothing is ever rebuilt:\n" + operate(first, "status")
+    topic.write(1000)
     topic.check(dense=False)

@@ -1,10 +1,9 @@
 """The number of the catalog's voters, as a cluster shrinks."""
 
-import subprocess
 import time
 
-from cluster import WEIR, wait_until
-from kits.operating import add_broker, comes_true, operate
+from cluster import wait_until
+from kits.operating import comes_true, operate
 
 SMALL = {"log.capacity": "64MiB"}
 
@@ -52,15 +51,3 @@ def test_the_dead_brokers_of_a_lost_zone_can_be_drained(start_cluster):
 
     is_done = comes_true(lambda: len(cluster.status()["brokers"]) == 4, 60)
     assert is_done, "the drains never end:\n" + operate(cluster.brokers[1], "status")
-
-
-def test_the_only_broker_can_be_replaced_by_adding_one_and_draining_the_old(start_cluster):
-    """A drain that is accepted comes to an end."""
-    cluster = start_cluster(brokers=1, settings=SMALL)
-    new = add_broker(cluster)
-    cluster.wait_for_all(lambda seen: len(seen["catalog"]["in_sync"]) == 2, "its vote")
-    drain = [WEIR, "drain", "--broker=0", "--no-wait", f"--admin={new.admin}"]
-    # To refuse it would be an answer too.
-    if subprocess.run(drain, capture_output=True).returncode == 0:
-        is_done = comes_true(lambda: len(new.status()["brokers"]) == 1, 30)
-        assert is_done, "the drain never ends:\n" + operate(new, "status")

@@ -8,6 +8,7 @@ import pytest
 
 import raw_kafka as kafka
 from cluster import wait_until
+from kits.old_disks import join, wait_until_whole
 from raw_groups import array, ask, compact
 from kits.slow_links import Secured, is_whole, settle, status_of
 
@@ -62,9 +63,11 @@ def test_a_user_who_is_deleted_after_a_revival_loses_its_connections(tmp_path, l
             survivor.restart()
             wait_until(lambda: (status_of(survivor) or {}).get("advice"), "the survivor's advice")
             revive(survivor, "--catalog", "--shard=0", *cluster.secret_flags)
+            other.restart()
+            join(cluster).login = survivor.login
+            wait_until_whole(survivor)
             assert delete_user(cluster, survivor, leaver)[0] == 0
 
-            other.restart()
             returning.resume()
             has_joined = lambda it: is_whole(it) and it.status()["catalog_incarnation"] == 1
             wait_until(lambda: all(map(has_joined, cluster.brokers)), "all to follow the revived catalog")

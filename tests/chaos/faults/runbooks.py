@@ -65,6 +65,16 @@ def follow_the_status(stage, brokers, replaced, interrupt=None):
     return step(stage, "mend the cluster as the status says", False, said=said)
 
 
+def grow(stage):
+    """docs/operations.md. The single broker has had some load, and then waits for the others."""
+    first = stage.brokers[0]
+    time.sleep(5)
+    stage.recorder.record("fault", name="grow", brokers=[first.id])
+    with down([first], signal.SIGTERM):
+        grown = stage.weir("grow", f"--config={first.config}", f"--brokers={len(stage.brokers)}")
+    return step(stage, "grow the single broker", grown.returncode == 0, said=grown.stderr)
+
+
 def see_three_replicas(stage):
     """In a cluster that has grown. Until then no disk may be lost."""
 

@@ -92,6 +92,9 @@ impl Catalog {
         command: Command,
         version: CatalogVersion,
     ) -> Result<Accepted, Rejection> {
+        if self.cluster_version.demands_three_voters() {
+            self.check_size_after(&command)?;
+        }
         match command {
             Command::Register { broker, info } => self.register(broker, info, version),
             Command::ClaimSeed { shard, incarnation, broker, seeded_by } => {
@@ -123,7 +126,7 @@ impl Catalog {
                 true => Ok(Accepted::DONE),
                 false => Ok(Accepted::Unchanged),
             },
-            Command::GrowsIn(boot) => Ok(self.note_growth_in(boot)),
+            Command::GrowsIn(boot) => Ok(crate::version_4::note_growth_in(self, boot)),
             Command::FreeNames { through } => Ok(self.free_names(through)),
             Command::GrowTopic { name, partitions, validate_only } => {
                 self.grow_topic(&name, partitions, validate_only, version)

@@ -60,10 +60,17 @@ pub(crate) struct Roles {
     pub draining: BTreeSet<BrokerId>,
     /// Their addresses are kept, so that a drain can be undone even now.
     pub retired: BTreeMap<BrokerId, BrokerInfo>,
-    /// The last command that added a broker to a cluster that was founded with one, or was revived.
+    /// The last command that added a broker to a cluster that [may rest on
+    /// one](crate::Catalog::may_rest_on_one_broker).
     pub grown_at: Option<weir_types::CatalogVersion>,
+    pub fork_evidence: ForkEvidence,
+}
+
+/// What the previous release reads from the catalog to tell a fork from its cluster.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct ForkEvidence {
     /// From the last [`crate::Command::GrowsIn`].
     pub grown_in: Option<weir_types::BootId>,
-    /// The last command that retired a broker of such a cluster.
+    /// The last command that retired a broker.
     pub shrunk_at: Option<weir_types::CatalogVersion>,
 }

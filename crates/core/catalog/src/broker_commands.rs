@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use weir_types::{BootId, BrokerId, CatalogVersion};
+use weir_types::{BrokerId, CatalogVersion};
 
 use crate::command::Accepted;
-use crate::{BrokerInfo, Catalog, Rejection, placement};
+use crate::{BrokerInfo, Catalog, Rejection, placement, version_4};
 
 impl Catalog {
     /// Who should vote in the catalog's own log; every other broker is a learner. Empty until a
@@ -39,25 +39,21 @@ impl Catalog {
         self.brokers.contains_key(&broker) || self.is_retired(broker)
     }
 
-    /// It was founded with one broker, or was revived, perhaps on one.
+    /// It began with one broker, or was revived, perhaps on one.
     pub fn may_rest_on_one_broker(&self) -> bool {
         // A restored cluster archives nothing until its first brokers are in, and its shards placed.
         let is_revived = self.incarnation() > weir_types::Incarnation(0) && !self.shards.is_empty();
-        self.founding.brokers == 1 || is_revived
+        self.founding.brokers == 1 || self.roles.grown_at.is_some() || is_revived
     }
 
     /// How many brokers the catalog's sole voter must hear, itself included, unless it has a proof.
-    /// The last survivor of a larger cluster is a single broker once the others are retired.
-    pub fn brokers_to_start(&self) -> u16 {
-        match self.may_rest_on_one_broker() && self.brokers.len() == 1 {
-            true => 1,
-            false => self.founding.brokers,
+    pub fn brokers_to_start(&self) -> usize {
+        match self.shards.is_empty() {
+            true => self.founding.brokers.into(),
+            false => self.brokers.len(),
         }
     }
 
-    /// It is not enough that the archive knows of some second broker. One that was never given
-    /// anything would tell an old disk of the first that it is current. So would one that was chosen as
-    /// a voter and never became one, and only the log knows which did.
     fn add_broker(&mut self, broker: BrokerId, info: BrokerInfo, version: CatalogVersion) {
         let is_new = Arc::make_mut(&mut self.brokers).insert(broker, info).is_none();
         if is_new && self.brokers.len() > 1 && self.may_rest_on_one_broker() {
@@ -65,34 +61,13 @@ impl Catalog {
         }
     }
 
-    /// The boot of its only voter in which it took in others, if that was a restart.
-    pub fn grown_in(&self) -> Option<BootId> {
-        self.roles.grown_in
-    }
-
-    pub(crate) fn note_growth_in(&mut self, boot: BootId) -> Accepted {
-        match Arc::make_mut(&mut self.roles).grown_in.replace(boot) == Some(boot) {
-            true => Accepted::Unchanged,
-            false => Accepted::DONE,
-        }
-    }
-
-    /// Such a cluster has one more broker, and the archive does not know that yet.
+    /// A cluster that may rest on one broker has a new one, and the archive does not know that yet.
     pub fn is_growth_unarchived(&self) -> bool {
         self.roles.grown_at.is_some_and(|at| at > self.archive.through)
     }
 
-    pub fn is_archived_as_single(&self) -> bool {
-        (self.may_rest_on_one_broker() && self.brokers.len() <= 1) || self.is_growth_unarchived()
-    }
-
     pub fn retired(&self) -> &BTreeMap<BrokerId, BrokerInfo> {
         &self.roles.retired
-    }
-
-    /// Whether a copy at `version` has applied every retirement. False if the last one has no date.
-    pub fn is_after_the_retirements(&self, version: CatalogVersion) -> bool {
-        self.roles.shrunk_at.is_some_and(|at| at <= version)
     }
 
     /// It should have a replica of some shard, or a vote in the catalog.
@@ -122,8 +97,7 @@ impl Catalog {
         }
         self.check_placed()?;
         self.check_registered(&[broker].into())?;
-        let staying =
-            self.brokers.keys().filter(|&&it| it != broker && !self.is_draining(it)).count();
+        let staying = self.staying().filter(|&it| it != broker).count();
         let needed = self.shards.values().map(|info| info.replicas.len()).max().unwrap_or(1);
         if staying < needed {
             return Err(Rejection::TooFewBrokers { staying, needed });
@@ -156,9 +130,8 @@ impl Catalog {
         if !self.is_draining(broker) || self.relies_on(broker) {
             return Err(Rejection::NotDrained(broker));
         }
-        let shrunk_at = self.may_rest_on_one_broker().then_some(version);
+        version_4::note_retirement(self, version);
         let roles = Arc::make_mut(&mut self.roles);
-        roles.shrunk_at = shrunk_at;
         roles.draining.remove(&broker);
         roles.retired.extend(Arc::make_mut(&mut self.brokers).remove_entry(&broker));
         Ok(Accepted::DONE)

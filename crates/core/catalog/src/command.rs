@@ -170,7 +170,7 @@ pub enum Command {
     },
     /// A broker's: their clients will not send these again.
     DeletionsAnswered(Vec<weir_group::Deletion>),
-    /// The only voter's, which has been restarted: it takes in others in this boot. Since cluster version 4.
+    /// Only the previous release proposes it. See `version_4`.
     GrowsIn(BootId),
     /// The leader's: every shard has logged the deletions up to this version, so their names may be
     /// used again.
@@ -219,6 +219,23 @@ impl Command {
                 | Self::FreeNames { .. }
         );
         matches!(self.urgency(), Urgency::Ordinary) && !is_upkeep
+    }
+
+    /// Whether it changes topics, users or ACLs for a client. An operator's command to reshape or mend
+    /// the cluster does not.
+    pub fn is_client_write(&self) -> bool {
+        matches!(
+            self.bare(),
+            Self::CreateTopic { .. }
+                | Self::DeleteTopic { .. }
+                | Self::DeleteTopicById(_)
+                | Self::DeleteTopicOnce { .. }
+                | Self::GrowTopic { .. }
+                | Self::AlterTopic { .. }
+                | Self::UndeleteTopic { .. }
+                | Self::PurgeTopic(_)
+                | Self::Access(_)
+        ) || matches!((self, self.bare()), (Self::Requested { .. }, Self::RaiseStart(_)))
     }
 
     /// Who asked for it, unless that is an operator or a super user.

@@ -8,7 +8,7 @@
 //!
 //! | subject | its types | its commands |
 //! |---|---|---|
-//! | brokers | `broker` | `broker_commands`, `upgrade` |
+//! | brokers | `broker` | `broker_commands`, `size`, `upgrade` |
 //! | shards | `shards` | `shard_commands`, `placement`, `group_splits` |
 //! | topics | `topics`, `lifecycle`, `settings`, `numbering` | `topic_commands`, `deleted_names`, `undelete` |
 //! | partitions that move | `moves` | `move_commands` |
@@ -57,11 +57,13 @@ mod segment_number;
 mod settings;
 mod shard_commands;
 mod shards;
+mod size;
 mod topic_commands;
 mod topics;
 mod unarchived;
 mod undelete;
 mod upgrade;
+mod version_4;
 
 pub use archive::{ArchiveError, ArchiveSegment, Body, Claim, check_is_known};
 pub use assignment::{Amendment, MoveRole, PartitionAssignment, ShardAssignment};
@@ -85,5 +87,6 @@ pub use settings::{
 };
 pub use shard_commands::REPLICAS;
 pub use shards::{Closure, Seed, ShardInfo};
+pub use size::check_broker_count;
 pub use topics::{Topic, check_topic_name};
 pub use unarchived::{TopicOutline, UnarchivedTopics};

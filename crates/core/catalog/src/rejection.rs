@@ -131,10 +131,17 @@ pub enum Rejection {
     )]
     AwaitsShards,
     #[error(
-        "the cluster's only broker takes no other back until the bucket has shown that its disk is \
-         current; see that it can read the bucket"
+        "this cluster has a single broker, so broker {0} cannot join; stop broker {0}, or stop the \
+         single one and run `weir grow`"
     )]
-    DiskUnconfirmed,
+    SingleBroker(BrokerId),
+    #[error(
+        "the new version needs a single broker or at least 3, and this cluster has {staying} that \
+         are not draining; add a broker first"
+    )]
+    TooSmallToUpgrade { staying: usize },
+    #[error("the catalog takes no change until it has 3 voters; see `weir status`")]
+    TooFewVoters,
 }
 
 impl Rejection {
@@ -151,7 +158,7 @@ impl Rejection {
                 | Self::Superseded
                 | Self::RevivalCalledOff
                 | Self::AwaitsShards
-                | Self::DiskUnconfirmed
+                | Self::TooFewVoters
         )
     }
 }

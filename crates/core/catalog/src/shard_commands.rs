@@ -19,8 +19,7 @@ pub const REPLICAS: usize = 3;
 impl Catalog {
     /// How many replicas each shard should have by now, however small the cluster began.
     pub fn replicas_wanted(&self) -> usize {
-        let staying = self.brokers.keys().filter(|&&it| !self.is_draining(it)).count();
-        staying.min(REPLICAS).max(self.founding.replicas.into())
+        self.staying().count().min(REPLICAS).max(self.founding.replicas.into())
     }
 
     /// It has no state yet, and cannot start until the archive knows of it. Meanwhile it is given no

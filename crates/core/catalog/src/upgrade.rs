@@ -31,6 +31,9 @@ impl Catalog {
         if let Some((&broker, info)) = self.brokers.iter().find(|(_, info)| info.knows < to) {
             return Err(Rejection::BrokerTooOld { broker, knows: info.knows, needed: to });
         }
+        if to.demands_three_voters() && !self.cluster_version.demands_three_voters() {
+            crate::version_4::settle_size(self)?;
+        }
         if to.has_producer_table() {
             // Each shard must hear of it.
             self.assignments_version = version;

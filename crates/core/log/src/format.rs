@@ -6,12 +6,11 @@ use weir_types::format::{Decoded, Format, live};
 use weir_types::{ClusterId, format_as_enum};
 
 use crate::{
-    CleanStop, DiskId, EntryKind, Fork, Lineage, Membership, Provenance, Registration, Registry,
+    CleanStop, DiskId, EntryKind, Lineage, Membership, Provenance, Registration, Registry,
     Standing, Vote,
 };
 
 format_as_enum!(EntryKind, proto::EntryKind, [Command, Membership]);
-format_as_enum!(Fork, proto::Fork, [Possible, RuledOut, Found]);
 format_as_enum!(Standing, proto::Standing, [Current, Unproven, Incomplete]);
 
 impl Format for DiskId {
@@ -110,14 +109,19 @@ impl Format for Provenance {
     type Proto = proto::Provenance;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { lineage, fork, ran_alone_in } = *self;
+        let Self { lineage, is_single, is_outgrown } = *self;
+        let fork = match (is_single, is_outgrown) {
+            (_, true) => proto::Fork::Found,
+            (true, false) => proto::Fork::Possible,
+            (false, false) => proto::Fork::RuledOut,
+        };
         proto::Provenance {
             cluster: lineage.map_or(0, |it| it.cluster.0),
             generation: lineage.map(|it| it.generation.to_proto()).unwrap_or_default(),
             restored_by: lineage.and_then(|it| it.restored_by).to_proto(),
-            fork: fork.to_proto(),
+            fork: fork.into(),
             knows_of_a_damaged_survivor: false,
-            ran_alone_in: ran_alone_in.to_proto(),
+            ran_alone_in: None,
         }
     }
 
@@ -129,8 +133,8 @@ impl Format for Provenance {
         };
         Ok(Self {
             lineage: (proto.cluster != 0).then_some(lineage),
-            fork: live(proto.fork)?,
-            ran_alone_in: live(proto.ran_alone_in)?,
+            is_single: proto.cluster != 0 && proto.fork() != proto::Fork::RuledOut,
+            is_outgrown: proto.fork() == proto::Fork::Found,
         })
     }
 }

@@ -16,6 +16,6 @@ pub use change::{
     Change, Checkpoint, CleanStop, Entry, EntryKind, Membership, Recovered, Standing, Vote,
 };
 pub use damage::{Damage, ReadError, Scrubbed};
-pub use provenance::{Fork, Lineage, Provenance};
+pub use provenance::{Lineage, Provenance};
 pub use registry::{DiskId, OwnDisk, Registration, Registry};
 pub use space::{Space, footprint, quota_pool};

@@ -8,9 +8,10 @@ use weir_types::{BootId, ClusterId, Generation};
 pub struct Provenance {
     /// Whose logs these are. The catalog says so too, but may be damaged, or have been dropped.
     pub lineage: Option<Lineage>,
-    pub fork: Fork,
-    /// While a fork is possible, the last boot in which it began to run alone.
-    pub ran_alone_in: Option<BootId>,
+    /// It has run as its cluster's single broker, so its logs must never meet another broker's.
+    pub is_single: bool,
+    /// It is a single broker's, and has heard that a larger cluster has gone on without it.
+    pub is_outgrown: bool,
 }
 
 /// One cluster, and one generation of it.
@@ -19,15 +20,4 @@ pub struct Lineage {
     pub cluster: ClusterId,
     pub generation: Generation,
     pub restored_by: Option<BootId>,
-}
-
-/// Whether a sole broker's disk has run alone although its cluster had grown.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Fork {
-    #[default]
-    Possible,
-    /// It has not begun to run alone since its founding, or since its catalog had other voters.
-    RuledOut,
-    /// It may have run alone, and has heard that the cluster had grown.
-    Found,
 }

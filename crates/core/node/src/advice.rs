@@ -126,14 +126,11 @@ impl View {
             Some(_) => !missing.is_empty(),
             None => !bring_back.is_empty() && !self.is_being_seeded(log),
         };
-        // A sole voter cannot tell whether its disk is from before others were added.
-        let is_alone = voters.len() == 1 && !unproven.is_empty();
-        if is_lost || (waits && !has_majority) {
+        let is_alone = voters.len() == 1 && self.has_a_waiting_sole_voter(log);
+        if is_lost || (waits && !has_majority) || (is_alone && !bring_back.is_empty()) {
             Some(Advice { log, bring_back, last_resort: Remedy::Revive { from } })
         } else if waits && current.len() <= voters.len() / 2 {
             Some(Advice::to_vouch(log, missing, unproven))
-        } else if is_alone && !bring_back.is_empty() {
-            Some(Advice::to_vouch(log, bring_back, unproven))
         } else {
             None
         }
@@ -149,6 +146,14 @@ impl View {
         Some(Advice { log: LogId::Catalog, bring_back, last_resort: Remedy::Revive { from: None } })
     }
 
+    /// It cannot tell whether its disk is from before others were added, and takes no vouch.
+    fn has_a_waiting_sole_voter(&self, log: LogId) -> bool {
+        let waits = |(id, it): (&BrokerId, &&Remains)| {
+            it.standing == Standing::Unproven && it.voters.iter().eq([id])
+        };
+        self.remains_of(log).iter().any(waits)
+    }
+
     /// Of the brokers that are down, those that may have the log.
     fn missing_holders(&self, log: LogId, voters: &BTreeSet<BrokerId>) -> Vec<BrokerId> {
         let mut holders = voters.clone();
@@ -156,8 +161,12 @@ impl View {
         if log == LogId::Catalog {
             holders.extend(&self.own.awaited_learners);
         }
+        let awaits_everybody =
+            |id| self.catalog.is_revived_since_start_of(id) && self.has_a_waiting_sole_voter(log);
         match log {
-            LogId::Shard(id, _) if !voters.is_empty() => holders.extend(self.replicas(id)),
+            LogId::Shard(id, _) if !voters.is_empty() && !awaits_everybody(id) => {
+                holders.extend(self.replicas(id))
+            }
             // Every broker has the catalog. Of a shard, nobody is left to say where it was.
             LogId::Catalog | LogId::Shard(..) => holders.extend(self.catalog.brokers().keys()),
         }

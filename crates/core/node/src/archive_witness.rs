@@ -6,13 +6,13 @@
 //!
 //! Invariant (P9): from when the bucket has answered, such a broker serves no client and leads no
 //! catalog until its copy has that segment. It waits only so long for the answer (I3), unless it is the
-//! catalog's sole voter. That has no other witness, so it waits until the operator vouches.
+//! catalog's sole voter. That has no other witness, so it waits for good, or a single broker until a vouch.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_catalog::{ArchiveError, ArchiveSegment, Body, Catalog};
-use weir_types::{ClusterId, Moment};
+use weir_catalog::{ArchiveError, ArchiveSegment, Body, Catalog, Command};
+use weir_types::{BrokerId, ClusterId, Generation, Moment, format};
 
 use crate::interface::job::BucketJob;
 use crate::output::Output;
@@ -30,6 +30,8 @@ pub(crate) enum ArchiveWitness {
     },
     /// The archive ends with this segment, which the catalog's copy lacks.
     Objects(Box<ArchiveSegment>),
+    /// A later generation of the cluster has the archive.
+    Succeeded(Generation),
     Satisfied,
 }
 
@@ -41,7 +43,7 @@ impl ArchiveWitness {
         }
     }
 
-    /// A proof shows only that the disk is as this broker left it, which may be as a fork. Nothing
+    /// A proof shows only that the disk is as this broker left it, perhaps after a false vouch. Nothing
     /// waits for this answer.
     pub fn ask_despite_the_proof(&mut self) {
         if matches!(self, Self::Unasked) {
@@ -78,9 +80,16 @@ impl ArchiveWitness {
 
     /// Call whenever the catalog or the witness may have changed.
     pub fn compare(&mut self, catalog: &Catalog) {
-        if matches!(self, Self::Objects(newest) if has(catalog, newest)) {
+        let Self::Objects(newest) = self else { return };
+        if newest.generation > catalog.generation() {
+            *self = Self::Succeeded(newest.generation);
+        } else if has(catalog, newest) {
             *self = Self::Satisfied;
         }
+    }
+
+    pub fn succeeded_by(&self) -> Option<Generation> {
+        if let Self::Succeeded(by) = *self { Some(by) } else { None }
     }
 
     pub fn is_awaited(&self, now: Moment) -> bool {
@@ -99,6 +108,24 @@ impl ArchiveWitness {
         matches!(self, Self::Objects(_))
     }
 
+    /// Whether the catalog lacks more than the newest segment. A current disk never does: that segment
+    /// followed a write which said that the commands before it were committed.
+    pub fn objects_to_more_than_one_segment(&self, catalog: &Catalog) -> bool {
+        matches!(self, Self::Objects(newest) if newest.after > catalog.version())
+    }
+
+    /// The brokers that join in the segment which the catalog lacks.
+    pub fn newcomers(&self) -> impl Iterator<Item = BrokerId> {
+        let body = if let Self::Objects(newest) = self { Some(&newest.body) } else { None };
+        let commands = if let Some(Body::Commands(commands)) = body { &commands[..] } else { &[] };
+        commands.iter().filter_map(|it| {
+            match *format::decode::<Command>(&it.command).ok()?.bare() {
+                Command::Register { broker, .. } | Command::Undrain(broker) => Some(broker),
+                _ => None,
+            }
+        })
+    }
+
     /// Whether it would still object after so many more entries. Each archives one segment at most.
     pub fn objects_beyond(&self, catalog: &Catalog, entries: u64) -> bool {
         let reach = catalog.archive_end().next_segment.0 + entries;
@@ -112,7 +139,9 @@ fn has(catalog: &Catalog, segment: &ArchiveSegment) -> bool {
     let next = catalog.archive_end().next_segment;
     match segment.body {
         _ if segment.number < next => true,
-        Body::Revival { .. } | Body::Claim { .. } => segment.after <= catalog.version(),
+        Body::Revival { .. } | Body::Claim { .. } | Body::Growth { .. } => {
+            segment.after <= catalog.version()
+        }
         Body::Founding | Body::Commands(_) | Body::CarriedOver { .. } => {
             segment.number == next && catalog.would_write(segment)
         }

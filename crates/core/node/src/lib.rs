@@ -20,6 +20,7 @@
 //! | `clocks` | the time of day, by every broker's clock |
 //! | `quotas` | the replicas' shares of the disk |
 //! | `planner` | where the catalog's leader wants everything to be |
+//! | `voters` | what a log may do while it has fewer than three |
 //! | `advice` | what to do about a log that has lost its majority |
 //! | `bucket_check` | whether this broker's bucket is the cluster's |
 //! | `output`, `format`, `metrics` | a machine's outbox, its messages as bytes, and what it counts |
@@ -49,9 +50,11 @@ mod revival_plan;
 mod router;
 mod scrubber;
 mod shard;
+mod version_4;
+mod voters;
 
 pub use advice::{Advice, Remedy};
-pub use catalog_copy::first_changes;
+pub use catalog_copy::{apply_to_catalog, first_changes};
 pub use interface::bucket_check::{BucketReport, BucketStanding, TrialReport};
 pub use interface::cluster_time::ClusterTime;
 pub use interface::config::{NodeConfig, PlanRules};

@@ -31,6 +31,8 @@ pub(crate) struct PeerTable {
     pub breaks: Breaks,
     /// Something changed, so a new view should be published at once.
     pub has_news: bool,
+    /// Only its heartbeats name no log.
+    pub has_met_a_single_broker: bool,
     /// What the latest catalog that any broker has spoken of says of the shards' incarnations.
     pub open_incarnations: (CatalogVersion, BTreeMap<ShardId, Incarnation>),
     last_heard: BTreeMap<BrokerId, Moment>,
@@ -48,6 +50,7 @@ impl PeerTable {
             self.breaks.forget(from);
         }
         let known = self.brokers.get(&from);
+        self.has_met_a_single_broker |= heartbeat.broker.holdings.is_empty();
         self.has_news |= known.is_none_or(|known| {
             (known.ready, &known.suspects) != (heartbeat.broker.ready, &heartbeat.broker.suspects)
         });

@@ -14,7 +14,7 @@ pub enum Trouble {
     #[error("it cannot prove its disk current{}", wait(.0))]
     WaitingFor(Vec<BrokerId>),
     #[error(
-        "it cannot prove its disk current, which names no other voter; start the other brokers. Only if they are gone, and this disk is no old copy, run `weir vouch --broker N` for this broker"
+        "it cannot prove its disk current, which names no other voter; start the other brokers, on empty disks if theirs are lost"
     )]
     Alone,
     #[error(

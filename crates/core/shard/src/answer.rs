@@ -61,6 +61,8 @@ pub enum Refusal {
     TooLarge,
     /// The cluster was restored, and the operator has not yet resumed it.
     ReadOnly,
+    /// The log has fewer than three voters, in a cluster that is not a single broker.
+    TooFewVoters,
     /// The write was proposed, and may or may not commit.
     FateUnknown,
     /// This broker's copy of the catalog is too old to give the answer.
@@ -86,7 +88,7 @@ pub enum Refusal {
 
 impl Refusal {
     /// One refusal of each name, for whoever must list the names before any has occurred.
-    pub const OF_EACH_NAME: [Self; 14] = [
+    pub const OF_EACH_NAME: [Self; 15] = [
         Self::NotLeader,
         Self::NoMajority,
         Self::LogFull,
@@ -94,6 +96,7 @@ impl Refusal {
         Self::TooManyProducers,
         Self::TooLarge,
         Self::ReadOnly,
+        Self::TooFewVoters,
         Self::FateUnknown,
         Self::CatchingUp,
         Self::UnknownPartition,
@@ -113,6 +116,7 @@ impl Refusal {
             Self::TooManyProducers => "too_many_producers",
             Self::TooLarge => "too_large",
             Self::ReadOnly => "read_only",
+            Self::TooFewVoters => "too_few_voters",
             Self::FateUnknown => "fate_unknown",
             Self::CatchingUp => "catching_up",
             Self::UnknownPartition => "unknown_partition",

@@ -75,6 +75,11 @@ impl ClusterVersion {
         self >= Self::FIFTH
     }
 
+    /// A cluster has one broker, or else three voters in every log that takes a client's write.
+    pub fn demands_three_voters(self) -> bool {
+        self >= Self::FIFTH
+    }
+
     /// Shards keep each producer for as long as it may retry, and a move carries any number of them.
     pub fn has_producer_table(self) -> bool {
         self >= Self::FIFTH

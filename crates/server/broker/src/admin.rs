@@ -13,7 +13,8 @@ use tokio::runtime::Handle;
 use tokio::time::timeout;
 use weir_bucket::S3Bucket;
 use weir_catalog::{Catalog, Command, check_shard_count};
-use weir_node::{Event, RevivalPlan};
+use weir_log::Standing;
+use weir_node::{Event, Holding, RevivalPlan};
 use weir_types::{BrokerId, ClusterVersion, LogId, PartitionId, ShardId};
 
 use crate::Status;
@@ -184,10 +185,17 @@ async fn vouch(State(node): State<NodeHandle>, Json(Vouch { broker, log }): Json
     let view = node.view();
     let holdings = view.brokers.get(&broker).into_iter().flat_map(|own| &own.holdings);
     let refusals: Vec<_> = holdings
-        .filter(|&(&held, it)| {
-            log.is_none_or(|log| log == held) && it.remains.is_damaged_voter(broker)
+        .filter(|&(&held, _)| log.is_none_or(|log| log == held))
+        .filter_map(|(&log, Holding { remains, .. })| match remains.standing {
+            _ if remains.is_damaged_voter(broker) => Some(refusal_to_vouch(broker, log)),
+            Standing::Unproven if remains.voters.iter().eq([&broker]) && !view.is_single_broker() => {
+                Some(format!(
+                    "{log}: this disk names no other voter, so a vouch could overrule later ones; \
+                     start the other brokers, on empty disks if theirs are lost, or see `weir status`"
+                ))
+            }
+            _ => None,
         })
-        .map(|(&log, _)| refusal_to_vouch(broker, log))
         .collect();
     (if refusals.is_empty() { StatusCode::OK } else { StatusCode::CONFLICT }, refusals.join("\n"))
 }

@@ -15,7 +15,10 @@ use weir_archive::{
     prepare_claim, restore_if_unchanged, restore_what_has_arrived,
 };
 use weir_bucket::S3Bucket;
-use weir_catalog::{ArchiveError, Catalog, Founding, REPLICAS, check_shard_count};
+use weir_catalog::{
+    ArchiveError, Catalog, Founding, REPLICAS, check_broker_count, check_shard_count,
+};
+use weir_jobs::GrowthError;
 use weir_log::Recovered;
 use weir_types::{BootId, BrokerId, ClusterId, LogId};
 use weir_wal::{FileDisk, Log, LogConfig};
@@ -50,6 +53,7 @@ pub async fn found(settings: &Settings, brokers: u16, shards: u16) -> Result<Fou
     let mut log = None;
     let claimed = match check_unused(&bucket).await {
         Ok(()) => {
+            check_broker_count(brokers).map_err(anyhow::Error::msg)?;
             check_shard_count(shards, brokers.into()).map_err(anyhow::Error::msg)?;
             log = Some(open_empty_log(settings)?);
             let (replicas, version) =
@@ -129,7 +133,7 @@ pub enum IfRunning {
 
 /// Begins the next generation of the cluster whose archive is in the bucket.
 pub async fn restore(settings: &Settings, brokers: u16, if_running: IfRunning) -> Result<Catalog> {
-    ensure!(brokers > 0, "a cluster needs at least one broker");
+    check_broker_count(brokers).map_err(anyhow::Error::msg)?;
     let log = open_empty_log(settings)?;
     let bucket = S3Bucket::new(&settings.bucket)?;
     let by = BootId(rand::random());
@@ -166,13 +170,23 @@ pub async fn restore_arrived(
         settings.newest_version() >= weir_types::ClusterVersion::WITH_ERAS,
         "a new era upgrades the cluster; leave tuning.newest_version out"
     );
-    ensure!(brokers > 0, "a cluster needs at least one broker");
+    check_broker_count(brokers).map_err(anyhow::Error::msg)?;
     let (log, bucket) = (open_empty_log(settings)?, S3Bucket::new(&settings.bucket)?);
     let catalog =
         restore_what_has_arrived(&bucket, arrived, era, brokers, BootId(rand::random())).await?;
     let catalog = begin(settings, log, catalog)?;
     note_as_founded(settings)?;
     Ok(catalog)
+}
+
+/// Makes a stopped single broker the first of `brokers`. The inner error says why it cannot be.
+pub async fn grow(settings: &Settings, brokers: u16) -> Result<Result<Catalog, GrowthError>> {
+    if !settings.data_dir.exists() {
+        return Ok(Err(GrowthError::NoCluster));
+    }
+    let (mut log, recovered) = open_log(settings, BootId(rand::random()))?;
+    let bucket = S3Bucket::new(&settings.bucket)?;
+    Ok(weir_jobs::grow(&bucket, BrokerId(settings.id), &mut log, &recovered, brokers).await)
 }
 
 /// Whether the broker's `data_dir` holds any replica. Files alone do not say so: a founding that was

@@ -80,6 +80,9 @@ pub fn produce(refusal: Refusal) -> (Code, Option<&'static str>) {
         Refusal::ReadOnly => {
             (Code::NotEnoughReplicas, Some("the cluster is read-only after a restore"))
         }
+        Refusal::TooFewVoters => {
+            (Code::NotEnoughReplicas, Some("the shard takes no write until it has three replicas"))
+        }
         Refusal::Overtaking => (
             Code::NotLeaderOrFollower,
             Some("the leader has changed, and the batch before this one has not reached it"),
@@ -163,6 +166,7 @@ macro_rules! for_now {
         Refusal::LogFull
             | Refusal::QueueFull
             | Refusal::ReadOnly
+            | Refusal::TooFewVoters
             | Refusal::FateUnknown
             | Refusal::CatchingUp
     };
@@ -264,7 +268,7 @@ pub fn catalog(rejection: &Rejection) -> Code {
         | Rejection::Superseded
         | Rejection::RevivalCalledOff
         | Rejection::AwaitsShards
-        | Rejection::DiskUnconfirmed
+        | Rejection::TooFewVoters
         | Rejection::Outdated
         | Rejection::NameHeldBack(_)
         | Rejection::TooManyUnanswered
@@ -298,6 +302,8 @@ pub fn catalog(rejection: &Rejection) -> Code {
         | Rejection::Retired(_)
         | Rejection::NotDrained(_)
         | Rejection::TooFewBrokers { .. }
+        | Rejection::SingleBroker(_)
+        | Rejection::TooSmallToUpgrade { .. }
         | Rejection::TooManyShards
         | Rejection::ReadOnly
         | Rejection::UnknownPartition(_)

@@ -88,6 +88,7 @@ pub async fn found(FoundArgs { config, brokers, shards, if_unused }: FoundArgs) 
 pub async fn restore(args: RestoreArgs) -> Result<()> {
     let RestoreArgs { config, brokers, dry_run, accept_data_loss, era, skip_missing, json } = args;
     let settings = config.settings()?;
+    weir_catalog::check_broker_count(brokers).map_err(anyhow::Error::msg)?;
     if !dry_run {
         settings.check()?;
     }

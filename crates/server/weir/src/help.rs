@@ -10,7 +10,7 @@ const GROUPS: &[(&str, &[&str])] = &[
     ("Try it", &["dev"]),
     ("Records, topics and clients", &["produce", "consume", "topic", "group", "user", "acl"]),
     ("Run a cluster", &["found", "broker", "status", "settings", "upgrade"]),
-    ("Change its shape", &["drain", "add-shards", "move"]),
+    ("Change its shape", &["grow", "drain", "add-shards", "move"]),
     ("Check and recover", &["verify", "vouch", "revive", "restore", "resume"]),
     ("Test and measure", &["bench", "null-broker", "bucket", "bucket-gateway"]),
 ];

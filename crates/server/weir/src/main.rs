@@ -2,7 +2,7 @@
 //!
 //! | subcommands | where they live |
 //! |---|---|
-//! | `dev`, `revive`, `status`, `upgrade`, `verify` | the modules of those names |
+//! | `dev`, `grow`, `revive`, `status`, `upgrade`, `verify` | the modules of those names |
 //! | `topic`, `group`, `user`, `acl`, `produce`, `consume` | `kafka` |
 //! | `found`, `restore` | `begin` |
 //! | `drain`, `add-shards`, `move` | `reshape` |
@@ -19,6 +19,7 @@ mod admin_client;
 mod begin;
 mod config;
 mod dev;
+mod grow;
 mod help;
 mod kafka;
 mod logging;
@@ -91,6 +92,9 @@ enum Command {
     /// Show brokers, shards, sealing and what is wrong
     #[command(after_help = "Example:\n  weir status --check --admin http://127.0.0.1:9142")]
     Status(status::Args),
+    /// Make a single broker the first of three or more. Run it after a clean stop of that broker
+    #[command(after_help = "Example:\n  weir grow --config broker.toml --brokers 3")]
+    Grow(grow::Args),
     /// Take everything off a broker and retire it, so that it can be switched off
     #[command(after_help = "Example:\n  weir drain --broker 4")]
     Drain(reshape::DrainArgs),
@@ -181,6 +185,7 @@ fn run(command: Command) -> Result<()> {
         Command::Bucket(args) => weir_local_s3::run(args),
         Command::BucketGateway(args) => weir_local_s3::run_gateway(args),
         Command::Status(args) => block_on(status::run(args)),
+        Command::Grow(args) => block_on(grow::run(args)),
         Command::Drain(args) => block_on(reshape::drain(args)),
         Command::AddShards(args) => block_on(reshape::add_shards(args)),
         Command::Move(args) => block_on(reshape::move_partition(args)),

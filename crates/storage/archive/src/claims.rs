@@ -39,7 +39,7 @@ pub async fn look_for_a_claim(
             Body::Revival { up, .. } => among.extend(up),
             Body::CarriedOver { .. } => {}
             _ if !among.is_empty() => return Ok(Some(Claim::Revived)),
-            Body::Founding | Body::Commands(_) | Body::Claim { .. } => {}
+            Body::Founding | Body::Commands(_) | Body::Claim { .. } | Body::Growth { .. } => {}
         }
     }
     Ok((!among.is_empty()).then_some(Claim::Unused { up: among }))

@@ -7,12 +7,13 @@
 //! | subject | modules |
 //! |---|---|
 //! | the archive's objects | `store`, `replay`, `ownership` |
-//! | the way to the bucket | `maintenance` |
+//! | the way to the bucket | `maintenance`, `growth` |
 //! | the way back | `restore`, `incomplete`, `late_objects`, `stand_ins`, `recall`, `roll_call`, `heartbeat`, `home`, `survivor`, `verify` |
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod claims;
+mod growth;
 mod heartbeat;
 mod home;
 mod incomplete;
@@ -31,6 +32,7 @@ mod survivor;
 mod verify;
 
 pub use claims::look_for_a_claim;
+pub use growth::grow;
 pub use heartbeat::{BucketHeartbeat, LATELY};
 pub use home::check_is_home;
 pub use incomplete::{Arrived, restore_what_has_arrived};

@@ -30,6 +30,9 @@ pub async fn check_holds_archive(
         return Err(ArchiveError::Foreign { found: found.founding.cluster });
     }
     match last {
+        Some(_) if found.generation > catalog.generation() => {
+            Err(ArchiveError::Fenced { by: found.generation })
+        }
         Some(last) if found.number < last || found.generation != catalog.generation() => {
             Err(ArchiveError::OldCopy { lacks: last })
         }
@@ -38,7 +41,7 @@ pub async fn check_holds_archive(
 }
 
 /// The archive's newest segment, if `catalog` does not know it to be archived. Another cluster's or
-/// generation's says nothing about this one's disks.
+/// an earlier generation's says nothing about this one's disks.
 pub async fn newest_segment_beyond(
     bucket: &dyn Bucket,
     catalog: &Catalog,
@@ -53,7 +56,7 @@ pub async fn newest_segment_beyond(
     };
     let newest = archive.existing_segment(number).await?;
     let is_ours =
-        (newest.founding.cluster, newest.generation) == (catalog.cluster(), catalog.generation());
+        newest.founding.cluster == catalog.cluster() && newest.generation >= catalog.generation();
     Ok(is_ours.then_some(newest))
 }
 

@@ -117,7 +117,7 @@ async fn carried_over(
             }
             // Its changes are later than the survivor's, and must not be undone.
             _ if cut_off_at.is_some() => return Ok(None),
-            Body::Founding | Body::Commands(_) | Body::Claim { .. } => {}
+            Body::Founding | Body::Commands(_) | Body::Claim { .. } | Body::Growth { .. } => {}
         }
     }
     Ok(cut_off_at.map(|version| {
@@ -134,7 +134,7 @@ fn follows_on(archived: &Catalog, body: &Body) -> bool {
 }
 
 /// The archive must be this cluster's, and hold all that the survivor knows to be archived.
-fn check_descent(survivor: &Catalog, archived: &Catalog) -> Result<(), ArchiveError> {
+pub(crate) fn check_descent(survivor: &Catalog, archived: &Catalog) -> Result<(), ArchiveError> {
     if archived.cluster() != survivor.cluster() {
         Err(ArchiveError::Foreign { found: archived.cluster() })
     } else if archived.generation() > survivor.generation() {

@@ -9,7 +9,9 @@ mod blocking;
 mod bucket;
 mod bucket_check;
 mod clean_stop;
+mod growth;
 
 pub use blocking::run_blocking;
 pub use bucket::{AdmittedJob, BucketJobs};
 pub use clean_stop::publish_proof;
+pub use growth::{GrowthError, grow};

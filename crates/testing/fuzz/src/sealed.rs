@@ -34,9 +34,9 @@ impl Sealed {
     pub async fn new() -> Self {
         let founding = Founding {
             cluster: ClusterId(1),
-            brokers: 1,
+            brokers: 3,
             shards: 1,
-            replicas: 1,
+            replicas: 3,
             version: ClusterVersion::NEWEST,
         };
         Self::kept_during(Catalog::found(founding), FakeBroker::live).await
@@ -84,6 +84,8 @@ impl FakeBroker {
         let validate_only = false;
         for command in [
             Command::Register { broker, info: BrokerInfo::default() },
+            Command::Register { broker: BrokerId(2), info: BrokerInfo::default() },
+            Command::Register { broker: BrokerId(3), info: BrokerInfo::default() },
             Command::CreateTopic { name: name(), partitions: 1, settings, validate_only },
             Command::GrowTopic { name: name(), partitions: 2, validate_only },
             Command::AlterTopic { name: name(), changes, replace: false, validate_only },

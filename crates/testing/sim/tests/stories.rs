@@ -284,6 +284,18 @@ fn voters_that_were_given_up_come_back_with_their_disks_and_change_nothing() {
 }
 
 #[test]
+fn a_last_survivor_takes_no_write_and_its_old_disk_overrules_no_later_voter() {
+    let acts = [
+        Recover,
+        wait(1000),
+        LoseTheCatalog(Fate::BackLater),
+        weir_sim::Act::RollBackTheLastSurvivor,
+    ];
+    let counts = tell(2 * TELLINGS, |seed| Plan { brokers: 3, ..story(seed, &acts) });
+    assert!(counts.disks_harmed >= TELLINGS);
+}
+
+#[test]
 fn voters_that_were_given_up_never_stopped_and_no_record_is_lost() {
     assert_eq!(lose_the_catalog(5, Fate::NeverStopped).revivals, 4 * TELLINGS);
 }

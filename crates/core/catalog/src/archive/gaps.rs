@@ -44,7 +44,7 @@ impl ArchiveSegment {
     pub fn commands(&self) -> impl Iterator<Item = Command> {
         let all = match &self.body {
             Body::Commands(all) | Body::CarriedOver { commands: all, .. } => &all[..],
-            Body::Founding | Body::Claim { .. } | Body::Revival { .. } => &[],
+            Body::Founding | Body::Claim { .. } | Body::Growth { .. } | Body::Revival { .. } => &[],
         };
         all.iter()
             .filter_map(|it| format::decode(&it.command).ok())

@@ -32,6 +32,10 @@ impl Catalog {
                 self.begin_generation(brokers, by);
                 return Ok(());
             }
+            Body::Growth { brokers, by } => {
+                self.grow(brokers, by);
+                return Ok(());
+            }
             Body::Revival { up, .. } => {
                 self.begin_incarnation(&up);
                 return Ok(());

@@ -41,6 +41,11 @@ pub enum Body {
         /// It ends its era, and the archive goes on from a snapshot.
         from_a_copy: bool,
     },
+    /// Begins the next generation, of `brokers`, on the logs of a single broker.
+    Growth {
+        brokers: u16,
+        by: BootId,
+    },
     /// Begins the catalog's next incarnation, with voters from among the brokers that are `up`.
     Revival {
         up: BTreeSet<BrokerId>,
@@ -67,7 +72,9 @@ impl ArchiveSegment {
             Body::Commands(commands) | Body::CarriedOver { commands, .. } => {
                 commands.last().map_or(self.after, |last| last.version)
             }
-            Body::Founding | Body::Claim { .. } | Body::Revival { .. } => self.after,
+            Body::Founding | Body::Claim { .. } | Body::Growth { .. } | Body::Revival { .. } => {
+                self.after
+            }
         }
     }
 }
@@ -109,7 +116,10 @@ impl Catalog {
             Body::Commands(commands) => {
                 commands.iter().eq(self.backlog.iter().take(commands.len()))
             }
-            Body::CarriedOver { .. } | Body::Claim { .. } | Body::Revival { .. } => false,
+            Body::CarriedOver { .. }
+            | Body::Claim { .. }
+            | Body::Growth { .. }
+            | Body::Revival { .. } => false,
         };
         is_own && segment.after == self.archive.through
     }
@@ -120,7 +130,7 @@ impl Catalog {
 
     pub fn next_segment(&self, body: Body) -> ArchiveSegment {
         let generation = match body {
-            Body::Claim { .. } => self.generation.next(),
+            Body::Claim { .. } | Body::Growth { .. } => self.generation.next(),
             Body::Founding
             | Body::Commands(_)
             | Body::CarriedOver { .. }

@@ -45,6 +45,10 @@ impl Format for ArchiveSegment {
                     ..Default::default()
                 })
             }
+            Body::Growth { brokers, by } => archive_segment::Body::Grow(archive_segment::Grow {
+                broker_count: brokers.to_proto(),
+                claimant: by.to_proto(),
+            }),
             Body::Revival { up, by } => archive_segment::Body::Revive(archive_segment::Revive {
                 live_brokers: up.to_proto(),
                 claimant: by.to_proto(),
@@ -73,6 +77,9 @@ impl Format for ArchiveSegment {
                 by: live(it.claimant)?,
                 from_a_copy: it.from_a_copy,
             },
+            archive_segment::Body::Grow(it) => {
+                Body::Growth { brokers: live(it.broker_count)?, by: live(it.claimant)? }
+            }
             archive_segment::Body::Revive(it) => {
                 Body::Revival { up: live(it.live_brokers)?, by: live(it.claimant)? }
             }

@@ -11,6 +11,7 @@ use weir_types::{ShardId, Timestamp};
 
 use super::topics::{pack_move, unpack_move, unpack_topics};
 use super::{require, rows};
+use crate::broker::ForkEvidence;
 use crate::broker::Roles;
 use crate::catalog::Writes;
 use crate::recent_changes::RecentChanges;
@@ -335,7 +336,8 @@ impl Format for Roles {
     type Proto = proto::Roles;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { voters, draining, retired, grown_at, grown_in, shrunk_at } = self;
+        let Self { voters, draining, retired, grown_at, fork_evidence } = self;
+        let ForkEvidence { grown_in, shrunk_at } = fork_evidence;
         let (voters, draining) = (voters.to_proto(), draining.to_proto());
         let (grown_at_version, grown_in_boot) = (grown_at.to_proto(), grown_in.to_proto());
         proto::Roles {
@@ -352,7 +354,8 @@ impl Format for Roles {
         let (voters, draining) = (live(proto.voters)?, live(proto.draining)?);
         let (grown_at, grown_in) = (live(proto.grown_at_version)?, live(proto.grown_in_boot)?);
         let shrunk_at = live(proto.shrunk_at_version)?;
-        Ok(Self { voters, draining, retired: live(proto.retired)?, grown_at, grown_in, shrunk_at })
+        let fork_evidence = ForkEvidence { grown_in, shrunk_at };
+        Ok(Self { voters, draining, retired: live(proto.retired)?, grown_at, fork_evidence })
     }
 }
 

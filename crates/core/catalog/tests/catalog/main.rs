@@ -4,5 +4,6 @@ mod commands;
 mod late_commands;
 mod placement;
 mod revocations;
+mod size;
 mod topics;
 mod undelete;

@@ -50,8 +50,6 @@ const RECHECK_EVERY: Duration = Duration::from_secs(30);
 const ANSWERS_TAKE: Duration = Duration::from_secs(5);
 
 pub(crate) struct BucketCheck {
-    /// A sole voter's newcomers can answer only once it has archived that they came.
-    pub decides_alone: bool,
     me: BrokerId,
     /// Names its marker.
     boot_id: BootId,
@@ -100,7 +98,6 @@ enum Stage {
 impl BucketCheck {
     pub fn new(me: BrokerId, boot_id: BootId) -> Self {
         Self {
-            decides_alone: false,
             me,
             boot_id,
             report: BucketReport { standing: BucketStanding::Checking, ..BucketReport::default() },
@@ -286,11 +283,11 @@ impl BucketCheck {
         catalog: &Catalog,
         peer_table: &PeerTable,
     ) -> Stage {
-        use ArchiveError::{Bucket, Empty, Foreign, OldCopy};
+        use ArchiveError::{Bucket, Empty, Fenced, Foreign, OldCopy};
 
         let rest = |time| Stage::Resting { until: now + time };
         match outcome {
-            Err(error @ (Empty | Foreign { .. } | OldCopy { .. })) => {
+            Err(error @ (Empty | Fenced { .. } | Foreign { .. } | OldCopy { .. })) => {
                 (self.has_archive, self.report.question) = (false, None);
                 self.answering = Answering::default();
                 self.settings = self.settings.max(Settings::Mistaken);
@@ -344,9 +341,7 @@ impl BucketCheck {
         // A revived catalog chose its voters from whoever was up. They may be too few to outvote
         // one wrong bucket, or have died before they could be given their votes.
         let up = voters.iter().filter(|id| peer_table.brokers.contains_key(id)).count();
-        if self.decides_alone {
-            voters.clear();
-        } else if catalog.incarnation() > Incarnation(0) && up <= (voters.len() / 2).max(1) {
+        if catalog.incarnation() > Incarnation(0) && up <= (voters.len() / 2).max(1) {
             // A process that has just started has heard nobody yet, and would decide alone.
             voters = match self.is_overdue(now) {
                 true => peer_table.brokers.keys().copied().collect(),

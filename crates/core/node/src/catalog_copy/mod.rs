@@ -10,12 +10,13 @@ pub(crate) mod producer_ids;
 pub(crate) mod proposals;
 pub(crate) mod revival;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use weir_catalog::{Catalog, Command, Founding, Outcome, Rejection};
 use weir_log::{
-    Change, Checkpoint, Entry, EntryKind, Fork, Lineage, Membership, Provenance, Recovered, Vote,
+    Change, Checkpoint, Entry, EntryKind, Lineage, Membership, Provenance, Recovered, Vote,
     footprint,
 };
 use weir_raft::Replica;
@@ -36,7 +37,7 @@ use crate::interface::message::Proposal;
 use crate::interface::shard_event::Purpose;
 use crate::output::Output;
 use crate::peer_table::PeerTable;
-use crate::{NodeConfig, Refusal, quotas};
+use crate::{NodeConfig, Refusal, quotas, voters};
 
 /// The catalog's log is dropped behind a checkpoint as often as this much has been added.
 const CHECKPOINT_EVERY: u64 = 16 << 20;
@@ -96,15 +97,25 @@ pub fn first_changes(me: BrokerId, catalog: &Catalog) -> Vec<(LogId, Change)> {
     let membership = Membership { voters: [me].into(), ..Membership::default() };
     let checkpoint = Checkpoint { position, membership, state: catalog.encode() };
     let vote = Vote { term: position.term, voted_for: None };
-    let (lineage, fork) = (lineage_of(catalog), Fork::RuledOut);
+    let (lineage, is_single) = (lineage_of(catalog), catalog.is_single());
     let changes = [
         Change::Upgrade(catalog.cluster_version()),
-        Change::Provenance(Provenance { lineage, fork, ..Provenance::default() }),
+        Change::Provenance(Provenance { lineage, is_single, ..Provenance::default() }),
         Change::Reset(checkpoint),
         Change::Vote(vote),
         Change::Prove,
     ];
     changes.into_iter().map(|change| (LogId::Catalog, change)).collect()
+}
+
+/// For whoever reads the catalog's log while its broker is stopped.
+pub fn apply_to_catalog(catalog: &mut Catalog, entry: &Entry) -> format::Decoded<()> {
+    if entry.kind == EntryKind::Command && !entry.data.is_empty() {
+        let Proposal { command, .. } = format::decode(&entry.data)?;
+        // A rejected command changes nothing, here as in the broker.
+        let _ = catalog.apply(command);
+    }
+    Ok(())
 }
 
 /// `None` for the catalog of a broker that has yet to read or receive one.
@@ -186,6 +197,10 @@ impl CatalogCopy {
         });
         if self.applied != applied_before {
             self.contact.log_has_moved(now);
+            if self.is_regrowing() && self.replica.leading().is_some() {
+                // It goes with the next write. The replica's own hint can be several segments late.
+                out.write(LogId::Catalog, Change::Commit(self.applied.index));
+            }
         }
         if self.proposals.take_overdue(now) {
             self.contact.proposal_is_overdue(now, self.catalog.unarchived_bytes());
@@ -217,6 +232,13 @@ impl CatalogCopy {
         self.replica.leading().filter(|&term| term == self.applied.term)
     }
 
+    /// It is the only voter of a larger cluster, after a revival or a growth.
+    fn is_regrowing(&self) -> bool {
+        self.catalog.may_rest_on_one_broker()
+            && !self.catalog.is_single()
+            && voters::is_sole_voter(&self.replica, self.me)
+    }
+
     /// The archive has gone on without its log, and nothing that the log holds will change that.
     pub fn is_old_copy(&self) -> bool {
         if self.elected_in().is_some() {
@@ -225,9 +247,13 @@ impl CatalogCopy {
         let is_alone = || self.replica.remains().voters.into_iter().eq([self.me]);
         let unapplied = |last: Position| last.index.0.saturating_sub(self.applied.index.0);
         let is_out_of_reach = |last| self.witness.objects_beyond(&self.catalog, unapplied(last));
+        // To find out, a sole voter would have to elect itself, and could then overrule later voters.
+        let must_not_try = self.is_regrowing()
+            && !self.is_replaying()
+            && self.witness.objects_to_more_than_one_segment(&self.catalog);
         self.witness.objects()
             && is_alone()
-            && self.replica.remains().last.is_some_and(is_out_of_reach)
+            && (must_not_try || self.replica.remains().last.is_some_and(is_out_of_reach))
     }
 
     /// A leader takes no command once the smallest voter is full, so it must not wait for more.
@@ -243,6 +269,19 @@ impl CatalogCopy {
         (self.since_checkpoint >= self.checkpoint_every()
             && !self.replica.keeps_entries_for_a_peer())
             || (ends_damage && self.since_checkpoint > 0)
+    }
+
+    /// Spares a client the wait for a leader that would not take its command. At cluster version 4 the
+    /// catalog itself would accept any size.
+    pub fn check_size(&self, command: &Command) -> Result<(), Rejection> {
+        let catalog = &self.catalog;
+        let is_short =
+            !catalog.shards().is_empty() && catalog.voters().len() < catalog.voters_needed();
+        match command.is_client_write() && is_short {
+            true => Err(Rejection::TooFewVoters),
+            false if catalog.cluster_version().demands_three_voters() => Ok(()),
+            false => catalog.check_size_after(command.bare()),
+        }
     }
 
     pub fn propose_for_client(
@@ -291,9 +330,11 @@ impl CatalogCopy {
         }
         // An entry that could not be decoded would stop every broker, again at each restart.
         let Ok(Proposal { command, .. }) = format::decode(&entry) else { return };
+        let has_voters = voters::are_enough_for_writes(&self.replica, &self.catalog);
         let is_welcome = match &command {
             Command::Seal(_) => self.has_room_for_a_seal(),
             any if self.holds_changes && any.can_wait() => false,
+            any if any.is_client_write() && !has_voters => false,
             Command::Requested { .. } => {
                 let room = self.replica.quota_for_ranges() / UNARCHIVED_PARTS_FOR_USERS;
                 !self.catalog.outgrows(room as usize, &command)
@@ -339,11 +380,16 @@ impl CatalogCopy {
     pub fn wanted_members(&self) -> Membership {
         let voters = self.catalog.voters();
         let others = self.catalog.brokers().keys().filter(|broker| !voters.contains(broker));
-        Membership { learners: others.copied().collect(), voters }
+        let mut learners: BTreeSet<_> = others.copied().collect();
+        // Its log may have their registrations unapplied, or it is old, and they may vote by now.
+        if self.replica.is_mute() && voters::is_sole_voter(&self.replica, self.me) {
+            learners.extend(self.witness.newcomers().filter(|it| !voters.contains(it)));
+        }
+        Membership { learners, voters }
     }
 
     fn expect_peers(&mut self) {
-        self.replica.expect_peers(usize::from(self.catalog.brokers_to_start()).saturating_sub(1));
+        self.replica.expect_peers(self.catalog.brokers_to_start().saturating_sub(1));
     }
 
     fn restore(&mut self, checkpoint: Checkpoint, catalog: Catalog) {

@@ -25,16 +25,8 @@ impl Format for BrokerHeartbeat {
     type Proto = proto::BrokerHeartbeat;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self {
-            broker,
-            incarnation,
-            leading,
-            awaited,
-            clock,
-            heard_leaders,
-            open_incarnations,
-            grown_in,
-        } = self;
+        let Self { broker, incarnation, leading, awaited, clock, heard_leaders, open_incarnations } =
+            self;
         let leading = leading.iter().map(|(log, report)| proto::LedLog {
             log: Some(log.to_proto()),
             report: Some(report.to_proto()),
@@ -55,7 +47,7 @@ impl Format for BrokerHeartbeat {
             awaited: awaited.collect(),
             clock: clock.to_proto(),
             open_incarnations: open_incarnations.to_proto(),
-            grown_in_boot: grown_in.to_proto(),
+            grown_in_boot: None,
             heard_leaders: heard_leaders.collect(),
         }
     }
@@ -68,7 +60,6 @@ impl Format for BrokerHeartbeat {
             awaited: each(proto.awaited, |it| Ok((required(it.log)?, live(it.broker)?)))?,
             clock: live(proto.clock)?,
             open_incarnations: live(proto.open_incarnations)?,
-            grown_in: live(proto.grown_in_boot)?,
             heard_leaders: each(proto.heard_leaders, |it| {
                 Ok((required(it.log)?, Leader { broker: live(it.broker)?, term: live(it.term)? }))
             })?,

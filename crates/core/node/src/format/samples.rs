@@ -111,7 +111,6 @@ fn heartbeat(standing: BucketStanding) -> BrokerHeartbeat {
         clock,
         heard_leaders,
         open_incarnations,
-        grown_in: Some(BootId(3)),
     }
 }
 

@@ -28,6 +28,8 @@ pub enum Event {
     Alarm(&'static str, Option<String>),
     /// Whether some peer hears another process under this broker's id, and so turns this one away.
     Duplicate(bool),
+    /// A broker of a later generation of this cluster has been turned away.
+    LaterGeneration,
     /// The operator says that this broker's disk is current, for one log or for all.
     Vouch(Option<LogId>),
     /// The operator gives up the log's other replicas. It is to go on from what this broker has of

@@ -68,7 +68,7 @@ pub(crate) struct Relayed {
     pub body: Box<Body>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct BrokerHeartbeat {
     pub broker: BrokerReport,
     /// Of the catalog's log.
@@ -81,8 +81,6 @@ pub(crate) struct BrokerHeartbeat {
     pub clock: Option<ClockReading>,
     /// By its copy of the catalog, for those whose copies are behind.
     pub open_incarnations: BTreeMap<ShardId, Incarnation>,
-    /// Likewise, for an old disk of the first broker. See [`weir_catalog::Catalog::grown_in`].
-    pub grown_in: Option<BootId>,
 }
 
 /// A broker's time of day.
@@ -144,4 +142,12 @@ pub(crate) struct Forwarded {
     pub absent_through: LogIndex,
     /// The encoded [`Proposal`].
     pub entry: Bytes,
+}
+
+impl BrokerHeartbeat {
+    /// It names only troubles, so that nobody follows its sender, or revives anything from it.
+    pub fn aloof(troubles: impl IntoIterator<Item = String>) -> Self {
+        let broker = BrokerReport { troubles: Vec::from_iter(troubles), ..BrokerReport::default() };
+        Self { broker, ..Self::default() }
+    }
 }

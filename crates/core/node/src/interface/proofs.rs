@@ -28,7 +28,7 @@ pub enum NoProof {
 
 impl Proofs {
     /// `None` for a broker that belongs to no cluster yet.
-    pub(crate) fn of(catalog: &Catalog, broker: BrokerId) -> Option<Self> {
+    pub fn of(catalog: &Catalog, broker: BrokerId) -> Option<Self> {
         let (cluster, generation) = (catalog.cluster(), catalog.generation());
         let prefix = format!("stops/{:016x}-{generation}/{broker}/", cluster.0);
         (cluster != ClusterId(0)).then_some(Self { prefix, may_delete: false })

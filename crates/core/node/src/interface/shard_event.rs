@@ -78,8 +78,6 @@ pub enum Purpose {
     Plan,
     /// It is withdrawn if the broker may no longer write to its bucket (I13). Otherwise it is unwatched.
     Seal,
-    /// One is under way at a time.
-    Growth,
     /// The proposer watches the catalog, and proposes again if it must.
     Unwatched,
 }

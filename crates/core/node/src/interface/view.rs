@@ -80,10 +80,9 @@ pub struct OwnState {
     pub(crate) lacks_catalog: bool,
     /// It has been out of touch with the catalog for some seconds, as the others may be too.
     pub(crate) has_lost_catalog: bool,
-    /// Its logs have gone another way than the cluster's, and must hear nobody.
-    pub(crate) is_forked: bool,
-    /// It runs alone, and nothing has shown whether the cluster went on elsewhere.
-    pub(crate) may_be_a_fork: bool,
+    /// Its disk is a single broker's, so its logs must hear nobody.
+    pub(crate) is_isolated: bool,
+    pub(crate) has_met_a_single_broker: bool,
     pub(crate) access_rules: AccessRules,
     /// Those of the newest catalog that it has heard of.
     pub(crate) revocations: Revocations,
@@ -281,6 +280,16 @@ impl View {
     /// It rises with the first message of a newer version, before the catalog's does.
     pub fn version_heard_of(&self) -> ClusterVersion {
         self.own.version
+    }
+
+    /// Its disk may know that though its catalog is damaged. Its log may know better than either.
+    pub fn is_single_broker(&self) -> bool {
+        (self.own.is_isolated || self.catalog.is_single()) && self.own.awaited_learners.is_empty()
+    }
+
+    /// Its disk is empty, and it has met a single broker.
+    pub fn is_turned_away(&self) -> bool {
+        self.lineage.is_none() && self.own.has_met_a_single_broker
     }
 
     pub fn is_up(&self, broker: BrokerId) -> bool {

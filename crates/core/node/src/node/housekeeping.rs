@@ -33,12 +33,10 @@ impl Node {
         self.free_names(now);
         self.purge_deleted_topics(now);
         self.sweep_unanswered(now);
-        self.name_the_boot_that_grows(now);
         self.follow_placement();
         self.mind_revivals(now);
         self.ask_for_room();
         self.plan(now);
-        self.bucket_check.decides_alone = self.is_archived_alone();
         self.bucket_check.poll(now, &self.copy.catalog, &self.peer_table, &mut self.out);
         let failed_put = self.shard_replicas().filter_map(|it| it.failed_put).max();
         let (catalog, peers) = (&self.copy.catalog, &self.peer_table);
@@ -122,8 +120,7 @@ impl Node {
 
     /// Steers the catalog's log to where the catalog wants it. Each shard does the same for its own.
     fn follow_placement(&mut self) {
-        let mut wanted = self.copy.wanted_members();
-        wanted.learners.extend(self.applicants());
+        let wanted = self.copy.wanted_members();
         let voters = self.copy.replica.membership().voters.len();
         let count = |is_awaited: &dyn Fn(BrokerId) -> bool| {
             wanted.voters.iter().filter(|&&it| is_awaited(it)).count()
@@ -138,7 +135,12 @@ impl Node {
             false => voters >= count(&|it| self.peer_table.is_ready(it)),
         };
         if !wanted.voters.is_empty() && !self.copy.is_old_copy() {
-            self.copy.replica.set_wanted(wanted);
+            crate::voters::steer(
+                &mut self.copy.replica,
+                self.config.me,
+                wanted,
+                &self.copy.catalog,
+            );
         }
         self.count_shares();
         self.quotas.share_with_catalog(&mut self.copy.replica);
@@ -160,9 +162,6 @@ impl Node {
     fn plan(&mut self, now: Moment) {
         if self.planner.is_due(now) && !self.copy.proposals.has(Purpose::Plan) {
             for step in self.planner.plan(now, &self.view()) {
-                if self.would_hide_a_fork(&step) {
-                    continue;
-                }
                 tracing::info!(?step, "planned");
                 self.copy.proposals.propose(now, step, Purpose::Plan);
             }

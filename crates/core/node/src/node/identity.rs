@@ -31,7 +31,8 @@ impl Node {
         let doubts = now - self.started_at < LISTENS_FOR_STRANGERS
             || self.copy.witness.is_unheard()
             || self.copy.is_old_copy()
-            || self.is_forked();
+            || self.copy.witness.succeeded_by().is_some()
+            || self.provenance.is_outgrown;
         self.copy.replica.doubt_being_alone(doubts);
     }
 
@@ -48,10 +49,20 @@ impl Node {
         // A broker that is missing comes first, since it may know that the disk is old.
         let is_alone = matches!(self.copy.replica.trouble(), Some(Trouble::Alone))
             && self.awaited_learners().iter().all(|it| self.peer_table.brokers.contains_key(it));
-        let trouble = "catalog: it cannot prove its disk current, and only the bucket can tell; it \
-            starts once that answers. To go on without it, run `weir vouch`, but only if this disk \
-            was neither replaced nor rolled back";
-        (is_alone && witness.is_unheard() && !witness.is_awaited(now)).then(|| trouble.into())
+        let trouble = match (witness.succeeded_by(), self.copy.catalog.is_single()) {
+            (Some(_), true) => {
+                "old disk: a later generation has gone on without it; start this broker on its newer \
+                 disk or an empty one. To read what this disk holds, run `weir vouch`"
+            }
+            _ if !witness.is_unheard() || witness.is_awaited(now) => return None,
+            (_, true) => {
+                "catalog: it cannot prove its disk current, and only the bucket can tell; it starts \
+                 once that answers. To go on without it, run `weir vouch`, but only if this disk was \
+                 neither replaced nor rolled back"
+            }
+            (_, false) => "catalog: it cannot prove its disk current until the bucket answers",
+        };
+        is_alone.then(|| trouble.into())
     }
 
     /// Whether no voter of the catalog has a disk that is as new as the archive. A sole voter's old disk

@@ -1,7 +1,6 @@
 //! The node: all that a broker decides once, and not for each shard. It routes each event to the part
 //! that it concerns, and polls the parts in order. No produce or fetch passes through it.
 
-mod growth;
 mod housekeeping;
 mod identity;
 mod jobs;
@@ -11,13 +10,13 @@ mod readiness;
 mod relaying;
 mod revivals;
 mod shards;
-mod strangers;
+mod single;
 mod version;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use weir_catalog::{Command, Outcome, Rejection};
+use weir_catalog::{Command, Outcome};
 use weir_group::UnansweredSweep;
 use weir_log::{Provenance, Recovered};
 use weir_types::{BrokerId, ClusterVersion, LogId, Moment, ShardId, Term, Ticket, Timestamp};
@@ -39,7 +38,7 @@ use crate::quotas::Quotas;
 use crate::scrubber::Scrubber;
 use crate::{
     Address, Event, FlushId, LogReport, Machine, NodeConfig, Outbox, OwnState, PeerMessage,
-    Refusal, Reply, Sample, ShardEvent, View, clean_stop,
+    Refusal, Reply, Sample, ShardEvent, View, clean_stop, voters,
 };
 
 pub struct Node {
@@ -70,8 +69,8 @@ pub struct Node {
     provenance: Provenance,
     /// What the disk has of that, once this flush is over.
     stored_provenance: (Provenance, FlushId),
-    /// Its catalog has yet to get its voice, and may then be beginning a fork. See [`strangers`].
-    may_begin_a_fork: bool,
+    /// The last broker that a single one has turned away, and when.
+    caller: Option<(BrokerId, Moment)>,
     /// See [`Event::Duplicate`].
     duplicate: bool,
     readiness: BTreeMap<LogId, readiness::Seen>,
@@ -101,10 +100,10 @@ impl Node {
     pub fn new(now: Moment, config: NodeConfig, mut recovered: BTreeMap<LogId, Recovered>) -> Self {
         let version = recovered.values().map(|log| log.cluster_version).max().unwrap_or_default();
         let stop = recovered.values().filter_map(|log| log.clean_stop).max_by_key(|it| it.number);
-        let (stored, provenance) = provenance::recover(&recovered);
+        let provenance = recovered.values().next().map(|log| log.provenance).unwrap_or_default();
         let copy = CatalogCopy::open(now, &config, recovered.remove(&LogId::Catalog));
         let mut node = Self {
-            may_begin_a_fork: !strangers::was_just_founded(&copy.replica),
+            caller: None,
             copy,
             shards: BTreeMap::new(),
             own_state: OwnState::default(),
@@ -124,7 +123,7 @@ impl Node {
             superseded: false,
             is_left_behind: false,
             provenance,
-            stored_provenance: (stored, FlushId::default()),
+            stored_provenance: (provenance, FlushId::default()),
             duplicate: false,
             readiness: BTreeMap::new(),
             clean_stop: stop.map(|stop| clean_stop::Claim::new(stop, now)),
@@ -176,6 +175,9 @@ impl Machine for Node {
             Event::Withdraw(ticket) => self.copy.proposals.withdraw(now, Purpose::Client(ticket)),
             Event::ProducerId(ticket) => self.producer_ids.ask(ticket, &mut self.out),
             Event::Shard(id, news) => self.hear_from_shard(now, id, news),
+            Event::Message(from, message) if self.is_isolated() => {
+                self.turn_away(now, from, &message.body);
+            }
             Event::Message(from, PeerMessage { version, body }) => {
                 if self.hear_from_version(from, version) {
                     self.receive(now, from, body);
@@ -213,10 +215,13 @@ impl Machine for Node {
                 self.duplicate = duplicate;
                 self.announce_at = now;
             }
+            Event::LaterGeneration => self.hear_of_a_later_generation(now),
             Event::Vouch(only) => {
                 if only.is_none_or(|only| only == LogId::Catalog) {
-                    self.copy.replica.vouch();
-                    self.forget_the_fork(now);
+                    let is_single = self.view().is_single_broker();
+                    voters::vouch(&mut self.copy.replica, self.config.me, is_single);
+                    // The others may be lost for good. If it hears them again, it stops again.
+                    self.set_outgrown(now, false);
                 }
                 self.tell_shards(|| ShardEvent::Vouch(only));
             }
@@ -262,6 +267,9 @@ impl Machine for Node {
             self.poll_catalog(now);
         }
         self.spread_news(now);
+        if self.is_isolated() {
+            self.out.outbox.messages.retain(|(_, it)| matches!(it.body, Body::Heartbeat(_)));
+        }
         &mut self.out.outbox
     }
 
@@ -285,8 +293,8 @@ impl Node {
             self.out.reply(ticket, Reply::Catalog(Err(Refusal::QueueFull)));
         } else if adds_partitions && self.quotas.is_crowded_by_checkpoints() {
             self.out.reply(ticket, Reply::Catalog(Err(Refusal::LogFull)));
-        } else if self.would_hide_a_fork(&command) {
-            self.out.reply(ticket, Reply::Catalog(Ok(Err(Rejection::DiskUnconfirmed))));
+        } else if let Err(rejection) = self.copy.check_size(&command) {
+            self.out.reply(ticket, Reply::Catalog(Ok(Err(rejection))));
         } else {
             self.copy.propose_for_client(now, until, command, ticket);
         }
@@ -294,22 +302,13 @@ impl Node {
 
     fn receive(&mut self, now: Moment, from: BrokerId, body: Body) {
         match body {
-            _ if self.is_premature(from, &body) => {}
-            Body::Replica(..) | Body::Propose(_) | Body::Relayed(_)
-                if self.is_forked() || self.keeps_out(from) => {}
             Body::Replica(LogId::Catalog, incarnation, message) => {
                 if !self.copy.doubts_its_incarnation() {
                     self.follow_catalog(now, incarnation);
                 }
                 self.copy.receive(now, from, incarnation, message);
             }
-            // The rest of its own log may yet show that those voters came and went.
-            Body::Heartbeat(it) if self.copy.is_replaying() && self.shows_a_fork(from, &it) => {}
             Body::Heartbeat(mut heartbeat) => {
-                self.look_for_a_fork(now, from, &heartbeat);
-                if self.may_yet_show_a_fork(from, &heartbeat) {
-                    return;
-                }
                 self.hear_of_incarnation(now, &heartbeat);
                 self.doubt_a_superseded_leader(&mut heartbeat);
                 self.copy.contact.hear(now, &heartbeat.broker);
@@ -334,9 +333,8 @@ impl Node {
         for settled in self.copy.poll(now, &mut self.out) {
             self.settle(now, settled);
         }
-        self.withhold_the_catalog();
         self.hear_of_version(self.copy.catalog.cluster_version());
-        self.note_running_alone();
+        self.note_whether_single();
         self.store_provenance();
         let is_placed = !self.copy.catalog.shards().is_empty();
         // A disk that has been replaced still has its mark, and only a voter can tell it otherwise.
@@ -367,7 +365,7 @@ impl Node {
                 let LogId::Shard(id, _) = log else { unreachable!("a shard proposed it") };
                 self.out.tell_shard(id, ShardEvent::Settled(purpose, Box::new(outcome)));
             }
-            Purpose::Plan | Purpose::Growth | Purpose::Seal | Purpose::Unwatched => {}
+            Purpose::Plan | Purpose::Seal | Purpose::Unwatched => {}
         }
     }
 
@@ -377,7 +375,7 @@ impl Node {
             && !self.duplicate
             && !self.is_retired()
             && !self.is_left_behind
-            && !self.is_forked()
+            && !self.provenance.is_outgrown
     }
 
     /// A retired broker no longer follows the catalog, and may never get the entry that says so.

@@ -18,8 +18,9 @@ impl Node {
         let mut is_due = now >= self.announce_at || self.announced_leading != self.copy.leading;
         is_due |= std::mem::take(&mut self.bucket_check.has_news);
         is_due |= std::mem::take(&mut self.health.has_news);
-        // Whoever created a topic waits to hear that every broker has it. A fork never says so.
-        is_due |= self.caught_up && !self.is_forked() && self.lacks_our_topics(self.config.me);
+        // Whoever created a topic waits to hear that every broker has it.
+        is_due |=
+            self.caught_up && !self.provenance.is_outgrown && self.lacks_our_topics(self.config.me);
         if is_due {
             self.announce(now);
         }
@@ -107,25 +108,24 @@ impl Node {
             leading: self.reports(now),
             awaited: self.awaited(),
             open_incarnations: self.copy.catalog.open_incarnations(),
-            grown_in: self.copy.catalog.grown_in(),
             clock: self.clocks.own(),
             heard_leaders: self.peer_table.leaders_other_than(self.config.me),
         };
-        if self.is_forked() {
-            // Nobody is to follow it, or to revive anything from it.
-            (heartbeat.leading, heartbeat.awaited) = Default::default();
+        if self.provenance.is_outgrown {
             // Whoever reads this may stop the broker at once.
             let is_stored = self.out.is_flushed(self.stored_provenance.1);
-            let troubles = Vec::from_iter(is_stored.then(|| super::strangers::FORKED.into()));
-            heartbeat.broker = BrokerReport { troubles, ..BrokerReport::default() };
+            heartbeat = BrokerHeartbeat::aloof(is_stored.then(|| super::single::OUTGROWN.into()));
         }
         for &peer in &self.peers {
-            if !self.keeps_out(peer) {
+            let told = if self.is_isolated() {
+                BrokerHeartbeat::aloof(heartbeat.broker.troubles.clone())
+            } else {
                 let serving = self.peer_table.brokers.get(&peer).filter(|it| it.ready);
                 let (mut told, all) = (heartbeat.clone(), &heartbeat.broker.revocations);
                 told.broker.revocations = all.for_a_broker_at(serving.map(|it| it.catalog_version));
-                self.out.send(peer, Body::Heartbeat(Box::new(told)));
-            }
+                told
+            };
+            self.out.send(peer, Body::Heartbeat(Box::new(told)));
         }
         self.peer_table.hear(now, self.config.me, heartbeat);
         self.peer_table.gather_hearsay(now, self.config.me);
@@ -190,7 +190,7 @@ impl Node {
         } else if let Some(trouble) = self.copy.replica.trouble() {
             troubles.push(format!("catalog: {trouble}"));
         }
-        troubles.extend(self.trouble_with_newcomers().or_else(|| self.trouble_with_growth()));
+        troubles.extend(self.trouble_with_a_caller(now));
         let bucket = &self.bucket_check;
         troubles.extend(bucket.trouble().or_else(|| bucket.trouble_with_reach()));
         troubles.extend(self.shards.values().flat_map(|status| status.troubles.clone()));

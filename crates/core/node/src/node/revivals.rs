@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use weir_catalog::{Claim, Command};
 use weir_log::Change;
-use weir_types::{CatalogVersion, Incarnation, LogId, Moment};
+use weir_types::{CatalogVersion, Generation, Incarnation, LogId, Moment};
 
 use super::Node;
 use crate::catalog_copy::incarnations;
@@ -57,7 +57,7 @@ impl Node {
         GivenUp {
             below,
             catalog: is_succeeded && !catalog.is_revived_by(*heard_of),
-            cluster: matches!(claim, Some(Claim::Restored(_))),
+            cluster: self.succeeded_by().is_some(),
             are_closures_durable: self
                 .revivals
                 .closure
@@ -66,8 +66,16 @@ impl Node {
         }
     }
 
+    /// The later generation that has the archive. An old disk may be too far behind to find its claim.
+    fn succeeded_by(&self) -> Option<Generation> {
+        match self.bucket_check.claim(&self.copy.catalog) {
+            Some(&Claim::Restored(by)) => Some(by),
+            _ => self.copy.witness.succeeded_by().filter(|_| !self.bucket_check.is_mistaken()),
+        }
+    }
+
     pub(super) fn follow_catalog(&mut self, now: Moment, heard_of: Incarnation) {
-        if heard_of > self.copy.incarnation() && !self.is_forked() {
+        if heard_of > self.copy.incarnation() {
             self.copy.follow(now, &self.config, heard_of, &mut self.out);
             self.copy.replica.set_contacts(self.peers.clone());
         }
@@ -111,7 +119,7 @@ impl Node {
             let what = "the catalog was revived without this broker, which takes no records";
             troubles.push(format!("{what}; start or reconnect the brokers that are missing"));
         }
-        if let Some(&Claim::Restored(by)) = self.bucket_check.claim(catalog)
+        if let Some(by) = self.succeeded_by()
             && catalog.fenced_by().is_none()
         {
             troubles.push(weir_catalog::Rejection::Fenced { by }.to_string());

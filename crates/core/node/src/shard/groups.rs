@@ -76,10 +76,26 @@ impl ShardMachine {
             {
                 turn.out.reply(ticket, Reply::Group(Err(Refusal::CatchingUp)));
             }
+            Some(replica)
+                if replica.leading_since().is_some()
+                    && changes_offsets(&call.request)
+                    && !replica.has_enough_voters(turn) =>
+            {
+                turn.out.reply(ticket, Reply::Group(Err(Refusal::TooFewVoters)));
+            }
             Some(replica) => replica.group(turn, ticket, call),
             None => turn.out.reply(ticket, Reply::Group(Err(Refusal::NotLeader))),
         }
     }
+}
+
+/// To join or leave is no client's write. A group must do that in order to read, and can do it again.
+fn changes_offsets(request: &GroupRequest) -> bool {
+    use GroupRequest::{Commit, Delete, DeleteOffsets, Purge, Undelete};
+    matches!(
+        request,
+        Commit(_) | Delete { .. } | DeleteOffsets { .. } | Undelete { .. } | Purge { .. }
+    )
 }
 
 /// The log knows of a deletion that this copy of the catalog lacks. The client may mean a later topic

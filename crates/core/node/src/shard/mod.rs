@@ -157,6 +157,9 @@ impl ShardMachine {
 
     fn receive(&mut self, now: Moment, from: BrokerId, PeerMessage { version, body }: PeerMessage) {
         let Surroundings { config, view, out, .. } = &mut self.around;
+        if view.own.is_isolated {
+            return;
+        }
         if version > out.version {
             // Only the node can tell whether a version that is too new should stop the broker.
             out.tell_node(ShardNews::Version(from, version));
@@ -165,15 +168,7 @@ impl ShardMachine {
             }
             out.raise_version(version);
         }
-        // A sole voter's disk may be from before the sender joined, or was taken back (`node/strangers.rs`).
-        let is_stranger = |replica: &ShardReplica| {
-            replica.raft.latest_membership().voters.iter().eq([&config.me])
-                && (!view.catalog.has_heard_of(from)
-                    || (view.own.may_be_a_fork && view.catalog.is_retired(from)))
-        };
         match body {
-            _ if view.own.is_forked || self.placement.replica.as_ref().is_some_and(is_stranger) => {
-            }
             Body::Replica(log, _, message) => {
                 if let Some(replica) = self.placement.replica_of(log) {
                     replica.raft.receive(now, from, message);
@@ -326,7 +321,8 @@ impl Machine for ShardMachine {
             (ShardEvent::Vouch(only), Some(replica))
                 if only.is_none_or(|it| it == replica.log()) =>
             {
-                replica.raft.vouch();
+                let Surroundings { config, view, .. } = &self.around;
+                crate::voters::vouch(&mut replica.raft, config.me, view.is_single_broker());
             }
             (ShardEvent::Revive(log), _) => {
                 self.revivals.ask(log);

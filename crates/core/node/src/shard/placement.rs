@@ -160,7 +160,8 @@ impl Placement {
             let voters = info.replicas.iter().copied().collect();
             raft.set_contacts(turn.catalog.brokers().keys().copied().collect());
             raft.set_configured_quotas(quotas::for_shard_by_broker(turn.catalog));
-            raft.set_wanted(Membership { voters, ..Membership::default() });
+            let wanted = Membership { voters, ..Membership::default() };
+            crate::voters::steer(raft, turn.config.me, wanted, turn.catalog);
             raft.doubt_being_alone(may_have_grown_unrecorded(turn, log));
             raft.set_stood_in_for(stood_in_for(turn, info));
         }

@@ -106,6 +106,21 @@ impl Broker {
         Self::found_with(CAPACITY).await
     }
 
+    /// At cluster version 4, where a single broker could take in another. `then` follows its registration.
+    pub async fn found_beside(other: BrokerId, then: &[Command]) -> Self {
+        let version = ClusterVersion::OLDEST;
+        let mut catalog = Catalog::found(Founding { version, ..founded_catalog().founding() });
+        let register = |broker| Command::Register { broker, info: BrokerInfo::default() };
+        for command in [ME, other].map(register).iter().chain(then) {
+            catalog.apply(command.clone()).unwrap();
+        }
+        let disk = MemoryDisk::new(1);
+        open(&disk, BootId(1)).0.write(&first_changes(ME, &catalog)).unwrap();
+        let mut broker = Self::start(disk, BootId(2)).await;
+        broker.create("scans", 1).await;
+        broker
+    }
+
     pub async fn found_with(capacity: u64) -> Self {
         Self::found_within(capacity, MEMORY).await
     }
@@ -340,10 +355,7 @@ impl Broker {
 
     /// What it would tell a peer now.
     pub async fn heartbeat(mut self) -> PeerMessage {
-        let peer = BrokerId(1);
-        self.notify(Event::PeerUp(peer));
-        let info = BrokerInfo { knows: ClusterVersion::NEWEST, ..BrokerInfo::default() };
-        self.tell(Request::Catalog(Command::Register { broker: peer, info }));
+        self.notify(Event::PeerUp(BrokerId(1)));
         self.run().await;
         let mut sent = self.sent.into_iter().map(|(_, message)| message);
         sent.rfind(|it| format!("{it:?}").contains("body: Heartbeat(")).expect("it sends some")

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use prost::Message;
 use weir_bucket::MemoryBucket;
-use weir_catalog::{BrokerInfo, Catalog, Command, Founding};
+use weir_catalog::{Catalog, Command, Founding};
 use weir_log::Change;
 use weir_node::*;
 use weir_proto::node as proto;
@@ -50,7 +50,7 @@ async fn go_on(base: &Broker, values: &[&str], bucket: &Arc<MemoryBucket>) -> Br
 async fn meet(mut base: Broker, sealed: &[&str], own: &[&str], edit: fn(&mut Change)) -> Broker {
     let [bucket, elsewhere] = [1, 2].map(|seed| Arc::new(MemoryBucket::new(seed)));
     let mut fork = go_on(&base, sealed, &bucket).await;
-    fork.archive().await;
+    fork.run_and_archive().await;
     let catalog = fork.written.into_iter().filter(|(log, _)| *log == LogId::Catalog);
     let mut shard = go_on(&base, own, &elsewhere).await.written;
     shard.retain(|(log, _)| *log == LOG);
@@ -120,16 +120,6 @@ async fn nor_does_one_that_forked_just_after_its_cluster_was_upgraded() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it takes the history for its own")] // A known issue.
-async fn nor_does_one_that_is_damaged_where_it_differs_and_has_no_leader() {
-    let broker =
-        meet(Broker::found().await, &["the forks one"], &["soon damaged!"], as_it_is).await;
-    let (file, at) = broker.disk.find(b"soon damaged!").unwrap();
-    broker.disk.flip_bit(&file, at);
-    assert_it_keeps_its_log_and_takes_no_record(broker).await;
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_follower_that_restarts_does_not_skip_to_a_forks_checkpoint() {
     let broker = meet(Broker::found().await, &["span"; 5], &["scan"; 5], with_other_voters).await;
     assert_it_keeps_its_log_and_takes_no_record(broker).await;
@@ -164,13 +154,12 @@ async fn a_diverged_log_that_has_no_records_beyond_the_history_is_revived() {
 /// its leader has found the log sealed to so many entries before that.
 async fn skips_if_its_leader_lacks(entries: u64, is_damaged: bool) -> bool {
     let values = ["scan", "soon damaged", "scan", "scan", "scan", "scan", "scan", "scan"];
-    let mut broker = meet(Broker::found().await, &values, &values, with_other_voters).await;
+    let mut broker =
+        meet(Broker::found_beside(OTHER, &[]).await, &values, &values, with_other_voters).await;
     if is_damaged {
         let (file, at) = broker.disk.find(b"soon damaged").unwrap();
         broker.disk.flip_bit(&file, at);
     }
-    let info = BrokerInfo { knows: ClusterVersion::NEWEST, ..BrokerInfo::default() };
-    broker.tell(Request::Catalog(Command::Register { broker: OTHER, info }));
     for _ in 0..10 {
         broker.turn().await;
         let view = broker.view.as_ref().unwrap();

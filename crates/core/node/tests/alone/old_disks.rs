@@ -2,12 +2,14 @@
 
 use std::collections::VecDeque;
 
-use weir_catalog::{BrokerInfo, Command};
-use weir_log::{Change, Standing};
+use weir_catalog::{Command, Rejection};
+use weir_log::Change;
 use weir_node::*;
 use weir_types::*;
 
 use crate::broker::*;
+
+const OTHER: BrokerId = BrokerId(1);
 
 #[tokio::test(start_paused = true)]
 async fn a_shard_whose_every_log_ends_before_its_recorded_history_stops() {
@@ -85,129 +87,52 @@ async fn a_fresh_seed_does_not_pass_for_a_log_that_was_lost() {
     }
 }
 
-/// It was drained while it was away, so its log still names it as a voter.
-#[tokio::test(start_paused = true)]
-async fn a_retired_broker_does_not_make_a_sole_voters_good_disk_pass_for_old() {
-    let (mut broker, retired) = (Broker::found().await, BrokerId(1));
-    let info = BrokerInfo { knows: ClusterVersion::NEWEST, ..BrokerInfo::default() };
-    broker.ask(Request::Catalog(Command::Register { broker: retired, info })).await;
-    broker.ask(Request::Catalog(Command::Drain(retired))).await;
-    broker.ask(Request::Catalog(Command::Retire(retired))).await;
-    assert!(broker.view.as_ref().unwrap().catalog.is_retired(retired));
-
-    let mut changes = founding();
-    for (_, change) in &mut changes {
-        if let Change::Reset(checkpoint) = change {
-            checkpoint.membership.voters.insert(retired);
-        }
-    }
-    let disk = weir_wal::MemoryDisk::new(1);
-    open(&disk, BootId(1)).0.write(&changes).unwrap();
-    let heartbeat = Broker::start(disk, BootId(2)).await.heartbeat().await;
-
-    // It is heard before the catalog's log has been read.
-    let mut broker = Broker::new(broker.disk, BootId(3));
-    broker.jobs_hang = true;
-    broker.run().await;
-    broker.hear(retired, heartbeat);
-    broker.run().await;
-    let troubles = broker.view.as_ref().unwrap().brokers[&ME].troubles.concat();
-    assert!(!troubles.contains("old disk"), "{troubles}");
-}
-
-/// This disk may be a fork, and that broker a true voter which has yet to apply its log. To tell it that
-/// it is no voter would make its disk count as lost.
-#[tokio::test(start_paused = true)]
-async fn a_disk_that_runs_alone_answers_no_retired_broker_that_takes_itself_for_a_voter() {
-    let (mut broker, retired) = (Broker::found().await, BrokerId(1));
-    let info = BrokerInfo { knows: ClusterVersion::NEWEST, ..BrokerInfo::default() };
-    broker.ask(Request::Catalog(Command::Register { broker: retired, info })).await;
-    broker.ask(Request::Catalog(Command::Drain(retired))).await;
-    broker.ask(Request::Catalog(Command::Retire(retired))).await;
-    let mut broker = Broker::start(broker.disk, BootId(3)).await;
-    assert!(broker.produce().await.is_ok());
-
-    let mut changes = founding();
-    for (_, change) in &mut changes {
-        if let Change::Reset(checkpoint) = change {
-            checkpoint.membership.voters.insert(retired);
-        }
-    }
-    let disk = weir_wal::MemoryDisk::new(1);
-    open(&disk, BootId(1)).0.write(&changes).unwrap();
-    let mut other = Broker::start(disk, BootId(2)).await;
-    other.notify(Event::PeerUp(retired));
-    broker.notify(Event::PeerUp(retired));
+/// Lets a single broker and broker 1 talk, and checks that the first says nothing of its logs, and goes on.
+async fn assert_is_turned_away(mut single: Broker, mut other: Broker) {
+    single.notify(Event::PeerUp(OTHER));
+    other.notify(Event::PeerUp(BrokerId(9)));
     for _ in 0..200 {
         other.turn().await;
-        std::mem::take(&mut other.sent).into_iter().for_each(|it| broker.hear(retired, it.1));
-        broker.turn().await;
+        std::mem::take(&mut other.sent).into_iter().for_each(|it| single.hear(OTHER, it.1));
+        single.turn().await;
     }
-    assert!(broker.sent.is_empty(), "it has sent {} messages", broker.sent.len());
-    assert!(broker.produce().await.is_ok());
+    let view = single.view.clone().unwrap();
+    assert_eq!(view.brokers[&ME].troubles, [Rejection::SingleBroker(OTHER).to_string()]);
+    assert_eq!(view.catalog.brokers().len(), 1);
+    for message in single.sent.iter().map(|(_, it)| format!("{it:?}")) {
+        assert!(message.contains("holdings: {}") && message.contains("leading: {}"), "{message}");
+    }
+    assert!(single.produce().await.is_ok());
 }
 
-/// The archive may hear of a second broker as soon as its registration is on the disk. From then on it
-/// is no witness against a copy of that disk.
 #[tokio::test(start_paused = true)]
-async fn a_disk_that_has_a_second_brokers_registration_waits_for_that_broker() {
-    let second = BrokerId(1);
-    let (mut first, mut newcomer) = (Broker::found().await, Broker::newcomer(second));
-    first.notify(Event::PeerUp(second));
-    newcomer.notify(Event::PeerUp(ME));
-    let mut image = first.disk.duplicate();
-    for turn in 0.. {
-        if first.view.as_ref().unwrap().catalog.brokers().contains_key(&second) {
-            break;
-        }
-        assert!(turn < 1000, "it does not register");
-        image = first.disk.duplicate();
-        first.turn().await;
-        newcomer.turn().await;
-        std::mem::take(&mut first.sent).into_iter().for_each(|it| newcomer.hear(ME, it.1));
-        std::mem::take(&mut newcomer.sent).into_iter().for_each(|it| first.hear(second, it.1));
-    }
-
-    image.power_loss();
-    let mut old = Broker::start(image, BootId(3)).await;
-    old.run().await;
-    let view = old.view.unwrap();
-    assert!(!view.caught_up, "it runs alone");
-    assert_eq!(view.brokers[&ME].holdings[&LogId::Catalog].remains.standing, Standing::Unproven);
-    assert_eq!(
-        Vec::from_iter(view.advice().into_iter().next().map(|it| it.bring_back)),
-        [[second]]
-    );
+async fn a_single_broker_turns_a_newcomer_away() {
+    assert_is_turned_away(Broker::found().await, Broker::newcomer(OTHER)).await;
 }
 
-/// A second broker that was never given anything cannot speak for the third.
+/// It was drained while it was away, so its log still names it as a voter. If the single broker's disk is
+/// an old copy, that broker is a true voter, and to tell it otherwise would make its disk count as lost.
 #[tokio::test(start_paused = true)]
-async fn so_does_one_that_has_a_third_brokers_registration() {
-    let (second, third) = (BrokerId(1), BrokerId(2));
-    let (mut first, mut newcomer) = (Broker::found().await, Broker::newcomer(third));
-    let info = BrokerInfo { knows: ClusterVersion::NEWEST, ..BrokerInfo::default() };
-    first.ask(Request::Catalog(Command::Register { broker: second, info })).await;
-    first.run_and_archive().await;
-    first.sent.clear();
-    first.notify(Event::PeerUp(third));
-    newcomer.notify(Event::PeerUp(ME));
-    let mut image = first.disk.duplicate();
-    for turn in 0.. {
-        if first.view.as_ref().unwrap().catalog.brokers().contains_key(&third) {
-            break;
+async fn a_single_broker_neither_answers_nor_heeds_a_retired_one_that_takes_itself_for_a_voter() {
+    let single =
+        Broker::found_beside(OTHER, &[Command::Drain(OTHER), Command::Retire(OTHER)]).await;
+    let mut changes = founding();
+    for (_, change) in &mut changes {
+        if let Change::Reset(checkpoint) = change {
+            checkpoint.membership.voters.insert(OTHER);
         }
-        assert!(turn < 1000, "it does not register");
-        image = first.disk.duplicate();
-        first.turn().await;
-        newcomer.turn().await;
-        let sent = std::mem::take(&mut first.sent).into_iter();
-        sent.filter(|it| it.0 == third).for_each(|it| newcomer.hear(ME, it.1));
-        std::mem::take(&mut newcomer.sent).into_iter().for_each(|it| first.hear(third, it.1));
     }
+    let disk = weir_wal::MemoryDisk::new(1);
+    open(&disk, BootId(1)).0.write(&changes).unwrap();
+    // It is first heard before the catalog's log has been read.
+    let single = Broker::new(single.disk, BootId(3));
+    assert_is_turned_away(single, Broker::start(disk, BootId(2)).await).await;
+}
 
-    image.power_loss();
-    let mut old = Broker::start(image, BootId(3)).await;
-    old.run().await;
-    let advice = old.view.unwrap().advice();
-    assert_eq!(advice[0].bring_back, [second, third]);
+#[tokio::test(start_paused = true)]
+async fn a_single_broker_of_cluster_version_4_takes_no_retired_one_back() {
+    let retire = [Command::Drain(OTHER), Command::Retire(OTHER)];
+    let mut single = Broker::found_beside(OTHER, &retire).await;
+    let reply = single.ask(Request::Catalog(Command::Undrain(OTHER))).await;
+    assert!(matches!(reply, Reply::Catalog(Ok(Err(Rejection::SingleBroker(OTHER))))), "{reply:?}");
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use prost::Message;
 use weir_bucket::MemoryBucket;
-use weir_catalog::{BrokerInfo, Command};
+use weir_catalog::Command;
 use weir_log::{Change, Checkpoint};
 use weir_node::*;
 use weir_proto::node as proto;
@@ -138,17 +138,9 @@ fn message_of(heartbeat: proto::BrokerHeartbeat) -> PeerMessage {
 
 #[tokio::test(start_paused = true)]
 async fn a_log_is_not_dropped_on_the_word_of_the_catalog_or_of_a_brokers_heartbeat() {
-    let mut broker = Broker::found().await;
-    let register = Command::Register {
-        broker: OTHER,
-        info: BrokerInfo { knows: ClusterVersion::NEWEST, ..BrokerInfo::default() },
-    };
     // Unless it drains, the planner gives this broker its replica back.
     let place = Command::Place { shard: SHARD, replicas: vec![OTHER] };
-    for command in [register, Command::Drain(ME), place] {
-        let reply = broker.ask(Request::Catalog(command)).await;
-        assert!(matches!(reply, Reply::Catalog(Ok(Ok(_)))), "{reply:?}");
-    }
+    let mut broker = Broker::found_beside(OTHER, &[Command::Drain(ME), place]).await;
     assert_eq!(broker.produce().await, Ok(Offset(0)));
 
     broker.hear(OTHER, heartbeat());
@@ -197,6 +189,7 @@ async fn a_revived_catalog_with_a_damaged_checkpoint_is_not_dropped_as_an_earlie
                 checkpoint.state = "to be damaged".into();
             }
             Change::Vote(vote) => vote.term = term,
+            Change::Provenance(provenance) => provenance.is_single = false,
             _ => {}
         }
     }

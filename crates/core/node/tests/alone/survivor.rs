@@ -177,8 +177,8 @@ async fn a_broker_that_wakes_from_a_pause_claims_no_archive_before_it_has_looked
 /// An earlier build goes on announcing that it leads a catalog which a claim has ended.
 #[tokio::test(start_paused = true)]
 async fn a_superseded_catalog_is_to_be_revived_whoever_says_that_it_leads_it() {
-    let heartbeat = Broker::found().await.heartbeat().await;
-    let mut broker = Broker::found().await;
+    let heartbeat = Broker::found_beside(BrokerId(1), &[]).await.heartbeat().await;
+    let mut broker = Broker::found_beside(BrokerId(1), &[]).await;
     let supersede = weir_catalog::Command::Supersede { incarnation: Incarnation(0) };
     broker.ask(Request::Catalog(supersede)).await;
     for _ in 0..50 {

@@ -5,7 +5,8 @@
 //! let in it would replace the restored catalog with its own.
 //!
 //! A broker with an empty disk takes the lineage of a peer, and cannot give it back. So it asks the
-//! bucket first, and goes by the peer's word alone only if that does not answer (I3).
+//! bucket first, and goes by the peer's word alone only if that does not answer (I3). Only a single
+//! broker's lineage can be given up for a later one, since a single broker sends no log.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -63,17 +64,21 @@ impl Referee {
     }
 }
 
+pub(super) fn is_succeeded(ours: Lineage, by: Lineage) -> bool {
+    ours.cluster == by.cluster && ours.generation < by.generation
+}
+
 /// Why a broker of `ours` will not talk to one of `theirs`.
 pub(super) fn complaint(ours: Lineage, theirs: Lineage) -> Option<&'static str> {
     if ours.cluster != theirs.cluster {
         Some("belongs to another cluster; correct its `join` or its data_dir")
     } else if ours.generation < theirs.generation {
         Some(
-            "is of a restored cluster; stop this broker, and move its old data_dir away, but keep that: it has what was never sealed",
+            "is of a restored cluster, or of one that has grown from a single broker; stop this broker, and move its old data_dir away, but keep that: it has what was never sealed",
         )
     } else if ours.generation > theirs.generation {
         Some(
-            "is from before this cluster was restored; stop it, and move its data_dir away, but keep that: it has what was never sealed",
+            "is from before this cluster was restored or grown; stop it, and move its data_dir away, but keep that: it has what was never sealed",
         )
     } else if ours.restored_by != theirs.restored_by {
         Some(

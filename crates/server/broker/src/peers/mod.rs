@@ -141,7 +141,8 @@ impl Peers {
     fn learn(&self, View { catalog, lineage, .. }: &View) {
         self.shared.lineage.update(|met| lineage.or(met));
         if self.shared.catalog_seen.replace(catalog.version()) != catalog.version() {
-            for (&broker, info) in catalog.brokers() {
+            for (&broker, info) in catalog.brokers().iter().chain(version_4::predecessors(catalog))
+            {
                 self.meet(broker, &info.peer, Source::Catalog);
             }
         }
@@ -163,7 +164,9 @@ impl Peers {
     /// to say so, or it may hold a tombstone that a replica needs to hear of.
     fn is_switched_off(&self, broker: BrokerId) -> bool {
         let is_calling = || Rc::strong_count(&self.shared.known.borrow()[&broker].callers) > 1;
-        self.shared.node.view().catalog.is_retired(broker) && !is_calling()
+        let catalog = &self.shared.node.view().catalog;
+        let is_predecessor = version_4::predecessors(catalog).any(|(&it, _)| it == broker);
+        catalog.is_retired(broker) && !is_predecessor && !is_calling()
     }
 
     /// Dials an address from `join` until it answers. Its greeting names the other brokers.
@@ -218,6 +221,13 @@ impl Peers {
 
     /// Turns away a broker of another lineage, or one that has this broker's id.
     async fn admit(&self, theirs: &Greeting) -> io::Result<()> {
+        let is_later = (self.shared.lineage.get().zip(theirs.lineage))
+            .is_some_and(|(ours, theirs)| lineage::is_succeeded(ours, theirs));
+        if is_later && self.shared.node.view().is_turned_away() {
+            self.shared.lineage.set(None);
+        } else if is_later {
+            self.shared.node.tell(Event::LaterGeneration);
+        }
         let objection = match (self.shared.lineage.get(), theirs.lineage) {
             (None, Some(offered)) => self.shared.referee.objection(offered).await,
             _ => None,

@@ -41,6 +41,14 @@ fn is_released(build: &str) -> bool {
     })
 }
 
+/// The retired brokers that a single one goes on dialling. At cluster version 4 it may have taken the place
+/// of one, whose old disk stops only once it hears of that.
+pub(super) fn predecessors(
+    catalog: &weir_catalog::Catalog,
+) -> impl Iterator<Item = (&weir_types::BrokerId, &weir_catalog::BrokerInfo)> {
+    catalog.retired().iter().filter(|_| catalog.is_single())
+}
+
 #[cfg(test)]
 mod tests {
     #[test]

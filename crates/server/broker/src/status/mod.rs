@@ -6,7 +6,7 @@ mod survivors;
 pub(crate) mod troubles;
 
 use serde::{Deserialize, Serialize};
-use weir_catalog::Rejection;
+use weir_catalog::{REPLICAS, Rejection};
 use weir_node::{Advice, LogReport, Traffic, View};
 use weir_types::{
     BrokerId, ClusterId, ClusterVersion, Generation, Incarnation, LogId, ShardId, Term,
@@ -188,12 +188,15 @@ impl Status {
         self.brokers.iter().filter(|broker| broker.ready && !broker.draining)
     }
 
-    /// Every log has a leader, and all its replicas in sync.
+    /// Every log has a leader, enough replicas for a write, and all of them in sync.
     pub fn is_whole(&self) -> bool {
         let mut logs = self.shards.iter().map(|shard| &shard.log).chain([&self.catalog]);
+        let needs_three = self.cluster_version.demands_three_voters() && self.brokers.len() > 1;
         self.caught_up
             && logs.all(|log| {
-                log.leader.is_some() && log.replicas.iter().all(|it| log.in_sync.contains(it))
+                log.leader.is_some()
+                    && (!needs_three || log.in_sync.len() >= REPLICAS)
+                    && log.replicas.iter().all(|it| log.in_sync.contains(it))
             })
     }
 
@@ -246,19 +249,33 @@ impl Status {
             troubles
                 .push(format!("shard {} has no leader, so its partitions are refused", shard.id));
         }
-        let wanted = view.catalog.replicas_wanted();
-        for shard in &self.shards {
-            let log = LogId::Shard(shard.id, shard.incarnation);
-            let at_leader = shard.log.leader.and_then(|leader| view.holding(leader, log));
-            if let Some(has) = at_leader.map(|it| it.remains.voters.len()).filter(|&it| it < wanted)
-            {
-                troubles.push(format!(
-                    "shard {} has {has} of its {wanted} replicas, so one lost disk can cost it records",
-                    shard.id
-                ));
-            }
-        }
+        troubles.extend(self.missing_voters(view));
         troubles
+    }
+
+    /// For each log that has a leader, and too few voters.
+    fn missing_voters(&self, view: &View) -> Vec<String> {
+        let wanted = view.catalog.voters_wanted().min(REPLICAS).max(view.catalog.voters_needed());
+        let effect = match view.catalog.voters_needed() {
+            1 => "one lost disk can cost it records",
+            _ => "it takes no writes",
+        };
+        let cure = match wanted.saturating_sub(self.brokers_in_service().count()) {
+            0 => "the others are being added".to_owned(),
+            missing => format!("start {missing} more of the cluster's brokers, or new ones"),
+        };
+        let shards = self
+            .shards
+            .iter()
+            .map(|it| (format!("shard {}", it.id), LogId::Shard(it.id, it.incarnation), &it.log));
+        let logs = [("the catalog".to_owned(), LogId::Catalog, &self.catalog)].into_iter();
+        let logs = logs.filter(|_| !self.shards.is_empty()).chain(shards);
+        logs.filter_map(|(name, log, status)| {
+            let has = view.holding(status.leader?, log)?.remains.voters.len();
+            (has < wanted)
+                .then(|| format!("{name} has {has} of its {wanted} replicas, so {effect}; {cure}"))
+        })
+        .collect()
     }
 
     fn troubles(&self, view: &View) -> Vec<String> {

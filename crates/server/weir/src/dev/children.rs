@@ -45,7 +45,13 @@ impl Children {
         Ok(())
     }
 
-    pub async fn stop(self) {
+    /// The first, which is the bucket, goes last: the brokers leave their proofs of a clean stop there.
+    pub async fn stop(mut self) {
+        Self(self.0.split_off(self.0.len().min(1))).stop_at_once().await;
+        self.stop_at_once().await;
+    }
+
+    async fn stop_at_once(self) {
         for pid in self.0.iter().filter_map(|child| Pid::from_raw(child.process.id()? as i32)) {
             // It may have ended by itself just now.
             let _ = kill_process(pid, Signal::TERM);

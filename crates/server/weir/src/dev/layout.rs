@@ -33,6 +33,9 @@ impl Layout {
         let mut layout = Self { dir: dir.canonicalize()?, brokers: 0, port };
         let had = (0..).take_while(|&id| layout.config(id).exists()).count() as u16;
         layout.brokers = brokers.unwrap_or(if had > 0 { had } else { 3 });
+        if layout.brokers > had {
+            weir_catalog::check_broker_count(layout.brokers).map_err(anyhow::Error::msg)?;
+        }
         ensure!(port.checked_add(4 * layout.block_size()).is_some(), "give a lower --port");
         Ok(layout)
     }
@@ -125,6 +128,11 @@ impl Layout {
             Ok(settings)
         };
         (0..self.brokers).map(write).collect()
+    }
+
+    /// So that the next start does not take the folder for a larger cluster's.
+    pub fn forget_all_but_the_first(&self) -> std::io::Result<()> {
+        (1..self.brokers).try_for_each(|id| std::fs::remove_file(self.config(id)))
     }
 
     /// How many racks an earlier run dealt the brokers to, if that was several.

@@ -14,7 +14,7 @@ use anstream::{eprintln, println};
 use anyhow::{Context, Result, bail};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
-use weir_broker::{Founded, IfRunning, Settings, Status};
+use weir_broker::{Founded, GrowthError, IfRunning, Settings, Status};
 
 pub use self::cluster_file::ClusterFile;
 pub use self::layout::Layout;
@@ -30,7 +30,7 @@ const LOOKS_PER_REPORT: u32 = 400;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// [default: as many as --dir has, or 3]
+    /// 1, or 3 and more [default: as many as --dir has, or 3]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=1000))]
     brokers: Option<u16>,
     /// For a new cluster [default: one for each broker]
@@ -139,7 +139,8 @@ async fn begin(args: &Args, layout: &Layout, settings: &[Settings]) -> Result<()
     // A log that will not open is left to its broker, which says why.
     let is_used = |broker: &&Settings| weir_broker::holds_log(broker).unwrap_or(true);
     match (settings.iter().find(is_used), args.restore) {
-        (Some(_), false) => {}
+        (Some(_), false) if settings[1..].iter().any(|it| is_used(&it)) => {}
+        (Some(_), false) => grow_if_asked(layout, &settings[0]).await?,
         (Some(broker), true) => bail!(
             "{} still holds a log; --restore is for when every broker's disk is gone",
             broker.data_dir.display()
@@ -161,6 +162,22 @@ async fn begin(args: &Args, layout: &Layout, settings: &[Settings]) -> Result<()
                 Founded::Now(_) => {}
                 Founded::Before => bail!("{advice}: one was founded here, and its logs are gone"),
                 Founded::Elsewhere(in_use) => return Err(in_use).context(advice),
+            }
+        }
+    }
+    Ok(())
+}
+
+/// A folder that has a single broker is being started with more.
+async fn grow_if_asked(layout: &Layout, first: &Settings) -> Result<()> {
+    if layout.brokers > 1 {
+        match weir_broker::grow(first, layout.brokers).await {
+            Ok(Ok(_)) => println!("The single broker is now the first of {}.", layout.brokers),
+            // A log that will not open is left to its broker, which says why.
+            Err(_) | Ok(Err(GrowthError::NotSingle | GrowthError::NoCluster)) => {}
+            Ok(Err(why)) => {
+                layout.forget_all_but_the_first()?;
+                bail!("cannot grow the single broker, which `--brokers 1` starts: {why}")
             }
         }
     }

@@ -160,7 +160,7 @@ impl Strike<'_> {
     }
 }
 
-async fn publish(world: &World, machine: &Machine, process: &Process) -> Option<CleanStop> {
+pub async fn publish(world: &World, machine: &Machine, process: &Process) -> Option<CleanStop> {
     let proofs = Proofs::for_stop(&process.node_client.view(), process.id).ok()?;
     let boot_id = BootId(world.dice.number());
     let bucket = machine.bucket(world);

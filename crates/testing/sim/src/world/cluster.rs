@@ -100,7 +100,7 @@ impl Cluster {
         self.duplicate.borrow().is_none()
             && self.machines.iter().all(is_well)
             && self.has_what_it_wants(&catalog)
-            && (catalog.founding().brokers >= 3 || has_three_of_each_log(&catalog))
+            && (catalog.founding().replicas >= 3 || has_three_of_each_log(&catalog))
     }
 
     pub fn has_what_it_wants(&self, catalog: &Catalog) -> bool {

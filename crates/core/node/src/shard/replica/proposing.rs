@@ -154,6 +154,10 @@ impl ShardReplica {
         if self.proposal_queue.is_empty() || at <= now { Moment::NEVER } else { at }
     }
 
+    pub fn has_enough_voters(&self, turn: &Turn) -> bool {
+        crate::voters::are_enough_for_writes(&self.raft, turn.catalog)
+    }
+
     fn may_propose(&self, now: Moment) -> bool {
         !self.proposal_queue.is_empty()
             && (now >= self.next_entry_at || self.proposal_queue.fills_an_entry())
@@ -164,6 +168,7 @@ impl ShardReplica {
     fn takes_records(&self, turn: &Turn) -> bool {
         !turn.view.own.given_up.stops_records()
             && !turn.view.own.has_mistaken_bucket
+            && self.has_enough_voters(turn)
             && self.shard.is_writable()
             && !self.has_diverged
             && self.raft.takes_proposals()
@@ -184,6 +189,7 @@ impl ShardReplica {
             Some(_) if turn.view.own.given_up.cluster => (WAIT_FOR_ROOM, Refusal::ReadOnly),
             Some(_) if turn.view.own.given_up.catalog => (WAIT_FOR_A_LEADER, Refusal::NoMajority),
             Some(_) if self.has_diverged => (WAIT_FOR_ROOM, Refusal::NoMajority),
+            Some(_) if !self.has_enough_voters(turn) => (WAIT_FOR_ROOM, Refusal::TooFewVoters),
             Some(_) if self.shard.is_writable() => (WAIT_FOR_ROOM, Refusal::LogFull),
             Some(_) => (WAIT_FOR_ROOM, Refusal::ReadOnly),
             None if has_successor => (Duration::ZERO, Refusal::NotLeader),
