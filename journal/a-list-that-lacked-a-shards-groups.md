@@ -6,6 +6,6 @@
 
 **Fix.** `weir` asks, in a tagged field, which shards each broker has listed and how many there are. It lists again until all are covered, or fails. Comparing the leaders before and after would trust a view that may itself be old.
 
-**Test.** `tests/groups/test_listing_groups.py`, and `a_list_is_whole_only_if_every_shard_that_any_broker_knows_was_listed`.
+**Test.** `test_a_list_of_groups_is_whole_though_a_coordinator_changes_meanwhile`, and `a_list_is_whole_only_if_every_shard_that_any_broker_knows_was_listed`.
 
 **Cost.** A tagged field. Stock admin clients keep the race, as they have it on Kafka, and so does `weir` while any broker runs an older build.

@@ -8,4 +8,4 @@
 
 **Cost.** With the bucket down and the logs full, a shard stays at two replicas, and a drain waits, until the bucket is back.
 
-**Test.** `tests/reshaping/test_repair_of_full_logs.py`.
+**Test.** `test_a_repair_costs_no_shard_its_leader_while_the_logs_are_full`.

@@ -6,6 +6,6 @@
 
 **Fix.** The fingerprint covers only what follows the time in each record.
 
-**Test.** `test_a_retry_whose_records_have_other_times_is_stored_once`, in `tests/clients/test_kafkajs_retries.py`.
+**Test.** `test_a_retry_whose_records_have_other_times_is_stored_once`, in `tests/clients/test_kafkajs_producers.py`.
 
 **Cost.** One hash for each record of an idempotent batch, and not one for the batch. It was not measured.

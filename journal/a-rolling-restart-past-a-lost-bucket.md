@@ -8,4 +8,4 @@
 
 **Cost.** A broker that starts in the first 10 s of an outage is not ready until those are over.
 
-**Test.** `tests/operating/test_rolling_restart_without_the_bucket.py`.
+**Test.** `tests/operating/test_rolling_restarts.py`.

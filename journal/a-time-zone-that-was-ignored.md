@@ -6,4 +6,4 @@
 
 **Fix.** `chrono`, which the bucket's client already needs, reads the whole text or refuses it. A time before 1970 counts as 1970, since Kafka takes -1 for a partition's end.
 
-**Tests.** `tests/operating/test_time_zones.py`, and `a_time_is_read_in_its_zone_or_refused`. It cost nothing.
+**Tests.** `tests/operating/test_client_commands.py`, and `a_time_is_read_in_its_zone_or_refused`. It cost nothing.

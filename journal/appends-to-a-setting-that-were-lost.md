@@ -6,6 +6,6 @@
 
 **Fix.** The command is rejected if the topic's settings have changed since that view. The broker then works the list out again, for up to a second.
 
-**Test.** `tests/operating/test_list_settings.py`.
+**Test.** `test_two_appends_that_succeed_both_count`.
 
 **Cost.** It waits for cluster version 4. Concurrent changes to one topic's settings take a round each, and get 41 if that lasts too long.

@@ -9,6 +9,6 @@ LZ4's last match is held to the rule of its own decoder, which counts from the e
 
 Two more kinds were found by giving 22 odd encodings to all nine consumers, and are refused too. A gzip header's name or comment of over 511 bytes stopped franz-go, sarama and kafka-go. A record's size that was padded with a zero byte stopped sarama.
 
-**Test.** `tests/clients/test_batches_that_stop_consumers.py`, and `what_some_consumer_could_not_read_is_refused_but_still_searched_where_it_is_stored`.
+**Test.** `tests/clients/test_records.py`, and `what_some_consumer_could_not_read_is_refused_but_still_searched_where_it_is_stored`.
 
 **Cost.** One more pass over the tokens of each LZ4 block, not measured. Kafka accepts some of these batches, and a Go or C program can put any bytes in a header's name. Those that are already stored still stop the same consumers, until they are trimmed away.

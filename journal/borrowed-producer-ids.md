@@ -9,6 +9,6 @@ That needs no secret, and so survives a change of it. Refusing the batch was rej
 
 Two users share a given id with a chance of one in four million. Even then, or with an id from before cluster version 4, [other records are no duplicate](other-records-under-the-same-sequence.md): the victim gets an error.
 
-**Test.** `tests/security/test_owned_producer_ids.py`.
+**Test.** `tests/security/test_producer_ids.py`.
 
 **Cost.** Cluster version 4. With users, an id takes ten bytes in the log and the bucket, and not two or three, and each batch costs two small hashes. Without users nothing changes.

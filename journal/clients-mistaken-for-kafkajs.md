@@ -9,7 +9,7 @@ Whoever sent it got an id whose sequence numbers are hardly checked.
 batch's fingerprint: a first attempt changed the batch's producer id, and so readers no longer got the bytes that were sent. The evidence has to be in the request: KafkaJS sends ApiVersions only on its first connection, and the application chooses its client id.
 sarama needs no such check. It is known only by naming itself, and is spared only the refusal that an unknown producer gets.
 
-**Test.** `tests/clients/test_mistaken_for_kafkajs.py`, and "a misnumbered batch is refused" in `tests/chaos`.
+**Test.** `tests/clients/test_kafkajs_producers.py`, and "a misnumbered batch is refused" in `tests/chaos`.
 
 **Cost.** Under such an id a fingerprint has 31 bits of hash. A client that sends exactly what KafkaJS sends, in both requests, is still taken for it: one case of `test_a_client_that_only_begins_like_kafkajs_has_gaps_and_repeats_refused` is expected to fail.
 

@@ -15,6 +15,6 @@
 | users' names, for turns at the bucket | a tree, as before, by SipHash of the name |
 | ids of partitions, topics, tickets and extents | `FxHashMap`, as before. Weir gives them out, and a request's are looked up in the catalog first. |
 
-**Test.** `tests/security/test_chosen_producer_ids.py`.
+**Test.** `test_chosen_producer_ids_hold_up_no_shard_of_a_cluster_without_logins`.
 
 **Cost.** Two SipHashes for each idempotent batch at each replica, and one for each look-up of a topic by name. It was not measured. No format changed.

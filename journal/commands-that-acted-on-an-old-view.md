@@ -9,6 +9,6 @@ It also checks a topic's id after a question, and lists the ACLs again after del
 
 So does every move. A broker that had just been wiped used to say that a partition which existed did not: 368 times in 60 starts before this fix, and never in 120 after it.
 
-**Test.** `tests/operating/test_commands_on_an_old_view.py`, and `test_a_broker_that_was_just_wiped_calls_no_partition_unknown`.
+**Test.** `tests/operating/test_stale_views.py`, and `test_a_broker_that_was_just_wiped_calls_no_partition_unknown`.
 
 **Cost.** One more round trip for each command, and a tagged field that no other client sends or sees.

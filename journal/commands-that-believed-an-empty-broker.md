@@ -10,4 +10,4 @@ An order at a broker that has not caught up waits for a barrier too, since an em
 
 **Cost.** One or two entries in the catalog's log for a command. `weir resume` fails while the catalog has no leader, also where nothing is to be resumed. At a broker of an earlier build, the command can only check `caught_up`.
 
-**Test.** `tests/operating/test_commands_at_a_new_broker.py`.
+**Test.** `tests/operating/test_stale_views.py`.

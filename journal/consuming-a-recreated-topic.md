@@ -6,6 +6,6 @@
 
 **Fix.** It fetches by id. OffsetCommit has no id in the versions that Weir serves, so `weir` sends it in a tagged field, and the broker refuses another. The command ends, and says why. `weir group advance` commits likewise.
 
-**Test.** `tests/operating/test_consuming_a_recreated_topic.py`.
+**Test.** `tests/operating/test_client_commands.py`.
 
 **Cost.** A tagged field, which an older broker ignores.

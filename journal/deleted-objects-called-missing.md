@@ -13,4 +13,4 @@ So does a replica that does not find its checkpoint or seed, which a later seal 
 
 **Cost.** One entry in the catalog's log for each such object, and a GET for each level of the index above it. The cold reader is looked at every 250 ms and no longer every 500, which makes up for that.
 
-**Test.** `tests/observing/test_alarms_for_deleted_objects.py`, `a_replica_does_not_call_a_checkpoint_lost_that_it_does_not_find`, and `an_object_is_called_missing_only_while_a_current_catalog_needs_it`.
+**Test.** `tests/observing/test_troubles.py`, `a_replica_does_not_call_a_checkpoint_lost_that_it_does_not_find`, and `an_object_is_called_missing_only_while_a_current_catalog_needs_it`.

@@ -7,4 +7,4 @@ When that one fails, KafkaJS takes back its numbers, and the next batch has the 
 
 **Fix.** At first, while the leader was new, a batch that skipped ahead was asked to retry, up to 99 times. [A simpler rule](kafkajs-reuses-acknowledged-numbers.md) has replaced that.
 
-**Test.** `test_kafkajs_loses_no_record_to_a_like_one_that_overtook_it`, in `tests/clients/test_kafkajs_retries.py`.
+**Test.** `test_kafkajs_loses_no_record_to_a_like_one_that_overtook_it`, in `tests/clients/test_kafkajs_producers.py`.

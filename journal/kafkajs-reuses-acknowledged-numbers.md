@@ -12,7 +12,7 @@ And if A had never arrived, B was [asked to retry](kafkajs-overtakes-at-a-new-le
 | It has skipped ahead, so two of its sends were in flight at once. | [for 70 minutes](kafkajs-skipped-once.md), with or without a change of leader |
 | The same connection was told that these numbers are stored. | within ten minutes of a change of leader |
 
-**Test.** In `tests/clients/test_kafkajs_retries.py`: `test_kafkajs_loses_no_record_that_it_sends_under_the_sequence_of_a_like_one[kept]` and `test_kafkajs_does_not_run_out_of_retries_while_the_old_leader_has_a_send`.
+**Test.** In `tests/clients/test_kafkajs_producers.py`: `test_kafkajs_loses_no_record_that_it_sends_under_the_sequence_of_a_like_one[kept]` and `test_kafkajs_does_not_run_out_of_retries_while_the_old_leader_has_a_send`.
 
 **Cost.** After either sign a true retry is stored twice. A producer that awaits each send meets that only if an answer takes longer than its timeout, on a connection that survives, while the leader is new.
 Every fingerprint gives two of its 32 bits to the signs. A connection of KafkaJS's remembers a number for each partition, up to 4,096.

@@ -8,7 +8,7 @@ stops only the old ones. The new ones find that the consumer is not running, and
 **Fix.** In the tests' program, which now disconnects only while no fetcher may have ended. It must still leave its group and exit. Weir could avoid the moment only by listing dead brokers, which Kafka does not do either,
 and which [makes KafkaJS's consumer run out of retries](stock-clients.md).
 
-**Test.** `tests/clients/test_kafkajs_disconnects.py`.
+**Test.** `test_a_kafkajs_consumer_exits_just_after_a_broker_has_come_back`.
 
 **Cost.** None in the broker.
 

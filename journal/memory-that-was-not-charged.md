@@ -14,5 +14,5 @@ The two attacks now take 73 MB and 30 MB.
 
 **Cost.** A user's long lists of one kind take turns beyond 32 MiB. At its share, a user's fetches get few records or none, 100 ms later.
 
-**Tests.** `tests/security/test_memory_of_one_user.py`; `fetches_that_began_while_there_was_room_are_answered_within_what_is_left`;
+**Tests.** `tests/security/test_fair_shares.py`; `fetches_that_began_while_there_was_room_are_answered_within_what_is_left`;
 and the case `many_connections` of the test that runs every attack at once.

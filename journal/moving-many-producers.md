@@ -8,7 +8,7 @@
 The bound first went by the catalog's quota and the largest rows, which left logs of 64 MiB at 8,192. Now the bytes are counted once the partition is frozen, and beyond 8,192 producers they may take a quarter of that quota.
 So with the default log a partition can move though every van of the fleet writes to it. No producer is left behind, since its retry would be stored twice.
 
-**Test.** `tests/reshaping/test_moving_many_producers.py`.
+**Test.** `tests/reshaping/test_moves.py`.
 
 **Cost.** Cluster version 4. Such a hand-over is a command of a few megabytes. A move whose bytes do not fit is called off only after its pause.
 

@@ -11,11 +11,11 @@ whole request. Its next batch to a partition had the sequence and the count of a
   since KafkaJS and `LogAppendTime` change its timestamps at each attempt. Other records get error 45.
 - KafkaJS is known by its InitProducerId [and its batches](clients-mistaken-for-kafkajs.md), and its id says so. It is never refused for being unknown. Its other records are stored, since it has no way to recover from 45.
 
-**Test.** `tests/clients/test_kafkajs_sequences.py` and `tests/clients/test_duplicates.py`. KafkaJS and kcat now run with idempotence on.
+**Test.** `tests/clients/test_kafkajs_producers.py` and `test_other_records_under_the_same_sequence_are_not_acknowledged`. KafkaJS and kcat now run with idempotence on.
 
 **Cost.** Cluster version 4. Each idempotent batch is hashed once, and takes four more bytes in the log and in a checkpoint. With [the times](the-time-of-a-duplicate.md), a row in memory grows from 64 to 104 bytes.
 
 **What is left.** KafkaJS's sequence numbers do not name its batches, so [some cases cannot be told from their twins](kafkajs-reuses-acknowledged-numbers.md#where-there-is-no-sign).
 
 Every client's id from before cluster version 4 carries on, and [so does KafkaJS's](kafkajs-with-an-old-id.md):
-`tests/clients/test_producers_through_an_upgrade.py`.
+`tests/clients/test_idempotence.py`.

@@ -10,6 +10,6 @@ A group of flags is written after the repetitions that follow it, since in `a(?i
 Under `(?i)`, RE2/J 1.8 takes `\p{Ll}` to match `K` and `S`, but no other capital, and Weir took it to match every letter. `groups/lower_case.rs` now does as RE2/J does.
 Of 22 classes that were compared on every character that a name may have, no other is folded oddly.
 
-**Test.** `tests/groups/test_syntax_of_patterns.py`, and `a_pattern_matches_whole_names_as_re2_would`.
+**Test.** `tests/groups/test_members.py`, and `a_pattern_matches_whole_names_as_re2_would`.
 
 **Cost.** A pattern that relied on Rust's nested classes now means what it does on Kafka.

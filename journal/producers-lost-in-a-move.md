@@ -7,7 +7,7 @@ A restore or a revival also dropped every move, with its producers.
 
 **Fix.** The target cuts after an arrival, and tells the catalog only once that is sealed. A move that has been handed over outlives a restore and a revival, and arrives again in the new log.
 
-**Test.** `tests/reshaping/test_retries_after_a_move.py`. The oracle now fails any run in which one cluster shows a batch at two offsets, unless an eviction explains it or the run began at an older version.
+**Test.** `tests/reshaping/test_moves.py`. The oracle now fails any run in which one cluster shows a batch at two offsets, unless an eviction explains it or the run began at an older version.
 
 **Cost.** Cluster version 4. A move is listed for one more seal, and the planner begins no other meanwhile. The partition takes records as early as before.
 

@@ -6,6 +6,6 @@
 
 **Fix.** A batch of several records that is refused as too large is made anew at half the size, which is kept for later ones. Reading the topic's limit would need a right that a writer may lack.
 
-**Test.** `tests/operating/test_producing_under_a_low_limit.py`.
+**Test.** `test_produce_writes_small_records_to_a_topic_with_a_low_limit`.
 
 **Cost.** A few refused requests at the start.

@@ -11,6 +11,6 @@ then says so, and the ledger takes its batch at once.
 
 Wanting only two attempts of everybody was rejected. It leaves sarama none to spare, and the third is what keeps librdkafka from losing records at a change of leader.
 
-**Test.** `test_no_sarama_producer_fails_a_send_after_a_restore`, in `tests/clients/test_sarama_attempts.py`.
+**Test.** `test_no_sarama_producer_fails_a_send_after_a_restore`, in `tests/clients/test_idempotence.py`.
 
 **Cost.** Cluster version 4. Such an id takes nine bytes in the log and the bucket, and not two or three. A producer that got its id earlier, or does not name itself, is treated as before.

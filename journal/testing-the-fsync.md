@@ -20,4 +20,4 @@ Raft, the log and the ledger now assert their rules, and a release build aborts 
 a message that contradicts a committed entry means that a promise is already broken, and going on would spread it. The fuzzers of the peers' protocol accept only that stop, and one at a committed entry that cannot be read.
 
 **Explaining an election.** The replica has no I/O, so it cannot log. It emits a `RaftEvent` for each vote, change of role or membership, and snapshot, with the reason
-as a value, and the node logs those. `tests/observing/test_logs.py` checks that an election can be followed in them.
+as a value, and the node logs those. `tests/observing/test_troubles.py` checks that an election can be followed in them.

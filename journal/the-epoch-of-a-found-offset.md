@@ -6,6 +6,6 @@
 
 **Fix.** A search gives the epoch of the batch that it finds. The earliest offset comes with none, unless the partition is empty. Kafka knows that epoch, but here it would take a GET.
 
-**Test.** `tests/clients/test_epochs_of_found_offsets.py`, and `an_offset_comes_with_the_epoch_of_its_record_or_with_none`. The simulator's oracle now checks the epoch too.
+**Test.** `test_a_search_by_time_gives_the_epoch_of_the_record_that_it_finds`, and `an_offset_comes_with_the_epoch_of_its_record_or_with_none`. The simulator's oracle now checks the epoch too.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** It keeps the low 32 bits of the time of each of a producer's last five batches, and says how much earlier a duplicate's first copy was dated.
 
-**Test.** `tests/clients/test_times_of_duplicates.py`.
+**Test.** `test_a_duplicate_is_acknowledged_with_the_time_of_its_record`.
 
 **Cost.** Cluster version 4. Twenty bytes for each row in memory, and a few for each batch in a checkpoint, in such topics only.

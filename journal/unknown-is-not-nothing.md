@@ -8,4 +8,4 @@
 
 **Cost.** `unsealed_bytes` and `unsealed_ms` in `/v1/status` can be `null`. A `weir` command of an earlier build cannot read such a status.
 
-**Test.** `tests/operating/test_unknown_unsealed.py`.
+**Test.** `test_a_shard_without_a_leader_is_not_said_to_have_nothing_unsealed`.

@@ -12,5 +12,5 @@ now also with requests that wait, in one wait or in several. An overdraft reads 
 
 **Cost.** One user gets 224 MiB of a thread's 256. At that point its joins and fetches of over 16 KiB may be cut off, if they wait for 3 s. Each read takes a lock that is rarely contended.
 
-**Tests.** `tests/security/test_waiting_fetches.py`; `test_a_deleted_user_loses_its_connections_whether_they_wait_or_are_idle`;
+**Tests.** `test_fetches_of_nothing_that_wait_keep_no_producer_out`; `test_a_deleted_user_loses_its_connections_whether_they_wait_or_are_idle`;
 `short_waits_in_a_row_hold_up_no_other_user_and_their_own_not_for_long`.

@@ -1,12 +1,14 @@
 """Libraries manage topics, and are told at once of the settings that Weir will not honour."""
 
+import re
+
 import pytest
 from confluent_kafka import KafkaError, KafkaException, Producer
 from confluent_kafka.admin import ConfigResource, NewTopic
 
 import raw_kafka
 from cluster import wait_until
-from stock import LIBRDKAFKA, each_client
+from stock import CLIENTS, LIBRDKAFKA, each_client
 from topic import PARTITIONS, check_read_once
 
 
@@ -118,3 +120,34 @@ def test_the_older_way_to_alter_settings_replaces_them_all(absent_topic):
         return settings["retention.ms"].value, settings["retention.bytes"].value
 
     wait_until(lambda: retention() == ("86400000", "-1"), "the new settings")
+
+
+# For each mode, what the error must say, and the clients that have a call for it.
+LEFT_OUT = {
+    "transact": ("transaction", "java confluent-kafka kafka-python aiokafka franz-go sarama kafka-go kafkajs"),
+    "share": ("share.?group", "java confluent-kafka franz-go"),
+    "quota": ("quotas", "java sarama kafka-go"),
+    "reassign": ("reassign", "java kafka-python sarama kafka-go kafkajs"),
+    "elect": ("elect", "java confluent-kafka kafka-python sarama kafka-go"),
+    "old_format": ("message.?format", "kcat kafka-python franz-go sarama"),
+    "old_fetch": ("message.?format", "sarama"),
+}
+CALLS_FOR_WHAT_IS_LEFT_OUT = [
+    pytest.param(client, mode, words, id=f"{mode}-{client.name}")
+    for mode, (words, names) in LEFT_OUT.items()
+    for client in CLIENTS
+    if client.name in names.split()
+]
+
+
+@pytest.mark.weir_only
+@pytest.mark.parametrize("client, mode, words", CALLS_FOR_WHAT_IS_LEFT_OUT)
+def test_what_is_left_out_is_refused_by_name(topic, tmp_path, client, mode, words):
+    """What Weir leaves out reaches each client's user as an error that names it: no `EOF`, and no silence."""
+    with open(tmp_path / "said", "w") as said:
+        assert topic.start(client, mode, stderr=said).exit_code() != 0
+    # Lines of a stack trace are indented, and name the call whatever the error was.
+    lines = (tmp_path / "said").read_text().lower().splitlines()
+    print(said := "\n".join(line for line in lines if not line.startswith((" ", "\t"))))
+    assert re.search(words, said)
+    assert not re.search(r"timeout(?!_ms)|timed out|\beof\b|disconnect", said)

@@ -11,10 +11,10 @@ import sys
 import time
 
 import pytest
-from test_recreated_topics import replace
 
 from cluster import SMALL_LOG, Cluster, wait_until
 from stock import LIBRDKAFKA
+from test_groups import replace
 from topic import Topic
 
 pytestmark = pytest.mark.weir_only

@@ -1,9 +1,18 @@
 """Single requests that Weir answers as Apache Kafka does. With KAFKA_BOOTSTRAP they run against that."""
 
-import pytest
+import contextlib
+import signal
+import struct
+import uuid
 
-from cluster import wait_until
+import pytest
+from confluent_kafka.admin import AdminClient, NewTopic
+
+import raw_kafka
+from cluster import SMALL_LOG, wait_until
 from kits import any_request as wire
+from kits import record_requests
+from raw_kafka import sized, string, varint
 from stock import LIBRDKAFKA
 
 UNKNOWN_TOPIC, INVALID_TOPIC, UNSUPPORTED_VERSION, GROUP_ID_NOT_FOUND, UNKNOWN_TOPIC_ID = 3, 17, 35, 69, 100
@@ -178,3 +187,76 @@ def test_offsets_that_name_a_topic_by_its_id_never_count_for_a_later_topic_of_it
     assert commit(topic, topic.group, 10, {"TopicId": old}, CommittedOffset=3) == UNKNOWN_TOPIC_ID
     assert by_id(old) == (UNKNOWN_TOPIC_ID, -1)
     assert by_id(metadata(topic, topic.name)["TopicId"]) == (0, -1)
+
+
+RECORDS = 100
+
+
+def is_listening(broker):
+    with contextlib.suppress(ConnectionRefusedError), raw_kafka.connect(broker.kafka):
+        return True
+
+
+def history_under_an_earlier_leader(start_cluster):
+    """Returns the bootstrap list, a topic, and the time of its first record. Each is a millisecond later."""
+    cluster = start_cluster(brokers=1, shards=1, settings=SMALL_LOG)
+    (broker,), topic, began = cluster.brokers, f"scans-{uuid.uuid4().hex[:8]}", record_requests.now() - 60_000
+    record_requests.create_topic(broker.kafka, topic)
+    connection = record_requests.Connection(broker.kafka)
+    for serial in range(RECORDS):
+        assert connection.produce(topic, 0, record_requests.batch(record_requests.record(b"a scan"), first=began + serial)).error == 0
+    broker.kill(signal.SIGTERM)
+    broker.restart()
+    cluster.wait_in_sync()
+    # Its port opens a moment later.
+    wait_until(lambda: is_listening(broker), "its Kafka port")
+    return broker.kafka, topic, began
+
+
+@pytest.mark.weir_only
+def test_a_search_by_time_gives_the_epoch_of_the_record_that_it_finds(start_cluster):
+    """ListOffsets names the epoch of the record that it finds. Clients order their positions by epoch first."""
+    address, topic, began = history_under_an_earlier_leader(start_cluster)
+    connection = record_requests.Connection(address)
+    found = wait_until(lambda: (it := connection.list_offset(topic, 0, began + 10)).error == 0 and it, "an answer")
+    batch = wait_until(lambda: next(record_requests.batches(connection.fetch(topic, 0, found.offset).records), None), "the record")
+    assert (found.offset, found.epoch) == (batch.base, batch.epoch)
+
+
+def record(delta, key):
+    key = varint(-1) if key is None else varint(len(key)) + key
+    body = b"\0\0" + varint(delta) + key + varint(4) + b"scan" + b"\0"
+    return varint(len(body)) + body
+
+
+def refusal(address, topic, keys):
+    """The code, and the places in the batch that the broker blames. None if it is not the leader."""
+    records = raw_kafka.batch(b"".join(record(*it) for it in enumerate(keys)), len(keys))
+    body = struct.pack(">hhii", -1, -1, 10_000, 1) + string(topic) + struct.pack(">ii", 1, 0)
+    answer = raw_kafka.exchange(address, raw_kafka.frame(raw_kafka.PRODUCE, 8, body + sized(records)))
+    at = 4 + 4 + len(string(topic)) + 4 + 4
+    code, _, _, _, count = struct.unpack_from(">hqqqi", answer, at)
+    at, blamed = at + 30, []
+    for _ in range(count):
+        place, length = struct.unpack_from(">ih", answer, at)
+        at += 6 + max(length, 0)
+        blamed.append(place)
+    return None if code == 3 or code in raw_kafka.RETRIABLE else (code, blamed)
+
+
+@pytest.mark.weir_only
+def test_a_refusal_names_the_records_that_lack_a_key(start_cluster):
+    """When one record spoils a batch, the answer must say which (KIP-467, Produce v8 and later).
+
+    Clients use that to tell the bad records from the good ones, which may be sent again. Without it
+    librdkafka reports every record of the batch as INVALID_RECORD.
+    """
+    bootstrap = start_cluster(settings=SMALL_LOG).bootstrap
+    topic, admin = f"parcels-{uuid.uuid4().hex[:8]}", AdminClient({"bootstrap.servers": bootstrap})
+    admin.create_topics([NewTopic(topic, 1, config={"cleanup.policy": "compact"})])[topic].result()
+
+    def from_the_leader():
+        answers = (refusal(it, topic, [b"a", None, b"b", None, b"c"]) for it in bootstrap.split(","))
+        return next(filter(None, answers), None)
+
+    assert wait_until(from_the_leader, "the partition's leader") == (raw_kafka.INVALID_RECORD, [1, 3])

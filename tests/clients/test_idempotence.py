@@ -1,22 +1,28 @@
 """An idempotent producer carries on, with each record stored once and in order, whatever befalls it."""
 
 import contextlib
+import json
+import os
 import re
 import signal
+import subprocess
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from confluent_kafka.admin import NewTopic
 
 import traffic
-from cluster import http, wait_until
+from cluster import ROOT, SMALL_LOG, http, wait_until, weir
+from kits import record_requests as wire
 from kits.forgetting import CROWD, FORGETFUL, forget_everybody
 from observer import Observer, fetch
 from proxy import put_proxies_before
-from stock import JAVA_CLIENT, each_client
-from test_holes import restore_and_resume
+from stock import JAVA_CLIENT, SARAMA, each_client
+from test_kafkajs_producers import MODULES, stored_values
+from test_records import restore_and_resume
 from topic import PARTITIONS, Topic
-
-pytestmark = pytest.mark.weir_only
 
 SMALLEST_LOG = {"log.capacity": "24MiB", "seal.interval": "1s"}
 
@@ -71,6 +77,7 @@ def java(start_cluster):
         yield JavaBehindProxies(cluster, proxies, topic)
 
 
+@pytest.mark.weir_only
 @pytest.mark.parametrize("muted", ["old_leader", "both_leaders"])
 def test_java_retries_a_batch_whose_answer_the_old_leader_owed_it(java, muted):
     assert not java.topic.send(java.program, java.topic.new_records(1))
@@ -88,6 +95,7 @@ def test_java_retries_a_batch_whose_answer_the_old_leader_owed_it(java, muted):
     java.check()
 
 
+@pytest.mark.weir_only
 def test_javas_first_batch_is_not_overtaken_while_the_old_leader_has_it(java):
     old = java.meet_another_broker()
     old.swallows = True
@@ -132,6 +140,7 @@ def check_acknowledged(topic, client):
     assert order == sorted(order), f"{client.name}'s records were stored out of order"
 
 
+@pytest.mark.weir_only
 @each_client(able_to="idempotence lasting_producer")
 @pytest.mark.parametrize("leader", ["stays", "changes"])
 def test_a_producer_carries_on_after_it_was_forgotten(start_cluster, client, leader):
@@ -152,6 +161,7 @@ def test_a_producer_carries_on_after_it_was_forgotten(start_cluster, client, lea
         assert ends(cluster, topic) - flooded == len(topic.given) // 2, "some were stored twice"
 
 
+@pytest.mark.weir_only
 @each_client(able_to="idempotence lasting_producer")
 def test_a_forgotten_producer_carries_on_with_many_batches_in_flight(start_cluster, client):
     settings = {"log.capacity": "256MiB"} | FORGETFUL
@@ -181,6 +191,7 @@ def ends(cluster, topic):
     return wait_until(ask, "the partitions' ends")
 
 
+@pytest.mark.weir_only
 @each_client(able_to="idempotence lasting_producer recreated_topics")
 def test_a_producer_carries_on_in_a_topic_that_is_created_again(absent_topic, client):
     topic = absent_topic.create()
@@ -195,6 +206,7 @@ def test_a_producer_carries_on_in_a_topic_that_is_created_again(absent_topic, cl
     topic.check_stored(client)
 
 
+@pytest.mark.weir_only
 @each_client(able_to="idempotence lasting_producer")
 def test_a_producer_carries_on_after_a_restore(start_cluster, client):
     cluster = start_cluster(settings={"log.capacity": "256MiB", "seal.interval": "1s"})
@@ -210,6 +222,7 @@ def test_a_producer_carries_on_after_a_restore(start_cluster, client):
         assert ends(cluster, topic) == (PARTITIONS << 32) + len(topic.given), "some were stored twice"
 
 
+@pytest.mark.weir_only
 def test_a_fleet_that_is_many_times_the_bound_carries_on(start_cluster):
     """Stock partitioners take each van to every partition, so most of its batches wait for others to age."""
     cluster = start_cluster(shards=1, settings=SMALLEST_LOG | FORGETFUL | {"tuning.max_producers": 100})
@@ -222,3 +235,145 @@ def test_a_fleet_that_is_many_times_the_bound_carries_on(start_cluster):
             topic.settle(van)
     assert topic.read() == topic.acknowledged and topic.count() == topic.sent
     assert unknown_producers(cluster) > 50 * 5
+
+
+@pytest.mark.weir_only
+@pytest.mark.parametrize("clock", ["CreateTime", "LogAppendTime"])
+def test_other_records_under_the_same_sequence_are_not_acknowledged(start_cluster, clock):
+    """A batch is called a duplicate only if it is one, and is then given its first copy's offset and time."""
+    cluster = start_cluster(brokers=1, settings=SMALL_LOG | {"seal.interval": "1s"})
+    wire.create_topic(cluster.bootstrap, "scans", message_timestamp_type=clock)
+
+    def send(value):
+        """Each attempt is built anew, and so has a time of its own."""
+        time.sleep(0.01)
+        batch = wire.batch(wire.record(value), sequence=(7, 0, 0))
+        return wire.Connection(cluster.bootstrap).produce("scans", 0, batch)
+
+    first = send(b"scan 1")
+    assert (send(b"scan 2").error, send(b"scan 1")) == (45, first)
+
+    # The same from a checkpoint.
+    cluster.wait_sealed()
+    (broker,) = cluster.brokers
+    broker.kill()
+    broker.restart()
+    cluster.wait_in_sync()
+    wait_until(lambda: send(b"scan 1").error == 0, "the broker to serve")
+    assert (send(b"scan 2").error, send(b"scan 1")) == (45, first)
+
+
+@pytest.mark.weir_only
+def test_a_duplicate_is_acknowledged_with_the_time_of_its_record(start_cluster):
+    """Under LogAppendTime, the answer to a retry gives the time that the record has, as Kafka's does."""
+    bootstrap = start_cluster(brokers=1, settings=SMALL_LOG).bootstrap
+    topic = f"scans-{uuid.uuid4().hex[:8]}"
+    connection = wire.Connection(wire.create_topic(bootstrap, topic, message_timestamp_type="LogAppendTime")[0])
+    batch = wire.batch(wire.record(b"a scan"), sequence=(7, 0, 0))
+    first = connection.produce(topic, 0, batch)
+    time.sleep(0.5)
+    retry = connection.produce(topic, 0, batch)
+    (stored,) = wire.batches(connection.fetch(topic, 0, 0).records)
+
+    assert (first.error, first.base, first.append_time) == (0, 0, stored.max_timestamp)
+    assert (retry.error, retry.base) == (0, 0)
+    assert retry.append_time == stored.max_timestamp, f"it is {retry.append_time - stored.max_timestamp} ms late"
+
+
+SARAMA_PRODUCERS = 150
+
+
+def send_from_all(topic, producers):
+    """Returns what failed. They send a few at a time, so that no starved machine is to blame."""
+    for at in range(0, len(producers), 10):
+        some = producers[at : at + 10]
+        before = [len(it.events("acked", "failed")) for it in some]
+        for producer in some:
+            producer.tell(topic.new_records(40))
+        for producer, had in zip(some, before):
+            wait_until(lambda: len(producer.events("acked", "failed")) >= had + 40, "every answer")
+    return [event for producer in producers for event in producer.events("failed")]
+
+
+@pytest.mark.weir_only
+def test_no_sarama_producer_fails_a_send_after_a_restore(start_cluster):
+    """P3: a producer that a partition does not know carries on.
+
+    sarama makes four attempts. One dead connection can cost it two: its refresh of the metadata closes the
+    connection again under the retry, which fails at once with "broker not connected". So it cannot make
+    the three that a new leader wants of other producers. That befalls one in twenty or fifty, hence the crowd.
+    """
+    cluster = start_cluster(settings={"log.capacity": "256MiB", "seal.interval": "1s"})
+    with Topic(cluster.bootstrap).create() as topic:
+        producers = [topic.start(SARAMA, "produce", idempotent=True) for _ in range(SARAMA_PRODUCERS)]
+        assert not send_from_all(topic, producers)
+        restore_and_resume(cluster)
+        wait_until(lambda: ends(cluster, topic) > PARTITIONS << 32, "every partition's hole")
+        cluster.wait_in_sync()
+        failed = send_from_all(topic, producers)
+        assert not failed, f"{len(failed)} records failed on a healthy cluster: {failed[0]}"
+
+
+# --- An idempotent producer that has its id from cluster version 4 carries on after `weir upgrade finish`.
+
+
+def start_at_version_4(start_cluster):
+    """Its broker knows the newest version, and waits for the upgrade to be finished."""
+    settings = SMALL_LOG | FORGETFUL
+    cluster = start_cluster("--set=tuning.newest_version=4", brokers=1, shards=1, settings=settings)
+    (broker,) = cluster.brokers
+    broker.kill(signal.SIGTERM)
+    broker.command.append("--set=tuning.newest_version=999")
+    broker.restart()
+    cluster.wait_in_sync()
+    return cluster
+
+
+def finish(cluster):
+    assert json.loads(weir("upgrade", "finish", f"--admin={cluster.brokers[0].admin}", "--json"))["from"] == 4
+    cluster.wait_for_all(lambda status: status["cluster_version"] > 4, "the new version")
+
+
+@pytest.mark.weir_only
+@each_client(able_to="idempotence lasting_producer")
+def test_a_producer_carries_on_with_its_old_id(start_cluster, client):
+    """One batch is stored before the upgrade, and retried after it."""
+    cluster = start_at_version_4(start_cluster)
+    (proxy,) = put_proxies_before(cluster).values()
+    with Topic(proxy.address).create() as topic:
+        producer = topic.start(client, "produce", idempotent=True)
+        send_rounds(topic, producer)
+        proxy.mutes = True
+        with ThreadPoolExecutor() as pool:
+            failures = pool.submit(topic.send, producer, topic.new_records(1))
+            wait_until(lambda: proxy.muted, "an answer to be lost")
+            finish(cluster)
+            proxy.hang_up()
+            assert not failures.result()
+        send_rounds(topic, producer)
+        forget_everybody(cluster, topic.name)
+        send_rounds(topic, producer)
+        producer.finish()
+
+        check_acknowledged(topic, client)
+        assert ends(cluster, topic) == len(topic.given) + CROWD, "some were stored twice"
+
+
+@pytest.mark.weir_only
+def test_kafkajs_with_an_old_id_goes_on_after_one_partition_of_a_request_is_refused(start_cluster):
+    cluster = start_at_version_4(start_cluster)
+    leaders = wire.create_topic(cluster.bootstrap, "scans", 2, max_message_bytes="1000")
+    command = ["node", ROOT / "tests/clients/programs/node/idempotent_sends.js", cluster.bootstrap, "scans", "one"]
+    environment = os.environ | {"NODE_PATH": str(MODULES), "KAFKAJS_NO_PARTITIONER_WARNING": "1"}
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=environment) as producer:
+
+        def failures(*values):
+            messages = [{"value": value, "partition": at} for at, value in enumerate(values)]
+            print(json.dumps([messages]), file=producer.stdin, flush=True)
+            return json.loads(producer.stdout.readline())["failed"]
+
+        assert not failures("scan 0")
+        finish(cluster)
+        assert failures("scan 1", "too large" * 200)
+        assert not (failed := failures("scan 2")), failed
+        assert stored_values(leaders, "scans") == {f"scan {it}": 1 for it in range(3)}

@@ -17,7 +17,7 @@ from cluster import wait_until, weir
 from kits import record_requests as wire
 from kits.forgetting import producer_rows
 from proxy import put_proxies_before
-from test_holes import restore_and_resume
+from test_records import restore_and_resume
 
 pytestmark = pytest.mark.weir_only
 

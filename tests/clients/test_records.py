@@ -1,13 +1,20 @@
 """Every client writes records, and finds them again by time."""
 
+import contextlib
+import gzip
+import json
+import subprocess
+import sys
 import time
 
 import pytest
+from kafka import KafkaConsumer, TopicPartition
 
-from cluster import wait_until, weir
+import raw_kafka as kafka
+from cluster import SMALL_LOG, wait_until, weir
 from kits import any_request
 from stock import CLIENTS, LIBRDKAFKA, each_client
-from topic import Topic, check_read_once, records_of
+from topic import PARTITIONS, Topic, check_read_once, records_of
 
 
 @pytest.mark.parametrize(
@@ -94,3 +101,165 @@ def test_consumers_wait_out_an_outage_of_the_bucket_with_no_rebalance_and_skip_n
         for group, consumer in consumers.items():
             wait_until(lambda it=consumer: len(records_of(it)) >= sealed + 100, f"{group} to read every record")
             assert len(set(records_of(consumer))) == len(records_of(consumer)) == sealed + 100
+
+
+# --- A batch that is accepted can be read by every consumer (crates/core/types/src/validation.rs).
+#
+# librdkafka inflates only the first member of a gzip stream, and Weir validates all of them together.
+
+GZIP = 1
+RECORDS = kafka.record(b"odd 0") + kafka.record(b"odd 1", 1)
+# In a process of its own, since it may abort.
+READER = """
+import sys, time
+from confluent_kafka import Consumer, TopicPartition
+consumer, ends = Consumer({"bootstrap.servers": sys.argv[1], "group.id": "billing"}), time.monotonic() + 20
+consumer.assign([TopicPartition("scans", 0, 0)])
+while time.monotonic() < ends:
+    if (message := consumer.poll(0.2)) is not None and not message.error():
+        print(message.value().decode(), flush=True)
+        if message.value() == b"after":
+            break
+"""
+
+
+@pytest.mark.weir_only
+@pytest.mark.parametrize("cut", [len(RECORDS) - 3])
+def test_no_accepted_batch_stops_librdkafka(start_cluster, cut):
+    cluster = start_cluster(brokers=1, shards=1, settings=SMALL_LOG)
+    (broker,) = cluster.brokers
+    weir("topic", "create", "scans", "--partitions=1", f"--dir={cluster.dir}")
+    members = [RECORDS] if cut is None else [RECORDS[:cut], RECORDS[cut:]]
+    wait_until(lambda: kafka.produce(broker, "scans", 0, kafka.batch(kafka.record(b"before"))) == 0, "a first record")
+    code = kafka.produce(broker, "scans", 0, kafka.batch(b"".join(map(gzip.compress, members)), 2, GZIP))
+    assert kafka.produce(broker, "scans", 0, kafka.batch(kafka.record(b"after"))) == 0
+
+    reader = subprocess.run([sys.executable, "-c", READER, cluster.bootstrap], capture_output=True, text=True)
+    print(f"the batch got {code}; the reader ended with {reader.returncode}: {reader.stderr[-200:]}")
+    odd = ["odd 0", "odd 1"] if code == 0 else []
+    assert reader.stdout.splitlines() == ["before", *odd, "after"], "one batch stopped a consumer"
+
+
+@pytest.mark.weir_only
+@pytest.mark.parametrize("name, is_text", [(b"zon\xe9", False), ("zoné".encode(), True)])
+def test_no_accepted_header_name_stops_kafka_python(start_cluster, name, is_text):
+    cluster = start_cluster(brokers=1, shards=1, settings=SMALL_LOG)
+    (broker,) = cluster.brokers
+    weir("topic", "create", "scans", "--partitions=1", f"--dir={cluster.dir}")
+    wait_until(lambda: kafka.produce(broker, "scans", 0, kafka.batch(kafka.record(b"before"))) == 0, "a first record")
+    null = kafka.varint(-1)
+    header = kafka.varint(len(name)) + name + null
+    body = b"\0\0\0" + null + kafka.varint(3) + b"odd" + kafka.varint(1) + header
+    code = kafka.produce(broker, "scans", 0, kafka.batch(kafka.varint(len(body)) + body))
+    assert kafka.produce(broker, "scans", 0, kafka.batch(kafka.record(b"after"))) == 0
+
+    expected = [b"before", *[b"odd"] * (code == 0), b"after"]
+    consumer = KafkaConsumer(bootstrap_servers=cluster.bootstrap, auto_offset_reset="earliest", consumer_timeout_ms=60_000)
+    with contextlib.closing(consumer):
+        consumer.assign([TopicPartition("scans", 0)])
+        assert [next(consumer).value for _ in expected] == expected
+    assert (code == 0) == is_text
+
+
+# --- After a restore, every client reads up to the hole, waits in it, and goes on past it.
+
+
+def restore_and_resume(cluster):
+    cluster.wait_sealed()
+    brokers = cluster.brokers
+    cluster.stop()
+    for broker in brokers:
+        broker.wipe()
+    cluster.start("--restore")
+    weir("resume", "--admin", cluster.brokers[0].admin)
+
+
+@pytest.mark.weir_only
+@each_client()
+def test_a_consumer_crosses_the_hole_that_a_restore_leaves(start_cluster, client):
+    cluster = start_cluster(settings={"log.capacity": "256MiB", "seal.interval": "1s"})
+    with Topic(cluster.bootstrap) as absent:
+        topic = absent.create()
+        sealed = topic.produce(LIBRDKAFKA)
+        restore_and_resume(cluster)
+
+        consumer = topic.start(client, "consume")
+        check_read_once(sealed, consumer)
+        time.sleep(2)  # So that it fetches with nothing after the hole.
+        assert not topic.send(topic.start(LIBRDKAFKA, "produce"), topic.new_records(100))
+
+        def keys():
+            return sorted(record.key for record in records_of(consumer))
+
+        wait_until(lambda: len(keys()) >= len(topic.given), "the records after the hole")
+        assert keys() == sorted(topic.given)
+        assert sum(record.offset >= 1 << 32 for record in records_of(consumer)) == 100
+
+
+@pytest.mark.weir_only
+def test_every_consumer_crosses_the_holes_of_a_copy_and_commits_beyond_them(start_cluster):
+    """The objects that are missing lie under an index object, and the offsets and epochs are then the last era's."""
+    settings = {"log.capacity": "128MiB", "seal.interval": "20ms", "tuning.chore_interval": "1s"}
+    cluster = start_cluster(brokers=1, shards=1, settings=settings)
+    (broker,) = cluster.brokers
+    with Topic(cluster.bootstrap) as absent:
+        topic = absent.create()
+        producer = topic.start(LIBRDKAFKA, "produce")
+        wait_until(lambda: topic.send(producer, topic.new_records(8)) or cluster.bucket.files("*.index-*"), "a fold", every=0.02)
+        sealed = topic.produce(LIBRDKAFKA)
+        wait_until(lambda: cluster.verify()["records"] == len(sealed), "every record to be sealed")
+
+        for process in [broker, cluster.bucket]:
+            process.kill()
+        broker.wipe()
+        for path in sorted(cluster.bucket.files(), key=lambda path: path.name)[:60:20]:
+            path.unlink()
+        cluster.bucket.restart()
+        flags = ["--accept-data-loss", "--skip-missing", "--era=15", "--json", "--brokers=1"]
+        holes = json.loads(weir("restore", *flags, f"--config={cluster.dir}/broker-0.toml"))["skipped"]
+        lost = {(it["partition"], offset) for it in holes for offset in range(it["first_offset"], it["last_offset"] + 1)}
+        assert lost
+        broker.restart()
+        cluster.wait_in_sync()
+
+        kept = [record for record in sealed if record[:2] not in lost]
+        consumers = {client.name: topic.start(client, "consume", group=client.name) for client in CLIENTS}
+        for consumer in consumers.values():
+            check_read_once(kept, consumer)
+        weir("resume", "--admin", broker.admin)
+        later = topic.new_records(100)
+        assert not topic.send(topic.start(LIBRDKAFKA, "produce"), later)
+        ends = {ack["partition"]: ack["offset"] + 1 for ack in sorted(topic.acks, key=lambda ack: ack["offset"])}
+        assert min(ends.values()) > 2**52 + 15 * 2**48
+        keys = sorted([record.key for record in kept] + [record["key"] for record in later])
+        for group, consumer in consumers.items():
+            wait_until(lambda it=group: topic.observer.committed(it, topic.name, PARTITIONS) == ends, f"the commits of {group}")
+            wait_until(lambda it=consumer: sorted(record.key for record in records_of(it)) == keys, "each record once")
+
+
+@pytest.mark.weir_only
+def test_an_epoch_ends_where_its_hole_begins_and_the_commands_count_no_hole(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings={"log.capacity": "256MiB", "seal.interval": "1s"})
+
+    def run(*words):
+        return weir(*words, "--bootstrap", cluster.bootstrap)
+
+    def end_of(epoch):
+        topics = [{"Topic": topic.name, "Partitions": [{"LeaderEpoch": epoch}]}]
+        return any_request.ask(cluster.bootstrap, "OffsetForLeaderEpoch", 4, Topics=topics)["Topics"][0]["Partitions"][0]
+
+    with Topic(cluster.bootstrap) as absent:
+        topic, ends = absent.create(), {}
+        for disaster in [restore_and_resume, restore_and_resume, None]:
+            assert not topic.send(topic.start(LIBRDKAFKA, "produce"), topic.new_records(100))
+            (described,) = any_request.ask(cluster.bootstrap, "Metadata", 12, Topics=[{"Name": topic.name}])["Topics"]
+            offsets = sorted(ack["offset"] for ack in topic.acks if ack["partition"] == 0)
+            ends[described["Partitions"][0]["LeaderEpoch"]] = offsets[-1] + 1
+            if disaster:
+                disaster(cluster)
+        assert {epoch: end_of(epoch)["EndOffset"] for epoch in ends} == ends
+
+        assert any_request.commit(cluster.bootstrap, topic.group, topic.name, 0, 1) == 0
+        assert json.loads(run("group", "describe", topic.group, "--json"))["lag"] == len(offsets) - 1
+        last = run("consume", topic.name, "--partition=0", f"--from=-{len(offsets) - 1}", "--until=end", "--json")
+        assert [json.loads(line)["offset"] for line in last.splitlines()] == offsets[1:]

@@ -1,9 +1,19 @@
 """Consumers that seek, backward or past the end, in a group whose offsets cannot move backward."""
 
+import contextlib
+import json
+import os
+import socket
+import struct
+import subprocess
+import threading
+
 import pytest
 from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
 
-from cluster import wait_until
+from cluster import ROOT, SMALL_LOG, wait_until, weir
+from raw_groups import COMMIT, FETCH_OFFSETS
+from raw_kafka import connect, receive, sized
 from stock import KAFKAJS, LIBRDKAFKA, each_client
 from topic import check_read_once, records_of
 
@@ -74,3 +84,308 @@ def test_a_members_commit_beyond_the_end_is_refused_and_the_group_skips_nothing(
         assert refusal.value.args[0].code() == KafkaError.OFFSET_OUT_OF_RANGE
     member.close()
     check_read_once(stored, topic.start(LIBRDKAFKA, "consume"))
+
+
+# --- KafkaJS seeks back, and its connection breaks just then.
+
+# The second record fails once, and is to be tried again. Every connection goes through the proxy.
+CONSUMER = """
+const { Kafka, logLevel } = require("kafkajs");
+const [port, topic] = process.argv.slice(1);
+const socketFactory = ({ onConnect }) => require("net").connect({ host: "127.0.0.1", port }, onConnect);
+const kafka = new Kafka({ brokers: [`127.0.0.1:${port}`], socketFactory, logLevel: logLevel.NOTHING });
+const consumer = kafka.consumer({ groupId: topic });
+const [handled, errors] = [[], []];
+const finish = () => (console.log(JSON.stringify({ handled, errors })), process.exit(0));
+let hasFailed = false;
+async function eachBatch({ batch: { partition, messages } }) {
+  for (const { offset } of messages) {
+    if (offset === "1" && !hasFailed) {
+      hasFailed = true;
+      return consumer.seek({ topic, partition, offset });
+    }
+    if (handled.push(Number(offset)) === 15 || offset === "15") finish();
+  }
+}
+consumer.on(consumer.events.CRASH, ({ payload }) => payload.restart || (errors.push(String(payload.error)), finish()));
+consumer.connect().then(() => consumer.subscribe({ topic, fromBeginning: true })).then(() => consumer.run({ eachBatch }));
+setTimeout(finish, 40000);
+"""
+
+
+def is_the_question(api, request, has_committed):
+    return api == FETCH_OFFSETS and has_committed
+
+
+def is_the_seeks_commit(api, request, has_committed):
+    """It ends with offset 1, and no metadata."""
+    return api == COMMIT and request.endswith(struct.pack(">qh", 1, -1))
+
+
+def proxy(listener, address, has_cut, cut_at, meanwhile):
+    """Cuts a connection once, and drops the request that `cut_at` picks."""
+
+    def answers(broker, client):
+        with contextlib.suppress(OSError):
+            while data := broker.recv(1 << 16):
+                client.sendall(data)
+
+    def requests(client):
+        broker, has_committed = connect(address), False
+        threading.Thread(target=answers, args=[broker, client], daemon=True).start()
+        with contextlib.suppress(OSError):
+            stream = client.makefile("rb")
+            while request := receive(stream):
+                (api,) = struct.unpack_from(">h", request)
+                has_committed |= api == COMMIT
+                if cut_at(api, request, has_committed) and not has_cut.is_set():
+                    has_cut.set()
+                    meanwhile()
+                    break
+                broker.sendall(sized(request))
+            broker.shutdown(socket.SHUT_RDWR)
+            client.shutdown(socket.SHUT_RDWR)
+
+    with contextlib.suppress(OSError):
+        while True:
+            threading.Thread(target=requests, args=[listener.accept()[0]], daemon=True).start()
+
+
+@pytest.mark.weir_only
+def test_a_seek_back_is_done_or_fails_though_the_connection_breaks(start_cluster, ports):
+    seek_back(start_cluster(brokers=1, settings=SMALL_LOG).bootstrap, ports)
+
+
+@pytest.mark.weir_only
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="skipped in silence"),
+    reason="only the coordinator's memory has the seek",
+)
+def test_a_seek_back_is_done_or_fails_though_the_coordinator_dies(start_cluster, ports):
+    cluster = start_cluster(brokers=1, settings=SMALL_LOG)
+
+    def restart(topic):
+        cluster.brokers[0].kill()
+        cluster.brokers[0].restart()
+        cluster.wait_in_sync()
+        weir("produce", topic, f"--bootstrap={cluster.bootstrap}", input="the end\n")
+
+    seek_back(cluster.bootstrap, ports, restart)
+
+
+@pytest.mark.weir_only
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="skipped in silence"),
+    reason="no broker hears of the seek, and KafkaJS does not repeat it",
+)
+def test_a_seek_back_is_done_or_fails_though_its_commit_never_arrives(start_cluster, ports):
+    address = start_cluster(brokers=1, settings=SMALL_LOG).bootstrap
+
+    def end(topic):
+        weir("produce", topic, f"--bootstrap={address}", input="the end\n")
+
+    seek_back(address, ports, end, is_the_seeks_commit)
+
+
+def seek_back(address, ports, meanwhile=lambda topic: None, cut_at=is_the_question):
+    topic, port, has_cut = f"scans-{os.urandom(4).hex()}", next(ports), threading.Event()
+    weir("topic", "create", topic, "--partitions=1", f"--bootstrap={address}")
+    weir("produce", topic, f"--bootstrap={address}", input="scan\n" * 15)
+    with socket.create_server(("127.0.0.1", port)) as listener:
+        threading.Thread(target=proxy, args=[listener, address, has_cut, cut_at, lambda: meanwhile(topic)], daemon=True).start()
+        command = ["node", "-e", CONSUMER, str(port), topic]
+        outcome = json.loads(subprocess.check_output(command, cwd=ROOT / "tests/clients/programs/node"))
+    assert outcome["errors"] or set(outcome["handled"]) == set(range(15)), f"skipped in silence: {outcome}"
+
+
+# --- KafkaJS's admin calls must not report success for a move of a group's offsets that did not happen.
+#
+# KafkaJS runs one fetcher for each broker, and resolves when any of them ends a round.
+
+RESET = """
+const { Kafka, logLevel } = require("kafkajs");
+const [bootstrap, call, count] = process.argv.slice(1);
+const kafka = new Kafka({ brokers: bootstrap.split(","), logLevel: logLevel.NOTHING });
+const topic = `scans-${call}-${count}`, groupId = topic;
+const numbers = [...Array(Number(count)).keys()];
+const all = (offset) => numbers.map((partition) => ({ partition, offset }));
+
+async function asAdmin(work) {
+  const admin = kafka.admin();
+  await admin.connect();
+  return work(admin);
+}
+const offsets = () =>
+  asAdmin(async (admin) => {
+    const [{ partitions }] = await admin.fetchOffsets({ groupId, topics: [topic] });
+    return partitions.sort((a, b) => a.partition - b.partition).map((it) => Number(it.offset));
+  });
+
+(async () => {
+  await asAdmin((admin) => admin.createTopics({ topics: [{ topic, numPartitions: numbers.length }] }));
+  const producer = kafka.producer();
+  await producer.connect();
+  for (const partition of numbers)
+    await producer.send({ topic, messages: Array(10).fill({ partition, value: "scan" }) });
+  await asAdmin((admin) => admin.setOffsets({ groupId, topic, partitions: all("8") }));
+  const before = await offsets();
+
+  const calls = {
+    earliest: (admin) => admin.resetOffsets({ groupId, topic, earliest: true }),
+    back: (admin) => admin.setOffsets({ groupId, topic, partitions: [{ partition: 0, offset: "2" }] }),
+    beyond: (admin) => admin.setOffsets({ groupId, topic, partitions: [{ partition: 0, offset: "50" }] }),
+  };
+  const outcome = await Promise.race([
+    asAdmin(calls[call]).then(() => "resolved", () => "rejected"),
+    new Promise((done) => setTimeout(done, 30000, "unsettled")),
+  ]);
+  console.log(JSON.stringify({ before, outcome, after: await offsets() }));
+  process.exit(0);
+})();
+"""
+
+
+@pytest.mark.weir_only
+@pytest.mark.parametrize("call, partitions", [("earliest", 1)])
+def test_kafkajs_is_not_told_that_offsets_moved_which_did_not(start_cluster, call, partitions):
+    cluster = start_cluster(settings=SMALL_LOG)
+    cluster.wait_in_sync()
+    ran = subprocess.run(
+        ["node", "-e", RESET, cluster.bootstrap, call, str(partitions)],
+        cwd=ROOT / "tests/clients/programs/node",
+        capture_output=True,
+        text=True,
+        timeout=110,
+    )
+    assert ran.returncode == 0, ran.stderr
+    seen = json.loads(ran.stdout.splitlines()[-1])
+    assert seen["before"] == [8] * partitions
+    moved = seen["after"] != seen["before"]
+    assert moved or seen["outcome"] != "resolved", f"success was reported, and nothing moved: {seen}"
+
+
+def run_node(program, cluster):
+    folder = ROOT / "tests/clients/programs/node"
+    return subprocess.run(["node", "-e", PRELUDE + program, cluster.bootstrap], cwd=folder, capture_output=True, text=True, timeout=110)
+
+
+# Ten records, of which the group has committed eight.
+PRELUDE = """
+const { Kafka, logLevel } = require("kafkajs");
+const kafka = new Kafka({ brokers: process.argv[1].split(","), logLevel: logLevel.NOTHING });
+const [topic, groupId, admin, producer] = ["scans", "billing", kafka.admin(), kafka.producer()];
+const say = (what) => (console.log(what), process.exit(0));
+async function prepare() {
+  await Promise.all([admin.connect(), producer.connect()]);
+  await admin.createTopics({ topics: [{ topic, numPartitions: 1 }] });
+  await producer.send({ topic, messages: Array(10).fill({ value: "scan" }) });
+  await admin.setOffsets({ groupId, topic, partitions: [{ partition: 0, offset: "8" }] });
+}
+"""
+
+
+def test_a_consumer_that_has_described_its_group_keeps_its_seek(start_cluster):
+    """Up to its first question, it sends just what those calls do."""
+    program = """
+    prepare().then(async () => {
+      const consumer = kafka.consumer({ groupId });
+      await consumer.connect();
+      await consumer.subscribe({ topic });
+      await consumer.describeGroup();
+      consumer.run({ autoCommit: false, eachMessage: async ({ message }) => say(message.offset) });
+      consumer.seek({ topic, partition: 0, offset: "2" });
+    });
+    """
+    ran = run_node(program, start_cluster(brokers=1, settings=SMALL_LOG))
+    assert ran.stdout.split() == ["2"], ran
+
+
+@pytest.mark.weir_only
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="never settled"),
+    reason="KafkaJS only logs its consumer's errors",
+)
+def test_a_reset_that_is_refused_rejects_its_promise(start_cluster):
+    program = """
+    prepare().then(() => {
+      admin.resetOffsets({ groupId, topic, earliest: true }).then(() => say("resolved"), () => say("rejected"));
+      setTimeout(say, 8000, "unsettled");
+    });
+    """
+    ran = run_node(program, start_cluster(brokers=1, settings=SMALL_LOG))
+    assert ran.stdout.split() in (["rejected"], ["unsettled"]), ran
+    assert ran.stdout.split() == ["rejected"], "it was never settled"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="the monitor was refused"),
+    reason="it is taken for that member's next connection",
+)
+def test_a_monitor_is_answered_just_after_a_member_that_replayed_was_killed(start_cluster):
+    cluster = start_cluster(brokers=1, settings=SMALL_LOG)
+    member = """
+    prepare().then(async () => {
+      const consumer = kafka.consumer({ groupId });
+      await consumer.connect();
+      await consumer.subscribe({ topic });
+      const eachMessage = () => consumer.commitOffsets([{ topic, partition: 0, offset: "3" }]).then(() => say("killed"));
+      consumer.run({ autoCommit: false, eachMessage });
+      consumer.seek({ topic, partition: 0, offset: "2" });
+    });
+    """
+    assert run_node(member, cluster).stdout.split() == ["killed"]
+    monitor = """
+    admin.connect().then(() => admin.fetchOffsets({ groupId, topics: [topic] })).then(() => say("answered"), (it) => say(it.type));
+    """
+    ran = run_node(monitor, cluster)
+    assert ran.stdout.split() in (["answered"], ["POLICY_VIOLATION"]), ran
+    assert ran.stdout.split() == ["answered"], "the monitor was refused"
+
+
+STALLED_RESET = """
+const { Kafka, logLevel } = require("kafkajs");
+const OFFSET_FETCH = 9;
+const settings = { brokers: process.argv[1].split(","), logLevel: logLevel.NOTHING };
+const say = (what) => (console.log(what), process.exit(0));
+
+// What follows the first question is held up, as by a broker that stalls or a packet that is lost.
+function socketFactory({ host, port, onConnect }) {
+  const socket = require("net").connect({ host, port }, onConnect), write = socket.write.bind(socket);
+  let stall;
+  socket.write = (request) => {
+    if (stall) return stall.then(() => write(request));
+    if (request.readInt16BE(4) === OFFSET_FETCH) stall = new Promise((done) => setTimeout(done, 2000));
+    write(request);
+  };
+  return socket;
+}
+
+(async () => {
+  const [topic, groupId, kafka] = ["scans", "billing", new Kafka(settings)];
+  const [admin, producer, stalled] = [kafka.admin(), kafka.producer(), new Kafka({ ...settings, socketFactory }).admin()];
+  await Promise.all([admin.connect(), producer.connect()]);
+  await admin.createTopics({ topics: [{ topic, numPartitions: 6 }] });
+  const [{ partitions }] = (await admin.fetchTopicMetadata({ topics: [topic] })).topics;
+  // Its fetcher is the last to start.
+  const partition = partitions.sort((a, b) => b.leader - a.leader)[0].partitionId;
+  await producer.send({ topic, messages: Array(10).fill({ partition, value: "scan" }) });
+  await admin.setOffsets({ groupId, topic, partitions: [{ partition, offset: "8" }] });
+  await stalled.connect();
+  setTimeout(say, 11000, "unsettled");
+  stalled.setOffsets({ groupId, topic, partitions: [{ partition, offset: "2" }] }).then(() => say("resolved"), () => say("rejected"));
+})();
+"""
+
+
+@pytest.mark.weir_only
+def test_a_refused_move_does_not_resolve_after_a_stall(start_cluster):
+    """KafkaJS's `setOffsets` must not resolve after a refused move, however late its requests are read."""
+    cluster = start_cluster(settings=SMALL_LOG)
+    cluster.wait_in_sync()
+    folder = ROOT / "tests/clients/programs/node"
+    ran = subprocess.run(["node", "-e", STALLED_RESET, cluster.bootstrap], cwd=folder, capture_output=True, text=True, timeout=110)
+    assert ran.stdout.split() in (["rejected"], ["unsettled"]), ran

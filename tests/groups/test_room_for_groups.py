@@ -2,14 +2,21 @@
 
 import itertools
 import json
+import subprocess
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from confluent_kafka import TopicPartition
 
 import raw_groups as groups
 import raw_kafka as kafka
-from cluster import wait_until
-from traffic import Topic
+from cluster import SMALL_LOG, WEIR, wait_until
+from group_attacks import ATTACKS
+from kits import any_request as wire
+from raw_kafka import string
+from traffic import MB, Topic
 
 QUICK = {"log.capacity": "64MiB", "tuning.chore_interval": "300ms", "seal.interval": "1s"}
 
@@ -98,3 +105,87 @@ def test_commits_cannot_outgrow_a_small_log_and_the_status_says_when_groups_are_
     for deleted in admin.delete_consumer_groups(taken).values():
         deleted.result()
     cluster.wait_for_all(lambda status: "new groups" not in json.dumps(status), "the trouble to end")
+
+
+def start_a_consumer(address, group):
+    """The code that a classic member ends up with. It leaves again."""
+
+    def attempt():
+        with wire.Link(wire.coordinator(address, group)) as link:
+            protocols = [{"Name": "range", "Metadata": b""}]
+            join = {"SessionTimeoutMs": 10_000, "ProtocolType": "consumer", "Protocols": protocols}
+            answer = link.ask("JoinGroup", 3, GroupId=group, **join)
+            me = {"GroupId": group, "MemberId": answer["MemberId"]}
+            if answer["ErrorCode"] == 0:
+                answer = link.ask("SyncGroup", 2, GenerationId=answer["GenerationId"], **me)
+                link.ask("LeaveGroup", 2, **me)
+        return answer["ErrorCode"] not in wire.RETRIABLE and [answer["ErrorCode"]]
+
+    return wait_until(attempt, "a member to be answered")[0]
+
+
+def test_added_shards_take_no_room_from_the_groups_that_are_there(start_cluster):
+    """Shards are added to a cluster whose groups are well within their limit. Its groups must go on."""
+    cluster = start_cluster(brokers=3, shards=1, settings={"log.capacity": "256MiB"})
+    address = cluster.leader().kafka
+    wire.create_topic(address, "scans", 1000)
+    offsets = [{"Name": "scans", "Partitions": [{"PartitionIndex": index} for index in range(1000)]}]
+    for number in range(75):
+        answer = wire.ask(address, "OffsetCommit", 8, GroupId=f"service-{number}", Topics=offsets)
+        assert {it["ErrorCode"] for it in answer["Topics"][0]["Partitions"]} == {0}
+    assert start_a_consumer(address, "service-0") == 0
+    time.sleep(2)
+    assert "groups are at" not in str(cluster.status()["troubles"])
+
+    # It may refuse.
+    subprocess.run([WEIR, "add-shards", "--total=3", f"--dir={cluster.dir}"], check=False)
+    time.sleep(3)
+    code = start_a_consumer(address, "service-0")
+    assert code == 0, f"a consumer of an old group cannot start again: {cluster.status()['troubles']}"
+
+
+# --- Whatever one client asks of a coordinator, the broker stays small and the others are served.
+
+INCONSISTENT_PROTOCOL, UNKNOWN_MEMBER, INVALID_REQUEST = 23, 25, 42
+
+
+@pytest.mark.parametrize("attack", ATTACKS)
+def test_others_are_served_beside_an_attack_on_a_group(start_cluster, attack):
+    cluster = start_cluster(brokers=1, shards=1, settings=SMALL_LOG)
+    (broker,), topic, stop = cluster.brokers, Topic(cluster), threading.Event()
+    topic.write(100)
+    topic.commit("auditors", 1)
+    before = broker.peak_memory()
+
+    with ThreadPoolExecutor() as pool:
+        arguments = lambda: kafka.connect(broker.kafka), stop, "theirs", topic.name
+        attacker = pool.submit(ATTACKS[attack], *arguments)
+        try:
+            for offset in range(2, 10):
+                stop.wait(0.5)
+                topic.write(100)
+                topic.commit("auditors", offset)
+                assert "auditors" in wait_until(lambda: groups.names(broker.kafka), "a list", 30)
+        finally:
+            stop.set()
+        assert attacker.result() > 0
+
+    topic.check()
+    assert broker.peak_memory() - before < 250 * MB
+    assert "panicked" not in cluster.logs(lines=10_000)
+
+
+def test_what_a_coordinator_would_keep_or_walk_through_is_bounded(start_cluster):
+    cluster = start_cluster(brokers=1, settings=SMALL_LOG)
+
+    def error(request, at=8):
+        return int.from_bytes(kafka.exchange(cluster.bootstrap, request)[at : at + 2], "big")
+
+    offered = groups.joined(kafka.exchange(cluster.bootstrap, groups.join("theirs", version=4))).member
+    leavers = groups.array([string("") + string("nobody")] * 65_000)
+    errors = [
+        error(groups.flexible_join("theirs", "x" + offered), at=9),
+        error(groups.flexible_join("others", "", "van", "x" * 40_000), at=9),
+        error(kafka.frame(groups.LEAVE, 3, string("theirs") + leavers)),
+    ]
+    assert errors == [UNKNOWN_MEMBER, INCONSISTENT_PROTOCOL, INVALID_REQUEST]

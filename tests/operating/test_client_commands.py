@@ -1,14 +1,19 @@
 """`weir topic`, `group`, `produce` and `consume`, checked against a stock client."""
 
 import json
+import os
 import pty
+import signal
 import subprocess
+import time
 import uuid
+from datetime import UTC, datetime, timedelta, timezone
 
 import pytest
 from confluent_kafka import Consumer, Producer, TopicPartition
 
 from cluster import SMALL_LOG, WEIR, wait_until, weir
+from kits import any_request as wire
 
 
 class Commands:
@@ -259,3 +264,93 @@ def test_a_shell_completes_commands_and_every_one_has_an_example():
         listed = weir(command, "--help").split("Commands:\n")[1].split("\n\n")[0].splitlines()
         for name in {line.split()[0] for line in listed} - {"help"}:
             assert f"\n  weir {command} {name}" in weir(command, name, "--help")
+
+
+def test_produce_writes_small_records_to_a_topic_with_a_low_limit(start_cluster):
+    """`weir produce` keeps its batches within the topic's limit."""
+    at = f"--dir={start_cluster(brokers=1, settings=SMALL_LOG).dir}"
+    weir("topic", "create", "scans", "--partitions=1", "--set=max.message.bytes=65536", at)
+    lines = "".join(f"{number:0100}\n" for number in range(50_000))
+    ran = subprocess.run([WEIR, "produce", "scans", at], input=lines, capture_output=True, text=True, check=False)
+    assert ran.returncode == 0, f"no record is over 100 bytes, and yet: {ran.stderr}"
+    assert weir("consume", "scans", at).split() == lines.split()
+
+
+# --- `weir consume --follow --group` commits only what it has printed, also if its topic is created again.
+
+
+def test_consume_skips_nothing_of_a_topic_that_took_the_place_of_its_own(start_cluster, tmp_path):
+    cluster = start_cluster(brokers=1, settings=SMALL_LOG)
+    at, address, printed = f"--dir={cluster.dir}", cluster.brokers[0].kafka, tmp_path / "printed"
+    weir("topic", "create", "scans", "--partitions=1", at)
+    weir("produce", "scans", at, input="".join(f"old-{number}\n" for number in range(100)))
+    with printed.open("w") as out:
+        reader = subprocess.Popen([WEIR, "consume", "scans", "--follow", "--group=billing", at], stdout=out)
+    try:
+        wait_until(lambda: wire.committed(address, "billing", "scans", 0) == 100, "the old topic to be read")
+        # As when whatever it prints to is slow. Its last fetch is answered before the deletion.
+        os.kill(reader.pid, signal.SIGSTOP)
+        time.sleep(1)
+        weir("topic", "delete", "scans", at)
+        weir("topic", "create", "scans", "--partitions=1", at)
+        weir("produce", "scans", at, input="".join(f"new-{number}\n" for number in range(150)))
+        os.kill(reader.pid, signal.SIGCONT)
+
+        def is_done():
+            # It may also end, with an error.
+            return reader.poll() is not None or wire.committed(address, "billing", "scans", 0) == 150
+
+        wait_until(is_done, "the new topic to be read")
+    finally:
+        reader.kill()
+        reader.wait()
+    read = printed.read_text().split() + weir("consume", "scans", "--group=billing", at).split()
+    skipped = [number for number in range(150) if f"new-{number}" not in read]
+    assert not skipped, f"the group is past {len(skipped)} records that were never printed"
+
+
+def test_consume_commits_nothing_in_a_topic_that_took_the_place_of_its_own(start_cluster):
+    at = f"--dir={start_cluster(brokers=1, settings=SMALL_LOG).dir}"
+    weir("topic", "create", "scans", "--partitions=1", at)
+    weir("produce", "scans", at, input=f"{'old' * 1000}\n" * 100)
+    command = [WEIR, "consume", "scans", "--count=100", "--group=billing", at]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as reader:
+        # What it has fetched does not fit in the pipe, so its commit waits.
+        reader.stdout.read(1)
+        weir("topic", "delete", "scans", at)
+        weir("topic", "create", "scans", "--partitions=1", at)
+        new = [f"new-{number}" for number in range(150)]
+        weir("produce", "scans", at, input="\n".join(new))
+        _, complaint = reader.communicate(timeout=60)
+    assert weir("consume", "scans", "--group=billing", at).split() == new
+    assert b"deleted and created again" in complaint
+
+
+# --- A command that is given a time honours its zone.
+
+
+def hourly_scans(cluster):
+    """One record for each of the last six hours. Returns where to connect, and the time of record 2."""
+    at = f"--dir={cluster.dir}"
+    weir("topic", "create", "scans", "--partitions=1", at)
+    first = datetime.now(UTC).replace(microsecond=0) - timedelta(hours=6)
+    times = [first + timedelta(hours=hour) for hour in range(6)]
+    lines = [json.dumps({"value": str(n), "timestamp": int(it.timestamp() * 1000)}) for n, it in enumerate(times)]
+    weir("produce", "scans", "--from-json", at, input="\n".join(lines))
+    # As Python, Java and Go print a time two hours east of Greenwich: 2027-01-31T10:00:00.000+02:00.
+    return at, times[2].astimezone(timezone(timedelta(hours=2))).isoformat(timespec="milliseconds")
+
+
+def test_trim_deletes_nothing_from_the_given_time_on_whatever_its_zone(start_cluster):
+    at, time_of_record_2 = hourly_scans(start_cluster(brokers=1, settings=SMALL_LOG))
+    # It may refuse the time, as it does without the milliseconds.
+    subprocess.run([WEIR, "topic", "trim", "scans", "--before", time_of_record_2, at], check=False)
+    kept = weir("consume", "scans", at).split()
+    assert {"2", "3", "4", "5"} <= set(kept), f"--before {time_of_record_2} deleted later records"
+
+
+def test_advance_skips_nothing_from_the_given_time_on_whatever_its_zone(start_cluster):
+    at, time_of_record_2 = hourly_scans(start_cluster(brokers=1, settings=SMALL_LOG))
+    subprocess.run([WEIR, "group", "advance", "billing", "-t", "scans", "--to", time_of_record_2, at], check=False)
+    read = weir("consume", "scans", "--group=billing", at).split()
+    assert {"2", "3", "4", "5"} <= set(read), f"--to {time_of_record_2} skipped later records, for good"

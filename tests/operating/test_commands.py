@@ -1,6 +1,7 @@
 """The commands, files and ports that scripts rely on."""
 
 import contextlib
+import fcntl
 import json
 import os
 import re
@@ -8,13 +9,17 @@ import shutil
 import signal
 import socket
 import subprocess
+import threading
 import time
 import tomllib
 import types
+from pathlib import Path
 
 import pytest
 
 from cluster import SMALL_LOG, WEIR, Cluster, Process, claim_ports, http, wait_until, weir
+from kits.file_systems import LOGS_ALONE, Drives, family_of, run
+from kits.founding_by_hand import Site, Tap, comes_true
 from traffic import Topic
 
 SMALL = {"log.capacity": "64MiB", "seal.interval": "1s"}
@@ -314,3 +319,154 @@ def test_status_check_fails_while_anything_is_wrong(start_cluster):
     # Off a terminal too, it says what it waits for.
     said = weir("status", "--wait", "--timeout=4s", admin, succeeds=False)
     assert "waiting: " in said and "not all is well after 4s" in said
+
+
+@pytest.mark.parametrize("folder", ["as it left it"])
+def test_weir_dev_starts_after_a_power_cut(tmp_path, folder):
+    """A cluster that lost power starts again by itself (P9), also that of `weir dev`."""
+    with Drives(tmp_path, "ext4", 1) as drives:
+        with Cluster(drives.disks[0].path / "weir", shards=1, settings=LOGS_ALONE) as cluster:
+            cluster.dir.mkdir()
+            cluster.marks = tmp_path / "marks"
+            cluster.flags += [f"--set=log.mark_dir={cluster.marks}"]
+            cluster.start()
+            topic = Topic(cluster, partitions=1)
+            topic.write(100)
+            if folder != "as it left it":
+                run("sync", "--file-system", cluster.dir)
+            processes = family_of(cluster.dev.pid)
+            drives.cut(lambda: processes)
+            cluster.dev.wait()
+            cluster.dev, cluster.bucket, cluster.brokers = None, None, []
+            drives.power_on(0)
+            for mark in cluster.marks.iterdir():
+                mark.unlink()
+            print({file.name: file.stat().st_size for file in cluster.dir.glob("*.toml")})
+
+            cluster.start()
+            topic.check()
+
+
+# --- `weir found` is safe to run again, also if the bucket stores late. A restore has all that was sealed.
+
+
+def found_twice(site, first, second):
+    """The first is killed while its claim is on the way. That arrives just before the second's."""
+    sent, go_on, stored = threading.Event(), threading.Event(), threading.Event()
+    is_claim = lambda line: line.startswith("PUT") and "archive/" in line
+
+    def hold(_, line):
+        if is_claim(line) and not sent.is_set():
+            sent.set()
+            go_on.wait(30)
+        elif is_claim(line):
+            go_on.set()
+            stored.wait(30)
+
+    def note(_, line):
+        if is_claim(line):
+            stored.set()
+
+    with Tap(site.bucket.url, before=hold, after=note) as tap:
+        found = site.begin("found", tap.flag, *first)
+        assert sent.wait(30)
+        found.kill()
+        found.wait()
+        print(site.run("found", tap.flag, *second))
+
+
+@pytest.mark.parametrize("shards", [3])
+def test_a_founding_that_is_run_again_can_be_restored(tmp_path, shards):
+    with Site(tmp_path) as site:
+        found_twice(site, ["--brokers=3", f"--shards={shards}"], ["--brokers=3", "--shards=6"])
+        topic = Topic(site.start(), partitions=6)
+        topic.write(600)
+        is_sealed = lambda: all(shard["unsealed_bytes"] == 0 for shard in site.status()["shards"])
+        assert comes_true(is_sealed, 30), weir("status", site.admin())
+        site.wait_sealed()
+
+        site.lose_every_disk()
+        print(site.run("restore", "--accept-data-loss"))
+        site.start()
+        weir("resume", site.admin())
+        assert sum(map(len, topic.read(20).values())) == 600
+
+
+def test_the_loser_of_two_foundings_at_once_succeeds_with_if_unused(tmp_path):
+    sent, go_on = threading.Event(), threading.Event()
+
+    def hold(_, line):
+        if line.startswith("PUT") and "archive/" in line:
+            sent.set()
+            go_on.wait(60)
+
+    with Site(tmp_path, brokers=2) as site, Tap(site.bucket.url, before=hold) as tap:
+        loser = site.begin("found", "--if-unused", tap.flag, on=1)
+        assert sent.wait(60)
+        assert "Founded" in site.run("found", "--if-unused")
+        go_on.set()
+        said = loser.communicate(timeout=60)[0]
+        assert loser.returncode == 0 and "none was founded" in said, said
+
+
+def test_a_founding_that_was_killed_at_its_very_end_is_done(tmp_path):
+    with Site(tmp_path, brokers=1) as site:
+        cluster = site.found().status()["cluster"]
+        wait_until(lambda: len(site.bucket.files("slots/*")) > 1, "more than the claim")
+        site.brokers[0].kill()
+        note = site.brokers[0].data_dir / "founding.json"
+        note.write_text(json.dumps([{"claiming": cluster}, json.loads(note.read_text())[1]]))
+        assert "already belongs" in site.run("found")
+
+
+# --- A container's first process gets only the signals that it has a handler for.
+
+CONTAINER = ["unshare", *(["--map-root-user"] if os.geteuid() else []), "--pid", "--fork", "--kill-child"]
+
+
+@contextlib.contextmanager
+def first_process(command, **options):
+    if subprocess.run([*CONTAINER, "true"]).returncode:
+        pytest.skip("this user may not make a PID namespace")
+    with subprocess.Popen([*CONTAINER, *command], **options) as container:
+        try:
+            yield container
+        finally:
+            container.kill()
+
+
+def send(container, number):
+    os.kill(int(Path(f"/proc/{container.pid}/task/{container.pid}/children").read_text()), number)
+
+
+@contextlib.contextmanager
+def opening_held_up(folder):
+    """Leases the folder's files, so that whoever opens one waits. Gives a function that says whether anybody does."""
+    with contextlib.ExitStack() as stack:
+        files = [stack.enter_context(path.open("rb")) for path in Path(folder).rglob("*") if path.is_file()]
+        for file in files:
+            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # The default, SIGIO, would end this process.
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        yield lambda: any(fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK for file in files)
+
+
+def test_a_broker_that_is_a_containers_first_process_ends_on_sigterm_while_it_opens_its_log(start_cluster):
+    (broker,) = start_cluster(brokers=1, settings=SMALL_LOG).brokers
+    broker.kill()
+    with contextlib.ExitStack() as running:
+        with opening_held_up(broker.data_dir) as is_opening:
+            container = running.enter_context(first_process(broker.command))
+            wait_until(is_opening, "the broker to open its log")
+            send(container, signal.SIGTERM)
+        assert container.wait(20) == 128 + signal.SIGTERM
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT], ids=lambda it: it.name)
+def test_a_command_that_is_a_containers_first_process_ends_on_a_signal(start_cluster, number):
+    bootstrap = f"--bootstrap={start_cluster(brokers=1, settings=SMALL_LOG).bootstrap}"
+    weir("topic", "create", "scans", bootstrap)
+    weir("produce", "scans", bootstrap, input="one")
+    with first_process([WEIR, "consume", "scans", "--follow", bootstrap], stdout=subprocess.PIPE) as container:
+        assert container.stdout.readline() == b"one\n"
+        send(container, number)
+        assert container.wait(20) == 128 + number

@@ -1,11 +1,21 @@
 """Partitions change shards under load, by hand and by themselves, and no client can tell."""
 
+import contextlib
 import itertools
+import json
 import random
+import struct
 import time
 
-from cluster import wait_until
+import pytest
+
+import raw_kafka
+from cluster import http, wait_until, weir
+from kits import record_requests as wire
 from load import TOPIC, checked_load, leader_epoch, operate, shards_of, verify
+from raw_groups import ask
+from survivors import replace_disks, revive
+from traffic import Topic, value_of
 
 
 def move(cluster, partition, to, *flags):
@@ -77,3 +87,158 @@ def test_partitions_move_by_themselves_until_the_load_is_even_and_then_stay(star
         time.sleep(10)
         settled = shards_of(cluster)
     assert shards_of(cluster) == settled
+
+
+@pytest.mark.xfail(
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="^for 45 s, with every broker up"),
+    reason="a hand-over waits for the archive; the test must catch it there",
+)
+def test_a_partition_that_was_being_moved_takes_records_while_the_bucket_is_down(start_cluster):
+    """While the bucket is down, a partition takes records until its log is full (P8)."""
+    cluster = start_cluster(shards=2, settings={"log.capacity": "256MiB"})
+    topic, probed = Topic(cluster, partitions=1), Topic(cluster, "probed", partitions=1)
+    topic.write(100)
+    # A slow bucket only widens the moment. It is the last PUT of every move.
+    cluster.bucket.set_faults(latency_ms={"p50": 400, "p99": 401})
+    move = ["move", f"--dir={cluster.dir}", f"--topic={topic.name}", "--partition=0"]
+    for shard in (0, 1):
+        if not cluster.status()["moves"]:
+            weir(*move, f"--to={shard}", "--no-wait")
+            time.sleep(0.2)
+    deadline = time.monotonic() + 60
+    while not any(it["handed_over"] for it in cluster.status()["moves"]):
+        assert time.monotonic() < deadline, "the hand-over was never seen"
+    cluster.bucket.kill()
+
+    def codes(of):
+        return [raw_kafka.probe(broker, of) for broker in cluster.brokers]
+
+    wait_until(lambda: 0 in codes(probed), "another partition to take a record")
+    deadline = time.monotonic() + 45
+    while 0 not in (last := codes(topic)) and time.monotonic() < deadline:
+        time.sleep(0.5)
+    print(weir("status", f"--dir={cluster.dir}"))
+    assert 0 in last, f"for 45 s, with every broker up and the logs empty, it was refused: {last}"
+
+    cluster.bucket.restart()
+    cluster.wait_for_all(lambda status: not status["moves"], "the move to end")
+
+
+# --- Any partition can be moved.
+
+
+@pytest.mark.parametrize("capacity", ["512MiB", "64MiB"])
+def test_a_partition_with_many_producers_can_be_moved(start_cluster, capacity):
+    cluster = start_cluster(brokers=1, shards=2, settings={"log.capacity": capacity})
+    Topic(cluster, partitions=1)
+    with raw_kafka.connect(cluster.brokers[0].kafka) as link:
+        for id in range(8200):
+            batch = raw_kafka.batch(raw_kafka.record(b"a scan"), sequence=(id, 0, 0))
+            assert raw_kafka.produce_error("scans", ask(link, raw_kafka.produce_frame("scans", 0, batch))) == 0
+    for shard in [0, 1]:
+        weir("move", "--topic=scans", "--partition=0", f"--to={shard}", f"--dir={cluster.dir}")
+
+
+@pytest.mark.parametrize("vans", [46_000, 400_000])
+def test_a_partition_takes_the_whole_fleet_along_and_knows_its_retries(start_cluster, vans):
+    cluster = start_cluster(brokers=1, shards=2, settings={"log.capacity": "2GiB"})
+    wire.create_topic(cluster.bootstrap, "scans")
+    connection, record = wire.Connection(cluster.bootstrap), wire.record(b"a scan")
+
+    def batch(van):
+        return wire.batch(record, sequence=(van, 0, 0))
+
+    wait_until(lambda: connection.produce("scans", 0, batch(0)).error == 0, "the first batch to be stored")
+    for first in range(0, vans, 500):
+        connection.send_produce([("scans", 0, batch(van)) for van in range(first, first + 500)])
+        connection.receive_produce()
+    assert connection.fetch("scans", 0, 0).end == vans
+    for shard in [0, 1]:
+        weir("move", "--topic=scans", "--partition=0", f"--to={shard}", f"--dir={cluster.dir}")
+    for van in [0, vans // 2, vans - 1]:
+        wait_until(lambda van=van: connection.produce("scans", 0, batch(van)).error == 0, "the retry to be answered")
+    assert connection.fetch("scans", 0, 0).end == vans, "a retry is stored twice"
+
+
+# --- P3: "After a disaster, a retry of a batch that was kept gets its offset." Also if its partition had just moved.
+
+
+@pytest.mark.parametrize("partition", ["moved"])
+def test_a_sealed_batch_that_is_retried_after_a_restore_is_stored_once(start_cluster, partition):
+    cluster = start_cluster(shards=2, settings={"log.capacity": "256MiB", "seal.interval": "1s"})
+    topic = Topic(cluster, partitions=1)
+    batches = [raw_kafka.batch(raw_kafka.record(value_of(n, 1000)), sequence=(7, 0, n)) for n in range(2)]
+
+    def send(batch):
+        """As a client does: until it is acknowledged."""
+        brokers = cluster.brokers
+        wait_until(lambda: any(raw_kafka.produce(it, topic.name, 0, batch) == 0 for it in brokers), "an answer")
+
+    # The producer never hears the answer to its second batch.
+    for batch in batches:
+        send(batch)
+    if partition == "moved":
+        leader = topic.admin().list_topics(topic.name, timeout=30).topics[topic.name].partitions[0].leader
+        other = next(shard["id"] for shard in cluster.status()["shards"] if shard["leader"] != leader)
+        weir("move", f"--dir={cluster.dir}", f"--topic={topic.name}", "--partition=0", f"--to={other}")
+        cluster.wait_for_all(lambda status: not status["moves"], "the move to end")
+    cluster.wait_sealed()
+
+    brokers = cluster.brokers
+    cluster.stop()
+    for broker in brokers:
+        broker.wipe()
+    cluster.start("--restore")
+    weir("resume", "--admin", cluster.brokers[0].admin)
+
+    send(batches[1])
+    assert topic.read(seconds=30) == {0: {0: 0, 1: 1}}, "the retry was stored again"
+
+
+def offset_of(cluster, topic, batch):
+    """Retries at every broker until one acknowledges the batch."""
+
+    def acknowledgement():
+        for broker in cluster.brokers:
+            with contextlib.suppress(OSError):
+                if answer := raw_kafka.exchange(broker.kafka, raw_kafka.produce_frame(topic.name, 0, batch)):
+                    error, offset = struct.unpack_from(">hq", answer, 16 + len(raw_kafka.string(topic.name)))
+                    if error == 0:
+                        return [offset]
+
+    return wait_until(acknowledgement, "an acknowledgement", seconds=60)[0]
+
+
+def test_a_retry_is_stored_once_if_its_partitions_new_shard_is_revived_during_the_move(start_cluster):
+    settings = {"log.capacity": "96MiB", "seal.interval": "5s", "balance.partitions": "false"}
+    cluster = start_cluster(brokers=6, shards=2, settings=settings)
+    cluster.wait_in_sync()
+    status = cluster.status()
+    voters = set(status["catalog"]["replicas"])
+    target, source = sorted(status["shards"], key=lambda shard: len(voters & set(shard["replicas"])))
+    lost = sorted(set(target["replicas"]) - set(source["replicas"]), key=lambda id: id in voters)[:2]
+    assert len(lost) == 2 and len(voters - set(lost)) >= 2, status
+    asked, topic = next(it for it in cluster.brokers if it.id not in lost), Topic(cluster, partitions=1)
+    move = ["move", f"--topic={topic.name}", "--partition=0", f"--admin={asked.admin}"]
+
+    def shard():
+        with contextlib.suppress(OSError):
+            return json.loads(http(f"{asked.admin}/v1/topics/{topic.name}/shards"))[0]
+
+    wait_until(lambda: shard() is not None, "that broker to know the topic")
+    if shard() != source["id"]:
+        weir(*move, f"--to={source['id']}")
+    batches = [raw_kafka.batch(raw_kafka.record(b"scan %d" % n), sequence=(7, 0, n)) for n in range(2)]
+    assert [offset_of(cluster, topic, batch) for batch in batches] == [0, 1]
+
+    # The move is under way when its target loses two disks.
+    cluster.bucket.set_faults(down=True)
+    weir(*move, f"--to={target['id']}", "--no-wait")
+    replace_disks(*(cluster.brokers[id] for id in lost))
+    cluster.bucket.set_faults()
+    with contextlib.suppress(AssertionError):
+        wait_until(lambda: shard() == target["id"], "the hand-over", seconds=20)
+    wait_until(lambda: f"revive --shard {target['id']}" in str(asked.status()["troubles"]), "the advice")
+    revive(asked, f"--shard={target['id']}")
+    assert offset_of(cluster, topic, batches[1]) == 1, "the retry was stored again"

@@ -25,10 +25,9 @@ from cluster import wait_until
 from kits.hostile_user import fetch_frame
 from raw_kafka import string
 from secured import connect
-from test_chosen_producer_ids import colliding_ids, produce_frame
-from test_creations_without_the_bucket import LONG_SETTINGS, create_frame
-from test_revoking_without_the_bucket import alter
-from test_turns_of_one_user import leave_frame
+from test_fair_shares import LONG_SETTINGS, create_frame, leave_frame
+from test_producer_ids import colliding_ids, produce_frame
+from test_revoked_users import alter
 
 LIST_OFFSETS, API_VERSIONS, DESCRIBE_CONFIGS, ALTER_CONFIGS = 2, 18, 32, 33
 DESCRIBE_GROUPS, DELETE_TOPICS = 15, 20

@@ -3,14 +3,21 @@
 import contextlib
 import signal
 import struct
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
+import pytest
 from confluent_kafka import admin
 
+import raw_groups
 import raw_kafka
-from cluster import wait_until, weir
+from cluster import WEIR, basic_login, http, wait_until, weir
+from kits.hostile_user import SETTINGS, ask
 from kits.old_disks import LOGS_ALONE, holds_within
+from kits.operating import comes_true, operate
+from kits.single_links import between, catalog_leader, relays_between, take_the_catalog_from, within
 from secured import Secured
 from traffic import Topic
 
@@ -136,3 +143,184 @@ def test_a_deleted_user_deletes_no_topic_through_a_retired_broker(tmp_path):
         is_gone = holds_within(3, lambda: "scans" not in client.list_topics(timeout=30).topics)
         assert not is_gone, "a user who had been deleted has deleted the topic, with its 100 records"
         assert not logged_in, "a user who had been deleted has logged in"
+
+
+# --- A broker that was drained while it was away, and then comes back by itself.
+
+SMALL = {"log.capacity": "64MiB"}
+
+
+def test_a_broker_that_was_drained_while_away_does_not_say_that_all_is_well(start_cluster):
+    """`weir status --check` exits with 1 while anything is wrong."""
+    cluster = start_cluster(brokers=4, settings=SMALL)
+    first, drained = cluster.brokers[0], cluster.brokers[1]
+    operate(first, "status", "--wait")
+    drained.kill()
+    assert "retired" in operate(first, "drain", f"--broker={drained.id}")
+    drained.restart()
+    wait_until(lambda: any("retired" in it for it in first.status()["troubles"]), "its return")
+    time.sleep(10)
+
+    check = [WEIR, "status", "--check", f"--admin={drained.admin}"]
+    said = subprocess.run(check, capture_output=True, text=True)
+    assert said.returncode == 1, said.stdout
+
+
+# A pause stands for a frozen machine, or a broken link.
+@pytest.mark.parametrize("go, come", [("kill", "restart"), ("pause", "resume")])
+def test_a_deleted_user_cannot_delete_a_topic_through_a_broker_that_was_drained_while_away(tmp_path, go, come):
+    """A broker keeps old rules only while it hears of no newer ones."""
+    with Secured(tmp_path, brokers=4, **SMALL).start() as cluster:
+        topic = cluster.create_topic()
+        delete = (admin.AclOperation.DELETE, admin.ResourceType.TOPIC, topic)
+        leaver = cluster.add_user(delete)
+
+        first, drained = cluster.brokers[0], cluster.brokers[1]
+        getattr(drained, go)()
+        operate(first, "drain", f"--broker={drained.id}", *cluster.secret_flags)
+
+        client, user = cluster.client(bootstrap=first.kafka), leaver["user"]
+        for mechanism in (admin.ScramMechanism.SCRAM_SHA_256, admin.ScramMechanism.SCRAM_SHA_512):
+            gone = admin.UserScramCredentialDeletion(user, mechanism)
+            client.alter_user_scram_credentials([gone])[user].result()
+        everything = admin.AclBindingFilter(
+            admin.ResourceType.ANY, None, admin.ResourcePatternType.ANY, f"User:{user}", None,
+            admin.AclOperation.ANY, admin.AclPermissionType.ANY,
+        )  # fmt: skip
+        assert client.delete_acls([everything])[everything].result()
+
+        def logs_in(broker):
+            with contextlib.suppress(OSError):
+                return cluster.logged_in(broker.kafka, leaver)
+
+        wait_until(lambda: not logs_in(first), "the user to be turned away")
+        getattr(drained, come)()
+        wait_until(lambda: any("retired" in it for it in first.status()["troubles"]), "its return")
+        # It is connected to every broker, and the catalog has a leader.
+        time.sleep(10)
+        assert first.status()["catalog"]["leader"] is not None
+
+        if link := logs_in(drained):
+            with link, contextlib.suppress(OSError):
+                body = struct.pack(">i", 1) + raw_kafka.string(topic) + struct.pack(">i", 5000)
+                link.sendall(raw_kafka.frame(DELETE_TOPICS, 1, body))
+                raw_kafka.receive(link.makefile("rb"))
+        is_gone = lambda: topic not in client.list_topics(timeout=30).topics
+        assert not comes_true(is_gone, 5), "a user who no longer exists has deleted a topic"
+        assert not link, "a user who no longer exists has logged in"
+
+
+# --- A user is deleted while it has a connection to a shard's leader that does not hear the catalog's.
+
+CREATE_ACLS, ALTER_CREDENTIALS = 30, 51
+LOOK = ("DESCRIBE", "BROKER", "kafka-cluster")
+
+
+def delete(as_admin, leaver):
+    gone = b"".join(raw_groups.compact(leaver["user"].encode()) + bytes([it, 0]) for it in [1, 2])
+    answer = ask(as_admin, raw_kafka.frame(ALTER_CREDENTIALS, 0, b"\0" + raw_groups.compact(gone, 2) + b"\1\0"))
+    assert answer[-5:] == bytes(5), "the user was not deleted"
+
+
+@pytest.fixture
+def deleted(tmp_path, ports):
+    with Secured(tmp_path, shards=1, **SETTINGS) as cluster, contextlib.ExitStack() as stack:
+        topic = cluster.start().create_topic(1)
+        leaver = cluster.add_user(("ALL", "TOPIC", topic), ("ALL", "GROUP", "billing"), LOOK)
+        # Each is restarted for the relays, and then runs this build.
+        network = stack.enter_context(relays_between(cluster, ports))
+        lagging = cluster.leader()
+        take_the_catalog_from(cluster, lagging)
+        current = catalog_leader(cluster)
+        link = stack.enter_context(cluster.logged_in(lagging.kafka, leaver))
+        commit = raw_groups.commit("billing", topic, [(0, 0, "")])
+        assert within(20, lambda: raw_groups.commit_errors(topic, ask(link, commit)) == [0])
+        as_admin = stack.enter_context(cluster.logged_in(current.kafka, cluster.login("admin", cluster.admin_password)))
+
+        stack.enter_context(network.cut(between(lagging, [current])))
+        delete(as_admin, leaver)
+        # By then the third broker's heartbeats have told of it.
+        time.sleep(1.5)
+        yield SimpleNamespace(link=link, topic=topic, broker=lagging, login=leaver)
+
+
+def answer_to(link, request):
+    with contextlib.suppress(OSError):
+        return ask(link, request)
+
+
+def test_a_deleted_user_deletes_no_group_at_a_lagging_broker_and_is_soon_hung_up_on(deleted):
+    answer = answer_to(deleted.link, raw_kafka.frame(raw_groups.DELETE, 0, raw_groups.array([raw_kafka.string("billing")])))
+    assert not answer or answer[-2:] != bytes(2), "a deleted user has deleted a group"
+    metadata = raw_kafka.frame(raw_kafka.METADATA, 1, struct.pack(">i", -1))
+    assert within(20, lambda: not answer_to(deleted.link, metadata)), "a deleted user is still answered"
+
+
+def assert_writes_nothing(deleted):
+    answer = answer_to(deleted.link, raw_kafka.produce_frame(deleted.topic, 0, raw_kafka.batch(raw_kafka.record(b"late"))))
+    error = struct.unpack_from(">h", answer, 16 + len(raw_kafka.string(deleted.topic)))[0] if answer else None
+    assert error != 0, "a deleted user's record was acknowledged"
+
+
+def test_a_deleted_user_writes_nothing_once_a_lagging_broker_has_heard_of_newer_rules(deleted):
+    assert_writes_nothing(deleted)
+
+
+def test_a_deleted_user_cannot_read_the_status_page_of_a_lagging_broker(deleted):
+    with pytest.raises(OSError, match="401"):
+        http(f"{deleted.broker.admin}/", headers=basic_login(deleted.login["user"], deleted.login["password"]))
+    assert deleted.broker.status()
+
+
+def deny_reading(as_admin, users):
+    any_topic, from_anywhere_to_read = b"\2" + raw_kafka.string("*") + b"\3", raw_kafka.string("*") + b"\3\2"
+    acls = [any_topic + raw_kafka.string(f"User:{it}") + from_anywhere_to_read for it in users]
+    answer = ask(as_admin, raw_kafka.frame(CREATE_ACLS, 1, raw_groups.array(acls)))
+    assert [answer[at : at + 2] for at in range(12, len(answer), 4)] == [bytes(2)] * len(acls)
+
+
+@pytest.mark.parametrize("others", [0, 1000], ids=["by_itself", "in_bulk"])
+def test_a_lagging_broker_turns_away_only_the_deleted_user_while_the_catalog_has_no_leader(tmp_path, ports, others):
+    miss_revocations(tmp_path, ports, [f"van-{number}" for number in range(others)])
+
+
+HANGS_UP_ON_OTHERS = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="another user was hung up on"),
+    reason="its broker is told who may have lost rights, and not which",
+)
+
+
+@pytest.mark.parametrize(
+    "everybody_reads", [pytest.param(False, id="a new denial"), pytest.param(True, id="of what everybody was allowed", marks=HANGS_UP_ON_OTHERS)]
+)
+def test_a_missed_denial_to_everybody_stops_no_producer_that_it_does_not_concern(tmp_path, ports, everybody_reads):
+    miss_revocations(tmp_path, ports, ["*"], everybody_reads=everybody_reads)
+
+
+def miss_revocations(tmp_path, ports, denied, everybody_reads=False):
+    with Secured(tmp_path, brokers=5, shards=1, **SETTINGS) as cluster, contextlib.ExitStack() as stack:
+        topic = cluster.start().create_topic(1)
+        if everybody_reads:
+            with cluster.logged_in(cluster.brokers[0].kafka, cluster.login("admin", cluster.admin_password)) as link:
+                acl = b"\2" + raw_kafka.string(topic) + b"\3" + raw_kafka.string("User:*") + raw_kafka.string("*") + b"\3\3"
+                assert ask(link, raw_kafka.frame(CREATE_ACLS, 1, raw_groups.array([acl])))[12:14] == bytes(2)
+        leaver, stayer = [cluster.add_user(("WRITE", "TOPIC", topic)) for _ in range(2)]
+        network = stack.enter_context(relays_between(cluster, ports))
+        voters = [cluster.brokers[it] for it in cluster.status()["catalog"]["replicas"]]
+        lagging, informed = [it for it in cluster.brokers if it not in voters]
+        leaving, staying = [stack.enter_context(cluster.logged_in(lagging.kafka, it)) for it in [leaver, stayer]]
+        administrator = cluster.login("admin", cluster.admin_password)
+        as_admin = stack.enter_context(cluster.logged_in(informed.kafka, administrator))
+
+        stack.enter_context(network.cut(between(lagging, voters)))
+        delete(as_admin, leaver)
+        deny_reading(as_admin, denied)
+        for voter in voters[1:]:
+            voter.kill()
+        wait_until(lambda: informed.status()["catalog"]["leader"] is None, "the catalog to lose its leader")
+        wait_until(lambda: "newer users or ACLs" in str(lagging.status()["troubles"]), "it to hear of the deletion")
+
+        produce = raw_kafka.produce_frame(topic, 0, raw_kafka.batch(raw_kafka.record(b"a scan")))
+        assert not answer_to(leaving, produce), "a deleted user is still answered"
+        assert answer_to(staying, produce), "another user was hung up on"

@@ -4,22 +4,28 @@ import base64
 import contextlib
 import hashlib
 import hmac
+import json
 import os
 import re
 import select
 import shutil
+import signal
 import socket
 import ssl
 import struct
 import subprocess
 import time
+import types
 import urllib.error
 
 import pytest
+from confluent_kafka import KafkaException, admin
 
 import raw_kafka as kafka
-from cluster import WEIR, http, wait_until
+from cluster import SMALL_LOG, WEIR, basic_login, claim_ports, http, wait_until
+from raw_kafka import frame, receive, sized, string
 from secured import Secured, connect, make_secrets, read_to_end, weir
+from traffic import MB, Topic
 
 API_VERSIONS, SASL_HANDSHAKE = 18, 17
 TLS_ALERT = b"\x15\3\3\0\2\2\x32"
@@ -264,3 +270,205 @@ def test_the_load_generator_holds_a_certificate_against_the_name_that_it_was_giv
         done = bench(cluster, named)
         assert done.returncode == 0, done.stdout + done.stderr
         assert "not valid for name" in bench(cluster, f"127.0.0.1:{cluster.port}").stderr
+
+
+def through(bootstrap, security):
+    """What a `Topic` needs of a cluster, for the clients of one listener."""
+    return types.SimpleNamespace(bootstrap=bootstrap, client_security=lambda: security)
+
+
+def addresses_told(topic):
+    return {f"{it.host}:{it.port}" for it in topic.admin().list_topics(timeout=60).brokers.values()}
+
+
+def test_each_listener_has_its_own_addresses_certificate_and_logins(tmp_path):
+    """Vans outside and services inside come in by ports of their own, each with its address and security."""
+    claim, port = claim_ports()
+    public = make_secrets(tmp_path / "public")
+    with claim, Secured(tmp_path) as cluster:
+        cluster.start()
+        vans = [f"localhost:{port + broker.id}" for broker in cluster.brokers]
+        inside = [f"127.0.0.1:{port + 3 + broker.id}" for broker in cluster.brokers]
+        for broker in cluster.brokers:
+            settings = {
+                "vans.listen": f"127.0.0.1:{port + broker.id}",
+                "vans.advertise": vans[broker.id],
+                "vans.certificate": public["tls.certificate"],
+                "vans.key": public["tls.key"],
+                "inside.listen": inside[broker.id],
+                "inside.tls": "false",
+                "inside.logins": "false",
+            }
+            broker.kill(signal.SIGTERM)
+            broker.command += [f"--set=listeners.{key}={value}" for key, value in settings.items()]
+            broker.restart()
+            cluster.wait_in_sync()
+
+        usual = Topic(cluster)
+        van = cluster.add_user(("WRITE", "TOPIC", usual.name)) | {"ca": public["tls.certificate"]}
+        security = cluster.client_security(van) | {"broker.address.family": "v4"}
+        outside = Topic(through(vans[0], security), exists=True)
+        wait_until(lambda: addresses_told(outside) == set(vans), "the vans' addresses")
+        assert addresses_told(usual) == {broker.kafka for broker in cluster.brokers}
+        with outside.writing(per_second=200):
+            # Refusals name the new leader, and must do so by the vans' addresses too.
+            cluster.leader().kill(signal.SIGTERM)
+            outside.wait_for_progress()
+
+        anonymous = admin.AdminClient({"bootstrap.servers": ",".join(inside), "log_level": 0})
+        assert not anonymous.list_topics(timeout=60).topics
+        with pytest.raises(KafkaException, match="AUTHORIZATION_FAILED"):
+            anonymous.delete_topics([usual.name])[usual.name].result()
+        client = cluster.client()
+        for kind in ("TOPIC", "GROUP"):
+            acl = admin.AclBinding(kind, "*", "LITERAL", "User:ANONYMOUS", "*", "READ", "ALLOW")
+            client.create_acls([acl])[acl].result()
+        outside.cluster = through(",".join(inside), {})
+        wait_until(lambda: outside.admin().list_topics(timeout=60).topics, "the ACLs to spread")
+        assert addresses_told(outside) <= set(inside)
+        outside.check()
+        outside.commit("auditors", 1)
+
+
+SOFTWARE = b"apache-kafka-java"
+GREETING = sized(struct.pack(">hhi", 18, 3, 1) + string("raw") + b"\0" + bytes([len(SOFTWARE) + 1]) + SOFTWARE + b"\x021\0")
+DELETE = frame(20, 1, struct.pack(">i", 1) + string("scans") + struct.pack(">i", 20_000))
+
+
+def ask(link, request):
+    """Returns the answer's last two bytes, which are a deletion's code."""
+    link.sendall(request)
+    with link.makefile("rb") as answers:
+        return int.from_bytes(receive(answers)[-2:], "big")
+
+
+def close_without_reading(link):
+    """As Java and Go do. OpenSSL would read on after its close_notify, so it writes that to another socket."""
+    near, far = socket.socketpair()
+    with near, far, socket.socket(fileno=os.dup(link.fileno())) as real:
+        os.dup2(near.fileno(), link.fileno())
+        link.setblocking(False)
+        with contextlib.suppress(ssl.SSLWantReadError):
+            link.unwrap()
+        real.sendall(far.recv(1024))
+
+
+def test_a_deletion_that_is_repeated_after_tls_ended_with_its_answer_unread_is_refused(tmp_path):
+    """TLS says goodbye even where an answer lies unread. That must not count as having heard it (P1)."""
+    with Secured(tmp_path, brokers=1) as cluster:
+        cluster.start().settle()
+        connect = lambda: cluster.logged_in(cluster.brokers[0].kafka, cluster.login("admin", cluster.admin_password))
+        client = cluster.client()
+        create = lambda: client.create_topics([admin.NewTopic("scans", 1)])["scans"].result()
+        with connect() as unheard, connect() as again:
+            for link in unheard, again:
+                ask(link, GREETING)
+            create()
+            unheard.sendall(DELETE)
+            assert select.select([unheard], [], [], 30)[0]
+            close_without_reading(unheard)
+            time.sleep(0.2)
+            create()
+            assert [ask(again, DELETE), ask(again, DELETE)] == [7, 0]
+
+
+# --- Who may use the admin port, from where, and for how long.
+
+OFFSET_COMMIT = 8
+OPEN = ["/healthz", "/readyz", "/metrics"]
+GUARDED = ["/", "/page/overview", "/reading/groups", "/reading/ends", "/v1/status", "/v1/topics/a/shards"]
+GUARDED += [f"/page/{it}" for it in ["topics", "topic", "partitions", "groups", "group"]] + ["/reading/membership?name=a"]
+
+
+def code(url, method="GET", **headers):
+    try:
+        http(url, method, {"broker": 0} if method == "POST" else None, headers)
+        return 200
+    except urllib.error.HTTPError as refusal:
+        return refusal.code
+
+
+def test_all_but_health_and_metrics_needs_a_login(cluster):
+    admin = cluster.brokers[0].admin
+    assert [code(admin + path) for path in OPEN] == [200] * len(OPEN)
+    assert [code(admin + path) for path in GUARDED] == [401] * len(GUARDED)
+
+
+def test_a_password_lets_a_user_look_if_it_may_describe_the_cluster_and_never_change(cluster):
+    admin = cluster.brokers[0].admin
+    viewer, van = cluster.add_user(("DESCRIBE", "BROKER", "kafka-cluster")), cluster.add_user()
+    as_viewer = basic_login(viewer["user"], viewer["password"])
+    assert code(f"{admin}/", **as_viewer) == 200
+    assert code(f"{admin}/", **basic_login(van["user"], van["password"])) == 401
+    assert code(f"{admin}/", **basic_login(viewer["user"], "a guess")) == 401
+    assert code(f"{admin}/v1/vouch", "POST", **basic_login("admin", cluster.admin_password)) == 401
+
+    def brokers_heard():
+        return len(json.loads(http(f"{admin}/page/overview", headers=as_viewer))["totals"])
+
+    wait_until(lambda: brokers_heard() == 3, "the brokers to let each other look")
+
+
+def test_weir_status_needs_the_secret_and_says_so_instead_of_waiting(cluster, tmp_path):
+    assert "All is well" in weir("status", "--wait", f"--dir={cluster.dir}").stdout
+    status = ["status", "--wait", f"--admin={cluster.brokers[0].admin}"]
+    assert "All is well" in weir(*status, *cluster.secret_flags).stdout
+    for flags in [[], ["--secret-file", make_secrets(tmp_path)["auth.secret_file"]]]:
+        refused = weir(*status, *flags)
+        assert refused.returncode == 1 and "--secret-file" in refused.stderr
+
+
+def test_another_sites_page_can_neither_read_nor_change_an_open_cluster(start_cluster):
+    cluster = start_cluster(brokers=1, settings=SMALL_LOG | {"kafka.advertise": "weir-0.example.org:9092"})
+    admin = cluster.brokers[0].admin
+    status, vouch = f"{admin}/v1/status", f"{admin}/v1/vouch"
+    own = ["localhost", socket.gethostname(), "Weir-0.Example.org."]
+    # As behind port forwarding, the port is not the broker's.
+    for host in [*own, "10.1.2.3", "[2001:db8::1]"]:
+        assert code(status, Host=host) == code(status, Host=f"{host}:8080") == 200, host
+        assert code(vouch, "POST", Host=f"{host}:8080", Origin=f"http://{host}:8080") == 200, host
+    for host in ["evil.example", "localhost.evil.example", "127.0.0.1.evil.example:9142"]:
+        assert code(status, Host=host) == code(f"{admin}/metrics", Host=host) == 403, host
+        assert code(f"{admin}/healthz", Host=host) == 200
+    for origin in ["http://evil.example", "http://127.0.0.1:1", "null"]:
+        assert code(vouch, "POST", Origin=origin) == 403, origin
+
+
+def test_a_name_that_the_broker_cannot_know_is_refused_until_it_is_listed(start_cluster):
+    cluster = start_cluster(brokers=1, settings=SMALL_LOG | {"admin_hosts": '["weir.example.org"]'})
+    status = f"{cluster.brokers[0].admin}/v1/status"
+    assert (code(status, Host="weir.example.org"), code(status, Host="www.example.org")) == (200, 403)
+
+
+def test_a_request_that_is_slow_or_too_large_is_cut_off(cluster):
+    address = cluster.brokers[0].admin.removeprefix("http://")
+    head = b"POST /v1/vouch HTTP/1.1\r\nHost: localhost\r\n"
+    with contextlib.ExitStack() as stack:
+        openings = [b"", head, head + b"Content-Length: 9\r\n\r\n{", head + b"X: " + b"x" * 100_000]
+        links = [stack.enter_context(connect(address)) for _ in openings]
+        for link, opening in zip(links, openings):
+            with contextlib.suppress(ConnectionError):
+                link.sendall(opening)
+        for link in links:
+            assert b" 200 " not in read_to_end(link)
+
+
+def test_pages_that_nobody_reads_take_bounded_memory(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1)
+    (broker,), topic, partitions = cluster.brokers, Topic(cluster, partitions=2000), 2000
+    offsets = b"".join(struct.pack(">iqh", partition, 0, 0) for partition in range(partitions))
+    offsets = struct.pack(">i", 1) + kafka.string(topic.name) + struct.pack(">i", partitions) + offsets
+    for group in range(100):
+        commit = kafka.frame(OFFSET_COMMIT, 2, kafka.string(str(group)) + struct.pack(">ihq", -1, 0, -1) + offsets)
+        wait_until(lambda: kafka.exchange(broker.kafka, commit).endswith(b"\0\0"), "a commit")
+    wait_until(lambda: len(http(f"{broker.admin}/reading/groups")) > 5 * MB, "a large page")
+
+    before, files_before = broker.peak_memory(), broker.open_files()
+    with contextlib.ExitStack() as unread:
+        for _ in range(100):
+            link = unread.enter_context(connect(broker.admin.removeprefix("http://")))
+            link.sendall(b"GET /reading/groups HTTP/1.1\r\nHost: localhost\r\n\r\n")
+            assert link.recv(1)
+        assert broker.peak_memory() - before < 200 * MB
+        assert broker.status()["shards"] and "weir_" in http(f"{broker.admin}/metrics")
+        wait_until(lambda: broker.open_files() <= files_before + 5, "them to time out")

@@ -1,0 +1,240 @@
+"""Replicas and voters, as a cluster grows and shrinks.
+
+A cluster has a single broker, or three and more. `weir grow` makes the first kind into the second.
+"""
+
+import json
+import signal
+import time
+
+import pytest
+
+from cluster import WEIR, Cluster, wait_until, weir
+from kits.founding_by_hand import Site, Tap
+from kits.old_disks import LOGS_ALONE, QUICK_SEALS, grow, image_of, join, put_back, reboot, troubles_of, wait_until_whole
+from kits.operating import comes_true, operate
+from kits.previous_release import PREVIOUS, needs_previous
+from traffic import Topic
+
+
+def grow_command(cluster):
+    return ["grow", f"--config={cluster.dir / 'broker-0.toml'}"]
+
+
+@pytest.mark.parametrize("settings", [LOGS_ALONE, QUICK_SEALS], ids=["unsealed", "sealed"])
+def test_a_single_broker_grows_with_all_that_it_had_and_leaves_no_hole(start_cluster, settings):
+    cluster = start_cluster(brokers=1, shards=2, settings=settings)
+    topic = Topic(cluster)
+    topic.write(1000)
+    topic.commit("billing", 100)
+    # One idempotent producer writes from before the stop until after the growth.
+    with topic.writing(per_second=200):
+        topic.wait_for_progress()
+        grow(cluster)
+        topic.wait_for_progress()
+    cluster.wait_for_all(lambda it: it["generation"] == 1 and not it["troubles"], "all to be well")
+
+    first = cluster.brokers[0]
+    first.kill()
+    first.wipe()
+    topic.write(1000)
+    topic.check()
+    assert topic.committed("billing") == 100
+
+
+def test_a_cluster_that_has_grown_is_restored_from_its_bucket(start_cluster):
+    cluster = start_cluster(brokers=1, settings=QUICK_SEALS)
+    topic = Topic(cluster)
+    topic.write(1000)
+    brokers = [*cluster.brokers, *grow(cluster)]
+    topic.write(1000)
+    cluster.wait_sealed()
+    assert cluster.verify()["records"] == topic.count()
+    cluster.stop()
+    for broker in brokers:
+        broker.wipe()
+    cluster.start("--restore")
+    topic.check()
+
+
+@pytest.mark.parametrize("version", [4, 5])
+def test_a_broker_that_tries_to_join_a_single_one_is_told_to_grow_it(start_cluster, version):
+    cluster = start_cluster(brokers=1, settings=LOGS_ALONE | {"tuning.newest_version": version})
+    first, second = cluster.brokers[0], join(cluster)
+    for broker in first, second:
+        wait_until(lambda: "broker 1 cannot join" in troubles_of(broker), "the status to say why it waits")
+        assert "weir grow" in troubles_of(broker)
+    assert len(first.status()["brokers"]) == 1 and not second.status()["shards"]
+    second.kill()
+    wait_until(lambda: not troubles_of(first), "all to be well")
+
+
+def test_brokers_that_were_started_too_early_join_once_the_single_one_has_grown(start_cluster):
+    cluster = start_cluster(brokers=1, settings=LOGS_ALONE)
+    first, *others = cluster.brokers[0], join(cluster), join(cluster)
+    wait_until(lambda: all("weir grow" in troubles_of(it) for it in others), "them to be turned away")
+    first.kill(signal.SIGTERM)
+    weir(*grow_command(cluster))
+    first.restart()
+    wait_until_whole(*cluster.brokers)
+
+
+@pytest.mark.parametrize("disk", ["has crashed", "is from an earlier stop", "is from before the growth"])
+def test_a_disk_that_may_lack_records_is_not_grown(start_cluster, tmp_path, disk):
+    cluster = start_cluster(brokers=1, settings=LOGS_ALONE)
+    (first,), topic = cluster.brokers, Topic(cluster)
+    topic.write(100)
+    first.kill(signal.SIGTERM)
+    image = image_of(first, tmp_path / "image")
+    if disk == "is from before the growth":
+        weir(*grow_command(cluster))
+        join(cluster), join(cluster)
+    first.restart()
+    topic.write(100)
+    first.kill(signal.SIGKILL if disk == "has crashed" else signal.SIGTERM)
+    if disk != "has crashed":
+        reboot(cluster, first)
+        put_back(first, image)
+    said = weir(*grow_command(cluster), succeeds=False)
+    assert ("generation 1" if disk == "is from before the growth" else "`weir restore`") in said
+
+
+@pytest.mark.parametrize("step", ["-taken", "archive/slots/"], ids=["the proof", "the archive"])
+def test_a_growth_that_is_killed_after_a_claim_is_finished_by_running_it_again(tmp_path, step):
+    with Site(tmp_path) as site:
+        topic = Topic(site.found(brokers=1))
+        topic.write(1000)
+        site.wait_sealed()
+        site.brokers[0].kill(signal.SIGTERM)
+
+        def kill(_, line):
+            if is_claim := line.startswith("PUT") and step in line:
+                site.commands[-1].kill()
+            return is_claim
+
+        with Tap(site.bucket.url, after=kill) as tap:
+            assert site.begin("grow", tap.flag).wait(120) == -signal.SIGKILL
+        assert json.loads(site.run("grow", "--json").splitlines()[-1])["generation"] == 1
+        site.start()
+        topic.write(1000)
+        topic.check()
+
+
+def test_weir_dev_grows_a_single_broker_that_was_stopped_cleanly(start_cluster):
+    cluster = start_cluster(brokers=1, settings=LOGS_ALONE)
+    topic = Topic(cluster)
+    topic.write(1000)
+    cluster.stop()
+    three = ["dev", f"--dir={cluster.dir}", f"--port={cluster.port}", "--brokers=3"]
+    assert "--brokers 1" in weir(*three, succeeds=False)
+
+    cluster.start()
+    cluster.dev.terminate()
+    cluster.dev.wait()
+    cluster.brokers, cluster.bucket = [], None
+    with Cluster(cluster.dir, brokers=3) as grown:
+        topic.cluster = grown.start()
+        assert all(len(it["in_sync"]) == 3 for it in grown.status()["shards"])
+        topic.write(1000)
+        topic.check()
+
+
+def test_no_command_makes_a_cluster_of_two(tmp_path):
+    assert "cannot have 2 brokers" in weir("dev", "--brokers=2", f"--dir={tmp_path / 'dev'}", succeeds=False)
+    with Site(tmp_path / "site", brokers=1) as site:
+        two = [f"--config={site.dir / 'broker-0.toml'}", "--brokers=2"]
+        assert "cannot have 2 brokers" in weir("found", *two, succeeds=False)
+        site.found().brokers[0].kill(signal.SIGTERM)
+        assert "3 brokers or more" in weir("grow", *two, succeeds=False)
+        site.lose_every_disk()
+        for how in "--dry-run", "--accept-data-loss":
+            assert "cannot have 2 brokers" in weir("restore", how, *two, succeeds=False)
+
+
+def move_to_this_build(cluster):
+    for broker in cluster.brokers:
+        broker.kill()
+        broker.command[0] = WEIR
+        broker.restart()
+    cluster.binary = WEIR
+    cluster.wait_for_all(lambda it: {it["knows_version"] for it in it["brokers"]} == {5}, "all to have registered")
+
+
+@needs_previous
+def test_a_cluster_of_two_finishes_its_upgrade_once_it_has_a_third(start_cluster):
+    cluster = start_cluster(brokers=2, settings=LOGS_ALONE, binary=PREVIOUS)
+    topic, finish = Topic(cluster), ["upgrade", "finish", f"--dir={cluster.dir}"]
+    move_to_this_build(cluster)
+    topic.write(1000)
+    assert "add a broker first" in weir(*finish, succeeds=False)
+    join(cluster)
+    wait_until_whole(*cluster.brokers)
+    assert "from version 4 to 5" in weir(*finish)
+    topic.write(1000)
+    topic.check()
+
+
+@needs_previous
+def test_a_single_broker_of_the_previous_release_grows_once_its_upgrade_is_finished(start_cluster):
+    cluster = start_cluster(brokers=1, settings=LOGS_ALONE, binary=PREVIOUS)
+    (first,), topic = cluster.brokers, Topic(cluster)
+    topic.write(1000)
+    move_to_this_build(cluster)
+    first.kill(signal.SIGTERM)
+    assert "weir upgrade finish" in weir(*grow_command(cluster), succeeds=False)
+    first.restart()
+    topic.write(1000)
+    weir("upgrade", "finish", f"--dir={cluster.dir}")
+    grow(cluster)
+    topic.write(1000)
+    topic.check()
+
+
+# --- The number of the catalog's voters, as a cluster shrinks.
+
+SMALL = {"log.capacity": "64MiB"}
+
+
+def test_a_cluster_that_has_shrunk_still_survives_the_loss_of_a_zone(start_cluster):
+    """promises.md: the catalog "has three voters, or five from seven brokers"."""
+    cluster = start_cluster("--racks=3", brokers=7, shards=4, settings=SMALL)
+    operate(cluster.brokers[1], "status", "--wait")
+    for leaving in (6, 5, 4):
+        assert "retired" in operate(cluster.brokers[1], "drain", f"--broker={leaving}")
+        cluster.brokers[leaving].kill()
+    # Brokers 0 and 3 are in rack-0, 1 in rack-1 and 2 in rack-2.
+    comes_true(lambda: len(cluster.status()["catalog"]["replicas"]) == 3, 20)
+    before = operate(cluster.brokers[1], "status", "--wait")
+    assert "All is well" in before
+
+    cluster.brokers[0].kill()
+    cluster.brokers[3].kill()
+    time.sleep(3)
+    is_led = lambda log: log["leader"] in (1, 2)
+    wait_until(lambda: all(map(is_led, cluster.status()["shards"])), "every shard to carry on")
+    assert comes_true(lambda: is_led(cluster.status()["catalog"]), 30), (
+        f"one zone of three took the catalog with it\n{before}\n{operate(cluster.brokers[1], 'status')}"
+    )
+
+
+def test_the_dead_brokers_of_a_lost_zone_can_be_drained(start_cluster):
+    """operations.md: "To remove one for good, even a dead one, drain it"."""
+    cluster = start_cluster("--racks=3", brokers=7, settings=SMALL | {"repair.after": "3s"})
+    operate(cluster.brokers[1], "status", "--wait")
+    zone = [it["id"] for it in cluster.status()["brokers"] if it["rack"] == "rack-0"]
+    assert zone == [0, 3, 6]
+    for dead in zone:
+        cluster.brokers[dead].kill()
+
+    def shards_are_rebuilt(status):
+        return status["catalog"]["leader"] is not None and all(
+            set(shard["in_sync"]) == set(shard["replicas"]) == set(shard["members"])
+            for shard in status["shards"]
+        )
+
+    cluster.wait_for_all(shards_are_rebuilt, "every shard to have three live replicas again")
+    for dead in zone:
+        assert "Accepted" in operate(cluster.brokers[1], "drain", f"--broker={dead}", "--no-wait")
+
+    is_done = comes_true(lambda: len(cluster.status()["brokers"]) == 4, 60)
+    assert is_done, "the drains never end:\n" + operate(cluster.brokers[1], "status")
