@@ -144,6 +144,8 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Testing the whole on real processes](real-process-tests.md). What the binary showed that no crate had.
 - [Checking the promises from outside, with real clients and faults](chaos.md).
 - [Checking the promises at full load](checking-at-full-load.md). Digests in place of records, and machines in place of relays.
+- [One check of the promises](one-check-of-the-promises.md). Two checks became one stage with two loads.
+- [Halving the test run](halving-the-test-run.md). Where the time went, and three tests that failed by chance.
 - [Long waits in chaos runs](long-waits-in-chaos-runs.md). Which are the harness's, and how near the tests come to their limits.
 - [A dead member lasted three sessions](a-dead-member-and-three-sessions.md).
 - [The load generator](load-generator.md). Two million checked records a second.

@@ -15,7 +15,6 @@ from chaos.history import Recorder
 from chaos.machines import Machines
 from chaos.processes import Broker
 from chaos.stage import Stage
-from cluster import WEIR
 
 Status = dict[str, Any]
 # One broker in four differs from the others in one of these.
@@ -29,9 +28,11 @@ def logs_of(status: Status) -> list[dict[str, Any]]:
 class Fleet(Stage):
     brokers: list[Broker]
 
-    def __init__(self, folder: Path, size: int, recorder: Recorder, settings: dict[str, object], random: random.Random) -> None:
+    def __init__(self, folder: Path, size: int, recorder: Recorder, settings: dict[str, object], builds: list[str], random: random.Random) -> None:
+        """A new machine gets the first of `builds`."""
         super().__init__(folder, Machines(disk_bytes=None), 0, recorder, settings, secure=False)
         self.random, self.address_book, self.generation = random, folder / "addresses.json", 0
+        self.builds = builds
         self.calm_bucket = random.choice([{}, {"latency_ms": {"p50": 5, "p99": 60}}])
         # Those that run beside the cluster: a twin, or the cluster that was restored from.
         self.outsiders: list[Broker] = []
@@ -58,7 +59,7 @@ class Fleet(Stage):
             own = {"rack": f"rack-{id % 3}", "listeners.vans.listen": f"{broker.host}:{LISTENER_PORTS[1]}"}
             oddity = self.random.choice(ODDITIES) if self.random.random() < 0.25 else {}
             self.set_environment(broker)
-            broker.install(WEIR)
+            broker.install(self.builds[0])
             broker.configure(self.settings | own | oddity | {"join": [peer.peer for peer in peers or brokers]})
         self.machines += brokers
         return brokers
@@ -80,15 +81,15 @@ class Fleet(Stage):
         super().set_bucket_faults(**(faults or self.calm_bucket))
 
     def is_well(self, despite_troubles: bool = False) -> bool:
-        # A machine that is shared limps by itself. A clock that was left wrong is a true cause of complaint.
+        # A machine that is shared limps by itself. A clock that was left wrong, and a table that was made small, are true causes of complaint.
         has_a_wrong_clock = any(broker.clock_shift.exists() and int(broker.clock_shift.read_text()) for broker in self.brokers)
-        excuses = ["limps", "its time of day"] if has_a_wrong_clock else ["limps"]
+        excuses = ["limps"] + ["its time of day"] * has_a_wrong_clock + ["producers: new ones"] * ("tuning.max_producers" in self.settings)
         return all(
             (status := self.status_of(broker))
             and status["caught_up"]
             and status["shards"]
             and not status["moves"]
-            and all("has limped" in change for change in status["changes"])
+            and all("has limped" in change or change.startswith("the upgrade") for change in status["changes"])
             and all(log["leader"] is not None and set(log["in_sync"]) == set(log["replicas"]) for log in logs_of(status))
             and (despite_troubles or all(any(excuse in str(trouble) for excuse in excuses) for trouble in status["troubles"]))
             for broker in self.brokers

@@ -37,6 +37,8 @@ def summary(history):
     minutes = (history.events[-1]["end"] - history.events[0]["end"]) / 60
     faults = collections.Counter(event["name"] for event in history.of("fault"))
     yield f"{minutes:.1f} minutes, {faults.total()} faults: {tally(faults)}"
+    commands = (event["command"][0] for event in history.of("command") if event["worked"])
+    yield f"commands that worked: {tally(collections.Counter(commands))}"
     yield from batches_summary(history) if any(history.of("scenario")) else records_summary(history)
 
 
@@ -68,8 +70,6 @@ def records_summary(history):
     for name in "crowd", "producer-sarama", "producer-kafkajs":
         if codes := collections.Counter(e["error"] for e in history.of("produce") if e.get("client", "").startswith(name)):
             yield f"  {name}: {tally(codes)}"
-    commands = (event["command"][0] for event in history.of("command") if event["worked"])
-    yield f"commands that worked: {tally(collections.Counter(commands))}"
     expired = {event["partition"]: event["offset"] for event in history.successes("retained")}
     yield f"starts moved to {expired}"
     acks = [event["end"] for event in history.successes("produce") if "number" in event]

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import multiprocessing
+import os
 import random
 import shutil
 import time
@@ -18,12 +19,13 @@ from chaos.batches.plan import APPLICATIONS_PARTITIONS, APPLICATIONS_TOPIC, COMM
 from chaos.batches.plan import PARTITIONS, SESSION_SECONDS, TOPICS, topic_of
 from chaos.check import violations
 from chaos.facts import History
+from chaos.faults.catalogue import comes_true
 from chaos.fleet import Fleet
 from chaos.history import Recorder, read
 from chaos.load import run_clients
-from chaos.ordeals import comes_true
 from chaos.report import report
 from chaos.tempest import Tempest
+from cluster import WEIR
 
 SPAWN = multiprocessing.get_context("spawn")
 NEVER = "600s"
@@ -40,7 +42,9 @@ SEVERE = """
 """.split()
 MOVES = ["move_or_cancel"] * 3
 RESHAPING = [*MOVES, *MOVES, "drain", "drain", "add_another_shard"]
+MISTAKES = ["delete_the_wrong_topic", "delete_the_wrong_group"]
 EVERYDAY = sorted({*HARMLESS, *OF_DISKS, *SEVERE, *RESHAPING})
+DISASTERS = ordeals.restore, ordeals.restore_from_a_copy, ordeals.revive
 
 
 def notices_every_doctoring(history: Path) -> bool:
@@ -71,7 +75,9 @@ class Scenario:
     seconds: int | None = None
     seal_interval: Sequence[str] = ("200ms", "1s", "1s", "5s")
     repair_after: Sequence[str] = ("5m", "5m", "6s")
-    log_capacity: str = "192MiB"
+    settings: dict[str, object] = dataclasses.field(default_factory=dict)
+    # librdkafka would not follow a restored cluster to its new addresses, nor outwait a full table of producers.
+    has_applications: bool = True
     has_many_producers: bool = False
     passes: Callable[[Path], bool] = report
 
@@ -79,16 +85,23 @@ class Scenario:
 SCENARIOS = {
     "storms": Scenario(EVERYDAY + MOVES),
     "reshaping": Scenario(EVERYDAY + RESHAPING * 3, (4, 5, 7), repair_after=["3s"]),
-    "growing": Scenario(EVERYDAY + RESHAPING + ["add_broker"] * 8, [3]),
+    "growing": Scenario(EVERYDAY + RESHAPING + ["add_broker"] * 8, (1, 1, 3), ordeals.grow),
     "disks": Scenario(EVERYDAY + OF_DISKS * 5 + ["unmounted"] * 10, storms=[1], faults_in_a_storm=(2, 3, 4)),
     "lone": Scenario([*HARMLESS, "wrong_clock"], is_gentle=True),
     "stale": Scenario(
         ["stale_successor"] * 8 + ["cut_from_the_catalogs_leader", "kill", "shut_down", *MOVES[:2]], (5, 6), faults_in_a_storm=(1, 1, 2)
     ),
-    "full": Scenario(EVERYDAY, ordeal=ordeals.fill_the_logs, storms=[0], log_capacity="128MiB"),
+    "full": Scenario(EVERYDAY, ordeal=ordeals.fill_the_logs, storms=[0], settings={"log.capacity": "128MiB"}),
     "clocks": Scenario(EVERYDAY + ["wrong_clock"] * 25),
     "producers": Scenario(EVERYDAY + MOVES, has_many_producers=True),
-    "restores": Scenario(EVERYDAY, ordeal=ordeals.restore, storms=[1]),
+    "full-table": Scenario(EVERYDAY + MOVES, settings={"tuning.max_producers": 100}, has_applications=False),
+    "mistakes": Scenario(EVERYDAY + MISTAKES * 8, faults_in_a_storm=(3, 5, 7)),
+    "proxy": Scenario(EVERYDAY + ["bucket_answers_oddly"] * 15),
+    "upgrade": Scenario(EVERYDAY, ordeal=ordeals.finish_the_upgrade),
+    "copies": Scenario(
+        EVERYDAY, (3, 5), ordeals.restore_from_a_copy, storms=[1], repair_after=["5m"], settings={"backup.window": "60s"}, has_applications=False
+    ),
+    "restores": Scenario(EVERYDAY, ordeal=ordeals.restore, storms=[1], has_applications=False),
     "revivals": Scenario(EVERYDAY, (3, 4, 5), ordeals.revive, storms=[1], repair_after=["5m"]),
     "folds": Scenario([*MOVES, *MOVES, "kill", "pause", "bucket_lies", "isolate_one", "shut_down"], [3], seal_interval=["20ms"]),
     "no-bucket": Scenario(["stay_without_the_bucket"], [3], is_gentle=True, seconds=1, seal_interval=["1s"]),
@@ -104,12 +117,12 @@ def play_and_check(name: str, seed: int, seconds: int, folder: Path) -> bool:
     scenario, draw, recorder = SCENARIOS[name], random.Random(seed), Recorder(folder / "history", "nemesis")
     size, settings = draw.choice(scenario.brokers), settings_for(scenario, draw)
     print(f"{name}, seed {seed}: {size} brokers, seal.interval {settings['seal.interval']}", flush=True)
-    recorder.record("scenario", name=name, settings=settings)
-    with Fleet(folder, size, recorder, settings, draw) as stage:
+    builds = [os.environ["WEIR_PREVIOUS_BIN"], WEIR] if scenario.ordeal == ordeals.finish_the_upgrade else [WEIR]
+    recorder.record("scenario", name=name, settings=settings, begins_with_previous_build=len(builds) > 1)
+    with Fleet(folder, size, recorder, settings, builds, draw) as stage:
         if any("clock" in fault for fault in scenario.faults):
             stage.loosen_clocks()
-        has_disasters = scenario.ordeal in (ordeals.restore, ordeals.revive)
-        client = Client(Shared(stage.address_book, SPAWN.Event(), has_disasters, scenario.has_many_producers), recorder)
+        client = Client(Shared(stage.address_book, SPAWN.Event(), scenario.ordeal in DISASTERS, scenario.has_many_producers), recorder)
         try:
             play(scenario, Tempest(stage, seed, scenario.faults, client, scenario.share_of_leader), scenario.seconds or seconds)
         except Exception:
@@ -121,7 +134,7 @@ def play_and_check(name: str, seed: int, seconds: int, folder: Path) -> bool:
 
 def settings_for(scenario: Scenario, draw: random.Random) -> dict[str, object]:
     return {
-        "log.capacity": scenario.log_capacity,
+        "log.capacity": "192MiB",
         "memory": "512MiB",
         "cold.memory": draw.choice(["32MiB", "128MiB"]),
         "cold.threads": 2,
@@ -131,6 +144,9 @@ def settings_for(scenario: Scenario, draw: random.Random) -> dict[str, object]:
         "tuning.chore_interval": "1s",
         "tuning.client_threads": draw.choice([1, 2]),
         "tuning.shard_threads": draw.choice([1, 2]),
+        # So that objects are deleted within the run.
+        **({} if scenario.ordeal == ordeals.finish_the_upgrade else {"backup.window": draw.choice(["0s", "5s"])}),
+        **scenario.settings,
     }
 
 
@@ -143,8 +159,7 @@ def play(scenario: Scenario, tempest: Tempest, seconds: int) -> None:
         assert comes_true(create, 120), f"could not create the topic {topic}"
 
     is_well = True
-    # librdkafka would not follow a restored cluster to its new addresses.
-    with load(client, with_applications=scenario.ordeal != ordeals.restore, is_well=lambda: is_well):
+    with load(client, scenario.has_applications, is_well=lambda: is_well):
         time.sleep(3)
         deadline = time.monotonic() + seconds
         while is_well and time.monotonic() < deadline:

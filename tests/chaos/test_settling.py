@@ -45,4 +45,4 @@ def test_a_complaint_about_a_clock_is_excused_only_while_a_clock_is_wrong(tmp_pa
     status = {"caught_up": True, "moves": [], "changes": [], "catalog": log, "shards": [log], "troubles": troubles}
     broker = SimpleNamespace(clock_shift=tmp_path / "clock")
     broker.clock_shift.write_text(str(shift))
-    assert Fleet.is_well(SimpleNamespace(brokers=[broker], status_of=lambda _: status)) == is_well
+    assert Fleet.is_well(SimpleNamespace(brokers=[broker], settings={}, status_of=lambda _: status)) == is_well

@@ -70,6 +70,16 @@ def no_fetch_skips_a_batch(facts: Facts) -> Violations:
 
 
 @claim_about_batches
+def no_fetch_is_empty_for_want_of_data(facts: Facts) -> Violations:
+    """Beside another partition's records, one may be empty, as it is from Kafka at a limit of bytes."""
+    fruitful = {id(fetch) for fetch, _, _ in facts.batches_read()}
+    for fetch, partition, asked, row in facts.fetched:
+        if row.error == 0 and row.preferred_replica < 0 and id(fetch) not in fruitful and not facts.had_previous_build:
+            if asked < row.watermark and not facts.may_skip(partition, asked, row.watermark):
+                yield f"{partition} has records from {asked} on, and the answer has neither those nor an error", [fetch]
+
+
+@claim_about_batches
 def no_end_is_stale(facts: Facts) -> Violations:
     for fetch, partition, _, row in facts.fetched:
         is_a_referral = row.preferred_replica >= 0 and row.watermark < 0
@@ -112,6 +122,14 @@ def a_restored_cluster_waits_for_resume(facts: Facts) -> Violations:
     for ack in facts.acks:
         if ack.generation in restored and ack.end < facts.resumed_at.get(ack.generation, ack.end + 1):
             yield "it took a write before it was resumed", [ack]
+
+
+@claim_about_batches
+def a_log_takes_no_write_before_it_has_three_voters(facts: Facts) -> Violations:
+    for spell in facts.spells_of_too_few_brokers:
+        for ack in facts.acks:
+            if spell.start < ack.start and ack.end < spell.end and spell.start < facts.first_sent(ack.digest):
+                yield "a batch was acknowledged", [spell, ack]
 
 
 @claim_about_batches

@@ -114,6 +114,18 @@ def skip_a_batch(events: Events) -> None:
     del last_row(events, "fetch", lambda row: len(row[-1]) > 2)[-1][0]
 
 
+@breaks(check_records.no_fetch_is_empty_for_want_of_data)
+def answer_with_nothing(events: Events) -> None:
+    for row in [fetch for fetch in every(events, "fetch") if any(row[-1] for row in fetch["rows"])][-1]["rows"]:
+        row[-1] = []
+
+
+@breaks(check_records.a_log_takes_no_write_before_it_has_three_voters)
+def write_with_too_few_brokers(events: Events) -> None:
+    ack = last_ack(events)
+    events.append({"op": "too_few_brokers", "start": ack["start"] - 1, "end": ack["end"] + 1})
+
+
 @breaks(check_records.no_end_is_stale)
 def give_a_stale_end(events: Events) -> None:
     last_row(events, "list", lambda row: row[1:3] == [LATEST, 0] and row[4] > 0)[4] = 0

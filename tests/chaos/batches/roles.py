@@ -70,18 +70,17 @@ def produce_idempotently(client: Client, stop: Flag) -> None:
 
 def be_a_producer(client: Client, stop: Flag, id: int, epoch: int) -> None:
     """Keeps up to five batches of each partition in flight, and retries from the oldest, as stock clients do."""
-    is_brief = client.shared.has_many_producers
     streams: dict[str, Stream] = defaultdict(Stream)
-    until = client.now() + random.choice([1, 2, 4] if is_brief else [3, 20, 1000])
+    until = client.now() + random.choice([1, 2, 4] if client.shared.has_many_producers else [3, 20, 1000])
     while not stop.is_set() and (client.now() < until or any(stream.in_flight for stream in streams.values())):
         for partition in {busy_partition() for _ in range(random.choice([1, 1, 3, 10]))} if client.now() < until else ():
             stream = streams[partition]
             for _ in range(0 if stream.has_failed else min(random.choice([1, 1, 2, 5]), 5 - len(stream.in_flight))):
                 stream.in_flight.append(client.new_batch(Sequence(id, epoch, stream.next_sequence)))
                 stream.next_sequence += stream.in_flight[-1].records
-        send_to_one_leader(client, streams, abandon=not is_brief and random.random() < 0.01)
+        send_to_one_leader(client, streams, abandon=random.random() < 0.01)
         partition, stream = random.choice(list(streams.items()))
-        if stream.last_five and not stream.in_flight and not stream.has_failed and not is_brief and (luck := random.random()) < 0.06:
+        if stream.last_five and not stream.in_flight and not stream.has_failed and (luck := random.random()) < 0.06:
             if client.shared.has_disasters:
                 extra = stream.last_five[-1]
             elif luck < 0.055:

@@ -189,23 +189,27 @@ def committed(link: Connection, group: str, partitions: Iterable[str]) -> tuple[
     return per_partition(answer, lambda: Committed(answer.get("qi")[0], answer.string(), answer.get("h"))), answer.get("h")
 
 
-def only_topics_error(answer: Reader) -> int:
-    _count, _topic = answer.get("i"), answer.string()
+def only_error(answer: Reader) -> int:
+    _count, _name = answer.get("i"), answer.string()
     return answer.get("h")
 
 
 def create_topic(link: Connection, topic: str, partitions: int, settings: Mapping[str, int] | None = None) -> int:
     configs = array(string(key) + string(str(value)) for key, value in (settings or {}).items())
     wanted = string(topic) + pack(">ih", partitions, -1) + array([]) + configs
-    return only_topics_error(link.call(19, 4, array([wanted]) + pack(">ib", ADMIN_TIMEOUT_MS, 0)))
+    return only_error(link.call(19, 4, array([wanted]) + pack(">ib", ADMIN_TIMEOUT_MS, 0)))
 
 
 def delete_topic(link: Connection, topic: str) -> int:
-    return only_topics_error(link.call(20, 3, array([string(topic)]) + pack(">i", ADMIN_TIMEOUT_MS)))
+    return only_error(link.call(20, 3, array([string(topic)]) + pack(">i", ADMIN_TIMEOUT_MS)))
+
+
+def delete_group(link: Connection, group: str) -> int:
+    return only_error(link.call(42, 1, array([string(group)])))
 
 
 def grow_topic(link: Connection, topic: str, partitions: int) -> int:
-    return only_topics_error(link.call(37, 1, array([string(topic) + pack(">ii", partitions, -1)]) + pack(">ib", ADMIN_TIMEOUT_MS, 0)))
+    return only_error(link.call(37, 1, array([string(topic) + pack(">ii", partitions, -1)]) + pack(">ib", ADMIN_TIMEOUT_MS, 0)))
 
 
 def change_setting(link: Connection, topic: str, key: str, value: str) -> int:

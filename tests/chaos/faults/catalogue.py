@@ -7,7 +7,8 @@ must go on taking writes. It yields None if nothing can be expected while it las
 import contextlib
 import itertools
 import signal
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
 
 Harm = Iterator[set[int] | None]
 FAULTS = {}
@@ -62,3 +63,12 @@ def kill_at_once(brokers):
             pauses.enter_context(broker.paused())
         for broker in brokers:
             broker.stop()
+
+
+def comes_true(condition: Callable[[], object], seconds: float, every: float = 0.3) -> bool:
+    deadline = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(every)
+    return True

@@ -2,12 +2,13 @@
 
 from __future__ import annotations
 
+import signal
 import time
 from typing import TYPE_CHECKING
 
 from chaos.batches.client import busy_partition
 from chaos.batches.roles import MOST_BROKERS
-from chaos.faults.catalogue import Harm, Unavailable, scenario_fault
+from chaos.faults.catalogue import Harm, Unavailable, down, scenario_fault
 from chaos.plan import split
 
 if TYPE_CHECKING:
@@ -50,3 +51,11 @@ def add_broker(tempest: Tempest) -> Harm:
         stage.brokers.append(broker)
         stage.publish()
     yield set()
+
+
+@scenario_fault
+def change_build(tempest: Tempest) -> Harm:
+    """Upgrades a broker, or rolls it back."""
+    with tempest.take(1) as [broker], down([broker], tempest.random.choice([signal.SIGTERM, signal.SIGKILL])):
+        broker.install(next(build for build in tempest.stage.builds if build != broker.binary))
+        yield {broker.id}

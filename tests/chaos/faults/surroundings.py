@@ -83,6 +83,12 @@ def bucket_lies(tempest: Tempest) -> Harm:
 
 
 @scenario_fault
+def bucket_answers_oddly(tempest: Tempest) -> Harm:
+    """As a proxy might in its place: with a redirect, an error under status 200, or silence."""
+    yield from ailing_bucket(tempest, odd_answer_rate=0.3)
+
+
+@scenario_fault
 def bucket_frozen(tempest: Tempest) -> Harm:
     with tempest.take_bucket():
         tempest.stage.bucket.child.send_signal(signal.SIGSTOP)
