@@ -22,6 +22,13 @@ Beside another partition's records, the rest still get an unready partition empt
 so a client that fetches several partitions at once must accept it, and brod fetches one at a time.
 
 **One loop** now gathers a fetch. Before, it was built once and then corrected for the bucket, for copies that were read ahead, for `fetch.min.bytes`, for a waiting FindCoordinator and for memory.
+These are the instructions for one fetch at the tail, by cachegrind, in a release build of the protocol tests. They include the test's client and its stand-in for the node.
+
+| partitions, each with a batch of 300 bytes | 1 | 100 |
+|---|---|---|
+| before | 23,140 | 343,100 |
+| the loop, as first written | 23,570 | 356,400 |
+| adding up the bytes once a round, and not moving the node's answers | 23,050 | 341,500 |
 
 **A wrong guess.** Withholding too few records from a fetch that a FindCoordinator ends looked needless, and was deleted. Then the test of `fetch.min.bytes` failed in one of two runs, most likely
 because librdkafka also asks for its coordinator as it starts. So the rule stays, for librdkafka alone. That also ends the fault of [two consumers on one connection](two-consumers-and-one-deadline.md).

@@ -1,7 +1,7 @@
 # Answers that differed from Kafka's
 
 Tools stopped at answers that were not Kafka's. So the same requests were sent to one broker of Kafka 4.4 and to Weir, chosen around each reported difference.
-Of 111, 76 got different answers before, and 24 do now. Ten of those differ only in epochs, ids, order or like details.
+Of 111, 76 got different answers before, and 24 do now. Eight of those differ only in epochs, ids, order or like details.
 `tests/clients/test_answers.py` keeps the findings, and passes against both.
 
 **Text that is not UTF-8.** Kafka puts U+FFFD for such bytes, and so does Weir now. A refusal would keep two such group ids apart, but would stop programs that work on Kafka.

@@ -35,13 +35,13 @@ pub(super) async fn gather<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], l
     let has_news = parts.iter().any(Part::needs_action) || backlog.borrow().has_records_for(parts);
     let mut round = if has_news { limits.without_waiting() } else { limits };
     let mut fetch = Gathering { call, parts, limits, cold_reads: Vec::new(), has_bounds: false };
-    let mut held = None;
+    let (mut held, mut progress) = (None, Progress::default());
     loop {
         if awaited.any() {
             round = round.without_waiting();
         }
         let asked = fetch.question(round);
-        let (may_wait, before) = (!asked.max_wait.is_zero(), fetch.progress());
+        let may_wait = !asked.max_wait.is_zero();
         let mut can_go_on = true;
         tokio::select! {
             biased;
@@ -50,7 +50,8 @@ pub(super) async fn gather<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], l
             // Only the node can say where the partitions end, so it is asked again.
             () = awaited.until_any(), if may_wait => if !fetch.has_bounds { continue },
         }
-        match keep_within_the_room(call, fetch.parts) {
+        let before = std::mem::replace(&mut progress, fetch.progress());
+        match keep_within_the_room(call, fetch.parts, progress.bytes) {
             Kept::All => {}
             Kept::Some => return,
             Kept::Nothing => {
@@ -61,8 +62,12 @@ pub(super) async fn gather<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], l
         if awaited.any() {
             return fetch.interrupt();
         }
-        let Some(next) = fetch.next_round(round, before).filter(|_| can_go_on) else { return };
-        if record_bytes(fetch.parts) > 0 {
+        let Some(next) =
+            fetch.next_round(round, progress.bytes, progress == before).filter(|_| can_go_on)
+        else {
+            return;
+        };
+        if progress.bytes > 0 {
             let waiting = &call.wire.config.fairness.waiting_records;
             if !waiting.try_hold(&call.client.user(), &mut held, limits.min_bytes) {
                 return;
@@ -99,22 +104,27 @@ struct Gathering<'a, B> {
     has_bounds: bool,
 }
 
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Progress {
+    bytes: usize,
+    cold_reads: usize,
+}
+
 type ColdRead<'a> = LocalBoxFuture<'a, Result<Vec<Bytes>, Code>>;
 
 impl<B: Backend> Gathering<'_, B> {
-    /// The bytes that it has, and the cold reads that it waits for.
-    fn progress(&self) -> (usize, usize) {
-        (record_bytes(self.parts), self.cold_reads.len())
+    fn progress(&self) -> Progress {
+        Progress { bytes: record_bytes(self.parts), cold_reads: self.cold_reads.len() }
     }
 
     /// What is still wanted after the `last` round.
-    fn next_round(&self, last: Limits, before: (usize, usize)) -> Option<Limits> {
-        let (limits, taken) = (self.limits, record_bytes(self.parts));
+    fn next_round(&self, last: Limits, taken: usize, was_in_vain: bool) -> Option<Limits> {
+        let limits = self.limits;
         if taken >= limits.min_bytes.max(1) || self.parts.iter().any(Part::needs_action) {
             return None;
         }
         let mut now = Instant::now();
-        if self.progress() == before && last.min_bytes > 0 {
+        if was_in_vain && last.min_bytes > 0 {
             // The node has ended that wait with nothing, so it is not asked to wait as long again.
             now = now.max(last.deadline);
         }
@@ -147,30 +157,33 @@ impl<B: Backend> Gathering<'_, B> {
     fn question(&self, round: Limits) -> Fetch {
         let mut partitions = Vec::with_capacity(self.parts.len());
         let warm = served(self.parts).filter(|it| !it.is_cold);
-        partitions.extend(warm.map(|it| continuation(self.call, it)));
+        match self.has_bounds {
+            true => partitions.extend(warm.map(|it| continuation(self.call, it))),
+            false => partitions.extend(warm.map(|it| it.asked)),
+        }
         let keeps_up = !self.has_bounds
             && self.call.client.fetcher.ends_told.get() == sum(self.parts, |it| it.asked.offset);
         Fetch { keeps_up, ..round.fetch(partitions) }
     }
 
     /// Takes the answer to [`Self::question`]. False if a part that has records can get no more.
-    fn take_from_node(&mut self, answers: Vec<Result<Fetched, Refusal>>) -> bool {
+    fn take_from_node(&mut self, mut answers: Vec<Result<Fetched, Refusal>>) -> bool {
         let (call, is_first) = (self.call, !std::mem::replace(&mut self.has_bounds, true));
         // The first answer keeps to the response's limits by itself. A later one may exceed them by a batch.
         let mut portions = (!is_first).then(|| Portions::of(call, self.parts, self.limits));
-        let (mut answers, mut can_go_on, mut now_cold) = (answers.into_iter(), true, Vec::new());
+        let (mut answers, mut can_go_on, mut now_cold) = (answers.iter_mut(), true, Vec::new());
         for (place, part) in self.parts.iter_mut().enumerate().filter(|(_, it)| !it.needs_action())
         {
             let Ok(served @ Served { is_cold: false, .. }) = &mut part.outcome else { continue };
             let answer = answers.next().expect("one answer for each partition");
-            let records = answer.map(|Fetched { start, end, records }| {
-                (served.start, served.end) = (if is_first { start } else { served.start }, end);
+            let records = answer.as_mut().map(|Fetched { start, end, records }| {
+                (served.start, served.end) = (if is_first { *start } else { served.start }, *end);
                 records
             });
             match records {
                 Ok(Records::Tail(records)) => match &mut portions {
-                    None => served.records = records,
-                    Some(portions) => can_go_on &= portions.give(place, served, records),
+                    None => std::mem::swap(&mut served.records, records),
+                    Some(portions) => can_go_on &= portions.give(place, served, records.drain(..)),
                 },
                 Ok(Records::Cold) => {
                     served.is_cold = true;
@@ -184,7 +197,7 @@ impl<B: Backend> Gathering<'_, B> {
                         None => part.outcome = Err(Code::NotLeaderOrFollower),
                     }
                 }
-                Err(refusal) => part.outcome = Err(codes::read(refusal)),
+                Err(refusal) => part.outcome = Err(codes::read(*refusal)),
             }
         }
         assert_eq!(answers.len(), 0, "one partition for each answer");

@@ -48,8 +48,11 @@ pub(super) async fn decode<B: Backend>(call: &Call<'_, B>) -> Result<FetchReques
 }
 
 /// Hundreds of fetches may have begun to wait while there was room for any one of them.
-pub(super) fn keep_within_the_room<B: Backend>(call: &Call<B>, parts: &mut [Part]) -> Kept {
-    let bytes = record_bytes(parts);
+pub(super) fn keep_within_the_room<B: Backend>(
+    call: &Call<B>,
+    parts: &mut [Part],
+    bytes: usize,
+) -> Kept {
     if bytes <= ALLOWANCE {
         return Kept::All;
     }

@@ -67,13 +67,14 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
         Box::pin(racks::send_to_followers(call, &mut parts, rack)).await;
     }
     gather::gather(call, &mut parts, limits).await;
-    call.client.fetcher.backlog.borrow_mut().read_ahead(call, &parts, limits, began);
-    if_unready.apply(&mut parts, limits);
+    let taken = record_bytes(&parts);
+    call.client.fetcher.backlog.borrow_mut().read_ahead(call, &parts, limits, taken, began);
+    if_unready.apply(&mut parts, limits, taken);
     if rack.is_some() && parts.iter().any(|part| part.outcome.is_err()) {
         Box::pin(racks::send_back(call, &mut parts, deadline)).await;
     }
     parts.iter_mut().for_each(Part::lead_out_of_a_hole);
-    call.wire.config.bytes_by_rack.add(reader_rack, record_bytes(&parts));
+    call.wire.config.bytes_by_rack.add(reader_rack, taken);
     response::count(&parts, began.elapsed(), &mut call.wire.meters.tally());
 
     let mut session_id = 0;

@@ -19,7 +19,7 @@ use weir_node::{FetchPartition, Fetched, Records, Reply, Request};
 use weir_types::Offset;
 
 use super::portions::Portions;
-use super::{Limits, Part, Served, record_bytes, served};
+use super::{Limits, Part, Served, served};
 use crate::Backend;
 use crate::budget::{ALLOWANCE, Loan};
 use crate::call::{Call, ITEM_BYTES, mismatched};
@@ -83,12 +83,13 @@ impl Backlog {
         call: &Call<B>,
         parts: &[Part],
         limits: Limits,
+        taken: usize,
         began: Instant,
     ) {
         self.reads.iter_mut().for_each(|read| {
             read.take_if(|it| !matches!(*lock(it), ReadAhead::UnderWay));
         });
-        let next = self.requeue(parts, limits);
+        let next = self.requeue(parts, limits, taken);
         let last_answer =
             std::mem::replace(&mut self.answered, next.first().map(|_| Instant::now()));
         if last_answer.is_none_or(|at| began < at + LEAST_ABSENCE) {
@@ -104,10 +105,12 @@ impl Backlog {
     }
 
     /// Returns where those at the front of the queue go on.
-    fn requeue(&mut self, parts: &[Part], limits: Limits) -> Vec<FetchPartition> {
-        let taken = record_bytes(parts);
+    fn requeue(&mut self, parts: &[Part], limits: Limits, taken: usize) -> Vec<FetchPartition> {
         // A fetch with no records has waited already.
         let is_passed_over = |it: &Served| taken > 0 && limits.passes_over(it, taken);
+        if self.queue.is_empty() && !served(parts).any(is_passed_over) {
+            return Vec::new();
+        }
         let places = FxHashMap::from_iter(self.queue.iter().zip(0..));
         let mut next = Vec::new();
         for it in served(parts).filter(|it| it.is_behind() && !it.is_cold && it.cold_bytes == 0) {

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use super::{Limits, Part, record_bytes};
+use super::{Limits, Part};
 use crate::codes;
 use crate::quirks::profile::ClientProfile;
 
@@ -41,8 +41,7 @@ impl IfUnready {
         if self == Self::LeaveOut { Duration::ZERO } else { HOLD }
     }
 
-    pub fn apply(self, parts: &mut [Part], limits: Limits) {
-        let taken = record_bytes(parts);
+    pub fn apply(self, parts: &mut [Part], limits: Limits, taken: usize) {
         for part in parts.iter_mut().filter(|part| !part.needs_action()) {
             if part.outcome.as_ref().is_ok_and(|served| limits.passes_over(served, taken)) {
                 match self {
