@@ -6,6 +6,6 @@
 
 **Fix.** A disk that may have run alone also stops when a stranger names a newer incarnation. One that has stopped keeps its catalog.
 
-**Test.** `test_nor_does_one_that_comes_back_after_the_catalog_was_revived`.
+**Test.** `test_a_fork_that_comes_back_after_the_catalog_was_revived_harms_nobody`.
 
 **Cost.** Such a disk has to be wiped, as it would without the revival.

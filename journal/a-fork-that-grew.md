@@ -7,6 +7,6 @@ And a fork that had crashed once went on taking records after the bucket was bac
 
 **Fix.** A disk that may have run alone asks the archive at every start, and takes in no new broker until that has nothing newer. The status says that they wait.
 
-**Tests.** `test_nor_does_one_that_first_meets_an_empty_disk`, `test_a_fork_that_has_crashed_since_still_stops_when_it_hears_the_bucket`, `test_a_single_broker_that_restarted_during_an_outage_grows_once_that_is_over`.
+**Tests.** `test_a_fork_that_first_meets_an_empty_disk_harms_nobody`, `test_a_fork_that_has_crashed_since_still_stops_when_it_hears_the_bucket`, `test_a_single_broker_that_restarted_during_an_outage_grows_once_that_is_over`.
 
 **Cost.** A single broker that was restarted during an outage of the bucket cannot grow until that is over. One that crashed makes a LIST at its start, for which no client waits.

@@ -8,7 +8,7 @@
 The witness takes the next name before the mark is stored, and gives up the last one afterwards, so a crash at any point keeps the proof.
 To refuse such a folder would be simpler, but would stop brokers at an upgrade.
 
-**Tests.** `test_nor_does_one_whose_mark_dir_lies_beside_its_data_dir`, `a_mark_that_was_rolled_back_with_its_log_proves_nothing`.
+**Tests.** `test_a_disk_that_is_rolled_back_with_a_mark_dir_beside_its_data_dir_loses_no_record`, `a_mark_that_was_rolled_back_with_its_log_proves_nothing`.
 
 **Cost.** None with the default. With such a folder, two more small writes to memory for each write of the log, and a page in `/dev/shm`, which a later broker removes once the mark is gone.
 Where `/dev/shm` does not outlive the process, every start is then a rejoin. A mark that an older build left is believed once.

@@ -20,6 +20,6 @@ Beyond that, no topic's records leave the bucket in time, which is worse than th
 **Test.** `a_trickle_to_many_topics_does_not_multiply_the_puts_of_a_busy_shard`. `test_records_leave_the_bucket_by_their_own_retention` still passes.
 
 **Cost.** None with up to 64 topics a shard. A range that fills in 6 s keeps 384 apart, and one of a log that is kept short for a restart about 64.
-Beyond those, a lengthened neighbour keeps expired records again: `so_do_a_hundred_in_a_range_that_filled_in_a_second` is expected to fail.
+Beyond those, a lengthened neighbour keeps expired records again: `a_hundred_topics_that_expire_lie_apart_in_a_range_that_filled_in_a_second` is expected to fail.
 
 The bound is a shard's, and deletion's rate was the cluster's. So [many shards still outran it](deletion-behind-many-shards.md).

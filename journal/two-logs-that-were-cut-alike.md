@@ -29,7 +29,7 @@ And it stopped a sound shard, since [a restored ledger](a-restored-partition-tha
 **Cost.** Every replica reads each entry once more, for the CRC. The assignment, the checkpoint, the seal, the catalog and the heartbeat each have one more field, from cluster version 4.
 A replica that is behind skips what is sealed a heartbeat later, and not at all while its shard has no leader.
 
-**Tests.** `nor_does_one_that_was_cut_at_the_same_index_and_term_as_the_fork`, and all of `crates/core/node/tests/alone/forks.rs`.
+**Tests.** `a_log_that_was_cut_at_the_same_index_and_term_as_a_fork_takes_no_record`, and all of `crates/core/node/tests/alone/forks.rs`.
 `a_shard_whose_checkpoint_lacks_a_restored_partition_is_not_taken_for_a_fork` holds the case that the earlier attempts broke.
 
 ## What is left

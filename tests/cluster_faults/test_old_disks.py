@@ -172,7 +172,7 @@ def test_one_disk_that_is_rolled_back_with_its_mark_dir_loses_no_record(start_cl
     assert found == topic.count(), f"{found} of {topic.count()} acknowledged records are left"
 
 
-def test_nor_does_one_whose_mark_dir_lies_beside_its_data_dir(start_cluster, tmp_path):
+def test_a_disk_that_is_rolled_back_with_a_mark_dir_beside_its_data_dir_loses_no_record(start_cluster, tmp_path):
     cluster = start_cluster(shards=1, settings=LOGS_ALONE)
     topic = Topic(cluster, partitions=1)
     witness, old, laggard = cluster.brokers

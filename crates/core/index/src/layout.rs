@@ -342,7 +342,7 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "a lengthened neighbour would keep")]
-    fn so_do_a_hundred_in_a_range_that_filled_in_a_second() {
+    fn a_hundred_topics_that_expire_lie_apart_in_a_range_that_filled_in_a_second() {
         assert_all_apart(100, Duration::from_secs(1));
     }
 }

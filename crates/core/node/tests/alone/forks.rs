@@ -106,13 +106,13 @@ async fn a_log_that_differs_from_a_forks_in_one_byte_takes_no_record() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_does_one_that_differs_only_before_the_last_range() {
+async fn a_log_that_differs_from_a_forks_only_before_the_last_range_takes_no_record() {
     let broker = meet(Broker::found().await, &["span", "same"], &["scan", "same"], as_it_is).await;
     assert_it_keeps_its_log_and_takes_no_record(broker).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_does_one_that_forked_just_after_its_cluster_was_upgraded() {
+async fn a_log_that_forked_just_after_its_cluster_was_upgraded_takes_no_record() {
     let mut base = founded_at(ClusterVersion::OLDEST).await;
     base.ask(Request::Catalog(Command::Upgrade { to: ClusterVersion::NEWEST })).await;
     let broker = meet(base, &["span"], &["scan"], as_it_is).await;

@@ -63,7 +63,7 @@ async fn a_log_that_was_cut_elsewhere_than_a_forks_history_takes_no_record() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn nor_does_one_that_was_cut_at_the_same_index_and_term_as_the_fork() {
+async fn a_log_that_was_cut_at_the_same_index_and_term_as_a_fork_takes_no_record() {
     meet_the_history_of_a_fork(1).await;
 }
 
