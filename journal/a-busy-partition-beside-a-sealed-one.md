@@ -9,4 +9,4 @@ Without the second condition they did not: `groups_that_come_back_rarely_do_not_
 
 **Cost.** Such a consumer takes its share from those that replay.
 
-**Test.** `tests/history/test_cold_starvation.py`.
+**Test.** `test_a_sealed_partition_is_served_beside_a_busy_one_while_others_replay`.

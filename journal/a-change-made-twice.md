@@ -6,6 +6,6 @@
 
 **Fix.** A client's proposal now lasts until the request's deadline, and is withdrawn if the client hangs up. After an unknown fate the broker answers 41, and never proposes again. `weir` does ask again, but names the version of the catalog that it first saw, so its second request cannot undo anything.
 
-**Test.** `test_a_change_is_not_made_again_after_it_was_undone`, in `tests/cluster_faults/test_changes_made_once.py`.
+**Test.** `test_a_change_is_not_made_again_after_it_was_undone`, in `tests/cluster_faults/test_late_changes.py`.
 
 **Cost.** A broker that catches up by a checkpoint answers 41 where it used to try again. If an answer to `weir user set-password` is lost, it may have to say that the outcome is unknown.

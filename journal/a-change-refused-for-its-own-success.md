@@ -6,6 +6,6 @@
 
 **Fix.** It waits for the outcome of its one proposal.
 
-**Test.** `test_a_change_that_took_effect_is_not_refused_for_good`, in `tests/cluster_faults/test_changes_made_once.py`.
+**Test.** `test_a_change_that_took_effect_is_not_refused_for_good`, in `tests/cluster_faults/test_late_changes.py`.
 
 **Cost.** None.

@@ -7,6 +7,6 @@ In the simulator it showed as a commit of the lost records' offset that was refu
 
 **Fix.** `RecoverTopic` carries the version of the assignment that it comes from, so the guess is gone. A ledger keeps a partition whose epochs alone have risen, if the assignment says that the catalog was revived. The epochs are not taken from the ledger, since a shard also gives back partitions that other shards hold.
 
-**Test.** `tests/cluster_faults/test_partitions_given_back.py`.
+**Test.** `tests/recovery/test_catalog_revivals.py`.
 
 **Cost.** A field in the command and one in the assignment, since cluster version 4. It holds for partitions that were added at any earlier version.

@@ -7,4 +7,4 @@ it had paused still stored the broker's proof, 2 ms later, so the broker rightly
 
 **Fix.** It waits until every thread is stopped. A first try asked `ps`, and so spread out by 150 ms the pauses that tests make "at once": `pause_all` signals all, and then waits. The broker did not change, nor did any test's limits.
 
-**Test.** The one above, in `tests/cluster_faults/test_rebooting.py`.
+**Test.** The one above, in `tests/recovery/test_reboots.py`.

@@ -16,7 +16,7 @@ would lose the records whenever that advice was read during the restart and foll
 
 A broker whose return seems to restore a majority need not be named, [unless it was last heard as a damaged best survivor](a-damaged-survivor-that-restarted.md).
 
-**Test.** `tests/cluster_faults/test_survivors_that_restart.py`.
+**Test.** `tests/recovery/test_revivals.py`.
 
 **Cost.** One more flag, which is needed if no copy is up, if a broker that is down is no voter, or if more voters are lost than a majority lacks. A script that leaves it out there is refused after 10 s.
 The status's advice has one more field, `may_miss_a_survivor`. The broker that is asked must run this release for the refusal. Nothing that brokers store or send each other changes.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/history/test_unanswered_put.py`.
+**Test.** `tests/history/test_bucket_outages.py`.

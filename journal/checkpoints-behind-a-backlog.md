@@ -12,4 +12,4 @@ A restart that cuts faster than it can encode skips some. Pushing back on produc
 **Cost.** Only behind such a backlog: followers read it once more from their disks as it drains, and a reader's first range in it waits for the entries since the
 checkpoint before. No format changed. Each range still keeps some 40 bytes for each partition that has records in it.
 
-**Test.** `tests/history/test_backlog_memory.py`. The simulator's smaller memories keep only a few checkpoints.
+**Test.** `tests/history/test_full_log.py`. The simulator's smaller memories keep only a few checkpoints.

@@ -19,4 +19,4 @@ heartbeats say whom their sender hears leading, and Metadata and FindCoordinator
 
 **Cost.** Each heartbeat has about 15 bytes more for each log. When most machines are off, the clients of the rest reconnect every few seconds.
 
-**Tests.** `tests/cluster_faults/test_cut_off_broker.py`, `tests/clients/test_isolated_brokers.py`, and `crates/server/kafka/tests/protocol/stranded.rs`.
+**Tests.** `tests/cluster_faults/test_cut_links.py`, `tests/clients/test_isolated_brokers.py`, and `crates/server/kafka/tests/protocol/stranded.rs`.

@@ -1,7 +1,7 @@
 # Serving many searches by time at once
 
 **Problem.** Quillmark's replay begins with 200 groups that each seek 100 partitions by time. With `cold.memory` small against the history, nearly all of them got
-KAFKA_STORAGE_ERROR, though one alone took 0.2 s. `tests/history/test_seeking.py` shows it with librdkafka: at `b583c67`, over 190 of 200 failed.
+KAFKA_STORAGE_ERROR, though one alone took 0.2 s. `test_200_groups_seek_at_once_in_a_history_ten_times_cold_memory` shows it with librdkafka: at `b583c67`, over 190 of 200 failed.
 
 **The cause was not the one that we expected.** We took it for a deadline: a search downloads a whole extent, and 20,000 of them take time. But the errors came
 after a second. A search read its extent through a cursor, of one consumer that stood for all searches. The cursor stayed for ten seconds, with a plan of 16 extents that

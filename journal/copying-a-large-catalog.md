@@ -24,7 +24,7 @@ and the entries behind it wait.
 
 ## Measured
 
-Once, with a debug build on a machine that was heavily overloaded: `tests/history/test_large_catalog.py` with 130 rounds of 200,000 partitions. A wiped broker was
+Once, with a debug build on a machine that was heavily overloaded: `test_a_broker_that_lost_its_disk_gets_a_catalog_of_200_000_partitions` with 130 rounds of 200,000 partitions. A wiped broker was
 ready in 8.8 s, and the slowest of 303 acknowledgements meanwhile took 106 ms. Its log then owned 1,664 MiB, which means a catalog of over 550 MiB; the size was not read directly.
 Building that catalog took twelve minutes, so the suite runs four rounds, which the old code would have passed too.
 

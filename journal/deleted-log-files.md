@@ -8,7 +8,7 @@
 A deleted file is copied back from its handle. To end the broker would be simpler, but would destroy the last copies if a script had deleted them on every broker.
 The broker does end if the directory is gone, or if something else has taken its place or a segment's.
 
-**Tests.** `tests/cluster_faults/test_deleted_log_files.py` and `crates/storage/wal/tests/log/deleted_files.rs`. The simulated disk now keeps a removed file's bytes for its handles.
+**Tests.** `tests/cluster_faults/test_failing_disks.py` and `crates/storage/wal/tests/log/deleted_files.rs`. The simulated disk now keeps a removed file's bytes for its handles.
 
 **Cost.** Three `stat` calls for each write; not measured. The broker writes nothing else while it copies.
 

@@ -10,5 +10,5 @@ It comes back only by a success of its own. Every other rule that moves a lead p
 
 **Cost.** Its leads move after about 25 s. While anything is wrong, each broker makes a small PUT every 4 s. No format changed.
 
-**Test.** `tests/history/test_one_broker_loses_its_way_to_the_bucket.py`. The simulator has the illness `NoBucket`, and the stories
+**Test.** `tests/history/test_bucket_outages.py`. The simulator has the illness `NoBucket`, and the stories
 `sealing_goes_on_while_one_running_broker_has_lost_the_bucket` and `no_lead_moves_when_the_bucket_is_down_for_all`.

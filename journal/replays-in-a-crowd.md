@@ -58,7 +58,7 @@ the few cursors that they had found room for. With a history of 45 s and 15 s of
 
 One that holds nothing must still go first, even if a read is waiting on it. Without that, the model's slowest group took 28 s and not 10.5.
 
-**Huge pages.** `test_replay.py` now measures a replay in a fresh broker, with the producers stopped. On a starved machine their backlog alone had moved the process by over 100 MB.
+**Huge pages.** `test_cold_reads.py` now measures a replay in a fresh broker, with the producers stopped. On a starved machine their backlog alone had moved the process by over 100 MB.
 With `cold.memory` at 32 MB that broker grew by 50 to 65 MiB, and by 35 to 39 without huge pages. So below 256 MiB a broker does without them.
 After a replay with 1 GiB, a broker of 210 MB went to 910, and two minutes later back to 560. Without huge pages it went back to about 300. A large broker keeps them, since [page faults delay acknowledgements](page-faults-and-new-segments.md).
 

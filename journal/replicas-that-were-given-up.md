@@ -6,6 +6,6 @@
 
 **Fix.** Each heartbeat says which incarnations its sender's catalog has closed. A replica that is closed by its own catalog, or by a later one, hears no peer and does not lead. A broker whose catalog is superseded, or that finds in the archive that a revived one is at work, takes no records or commits until a peer says which shards are still open (`node/node/revivals.rs`).
 
-**Test.** `tests/cluster_faults/test_given_up_voters.py` and `tests/cluster_faults/test_given_up_replicas.py`.
+**Test.** `tests/recovery/test_revivals.py` and `test_replicas_that_come_back_to_a_revived_shard_take_no_record`.
 
 **Cost.** A field in the heartbeat, since cluster version 4. Shards on the far side of a revived catalog stop, even those that nobody revived.

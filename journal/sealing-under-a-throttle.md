@@ -48,7 +48,7 @@ Two requests in five were refused, not one, presumably because no window narrows
 It was run again with the listings in place, and with a need of 23.7 a second, measured afresh. 67 MiB became 52, 31, 7 and 7. With no added latency,
 68 became 49, 30, 9 and 5. The allowance was a sixth higher than before, so the two runs do not show that the listings made it faster.
 
-`tests/history/test_throttling.py` holds this at half the scale. `crates/core/index/tests/tier/throttling.rs` holds the same in virtual time. There, 45 ranges became 0, 7 and 10 in two minutes, at 1, 50 and 500 ms a request.
+`tests/history/test_bucket_outages.py` holds this at half the scale. `crates/core/index/tests/tier/throttling.rs` holds the same in virtual time. There, 45 ranges became 0, 7 and 10 in two minutes, at 1, 50 and 500 ms a request.
 
 ## A bucket that is down
 

@@ -13,4 +13,4 @@ A seal may also be recorded before the move, and archived after it. So new maint
 **Cost.** A GET for each pair of processes, and for each inherited object. If a copy lacks one of those, nothing is sealed until it is put there. No format changed.
 A broker of an earlier build withdraws its question, so it is not looked for.
 
-**Test.** `tests/history/test_two_confirmed_buckets.py`, and `a_seal_is_not_archived_in_a_copy_of_the_bucket_that_lacks_its_objects`.
+**Test.** `test_a_rolling_move_to_a_copy_during_an_outage_leaves_one_bucket_whole`, and `a_seal_is_not_archived_in_a_copy_of_the_bucket_that_lacks_its_objects`.

@@ -6,6 +6,6 @@
 
 **Fix.** The catalog keeps the random id of the restore's claim, and a greeting carries it.
 
-**Test.** `tests/history/test_twin_restores.py`.
+**Test.** `test_a_machine_of_an_earlier_restore_is_switched_on_and_stops_nobody`.
 
 **Cost.** A field in each, for restores of an archive that is at cluster version 4.

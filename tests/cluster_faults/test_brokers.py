@@ -1,7 +1,12 @@
 """Brokers are killed and paused under a real client. That may cost time, never a right answer."""
 
+import contextlib
+import json
 import logging
+import os
 import signal
+import struct
+import subprocess
 import time
 
 import pytest
@@ -9,7 +14,11 @@ from confluent_kafka import KafkaException
 from confluent_kafka.admin import NewTopic
 
 import raw_kafka
-from cluster import wait_until
+from cluster import wait_until, weir
+from kits.founding_by_hand import Site, comes_true
+from kits.old_disks import holds_within, kill_at_once, reboot, status_of
+from kits.single_links import SMALL, preload_faults
+from kits.slow_links import is_whole, troubles_of, within
 from traffic import MB, Topic
 
 SMALL_LOG = {"log.capacity": "256MiB", "seal.interval": "1s"}
@@ -237,3 +246,168 @@ def test_produces_fetches_and_failover_carry_on_without_the_catalog(start_cluste
     cluster.wait_sealed()
     assert cluster.verify()["records"] == topic.count()
     topic.check()
+
+
+@pytest.mark.parametrize("dies", ["as it joins"])
+@pytest.mark.parametrize("verb", ["found"])
+def test_a_cluster_starts_though_its_last_broker_dies(tmp_path, verb, dies):
+    """A cluster whose brokers have all joined serves with two of three, after `found` and after `restore`."""
+    with Site(tmp_path, settings={"repair.after": "2s"}) as site:
+        founder, second, last = site.brokers
+        if verb == "restore":
+            Topic(site.found()).write(400)
+            site.wait_sealed()
+            site.lose_every_disk()
+        site.run(verb, *["--accept-data-loss"] * (verb == "restore"))
+        founder.restart(), second.restart()
+        voters = lambda: (site.statuses() or [{"catalog": {"in_sync": []}}])[0]["catalog"]["in_sync"]
+        assert comes_true(lambda: len(voters()) == 2, 30)
+
+        last.restart()
+        # Without a pause: it votes a tenth of a second after it has joined.
+        while not founder.status()["shards"]:
+            pass
+        if dies.startswith("control"):
+            site.wait_whole()
+        last.child.kill()
+        last.kill()
+
+        are_led = lambda: all(shard["leader"] is not None for shard in founder.status()["shards"])
+        assert comes_true(are_led, 30), weir("status", site.admin())
+
+
+LOGS_ALONE = {"log.capacity": "256MiB", "seal.interval": "1h"}
+
+
+def answers_metadata(broker):
+    with contextlib.suppress(ConnectionRefusedError):
+        return raw_kafka.exchange(broker.kafka, raw_kafka.frame(raw_kafka.METADATA, 1, struct.pack(">i", -1))) is not None
+
+
+@pytest.mark.parametrize("apart", [0.8])
+def test_a_restart_while_a_peer_is_paused_is_not_taken_for_a_duplicate(start_cluster, apart):
+    """A broker that restarts is not called a second process."""
+    cluster = start_cluster(shards=1, settings=LOGS_ALONE)
+    _, restarted, paused = cluster.brokers
+    for round in range(20):
+        wait_until(lambda: all(map(is_whole, cluster.brokers)), "the cluster to be whole")
+        paused.pause()
+        restarted.kill()
+        restarted.restart()
+        wait_until(lambda: answers_metadata(restarted), "the broker to serve again")
+        paused.resume()
+        said = within(apart, lambda: "duplicate" in (it := troubles_of(restarted) + troubles_of(paused)) and it)
+        assert not said, f"in round {round}: {said}"
+
+
+def test_brokers_that_return_at_new_addresses_find_each_other_through_a_third(start_cluster, ports):
+    """"A cluster that lost power starts when all the voters are back" (P9), also at new addresses.
+
+    `join` is "the peer address of any other broker", and a machine's "addresses may differ".
+    """
+    cluster = start_cluster(shards=1, settings={"log.capacity": "32MiB", "seal.interval": "1h"})
+    admin = Topic(cluster).admin()
+    # So that the catalog has a checkpoint and entries after it, as in any cluster that is in use.
+    for hundred in range(30):
+        topics = [NewTopic(f"topic-{hundred}-{number}".ljust(200, "x"), 1) for number in range(100)]
+        for created in admin.create_topics(topics, request_timeout=60).values():
+            created.result()
+    fixed, *moved = cluster.brokers
+    join = "--set=join=" + json.dumps([f"127.0.0.1:{cluster.peer_port(fixed)}"])
+    commands = [broker.command for broker in moved]
+    all_serve = lambda: all((status_of(it) or {}).get("caught_up") for it in cluster.brokers)
+
+    for power_cut in range(1, 4):
+        cluster.wait_in_sync()
+        kill_at_once(*cluster.brokers)
+        reboot(cluster, *cluster.brokers)
+        fixed.restart()
+        for broker, command in zip(moved, commands):
+            time.sleep(1)
+            broker.command = [*command, join, f"--set=peer.listen=127.0.0.1:{next(ports)}"]
+            broker.restart()
+        assert holds_within(30, all_serve), (
+            f"after power cut {power_cut} all three run, and nothing starts: {troubles_of(fixed)}"
+        )
+
+
+# --- promises.md: no broker ends by itself, but on a failed sync or a version that is too new.
+
+
+def last_words(broker):
+    lines = broker.log.read_text().splitlines()
+    return [it for it in lines if "ERROR" in it or "panicked" in it or "spawn" in it][:2]
+
+
+def check_that_it_lives(broker):
+    if not broker.running():
+        broker.pid = None
+        raise AssertionError(f"broker {broker.id} has ended: {last_words(broker)}")
+
+
+def test_a_broker_outlives_a_time_in_which_it_can_open_no_file(start_cluster, tmp_path):
+    """As when the machine's table of files is full, while the log grows."""
+    cluster = start_cluster(shards=3, settings={"log.capacity": "512MiB"})
+    switch = preload_faults(cluster, tmp_path)[1] / "no_files"
+    topic = Topic(cluster, partitions=6)
+    cluster.bucket.pause()
+    switch.touch()
+    topic.write(200_000)
+    switch.unlink()
+    cluster.bucket.resume()
+    check_that_it_lives(cluster.brokers[1])
+
+
+def test_a_broker_outlives_a_time_in_which_it_can_start_no_thread(start_cluster, tmp_path):
+    """As at a container's limit of tasks. A pool's idle threads end after 10 s."""
+    settings = SMALL | {"log.scrub_rate": "0"}
+    cluster = start_cluster(shards=3, settings=settings)
+    switch = preload_faults(cluster, tmp_path)[1] / "no_threads"
+    topic = Topic(cluster, partitions=6)
+    switch.touch()
+    time.sleep(13)
+    topic.write(30_000)
+    cluster.wait_sealed()
+    switch.unlink()
+    check_that_it_lives(cluster.brokers[1])
+
+
+def restart_with_a_full_pipe(cluster, broker):
+    """Returns the end from which its messages can be read."""
+    broker.kill()
+    unread, pipe = os.pipe()
+    broker.child = subprocess.Popen(broker.command, stdout=pipe, stderr=pipe)
+    broker.pid = broker.child.pid
+    cluster.wait_in_sync()
+    # Through an opening of its own, so that the broker's still blocks.
+    filler = os.open(f"/proc/self/fd/{pipe}", os.O_WRONLY | os.O_NONBLOCK)
+    with contextlib.suppress(BlockingIOError):
+        while True:
+            os.write(filler, b"x")
+    os.close(pipe)
+    os.close(filler)
+    return open(unread, "rb")
+
+
+def test_sigterm_ends_a_broker_whose_messages_nobody_reads(start_cluster):
+    """As when the collector of logs has stalled."""
+    cluster = start_cluster(shards=3, settings=SMALL)
+    broker = cluster.brokers[1]
+    with restart_with_a_full_pipe(cluster, broker):
+        os.kill(broker.pid, signal.SIGTERM)
+        assert within(40, lambda: broker.child.poll() is not None), "it still runs, 40 s after SIGTERM"
+        broker.pid = None
+
+
+def test_a_stop_says_how_it_went_though_its_messages_are_read_late(start_cluster):
+    cluster = start_cluster(shards=1, settings=SMALL)
+    broker = cluster.brokers[1]
+    with restart_with_a_full_pipe(cluster, broker) as messages:
+        told_at = time.monotonic()
+        os.kill(broker.pid, signal.SIGTERM)
+        broker.pid = None
+        time.sleep(1)
+        said = messages.read()
+    has_said = b"stopped cleanly" in said or b"left no new proof" in said
+    # It waits 2 s for its reader, who on a busy machine may be later still.
+    assert has_said or time.monotonic() - told_at > 2

@@ -4,7 +4,13 @@ A killed process keeps its page cache, so the other tests would pass without a s
 brokers run on volatile_disk.c, which loses what was not synced, and can hold up one chosen write.
 """
 
+import contextlib
+import errno
+import fcntl
+import os
+import struct
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
@@ -12,11 +18,13 @@ import pytest
 from confluent_kafka.admin import NewTopic
 
 import raw_kafka
-from cluster import wait_until
+from cluster import wait_until, weir
+from kits.file_systems import LOGS_ALONE, Drives, FaultyDisks, cluster_on, forget_if_ended, holds_within, reboot, run, said_by
+from kits.late_commands import sleep_until
 from traffic import Topic
 
 # Nothing is sealed, so that the bucket cannot make up for what the logs lose.
-LOGS_ALONE = {"log.capacity": "256MiB", "seal.interval": "1h"}
+LARGE_LOGS_ALONE = {"log.capacity": "256MiB", "seal.interval": "1h"}
 MARKER = "Qz7-kV2_xJ9.mW4-hB8_tN5"
 
 
@@ -67,7 +75,7 @@ def create_a_topic(topic):
 def test_nothing_is_acknowledged_before_a_majority_of_writes_has_returned(
     disks, start_cluster, held, change
 ):
-    cluster = start_cluster(brokers=1 if held == "the only disk" else 3, shards=1, settings=LOGS_ALONE)
+    cluster = start_cluster(brokers=1 if held == "the only disk" else 3, shards=1, settings=LARGE_LOGS_ALONE)
     topic = Topic(cluster, partitions=1)
     topic.write(10)
     cluster.wait_in_sync()
@@ -90,7 +98,7 @@ def test_nothing_is_acknowledged_before_a_majority_of_writes_has_returned(
 
 @pytest.mark.parametrize("brokers", [1, 3])
 def test_what_was_acknowledged_outlives_the_disks_caches(disks, start_cluster, brokers):
-    cluster = start_cluster(brokers=brokers, shards=1, settings=LOGS_ALONE)
+    cluster = start_cluster(brokers=brokers, shards=1, settings=LARGE_LOGS_ALONE)
     topic = Topic(cluster)
     topic.write(5000)
     topic.commit("auditors", 70)
@@ -110,3 +118,138 @@ def test_what_was_acknowledged_outlives_the_disks_caches(disks, start_cluster, b
     cluster.wait_in_sync()
     topic.check()
     assert topic.committed("auditors") == 70
+
+
+def cut_the_power(cluster, drives, seed):
+    processes = [cluster.bucket, *cluster.brokers]
+    drives.cut(lambda: [it.pid for it in processes])
+    wait_until(lambda: not any(it.running() for it in processes), "every process to end")
+    forget_if_ended(*processes)
+    drives.power_on(seed)
+    reboot(cluster, *cluster.brokers)
+    for process in processes:
+        process.restart()
+    cluster.wait_in_sync()
+
+
+def test_what_is_acknowledged_in_the_last_moment_outlives_a_power_cut(tmp_path):
+    """The power of every broker and of the bucket is cut at once, and their drives lose what was not flushed (P1)."""
+    with (
+        Drives(tmp_path, "ext4", 4) as drives,
+        cluster_on(tmp_path, drives.disks[:3], bucket=drives.disks[3], shards=1, settings=LOGS_ALONE) as cluster,
+    ):
+        topic = Topic(cluster.start(), partitions=1)
+        last_words = [
+            lambda: topic.write(700),
+            lambda: topic.commit("readers", 4),
+            lambda: weir("topic", "create", "routes", f"--dir={cluster.dir}"),
+        ]
+        for seed, say in enumerate(last_words):
+            topic.write(700)
+            say()
+            cut_the_power(cluster, drives, seed)
+        topic.check()
+        assert topic.committed("readers") == 4
+        assert "routes" in topic.admin().list_topics(timeout=30).topics
+
+
+# --- A write that fails is never acknowledged. Its broker ends or waits, and comes back with all (P1, P8).
+
+
+def acknowledges_a_record(brokers):
+    """Within two seconds. A broker that waits for space may not answer at all."""
+    with ThreadPoolExecutor() as threads:
+        request = raw_kafka.produce_frame("probed", 0, raw_kafka.batch(raw_kafka.record(b"a probe")))
+
+        def probe(broker):
+            with contextlib.suppress(OSError), raw_kafka.connect(broker.kafka) as connection:
+                connection.settimeout(2)
+                connection.sendall(request)
+                answer = raw_kafka.receive(connection.makefile("rb"))
+                return answer and raw_kafka.produce_error("probed", answer) == 0
+
+        return any(list(threads.map(probe, brokers)))
+
+
+def wait_until_all_have_ended(cluster):
+    wait_until(lambda: not any(it.running() for it in cluster.brokers), "the brokers to end", 20)
+    forget_if_ended(*cluster.brokers)
+
+
+@pytest.mark.parametrize("fault", ["writes_fail", "no_space"])
+def test_a_write_that_fails_is_not_acknowledged(start_cluster, tmp_path, monkeypatch, fault):
+    disks = FaultyDisks(tmp_path, monkeypatch)
+    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE)
+    (broker,), topic = cluster.brokers, Topic(cluster, partitions=1)
+    Topic(cluster, "probed", partitions=1)
+    wait_until(lambda: acknowledges_a_record([broker]), "a record")
+    topic.write(100)
+    switch, failed = disks.switch(fault, broker), disks.switch("failed", broker)
+    switch.touch()
+    assert not acknowledges_a_record([broker])
+    wait_until(failed.exists, "a write to fail")
+    if fault == "writes_fail":
+        wait_until_all_have_ended(cluster)
+        said = said_by(cluster, broker)
+        assert "could not be made durable" in said and "panicked" not in said
+        broker.restart()
+    assert broker.running()
+    switch.unlink()
+    topic.write(100)
+    topic.check()
+
+
+def shut_down(disk):
+    """As the kernel does to a file system in which it has found an error. It writes nothing more."""
+    folder = os.open(disk.path, os.O_RDONLY)
+    shutdown, without_flushing = 0x8004587D, 2
+    fcntl.ioctl(folder, shutdown, struct.pack("I", without_flushing))
+    os.close(folder)
+
+
+FAILURES = {
+    "writes fail": lambda drives, id: drives.fail(id, write=errno.EIO),
+    "flushes fail": lambda drives, id: drives.fail(id, flush=errno.EIO),
+    "a thin volume is full": lambda drives, id: drives.fail(id, write=errno.ENOSPC),
+    "it is shut down": lambda drives, id: shut_down(drives.disks[id]),
+    "it turns read-only": lambda drives, id: run("mount", "-o", "remount,abort", drives.disks[id].path),
+}
+
+
+def test_drives_that_fail_all_at_once_lose_nothing(tmp_path):
+    settings = {"log.capacity": "96MiB", "seal.interval": "1s"}
+    with (
+        Drives(tmp_path, "ext4", 3) as drives,
+        cluster_on(tmp_path, drives.disks, shards=2, settings=settings) as cluster,
+    ):
+        cluster.start()
+        topic, _ = Topic(cluster, partitions=4), Topic(cluster, "probed", partitions=1)
+        with topic.writing(per_second=1000, **{"batch.size": 50_000}):
+            for name, fail in FAILURES.items():
+                wait_until(lambda: acknowledges_a_record(cluster.brokers), "a record")
+                for id in range(3):
+                    fail(drives, id)
+                failed_at = time.monotonic()
+                assert not acknowledges_a_record(cluster.brokers), f"acknowledged while {name}"
+                sleep_until(failed_at + 1)
+                acknowledged = topic.count()
+                # Brokers that have ended acknowledge nothing more.
+                holds_within(4, lambda: not any(it.running() for it in cluster.brokers))
+                assert topic.count() == acknowledged, f"records were acknowledged while {name}"
+                # A write that lacks space may wait for some. Any other failure ends the broker.
+                if name != "a thin volume is full":
+                    wait_until_all_have_ended(cluster)
+                forget_if_ended(*cluster.brokers)
+                # The cache of a drive that has failed is lost. The machines stay up, and so do their marks.
+                drives.cut(lambda: [broker.pid for broker in cluster.brokers if broker.pid])
+                for id in range(3):
+                    drives.fail(id)
+                wait_until_all_have_ended(cluster)
+                drives.power_on(name)
+                for broker in cluster.brokers:
+                    broker.restart()
+                topic.wait_for_progress()
+                cluster.wait_in_sync()
+        cluster.wait_sealed()
+        cluster.wait_for_all(lambda status: not status["troubles"], "every trouble to end")
+        topic.check()

@@ -2,8 +2,9 @@
 
 import time
 
+import pytest
 from confluent_kafka import TopicPartition
-from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource
+from confluent_kafka.admin import AdminClient, AlterConfigOpType, ConfigEntry, ConfigResource
 
 from cluster import wait_until, weir
 from traffic import MB, Topic
@@ -172,3 +173,82 @@ def test_orphans_are_removed_even_when_their_put_lands_late(start_cluster):
     assert not orphan.exists()
     topic.check()
     assert cluster.verify()["records"] == 3000
+
+
+BRIEF_S = 12
+
+
+def keep_for_ever(topic, broker):
+    entry = ConfigEntry("retention.ms", "-1", incremental_operation=AlterConfigOpType.SET)
+    resource = ConfigResource("topic", topic.name, incremental_configs=[entry])
+    admin = AdminClient(topic.client_settings(**{"bootstrap.servers": broker.kafka}))
+    admin.incremental_alter_configs([resource], request_timeout=5)[resource].result()
+
+
+def test_a_catalog_leader_that_wakes_does_not_apply_a_retention_that_was_lengthened(start_cluster):
+    """Retention "may be late, never early" (P1), however long a process pauses."""
+    cluster = start_cluster(shards=1, settings=QUICK)
+    # Whether the woken leader acts before it learns that it is deposed is a race, so try a few times.
+    for attempt in range(4):
+        cluster.wait_in_sync()
+        topic = Topic(cluster, f"scans-{attempt}", config={"retention.ms": str(BRIEF_S * 1000)})
+        written_at = time.monotonic()
+        topic.write(1000)
+        cluster.wait_sealed()
+        time.sleep(0.5)
+
+        old = cluster.brokers[cluster.status()["catalog"]["leader"]]
+        other = cluster.brokers[(old.id + 1) % 3]
+        old.pause()
+        wait_until(lambda: other.status()["catalog"]["leader"] not in (None, old.id), "a leader")
+        wait_until(lambda: not other.status()["brokers"][old.id]["up"], "it to count as down")
+        keep_for_ever(topic, other)
+        if time.monotonic() - written_at > BRIEF_S - 1:
+            old.resume()
+            pytest.skip("too slow: the records were due before the change was acknowledged")
+
+        time.sleep(written_at + BRIEF_S + 3 - time.monotonic())
+        assert [topic.bounds(it)[0] for it in topic.partitions] == [0] * 4, "the new leader is right"
+        old.resume()
+        time.sleep(3)
+
+        starts = [topic.bounds(it)[0] for it in topic.partitions]
+        assert starts == [0] * 4, f"attempt {attempt}: records went under retention.ms=-1"
+        topic.check()
+
+
+HALF_SECOND_RANGES = {"log.capacity": "128MiB", "seal.interval": "500ms", "tuning.chore_interval": "200ms"}
+
+
+@pytest.mark.parametrize("larger", [8, 100], ids=["among ten topics", "among a hundred topics"])
+def test_records_leave_the_bucket_by_their_own_retention(start_cluster, larger):
+    """docs/history.md: "Where records must be erased by a date, rely on `retention.ms` as it was set
+    when they were written".
+    """
+    erase_beside_a_neighbour(start_cluster, "-1", larger=larger)
+
+
+def erase_beside_a_neighbour(start_cluster, neighbour_keeps, larger=8):
+    cluster = start_cluster(brokers=1, shards=1, settings=HALF_SECOND_RANGES)
+    names = [*(f"large-{number}" for number in range(larger)), "neighbour", "private"]
+    *large, neighbour, private = (Topic(cluster, it, 1, config={"retention.ms": "8000"}) for it in names)
+    producer = private.producer()
+    for topic in [*large, neighbour, private]:
+        producer.list_topics(topic.name)
+    for topic in large:
+        topic.send(producer, 10)
+    neighbour.send(producer, 1)
+    producer.produce(private.name, b"ERASE-ME", partition=0)
+    private.settle(producer)
+    cluster.wait_sealed()
+    holders = lambda: [it.name for it in cluster.bucket.files() if b"ERASE-ME" in it.read_bytes()]
+    assert holders()
+
+    entry = ConfigEntry("retention.ms", neighbour_keeps, incremental_operation=AlterConfigOpType.SET)
+    resource = ConfigResource("topic", neighbour.name, incremental_configs=[entry])
+    admin = neighbour.admin()
+    admin.incremental_alter_configs([resource])[resource].result()
+
+    wait_until(lambda: private.bounds(0) == (1, 1), "the record to expire")
+    time.sleep(10)
+    assert not holders(), "this topic's retention was never changed"

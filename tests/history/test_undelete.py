@@ -6,8 +6,11 @@ import pytest
 
 from cluster import wait_until, weir
 from kits.late_commands import Operator
-from test_disasters import lose_every_disk_and_restore
-from test_wrong_clocks import DAY, clocks  # noqa: F401
+from kits.restores import lose_every_disk_and_restore
+from test_wrong_clocks import (
+    DAY,
+    clocks,  # noqa: F401
+)
 
 QUICK = {"log.capacity": "128MiB", "seal.interval": "300ms", "tuning.chore_interval": "200ms", "topics.auto_create": "false"}
 

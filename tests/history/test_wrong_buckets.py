@@ -1,30 +1,19 @@
 """One broker's bucket settings can cost its share of the work, and never a record (P2)."""
 
-import tomllib
+import json
+import shutil
+import subprocess
+import time
 
-import boto3
 import pytest
 
 import raw_kafka
-from cluster import http, wait_until
+from cluster import WEIR, http, wait_until
+from kits.bucket_objects import keys, s3
 from traffic import Topic
 
 QUICK = {"log.capacity": "128MiB", "seal.interval": "200ms", "tuning.chore_interval": "200ms"}
 WRONG = "broker 0: bucket: .*leads nothing"
-
-
-def s3(cluster):
-    """A client of the cluster's bucket, and the bucket's name."""
-    bucket = tomllib.loads((cluster.dir / "broker-0.toml").read_text())["bucket"]
-    keys = {"aws_access_key_id": bucket["access_key"], "aws_secret_access_key": bucket["secret_key"]}
-    client = boto3.client("s3", endpoint_url=bucket["endpoint"], region_name="us-east-1", **keys)
-    return client, bucket["name"]
-
-
-def keys(cluster, prefix=""):
-    client, name = s3(cluster)
-    pages = client.get_paginator("list_objects_v2").paginate(Bucket=name, Prefix=prefix)
-    return {listed["Key"] for page in pages for listed in page.get("Contents", [])}
 
 
 def copy(cluster, keys, prefix, to=None):
@@ -211,3 +200,60 @@ def test_the_loss_of_the_archives_first_segment_mends_itself(start_cluster):
     cluster.wait_sealed()
     assert client.get_object(Bucket=name, Key=first)["Body"].read() == founding
     assert cluster.verify()["records"] == 800
+
+
+def gets_ready(broker):
+    for _ in range(150):
+        try:
+            return bool(http(f"{broker.admin}/readyz"))
+        except OSError:
+            time.sleep(0.1)
+    return False
+
+
+def test_a_rolling_move_to_a_copy_during_an_outage_leaves_one_bucket_whole(start_cluster, ports, tmp_path):
+    """No broker's bucket settings can cost a sealed record (P2), also while its bucket is down."""
+    cluster = start_cluster(shards=3, settings=QUICK)
+    topic = Topic(cluster, partitions=6)
+    topic.write(1200)
+    cluster.wait_sealed()
+    time.sleep(2)
+
+    # The bucket goes down. It has a replica that is up to date.
+    cluster.bucket.set_faults(down=True)
+    time.sleep(0.5)
+    shutil.copytree(cluster.bucket.dir, tmp_path / "replica")
+    address = f"127.0.0.1:{next(ports)}"
+    command = [WEIR, "bucket", f"--dir={tmp_path}/replica", f"--listen={address}"]
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as replica:
+        try:
+            topic.write(1200)
+            # The operator turns to the replica, one broker at a time, for as long as they get ready.
+            for broker in cluster.brokers[:2]:
+                broker.kill()
+                broker.command.append(f"--set=bucket.endpoint=http://{address}")
+                broker.restart()
+                if not gets_ready(broker):
+                    break
+            time.sleep(10)
+
+            # Before the last broker's turn, the first bucket comes back.
+            cluster.bucket.set_faults()
+            topic.write(1200)
+            deadline = time.monotonic() + 45
+            while time.monotonic() < deadline and not is_all_sealed(cluster):
+                time.sleep(0.2)
+            print("troubles:", cluster.status()["troubles"])
+
+            # Whichever bucket has the cluster's archive must have all that the archive names.
+            config = f"--config={cluster.dir}/broker-0.toml"
+            for endpoint in [cluster.bucket.url, f"http://{address}"]:
+                check = [WEIR, "verify", "--json", config, f"--set=bucket.endpoint={endpoint}"]
+                report = json.loads(subprocess.run(check, capture_output=True).stdout)
+                assert report["problems"] == [], f"{endpoint} has {report['records']} records of 3600"
+        finally:
+            replica.kill()
+
+
+def is_all_sealed(cluster):
+    return all(shard["unsealed_bytes"] == 0 for shard in cluster.status()["shards"])

@@ -4,8 +4,10 @@ import subprocess
 import time
 
 import pytest
+from confluent_kafka import KafkaError, TopicPartition
+from confluent_kafka.admin import ConfigResource
 
-from cluster import ROOT
+from cluster import ROOT, WEIR, wait_until, weir
 from traffic import Topic
 
 QUICK = {"log.capacity": "128MiB", "seal.interval": "200ms", "tuning.chore_interval": "200ms"}
@@ -112,3 +114,93 @@ def test_a_clock_that_is_behind_gets_no_record_blamed_for_being_ahead(clocks, st
     cluster.wait_for_trouble("its time of day is")
 
     assert not [it for it in cluster.status()["troubles"] if "hours ahead" in it]
+
+
+# --- One wrong clock among the producers must cost no record, and must not stop retention without a word.
+
+HOUR = 3_600_000
+YEAR_2099 = 4_070_908_800_000
+YEAR_2020 = 1_577_836_800_000
+NO_LIMIT = str(2**63 - 1)
+
+
+def send_batch(topic, timestamps, codec="none"):
+    """The errors of one batch of records with these timestamps."""
+    errors = set()
+    producer = topic.producer(**{"compression.type": codec, "linger.ms": 60_000})
+    producer.list_topics(topic.name, timeout=60)
+    for timestamp in timestamps:
+        note = lambda error, _: errors.add(error and error.code())  # noqa: E731
+        producer.produce(topic.name, bytes(1000), partition=0, timestamp=timestamp, on_delivery=note)
+    assert producer.flush(120) == 0
+    return errors - {None}
+
+
+def described(topic):
+    resource, admin = ConfigResource("topic", topic.name), topic.admin()
+    settings = admin.describe_configs([resource])[resource].result()
+    return [settings[f"message.timestamp.{side}.max.ms"].value for side in ("before", "after")]
+
+
+@pytest.mark.parametrize("codec", ["none", "zstd"])
+def test_a_batch_with_one_record_too_far_from_the_brokers_clock_is_refused(start_cluster, codec):
+    cluster = start_cluster(brokers=1, settings=QUICK)
+    now, refused = int(time.time() * 1000), {KafkaError.INVALID_TIMESTAMP}
+
+    usual = Topic(cluster, "usual", partitions=1)
+    assert send_batch(usual, [now, YEAR_2099, now], codec) == refused
+    assert send_batch(usual, [now, now + 2 * HOUR], codec) == refused
+    assert not send_batch(usual, [1, now, now + HOUR // 2], codec)
+    assert usual.bounds(0) == (0, 3)
+    assert described(usual) == [NO_LIMIT, str(HOUR)]
+
+    strict = Topic(cluster, "strict", 1, config={"message.timestamp.before.max.ms": str(HOUR)})
+    assert send_batch(strict, [now, now - 2 * HOUR, now], codec) == refused
+    assert not send_batch(strict, [now - HOUR // 2, now], codec)
+    assert described(strict) == [str(HOUR), str(HOUR)]
+
+    stamped = Topic(cluster, "stamped", 1, config={"message.timestamp.type": "LogAppendTime"})
+    assert not send_batch(stamped, [YEAR_2099], codec)
+
+
+def test_a_record_from_the_future_that_holds_up_retention_is_a_trouble_with_a_cure(start_cluster):
+    cluster = start_cluster(shards=1, settings=QUICK)
+    lax = {"retention.ms": str(HOUR), "message.timestamp.after.max.ms": NO_LIMIT}
+    topic = Topic(cluster, partitions=1, config=lax)
+    expired = int(time.time() * 1000) - 2 * HOUR
+    assert not send_batch(topic, [expired] * 5 + [YEAR_2099] + [expired] * 4)
+
+    cluster.wait_for_trouble("partition 0 of scans .* offset 5.*kafka-delete-records.* offset 6")
+    assert topic.bounds(0) == (0, 10), "its whole batch stays"
+
+    admin = topic.admin()
+    (deleted,) = admin.delete_records([TopicPartition(topic.name, 0, 6)]).values()
+    deleted.result()
+    wait_until(lambda: topic.bounds(0) == (10, 10), "retention to go on")
+    wait_until(lambda: "scans" not in troubles(cluster), "the trouble to end")
+
+
+@pytest.mark.parametrize("codec", ["none", "zstd"])
+@pytest.mark.parametrize("dates", [[1000, 2000], [1000, YEAR_2020], [YEAR_2020, 1000, YEAR_2020]], ids=["all", "first", "inner"])
+def test_a_record_dated_before_2000_ages_from_its_arrival(start_cluster, dates, codec):
+    cluster = start_cluster(brokers=1, shards=1, settings=QUICK)
+    topic = Topic(cluster, partitions=1, config={"retention.ms": str(HOUR)})
+    # So the batches share an extent, and their arrival is read back from the log.
+    cluster.bucket.set_faults(down=True)
+    for batch in [[YEAR_2020] * 3, dates, [YEAR_2020]]:
+        assert not send_batch(topic, batch, codec)
+    cluster.stop()
+    cluster.start()
+    cluster.wait_sealed()
+    end = 4 + len(dates)
+    wait_until(lambda: topic.bounds(0)[0], "the expired batch to go")
+    time.sleep(1)  # Five more turns of retention.
+    assert topic.bounds(0) == (3, end)
+
+    weir("topic", "alter", topic.name, "--set=retention.ms=1000", "--bootstrap", cluster.bootstrap)
+    wait_until(lambda: topic.bounds(0) == (end, end), "the rest to expire")
+
+
+def troubles(cluster):
+    said = subprocess.getoutput(f"{WEIR} status --dir={cluster.dir}").splitlines()
+    return "\n".join(line for line in said if line.startswith("! "))

@@ -1,0 +1,440 @@
+"""The bucket is enough by itself (P2), and no offset is ever handed out twice (P3)."""
+
+import contextlib
+import json
+import re
+import shutil
+import subprocess
+import time
+
+import pytest
+
+import raw_kafka
+from cluster import WEIR, Cluster, wait_until, weir
+from kits.bucket_objects import keys, s3
+from kits.founding_by_hand import Site
+from kits.restores import HOLE, QUICK, assert_continues_past, ends, lose_every_disk_and_restore
+from relay import Relay
+from survivors import follow_the_advice, printed_command, replace_disks
+from traffic import Topic
+
+
+def write_what_will_be_lost(cluster, topic):
+    """Returns the sealed ends, and the ends that consumers may have seen."""
+    cluster.wait_sealed()
+    sealed = ends(topic)
+    cluster.bucket.set_faults(down=True)
+    topic.write(400)
+    seen = ends(topic)
+    topic.forget(lambda partition, offset: offset >= sealed[partition])
+    return sealed, seen
+
+
+def test_a_restore_gives_every_sealed_record_and_reuses_no_offset_even_twice(start_cluster):
+    cluster = start_cluster(settings=QUICK)
+    topic = Topic(cluster, partitions=8)
+    for _ in range(2):
+        cluster.bucket.set_faults(error_rate=0.2, lost_reply_rate=0.2, late_put_rate=0.1)
+        with topic.writing():
+            for broker in cluster.brokers:
+                time.sleep(0.7)
+                broker.kill()
+                broker.restart()
+                cluster.wait_in_sync()
+        committed = ends(topic)[0]
+        topic.commit("readers", committed)
+        # A range that is cut after the commit, on whichever shard holds the group.
+        topic.write(400)
+        sealed, seen = write_what_will_be_lost(cluster, topic)
+        assert cluster.bucket.stats()["overwrites"] == 0
+
+        lose_every_disk_and_restore(cluster)
+        topic.check(dense=False)
+        assert cluster.verify()["records"] == topic.count()
+        assert {partition: topic.bounds(partition)[1] for partition in sealed} == sealed
+        assert topic.committed("readers") == committed
+        cluster.wait_for_trouble("read-only.*weir resume")
+        for broker in cluster.brokers:
+            assert raw_kafka.probe(broker, topic) in raw_kafka.RETRIABLE
+
+        weir("resume", f"--dir={cluster.dir}")
+        assert_continues_past(seen, topic)
+        topic.check(dense=False)
+
+
+def test_offsets_that_were_only_ever_unsealed_are_not_reused_by_a_second_restore(start_cluster):
+    cluster = start_cluster(settings=QUICK)
+    topic = Topic(cluster)
+    topic.write(400)
+    for _ in range(2):
+        _, seen = write_what_will_be_lost(cluster, topic)
+        lose_every_disk_and_restore(cluster)
+        weir("resume", f"--dir={cluster.dir}")
+    assert min(seen.values()) > HOLE
+    assert_continues_past(seen, topic)
+    topic.check(dense=False)
+
+
+def go_through(relay, cluster):
+    for broker in cluster.brokers:
+        broker.kill()
+        broker.command.append(f"--set=bucket.endpoint={relay.url}")
+        broker.restart()
+
+
+def test_survivors_of_the_old_cluster_change_nothing_that_the_new_one_reads(start_cluster):
+    old = start_cluster(settings=QUICK)
+    with Relay(old.bucket.url) as relay:
+        go_through(relay, old)
+        topic, stray = Topic(old), Topic(old, "stray")
+        topic.write(4000)
+        old.wait_sealed()
+
+        # Cut off from the bucket, the old cluster cannot notice the restore.
+        relay.cut()
+        settings = QUICK | {"bucket.endpoint": old.bucket.url}
+        new = start_cluster("--restore", "--accept-data-loss", settings=settings)
+        stray.write(1000)
+        admin = topic.admin()
+        admin.delete_topics([topic.name])[topic.name].result()
+        relay.mend()
+        old.wait_for_trouble("was restored from this cluster's bucket")
+        # Long enough for the survivors' maintenance to have run many times.
+        time.sleep(3)
+
+        # It is told to save what it alone has, and that can be done.
+        advice = " ".join(old.status()["troubles"])
+        assert "read them out" in advice and "resume" not in advice
+        assert "read them out" in weir("resume", f"--dir={old.dir}", succeeds=False)
+        stray.check()
+
+        topic.cluster = stray.cluster = new
+        topic.check()
+        assert not any(stray.read().values())
+        weir("resume", f"--dir={new.dir}")
+        topic.write(1000)
+        new.wait_sealed()
+        topic.check(dense=False)
+        assert old.verify()["records"] == 5000
+
+
+def restore(cluster, data_dir, *flags, **options):
+    config = [f"--config={cluster.dir}/broker-0.toml", f"--set=data_dir={data_dir}"]
+    return weir("restore", *config, *flags, **options)
+
+
+def heartbeats(cluster):
+    return keys(cluster, "heartbeats/")
+
+
+def forget_heartbeats(cluster):
+    """As if the last were long ago."""
+    client, name = s3(cluster)
+    for key in heartbeats(cluster):
+        client.delete_object(Bucket=name, Key=key)
+
+
+@pytest.mark.parametrize("stop", ["kill", "pause"])
+def test_a_cluster_that_stopped_lately_is_not_restored_over(start_cluster, tmp_path, stop):
+    cluster = start_cluster(settings=QUICK | {"seal.interval": "1h"})
+    topic = Topic(cluster)
+    topic.write(400)
+    wait_until(lambda: heartbeats(cluster), "a heartbeat")
+    for broker in cluster.brokers:
+        getattr(broker, stop)()
+
+    refusal = restore(cluster, tmp_path / "new", succeeds=False)
+    assert "lately was running" in refusal and "--accept-data-loss" in refusal
+    assert "needs --accept-data-loss" in restore(cluster, tmp_path / "new", "--dry-run")
+    for broker in cluster.brokers:
+        broker.restart() if stop == "kill" else broker.resume()
+    topic.write(400)
+    topic.check()
+    assert cluster.verify()["generation"] == 0
+
+
+def test_a_running_cluster_is_restored_over_only_by_accepting_the_loss(start_cluster, tmp_path):
+    cluster = start_cluster(settings=QUICK)
+    topic = Topic(cluster)
+    topic.write(400)
+    cluster.wait_sealed()
+
+    assert "--accept-data-loss" in restore(cluster, tmp_path / "new", succeeds=False)
+    with Cluster(tmp_path / "dev", settings=QUICK | {"bucket.endpoint": cluster.bucket.url}) as dev:
+        dev.marks.mkdir(parents=True)
+        assert "--accept-data-loss" in weir("dev", *dev.flags, "--restore", succeeds=False)
+    topic.write(400)
+    cluster.wait_sealed()
+    assert cluster.verify()["generation"] == 0
+
+    # One broker is enough, though it has no majority: it may have what nobody else has.
+    for broker in cluster.brokers[:2]:
+        broker.kill()
+    forget_heartbeats(cluster)
+    assert "broker 2 answered" in restore(cluster, tmp_path / "new", succeeds=False)
+    assert "generation 1" in restore(cluster, tmp_path / "new", "--accept-data-loss")
+
+
+def test_a_restore_finds_a_running_cluster_that_is_cut_off_from_its_bucket(start_cluster, tmp_path):
+    cluster = start_cluster(settings=QUICK)
+    with Relay(cluster.bucket.url) as relay:
+        go_through(relay, cluster)
+        topic = Topic(cluster)
+        topic.write(400)
+        cluster.wait_sealed()
+        relay.cut()
+        topic.write(400)
+        forget_heartbeats(cluster)
+        refusal = restore(cluster, tmp_path / "new", succeeds=False)
+        assert "answered" in refusal and "--accept-data-loss" in refusal
+        rehearse = lambda: json.loads(restore(cluster, tmp_path / "new", "--dry-run", "--json"))
+        # It is null while a shard is between leaders.
+        known = lambda: (rehearsal := rehearse())["unsealed_bytes"] is not None and rehearsal
+        assert wait_until(known, "the unsealed bytes to be known")["unsealed_bytes"] >= 400 * topic.record_size
+        relay.mend()
+        cluster.wait_sealed()
+        assert cluster.verify()["records"] == 800
+
+
+def test_a_restore_is_rehearsed_and_says_until_when_each_shard_is_whole(start_cluster, tmp_path):
+    cluster = start_cluster(shards=2, settings=QUICK)
+    topic = Topic(cluster)
+    began_ms = time.time() * 1000 // 1
+    topic.write(400)
+    cluster.wait_sealed()
+    sealed_ms = time.time() * 1000
+    write_what_will_be_lost(cluster, topic)
+    for process in [*cluster.brokers, cluster.bucket]:
+        process.kill()
+    cluster.bucket.restart()
+
+    rehearsal = json.loads(restore(cluster, tmp_path / "new", "--dry-run", "--json"))
+    assert [cluster.bucket.stats()[count] for count in ["puts", "deletes"]] == [0, 0]
+    assert not (tmp_path / "new").exists()
+    first, second = rehearsal["shards"]
+    assert all(began_ms <= shard["complete_until_ms"] <= sealed_ms for shard in [first, second])
+    assert first["complete_until"] in restore(cluster, tmp_path / "new", "--dry-run")
+
+    # A cluster that died long ago needs no flag.
+    assert rehearsal["lately_running"]
+    forget_heartbeats(cluster)
+    report = json.loads(restore(cluster, tmp_path / "new", "--json"))
+    assert report == rehearsal | {"dry_run": False, "lately_running": False}
+
+
+def test_a_restored_cluster_deletes_nothing_until_it_is_resumed(start_cluster):
+    cluster = start_cluster(shards=1, settings=QUICK)
+    topic = Topic(cluster)
+    topic.write(400)
+    cluster.wait_sealed()
+    # Without the catalog's log, an upload that was never archived is the only copy of its records.
+    sealed, bucket, brokers = cluster.bucket.files()[0], cluster.bucket, cluster.brokers
+    unarchived = sealed.with_name(sealed.name.replace(".data-", ".data-9"))
+    cluster.stop()
+    shutil.copy(sealed, unarchived)
+    for broker in brokers:
+        broker.wipe()
+    before = set(bucket.files("*-*.*"))
+
+    cluster.start("--restore")
+    # Long enough for several searches for orphans.
+    time.sleep(5)
+    assert cluster.bucket.stats()["deletes"] == 0 and before <= set(bucket.files("*-*.*"))
+    weir("resume", f"--dir={cluster.dir}")
+    wait_until(lambda: not unarchived.exists(), "the orphan to go")
+    topic.check()
+
+
+def test_a_disk_from_before_the_restore_is_kept_out_of_the_new_cluster(start_cluster, tmp_path):
+    cluster = start_cluster(settings=QUICK)
+    topic = Topic(cluster)
+    topic.write(400)
+    cluster.wait_sealed()
+    # Elections make the old catalog's log look better than the new one's.
+    for _ in range(2):
+        cluster.stop()
+        cluster.start()
+    cluster.brokers[1].kill()
+    old_disk = shutil.copytree(cluster.brokers[1].data_dir, tmp_path / "old")
+    lose_every_disk_and_restore(cluster)
+    weir("resume", f"--dir={cluster.dir}")
+    topic.write(400)
+
+    survivor = cluster.brokers[1]
+    survivor.kill()
+    survivor.wipe()
+    shutil.copytree(old_disk, survivor.data_dir)
+    survivor.restart()
+    cluster.wait_for_trouble("is from before this cluster was restored")
+    wait_until(lambda: "move its old data_dir away" in survivor.log.read_text(), "the advice")
+    Topic(cluster, "newer").write(400)
+    topic.write(400)
+    topic.check(dense=False)
+
+    survivor.kill()
+    survivor.wipe()
+    survivor.restart()
+    cluster.wait_in_sync()
+    cluster.wait_for_all(lambda status: not status["troubles"], "the alarm to end")
+    topic.check(dense=False)
+
+
+def test_a_shard_that_has_no_survivor_stops_until_it_is_revived_from_the_bucket(start_cluster):
+    cluster = start_cluster(brokers=5, shards=2, settings=QUICK)
+    status = cluster.status()
+    shard = next(s for s in status["shards"] if {3, 4} <= set(s["replicas"]))
+    topic = Topic(cluster, partitions=8)
+    topic.keep_to_shard(shard)
+    topic.write(4000)
+    _, seen = write_what_will_be_lost(cluster, topic)
+    revive = ["revive", f"--shard={shard['id']}", f"--dir={cluster.dir}"]
+    assert "needs no revival" in weir(*revive, "--accept-data-loss", succeeds=False)
+
+    survivor = next(cluster.brokers[id] for id in shard["replicas"] if id < 3)
+    for broker in [survivor, *cluster.brokers[3:]]:
+        broker.kill()
+    for broker in [survivor, *cluster.brokers[3:]]:
+        broker.wipe()
+    # The bucket starts again without its faults, and without any upload that was on its way.
+    cluster.bucket.kill()
+    for process in [cluster.bucket, survivor, *cluster.brokers[3:]]:
+        process.restart()
+    cluster.wait_for_trouble("lost its majority.* from the bucket: `weir revive")
+    assert "--accept-data-loss" in weir(*revive, succeeds=False)
+
+    weir(*printed_command(weir(*revive, "--dry-run")))
+    assert_continues_past(seen, topic)
+    topic.check(dense=False)
+    cluster.wait_in_sync()
+    cluster.wait_sealed()
+    assert cluster.verify()["records"] == topic.count()
+
+
+def restore_and_read_the_time(site, *flags):
+    """The time from which the report says to send again."""
+    report = json.loads(site.run("restore", "--json", *flags).splitlines()[-1])
+    return min(shard["complete_until_ms"] for shard in report["shards"])
+
+
+@pytest.mark.parametrize("consumers", ["commit"])
+@pytest.mark.parametrize("again", ["--dry-run"])
+def test_a_restore_that_is_repeated_still_says_from_when_records_are_lost(tmp_path, again, consumers):
+    """A restore gives each shard a time, and only what was acknowledged later may be lost."""
+    with Site(tmp_path) as site:
+        topic = Topic(site.found(), partitions=3)
+        topic.write(300)
+        site.wait_sealed()
+        site.bucket.set_faults(down=True)
+        topic.write(300)
+        lost_ones_acknowledged_by = time.time() * 1000
+        site.lose_every_disk()
+        site.bucket.set_faults()
+        assert restore_and_read_the_time(site, "--accept-data-loss") < lost_ones_acknowledged_by
+
+        # The cluster is never resumed. Its consumers find it by themselves.
+        site.start()
+        for number in range(12 if consumers == "commit" else 0):
+            topic.commit(f"service-{number}", 50)
+        time.sleep(3)
+        assert sum(map(len, topic.read().values())) == 300, "the second 300 are lost"
+        assert "read-only" in weir("status", site.admin())
+        if again != "--dry-run":
+            site.lose_every_disk()
+
+        late = (restore_and_read_the_time(site, again) - lost_ones_acknowledged_by) / 1000
+        assert late < 0, f"it says that all is there until {late:.1f} s after 300 lost records were acknowledged"
+
+
+SETTINGS = {"log.capacity": "96MiB", "seal.interval": "300ms"}
+NAME = "a-topic-that-only-the-catalogs-checkpoint-names"
+
+
+def spoil(broker, wanted):
+    spoiled = 0
+    for file in broker.data_dir.glob("segment-*"):
+        with open(file, "r+b") as opened:
+            for match in re.finditer(re.escape(wanted), opened.read()):
+                opened.seek(match.start())
+                opened.write(bytes([wanted[0] ^ 4]))
+                spoiled += 1
+    assert spoiled, "it is not on the disk"
+
+
+@pytest.mark.parametrize("was_revived", [True])
+def test_two_damaged_checkpoints_of_a_restored_catalog_are_repaired(start_cluster, was_revived):
+    """Damaged checkpoints of the catalog are repaired from a peer (P1), whatever disasters the cluster has behind it."""
+    cluster = start_cluster(shards=1, settings=SETTINGS)
+    topic = Topic(cluster, NAME)
+    topic.write(100)
+    cluster.wait_in_sync()
+    if was_revived:
+        replace_disks(*cluster.brokers[:2])
+        follow_the_advice(cluster.brokers[2])
+    topic.write(100)
+    time.sleep(2)
+    cluster.wait_sealed()
+
+    brokers = cluster.brokers
+    cluster.stop()
+    for broker in brokers:
+        broker.wipe()
+    cluster.start("--restore")
+    weir("resume", f"--dir={cluster.dir}")
+    cluster.wait_in_sync()
+    cluster.wait_for_all(lambda status: len(status["catalog"]["in_sync"]) == 3, "three voters")
+    time.sleep(3)
+
+    for broker in cluster.brokers:
+        broker.kill()
+    *damaged, sound = cluster.brokers
+    for broker in damaged:
+        spoil(broker, NAME.encode())
+    for broker in cluster.brokers:
+        broker.restart()
+
+    def is_whole():
+        with contextlib.suppress(OSError):
+            return len(sound.status()["catalog"]["in_sync"]) == 3
+
+    with contextlib.suppress(AssertionError):
+        wait_until(is_whole, "the repair", seconds=30)
+    assert is_whole(), f"one disk has a good copy of everything, and the status says: {sound.status()['troubles']}"
+    topic.write(100)
+
+
+def test_a_check_goes_on_after_a_stop_and_reads_again_only_what_was_wrong(start_cluster, tmp_path):
+    """`weir verify`'s quicker checks, and its progress file."""
+    cluster = start_cluster(brokers=1, settings={"log.capacity": "64MiB", "seal.interval": "1s"})
+    topic = Topic(cluster)
+    for _ in range(3):
+        topic.write(1000)
+        cluster.wait_sealed()
+    wait_until(lambda: len(cluster.bucket.files()) >= 3, "three ranges")
+    progress = tmp_path / "progress.json"
+    verify = ["verify", f"--config={cluster.dir}/broker-0.toml", "--json"]
+    resumed = [*verify, f"--progress-file={progress}"]
+    wait_until(lambda: json.loads(weir(*verify, "--index-only"))["records"] == 3000, "the last seal")
+    cluster.brokers[0].kill()
+
+    cluster.bucket.set_faults(down=True)
+    with subprocess.Popen([WEIR, *resumed], stderr=subprocess.PIPE, text=True) as stopped:
+        assert stopped.stderr.readline() == "reading the archive\n"
+        stopped.terminate()
+        assert "goes on from here" in stopped.stderr.read()
+    cluster.bucket.set_faults()
+
+    victim = cluster.bucket.files()[0]
+    sound = victim.read_bytes()
+    victim.write_bytes(bytes(len(sound)))
+    weir(*verify, "--index-only")
+    assert victim.name in weir(*verify, "--sample=100%", "--topic=scans", succeeds=False)
+    assert victim.name in weir(*resumed, succeeds=False)
+    assert "other flags" in weir(*resumed, "--index-only", succeeds=False)
+    # A copy of the bucket has the same cluster and the same keys, and none of it has been checked.
+    assert "another bucket" in weir(*resumed, "--set=bucket.prefix=copy", succeeds=False)
+
+    victim.write_bytes(sound)
+    before = cluster.bucket.stats()["get_bytes"]
+    report = json.loads(weir(*resumed))
+    assert report["records"] == 3000 and not progress.exists()
+    assert cluster.bucket.stats()["get_bytes"] - before < report["bytes"] / 2
