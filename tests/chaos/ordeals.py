@@ -3,7 +3,6 @@
 import contextlib
 import json
 import os
-import re
 import shutil
 import signal
 import threading
@@ -282,8 +281,8 @@ def follow_the_advice(tempest: Tempest, asked: Broker) -> None:
     while time.monotonic() < deadline and not tempest.stage.is_well(despite_troubles=True):
         advice = (asked.status() or {}).get("advice", [])
         tempest.recorder.record("advice", said=advice)
-        if logs := [str(item["log"]) for item in advice if "Revive" in str(item["last_resort"]) and not item["bring_back"]]:
-            which = "--catalog" if "Catalog" in logs else "--shard=" + ",".join(re.findall(r"\d+", " ".join(logs)))
+        if logs := [item["log"] for item in advice if "Revive" in str(item["last_resort"]) and not item["bring_back"]]:
+            which = "--catalog" if "Catalog" in logs else "--shard=" + ",".join(str(log["Shard"][0]) for log in logs)
             if command := plan_revival(tempest.stage, asked, "revive", which, "--dry-run"):
                 with tempest.interference(0.7):
                     tempest.command(*command, seconds=90)
