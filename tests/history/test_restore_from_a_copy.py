@@ -401,6 +401,28 @@ def test_a_restore_from_a_copy_needs_a_new_era_and_suggests_none(start_cluster):
     assert "in era 15" in weir("status", f"--admin={broker.admin}")
 
 
+def test_the_status_warns_of_an_era_that_is_used_up_and_the_next_era_keeps_every_record(start_cluster):
+    cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
+    topic, (broker,) = Topic(cluster, partitions=1), cluster.brokers
+    write_and_seal_one(cluster, topic)
+    command = [*RESTORE, "--brokers=1", f"--config={cluster.dir}/broker-0.toml"]
+
+    def troubles_after(*restores):
+        broker.kill()
+        for flags in restores:
+            broker.wipe()
+            weir(*command, *flags)
+        broker.restart()
+        cluster.wait_in_sync()
+        return " ".join(cluster.status()["troubles"])
+
+    assert "era 1 has room for only 0 more" in troubles_after(["--era=1"], *[[]] * 15)
+    refused = subprocess.run([WEIR, *command, "--dry-run"], capture_output=True, text=True)
+    assert refused.returncode != 0 and "era 1 has no more" in refused.stderr
+    assert "has room" not in troubles_after(["--era=2"])
+    assert topic.read() == {0: {0: 0}}
+
+
 def test_a_copy_under_another_prefix_is_not_restored_without_an_era(start_cluster, tmp_path):
     cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
     (broker,) = cluster.brokers

@@ -56,3 +56,23 @@ def test_a_copy_of_the_previous_version_that_is_older_than_a_revival_uses_no_off
     assert used.isdisjoint(topic.acknowledged[0]), "offsets are given out twice"
     cluster.wait_sealed()
     assert topic.read() == {0: kept | topic.acknowledged[0]}
+
+
+def test_offsets_rise_through_restores_of_a_bucket_that_the_previous_release_restored_by_the_clock(start_cluster):
+    cluster = start_cluster(binary=PREVIOUS, brokers=1, shards=1, settings=QUICK_SEALS)
+    topic, (broker,) = Topic(cluster, partitions=1), cluster.brokers
+    topic.write(1)
+    for binary, flags in (PREVIOUS, ["--skip-missing"]), (WEIR, []), (WEIR, ["--era=1"]):
+        wait_until(lambda: cluster.verify()["records"] == topic.count(), "the seal")
+        broker.kill()
+        broker.wipe()
+        command = [binary, "restore", "--accept-data-loss", "--brokers=1", f"--config={cluster.dir}/broker-0.toml"]
+        subprocess.run([*command, *flags], check=True)
+        broker.command[0] = binary
+        broker.restart()
+        cluster.wait_in_sync()
+        weir("resume", f"--admin={broker.admin}")
+        topic.write(1)
+    offsets = topic.read()[0]
+    assert offsets == topic.acknowledged[0] and list(offsets.values()) == [0, 1, 2, 3]
+    assert max(offsets) == 2**52 + 2**48
