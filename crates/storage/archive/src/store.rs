@@ -47,9 +47,11 @@ impl<'a> Archive<'a> {
         // Late writes are few, so it is the cluster that has most.
         let mut counts = BTreeMap::new();
         let first = Self { bucket, cluster: None }.key(SEGMENTS, ArchiveSegmentNumber::FIRST);
-        for listed in retry(|| bucket.list(SEGMENTS, Some(&first))).await? {
-            let cluster = listed.key.rsplit_once("-c").and_then(|(_, id)| id.parse().ok());
-            *counts.entry(cluster.map(ClusterId)).or_insert(0) += 1;
+        for (prefix, after) in [(SEGMENTS, Some(first.as_str())), (SNAPSHOTS, None)] {
+            for listed in retry(|| bucket.list(prefix, after)).await? {
+                let cluster = listed.key.rsplit_once("-c").and_then(|(_, id)| id.parse().ok());
+                *counts.entry(cluster.map(ClusterId)).or_insert(0) += 1;
+            }
         }
         let most = counts.into_iter().max_by_key(|&(_, count)| count);
         Ok(Self { bucket, cluster: most.and_then(|(cluster, _)| cluster) })

@@ -43,6 +43,7 @@ pub fn settings_reference() -> String {
     text += &section::<BucketConfig>("bucket");
     text += &section::<LogSettings>("log");
     text += &section::<Seal>("seal");
+    text += &section::<Backup>("backup");
     text += &section::<Cold>("cold");
     text += &section::<RepairSettings>("repair");
     text += &section::<Balance>("balance");
