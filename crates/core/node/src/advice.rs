@@ -119,7 +119,9 @@ impl View {
 
         let is_beyond_repair = copies.values().any(|it| it.is_beyond_repair);
         let is_lost = is_beyond_repair
-            || (log == LogId::Catalog && self.own.given_up.catalog && self.catalog.is_superseded())
+            || (log == LogId::Catalog
+                && self.own.fitness.is_catalog_revived
+                && self.catalog.is_superseded())
             || (newest.is_none() && self.has_been_seeded(log, &copies));
         let bring_back = self.missing_holders(log, &voters);
         let waits = match newest {

@@ -25,13 +25,15 @@ const CLAIM_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// depend on the bucket.
 pub(crate) struct Claim {
     pub stop: CleanStop,
+    /// The replicas hold their rejoins back until then.
+    pub expected_until: Moment,
     try_at: Moment,
     pub failure: Option<String>,
 }
 
 impl Claim {
     pub fn new(stop: CleanStop, now: Moment) -> Self {
-        Self { stop, try_at: now, failure: None }
+        Self { stop, expected_until: now, try_at: now, failure: None }
     }
 
     pub fn try_if_due(&mut self, now: Moment, proofs: Proofs, boot_id: BootId, out: &mut Output) {

@@ -14,6 +14,8 @@
 //! | `router` | a client thread's requests, until every shard has answered its part |
 //! | `shard` | all that this broker does for one shard |
 //! | `node` | all that it does once, with the modules below |
+//! | `disk_standing` | whether this disk is current |
+//! | `duties` | whether this broker may serve, lead, append and seal |
 //! | `catalog_copy` | this broker's copy of the catalog, and what it asks of it |
 //! | `peer_table` | who is up, and who leads |
 //! | `health` | who limps, and who is fit to lead |
@@ -34,6 +36,8 @@ mod bucket_check;
 mod catalog_copy;
 mod clean_stop;
 mod clocks;
+mod disk_standing;
+mod duties;
 mod format;
 mod health;
 mod interface;

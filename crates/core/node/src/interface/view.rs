@@ -19,6 +19,7 @@ use weir_types::{
     PartitionId, ShardId, Term,
 };
 
+use crate::duties::{CatalogContact, Duty, Fitness, Hindrance};
 use crate::interface::traffic::Strain;
 use crate::quotas;
 use crate::{BucketReport, BucketStanding, ClusterTime, Health, Traffic};
@@ -58,36 +59,19 @@ pub struct View {
 pub struct OwnState {
     /// The highest cluster version that the node has heard of.
     pub(crate) version: ClusterVersion,
-    /// The catalog has been up to date in this boot, so replicas may be started and dropped by it.
-    pub(crate) has_caught_up: bool,
+    pub(crate) fitness: Fitness,
     /// The catalog has its voters, or most of them, so that a grant is not lost with one disk.
     pub(crate) may_claim_seeds: bool,
     /// Those that this broker's replica of the catalog would ask after a power cut.
     pub(crate) catalog_voters_on_disk: BTreeSet<BrokerId>,
     /// The learners that it waits for as the catalog's sole voter. Its copy may not have applied their coming.
     pub(crate) awaited_learners: BTreeSet<BrokerId>,
-    pub(crate) stopping: Stopping,
-    /// Some peer hears another process under this broker's id.
-    pub(crate) is_duplicate: bool,
-    /// Only then may it upload (I13).
-    pub(crate) is_bucket_confirmed: bool,
-    /// Its bucket is wrong or long out of reach, and some other broker's is not.
-    pub(crate) alone_has_wrong_bucket: bool,
-    /// It has not had the bucket since it started, and some other broker has it.
-    pub(crate) has_yet_to_reach_bucket: bool,
-    /// It was started with a bucket that is not the cluster's.
-    pub(crate) has_mistaken_bucket: bool,
-    pub(crate) lacks_catalog: bool,
-    /// It has been out of touch with the catalog for some seconds, as the others may be too.
-    pub(crate) has_lost_catalog: bool,
     /// Its disk is a single broker's, so its logs must hear nobody.
     pub(crate) is_isolated: bool,
     pub(crate) has_met_a_single_broker: bool,
     pub(crate) access_rules: AccessRules,
     /// Those of the newest catalog that it has heard of.
     pub(crate) revocations: Revocations,
-    /// It is out of touch with the catalog, and some other broker is not.
-    pub(crate) alone_lacks_catalog: bool,
     /// The logs in which another broker's replica waits for this one's answer or vote.
     pub(crate) awaited_in: BTreeSet<LogId>,
     pub(crate) given_up: GivenUp,
@@ -95,15 +79,11 @@ pub struct OwnState {
     pub(crate) cut_from: BTreeSet<BrokerId>,
 }
 
-/// What this broker knows to have been given up, by a revival or a restore.
+/// The shards' logs that this broker knows a revival to have given up.
 #[derive(Clone, Default, PartialEq)]
 pub(crate) struct GivenUp {
     /// By shard, the incarnations below this one.
     pub below: BTreeMap<ShardId, Incarnation>,
-    /// The catalog was revived out of this broker's sight, and so may any shard have been.
-    pub catalog: bool,
-    /// The cluster has been restored elsewhere.
-    pub cluster: bool,
     /// The disk would show after a crash that this broker has closed the shards that it has.
     pub are_closures_durable: bool,
     /// It has just started, and has yet to read whether it had closed any shard.
@@ -119,10 +99,6 @@ impl GivenUp {
     pub fn silences(&self, log: LogId) -> bool {
         self.are_closures_unread || self.includes(log)
     }
-
-    pub fn stops_records(&self) -> bool {
-        self.catalog || self.cluster
-    }
 }
 
 /// What a broker knows of the users and ACLs in its copy of the catalog.
@@ -135,16 +111,6 @@ pub enum AccessRules {
     /// As far as it can know.
     #[default]
     Current,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Stopping {
-    #[default]
-    No,
-    /// It takes no more leads, and its shards' leaders make their logs short.
-    Soon,
-    /// It gives up its leads.
-    Now,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -335,14 +301,14 @@ impl View {
     /// A rolling restart that went on past such a broker would give its settings to the others.
     pub fn doubts_its_bucket(&self, me: BrokerId) -> bool {
         self.bucket_standing(me) == BucketStanding::Checking
-            || self.own.alone_has_wrong_bucket
-            || self.own.has_yet_to_reach_bucket
-            || self.own.has_mistaken_bucket
+            || self.own.fitness.bucket.is_lost_alone
+            || self.own.fitness.bucket.is_yet_to_be_reached
+            || self.own.fitness.bucket.is_mistaken
     }
 
     /// Out of touch with the catalog, it cannot tell a topic that does not exist from one that it has missed.
     pub fn may_lack_topics(&self) -> bool {
-        self.own.lacks_catalog
+        self.own.fitness.catalog != CatalogContact::Good
     }
 
     /// It hears neither a majority of the brokers nor the catalog's leader. It cannot tell whether the
@@ -365,12 +331,13 @@ impl View {
     /// It has gone for seconds without users or ACLs that others have, though the catalog is up. Then
     /// those who have logged in already are better off elsewhere, if they still may be anywhere.
     pub fn is_left_with_old_rules(&self) -> bool {
-        self.own.alone_lacks_catalog && matches!(self.access_rules(), AccessRules::ReplacedBy(_))
+        self.own.fitness.has(Hindrance::AloneLacksCatalog)
+            && matches!(self.access_rules(), AccessRules::ReplacedBy(_))
     }
 
     /// Whether this broker should run maintenance (I13).
     pub fn runs_maintenance(&self, me: BrokerId) -> bool {
-        self.catalog_leader() == Some(me) && self.own.is_bucket_confirmed
+        self.catalog_leader() == Some(me) && self.own.fitness.may(Duty::Seal).is_ok()
     }
 
     /// A shard whose log would be too full for records, once all the shards of `next` had their shares.

@@ -4,19 +4,31 @@
 use std::time::Duration;
 
 use weir_catalog::{Command, MAX_UNANSWERED};
+use weir_group::UnansweredSweep;
 use weir_log::Change;
 use weir_raft::TransferReason;
 use weir_types::{BrokerId, Incarnation, LogId, Moment};
 
 use super::Node;
 use crate::BucketStanding;
+use crate::duties::{Hindrance, Stopping};
 use crate::interface::machine::next_housekeeping;
 use crate::interface::shard_event::Purpose;
-use crate::interface::view::Stopping;
 
 const REGISTER_EVERY: Duration = Duration::from_millis(500);
 const FREE_NAMES_EVERY: Duration = Duration::from_millis(100);
 const PURGE_EVERY: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct Chores {
+    register_at: Moment,
+    pub upgrade_at: Moment,
+    free_names_at: Moment,
+    purge_at: Moment,
+    unanswered: UnansweredSweep,
+    /// The catalog has the voters that it should have.
+    pub is_catalog_replicated: bool,
+}
 
 impl Node {
     pub(super) fn housekeeping(&mut self, now: Moment) {
@@ -65,8 +77,8 @@ impl Node {
     fn register(&mut self, now: Moment) {
         let (me, info) = (self.config.me, &self.config.info);
         let is_known = self.copy.catalog.brokers().get(&me) == Some(info) || self.is_retired();
-        if !is_known && now >= self.register_at {
-            self.register_at = now + REGISTER_EVERY;
+        if !is_known && now >= self.chores.register_at {
+            self.chores.register_at = now + REGISTER_EVERY;
             let register = Command::Register { broker: me, info: info.clone() };
             self.copy.proposals.propose(now, register, Purpose::Unwatched);
         }
@@ -85,21 +97,21 @@ impl Node {
         let (catalog, logs) = (&self.copy.catalog, &self.peer_table.logs);
         let adopted = |log| logs.get(&log).map(|report| report.adopted).unwrap_or_default();
         if self.copy.leading.is_some()
-            && now >= self.free_names_at
+            && now >= self.chores.free_names_at
             && catalog.fenced_by().is_none()
             && let Some(free) = catalog.names_to_free(adopted)
         {
-            self.free_names_at = now + FREE_NAMES_EVERY;
+            self.chores.free_names_at = now + FREE_NAMES_EVERY;
             self.copy.proposals.propose(now, free, Purpose::Unwatched);
         }
     }
 
     /// A deletion is dated by the later clocks and ages by the earlier ones, so no one clock purges early.
     fn purge_deleted_topics(&mut self, now: Moment) {
-        if self.copy.leading.is_none() || now < self.purge_at {
+        if self.copy.leading.is_none() || now < self.chores.purge_at {
             return;
         }
-        self.purge_at = now + PURGE_EVERY;
+        self.chores.purge_at = now + PURGE_EVERY;
         let (catalog, time) = (&self.copy.catalog, self.clocks.agreed(self.can_compare_clocks()));
         let expired = time.for_expiry().map(|it| it - self.config.undelete_window);
         let dates = time.at_the_latest().and_then(|it| catalog.deletions_to_date(it));
@@ -110,7 +122,8 @@ impl Node {
 
     fn sweep_unanswered(&mut self, now: Moment) {
         if self.copy.leading.is_some() {
-            let old = self.unanswered.poll(now, self.copy.catalog.unanswered(), MAX_UNANSWERED);
+            let old =
+                self.chores.unanswered.poll(now, self.copy.catalog.unanswered(), MAX_UNANSWERED);
             if !old.is_empty() {
                 let answered = Command::DeletionsAnswered(old);
                 self.copy.proposals.propose(now, answered, Purpose::Unwatched);
@@ -125,7 +138,7 @@ impl Node {
         let count = |is_awaited: &dyn Fn(BrokerId) -> bool| {
             wanted.voters.iter().filter(|&&it| is_awaited(it)).count()
         };
-        self.is_catalog_replicated = match self.copy.incarnation() == Incarnation(0) {
+        self.chores.is_catalog_replicated = match self.copy.incarnation() == Incarnation(0) {
             // It does not wait for one that died as it joined, but is never its founder's alone.
             true => {
                 let up = count(&|it| self.peer_table.brokers.contains_key(&it));
@@ -170,7 +183,7 @@ impl Node {
 
     /// A broker that is stopping, could not archive, or is cut off from some others should not lead the catalog.
     fn transfer_leadership_if_unfit(&mut self, now: Moment) {
-        let has_wrong_bucket = self.own_state(now).alone_has_wrong_bucket;
+        let has_wrong_bucket = self.fitness(now).has(Hindrance::AloneLacksBucket);
         let replica = &mut self.copy.replica;
         replica.avoid_leading(has_wrong_bucket);
         if has_wrong_bucket {

@@ -1,5 +1,5 @@
-//! Whether this disk and this process still speak for their broker (I12), where that concerns the
-//! whole node. Each replica guards its own votes.
+//! Gathers the evidence of whether this disk and this process still speak for their broker (I12), for
+//! [`crate::disk_standing`] to weigh.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,18 +11,40 @@ use weir_types::{BrokerId, LogId, Moment};
 
 use super::Node;
 use crate::archive_witness::ArchiveWitness;
+use crate::disk_standing::{Doubt, Evidence};
 use crate::{AccessRules, Proofs, ShardEvent};
 
 /// Brokers that joined after a disk was copied are unknown to it. They dial it well within this.
 const LISTENS_FOR_STRANGERS: Duration = Duration::from_secs(2);
 
 impl Node {
+    /// The only way in which the disk's standing changes. The shards and the peers hear of it at once.
+    pub(super) fn weigh(&mut self, now: Moment, evidence: Evidence) {
+        let after = self.disk.after(evidence);
+        if std::mem::replace(&mut self.disk, after) != after {
+            (self.copy.has_news, self.announce_at) = (true, now);
+        }
+    }
+
+    /// Call after each poll of the catalog.
+    pub(super) fn notice_catching_up(&mut self, now: Moment) {
+        self.weigh(now, Evidence::BehindTheArchive(self.copy.witness.objects()));
+        // A disk that has been replaced still has its mark, and only a voter can tell it otherwise.
+        if !self.disk.has_caught_up()
+            && !self.copy.catalog.shards().is_empty()
+            && self.copy.caught_up()
+            && !self.awaits_the_archive(now)
+            && (self.copy.replica.has_met_a_voter()
+                || self.shard_replicas().any(|it| it.has_met_a_voter))
+        {
+            self.weigh(now, Evidence::CaughtUp);
+        }
+    }
+
     /// If any replica was superseded then so was the whole disk, with its copy of the catalog (P9).
     pub(super) fn was_superseded(&mut self, now: Moment) {
-        (self.caught_up, self.superseded) = (false, true);
+        self.weigh(now, Evidence::Superseded);
         self.copy.replica.catch_up_again();
-        self.copy.has_news = true;
-        self.announce_at = now;
     }
 
     /// Asks the archive, and keeps a sole voter of the catalog mute while anybody may yet tell it better.
@@ -32,7 +54,7 @@ impl Node {
             || self.copy.witness.is_unheard()
             || self.copy.is_old_copy()
             || self.copy.witness.succeeded_by().is_some()
-            || self.provenance.is_outgrown;
+            || self.disk.has(Doubt::Outgrown);
         self.copy.replica.doubt_being_alone(doubts);
     }
 
@@ -83,13 +105,8 @@ impl Node {
         let (me, report) = (self.config.me, self.peer_table.logs.get(&LogId::Catalog));
         let is_left_out = self.copy.catalog.brokers().contains_key(&me)
             && report.is_some_and(|it| !it.members.contains(&me));
-        // Not only while it hears the others: it has not caught up when they fall silent.
-        let is_left_behind =
-            is_left_out && (self.is_left_behind || self.copy.contact.has_long_lagged(now));
-        if is_left_behind != std::mem::replace(&mut self.is_left_behind, is_left_behind) {
-            self.copy.has_news = true;
-            self.announce_at = now;
-        }
+        let has_long_lagged = self.copy.contact.has_long_lagged(now);
+        self.weigh(now, Evidence::Membership { is_left_out, has_long_lagged });
     }
 
     /// A leader that serves clients has had its own wait for the bucket.
@@ -138,7 +155,9 @@ impl Node {
     }
 
     pub(super) fn expect_claim_until(&mut self, stop: CleanStop, due: Moment) {
-        self.claim_expected_until = due;
+        if let Some(claim) = &mut self.clean_stop {
+            claim.expected_until = due;
+        }
         self.copy.replica.expect_claim_until(due);
         self.tell_shards(|| ShardEvent::ExpectClaim(stop, due));
     }
@@ -150,14 +169,14 @@ impl Node {
     }
 
     pub(super) fn identity_troubles(&self, now: Moment) -> impl Iterator<Item = String> {
-        let superseded = self.superseded.then(|| {
+        let superseded = self.disk.has(Doubt::Superseded).then(|| {
             let what = "another disk or process has rejoined under this broker's id";
             format!("superseded: {what}, so this one serves no client until it has rejoined")
         });
         let claim = self.clean_stop.as_ref().filter(|_| self.awaits_clean_stop());
         let lacks_rules = self.copy.contact.has_long_lagged(now)
             && self.copy.contact.access_rules(&self.copy.catalog) != AccessRules::Current;
-        let behind = match self.is_left_behind {
+        let behind = match self.disk.has(Doubt::LeftBehind) {
             true => Some("behind: the catalog goes on without it, so it serves no client; it was probably retired"),
             false => lacks_rules.then_some("behind: other brokers have newer users or ACLs, so nobody can log in here until it has them"),
         };

@@ -17,7 +17,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use weir_catalog::{Command, Outcome};
-use weir_group::UnansweredSweep;
 use weir_log::{Provenance, Recovered};
 use weir_types::{BrokerId, ClusterVersion, LogId, Moment, ShardId, Term, Ticket, Timestamp};
 
@@ -26,11 +25,12 @@ use crate::catalog_copy::producer_ids::ProducerIds;
 use crate::catalog_copy::revival::CatalogRevival;
 use crate::catalog_copy::{CatalogCopy, Settled};
 use crate::clocks::Clocks;
+use crate::disk_standing::{DiskStanding, Evidence};
+use crate::duties::{Duty, Stopping};
 use crate::health::HealthMonitor;
 use crate::interface::message::Body;
 use crate::interface::shard_event::Purpose;
 use crate::interface::shard_status::ShardStatus;
-use crate::interface::view::Stopping;
 use crate::output::Output;
 use crate::peer_table::PeerTable;
 use crate::planner::Planner;
@@ -60,38 +60,24 @@ pub struct Node {
     out: Output,
     peers: BTreeSet<BrokerId>,
     alarms: BTreeMap<&'static str, String>,
-    /// The catalog's copy has been up to date in this boot, so clients may be answered (P9).
-    caught_up: bool,
-    /// Another disk has taken this one's place, and the catalog's copy has not caught up since.
-    superseded: bool,
-    /// The catalog goes on without this broker, which was probably retired while it was away.
-    is_left_behind: bool,
+    disk: DiskStanding,
+    /// What the disk has, once `provenance_flush` is over.
     provenance: Provenance,
-    /// What the disk has of that, once this flush is over.
-    stored_provenance: (Provenance, FlushId),
+    provenance_flush: FlushId,
     /// The last broker that a single one has turned away, and when.
     caller: Option<(BrokerId, Moment)>,
-    /// See [`Event::Duplicate`].
-    duplicate: bool,
     readiness: BTreeMap<LogId, readiness::Seen>,
     clean_stop: Option<clean_stop::Claim>,
     /// The cluster is at a version that this build does not know, so the node does nothing more.
     too_old_for: Option<ClusterVersion>,
     stopping: Stopping,
-    /// The catalog has the voters that it should have.
-    is_catalog_replicated: bool,
     started_at: Moment,
-    claim_expected_until: Moment,
     next_leadership_transfer: Moment,
     housekeeping_at: Moment,
     announce_at: Moment,
     /// The term in which it last said that it leads the catalog.
     announced_leading: Option<Term>,
-    register_at: Moment,
-    upgrade_at: Moment,
-    free_names_at: Moment,
-    purge_at: Moment,
-    unanswered: UnansweredSweep,
+    chores: housekeeping::Chores,
     revivals: revivals::Chores,
 }
 
@@ -119,28 +105,19 @@ impl Node {
             out: Output::new(config.me, Address::Node, version),
             peers: BTreeSet::new(),
             alarms: BTreeMap::new(),
-            caught_up: false,
-            superseded: false,
-            is_left_behind: false,
+            disk: DiskStanding::at_start(provenance),
             provenance,
-            stored_provenance: (provenance, FlushId::default()),
-            duplicate: false,
+            provenance_flush: FlushId::default(),
             readiness: BTreeMap::new(),
             clean_stop: stop.map(|stop| clean_stop::Claim::new(stop, now)),
             too_old_for: None,
             stopping: Stopping::No,
-            is_catalog_replicated: false,
             started_at: now,
-            claim_expected_until: now,
             next_leadership_transfer: now,
             housekeeping_at: now,
             announce_at: now,
             announced_leading: None,
-            register_at: now,
-            upgrade_at: now,
-            free_names_at: now,
-            purge_at: now,
-            unanswered: UnansweredSweep::default(),
+            chores: housekeeping::Chores::default(),
             revivals: revivals::Chores::default(),
             config: Arc::new(config),
         };
@@ -212,7 +189,7 @@ impl Machine for Node {
                 self.alarms.remove(source);
             }
             Event::Duplicate(duplicate) => {
-                self.duplicate = duplicate;
+                self.weigh(now, Evidence::Duplicate(duplicate));
                 self.announce_at = now;
             }
             Event::LaterGeneration => self.hear_of_a_later_generation(now),
@@ -220,8 +197,7 @@ impl Machine for Node {
                 if only.is_none_or(|only| only == LogId::Catalog) {
                     let is_single = self.view().is_single_broker();
                     voters::vouch(&mut self.copy.replica, self.config.me, is_single);
-                    // The others may be lost for good. If it hears them again, it stops again.
-                    self.set_outgrown(now, false);
+                    self.weigh(now, Evidence::Vouch);
                 }
                 self.tell_shards(|| ShardEvent::Vouch(only));
             }
@@ -260,7 +236,7 @@ impl Machine for Node {
         }
         self.watch_health(now);
         // The heartbeat that names a new leader may also be the first to tell of another bucket.
-        if !self.bucket_check.may_write(&self.peer_table) {
+        if self.fitness(now).may(Duty::Seal).is_err() {
             self.copy.proposals.withdraw(now, Purpose::Seal);
         }
         if self.copy.forward(now, &self.peer_table, &mut self.out) {
@@ -334,21 +310,9 @@ impl Node {
             self.settle(now, settled);
         }
         self.hear_of_version(self.copy.catalog.cluster_version());
-        self.note_whether_single();
+        self.note_whether_single(now);
         self.store_provenance();
-        let is_placed = !self.copy.catalog.shards().is_empty();
-        // A disk that has been replaced still has its mark, and only a voter can tell it otherwise.
-        if !self.caught_up
-            && is_placed
-            && self.copy.caught_up()
-            && !self.awaits_the_archive(now)
-            && (self.copy.replica.has_met_a_voter()
-                || self.shard_replicas().any(|it| it.has_met_a_voter))
-        {
-            (self.caught_up, self.superseded) = (true, false);
-            self.copy.has_news = true;
-            self.announce_at = now;
-        }
+        self.notice_catching_up(now);
     }
 
     fn settle(&mut self, now: Moment, (purpose, outcome): Settled) {
@@ -367,15 +331,6 @@ impl Node {
             }
             Purpose::Plan | Purpose::Seal | Purpose::Unwatched => {}
         }
-    }
-
-    fn serves_clients(&self) -> bool {
-        self.caught_up
-            && !self.copy.witness.objects()
-            && !self.duplicate
-            && !self.is_retired()
-            && !self.is_left_behind
-            && !self.provenance.is_outgrown
     }
 
     /// A retired broker no longer follows the catalog, and may never get the entry that says so.

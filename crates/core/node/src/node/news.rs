@@ -7,9 +7,10 @@ use weir_log::Standing;
 use weir_types::{BrokerId, LogId, Moment};
 
 use super::Node;
+use crate::disk_standing::Doubt;
+use crate::duties::{Duty, Stopping};
 use crate::interface::message::Body;
 use crate::interface::message::BrokerHeartbeat;
-use crate::interface::view::Stopping;
 use crate::peer_table::BROKER_HEARTBEAT_EVERY;
 use crate::{BrokerReport, Holding, LogReport, View};
 
@@ -19,8 +20,9 @@ impl Node {
         is_due |= std::mem::take(&mut self.bucket_check.has_news);
         is_due |= std::mem::take(&mut self.health.has_news);
         // Whoever created a topic waits to hear that every broker has it.
-        is_due |=
-            self.caught_up && !self.provenance.is_outgrown && self.lacks_our_topics(self.config.me);
+        is_due |= self.disk.has_caught_up()
+            && !self.disk.has(Doubt::Outgrown)
+            && self.lacks_our_topics(self.config.me);
         if is_due {
             self.announce(now);
         }
@@ -44,9 +46,9 @@ impl Node {
     pub(super) fn view(&self) -> View {
         View {
             catalog: self.copy.catalog.clone(),
-            caught_up: self.serves_clients(),
+            caught_up: self.own_state.fitness.may(Duty::Serve).is_ok(),
             lineage: self.provenance.lineage,
-            superseded: self.superseded || self.duplicate,
+            superseded: self.disk.has(Doubt::Superseded) || self.disk.has(Doubt::Duplicate),
             too_old_for: self.too_old_for,
             awaits_clean_stop: self.awaits_clean_stop(),
             logs: self.peer_table.logs.clone(),
@@ -82,7 +84,7 @@ impl Node {
     }
 
     fn announce(&mut self, now: Moment) {
-        let ready = self.serves_clients() && self.stopping != Stopping::Now;
+        let ready = self.fitness(now).may(Duty::Serve).is_ok() && self.stopping != Stopping::Now;
         let (hears, mut reaches) = self.peer_table.links().of_this_broker(self.config.me);
         reaches.retain(|&it| !self.peer_table.breaks.is_lossy(now, it));
         let names_its_admin_port = self.out.version.announces_admin_ports()
@@ -111,9 +113,9 @@ impl Node {
             clock: self.clocks.own(),
             heard_leaders: self.peer_table.leaders_other_than(self.config.me),
         };
-        if self.provenance.is_outgrown {
+        if self.disk.has(Doubt::Outgrown) {
             // Whoever reads this may stop the broker at once.
-            let is_stored = self.out.is_flushed(self.stored_provenance.1);
+            let is_stored = self.out.is_flushed(self.provenance_flush);
             heartbeat = BrokerHeartbeat::aloof(is_stored.then(|| super::single::OUTGROWN.into()));
         }
         for &peer in &self.peers {

@@ -52,12 +52,8 @@ impl Node {
         for (&shard, &first) in heard.iter().filter(|_| *heard_of > catalog.version()) {
             below.entry(shard).and_modify(|own| *own = first.max(*own)).or_insert(first);
         }
-        let claim = self.bucket_check.claim(catalog);
-        let is_succeeded = catalog.is_superseded() || claim == Some(&Claim::Revived);
         GivenUp {
             below,
-            catalog: is_succeeded && !catalog.is_revived_by(*heard_of),
-            cluster: self.succeeded_by().is_some(),
             are_closures_durable: self
                 .revivals
                 .closure
@@ -66,8 +62,15 @@ impl Node {
         }
     }
 
+    /// The catalog was revived out of this broker's sight.
+    pub(super) fn is_catalog_revived(&self) -> bool {
+        let (catalog, (heard_of, _)) = (&self.copy.catalog, &self.peer_table.open_incarnations);
+        (catalog.is_superseded() || self.bucket_check.claim(catalog) == Some(&Claim::Revived))
+            && !catalog.is_revived_by(*heard_of)
+    }
+
     /// The later generation that has the archive. An old disk may be too far behind to find its claim.
-    fn succeeded_by(&self) -> Option<Generation> {
+    pub(super) fn succeeded_by(&self) -> Option<Generation> {
         match self.bucket_check.claim(&self.copy.catalog) {
             Some(&Claim::Restored(by)) => Some(by),
             _ => self.copy.witness.succeeded_by().filter(|_| !self.bucket_check.is_mistaken()),
@@ -115,7 +118,7 @@ impl Node {
                 "{log}: a revival has closed it, so this replica waits for word from the catalog"
             )
         }));
-        if given_up.catalog {
+        if self.own_state.fitness.is_catalog_revived {
             let what = "the catalog was revived without this broker, which takes no records";
             troubles.push(format!("{what}; start or reconnect the brokers that are missing"));
         }

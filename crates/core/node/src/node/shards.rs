@@ -8,6 +8,7 @@ use weir_log::Recovered;
 use weir_types::{LogId, Moment, ShardId};
 
 use super::Node;
+use crate::duties::{BucketContact, CatalogContact, Fitness};
 use crate::interface::shard_status::ReplicaStatus;
 use crate::interface::shard_status::ShardStatus;
 use crate::interface::view::OwnState;
@@ -52,7 +53,7 @@ impl Node {
         let (config, grant) = (self.config.clone(), self.quotas.first_grant());
         let mut shard = ShardMachine::new(now, id, config, view, grant, logs);
         if let Some(claim) = &self.clean_stop {
-            shard.handle(now, ShardEvent::ExpectClaim(claim.stop, self.claim_expected_until));
+            shard.handle(now, ShardEvent::ExpectClaim(claim.stop, claim.expected_until));
         }
         self.shards.insert(id, shard.status(now));
         self.out.outbox.new_shards.push((id, Box::new(shard)));
@@ -102,40 +103,53 @@ impl Node {
         let (me, catalog) = (self.config.me, &self.copy.catalog);
         let shards = catalog.shards();
         let is_here = |&(id, status): &(&ShardId, &ShardStatus)| {
-            let info = shards.get(id).filter(|_| self.caught_up && !catalog.awaits_bucket(*id));
+            let info =
+                shards.get(id).filter(|_| self.disk.has_caught_up() && !catalog.awaits_bucket(*id));
             status.replica.is_some()
                 || info.is_some_and(|it| it.replicas.contains(&me) || it.unseeded.contains(&me))
         };
         self.quotas.set_shares(self.shards.iter().filter(is_here).count());
     }
 
-    /// A broker with the wrong bucket could neither seal nor serve history, and one that is out of
-    /// touch with the catalog could record no seal. If all are so they go on leading, or nobody could
-    /// read what is unsealed.
-    pub(super) fn own_state(&self, now: Moment) -> OwnState {
+    /// If all brokers lack the bucket or the catalog they go on leading, or nobody could read what is
+    /// unsealed. So it matters whether this one is alone in that.
+    pub(super) fn fitness(&self, now: Moment) -> Fitness {
         let reports = || self.peer_table.brokers.values();
+        let (check, contact) = (&self.bucket_check, &self.copy.contact);
+        Fitness {
+            disk: self.disk,
+            is_retired: self.is_retired(),
+            stopping: self.stopping,
+            catalog: match contact.is_lost(now) {
+                true if reports().any(|it| it.reaches_catalog) => CatalogContact::LostAlone,
+                true => CatalogContact::Lost,
+                false if contact.is_good(now) => CatalogContact::Good,
+                false => CatalogContact::Leaderless,
+            },
+            bucket: BucketContact {
+                is_confirmed: check.may_write(&self.peer_table),
+                is_mistaken: check.is_mistaken(),
+                is_lost_alone: check.stands_aside()
+                    || (check.is(BucketStanding::Wrong)
+                        && reports().any(|it| it.bucket.standing != BucketStanding::Wrong)),
+                is_yet_to_be_reached: check.has_yet_to_reach_it(),
+            },
+            is_cluster_restored: self.succeeded_by().is_some(),
+            is_catalog_revived: self.is_catalog_revived(),
+        }
+    }
+
+    pub(super) fn own_state(&self, now: Moment) -> OwnState {
         OwnState {
             version: self.out.version,
-            has_caught_up: self.caught_up,
-            may_claim_seeds: self.is_catalog_replicated,
+            fitness: self.fitness(now),
+            may_claim_seeds: self.chores.is_catalog_replicated,
             catalog_voters_on_disk: self.copy.replica.voters_on_disk().clone(),
             awaited_learners: self.awaited_learners(),
-            stopping: self.stopping,
-            is_duplicate: self.duplicate,
-            is_bucket_confirmed: self.bucket_check.may_write(&self.peer_table),
-            alone_has_wrong_bucket: self.bucket_check.stands_aside()
-                || (self.bucket_check.is(BucketStanding::Wrong)
-                    && reports().any(|it| it.bucket.standing != BucketStanding::Wrong)),
-            has_yet_to_reach_bucket: self.bucket_check.has_yet_to_reach_it(),
-            has_mistaken_bucket: self.bucket_check.is_mistaken(),
-            lacks_catalog: !self.copy.contact.is_good(now),
             is_isolated: self.is_isolated(),
             has_met_a_single_broker: self.peer_table.has_met_a_single_broker,
-            has_lost_catalog: self.copy.contact.is_lost(now),
             access_rules: self.copy.contact.access_rules(&self.copy.catalog),
             revocations: self.copy.contact.revocations.clone(),
-            alone_lacks_catalog: self.copy.contact.is_lost(now)
-                && reports().any(|it| it.reaches_catalog),
             awaited_in: self.peer_table.logs_that_await(self.config.me),
             given_up: self.given_up(),
             cut_from: self.peer_table.cuts.lasting(now),

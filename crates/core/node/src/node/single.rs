@@ -9,6 +9,7 @@ use weir_catalog::Rejection;
 use weir_types::{BrokerId, Moment};
 
 use super::Node;
+use crate::disk_standing::Evidence;
 use crate::interface::message::Body;
 use crate::{version_4, voters};
 
@@ -23,21 +24,22 @@ impl Node {
     }
 
     pub(super) fn is_isolated(&self) -> bool {
-        self.provenance.is_single && self.is_sole_voter()
+        self.disk.is_single() && self.is_sole_voter()
     }
 
     /// Call after each poll of the catalog. A copy that is mute, or still replays, may be of long ago.
-    pub(super) fn note_whether_single(&mut self) {
-        let copy = &mut self.copy;
+    pub(super) fn note_whether_single(&mut self, now: Moment) {
+        let copy = &self.copy;
         if copy.replica.has_rejoined()
             && !copy.is_replaying()
             && copy.catalog.founding().brokers > 0
         {
-            self.provenance.is_single = self.provenance.is_outgrown
-                || (copy.catalog.is_single()
-                    && voters::is_sole_voter(&copy.replica, self.config.me));
-            if self.provenance.is_single {
-                copy.witness.ask_despite_the_proof();
+            self.weigh(
+                now,
+                Evidence::RunsAsSingle(copy.catalog.is_single() && self.is_sole_voter()),
+            );
+            if self.disk.is_single() {
+                self.copy.witness.ask_despite_the_proof();
             }
         }
     }
@@ -47,20 +49,14 @@ impl Node {
         let Body::Heartbeat(heartbeat) = body else { return };
         self.caller = Some((from, now));
         if version_4::has_outgrown(from, heartbeat, &self.copy) {
-            self.set_outgrown(now, true);
+            self.weigh(now, Evidence::Outgrown);
         }
     }
 
     /// A rehearsal on a copy of the bucket has a later generation too, so the archive's word comes first.
     pub(super) fn hear_of_a_later_generation(&mut self, now: Moment) {
         if self.is_isolated() && !self.copy.witness.is_satisfied() {
-            self.set_outgrown(now, true);
-        }
-    }
-
-    pub(super) fn set_outgrown(&mut self, now: Moment, is_outgrown: bool) {
-        if std::mem::replace(&mut self.provenance.is_outgrown, is_outgrown) != is_outgrown {
-            (self.copy.has_news, self.announce_at) = (true, now);
+            self.weigh(now, Evidence::Outgrown);
         }
     }
 

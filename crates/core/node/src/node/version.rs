@@ -22,7 +22,7 @@ impl Node {
     /// able to. One that has not caught up may know none of the cluster's brokers, and believes anybody.
     pub(super) fn believes_version(&self, from: BrokerId, version: ClusterVersion) -> bool {
         version <= self.config.info.knows
-            || !self.caught_up
+            || !self.disk.has_caught_up()
             || self.copy.catalog.brokers().contains_key(&from)
     }
 
@@ -55,8 +55,8 @@ impl Node {
     pub(super) fn repeat_lost_upgrade(&mut self, now: Moment) {
         let to = self.out.version;
         let is_lost = self.copy.leading.is_some() && self.copy.catalog.cluster_version() < to;
-        if is_lost && now >= self.upgrade_at {
-            self.upgrade_at = now + REPEAT_UPGRADE_EVERY;
+        if is_lost && now >= self.chores.upgrade_at {
+            self.chores.upgrade_at = now + REPEAT_UPGRADE_EVERY;
             self.copy.proposals.propose(now, Command::Upgrade { to }, Purpose::Unwatched);
         }
     }

@@ -17,8 +17,8 @@ use super::replica::ShardReplica;
 use super::seeds::{Claim, Seeds};
 use super::tombstones::Tombstones;
 use super::turn::Turn;
+use crate::duties::{CatalogContact, Duty, Hindrance, Stopping};
 use crate::interface::traffic::Strain;
-use crate::interface::view::Stopping;
 use crate::links::Links;
 use crate::{AccessRules, BucketStanding, Holding, Refusal, quotas};
 
@@ -67,7 +67,7 @@ impl Placement {
     }
 
     pub fn follow_the_view(&mut self, turn: &mut Turn) {
-        if turn.view.own.has_caught_up
+        if turn.view.own.fitness.disk.has_caught_up()
             && let Some(info) = turn.catalog.shards().get(&self.id)
         {
             self.reconcile(turn, info);
@@ -110,7 +110,8 @@ impl Placement {
 
     /// The preferred leader, if this broker has stood in for it long enough, and it is ready.
     pub fn due_preferred_leader(&self, turn: &Turn) -> Option<BrokerId> {
-        let replica = self.replica.as_ref().filter(|_| turn.view.own.has_caught_up)?;
+        let replica =
+            self.replica.as_ref().filter(|_| turn.view.own.fitness.disk.has_caught_up())?;
         turn.catalog.shards().get(&self.id).filter(|it| it.incarnation == replica.incarnation)?;
         replica.leading_since().filter(|&since| turn.now - since >= LEAD_AT_LEAST)?;
         // It would leave a replica without entries, and might have to hand the lead on again.
@@ -226,19 +227,20 @@ pub(super) fn is_replaced(catalog: &Catalog, log: &LogId) -> bool {
 
 /// A broker that is stopping, cannot answer clients, or cannot seal should lead no shard.
 fn transfer_leadership_if_unfit(turn: &Turn, replica: &mut ShardReplica) {
-    let own = &turn.view.own;
-    replica.raft.avoid_leading(own.alone_has_wrong_bucket || own.alone_lacks_catalog);
-    if own.alone_has_wrong_bucket {
+    let own = &turn.view.own.fitness;
+    let (may_lead, lacks_bucket) = (own.may(Duty::Lead), own.has(Hindrance::AloneLacksBucket));
+    replica.raft.avoid_leading(lacks_bucket || own.has(Hindrance::AloneLacksCatalog));
+    if lacks_bucket {
         replica.raft.transfer_leadership(None, TransferReason::WrongBucket);
     }
     if own.stopping != Stopping::No {
         replica.raft.leave();
     }
-    let is_leaving = own.stopping == Stopping::Now;
+    let is_leaving = may_lead == Err(Hindrance::Stopping);
     if !replica.raft.takes_proposals() {
         return;
     }
-    if is_leaving || own.is_duplicate || !own.has_caught_up {
+    if let Err(Hindrance::Stopping | Hindrance::Disk(_)) = may_lead {
         let why = if is_leaving { TransferReason::Stopping } else { TransferReason::Unfit };
         // The preferred leader comes first, since any other would soon have to transfer it again.
         if let Some(preferred) = ready_preferred_leader(turn, replica) {
@@ -255,12 +257,12 @@ fn transfer_leadership_if_unfit(turn: &Turn, replica: &mut ShardReplica) {
         if let Some(preferred) = ready_preferred_leader(turn, replica) {
             replica.raft.transfer_leadership(Some(preferred), TransferReason::Limping);
         }
-    } else if own.alone_lacks_catalog {
+    } else if may_lead == Err(Hindrance::AloneLacksCatalog) {
         // When the fault is at the catalog's end, each broker in turn seems to be the one.
         if replica.leading_since().is_none_or(|since| turn.now - since >= LEAD_AT_LEAST) {
             transfer_to_better_connected(turn, &mut replica.raft);
         }
-    } else if own.has_lost_catalog {
+    } else if own.catalog == CatalogContact::Lost {
         transfer_to_better_informed(turn, replica);
     } else if let Some(voter) = feeder_of_a_newcomer(turn, replica) {
         replica.raft.transfer_leadership(Some(voter), TransferReason::CutLink);

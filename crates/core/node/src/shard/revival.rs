@@ -20,6 +20,7 @@ use super::revival_pause::RevivalPause;
 use super::revival_rest::{Rest, rest_of};
 use crate::Refusal;
 use crate::catalog_copy::revival::{TRY_AGAIN_AFTER, UNSURE_OF_THE_BUCKET};
+use crate::duties::Duty;
 use crate::interface::job::{BlockingJob, ForRevival, ReadBackError, UploadContents, UploadOwner};
 use crate::interface::shard_event::Purpose;
 use crate::shard::replica::ShardReplica;
@@ -222,7 +223,7 @@ impl ShardRevival {
                 }
             }
             // The other brokers could not read what this one put into another bucket (I13).
-            waiting @ Step::Upload(..) if !turn.view.own.is_bucket_confirmed => {
+            waiting @ Step::Upload(..) if turn.view.own.fitness.may(Duty::Seal).is_err() => {
                 self.failure = Some(UNSURE_OF_THE_BUCKET.into());
                 waiting
             }

@@ -12,6 +12,7 @@ use weir_index::{Attempt, BucketError, Fate, Progress, RangeName, Seal, Upload};
 use weir_shard::Uptime;
 use weir_types::{Incarnation, LogDigest, LogIndex, Moment, Position, ShardId};
 
+use crate::duties::Duty;
 use crate::interface::job::{BucketJob, UploadContents, UploadOwner, Uploaded};
 use crate::shard::turn::Turn;
 
@@ -60,7 +61,10 @@ impl Uploader {
         span: LogSpan,
         contents: UploadContents,
     ) {
-        assert!(turn.view.own.is_bucket_confirmed, "I13: the others could not read this upload");
+        assert!(
+            turn.view.own.fitness.may(Duty::Seal).is_ok(),
+            "I13: the others could not read this upload"
+        );
         let mut unfinished = self.unfinished.remove(&(owner, span.to.index)).unwrap_or_default();
         let range = RangeName {
             cluster: turn.catalog.cluster(),

@@ -170,7 +170,7 @@ impl ShardLeader {
         // After the assignment, so that whoever leads next knows every topic that has a commit.
         let is_assigned = self.assignment_proposer.withheld_bytes().is_none()
             && !self.assignment_proposer.is_giving_back()
-            && !turn.view.own.given_up.catalog;
+            && !turn.view.own.fitness.is_catalog_revived;
         self.coordination.poll(turn, is_assigned, shard, replica);
         self.eviction.poll(turn, shard, replica);
         if self.tail.is_open_range_full() {

@@ -9,6 +9,7 @@ use weir_raft::Replica;
 use weir_shard::{Range, Room, SealStep, Sealer, Shard, Tail};
 use weir_types::{Incarnation, LogIndex, Moment, ShardId};
 
+use crate::duties::Duty;
 use crate::interface::job::{BucketJob, UploadContents, UploadOwner};
 use crate::interface::shard_event::Purpose;
 use crate::shard::turn::Turn;
@@ -58,7 +59,7 @@ impl Sealing {
         uploader: &mut Uploader,
     ) {
         // The other brokers could not read what this one put into another bucket (I13).
-        if !turn.view.own.is_bucket_confirmed {
+        if turn.view.own.fitness.may(Duty::Seal).is_err() {
             return;
         }
         let Some(oldest) = shard.unsealed().front() else { return };

@@ -11,6 +11,7 @@ use weir_types::{Batch, Moment, PartitionId};
 use super::ShardReplica;
 use super::in_flight::OwnEntry;
 use crate::Refusal;
+use crate::duties::{Duty, Hindrance};
 use crate::interface::outbox::ReplySlot;
 use crate::metrics::totals::Proposed;
 use crate::shard::turn::Turn;
@@ -166,8 +167,7 @@ impl ShardReplica {
     }
 
     fn takes_records(&self, turn: &Turn) -> bool {
-        !turn.view.own.given_up.stops_records()
-            && !turn.view.own.has_mistaken_bucket
+        turn.view.own.fitness.may(Duty::Append).is_ok()
             && self.has_enough_voters(turn)
             && self.shard.is_writable()
             && !self.has_diverged
@@ -184,10 +184,17 @@ impl ShardReplica {
         let has_successor = turn.view.leader_of(self.log()).is_some_and(|leader| {
             leader.broker != turn.config.me && leader.term >= self.raft.term()
         });
+        let may_append = turn.view.own.fitness.may(Duty::Append);
         let (patience, refusal) = match &self.leader {
-            Some(_) if turn.view.own.has_mistaken_bucket => (WAIT_FOR_A_LEADER, Refusal::NotLeader),
-            Some(_) if turn.view.own.given_up.cluster => (WAIT_FOR_ROOM, Refusal::ReadOnly),
-            Some(_) if turn.view.own.given_up.catalog => (WAIT_FOR_A_LEADER, Refusal::NoMajority),
+            Some(_) if may_append == Err(Hindrance::BucketMistaken) => {
+                (WAIT_FOR_A_LEADER, Refusal::NotLeader)
+            }
+            Some(_) if may_append == Err(Hindrance::ClusterRestored) => {
+                (WAIT_FOR_ROOM, Refusal::ReadOnly)
+            }
+            Some(_) if may_append == Err(Hindrance::CatalogRevived) => {
+                (WAIT_FOR_A_LEADER, Refusal::NoMajority)
+            }
             Some(_) if self.has_diverged => (WAIT_FOR_ROOM, Refusal::NoMajority),
             Some(_) if !self.has_enough_voters(turn) => (WAIT_FOR_ROOM, Refusal::TooFewVoters),
             Some(_) if self.shard.is_writable() => (WAIT_FOR_ROOM, Refusal::LogFull),
