@@ -78,8 +78,14 @@ fn offsets(groups: u32, each: u32) -> Shard {
     drop(checkpoint);
     shard.wait(Duration::from_secs(40));
     shard.note("a search for offsets that have expired");
+    shard.coordinator.set_version(weir_types::ClusterVersion::NEWEST);
     shard.ask(GroupRequest::Delete { group: "0".into(), once: None });
     shard.note("one group is deleted");
+    shard.ask(GroupRequest::Undelete { group: "0".into(), id: DeletionId(1) });
+    shard.note("it is brought back");
+    shard.groups.set_topics_aside(|topic| topic == TopicId(0));
+    shard.timed(|it| it.groups.undelete_topic(TopicId(0)));
+    shard.note("a topic that they all read is brought back");
     shard.groups.apply(&GroupChange::KeepDeletedTopics);
     shard.topics.are_deleted = true;
     shard.timed(|it| it.groups.retain_topics(|_| false));

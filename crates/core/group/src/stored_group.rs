@@ -107,6 +107,25 @@ impl Group {
         Ok(())
     }
 
+    /// Takes those that are higher than its own, or none if they do not fit. No partition may come twice.
+    pub fn raise_to(
+        &mut self,
+        offsets: &[(PartitionId, Committed)],
+        most: usize,
+    ) -> Result<(), GroupRefusal> {
+        let (mut higher, mut replaced) = (Vec::new(), 0);
+        for (partition, new) in offsets {
+            let own = self.offsets.get(partition);
+            if own.is_none_or(|own| own.offset < new.offset) {
+                replaced += own.map_or(0, Committed::weight);
+                higher.push((*partition, new.clone()));
+            }
+        }
+        self.reweigh(replaced, higher.iter().map(|(_, it)| it.weight()).sum(), most)?;
+        self.offsets = self.offsets.insert_many(higher);
+        Ok(())
+    }
+
     pub fn delete_offset(&mut self, partition: PartitionId) {
         self.weight -= self.offsets.remove_cow(&partition).as_ref().map_or(0, Committed::weight);
     }

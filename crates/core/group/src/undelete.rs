@@ -129,14 +129,7 @@ impl Groups {
             return Err(GroupRefusal::Full);
         }
         self.grow_within(name, owner, self.logged_room(), |group, most| {
-            let mut merged = group.clone();
-            for (partition, old) in offsets.iter() {
-                if merged.offsets.get(partition).is_none_or(|it| it.offset < old.offset) {
-                    merged.commit(*partition, old, most)?;
-                }
-            }
-            *group = merged;
-            Ok(())
+            group.raise_to(offsets, most)
         })?
     }
 }

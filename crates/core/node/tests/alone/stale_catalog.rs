@@ -91,3 +91,53 @@ async fn a_catalog_from_before_gives_the_offsets_of_a_topic_only_if_the_log_stil
     let Reply::Group(Ok(GroupReply::Offsets(offsets))) = reply else { panic!("{reply:?}") };
     assert!(matches!(offsets[..], [(SCANS, Some(_))]), "{offsets:?}");
 }
+
+/// Deletes the topic, and returns what would bring it back under that name.
+async fn delete_scans(broker: &mut Broker, name: &str) -> Request {
+    broker.ask(Request::Catalog(Command::DeleteTopicById(SCANS.topic))).await;
+    let (deletion, _) = broker.view.as_ref().unwrap().catalog.deleted_topics().next().unwrap();
+    Request::Catalog(Command::UndeleteTopic { deletion, name: name.into() })
+}
+
+fn fetch_of_scans_offset() -> Request {
+    let (group, partitions) = ("readers".into(), Some(vec![SCANS]));
+    Request::Group(SHARD, GroupRequest::FetchOffsets { group, partitions, caller: None }.into())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_topic_that_is_deleted_or_back_under_another_name_is_not_served_by_its_old_name() {
+    for is_back in [false, true] {
+        let mut broker = Broker::found().await;
+        let before = catalog_so_far(&broker);
+        let undelete = delete_scans(&mut broker, "old-scans").await;
+        if is_back {
+            broker.ask(undelete).await;
+        }
+        broker.create("scans", 1).await;
+
+        let mut broker = restart_with(broker, &before).await;
+        assert!(broker.produce().await.is_err(), "it took a record of the later topic");
+        assert_eq!(bounds(&mut broker).await, Err(Refusal::NotLeader));
+        assert!(!broker.commit(&[SCANS], 0).await);
+        let reply = broker.ask(fetch_of_scans_offset()).await;
+        assert!(matches!(reply, Reply::Group(Err(Refusal::CatchingUp))), "{reply:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_is_not_read_from_a_log_that_has_yet_to_hear_that_its_topic_is_back() {
+    let mut broker = Broker::found().await;
+    assert!(broker.commit(&[SCANS], 0).await);
+    let undelete = delete_scans(&mut broker, "scans").await;
+    let shard = broker.written.iter().filter(|(log, _)| *log != LogId::Catalog);
+    let shard_so_far = Vec::from_iter(shard.cloned());
+    broker.ask(undelete).await;
+
+    // It comes back with the shard's log as it was, and no room for the next assignment.
+    broker.log.write(&shard_so_far).unwrap();
+    let mut broker = Broker::new(broker.disk, BootId(3));
+    broker.pretended_space = Some(weir_log::Space { pool: 0, ..broker.log.space() });
+    broker.run().await;
+    let reply = broker.ask(fetch_of_scans_offset()).await;
+    assert!(matches!(reply, Reply::Group(Err(Refusal::CatchingUp))), "{reply:?}");
+}

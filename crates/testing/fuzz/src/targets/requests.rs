@@ -133,6 +133,9 @@ impl Frames {
         self.add(with!(CreateTopicsRequest { topics: vec![topic] }));
         self.add(with!(DeleteTopicsRequest { topic_names: vec![name("new")] }));
         self.add(with!(DeleteTopicsRequest { topics: vec![Default::default()] }));
+        for asked in [r#""list_topics""#, r#""list_groups""#, r#"{"purge_topic":{"id":9}}"#, r#"{"undelete_group":{"id":1,"name":"g"}}"#] {
+            self.add(DeleteTopicsRequest::default().with_unknown_tagged_field(120, asked.into()));
+        }
         let topic = with!(CreatePartitionsTopic { name: name("new"), count: 2, assignments: None });
         self.add(with!(CreatePartitionsRequest { topics: vec![topic] }));
         let topic = with!(DeleteRecordsTopic { name: name("scans"), partitions: vec![Default::default()] });
