@@ -290,6 +290,7 @@ One entry for each: how it showed, what caused it, how it was fixed, and which t
 - [A repair took the leaders of shards that had a majority](a-repair-of-full-logs.md).
 - [A change that was made twice](a-change-made-twice.md).
 - [A deletion that took the next topic of its name](a-deletion-that-took-the-next-topic.md).
+- [Which faults Apache Kafka shares](controls-on-kafka.md).
 - [Deletions that can be undone](undelete.md). Why a deleted topic stays in its shards.
 - [A deletion that its client repeated](a-deletion-that-its-client-repeated.md).
 - [A repeated deletion of a group, and one after thousands of other changes](deletions-that-may-be-repeated.md).

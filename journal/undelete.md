@@ -30,6 +30,19 @@ Each deletion is kept by itself. Merging them by the higher offset looked simple
 Offsets in a deleted topic could have stayed in their groups. They would then count against the owner's share, and keep an empty group listed. So they are set aside too,
 and the entry that brings the topic back restores them in one step. Anything slower would let a consumer be told that it has no offset.
 
+That step holds up its shard. These are medians of five runs of `crates/core/group/examples/longest_steps.rs` on a busy machine, near a shard's limits:
+
+| step | one offset at a time | in bulk, as now |
+|---|---|---|
+| A group of 200,000 offsets is brought back. | 63 ms | 17 ms |
+| A topic is brought back to 260 groups of 4,000 offsets. | 215 ms | 63 ms |
+| A topic is brought back to 29,000 groups of 20 offsets. | 87 ms | 80 ms |
+
+## What the simulator misses
+
+Four bugs were planted. The simulator caught a purge at half the window, in 7 of 8 seeds. It missed the three that need a leader whose catalog and log disagree about a deletion or an undeletion.
+So `crates/core/node/tests/alone/stale_catalog.rs` stages those, and fails for each.
+
 ## A shortened retention is not undone
 
 A change of `retention.ms` that the network holds back can undo a later one, and retention then removes records. No broker can prevent that: the request is a valid one, on an open connection,
