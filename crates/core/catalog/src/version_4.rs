@@ -35,8 +35,11 @@ pub(crate) fn note_retirement(catalog: &mut Catalog, at: CatalogVersion) {
 pub(crate) fn settle_size(catalog: &mut Catalog) -> Result<(), Rejection> {
     catalog.founding.brokers = match catalog.staying().count() {
         _ if is_single(catalog) => 1,
-        REPLICAS.. => catalog.founding.brokers.max(REPLICAS as u16),
-        staying => return Err(Rejection::TooSmallToUpgrade { staying }),
+        // One that has just been restored has no shards yet, and waits for its brokers.
+        staying @ ..REPLICAS if !catalog.shards.is_empty() => {
+            return Err(Rejection::TooSmallToUpgrade { staying });
+        }
+        _ => catalog.founding.brokers.max(REPLICAS as u16),
     };
     Arc::make_mut(&mut catalog.roles).fork_evidence = ForkEvidence::default();
     Ok(())
