@@ -8,6 +8,6 @@ But the partition's start was raised only if that object was its first. Otherwis
 
 **Fix.** The guess is gone. [Every recent object that is missing is taken out of the index](an-object-that-one-partition-lacked.md), whatever its age.
 
-**Tests.** `test_so_does_one_whose_records_would_soon_have_expired`, with a retention of ten minutes, and `test_a_partition_ends_before_an_object_that_never_reached_the_copy`, with an hour.
+**Tests.** `test_a_partition_ends_before_an_object_that_never_reached_the_copy`, with a retention of ten minutes, and `test_a_partition_ends_before_an_object_that_never_reached_the_copy`, with an hour.
 
 **Cost.** If it really had expired, its shard's time is earlier than it need be.

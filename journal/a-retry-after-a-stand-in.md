@@ -32,7 +32,7 @@ An object that is lost is passed over.
 It keeps the latest 500,000 pairs of producer and partition, or as many as the donor has. At first it kept all, so three million took 900 MB in the restore, and as much in the restored broker, which had needed 280:
 `of_a_flood_of_producers_only_the_latest_are_recalled`.
 
-**Tests.** `test_so_is_one_of_a_batch_that_is_newer_than_every_checkpoint_in_the_copy`, the one after it, `batches_that_the_donor_does_not_know_are_recalled_from_the_records` and those after that, and `crates/storage/archive/tests/archive/recall.rs`.
+**Tests.** `test_a_retry_of_a_batch_that_the_restore_kept_is_stored_once`, the one after it, `batches_that_the_donor_does_not_know_are_recalled_from_the_records` and those after that, and `crates/storage/archive/tests/archive/recall.rs`.
 
 **Cost.** The restore takes longer, after its claim. With a donor that is a seal or two old, it reads those ranges. With none, it reads ten minutes of the shard, 32 extents at a time, and inflates the idempotent batches on one thread.
 From a local bucket, 327 MB that inflated to 1 GB took 1.9 s. So at 300 MB/s on nine shards, by reckoning, each such shard adds 20 GB and two minutes or more.

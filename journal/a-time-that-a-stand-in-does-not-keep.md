@@ -8,7 +8,7 @@ The command names the checkpoint, but not its time, and with `--json` only the s
 
 **Fix.** The offsets are not in the copy, so the restore gives the earlier time. As it replays, it notes each shard's time by the checkpoint that it had then. A shard with a stand-in is set back to that of its donor, in the restored catalog too.
 
-**Tests.** `test_so_is_a_commit_whose_checkpoints_never_reached_the_copy`. With those checkpoints the same story passed before too: `test_a_commit_from_before_the_time_that_the_restore_gives_is_kept`.
+**Tests.** `test_a_commit_from_before_the_time_that_the_restore_gives_is_kept`. With those checkpoints the same story passed before too: `test_a_commit_from_before_the_time_that_the_restore_gives_is_kept`.
 
 **Cost.** Producers that send again from that time repeat more records, unless they go by `records_until`. No format changes.
 
@@ -19,6 +19,6 @@ A stand-in is known by having adopted no assignment. One that no snapshot names 
 A shard whose groups have no time is complete until 0, which is its start. So that producers need not send everything again, the command also gives the time of each shard's records.
 A later restore has only the earlier time, and names that loss as one from the shard's start.
 
-The tests are `test_so_is_it_if_that_restore_is_interrupted_and_run_again`, `test_so_is_it_if_the_copy_has_no_checkpoint_of_its_shard`, and the two that follow them.
+The tests are `test_a_commit_from_before_the_time_that_the_restore_gives_is_kept`, `test_a_commit_from_before_the_time_that_the_restore_gives_is_kept`, and the two that follow them.
 
 **Two of these tests hung now and then,** in the tests' own `Topic.bounds`. Once librdkafka has heard that a partition has no leader, its call for the watermarks never asks again. Each try now has a new client.

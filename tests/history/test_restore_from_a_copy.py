@@ -292,15 +292,12 @@ def retry_a_batch_that_the_restore_kept(start_cluster, lacks_newer_checkpoints):
     assert whole.read() == {0: {0: 7}}, "it is stored twice"
 
 
-def test_a_retry_of_a_batch_that_the_restore_kept_is_stored_once(start_cluster):
-    retry_a_batch_that_the_restore_kept(start_cluster, lacks_newer_checkpoints=False)
+@pytest.mark.parametrize("lacks_newer_checkpoints", [False, True], ids=["in a checkpoint", "newer than every checkpoint in the copy"])
+def test_a_retry_of_a_batch_that_the_restore_kept_is_stored_once(start_cluster, lacks_newer_checkpoints):
+    retry_a_batch_that_the_restore_kept(start_cluster, lacks_newer_checkpoints)
 
 
-def test_so_is_one_of_a_batch_that_is_newer_than_every_checkpoint_in_the_copy(start_cluster):
-    retry_a_batch_that_the_restore_kept(start_cluster, lacks_newer_checkpoints=True)
-
-
-def test_so_is_one_that_later_seals_follow_if_the_copy_has_no_checkpoint_at_all(start_cluster):
+def test_a_retry_of_a_batch_that_later_seals_follow_is_stored_once_if_the_copy_has_no_checkpoint(start_cluster):
     cluster = start_cluster(brokers=1, shards=1, settings=SETTINGS)
     (broker,) = cluster.brokers
     topic = Topic(cluster, partitions=1)
@@ -512,24 +509,19 @@ def commit_before_the_last_seal(start_cluster, lacks_newer_checkpoints, is_inter
     assert topic.committed("readers") == 2 or complete_until < committed_at, "a commit from before that time is lost"
 
 
-def test_a_commit_from_before_the_time_that_the_restore_gives_is_kept(start_cluster):
-    commit_before_the_last_seal(start_cluster, lacks_newer_checkpoints=False)
-
-
-def test_so_is_a_commit_whose_checkpoints_never_reached_the_copy(start_cluster):
-    commit_before_the_last_seal(start_cluster, lacks_newer_checkpoints=True)
-
-
-def test_so_is_it_if_that_restore_is_interrupted_and_run_again(start_cluster):
-    commit_before_the_last_seal(start_cluster, lacks_newer_checkpoints=True, is_interrupted=True)
-
-
-def test_so_is_it_if_the_copy_has_no_checkpoint_of_its_shard(start_cluster):
-    commit_before_the_last_seal(start_cluster, lacks_newer_checkpoints=True, has_donor=False)
-
-
-def test_nor_does_a_second_try_take_an_empty_stand_in_for_a_checkpoint(start_cluster):
-    commit_before_the_last_seal(start_cluster, lacks_newer_checkpoints=True, is_interrupted=True, has_donor=False)
+@pytest.mark.parametrize(
+    ("lacks_newer_checkpoints", "how"),
+    [
+        pytest.param(False, {}, id="every checkpoint"),
+        pytest.param(True, {}, id="only older checkpoints"),
+        pytest.param(True, {"is_interrupted": True}, id="only older checkpoints, run again"),
+        pytest.param(True, {"has_donor": False}, id="no checkpoint"),
+        # The second try must not take an empty stand-in for a checkpoint.
+        pytest.param(True, {"is_interrupted": True, "has_donor": False}, id="no checkpoint, run again"),
+    ],
+)
+def test_a_commit_from_before_the_time_that_the_restore_gives_is_kept(start_cluster, lacks_newer_checkpoints, how):
+    commit_before_the_last_seal(start_cluster, lacks_newer_checkpoints, **how)
 
 
 def test_producers_are_still_given_a_time_if_the_copy_has_no_checkpoint(start_cluster):
@@ -558,9 +550,6 @@ def lose_the_newest_object(start_cluster, retention_minutes):
     assert topic.read() == {0: {0: 0}}
 
 
-def test_a_partition_ends_before_an_object_that_never_reached_the_copy(start_cluster):
-    lose_the_newest_object(start_cluster, retention_minutes=60)
-
-
-def test_so_does_one_whose_records_would_soon_have_expired(start_cluster):
-    lose_the_newest_object(start_cluster, retention_minutes=10)
+@pytest.mark.parametrize("retention_minutes", [60, 10], ids=["far from expiry", "soon to expire"])
+def test_a_partition_ends_before_an_object_that_never_reached_the_copy(start_cluster, retention_minutes):
+    lose_the_newest_object(start_cluster, retention_minutes)
