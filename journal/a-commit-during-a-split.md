@@ -10,4 +10,4 @@ With 24 threads of new consumers committing across 12 additions of a shard, 1 co
 **Fix.** The test was wrong, and the broker is unchanged. In both tests that commit while shards split, the setup repeats a commit after that one code, for 10 s at most. The checks after the restore are the same.
 In the same loop, 8 commits of 19,000 needed a repeat. Each needed only one, was taken within 0.7 s of its start, and was read back.
 
-**Test.** `commit_during_a_split` in `tests/history/test_restore_from_a_copy.py`.
+**Test.** `commit_during_a_split` in `tests/recovery/test_restore_from_a_copy.py`.

@@ -44,7 +44,7 @@ The catalog's other changes since were given up too, new topics among them.
 - A producer's row can now have a lost batch before one that is kept. At first that took the later ones back too, and their retries were stored twice. The lost one now gets a fingerprint that no batch has.
 - `weir restore` names each object, with `--dry-run` too. It and `weir verify` name each such hole until its offsets are released. They know it by its width, so no format changes.
 
-**Tests.** `deletions_that_arrive_early_do_not_cost_their_own_partition_its_newer_records`, `crates/storage/archive/tests/archive/late_objects.rs` and `tests/history/test_holes_of_a_copy.py`.
+**Tests.** `deletions_that_arrive_early_do_not_cost_their_own_partition_its_newer_records`, `crates/storage/archive/tests/archive/late_objects.rs` and `tests/recovery/test_holes_of_a_copy.py`.
 
 **Cost.** After `--skip-missing` a partition may be no prefix of what it was, and have holes narrower than 2³². A consumer is not told of those, as of no other. An object that arrives after the restore is an orphan.
 A deletion that overtakes its segment sets its shard's time back, and is reported, as if records were lost. In `--json`, `missing_objects` and `skipped` replace `shortened_partitions`.

@@ -20,6 +20,6 @@ To have brokers hide those holes until the resumption was not built. It would ch
 
 **Fix.** A restore leaves no broker of the old cluster, so nothing holds it to the old version. The claim of a restore from a copy now raises the catalog to version 4, and then skips as any such claim does. The restore says so, with `--dry-run` too.
 
-**Tests.** `a_copy_of_version_3_that_is_older_than_a_revival_uses_no_offset_again`, and `tests/upgrading/test_restored_from_an_old_copy.py` with the previous build. `the_latest_offset_says_where_the_records_end_until_a_copy_of_version_3_is_resumed` guards against the second cure.
+**Tests.** `a_copy_of_version_3_that_is_older_than_a_revival_uses_no_offset_again`, and `tests/upgrading/test_oldest.py` with the previous build. `the_latest_offset_says_where_the_records_end_until_a_copy_of_version_3_is_resumed` guards against the second cure.
 
 **Cost.** A cluster that is restored with `--skip-missing` in the middle of an upgrade cannot be rolled back. A plain restore keeps its version.
