@@ -16,9 +16,10 @@ from confluent_kafka.admin import NewTopic
 import raw_kafka
 from cluster import wait_until, weir
 from kits.founding_by_hand import Site, comes_true
-from kits.old_disks import holds_within, kill_at_once, reboot, status_of
+from kits.late_commands import within
+from kits.old_disks import holds_within, kill_at_once, reboot, status_of, troubles_of
 from kits.single_links import SMALL, preload_faults
-from kits.slow_links import is_whole, troubles_of, within
+from kits.slow_links import is_whole
 from traffic import MB, Topic
 
 SMALL_LOG = {"log.capacity": "256MiB", "seal.interval": "1s"}

@@ -14,7 +14,8 @@ import pytest
 
 import raw_kafka
 from cluster import pause_all, wait_until, weir
-from kits.file_systems import LOGS_ALONE, FaultyDisks, acknowledged_at, forget_if_ended, holds_within, kill_at_once, said_by, troubles_of
+from kits.file_systems import LOGS_ALONE, FaultyDisks, acknowledged_at, forget_if_ended, said_by, troubles_of
+from kits.old_disks import holds_within, kill_at_once
 from kits.single_links import preload_faults
 from traffic import Topic
 

@@ -21,10 +21,10 @@ from kits.late_commands import (
     head_and_bystander,
     pause,
     relays_between,
-    settle,
     sleep_until,
     within,
 )
+from kits.single_links import settle
 from raw_kafka import connect, exchange, frame, receive, string
 from traffic import Topic
 

@@ -19,8 +19,9 @@ from confluent_kafka.admin import NewTopic
 
 import raw_kafka
 from cluster import wait_until, weir
-from kits.file_systems import LOGS_ALONE, Drives, FaultyDisks, cluster_on, forget_if_ended, holds_within, reboot, run, said_by
+from kits.file_systems import LOGS_ALONE, Drives, FaultyDisks, cluster_on, forget_if_ended, run, said_by
 from kits.late_commands import sleep_until
+from kits.old_disks import holds_within, reboot
 from traffic import Topic
 
 # Nothing is sealed, so that the bucket cannot make up for what the logs lose.

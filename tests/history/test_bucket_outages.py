@@ -16,8 +16,10 @@ from urllib.parse import urlsplit
 import pytest
 
 from cluster import WEIR, wait_until
+from kits.late_commands import within
+from kits.old_disks import status_of, troubles_of
 from kits.single_links import preload_faults
-from kits.slow_links import ForgetfulBucket, restart_with, status_of, troubles_of, within
+from kits.slow_links import ForgetfulBucket, restart_with
 from relay import Relay
 from traffic import MB, Topic
 

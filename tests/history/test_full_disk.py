@@ -9,8 +9,9 @@ import pytest
 
 import raw_kafka
 from cluster import Cluster, http, wait_until, weir
-from kits.file_systems import LOGS_ALONE, FileSystem, cluster_on, forget_if_ended, holds_within, last_words, said_by, takes_a_record, troubles_of
+from kits.file_systems import LOGS_ALONE, FileSystem, cluster_on, forget_if_ended, last_words, said_by, takes_a_record, troubles_of
 from kits.old_disks import forget_if_ended as forget_ended_brokers
+from kits.old_disks import holds_within
 from small_disk import cluster_on_small_disk
 from traffic import Topic
 

@@ -21,7 +21,7 @@ from pathlib import Path
 import pytest
 
 import raw_kafka
-from cluster import Cluster, pause_all, wait_until
+from cluster import Cluster, wait_until
 
 # Nothing is sealed, so that the bucket cannot make up for what the logs lose.
 LOGS_ALONE = {"log.capacity": "64MiB", "seal.interval": "1h"}
@@ -229,18 +229,6 @@ def forget_if_ended(*processes):
             process.pid = process.child = None
 
 
-def reboot(cluster, *brokers):
-    for broker in brokers:
-        for mark in cluster.marks.glob(f"weir-{broker.id}-*"):
-            mark.unlink()
-
-
-def kill_at_once(*brokers):
-    pause_all(brokers)
-    for broker in brokers:
-        broker.kill()
-
-
 def said_by(cluster, broker):
     logs = [cluster.dir / f"broker-{broker.id}.log", broker.log]
     return "".join(log.read_text(errors="replace") for log in logs if log.exists())
@@ -271,11 +259,6 @@ def takes_a_record(brokers, topic, seconds):
             return True
         time.sleep(0.1)
     return False
-
-
-def holds_within(seconds, condition):
-    with contextlib.suppress(AssertionError):
-        return wait_until(condition, "it", seconds)
 
 
 class FaultyDisks:

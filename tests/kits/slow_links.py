@@ -13,28 +13,12 @@ import crc32c
 
 import raw_kafka as kafka
 from cluster import ROOT, wait_until
+from kits.old_disks import status_of
 
 sys.path.append(str(ROOT / "tests/security"))
 from secured import Secured  # noqa: E402, F401
 
 kafka.crc32c = crc32c.crc32c  # The same sum, for batches that are too large for the one in Python.
-
-
-def within(seconds, condition):
-    """Like `wait_until`, but returns what it found instead of failing."""
-    deadline = time.monotonic() + seconds
-    while not (value := condition()) and time.monotonic() < deadline:
-        time.sleep(0.1)
-    return value
-
-
-def status_of(broker):
-    with contextlib.suppress(OSError):
-        return broker.status()
-
-
-def troubles_of(broker):
-    return " | ".join((status_of(broker) or {}).get("troubles", []))
 
 
 def is_whole(broker):

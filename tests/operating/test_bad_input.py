@@ -19,7 +19,7 @@ import pytest
 
 import raw_kafka as kafka
 from cluster import WEIR, http, wait_until, weir
-from kits.slow_links import within
+from kits.late_commands import within
 from neighbours import API_VERSIONS, KINDS, Neighbour
 from raw_kafka import batch, frame, record, sized, string
 from raw_peers import greeting_of_an_empty_broker, is_a_greeting_without_a_lineage

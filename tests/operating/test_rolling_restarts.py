@@ -11,8 +11,9 @@ import pytest
 
 import raw_kafka
 from cluster import WEIR, http, wait_until
+from kits.old_disks import troubles_of
 from kits.operating import comes_true, operate
-from kits.slow_links import SlowUplink, settle, troubles_of
+from kits.slow_links import SlowUplink, settle
 from traffic import Topic
 
 LOGS_ALONE = {"log.capacity": "256MiB", "seal.interval": "1h"}

@@ -13,8 +13,9 @@ import pytest
 from confluent_kafka.admin import NewTopic
 
 from cluster import ROOT, WEIR, wait_until, weir
-from kits.late_commands import PATIENCE, QUICK, Operator, WayToTheBucket, finish, pause, relays_between, settle, within
-from kits.old_disks import QUICK_SEALS, holds_within, troubles_of
+from kits.late_commands import PATIENCE, QUICK, Operator, WayToTheBucket, finish, pause, relays_between, within
+from kits.old_disks import QUICK_SEALS, holds_within, status_of, troubles_of
+from kits.single_links import settle
 from survivors import assert_keeps, replace_disks, revival_command
 from traffic import Topic
 
@@ -30,11 +31,6 @@ def stall(tmp_path, monkeypatch):
     monkeypatch.setenv("LD_PRELOAD", str(library))
     monkeypatch.setenv("BAD_DISKS", str(tmp_path))
     return lambda broker: (tmp_path / f"stall-{broker.pid}").touch()
-
-
-def status_of(broker):
-    with contextlib.suppress(OSError):
-        return broker.status()
 
 
 def advised(broker):

@@ -12,8 +12,9 @@ import raw_groups as groups
 import raw_kafka as kafka
 from cluster import WEIR, wait_until, weir
 from kits.founding_by_hand import Site, comes_true
-from kits.late_commands import Operator
-from kits.slow_links import settle, status_of, troubles_of, within
+from kits.late_commands import Operator, within
+from kits.old_disks import status_of, troubles_of
+from kits.slow_links import settle
 from traffic import Topic
 
 

@@ -15,9 +15,9 @@ import raw_kafka as kafka
 from cluster import ROOT, WEIR, wait_until, weir
 from kits.hostile_user import SETTINGS
 from kits.hostile_user import ask as answer_or_none
-from kits.old_disks import join, wait_until_whole
+from kits.old_disks import join, status_of, wait_until_whole
 from kits.previous_release import PREVIOUS, needs_previous
-from kits.slow_links import is_whole, settle, status_of
+from kits.slow_links import is_whole, settle
 from raw_groups import array, ask, compact
 from secured import Secured
 from survivors import revive
