@@ -48,6 +48,8 @@ def write_history(cluster):
         topic.write(40, **{"compression.type": codec})
     admin = topic.admin()
     admin.delete_topics([doomed.name])[doomed.name].result()
+    # Otherwise its records would count for a day after the fixture is made, and then no longer.
+    weir("topic", "purge", doomed.name, f"--dir={cluster.dir}")
     next(iter(admin.delete_records([TopicPartition(topic.name, 0, 5)]).values())).result()
     topic.forget(lambda partition, offset: partition == 0 and offset < 5)
     topic.commit("auditors", 7)
