@@ -11,7 +11,7 @@ use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 use weir_bucket::{Judge, LISTING_PAGE, Listed, Listing, ObjectStatus};
 use weir_catalog::Command;
-use weir_index::{Kind, ObjectKey};
+use weir_index::{Kind, ObjectKey, RangeName};
 
 use super::{Maintenance, Trouble};
 
@@ -71,12 +71,13 @@ async fn clear(maintenance: &Maintenance<'_>, listed: &[Listed]) -> Result<(), T
     // The history remembers only so many superseded checkpoints, and the others look like orphans.
     let horizon = maintenance.horizon(&archived);
     let is_kept = |key: &ObjectKey| {
-        let first = horizon
-            .as_ref()
-            .map(|it| it.history().checkpoints_from(key.range.shard))
-            .unwrap_or_default();
-        let superseded_since = first..archived.recorded_end(key.range.shard);
-        key.kind == Kind::Checkpoint && superseded_since.contains(&key.range.to)
+        let RangeName { shard, to, .. } = key.range;
+        let was_needed = horizon.as_ref().map(|it| it.history()).is_none_or(|then| {
+            let mut chain =
+                then.checkpoint_bases(shard).iter().copied().chain(then.checkpoint(shard));
+            to > then.recorded_end(shard) || chain.any(|it| it.key == *key)
+        });
+        key.kind == Kind::Checkpoint && to < archived.recorded_end(shard) && was_needed
     };
     let mut orphans = Vec::new();
     for page in listed.chunks(LISTING_PAGE) {

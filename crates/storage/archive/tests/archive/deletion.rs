@@ -365,3 +365,17 @@ async fn objects_stay_for_the_backup_window_and_then_go_however_often_the_leader
     assert!(cluster.keys("slots/").len() < 100 && cluster.keys("horizons/").len() < 5);
     assert_eq!(*cluster.raised.lock().unwrap(), [""; 0]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rivals_checkpoint_goes_though_an_idle_shard_builds_on_another_of_the_same_cut() {
+    let cluster = Cluster::found(1);
+    let _maintenance = cluster.maintenance();
+    let (base, _rival) = (cluster.upload(SHARD).await, cluster.upload(SHARD).await);
+    cluster.apply(Command::Seal(base.clone())).unwrap();
+    let delta = weir_index::Seal { base: Some(base.checkpoint), ..cluster.upload(SHARD).await };
+    cluster.apply(Command::Seal(delta.clone())).unwrap();
+    settle().await;
+    let mut needed = [base, delta].map(|it| it.checkpoint.key.to_string());
+    needed.sort();
+    assert_eq!(cluster.keys(".checkpoint"), needed);
+}
