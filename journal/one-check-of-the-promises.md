@@ -17,5 +17,7 @@ One limit moved: a broker without the bucket now has the inner check's 110 s to 
 - A clock could be left ten minutes wrong, and the status was then expected to show no trouble. That complaint is excused only while a clock is wrong.
 - A cluster that has been restored from refuses changes with code 44. That is excused only for such a cluster, and only after the restore began.
 
+A third showed later. The status tells of a failed checksum for a minute, and a revival has only 30 s to get well. That complaint is excused for a minute after the bucket was made to corrupt its answers.
+
 **It can still fail.** Each claim about batches is shown a doctored history, and a false vouch breaks four of them on real brokers.
 On a build that still let a lone survivor take writes, the claim about three voters found 8,725 such acknowledgements in 8 s.

@@ -4,9 +4,11 @@ The clients learn of every address from a file, the address book.
 """
 
 import json
+import math
 import random
 import subprocess
 import threading
+import time
 from pathlib import Path
 from typing import Any
 
@@ -17,6 +19,7 @@ from chaos.processes import Broker
 from chaos.stage import Stage
 
 Status = dict[str, Any]
+CHECKSUM_ALARM_SECONDS = 65
 # One broker in four differs from the others in one of these.
 ODDITIES: list[dict[str, object]] = [{"log.capacity": "256MiB"}, {"log.compress": False}, {"memory": "256MiB"}, {"seal.size": "1MiB"}]
 
@@ -27,6 +30,7 @@ def logs_of(status: Status) -> list[dict[str, Any]]:
 
 class Fleet(Stage):
     brokers: list[Broker]
+    corrupts_until = -math.inf
 
     def __init__(self, folder: Path, size: int, recorder: Recorder, settings: dict[str, object], builds: list[str], random: random.Random) -> None:
         """A new machine gets the first of `builds`."""
@@ -79,11 +83,21 @@ class Fleet(Stage):
 
     def set_bucket_faults(self, **faults: object) -> None:
         super().set_bucket_faults(**(faults or self.calm_bucket))
+        self.corrupts_until = math.inf if "corrupt_get_rate" in faults else min(self.corrupts_until, time.monotonic())
+
+    def true_complaints(self) -> list[str]:
+        """What the status may rightly still say when every fault is over."""
+        causes = {
+            # A machine that is shared limps by itself.
+            "limps": True,
+            "its time of day": any(broker.clock_shift.exists() and int(broker.clock_shift.read_text()) for broker in self.brokers),
+            "producers: new ones": "tuning.max_producers" in self.settings,
+            "failed its checksum": time.monotonic() < self.corrupts_until + CHECKSUM_ALARM_SECONDS,
+        }
+        return [complaint for complaint, has_cause in causes.items() if has_cause]
 
     def is_well(self, despite_troubles: bool = False) -> bool:
-        # A machine that is shared limps by itself. A clock that was left wrong, and a table that was made small, are true causes of complaint.
-        has_a_wrong_clock = any(broker.clock_shift.exists() and int(broker.clock_shift.read_text()) for broker in self.brokers)
-        excuses = ["limps"] + ["its time of day"] * has_a_wrong_clock + ["producers: new ones"] * ("tuning.max_producers" in self.settings)
+        excuses = self.true_complaints()
         return all(
             (status := self.status_of(broker))
             and status["caught_up"]

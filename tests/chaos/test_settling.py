@@ -38,11 +38,8 @@ def test_a_quarantine_excuses_nothing_else(monkeypatch, spells, settles):
     assert stage.Stage.settle(scene, unsealed_bytes=0) == settles
 
 
-@pytest.mark.parametrize("shift, is_well", [(600, True), (0, False)])
-def test_a_complaint_about_a_clock_is_excused_only_while_a_clock_is_wrong(tmp_path, shift, is_well):
-    log = {"leader": 0, "in_sync": [0], "replicas": [0]}
-    troubles = ["clock: its time of day is 10 min ahead of the other brokers'"]
-    status = {"caught_up": True, "moves": [], "changes": [], "catalog": log, "shards": [log], "troubles": troubles}
+@pytest.mark.parametrize("shift, excused", [(600, ["limps", "its time of day"]), (0, ["limps"])])
+def test_a_complaint_about_a_clock_is_excused_only_while_a_clock_is_wrong(tmp_path, shift, excused):
     broker = SimpleNamespace(clock_shift=tmp_path / "clock")
     broker.clock_shift.write_text(str(shift))
-    assert Fleet.is_well(SimpleNamespace(brokers=[broker], settings={}, status_of=lambda _: status)) == is_well
+    assert Fleet.true_complaints(SimpleNamespace(brokers=[broker], settings={}, corrupts_until=Fleet.corrupts_until)) == excused
