@@ -20,6 +20,7 @@ Instead, segment numbers have bands too. The newest snapshot in the one folder i
 The generation has a band as well, so the era needs no field, and late objects of any earlier era are orphans.
 
 **Two snapshots begin an era.** With one, the spare would have been an earlier era's, possibly one that arrived late.
+Its first segment is written before both. In the other order, 2 of 200 seeds of `weir-sim run --backed-up` copied a snapshot without it.
 
 **A forgotten `--era`.** A cluster notes its bucket's name and prefix under `archive/home/`, and a plain restore refuses any other. The endpoint is left out, since one bucket has several.
 

@@ -135,7 +135,7 @@ impl Arrived {
 }
 
 /// Like [`restore`](crate::restore()), but it fails if anything more arrives in the archive. If it is
-/// interrupted, it can be run again, and its era is spent only once its first snapshot is written.
+/// interrupted, it can be run again, and its era is spent only once its first segment is written.
 pub async fn restore_what_has_arrived(
     bucket: &dyn Bucket,
     arrived: &Arrived,
@@ -155,12 +155,14 @@ pub async fn restore_what_has_arrived(
     catalog.begin_era(era, brokers, by);
     write_stand_ins(bucket, &mut catalog, &arrived.stand_ins, Attempt(by.0)).await?;
     arrived.set_times_back(&mut catalog);
+    // Brokers know their bucket by its last segment. It comes first, so that no snapshot lacks it.
+    let first = archive.fill(catalog.next_segment(Body::Founding)).await?;
     archive.write_snapshot(&catalog).await?;
     if archive.snapshot(era.first_segment()).await?.restored_by() != catalog.restored_by() {
         return Err(ArchiveError::EraTaken(era));
     }
-    // Brokers know their bucket by its last segment, and an archive has two snapshots.
-    catalog.replay(archive.fill(catalog.next_segment(Body::Founding)).await?)?;
+    // With only one snapshot, the spare would be an earlier era's.
+    catalog.replay(first)?;
     archive.write_snapshot(&catalog).await?;
     Ok(catalog)
 }
