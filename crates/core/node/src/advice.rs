@@ -178,7 +178,7 @@ impl View {
     /// Whether the log has existed, and all the replicas that should hold it have said what they do.
     fn has_been_seeded(&self, log: LogId, copies: &BTreeMap<BrokerId, &Remains>) -> bool {
         let LogId::Shard(id, _) = log else { return true };
-        let info = &self.catalog.shards()[&id];
+        let Some(info) = self.catalog.shards().get(&id) else { return false };
         // One that was retired without its seed will never take it.
         info.unseeded.iter().all(|broker| !self.catalog.brokers().contains_key(broker))
             && info.replicas.iter().all(|broker| copies.contains_key(broker))
@@ -186,8 +186,8 @@ impl View {
 
     fn is_being_seeded(&self, log: LogId) -> bool {
         let LogId::Shard(id, _) = log else { return false };
-        let unseeded = &self.catalog.shards()[&id].unseeded;
-        unseeded.iter().any(|&broker| self.is_up(broker) && !self.catalog.is_retired(broker))
+        let Some(info) = self.catalog.shards().get(&id) else { return false };
+        info.unseeded.iter().any(|&broker| self.is_up(broker) && !self.catalog.is_retired(broker))
     }
 
     fn remains_of(&self, log: LogId) -> BTreeMap<BrokerId, &Remains> {

@@ -187,11 +187,12 @@ fn a_deposed_leader_of_a_shard_does_not_call_its_disks_old() {
     });
 }
 
-/// Few runs come to that, so this keeps one that did.
+/// Few runs come to that, so this keeps those that did.
 #[test]
 fn a_lead_may_leave_a_short_disk_that_an_outage_of_the_bucket_fills() {
-    passes(1, |_| {
-        let plan = Plan::of(961_025).growing().twisted(weir_sim::Twist::Bucketless);
+    passes(2, |run| {
+        let seed = [961_025, 961_041][run as usize];
+        let plan = Plan::of(seed).growing().twisted(weir_sim::Twist::Bucketless);
         let mut plan = Plan { disk_percent: 40, ..plan };
         plan.acts.pop();
         plan.acts.push(Act::KeepLeadersThroughAnOutage { one_had_lost_it: false });

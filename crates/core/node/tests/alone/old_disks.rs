@@ -136,3 +136,25 @@ async fn a_single_broker_of_cluster_version_4_takes_no_retired_one_back() {
     let reply = single.ask(Request::Catalog(Command::Undrain(OTHER))).await;
     assert!(matches!(reply, Reply::Catalog(Ok(Err(Rejection::SingleBroker(OTHER))))), "{reply:?}");
 }
+
+/// The look for a claim reads only the few dozen segments after a catalog's own.
+#[tokio::test(start_paused = true)]
+async fn a_single_brokers_old_disk_serves_nobody_however_long_before_the_growth_it_was_copied() {
+    let bucket = std::sync::Arc::new(weir_bucket::MemoryBucket::new(1));
+    let single = Broker::found().await;
+    let mut catalog = weir_catalog::Catalog::clone(&single.view.as_ref().unwrap().catalog);
+    weir_archive::claim_unused(&*bucket, &catalog).await.unwrap();
+    for boot in (10..50).map(BootId) {
+        catalog = weir_archive::revive(&*bucket, &catalog, [ME].into(), boot).await.unwrap();
+    }
+    weir_archive::grow(&*bucket, &catalog, 3, BootId(50)).await.unwrap();
+
+    single.disk.power_loss();
+    let mut old = Broker::new(single.disk, BootId(3));
+    old.bucket = Some(bucket);
+    old.run().await;
+    assert!(old.produce().await.is_err());
+    let view = old.view.unwrap();
+    let troubles = view.brokers[&ME].troubles.concat();
+    assert!(!view.caught_up && troubles.contains("a later generation"), "{troubles}");
+}

@@ -203,3 +203,11 @@ async fn one_key_that_is_never_answered_does_not_stop_a_revival() {
     let sealed_end = broker.view.unwrap().catalog.history().sealed_end(SCANS);
     assert_eq!(sealed_end, Offset(UNSEALED_OFFSET_LIMIT + 3));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_broker_without_a_catalog_can_be_asked_what_a_shards_revival_has_to_choose_from() {
+    let mut empty = Broker::newcomer(BrokerId(1));
+    empty.run().await;
+    let stakes = empty.view.unwrap().stakes(LogId::Shard(SHARD, Incarnation(0)));
+    assert!(stakes.down.is_empty() && stakes.up.iter().all(|it| it.keeps.index == 0), "{stakes:?}");
+}

@@ -74,6 +74,8 @@ async fn grow_offline(world: &Rc<World>, machine: &Rc<Machine>) {
     machine.is_losing_power.set(world.dice.chance(0.5));
     machine.kill(world, &cluster);
     machine.is_scrapped.set(false);
+    // They are fenced now, and only `roll_back` wipes such a disk.
+    machine.backups.take();
 }
 
 /// A disk that `is_fenced` must serve nobody until it is wiped. Any other must catch up by itself, though
