@@ -28,7 +28,7 @@ def clients(target, recorder, stop):
 
 
 def by_age(router, stop):
-    """A few records are dated ahead, and hold the start in the middle of their batch."""
+    """A few records are dated ahead, and hold the start at the beginning of their batch."""
     while not stop.wait(0.2):
         ahead_ms = 8000 if random.random() < 0.02 else 0
         write_and_read(router, FLEETING, lambda: new_records(1, 9) + new_records(1, 100, ahead_ms))
@@ -37,7 +37,7 @@ def by_age(router, stop):
     if (at := earliest(router, FLEETING, 30)) is not None:
         written = router.probes[at["broker"]].produce(FLEETING, last)
         if written["error"] == 0:
-            rest(router, FLEETING, written["offset"] + 2)
+            rest(router, FLEETING, written["offset"])
 
 
 def by_size(router, stop):
