@@ -197,6 +197,26 @@ def check_a_last_commit(topic, client, assignor):
     wait_until(lambda: unread <= set(records_of(successor)), "every record of the new topic")
 
 
+@pytest.mark.weir_only
+@each_client()
+def test_a_last_commit_does_not_give_an_undeleted_topic_the_offsets_of_its_heir(topic, client):
+    """The consumer is far into the name's heir when the old topic, which it has not read, is brought back."""
+    at = f"--bootstrap={topic.bootstrap}"
+    old = topic.produce(LIBRDKAFKA, count=400)
+    replace(topic)
+    (deletion,) = (it for it in json.loads(weir("topic", "list", "--deleted", "--json", at)) if it["name"] == topic.name)
+    consumer = topic.start(client, "consume", assignor="eager")
+    check_read_once(topic.produce(LIBRDKAFKA), consumer)
+    os.killpg(consumer.process.pid, signal.SIGSTOP)
+    weir("topic", "delete", topic.name, at)
+    weir("topic", "undelete", topic.name, f"--id={deletion['id']}", at)
+    os.killpg(consumer.process.pid, signal.SIGCONT)
+    consumer.exit_code()
+    read = {event["key"] for event in consumer.heard if event["event"] == "record"}
+    successor = topic.start(client, "consume", assignor="eager")
+    wait_until(lambda: {it for it in old if it.key not in read} <= set(records_of(successor)), "every record of the old topic")
+
+
 # --- Groups of KIP-848's protocol, in which the broker assigns: `group.protocol=consumer`.
 
 
@@ -320,3 +340,18 @@ def test_weirs_own_command_and_page_show_the_members(shared_cluster, topic):
     coordinator = shared_cluster.brokers[topic.observer.describe_group(topic.group).coordinator.id]
     shown = json.loads(http(f"{coordinator.admin}/reading/membership?name={topic.group}"))
     assert [(it["id"], len(it["partitions"])) for it in shown["members"]] == [(name, PARTITIONS)]
+
+
+@pytest.mark.weir_only
+@each_new_protocol_client()
+def test_a_new_protocol_member_reads_and_commits_on_in_a_topic_that_was_deleted_and_undeleted(topic, client):
+    at = f"--bootstrap={topic.bootstrap}"
+    consumer = topic.start(client, "consume", assignor="uniform")
+    check_read_once(topic.produce(LIBRDKAFKA), consumer)
+    os.killpg(consumer.process.pid, signal.SIGSTOP)
+    weir("topic", "delete", topic.name, at)
+    weir("topic", "undelete", topic.name, at)
+    stored = topic.produce(LIBRDKAFKA)
+    os.killpg(consumer.process.pid, signal.SIGCONT)
+    wait_until(lambda: set(stored) <= set(records_of(consumer)), "every record")
+    topic.wait_committed(stored)

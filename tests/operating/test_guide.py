@@ -87,7 +87,7 @@ class Operator:
     def wait_sealed(self):
         # A leader reports a few times a second, so the status may be older than the last record.
         def is_in_the_bucket():
-            report = self.first.run("weir verify --config /etc/weir/broker.toml --index-only --json || true")
+            report = self.first.run("weir verify --config /etc/weir/broker.toml --topic scans --index-only --json || true")
             return json.loads(report)["records"] >= len(self.records)
 
         wait_until(is_in_the_bucket, "every record to be sealed")

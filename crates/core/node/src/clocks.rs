@@ -27,6 +27,7 @@ pub(crate) struct Clocks {
     /// The last reading of its own that was not in doubt.
     believed: Option<(Moment, Timestamp)>,
     jumped_at: Option<Moment>,
+    bucket_answers: bool,
     /// Of the brokers that are up.
     peers: BTreeMap<BrokerId, (Moment, ClockReading)>,
     /// Since when its own has been far from the others, and how far from the middle one of those.
@@ -48,6 +49,7 @@ impl Clocks {
         } else {
             expected
         };
+        self.bucket_answers = bucket_answers;
         self.own = Some((now, ClockReading { wall, without_jump }));
     }
 
@@ -86,6 +88,7 @@ impl Clocks {
             is_uncompared,
             reached: (!is_uncompared).then(|| earliest[(count - 1) / 2]),
             median: Some((now, latest[count / 2])),
+            has_a_witness: count > 1 || self.bucket_answers,
         }
     }
 
@@ -156,6 +159,16 @@ mod tests {
         let mut clocks = showing(&[DAY, 0, 0]);
         clocks.compare(at(0), |_| false);
         assert_eq!(clocks.agreed(true).for_expiry(), None);
+    }
+
+    #[test]
+    fn a_single_broker_purges_by_its_clock_only_while_the_bucket_accepts_that() {
+        for bucket_answers in [false, true] {
+            let mut clocks = Clocks::default();
+            clocks.read(at(0), time(DAY), bucket_answers);
+            let agreed = clocks.agreed(false).witnessed();
+            assert_eq!(agreed.for_expiry().or(agreed.at_the_latest()).is_some(), bucket_answers);
+        }
     }
 
     #[test]

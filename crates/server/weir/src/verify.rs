@@ -198,6 +198,10 @@ fn percent(text: &str) -> Result<f64, &'static str> {
 fn print(report: &Report) {
     let Counts { objects, objects_read, bytes_read, .. } = report.counts;
     println!("Checked {}, of {}.", totals(&report.counts), counted(report.topics, "topic"));
+    if report.deleted_topics > 0 {
+        let deleted = counted(report.deleted_topics, "deleted topic");
+        println!("Those records include any of {deleted} that can still be brought back.");
+    }
     if objects_read < objects {
         let size = size(bytes_read);
         println!("Read {objects_read} of those ({size}). The others are listed, with their sizes.");

@@ -25,6 +25,8 @@ pub struct Report {
     pub generation: Generation,
     pub topics: usize,
     pub partitions: usize,
+    /// Those that can still be brought back. Their records are checked, and counted, too.
+    pub deleted_topics: usize,
     /// What was found sound.
     #[serde(flatten)]
     pub counts: Counts,
@@ -195,6 +197,7 @@ impl Verification {
         report.generation = catalog.generation();
         report.topics = catalog.topics().count();
         report.partitions = catalog.topics().map(|topic| topic.shards.len()).sum();
+        report.deleted_topics = catalog.deleted_topics().count();
         report.skipped = Skipped::all(&catalog);
 
         let audit = {
@@ -212,7 +215,7 @@ impl Verification {
             }
             if !plan.topics.is_empty() {
                 let named = || catalog.topics().filter(|it| plan.scope.topics.contains(&it.id));
-                report.topics = named().count();
+                (report.topics, report.deleted_topics) = (named().count(), 0);
                 report.partitions = named().map(|topic| topic.shards.len()).sum();
             }
             Audit::new(plan.scope.clone(), plan.checked.clone(), self.parallel)

@@ -10,6 +10,8 @@ pub struct ClusterTime {
     pub(crate) reached: Option<Timestamp>,
     /// What the middle clock showed, and when. Of two middle clocks it is the later.
     pub(crate) median: Option<(Moment, Timestamp)>,
+    /// Another broker's clock is among them, or the bucket answers, which it would not to one that is far off.
+    pub(crate) has_a_witness: bool,
     /// There are other brokers, but this one hears none of their clocks, as just after it has started.
     pub is_uncompared: bool,
 }
@@ -23,6 +25,11 @@ impl ClusterTime {
     /// A time that no one clock holds back, and no jump that is still in doubt.
     pub fn at_the_latest(self) -> Option<Timestamp> {
         self.reached.and(self.median).map(|(_, median)| median)
+    }
+
+    /// For dating deletions and purging them: no time at all, if it rests on one clock alone.
+    pub(crate) fn witnessed(self) -> Self {
+        if self.has_a_witness { self } else { Self::default() }
     }
 
     /// The time to give a record, where this broker's own clock shows `wall`.

@@ -112,7 +112,8 @@ impl Node {
             return;
         }
         self.chores.purge_at = now + PURGE_EVERY;
-        let (catalog, time) = (&self.copy.catalog, self.clocks.agreed(self.can_compare_clocks()));
+        let (catalog, time) =
+            (&self.copy.catalog, self.clocks.agreed(self.can_compare_clocks()).witnessed());
         let expired = time.for_expiry().map(|it| it - self.config.undelete_window);
         let dates = time.at_the_latest().and_then(|it| catalog.deletions_to_date(it));
         for command in dates.into_iter().chain(catalog.topics_to_purge(expired)) {

@@ -11,6 +11,7 @@ pub struct Skews {
     /// The furthest that each broker's clock has been ahead.
     ahead_ms: BTreeMap<BrokerId, i64>,
     excused_ms: i64,
+    behind: BTreeSet<BrokerId>,
     far_behind: BTreeSet<BrokerId>,
     is_uncompared: bool,
 }
@@ -23,6 +24,7 @@ impl Skews {
         self.excused_ms = self.excused_ms.max(if is_compared { seconded } else { skew_ms });
         let ahead = self.ahead_ms.entry(broker).or_default();
         *ahead = skew_ms.max(*ahead);
+        self.behind.extend((skew_ms < 0).then_some(broker));
         self.far_behind.extend((skew_ms <= -FAR_MS).then_some(broker));
         self.is_uncompared |= !is_compared;
     }
@@ -34,6 +36,11 @@ impl Skews {
     /// Every record then seems to be from the future.
     pub fn may_be_believed_when_behind(&self) -> bool {
         self.far_behind.len() > usize::from(!self.is_uncompared)
+    }
+
+    /// A deletion may then be dated too early.
+    pub fn may_date_back(&self) -> bool {
+        self.behind.len() > usize::from(!self.is_uncompared)
     }
 
     pub fn excused_ms(&self) -> i64 {

@@ -107,7 +107,7 @@ impl Coordination {
         if let Some(change) = shard.groups().room_to_keep(self.coordinator.stored_bytes_limit()) {
             self.coordinator.propose(change, &mut self.effects);
         }
-        let (time, groups) = (turn.view.time, shard.groups());
+        let (time, groups) = (turn.view.time.witnessed(), shard.groups());
         let dates = time.at_the_latest().and_then(|now| groups.deletions_to_date(now));
         let expired = time.for_expiry().map(|now| now - turn.config.undelete_window);
         for change in dates.into_iter().chain(expired.and_then(|it| groups.deletions_to_purge(it)))
