@@ -49,6 +49,7 @@ def parse():
     whole.add_argument("--rate", type=int, default=0, help="records a second of freight, from franz-go")
     whole.add_argument("--tour", action="store_true", help="each fault once, before the minutes begin")
     whole.add_argument("--upgrade-from", type=Path, metavar="BINARY", help="begin with this, and upgrade under load")
+    whole.add_argument("--era", type=int, default=0, help="end with a restore into this era, as from a copy")
     whole.add_argument("--harsh", action="store_true", help="far clocks, lasting faults, interrupted revivals, deleted users")
     whole.add_argument("--grow", action="store_true", help="begin with one broker; the others join under load")
     whole.add_argument("--crowded", action="store_true", help="with thousands of producers on one partition")

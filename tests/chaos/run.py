@@ -32,6 +32,7 @@ class Options:
     tour: bool = False
     upgrade_from: str | None = None
     harsh: bool = False
+    era: int = 0
     grow: bool = False
     crowded: bool = False
     sarama: bool = False
@@ -77,6 +78,6 @@ def run(folder, port, options):
                 lose_a_majority(stage, nemesis.random, interrupted=options.harsh)
         freight.sweep("freight-sweep")
         if recovered:
-            lose_every_broker(stage, lambda: freight.sweep("freight-restored"), era=options.seed % 2 * (1 + options.seed % 15))
+            lose_every_broker(stage, lambda: freight.sweep("freight-restored"), era=options.era)
         stage.verify()
         stage.record_bucket()

@@ -1,7 +1,8 @@
 //! How a restore notices that it has been given a copy of the bucket, and so needs an era.
 //!
 //! A running cluster leaves a note that names its *home*: its bucket and prefix, but not the endpoint,
-//! since one bucket can have several. A copy under another name has only the original's note.
+//! since one bucket can have several. A copy under another name has the original's note, even if
+//! it was once the home itself.
 //! This only spares an operator a mistake: a copy under the same name looks like the original.
 
 use weir_bucket::{Bucket, retry};
@@ -13,8 +14,8 @@ const HOMES: &str = "archive/home/";
 
 /// Fails if the cluster is known to have run in another place than `home`. It only reads.
 pub async fn check_is_home(bucket: &dyn Bucket, home: &str) -> Result<(), ArchiveError> {
-    let (is_here, elsewhere) = notes(bucket, home).await?;
-    if is_here || elsewhere.is_empty() { Ok(()) } else { Err(ArchiveError::IsACopy) }
+    let (_, elsewhere) = notes(bucket, home).await?;
+    if elsewhere.is_empty() { Ok(()) } else { Err(ArchiveError::IsACopy) }
 }
 
 /// For a cluster that runs there. It may have been restored from a copy, or moved to one.

@@ -67,9 +67,11 @@ pub(super) async fn note_home(maintenance: &Maintenance<'_>) {
     {
         maintenance.broker.changed(catalog.version()).await;
     }
-    // Archiving raises the alarm for a bucket that fails.
-    while make_home(maintenance.bucket, home).await.is_err() {
-        sleep(maintenance.config.chore_interval).await;
+    // Replication may bring an earlier home's note at any time.
+    loop {
+        // Archiving raises the alarm for a bucket that fails.
+        let _ = make_home(maintenance.bucket, home).await;
+        sleep(maintenance.config.orphan_interval).await;
     }
 }
 

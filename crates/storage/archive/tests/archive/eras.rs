@@ -1,13 +1,15 @@
 //! A copy of the bucket may have no trace of what the lost cluster did last, so its restore begins an era.
 
-use weir_archive::{Arrived, archived_catalog, restore, restore_what_has_arrived, revive, verify};
+use weir_archive::{
+    Arrived, archived_catalog, check_is_home, restore, restore_what_has_arrived, revive, verify,
+};
 use weir_bucket::MemoryBucket;
 use weir_catalog::{ArchiveError, Catalog, Command, Era, Founding, HandOver, Outcome, Rejection};
 use weir_types::{
     BootId, BrokerId, ClusterVersion, Offset, PartitionId, ShardId, UNSEALED_OFFSET_LIMIT,
 };
 
-use crate::cluster::{Cluster, SHARD, founding, grow};
+use crate::cluster::{Cluster, SHARD, founding, grow, settle};
 use crate::disaster::sealed;
 use crate::incomplete::{NO_WINDOW, apply_and_archive, archive, lose, restored, snapshot};
 
@@ -477,4 +479,21 @@ async fn a_copy_of_version_4_is_upgraded_and_ends_where_its_records_do_until_it_
     let new = restored(&old).await;
     assert_eq!((floor(&new, 0), new.now().cluster_version()), (Offset(0), ClusterVersion::FIFTH));
     assert_eq!(floor(&resumed(new).await, 0), Era(1).first_offset());
+}
+
+/// Replication brings each bucket's objects to the other, and deletes none.
+#[tokio::test(start_paused = true)]
+async fn a_former_home_is_known_for_a_copy_and_the_present_one_is_not() {
+    let (mut cluster, mut notes) = (sealed(1).await.0, Vec::new());
+    for home in ["east/", "west/"] {
+        cluster.config.home = Some(home.into());
+        archive(&cluster).await;
+        notes.extend(cluster.keys("home/").into_iter().map(|key| (cluster.bucket.peek(&key), key)));
+    }
+    let _maintenance = cluster.maintenance();
+    settle().await;
+    notes.into_iter().for_each(|(bytes, key)| cluster.bucket.replace(&key, bytes));
+    assert_eq!(check_is_home(&cluster.bucket, "east/").await, Err(ArchiveError::IsACopy));
+    settle().await;
+    assert_eq!(check_is_home(&cluster.bucket, "west/").await, Ok(()));
 }
