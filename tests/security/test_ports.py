@@ -137,10 +137,10 @@ def test_an_admin_call_that_changes_something_needs_the_secret(cluster, tmp_path
 
 
 @pytest.mark.parametrize("listener", ["kafka", "peer", "admin"])
-def test_an_open_broker_does_not_listen_beyond_loopback_unless_told_that_it_is_insecure(tmp_path, listener):
+def test_an_open_broker_does_not_listen_beyond_loopback_unless_told_that_it_is_insecure(tmp_path, ports, listener):
     # The address is reserved for documentation, so the broker gets no further than trying it.
     broker = ["broker", f"--set=data_dir={tmp_path}", "--set=log.capacity=16MiB"]
-    broker += [f"--set={name}.listen=127.0.0.1:0" for name in ["kafka", "peer", "admin"]]
+    broker += [f"--set={name}.listen=127.0.0.1:{next(ports)}" for name in ["kafka", "peer", "admin"]]
     broker += [f"--set={listener}.listen=192.0.2.1:9092"]
     assert "`insecure = true`" in weir(*broker).stderr
     assert "cannot listen on 192.0.2.1" in weir(*broker, "--set=insecure=true").stderr
