@@ -195,6 +195,7 @@ def test_every_put_and_delete_may_be_made_again_later_and_after_a_restore(start_
             topic.write(100)
             cluster.wait_sealed()
         operator.run("topic delete short-lived")
+        operator.run("topic purge short-lived")
         wait_until(lambda: any(b"data-" in it for it in changes if not it.startswith(b"PUT")), "records to be deleted")
         repeat_all()
         topic.write(100)

@@ -66,7 +66,7 @@ pub struct Args {
     /// Only produces, so that nothing is read back or checked; for `weir null-broker`
     #[arg(long)]
     pub no_read: bool,
-    /// Deletes the run's topics if it passes
+    /// Deletes the run's topics if it passes. Weir keeps their bytes for a day, unless they are purged
     #[arg(long, conflicts_with = "part")]
     pub delete_topics: bool,
 
