@@ -29,6 +29,6 @@ Its producer is put out too, and librdkafka reconnects on a timer. If that happe
 That left a hole in 1 of 8 runs, and in 3 of 8 with the count slowed down. With the producer brought back before the count, 48 of 48 runs had none.
 
 **`test_a_client_survives_the_death_of_each_broker[java]`** once ended with the final offsets of two partitions, and none for the other two, whose shard had changed leader a second before.
-We infer that Java leaves a partition out of its last commit while it validates its position with a new leader. The test now lets it commit before it is closed, as it did for franz-go.
+Java commits `SubscriptionState.allConsumed`, which leaves out a partition whose position awaits validation by a new leader. That this was the cause is an inference. The test now lets it commit before it is closed, as it did for franz-go.
 
 **`test_200_groups_replay_within_cold_memory_and_none_is_starved`** once read too little to tell, at a load average of 400. It is unchanged. Work that reads no real clock now runs only on idle cores, so that a run cannot starve itself like that.

@@ -83,23 +83,23 @@ class Process:
         self.paused = False
         self.child = None
 
-    def thread_states(self):
-        # Not by `ps`, which reads every thread of the machine: half a second of processor time in a full run.
-        states = set()
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            threads = os.listdir(f"/proc/{self.pid}/task")
-            # Otherwise the number has passed to a thread of another process.
-            for thread in threads if threads[:1] == [str(self.pid)] else []:
-                with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                    states.add(Path(f"/proc/{self.pid}/task/{thread}/stat").read_text().rpartition(")")[2].split()[0])
-        return states
-
     def running(self):
-        # A dead process whose parent has not yet collected it still takes signals.
-        return self.pid is not None and not self.thread_states() <= set("Z")
+        # Not by `ps`, which reads every thread of the machine: half a second of processor time in a full run.
+        try:
+            status = dict(line.split(":\t", 1) for line in Path(f"/proc/{self.pid}/status").read_text().splitlines() if ":\t" in line)
+        except (FileNotFoundError, ProcessLookupError):
+            return False
+        # A dead process stays until its parent collects it. It holds its ports until its last thread has ended.
+        has_ended = status["State"][0] in "ZX" and int(status["Threads"]) <= 1
+        # Its number may have passed to a thread of another process.
+        return int(status["Tgid"]) == self.pid and not has_ended
 
     def has_stopped(self):
-        return self.thread_states() <= set("TtZX")
+        states = set()
+        for thread in Path(f"/proc/{self.pid}/task").iterdir():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                states.add((thread / "stat").read_text().rpartition(")")[2].split()[0])
+        return states <= set("TtZX")
 
     def kill(self, how=signal.SIGKILL):
         os.kill(self.pid, how)

@@ -35,7 +35,9 @@ def no_alarm_is_false(history):
         if upgrades and not any(at < alarm["end"] for at in finished):
             continue
         # A cluster that was restored from is right to miss what its successor has deleted.
-        if any((it.get("generation") or 0) > alarm.get("generation", 0) and it["start"] < alarm["end"] for it in history.of("disaster")):
+        if "is missing from the bucket" in alarm["said"] and any(
+            (it.get("generation") or 0) > alarm.get("generation", 0) and it["start"] < alarm["end"] for it in history.of("disaster")
+        ):
             continue
         faults = {event["name"] for event in history.of("fault") if event["start"] < alarm["end"]}
         had_disaster = any(event["start"] < alarm["end"] for event in history.of("disaster"))
