@@ -19,7 +19,7 @@ One replica is a third of W, so at three for one a reader needed W to stay level
 
 ## What was chosen
 
-[ARCHITECTURE.md](../ARCHITECTURE.md#catching-up) has the design. [Reading the log behind its writes](reading-behind-the-writes.md) is an entry of its own.
+[The page on backlogs](../docs/design/backlogs.md#catching-up) has the design. [Reading the log behind its writes](reading-behind-the-writes.md) is an entry of its own.
 
 **A backlog: upload out of turn.** All of these but the last were only reasoned about.
 

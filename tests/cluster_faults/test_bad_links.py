@@ -176,7 +176,7 @@ def test_a_connection_on_which_nothing_arrives_is_replaced(start_cluster, ports)
         assert is_served, f"no broker has dialled again in 90 s: {cluster.status()['troubles']}"
 
 
-# --- ARCHITECTURE.md, "A link that stays cut", for links that carry heartbeats and lose all that is large.
+# --- docs/design/failover.md, "A link that stays cut", for links that carry heartbeats and lose all that is large.
 
 
 class SmallPackets(Network):
