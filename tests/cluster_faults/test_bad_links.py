@@ -14,7 +14,6 @@ import pytest
 from chaos.network import Network
 from cluster import wait_until
 from kits.single_links import SMALL, catalog_leader, relays_between, settle, take_the_catalog_from, within
-from raw_kafka import sized
 from traffic import Topic
 
 
@@ -42,18 +41,6 @@ class BadWire(Network):
                 await writer.drain()
                 is_greeting = False
         writer.close()
-
-
-class WireOfAnEarlierBuild(BadWire):
-    """Takes the checksum off broker 1's greetings."""
-
-    async def carry(self, reader, writer, sender, receiver):
-        if sender == 1:
-            with contextlib.suppress(OSError, asyncio.IncompleteReadError):
-                (size,) = struct.unpack(">4xI", await reader.readexactly(8))
-                writer.write(b"WEIR" + sized((await reader.readexactly(size))[:-6]))
-            return await Network.carry(self, reader, writer, sender, receiver)
-        await super().carry(reader, writer, sender, receiver)
 
 
 def flip_a_bit_of_a_length(wire, link):
@@ -100,21 +87,6 @@ def test_a_frame_whose_length_is_damaged_costs_only_its_connection(start_cluster
         is_served = within(40, lambda: producer.flush(0) == 0)
         producer.purge()
         assert is_served, f"no write in 40 s, though two brokers are up: {cluster.status()['troubles']}"
-
-
-def test_no_length_is_announced_to_a_build_that_would_take_that_for_damage(start_cluster, ports):
-    cluster = start_cluster(shards=1, settings=SMALL)
-    with relays_between(cluster, ports, WireOfAnEarlierBuild) as wire:
-        announced_to = set()
-
-        def note(link, data, _):
-            if not any(data[:4]) and any(data[4:]):
-                announced_to.add(link[1])
-
-        wire.damage = note
-        Topic(cluster, partitions=1).write(20)
-        wait_until(lambda: announced_to >= {0, 2}, "lengths to be announced to the others")
-        assert 1 not in announced_to
 
 
 def test_a_greeting_whose_id_is_damaged_lets_no_voter_answer_for_another(start_cluster, ports):

@@ -158,7 +158,7 @@ impl Client {
         }
     }
 
-    /// For choosing what to show it. What it has asked for goes through [`Wire::authorize`].
+    /// For choosing what to show it. What it has asked for goes through `Wire::authorize`.
     pub fn can(&self, view: &View, operation: Operation, on: Resource) -> bool {
         self.pass.as_ref().is_none_or(|pass| pass.allows(&view.catalog, operation, on))
     }
