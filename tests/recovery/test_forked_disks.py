@@ -284,21 +284,18 @@ def hand_over(cluster, images):
     (first,) = cluster.brokers
     known_to = lambda broker: len((status_of(broker) or {}).get("brokers", []))
     image_of(first, images / "alone")
-    # A new leader plans nothing for two seconds. After that the shard has two replicas, and a drain is refused.
     first.kill()
-    second = join(cluster)
     first.restart()
+    # Until the archive has answered, it lets nobody register.
+    wait_until(lambda: leads_the_catalog(first), "it to lead")
+    time.sleep(3)
+    # Without the bucket the shard gets no second replica, after which a drain would be refused.
+    cluster.bucket.set_faults(down=True)
+    second = join(cluster)
     wait_until(lambda: known_to(first) == 2, "the second broker to register")
-    second.pause()
     image_of(first, images / "joined")
-    try:
-        weir("drain", f"--broker={first.id}", "--no-wait", f"--admin={first.admin}")
-    except AssertionError:
-        second.resume()
-        if not holds_within(10, lambda: len(first.status()["shards"][0]["replicas"]) == 2):
-            raise
-        pytest.skip("this machine is too busy to drain it within those two seconds")
-    second.resume()
+    weir("drain", f"--broker={first.id}", "--no-wait", f"--admin={first.admin}")
+    cluster.bucket.set_faults()
     wait_until(lambda: leads_the_catalog(second) and known_to(second) == 1, "the first to be retired")
     first.kill()
     first.command[0] = WEIR

@@ -4,6 +4,7 @@ A cluster has a single broker, or three and more. `weir grow` makes the first ki
 """
 
 import json
+import re
 import signal
 import time
 
@@ -100,7 +101,8 @@ def test_a_disk_that_may_lack_records_is_not_grown(start_cluster, tmp_path, disk
 
 
 @pytest.mark.parametrize("step", ["-taken", "archive/slots/"], ids=["the proof", "the archive"])
-def test_a_growth_that_is_killed_after_a_claim_is_finished_by_running_it_again(tmp_path, step):
+@pytest.mark.parametrize("meanwhile", ["nothing runs", "the broker is started"])
+def test_a_growth_that_is_killed_after_a_claim_is_finished_by_running_it_again(tmp_path, step, meanwhile):
     with Site(tmp_path) as site:
         topic = Topic(site.found(brokers=1))
         topic.write(1000)
@@ -114,6 +116,15 @@ def test_a_growth_that_is_killed_after_a_claim_is_finished_by_running_it_again(t
 
         with Tap(site.bucket.url, after=kill) as tap:
             assert site.begin("grow", tap.flag).wait(120) == -signal.SIGKILL
+        if meanwhile == "the broker is started":
+            first = site.brokers[0]
+            first.restart()
+            if step == "-taken":
+                topic.write(100)
+            else:
+                wait_until(lambda: "run `weir grow` again" in troubles_of(first), "the status to name the cure")
+                assert not re.search("an empty one|restored", troubles_of(first))
+            first.kill(signal.SIGTERM)
         assert json.loads(site.run("grow", "--json").splitlines()[-1])["generation"] == 1
         site.start()
         topic.write(1000)
@@ -171,6 +182,40 @@ def test_a_cluster_of_two_finishes_its_upgrade_once_it_has_a_third(start_cluster
     wait_until_whole(*cluster.brokers)
     assert "from version 4 to 5" in weir(*finish)
     topic.write(1000)
+    topic.check()
+
+
+@needs_previous
+@pytest.mark.parametrize("it_was", ["taking in others", "the last survivor of those"])
+def test_a_sole_voter_of_the_previous_release_that_lost_power_hears_its_learners(start_cluster, it_was):
+    cluster = start_cluster(brokers=1, shards=1, settings=LOGS_ALONE, binary=PREVIOUS)
+    (first,), topic, lost = cluster.brokers, Topic(cluster), []
+    if it_was == "the last survivor of those":
+        lost = [join(cluster), join(cluster)]
+        wait_until_whole(*cluster.brokers)
+        for broker in lost:
+            broker.kill()
+            broker.wipe()
+        wait_until(lambda: len(first.status()["advice"]) == 2, "the advice to revive both logs")
+        flags = ["--catalog", "--shard=0", "--gone=1,2", "--accept-data-loss", f"--admin={first.admin}"]
+        weir("revive", *flags, executable=PREVIOUS)
+    first.kill()
+    first.restart()
+    topic.write(100)
+    if it_was == "taking in others":
+        # Until the archive has answered, it lets nobody register.
+        time.sleep(3)
+        cluster.bucket.set_faults(down=True)
+        join(cluster), join(cluster)
+        wait_until(lambda: len(first.status()["brokers"]) > 1, "one to register")
+
+    first.kill()
+    reboot(cluster, first)
+    cluster.bucket.set_faults()
+    first.command[0] = WEIR
+    for broker in first, *lost:
+        broker.restart()
+    wait_until_whole(*cluster.brokers)
     topic.check()
 
 

@@ -31,7 +31,11 @@ pub(crate) enum ArchiveWitness {
     /// The archive ends with this segment, which the catalog's copy lacks.
     Objects(Box<ArchiveSegment>),
     /// A later generation of the cluster has the archive.
-    Succeeded(Generation),
+    Succeeded {
+        by: Generation,
+        /// The archive ends with the claim of `weir grow`, which may not have reached this disk.
+        is_growing: bool,
+    },
     Satisfied,
 }
 
@@ -82,14 +86,19 @@ impl ArchiveWitness {
     pub fn compare(&mut self, catalog: &Catalog) {
         let Self::Objects(newest) = self else { return };
         if newest.generation > catalog.generation() {
-            *self = Self::Succeeded(newest.generation);
+            let is_growing = matches!(newest.body, Body::Growth { .. });
+            *self = Self::Succeeded { by: newest.generation, is_growing };
         } else if has(catalog, newest) {
             *self = Self::Satisfied;
         }
     }
 
     pub fn succeeded_by(&self) -> Option<Generation> {
-        if let Self::Succeeded(by) = *self { Some(by) } else { None }
+        if let Self::Succeeded { by, .. } = *self { Some(by) } else { None }
+    }
+
+    pub fn shows_an_unfinished_growth(&self) -> bool {
+        matches!(self, Self::Succeeded { is_growing: true, .. })
     }
 
     pub fn is_awaited(&self, now: Moment) -> bool {

@@ -72,6 +72,9 @@ impl Node {
         let is_alone = matches!(self.copy.replica.trouble(), Some(Trouble::Alone))
             && self.awaited_learners().iter().all(|it| self.peer_table.brokers.contains_key(it));
         let trouble = match (witness.succeeded_by(), self.copy.catalog.is_single()) {
+            _ if witness.shows_an_unfinished_growth() => {
+                "`weir grow` was interrupted; stop this broker, keep its disk, and run `weir grow` again"
+            }
             (Some(_), true) => {
                 "old disk: a later generation has gone on without it; start this broker on its newer \
                  disk or an empty one. To read what this disk holds, run `weir vouch`"

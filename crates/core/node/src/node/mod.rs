@@ -152,10 +152,10 @@ impl Machine for Node {
             Event::Withdraw(ticket) => self.copy.proposals.withdraw(now, Purpose::Client(ticket)),
             Event::ProducerId(ticket) => self.producer_ids.ask(ticket, &mut self.out),
             Event::Shard(id, news) => self.hear_from_shard(now, id, news),
-            Event::Message(from, message) if self.is_isolated() => {
-                self.turn_away(now, from, &message.body);
-            }
             Event::Message(from, PeerMessage { version, body }) => {
+                if self.turns_away(now, from, &body) {
+                    return;
+                }
                 if self.hear_from_version(from, version) {
                     self.receive(now, from, body);
                 }

@@ -124,6 +124,7 @@ impl Node {
         }
         if let Some(by) = self.succeeded_by()
             && catalog.fenced_by().is_none()
+            && !self.copy.witness.shows_an_unfinished_growth()
         {
             troubles.push(weir_catalog::Rejection::Fenced { by }.to_string());
         }

@@ -9,7 +9,7 @@ use weir_catalog::Rejection;
 use weir_types::{BrokerId, Moment};
 
 use super::Node;
-use crate::disk_standing::Evidence;
+use crate::disk_standing::{Doubt, Evidence};
 use crate::interface::message::Body;
 use crate::{version_4, voters};
 
@@ -23,8 +23,11 @@ impl Node {
         voters::is_sole_voter(&self.copy.replica, self.config.me)
     }
 
+    /// The previous release also called a disk single while it had learners, whose answers it needs.
     pub(super) fn is_isolated(&self) -> bool {
-        self.disk.is_single() && self.is_sole_voter()
+        let has_learners = !self.copy.replica.latest_membership().learners.is_empty();
+        self.disk.has(Doubt::Outgrown)
+            || (self.disk.is_single() && self.is_sole_voter() && !has_learners)
     }
 
     /// Call after each poll of the catalog. A copy that is mute, or still replays, may be of long ago.
@@ -44,13 +47,18 @@ impl Node {
         }
     }
 
-    /// All that an isolated broker does with a message.
-    pub(super) fn turn_away(&mut self, now: Moment, from: BrokerId, body: &Body) {
-        let Body::Heartbeat(heartbeat) = body else { return };
-        self.caller = Some((from, now));
-        if version_4::has_outgrown(from, heartbeat, &self.copy) {
-            self.weigh(now, Evidence::Outgrown);
+    /// Call for each message. Returns whether nothing else may see it.
+    pub(super) fn turns_away(&mut self, now: Moment, from: BrokerId, body: &Body) -> bool {
+        if let Body::Heartbeat(heartbeat) = body
+            && self.disk.is_single()
+            && self.is_sole_voter()
+        {
+            self.caller = self.is_isolated().then_some((from, now));
+            if version_4::has_outgrown(from, heartbeat, &self.copy) {
+                self.weigh(now, Evidence::Outgrown);
+            }
         }
+        self.is_isolated()
     }
 
     /// A rehearsal on a copy of the bucket has a later generation too, so the archive's word comes first.

@@ -147,7 +147,8 @@ async fn a_single_brokers_old_disk_serves_nobody_however_long_before_the_growth_
     for boot in (10..50).map(BootId) {
         catalog = weir_archive::revive(&*bucket, &catalog, [ME].into(), boot).await.unwrap();
     }
-    weir_archive::grow(&*bucket, &catalog, 3, BootId(50)).await.unwrap();
+    let grown = weir_archive::grow(&*bucket, &catalog, 3, BootId(50)).await.unwrap();
+    weir_archive::revive(&*bucket, &grown, [ME].into(), BootId(51)).await.unwrap();
 
     single.disk.power_loss();
     let mut old = Broker::new(single.disk, BootId(3));
