@@ -99,6 +99,8 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Duplicates from an out-of-order error after a refused batch](gaps-after-a-refusal.md).
 - [Retries across leaders: why five remembered batches are not enough for Java](retries-across-leaders.md).
 - [Evicting idempotent producers, and letting them begin again](forgotten-producers.md).
+- [One table of producers, from which rows leave only by age](one-table-of-producers.md). It replaced eviction.
+- [Checkpoints that hold only the producers that changed](checkpoint-deltas.md).
 - [Accepting compacted topics without compacting them](compacted-topics-that-never-compact.md). What MirrorMaker, Connect and Streams needed.
 - [What testing with stock clients found](stock-clients.md).
 

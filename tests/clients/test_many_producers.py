@@ -1,7 +1,7 @@
 """P3: a retry is stored once, however many producers there are.
 
 The large cases are one shard's share of a cluster of nine brokers with the default settings. They send as fast as they
-can. With WEIR_REAL_TIME=1 they keep to the fleet's pace and wait for each retry, which takes a quarter of an hour.
+can. With REAL_TIME=1 and --timeout=1500 they keep to the fleet's pace and wait for each retry, which takes a quarter of an hour.
 """
 
 import itertools
@@ -22,7 +22,7 @@ from test_records import restore_and_resume
 pytestmark = pytest.mark.weir_only
 
 VANS, PARTITIONS, PAIRS_PER_S = 40_000, 444, 8_900
-REAL_TIME = bool(os.environ.get("WEIR_REAL_TIME"))
+REAL_TIME = bool(os.environ.get("REAL_TIME"))
 # A broker with three replicas has 8GiB and 64GB by default. These brokers have two.
 TWO_THIRDS = {"memory": (8 << 30) * 2 // 3, "log.capacity": 64 * 10**9 * 2 // 3, "seal.interval": "60s"}
 NOT_ENOUGH_REPLICAS = 19

@@ -4,12 +4,12 @@
 //! for the entries that empty it. A producer's batches for one partition keep their order, also
 //! while some wait for a row in the producers' table.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use weir_log::footprint;
-use weir_types::{Batch, Moment, PartitionId, ProducerId};
+use weir_types::{Batch, Moment, PartitionId, Pipelining, ProducerId};
 
 use crate::compressing::Compressor;
 use crate::packing::{EntryRecords, Packer};
@@ -36,6 +36,9 @@ const SLOW_OVER: Duration = Duration::from_secs(1);
 /// A batch waits so long for a row before it is refused. sarama would spend its three retries on
 /// instant refusals in a third of a second.
 const WAIT_FOR_A_ROW: Duration = Duration::from_secs(3);
+/// Once a producer that pipelines has been refused, its batches wait only this long. It retries for
+/// minutes, and each batch that is held stops all those behind it on its connection.
+const WAIT_FOR_A_ROW_AGAIN: Duration = Duration::from_millis(100);
 const ASK_FOR_A_ROW_EVERY: Duration = Duration::from_millis(100);
 /// Beyond these, batches are refused at once, so that a flood takes little from the others.
 const MOST_HELD: usize = 4096;
@@ -46,6 +49,8 @@ pub struct ProposalQueue<T> {
     queue: VecDeque<Waiting<T>>,
     bytes: usize,
     held: Held<T>,
+    /// Some producers that pipeline, each with when it was last refused a row.
+    refused_a_row: BTreeMap<ProducerId, Moment>,
     slowed_until: Moment,
     /// When the last wait for room ended. `None` while one lasts.
     has_room_since: Option<Moment>,
@@ -83,8 +88,13 @@ impl<T> Held<T> {
 
     /// Gives it back if it is to be refused.
     #[cold]
-    fn push(&mut self, now: Moment, mut waiting: Waiting<T>) -> Option<Waiting<T>> {
-        if now - *waiting.held_since.get_or_insert(now) >= WAIT_FOR_A_ROW
+    fn push(
+        &mut self,
+        now: Moment,
+        mut waiting: Waiting<T>,
+        patience: Duration,
+    ) -> Option<Waiting<T>> {
+        if now - *waiting.held_since.get_or_insert(now) >= patience
             || self.batches.len() >= MOST_HELD
             || self.bytes + waiting.size() > MOST_HELD_BYTES
         {
@@ -146,6 +156,7 @@ impl<T> Default for ProposalQueue<T> {
             queue: VecDeque::new(),
             bytes: 0,
             held: Held::none(),
+            refused_a_row: BTreeMap::new(),
             slowed_until,
             has_room_since,
             refused,
@@ -237,10 +248,7 @@ impl<T> ProposalQueue<T> {
             if self.held.has_one_ahead_of(&next)
                 || admission.as_mut().is_some_and(|it| !it.admits(next.partition, &next.batch))
             {
-                if let Some(refused) = self.held.push(now, next) {
-                    self.refused.add(now, refused.partition, &refused.batch);
-                    over_share.push(refused.slot);
-                }
+                over_share.extend(self.hold(now, next));
             } else if self.refused.holds_back(now, next.partition, &next.batch) {
                 behind_refusals.push(next.slot);
             } else {
@@ -268,6 +276,26 @@ impl<T> ProposalQueue<T> {
             since,
             strains_since,
         })
+    }
+
+    /// Has a batch wait for a row. Gives its reply slot back if it is refused instead.
+    #[cold]
+    fn hold(&mut self, now: Moment, waiting: Waiting<T>) -> Option<T> {
+        let id =
+            waiting.pair().map(|(_, id)| id).filter(|id| id.pipelining() == Pipelining::Several);
+        let last_refusal = id.and_then(|id| self.refused_a_row.get(&id));
+        let is_retrying = last_refusal.is_some_and(|&at| now - at < WAIT_FOR_A_ROW);
+        let refused = self.held.push(
+            now,
+            waiting,
+            if is_retrying { WAIT_FOR_A_ROW_AGAIN } else { WAIT_FOR_A_ROW },
+        )?;
+        if self.refused_a_row.len() >= MOST_HELD {
+            self.refused_a_row.clear();
+        }
+        self.refused_a_row.extend(id.map(|id| (id, now)));
+        self.refused.add(now, refused.partition, &refused.batch);
+        Some(refused.slot)
     }
 
     /// Gives up on the oldest batch if no amount of sealing would make room for it.

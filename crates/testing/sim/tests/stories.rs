@@ -133,7 +133,11 @@ fn producers_that_go_on_at_a_new_leader_are_told_the_offsets_that_the_old_one_ga
 fn forgotten_producers_go_on_in_order_through_changes_of_leader_and_a_restore() {
     let pauses = [Recover, wait(700), Strike(Fault::Pause), wait(1500)].repeat(8);
     let acts = [&pauses[..], &[Restore { with_survivors: false }], &pauses].concat();
-    let counts = tell(TELLINGS, |seed| Plan { max_producers: Some(128), ..story(seed, &acts) });
+    let counts = tell(TELLINGS, |seed| Plan {
+        max_producers: Some(128),
+        forgets_producers: true,
+        ..story(seed, &acts)
+    });
     assert!(counts.full_producer_tables.min(counts.forgotten_producers) > TELLINGS, "{counts:?}");
 }
 
@@ -143,6 +147,7 @@ fn hundreds_of_producers_outlive_moves_and_a_restore_from_a_chain_of_deltas() {
     let acts = [&moves[..], &[Restore { with_survivors: false }], &moves].concat();
     let counts = tell(TELLINGS, |seed| Plan {
         max_producers: Some(500),
+        forgets_producers: true,
         upgrade_after: None,
         ..story(seed, &acts)
     });

@@ -73,6 +73,8 @@ async fn a_full_table_holds_up_only_the_new_producers_of_the_user_who_filled_it(
     let mut broker = flooded().await;
     let held = broker.turns_to_answer(first_batches("flood", 30_000..30_001)).await;
     assert!((300..320).contains(&held), "it is held for three seconds, not for {held} turns");
+    let again = broker.turns_to_answer(first_batches("flood", 30_000..30_001)).await;
+    assert!((10..30).contains(&again), "its retry stops its connection only briefly: {again}");
     broker.tell(first_batches("flood", 30_000..40_000));
     assert!(broker.turns_to_answer(first_batches("vans", 50_000..51_000)).await < 10);
     assert_eq!(admitted(&mut broker, "vans", 50_000..51_000).await, 1_000);

@@ -155,7 +155,7 @@ impl Page {
     pub fn prefetch_row(&self, id: ProducerId) {
         for at in self.tagged_like(id) {
             let row = self.row(at).0;
-            prefetch(&row[..1]);
+            prefetch(row);
             prefetch(&row[row.len() - 1..]);
         }
     }

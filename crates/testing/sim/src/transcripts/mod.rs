@@ -63,6 +63,7 @@ fn plan(seed: u64) -> Plan {
         group_expiry: ExpiryRules::default(),
         fanout: 64,
         max_producers: None,
+        forgets_producers: false,
         // A machine limps only beside quicker ones.
         longest_fsync_ms: drawn.longest_fsync_ms.min(4),
         ..drawn

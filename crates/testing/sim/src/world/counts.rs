@@ -34,6 +34,7 @@ pub struct Counts {
     pub refused_as_full: u64,
     /// Batches that were acknowledged only after five later ones of the same producer.
     pub late_retries: u64,
+    pub floods_of_ids: u64,
     /// Floods of ids that met a full table, and batches whose producer had aged out of one.
     pub full_producer_tables: u64,
     pub forgotten_producers: u64,
@@ -99,6 +100,7 @@ impl AddAssign for Counts {
         self.acknowledged += more.acknowledged;
         self.refused_as_full += more.refused_as_full;
         self.late_retries += more.late_retries;
+        self.floods_of_ids += more.floods_of_ids;
         self.full_producer_tables += more.full_producer_tables;
         self.forgotten_producers += more.forgotten_producers;
         self.seeds_from_deltas += more.seeds_from_deltas;

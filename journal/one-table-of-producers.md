@@ -1,0 +1,84 @@
+# One table of producers, from which rows leave only by age
+
+**Problem.** At b988c235 a shard evicted producers beyond 500,000 pairs of producer and partition. With 3,000 keyed producers on
+400 partitions, Java and librdkafka had retries stored twice after a minute, with no error. The shard also refused millions of
+batches, and the rows that it set aside took more memory than keeping all would have.
+[No bounded table can admit everybody and know every retry](a-share-of-no-producers.md), so Weir now gives up the first.
+
+## How rows lie in memory
+
+Only the last option was built. The others were reasoned about.
+
+| option | bytes for a row of one batch, and of five | why not |
+|---|---|---|
+| the old hash tables, with a higher bound | about 160, 160 | The first write after a cut copies a partition's whole table, and growth rehashes it. |
+| a small table in front of packed, immutable runs | about 15, 40 | Keyed producers touch every row between two cuts, so most batches would search the runs. |
+| varints in pages, as in a checkpoint | about 30, 55 | Every batch would unpack and pack its row. |
+| words of fixed width, in sorted pages of 32 | 54, 86 | Chosen. |
+
+A steady producer's batch shifts four words in place. Sorting needs no secret hash, and rising ids leave old pages untouched, so a cut shares those.
+The batches of earlier leaders and the attempts at a gap lie in the same row. So a change of leader adds no row, though for ten minutes it adds up to
+72 bytes to each one that is written to. It touches no row at once, and neither does a hole: both are offsets that a row is compared with when it is next read.
+
+## Time
+
+The old clock summed the ranges' ages. It dated a batch up to an hour early, and it would stand still for good in a full table, which takes no records and so makes no cuts.
+Ticks of their own would make an idle shard write for ever. So the leader counts the time in which it could take writes, and each entry of batches bears that count.
+The count that a leader has not logged is lost with it, which only keeps rows for longer.
+
+## Shares
+
+Only the leader admits rows, so brokers with different settings apply the log alike. Counting users only at the leader would save three bytes a row.
+But each new leader would then give a flood seven eighths of what is left. So a row has its user's hash, and a count-min sketch of 32 kB counts them.
+
+With the rule "seven times what is free" alone, eight floods in turn leave no row of eight million. The last eighth of the table is therefore handed out by a stricter rule.
+After twenty floods in turn, a newcomer still gets over 9,000 rows.
+
+## Moves
+
+Naming the source's sealed checkpoint would have made the target download a whole shard's rows, and every kind of restore would have had to keep that object.
+Chunks through the catalog outlive disasters by the rules that hand-overs already had. The partition is frozen while they travel, so its pause grows with its producers.
+
+## What it gained
+
+Three brokers ran `workloads/keyed.toml` at 200,000 records a second with a linger of 100 ms, for 65 s, three times on each commit. That is 1.28 million rows on each shard.
+A light producer sent 600 records a second beside it. The host took processor time from the first two pairs of runs, and almost none from the third, whose figures are given apart.
+
+| | b988c235 | 42a09b16 |
+|---|---|---|
+| batches refused | 6.1 to 6.4 million | 0 |
+| cores, for all brokers | 6.4 to 7.0 | 5.0 to 5.1 |
+| a broker's peak memory | 3.4 to 4.4 GB | 1.6 to 1.7 GB |
+| its three tables | not measured | 0.29 GB |
+| the light producer's p99, third run | 42 ms | 3.2 ms |
+| its p99.9, third run | 77 ms | 7.3 ms |
+| its slowest acknowledgement, third run | 118 ms | 71 ms |
+| its slowest, other runs | 2.9 and 5.7 s | 151 and 176 ms |
+
+The aim for the slowest was 50 ms. With 4.8 million rows on each shard and 400,000 records a second, nothing was refused, a broker's tables took 0.96 GB, and the slowest of the third run was 58 ms.
+
+`crates/core/shard/examples/apply.rs` gave these in the third run, with 1.3 million rows:
+
+| | b988c235 | 42a09b16 |
+|---|---|---|
+| a batch | 260 ns | 232 ns |
+| a producer's first batch under a new leader | 698 ns | 1,056 ns |
+| its later ones | 235 ns | 378 ns |
+| encoding a checkpoint | 247 ms | 151 ms |
+| decoding it | 257 ms | 302 ms |
+
+So applying a batch gained little. A checkpoint is still decoded on the shard's thread, at a start or when a peer sends one.
+
+## What went wrong
+
+- **Twenty producers with five times as many pairs as the table had rows stopped for good,** under a window of 2 s. A forgotten producer must attempt its batch twice, and
+  its second attempt waited behind batches that were held for 3 s. By then the row of the first had aged out. A least window of 5 s did not help, since the wait grows with the
+  producer's partitions. A row that counts attempts now stays for ten minutes, whatever the window.
+- **They then got only five rows a second,** because every held batch stopped its connection for 3 s. The long hold is for clients that count their attempts.
+  A producer that pipelines now has it once, and 100 ms after that. The same test then ended in 100 s.
+- **The simulator's new floods made leads swing** every ten seconds while a broker was lost. The planner never lengthened its wait in the five minutes after a loss. It now does after two transfers.
+
+## Three places still look at a gap
+
+The ledger counts attempts, the leader remembers what it refused without logging it, and the connection remembers what never reached the leader.
+The ledger could judge alone only by asking for every gap to be retried. A true gap would then not get error 45 at once, which is promised. So the three stay.
