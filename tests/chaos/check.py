@@ -306,7 +306,8 @@ def refusals_are_retriable(history):
         if event["error"] and event["offset"] != -1:
             yield "a refusal carries an offset", [event]
     for event in history.of("client_failed"):
-        yield "an application saw an error", [event]
+        if not check_freight.tells_of_moved_records(history, event):
+            yield "an application saw an error", [event]
 
 
 @claim

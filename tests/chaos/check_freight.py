@@ -6,6 +6,7 @@ same. Freight's watermarks, commits and errors are events like any others, which
 
 import collections
 import itertools
+import re
 
 from chaos.facts import HOLE, claim
 
@@ -79,6 +80,14 @@ def freight_is_read_without_a_gap(history):
         elif expected not in (None, event["offset"]):
             if event["offset"] // HOLE <= expected // HOLE or rank(event) > expected % HOLE:
                 yield f"{event['client']} was moved from {expected}", [event]
+
+
+def tells_of_moved_records(history, failure):
+    """Whether franz-go says that the log was cut just where a revival's hole begins. Other claims demand those records beyond it."""
+    if not (told := re.fullmatch(r"(\S+): topic .* lost records; .* was reset to offset (\d+) epoch \d+", failure.get("why", ""))):
+        return False
+    was_revived = any(event["how"] == "revive" and event["start"] < failure["end"] for event in history.of("disaster"))
+    return was_revived and any((event["partition"], event["offset"]) == (told[1], int(told[2]) + HOLE) for event in history.of("stretch"))
 
 
 @claim

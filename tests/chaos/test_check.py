@@ -362,6 +362,13 @@ def test_only_a_cluster_that_was_restored_from_may_refuse_a_change_for_good(at, 
     assert broken_by([*SOUND, *restore, refusal]) == (set() if is_allowed else {"each_refusal_has_a_documented_code"})
 
 
+@pytest.mark.parametrize("at, offset, is_allowed", [(12, 2, True), (9, 2, False), (12, 1, False)])
+def test_a_consumer_may_be_told_of_a_truncation_only_where_a_revival_made_a_hole(at, offset, is_allowed):
+    why = f"{P}: topic scans partition 0 lost records; the client consumed to offset 5 epoch 3 but was reset to offset {offset} epoch 3"
+    moved = [*FREIGHT, REVIVAL, stretch(12, 2 + HOLE, 3, 70, expected=5)]
+    assert broken_by([*SOUND, *moved, event("client_failed", at, why=why)]) == (set() if is_allowed else {"refusals_are_retriable"})
+
+
 def test_an_empty_history_proves_nothing():
     assert broken_by([]) == {"the_history_is_complete"}
 
