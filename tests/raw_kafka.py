@@ -22,11 +22,17 @@ def crc_of_byte(crc):
 CRC_TABLE = [crc_of_byte(byte) for byte in range(256)]
 
 
-def crc32c(data):
+def crc32c_in_python(data):
     crc = 0xFFFFFFFF
     for byte in data:
         crc = crc >> 8 ^ CRC_TABLE[(crc ^ byte) & 0xFF]
     return crc ^ 0xFFFFFFFF
+
+
+try:
+    from crc32c import crc32c
+except ImportError:  # scripts/recovery runs without the tests' packages.
+    crc32c = crc32c_in_python
 
 
 def varint(number):
@@ -49,10 +55,10 @@ def record(value, delta=0):
     return varint(len(body)) + body
 
 
-def batch(records, count=1, codec=0, sequence=(-1, -1, -1)):
-    """`sequence` is an idempotent producer's id, epoch and first sequence number."""
-    now = int(time.time() * 1000)
-    checked = struct.pack(">hiqqqhii", codec, count - 1, now, now, *sequence, count) + records
+def batch(records, count=1, codec=0, sequence=(-1, -1, -1), first=None):
+    """`sequence` is an idempotent producer's id, epoch and first sequence number. `first` is the records' time, by default now."""
+    first = int(time.time() * 1000) if first is None else first
+    checked = struct.pack(">hiqqqhii", codec, count - 1, first, first, *sequence, count) + records
     return struct.pack(">q", 0) + sized(struct.pack(">ibI", -1, 2, crc32c(checked)) + checked)
 
 
@@ -79,6 +85,35 @@ def receive(stream):
     with contextlib.suppress(ConnectionError):
         if len(size := stream.read(4)) == 4:
             return stream.read(struct.unpack(">i", size)[0])
+
+
+class Connection:
+    """One connection to one broker. The kits' `any_request` and `record_requests` add the requests' fields."""
+
+    def __init__(self, address, timeout=60, source=None):
+        host, port = address.split(":")
+        self.socket = socket.create_connection((host, int(port)), timeout, source and (source, 0))
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.stream = self.socket.makefile("rb")
+
+    def send_body(self, api, version, body):
+        self.socket.sendall(frame(api, version, body))
+
+    def receive_body(self):
+        """The next answer, after its correlation id."""
+        if not (answer := receive(self.stream)):
+            raise ConnectionError("the broker hung up")
+        return answer[4:]
+
+    def close(self):
+        self.stream.close()
+        self.socket.close()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.close()
 
 
 def exchange(address, data):

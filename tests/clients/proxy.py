@@ -8,28 +8,25 @@ import threading
 
 from cluster import wait_until
 from raw_kafka import METADATA, PRODUCE, connect, receive, sized
+from relay import Relay
 
 
-class Proxy:
+class Proxy(Relay):
     def __init__(self, broker):
         self.broker = broker
-        self.listener = socket.create_server(("127.0.0.1", 0))
-        self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
         self.mutes = False
         self.muted_api = PRODUCE
         self.swallows = False
         # What follows a lost request or answer on its connection still gets through.
         self.passes_the_rest = False
-        self.is_closed = False
         # Is given each request's API key, and may keep the request waiting.
         self.before_request = lambda api: None
         self.edit = lambda request: request
-        self.clients = []
         # By client id.
         self.metadata_answers = collections.Counter()
         # These clients hear nothing more, not even that the broker has gone.
         self.muted = []
-        threading.Thread(target=self.accept, daemon=True).start()
+        super().__init__(broker.kafka)
 
     def hang_up(self):
         """What the client's own timeout would do, only sooner."""
@@ -40,21 +37,9 @@ class Proxy:
     @contextlib.contextmanager
     def closed(self):
         """Sends its clients to other brokers for a while."""
-        self.is_closed = True
-        for client in self.clients[:]:
-            with contextlib.suppress(OSError):
-                client.shutdown(socket.SHUT_RDWR)
+        self.cut()
         yield
-        self.is_closed = False
-
-    def accept(self):
-        while True:
-            client, _ = self.listener.accept()
-            self.clients.append(client)
-            if self.is_closed:
-                client.close()
-            else:
-                threading.Thread(target=self.serve, args=[client], daemon=True).start()
+        self.mend()
 
     def serve(self, client):
         asked = {}

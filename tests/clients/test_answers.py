@@ -3,6 +3,7 @@
 import contextlib
 import signal
 import struct
+import time
 import uuid
 
 import pytest
@@ -200,7 +201,7 @@ def is_listening(broker):
 def history_under_an_earlier_leader(start_cluster):
     """Returns the bootstrap list, a topic, and the time of its first record. Each is a millisecond later."""
     cluster = start_cluster(brokers=1, shards=1, settings=SMALL_LOG)
-    (broker,), topic, began = cluster.brokers, f"scans-{uuid.uuid4().hex[:8]}", record_requests.now() - 60_000
+    (broker,), topic, began = cluster.brokers, f"scans-{uuid.uuid4().hex[:8]}", int(time.time() * 1000) - 60_000
     record_requests.create_topic(broker.kafka, topic)
     connection = record_requests.Connection(broker.kafka)
     for serial in range(RECORDS):

@@ -10,7 +10,8 @@ import pytest
 
 from cluster import wait_until, weir
 from kits import any_request as wire
-from kits.late_commands import QUICK, Operator, catalog_leader, relays_between
+from kits.late_commands import QUICK, Operator
+from kits.single_links import catalog_leader, relays_between
 from proxy import put_proxies_before, takes_connections
 from raw_kafka import connect, frame, receive, sized, string
 from stock import CLIENTS, JAVA_CLIENT

@@ -13,7 +13,8 @@ from confluent_kafka import Consumer, KafkaError, KafkaException, TopicPartition
 
 from cluster import ROOT, SMALL_LOG, wait_until, weir
 from raw_groups import COMMIT, FETCH_OFFSETS
-from raw_kafka import connect, receive, sized
+from raw_kafka import receive, sized
+from relay import Relay, carry
 from stock import KAFKAJS, LIBRDKAFKA, each_client
 from topic import check_read_once, records_of
 
@@ -122,33 +123,27 @@ def is_the_seeks_commit(api, request, has_committed):
     return api == COMMIT and request.endswith(struct.pack(">qh", 1, -1))
 
 
-def proxy(listener, address, has_cut, cut_at, meanwhile):
-    """Cuts a connection once, and drops the request that `cut_at` picks."""
+class OneCut(Relay):
+    """Cuts a connection once, and drops the request that `cut_at` picks. A client does not hear that the broker has gone."""
 
-    def answers(broker, client):
-        with contextlib.suppress(OSError):
-            while data := broker.recv(1 << 16):
-                client.sendall(data)
+    def __init__(self, address, port, cut_at, meanwhile):
+        self.cut_at, self.meanwhile, self.has_cut = cut_at, meanwhile, threading.Event()
+        super().__init__(address, port)
 
-    def requests(client):
-        broker, has_committed = connect(address), False
-        threading.Thread(target=answers, args=[broker, client], daemon=True).start()
-        with contextlib.suppress(OSError):
-            stream = client.makefile("rb")
+    def serve(self, client):
+        with contextlib.suppress(OSError), client, client.makefile("rb") as stream:
+            broker, has_committed = socket.create_connection(self.target, timeout=60), False
+            threading.Thread(target=carry, args=[broker, client], daemon=True).start()
             while request := receive(stream):
                 (api,) = struct.unpack_from(">h", request)
                 has_committed |= api == COMMIT
-                if cut_at(api, request, has_committed) and not has_cut.is_set():
-                    has_cut.set()
-                    meanwhile()
+                if self.cut_at(api, request, has_committed) and not self.has_cut.is_set():
+                    self.has_cut.set()
+                    self.meanwhile()
                     break
                 broker.sendall(sized(request))
             broker.shutdown(socket.SHUT_RDWR)
             client.shutdown(socket.SHUT_RDWR)
-
-    with contextlib.suppress(OSError):
-        while True:
-            threading.Thread(target=requests, args=[listener.accept()[0]], daemon=True).start()
 
 
 @pytest.mark.weir_only
@@ -190,11 +185,10 @@ def test_a_seek_back_is_done_or_fails_though_its_commit_never_arrives(start_clus
 
 
 def seek_back(address, ports, meanwhile=lambda topic: None, cut_at=is_the_question):
-    topic, port, has_cut = f"scans-{os.urandom(4).hex()}", next(ports), threading.Event()
+    topic, port = f"scans-{os.urandom(4).hex()}", next(ports)
     weir("topic", "create", topic, "--partitions=1", f"--bootstrap={address}")
     weir("produce", topic, f"--bootstrap={address}", input="scan\n" * 15)
-    with socket.create_server(("127.0.0.1", port)) as listener:
-        threading.Thread(target=proxy, args=[listener, address, has_cut, cut_at, lambda: meanwhile(topic)], daemon=True).start()
+    with OneCut(address, port, cut_at, lambda: meanwhile(topic)):
         command = ["node", "-e", CONSUMER, str(port), topic]
         outcome = json.loads(subprocess.check_output(command, cwd=ROOT / "tests/clients/programs/node"))
     assert outcome["errors"] or set(outcome["handled"]) == set(range(15)), f"skipped in silence: {outcome}"

@@ -15,7 +15,8 @@ from confluent_kafka import OFFSET_BEGINNING, KafkaError, TopicPartition
 import raw_kafka as kafka
 from kits.forgetting import FORGETFUL, forget_everybody
 from kits.late_commands import within
-from kits.slow_links import SlowUplink, fill_log, restart_with
+from kits.settling import fill_log, restart_with
+from relay import SlowUplink
 from traffic import Topic
 
 pytestmark = pytest.mark.weir_only

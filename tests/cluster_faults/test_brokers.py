@@ -18,8 +18,8 @@ from cluster import wait_until, weir
 from kits.founding_by_hand import Site, comes_true
 from kits.late_commands import within
 from kits.old_disks import holds_within, kill_at_once, reboot, status_of, troubles_of
+from kits.settling import is_whole
 from kits.single_links import SMALL, preload_faults
-from kits.slow_links import is_whole
 from traffic import MB, Topic
 
 SMALL_LOG = {"log.capacity": "256MiB", "seal.interval": "1s"}

@@ -12,8 +12,8 @@ import pytest
 
 from cluster import SMALL_LOG, pause_all, wait_until
 from kits import any_request as wire
-from kits.late_commands import PATIENCE, QUICK, Operator, finish, head_and_bystander, log_in, pause, relays_between, secured, sleep_until, within
-from kits.single_links import settle
+from kits.late_commands import PATIENCE, QUICK, Operator, finish, head_and_bystander, log_in, pause, secured, sleep_until, within
+from kits.single_links import relays_between, settle
 from kits.undone_changes import CHANGES
 from raw_kafka import connect, exchange, frame, receive, string
 

@@ -11,20 +11,8 @@ import pytest
 
 import raw_groups
 from cluster import WEIR, Cluster, wait_until, weir
-from kits.late_commands import (
-    PATIENCE,
-    QUICK,
-    Operator,
-    WayToTheBucket,
-    catalog_leader,
-    finish,
-    head_and_bystander,
-    pause,
-    relays_between,
-    sleep_until,
-    within,
-)
-from kits.single_links import settle
+from kits.late_commands import PATIENCE, QUICK, Operator, finish, head_and_bystander, pause, sleep_until, tap_the_bucket, within
+from kits.single_links import catalog_leader, relays_between, settle
 from raw_kafka import connect, exchange, frame, receive, string
 from traffic import Topic
 
@@ -175,7 +163,7 @@ def test_a_late_trim_takes_nothing_that_was_written_afterwards(start_cluster, po
 
 def test_every_put_and_delete_may_be_made_again_later_and_after_a_restore(start_cluster):
     cluster = start_cluster(shards=3, settings=QUICK | {"seal.interval": "100ms", "tuning.chore_interval": "300ms"})
-    with WayToTheBucket(cluster) as way:
+    with tap_the_bucket(cluster) as way:
         changes, dice = [], random.Random(1)
 
         def note(request):

@@ -22,6 +22,7 @@ from kits import any_request as wire
 from kits.late_commands import QUICK, Operator, finish
 from kits.single_links import SMALL, between, catalog_leader, relays_between, within
 from raw_kafka import connect, exchange, receive, sized
+from relay import Relay
 from survivors import follow_the_advice, replace_disks
 from traffic import Topic
 
@@ -151,21 +152,23 @@ def test_every_group_commits_while_one_link_is_cut(start_cluster, ports, is_cut)
 GROUP, TOPIC = "billing", "scans"
 
 
-def hold_the_first_deletions_answer(listener, address, is_held, goes_on):
-    def serve(near):
-        with contextlib.suppress(OSError), near, connect(address) as far:
-            requests, answers = near.makefile("rb"), far.makefile("rb")
-            while request := receive(requests):
-                far.sendall(sized(request))
-                answer = receive(answers)
-                if struct.unpack_from(">h", request) == (groups.DELETE,) and not is_held.is_set():
-                    is_held.set()
-                    goes_on.wait()
-                near.sendall(sized(answer))
+class HeldDeletion(Relay):
+    """Holds the answer to the first deletion of a group."""
 
-    with contextlib.suppress(OSError):
-        while True:
-            threading.Thread(target=serve, args=(listener.accept()[0],), daemon=True).start()
+    def __init__(self, address, port, is_held, goes_on):
+        self.is_held, self.goes_on = is_held, goes_on
+        super().__init__(address, port)
+
+    def serve(self, near):
+        with contextlib.suppress(OSError), near, socket.create_connection(self.target, timeout=60) as far:
+            with near.makefile("rb") as requests, far.makefile("rb") as answers:
+                while request := receive(requests):
+                    far.sendall(sized(request))
+                    answer = receive(answers)
+                    if struct.unpack_from(">h", request) == (groups.DELETE,) and not self.is_held.is_set():
+                        self.is_held.set()
+                        self.goes_on.wait()
+                    near.sendall(sized(answer))
 
 
 def is_listening(address):
@@ -179,8 +182,7 @@ def test_weir_group_delete_does_not_delete_twice(start_cluster, ports, answer):
     """One `weir group delete` does not take an offset that was committed after its deletion had taken effect (P7)."""
     cluster = start_cluster(brokers=1, shards=1, settings=QUICK)
     (broker,), port, is_held, goes_on = cluster.brokers, next(ports), threading.Event(), threading.Event()
-    with socket.create_server(("127.0.0.1", port)) as listener:
-        threading.Thread(target=hold_the_first_deletions_answer, args=(listener, broker.kafka, is_held, goes_on), daemon=True).start()
+    with HeldDeletion(broker.kafka, port, is_held, goes_on) as relay:
         broker.kill()
         broker.command.append(f"--set=kafka.advertise=127.0.0.1:{port}")
         broker.restart()
@@ -204,7 +206,7 @@ def test_weir_group_delete_does_not_delete_twice(start_cluster, ports, answer):
         code, said = finish(command)
         assert (code, said) == (0, f"Group {GROUP} was deleted.\n") or answer != "control" and code == 1 and "unknown" in said, said
         goes_on.set()
-        listener.shutdown(socket.SHUT_RDWR)
+        relay.stop_listening()
         assert committed() == 40
 
 

@@ -19,7 +19,7 @@ import raw_kafka as kafka
 from cluster import wait_until
 from kits import any_request as wire
 from kits.late_commands import QUICK, Operator, within
-from kits.slow_links import is_whole, settle
+from kits.settling import is_whole, settle
 from raw_groups import ask, compact
 from raw_kafka import sized, string
 from traffic import Topic

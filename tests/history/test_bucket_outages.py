@@ -7,20 +7,18 @@ leads "only a log that no other broker can lead". So one such broker stops nobod
 import contextlib
 import re
 import signal
-import socket
 import subprocess
 import threading
 import time
-from urllib.parse import urlsplit
 
 import pytest
 
 from cluster import WEIR, wait_until
 from kits.late_commands import within
 from kits.old_disks import status_of, troubles_of
+from kits.settling import restart_with
 from kits.single_links import preload_faults
-from kits.slow_links import ForgetfulBucket, restart_with
-from relay import Relay
+from relay import ForgetfulBucket, Relay
 from traffic import MB, Topic
 
 QUICK = {"log.capacity": "128MiB", "seal.interval": "200ms", "tuning.chore_interval": "200ms"}
@@ -28,33 +26,17 @@ DENIAL = b"HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\nConnection: close\r\n\
 LARGE = re.compile(rb"content-length: \d{6}")
 
 
-class WayToTheBucket:
+class WayToTheBucket(Relay):
     """One broker's. It can be cut, also for large PUTs alone, or answer as if its credentials had expired."""
 
-    def __init__(self, url):
-        self.target = (urlsplit(url).hostname, urlsplit(url).port)
-        self.listener = socket.create_server(("127.0.0.1", 0))
-        self.url = f"http://127.0.0.1:{self.listener.getsockname()[1]}"
-        self.fault = None
-        threading.Thread(target=self.accept, daemon=True).start()
+    fault = None
 
-    def accept(self):
-        with contextlib.suppress(OSError):
-            while True:
-                near, far = self.listener.accept()[0], socket.create_connection(self.target)
-                for ends in [(near, far, True), (far, near, False)]:
-                    threading.Thread(target=self.carry, args=ends, daemon=True).start()
-
-    def carry(self, source, sink, is_request):
-        with contextlib.suppress(OSError):
-            while data := source.recv(1 << 16):
-                if is_request and self.fault and (self.fault != "narrow" or LARGE.search(data)):
-                    source.sendall(DENIAL if self.fault == "denied" else b"")
-                    break
-                sink.sendall(data)
-        for end in [source, sink]:
-            with contextlib.suppress(OSError):
-                end.shutdown(socket.SHUT_RDWR)
+    def carry_requests(self, source, sink):
+        while data := source.recv(1 << 16):
+            if self.fault and (self.fault != "narrow" or LARGE.search(data)):
+                source.sendall(DENIAL if self.fault == "denied" else b"")
+                break
+            sink.sendall(data)
 
 
 def give_each_broker_a_way(cluster):

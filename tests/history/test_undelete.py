@@ -7,10 +7,7 @@ import pytest
 from cluster import wait_until, weir
 from kits.late_commands import Operator
 from kits.restores import lose_every_disk_and_restore
-from test_wrong_clocks import (
-    DAY,
-    clocks,  # noqa: F401
-)
+from test_wrong_clocks import DAY, clocks  # noqa: F401
 
 QUICK = {"log.capacity": "128MiB", "seal.interval": "300ms", "tuning.chore_interval": "200ms", "topics.auto_create": "false"}
 

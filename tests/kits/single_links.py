@@ -14,6 +14,7 @@ SMALL = {"log.capacity": "128MiB", "seal.interval": "1s"}
 
 @contextlib.contextmanager
 def relays_between(cluster, ports, kind=Network):
+    """A cut holds bytes back, and they arrive when it ends, unless `reset` has dropped them."""
     cluster.wait_in_sync()
     for broker in cluster.brokers:
         broker.kill()

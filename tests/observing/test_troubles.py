@@ -3,21 +3,19 @@
 A broker's log is quiet, and says each trouble once when it begins and once when it ends.
 """
 
-import contextlib
 import itertools
 import json
 import re
 import signal
-import socket
 import threading
 import time
-from urllib.parse import urlsplit
 
 import pytest
 from confluent_kafka import TopicPartition
 from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource
 
 from cluster import pause_all, wait_until, weir
+from relay import Relay
 from traffic import Topic
 
 
@@ -180,31 +178,19 @@ QUICK = {"log.capacity": "128MiB", "seal.interval": "200ms", "tuning.chore_inter
 HOUR_MS = 3_600_000
 
 
-class SlowReads:
+class SlowReads(Relay):
     """A way to the bucket on which GETs of records wait until they are let through."""
 
     def __init__(self, url):
-        self.target = (urlsplit(url).hostname, urlsplit(url).port)
-        self.listener = socket.create_server(("127.0.0.1", 0))
-        self.url = f"http://127.0.0.1:{self.listener.getsockname()[1]}"
         self.is_holding, self.lets_through = threading.Event(), threading.Event()
-        threading.Thread(target=self.accept, daemon=True).start()
+        super().__init__(url)
 
-    def accept(self):
-        with contextlib.suppress(OSError):
-            while True:
-                near, far = self.listener.accept()[0], socket.create_connection(self.target)
-                for ends in [(near, far), (far, near)]:
-                    threading.Thread(target=self.carry, args=ends, daemon=True).start()
-
-    def carry(self, source, sink):
-        with contextlib.suppress(OSError):
-            while data := source.recv(1 << 16):
-                if data.startswith(b"GET ") and b".data-" in data.split(b"\r\n")[0]:
-                    self.is_holding.set()
-                    self.lets_through.wait()
-                sink.sendall(data)
-            sink.shutdown(socket.SHUT_RDWR)
+    def carry_requests(self, source, sink):
+        while data := source.recv(1 << 16):
+            if data.startswith(b"GET ") and b".data-" in data.split(b"\r\n")[0]:
+                self.is_holding.set()
+                self.lets_through.wait()
+            sink.sendall(data)
 
 
 @pytest.fixture

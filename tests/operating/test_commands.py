@@ -19,7 +19,8 @@ import pytest
 
 from cluster import SMALL_LOG, WEIR, Cluster, Process, claim_ports, http, wait_until, weir
 from kits.file_systems import LOGS_ALONE, Drives, family_of, run
-from kits.founding_by_hand import Site, Tap, comes_true
+from kits.founding_by_hand import Site, comes_true
+from relay import Tap
 from traffic import Topic
 
 SMALL = {"log.capacity": "64MiB", "seal.interval": "1s"}

@@ -16,7 +16,7 @@ import pytest
 
 import raw_kafka as kafka
 from cluster import ROOT, WEIR, wait_until
-from kits.slow_links import fill_log, is_whole, settle
+from kits.settling import fill_log, is_whole, settle
 from machines import Machine, Site, write_script
 from traffic import Topic
 

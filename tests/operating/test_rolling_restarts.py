@@ -13,7 +13,8 @@ import raw_kafka
 from cluster import WEIR, http, wait_until
 from kits.old_disks import troubles_of
 from kits.operating import comes_true, operate
-from kits.slow_links import SlowUplink, settle
+from kits.settling import settle
+from relay import SlowUplink
 from traffic import Topic
 
 LOGS_ALONE = {"log.capacity": "256MiB", "seal.interval": "1h"}

@@ -15,9 +15,10 @@ import pytest
 
 from cluster import SMALL_LOG, WEIR, wait_until
 from kits import any_request as wire
-from kits.founding_by_hand import Site, Tap, answer
-from kits.late_commands import QUICK, Operator, finish, head_and_bystander, log_in, relays_between, secured
-from kits.single_links import settle
+from kits.founding_by_hand import Site, answer
+from kits.late_commands import QUICK, Operator, finish, head_and_bystander, log_in, secured
+from kits.single_links import relays_between, settle
+from relay import Tap
 from traffic import Topic
 
 VIEWS = ["is_behind"]

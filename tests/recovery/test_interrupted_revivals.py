@@ -13,9 +13,9 @@ import pytest
 from confluent_kafka.admin import NewTopic
 
 from cluster import ROOT, WEIR, wait_until, weir
-from kits.late_commands import PATIENCE, QUICK, Operator, WayToTheBucket, finish, pause, relays_between, within
+from kits.late_commands import PATIENCE, QUICK, Operator, finish, pause, tap_the_bucket, within
 from kits.old_disks import QUICK_SEALS, holds_within, status_of, troubles_of
-from kits.single_links import settle
+from kits.single_links import relays_between, settle
 from survivors import assert_keeps, replace_disks, revival_command
 from traffic import Topic
 
@@ -303,7 +303,7 @@ def test_replicas_that_return_to_a_closed_shard_call_its_revival_off(stall, star
 @pytest.mark.parametrize("revival", ["is_begun"])
 def test_the_catalogs_revival_does_not_drop_what_was_acknowledged_after_it_had_a_leader(start_cluster, revival):
     cluster = start_cluster(shards=1, settings=QUICK)
-    with WayToTheBucket(cluster) as way:
+    with tap_the_bucket(cluster) as way:
         survivor, *others = cluster.brokers
         operator = Operator(survivor)
         operator.run("topic create scans --set retention.ms=1000")

@@ -15,7 +15,7 @@ import pytest
 
 import raw_kafka
 from cluster import wait_until, weir
-from kits.founding_by_hand import Site, Tap, comes_true
+from kits.founding_by_hand import Site, comes_true
 from kits.old_disks import (
     LOGS_ALONE,
     QUICK_SEALS,
@@ -29,6 +29,7 @@ from kits.old_disks import (
     status_of,
     troubles_of,
 )
+from relay import Tap
 from traffic import Topic
 
 

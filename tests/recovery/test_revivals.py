@@ -11,8 +11,8 @@ import pytest
 
 import raw_kafka
 from cluster import WEIR, http, pause_all, wait_until, weir
-from kits.late_commands import relays_between
 from kits.old_disks import LOGS_ALONE, first_acknowledgement, holds_within, status_of, troubles_of
+from kits.single_links import relays_between
 from survivors import HOLE, assert_is_not_given_up, assert_keeps, follow_the_advice, plan_that_names_nobody, replace_disks, revival_command, revive
 from traffic import Topic, value_of
 

@@ -14,7 +14,7 @@ from cluster import WEIR, wait_until, weir
 from kits.founding_by_hand import Site, comes_true
 from kits.late_commands import Operator, within
 from kits.old_disks import status_of, troubles_of
-from kits.slow_links import settle
+from kits.settling import settle
 from traffic import Topic
 
 

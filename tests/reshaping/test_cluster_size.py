@@ -11,10 +11,11 @@ import time
 import pytest
 
 from cluster import WEIR, Cluster, wait_until, weir
-from kits.founding_by_hand import Site, Tap
+from kits.founding_by_hand import Site
 from kits.old_disks import LOGS_ALONE, QUICK_SEALS, grow, image_of, join, put_back, reboot, troubles_of, wait_until_whole
 from kits.operating import comes_true, operate
 from kits.previous_release import PREVIOUS, needs_previous
+from relay import Tap
 from traffic import Topic
 
 

@@ -11,7 +11,6 @@ import selectors
 import struct
 import time
 
-import crc32c
 import pytest
 from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition, admin
 
@@ -46,8 +45,7 @@ def test_a_user_with_no_acl_who_asks_for_the_coordinators_of_empty_names_takes_b
         assert growth_mb(cluster.start(), cluster.add_user(), request, 200) < MOST_GROWTH_MB
 
 
-def test_a_user_who_fetches_on_many_connections_and_reads_nothing_takes_bounded_memory(tmp_path, monkeypatch):
-    monkeypatch.setattr(kafka, "crc32c", crc32c.crc32c)
+def test_a_user_who_fetches_on_many_connections_and_reads_nothing_takes_bounded_memory(tmp_path):
     with Secured(tmp_path, brokers=1, shards=1, **ONE_THREAD, **{"seal.interval": "10m"}) as cluster:
         topic = cluster.start().create_topic(1)
         writer, reader = [cluster.add_user((it, "TOPIC", topic)) for it in ["WRITE", "READ"]]

@@ -17,7 +17,7 @@ from kits.hostile_user import SETTINGS
 from kits.hostile_user import ask as answer_or_none
 from kits.old_disks import join, status_of, wait_until_whole
 from kits.previous_release import PREVIOUS, needs_previous
-from kits.slow_links import is_whole, settle
+from kits.settling import is_whole, settle
 from raw_groups import array, ask, compact
 from secured import Secured
 from survivors import revive
