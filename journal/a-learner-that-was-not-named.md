@@ -4,7 +4,7 @@
 
 **Cause.** The replica waits for the learners in its log. The advice named those in the catalog, which a mute replica applies only as far as its hint of what is committed. That hint was from before they registered.
 
-**Fix.** The advice names the log's learners too (`node/advice.rs`). While one of them is missing, the status does not say that the bucket alone would end the wait.
+**Fix.** The advice names the log's learners too (`machine/advice.rs`). While one of them is missing, the status does not say that the bucket alone would end the wait.
 
 **Test.** `a_disk_that_has_a_second_brokers_registration_waits_for_that_broker`.
 

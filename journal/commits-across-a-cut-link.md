@@ -4,7 +4,7 @@
 
 **Cause.** A commit is checked against its partition's end. The coordinator asked the partition's leader, and its own broker's replica, which that leader feeds. Both lay behind the cut.
 
-**Fix.** Each heartbeat says whom its broker *reaches*: it hears them, and they hear it (`node/links.rs`). If the coordinator does not reach the leader, or has waited 200 ms, it also asks through a broker that reaches both. The answer comes back the same way.
+**Fix.** Each heartbeat says whom its broker *reaches*: it hears them, and they hear it (`machine/links.rs`). If the coordinator does not reach the leader, or has waited 200 ms, it also asks through a broker that reaches both. The answer comes back the same way.
 It is still the leader's, confirmed by a quorum after the question arrived, so it serves for a refusal and for a reset. A follower's answer would not have.
 
 Raft's messages are never passed on. That would hide a cut altogether, but it would double a third broker's traffic, and let a process be heard that its peers have turned away.

@@ -5,7 +5,7 @@ Likewise a shard stayed at two copies if its leader's large packets to the spare
 
 **Cause.** The lead [moves to a better connected voter](cut-from-the-catalogs-leader.md), but only heartbeats said who reaches whom, and those are small.
 
-**Fix.** A lane that is stuck is given up, by TCP or [for want of receipts](stuck-behind-a-proxy.md). After three such breaks in a row, to a peer that serves and lacks entries, a broker says for five minutes that it does not reach that peer (`node/links.rs`).
+**Fix.** A lane that is stuck is given up, by TCP or [for want of receipts](stuck-behind-a-proxy.md). After three such breaks in a row, to a peer that serves and lacks entries, a broker says for five minutes that it does not reach that peer (`machine/links.rs`).
 The rules for a cut link do the rest. A peer that restarts clears its record.
 
 **A wrong guess.** It first said so only for as long as the peer lacked entries. But the peer catches up as soon as the lead has moved, so two voters that each had a bad link would have passed the lead to and fro.

@@ -45,7 +45,7 @@ The same six minutes (seed 12, 5 brokers, 96 faults) then started no new epoch a
 a partition, or first of a new epoch, went to the old leader. Two attempts to provoke that with librdkafka 2.16 failed, in 82
 failovers. The race needs the client to know the new leader while its batch still waits at the old one. So: pause the leader,
 let 16 fresh producers send first batches to it and refresh their metadata, and wake it while they send more. That gave 19
-gaps called out of order in 29 failovers, and none with the rule as it now is (`node/shard/leader/takeover.rs`):
+gaps called out of order in 29 failovers, and none with the rule as it now is (`shard-machine/leader/takeover.rs`):
 **whoever takes over a partition excuses each producer's first gap in it.** It needs nothing in the ledger.
 At first it also dropped the count of five batches, and so blamed a real gap on a failover of any age. The count is back, at no cost
 to a write: the ledger knows where a producer's fifth-last batch lies, and the leader where it took over.

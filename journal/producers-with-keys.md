@@ -20,7 +20,7 @@ With that came three more changes:
 - A pair takes 64 bytes, not 96. A producer's last five batches are consecutive, so one sequence number and five counts describe them.
 - A cut no longer looks at every producer to find the expired. Each partition knows how old its oldest can be.
 - **The bound left the format.** It was a constant that every replica applied at each cut, so changing it changed what old entries meant. That is why the format is
-  now 3. Now the leader proposes a number (`node/shard/leader/forgetting.rs`), which follows its quota, up to 500,000.
+  now 3. Now the leader proposes a number (`shard-machine/leader/forgetting.rs`), which follows its quota, up to 500,000.
 
 ## Figures
 

@@ -4,7 +4,7 @@
 
 **Cause.** Only the leader feeds a new replica, and nothing moved the lead for that.
 
-**Fix.** A leader that has for 10 s been cut off from a newcomer transfers to a voter that reaches it, and every other replica that the leader does (`node/shard/placement.rs`).
+**Fix.** A leader that has for 10 s been cut off from a newcomer transfers to a voter that reaches it, and every other replica that the leader does (`shard-machine/placement.rs`).
 
 **Why it does not swing.** The voter must pass the same test as a preferred leader, so no rule about disks, buckets, limping or the catalog takes the lead from it again.
 And no leader hands back to a preferred one that reaches only some of the replicas that it reaches itself. That is [the same strict order](cut-from-the-catalogs-leader.md) as the catalog's.

@@ -4,7 +4,7 @@
 
 **Cause.** Only a leader calls a revival off, and [a closed shard](a-shard-revived-after-all.md) elects none.
 
-**Fix.** When a majority of the replicas returns, the survivor stops announcing its revival, so the catalog reopens the shard. It goes on only if they have elected nobody 5 s after that (`node/shard/revival_pause.rs`).
+**Fix.** When a majority of the replicas returns, the survivor stops announcing its revival, so the catalog reopens the shard. It goes on only if they have elected nobody 5 s after that (`shard-machine/revival_pause.rs`).
 
 **Test.** `test_replicas_that_return_to_a_closed_shard_call_its_revival_off`.
 

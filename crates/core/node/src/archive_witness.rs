@@ -12,10 +12,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use weir_catalog::{ArchiveError, ArchiveSegment, Body, Catalog, Command};
+use weir_machine::interface::job::BucketJob;
+use weir_machine::output::Output;
 use weir_types::{BrokerId, ClusterId, Generation, Moment, format};
-
-use crate::interface::job::BucketJob;
-use crate::output::Output;
 
 const WAITS_FOR_THE_BUCKET: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(500);

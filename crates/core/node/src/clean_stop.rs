@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use weir_index::BucketError;
 use weir_log::CleanStop;
+use weir_machine::interface::job::BucketJob;
+use weir_machine::output::Output;
 use weir_types::{BootId, Moment};
 
 use crate::Proofs;
-use crate::interface::job::BucketJob;
-use crate::output::Output;
 
 /// A rejoin holds back this long for the first attempt at a claim.
 pub(crate) const CLAIM_EXPECTED_WITHIN: Duration = Duration::from_secs(2);

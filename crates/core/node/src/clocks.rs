@@ -8,10 +8,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use weir_machine::interface::message::ClockReading;
 use weir_types::{BrokerId, Moment, Timestamp};
 
 use crate::ClusterTime;
-use crate::interface::message::ClockReading;
 
 /// The two clocks are not read at the same instant, so a smaller difference is no jump.
 const LEAST_JUMP: Duration = Duration::from_secs(1);

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use weir_catalog::Catalog;
 use weir_health::{Detector, Quarantines, Suspects, Symptom, TICK, limping_among};
+use weir_machine::interface::message::Body;
+use weir_machine::interface::traffic::Strain;
+use weir_machine::output::Output;
 use weir_types::{BrokerId, LogId, Moment};
 
 use crate::Health;
-use crate::interface::message::Body;
-use crate::interface::traffic::Strain;
-use crate::output::Output;
 use crate::peer_table::PeerTable;
+use crate::planner::will_relieve;
 use crate::{NodeConfig, PlanRules};
 
 /// When a broker whose link limps hangs up on its clients, after it last led a shard. By the first, the others
@@ -95,7 +96,7 @@ impl HealthMonitor {
             // Its load has filled its link, and would fill its successor's too.
             here.retain(|&broker, symptom| {
                 *symptom != Symptom::SlowLargeMessages
-                    || !self.plan.will_relieve(&peers.logs, broker)
+                    || !will_relieve(&self.plan, &peers.logs, broker)
             });
             limping.insert(log, here.keys().copied().collect());
             everywhere.extend(here);

@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use weir_machine::interface::message::BrokerHeartbeat;
+use weir_machine::links::{Breaks, Cuts, Links};
 use weir_types::{BrokerId, CatalogVersion, Incarnation, LogId, Moment, ShardId};
 
-use crate::interface::message::BrokerHeartbeat;
-use crate::links::{Breaks, Cuts, Links};
 use crate::{BrokerReport, BucketStanding, Health, Leader, LogReport};
 
 pub(crate) const BROKER_HEARTBEAT_EVERY: Duration = Duration::from_millis(200);

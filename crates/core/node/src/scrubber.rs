@@ -6,10 +6,9 @@
 use std::time::Duration;
 
 use weir_log::Scrubbed;
+use weir_machine::interface::job::BlockingJob;
+use weir_machine::output::Output;
 use weir_types::{LogId, LogIndex, Moment};
-
-use crate::interface::job::BlockingJob;
-use crate::output::Output;
 
 /// A write that arrives during a step may wait behind it, so there are several in a second.
 const STEPS_IN_A_SECOND: u64 = 4;

@@ -5,10 +5,10 @@
 
 use std::cmp::Ordering;
 
+use weir_machine::interface::message::BrokerHeartbeat;
 use weir_types::{BrokerId, LogId};
 
 use crate::catalog_copy::CatalogCopy;
-use crate::interface::message::BrokerHeartbeat;
 
 /// Whether the sender belongs to a cluster that has gone on without this single broker's disk. A
 /// retired broker's old disk names only voters that the catalog knows, and leads none of them.

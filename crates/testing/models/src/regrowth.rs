@@ -1,4 +1,4 @@
-//! A log that a revival has left with one voter grows back to three, as `node/voters.rs` does it.
+//! A log that a revival has left with one voter grows back to three, as `machine/voters.rs` does it.
 //!
 //! The survivor's disk is copied once while it is the only voter, and that copy is put back at any later
 //! time. Any broker may be out of reach for any time, and the operator vouches whenever that is allowed.

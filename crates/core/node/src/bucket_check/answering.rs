@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use weir_machine::interface::bucket_check::Question;
 use weir_types::{BrokerId, Moment};
 
 use super::RETRY_AFTER;
-use crate::interface::bucket_check::Question;
 
 /// Holds each broker's present question, for as long as it is asked. A marker that was found is remembered
 /// while its broker is not heard, or one that comes and goes would interrupt all sealing each time.

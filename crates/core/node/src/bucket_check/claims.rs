@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use weir_catalog::{ANSWER_ROLL_CALL_EVERY, ArchiveError, ArchiveSegmentNumber, Catalog, Claim};
+use weir_machine::interface::bucket_check::CheckJob;
 use weir_types::Moment;
 
 use super::BucketCheck;
-use crate::interface::bucket_check::CheckJob;
 
 #[derive(Default)]
 pub(super) struct Claims {

@@ -1,12 +1,12 @@
 //! A broker's standing is not settled for good: it goes on comparing its bucket with the others'.
 
 use weir_catalog::Catalog;
+use weir_machine::interface::bucket_check::CheckJob;
+use weir_machine::interface::job::BucketJob;
+use weir_machine::output::Output;
 use weir_types::{BootId, Moment};
 
 use super::{BucketCheck, RETRY_WRONG_AFTER, Stage};
-use crate::interface::bucket_check::CheckJob;
-use crate::interface::job::BucketJob;
-use crate::output::Output;
 use crate::peer_table::PeerTable;
 use crate::{BucketReport, BucketStanding};
 

@@ -24,6 +24,12 @@ use std::time::Duration;
 
 use weir_catalog::{ArchiveError, Catalog};
 use weir_index::BucketError;
+use weir_machine::interface::bucket_check::CheckJob;
+use weir_machine::interface::bucket_check::Checked;
+use weir_machine::interface::bucket_check::Marker;
+use weir_machine::interface::bucket_check::Question;
+use weir_machine::interface::job::BucketJob;
+use weir_machine::output::Output;
 use weir_types::{BootId, BrokerId, ClusterId, Incarnation, LogId, Moment};
 
 use self::answering::Answering;
@@ -31,12 +37,6 @@ use self::claims::Claims;
 use self::signs_of_life::SignsOfLife;
 use self::standing_aside::StandingAside;
 use self::trials::Trials;
-use crate::interface::bucket_check::CheckJob;
-use crate::interface::bucket_check::Checked;
-use crate::interface::bucket_check::Marker;
-use crate::interface::bucket_check::Question;
-use crate::interface::job::BucketJob;
-use crate::output::Output;
 use crate::peer_table::PeerTable;
 use crate::{BrokerReport, BucketReport, BucketStanding};
 

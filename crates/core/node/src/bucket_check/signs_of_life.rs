@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use weir_catalog::{ANSWER_ROLL_CALL_EVERY, Catalog, HEARTBEAT_EVERY};
 use weir_index::BucketError;
+use weir_machine::interface::bucket_check::{CheckJob, Marker};
 use weir_types::{BrokerId, Moment};
 
 use super::RETRY_AFTER;
 use super::standing_aside::ALONE_FOR;
-use crate::interface::bucket_check::{CheckJob, Marker};
 
 /// Less than a roll call lasts, so a broker that was cut off all through one says so at its end.
 const IN_REACH_FOR: Duration = Duration::from_secs(10);

@@ -11,9 +11,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use weir_index::BucketError;
+use weir_machine::interface::bucket_check::TrialReport;
 use weir_types::{BrokerId, Moment};
-
-use crate::interface::bucket_check::TrialReport;
 
 /// It doubles with each trial, since they take bandwidth that uploads may be short of.
 const FIRST_PAUSE: Duration = Duration::from_secs(2);

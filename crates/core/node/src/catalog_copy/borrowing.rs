@@ -10,13 +10,13 @@ use std::sync::Arc;
 
 use weir_catalog::{ArchiveError, Catalog};
 use weir_log::Lineage;
+use weir_machine::interface::job::BucketJob;
+use weir_machine::interface::shard_status::ReplicaStatus;
+use weir_machine::output::Output;
+use weir_machine::revival_plan::TRY_AGAIN_AFTER;
 use weir_types::{LogId, Moment};
 
-use super::revival::TRY_AGAIN_AFTER;
 use super::{CatalogCopy, lineage_of};
-use crate::interface::job::BucketJob;
-use crate::interface::shard_status::ReplicaStatus;
-use crate::output::Output;
 use crate::peer_table::PeerTable;
 
 #[derive(Default)]

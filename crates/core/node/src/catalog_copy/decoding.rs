@@ -7,10 +7,9 @@ use std::collections::VecDeque;
 
 use weir_catalog::Catalog;
 use weir_log::{Checkpoint, Entry};
+use weir_machine::interface::job::BlockingJob;
+use weir_machine::output::{Committed, Output};
 use weir_types::Position;
-
-use crate::interface::job::BlockingJob;
-use crate::output::{Committed, Output};
 
 /// What is ready to take effect.
 pub(super) enum Ready {

@@ -7,12 +7,12 @@
 
 use weir_catalog::Catalog;
 use weir_log::{Checkpoint, Membership, Recovered};
+use weir_machine::output::Output;
 use weir_raft::{Message, Replica, ReplicaConfig};
 use weir_types::{BootId, BrokerId, Incarnation, LogId, LogIndex, Moment, Position};
 
 use super::CatalogCopy;
 use crate::NodeConfig;
-use crate::output::Output;
 
 /// Each incarnation has indexes of its own, as it has terms, so that neither ever goes back.
 const INDEX_BITS: u32 = 40;
@@ -112,7 +112,7 @@ impl CatalogCopy {
         self.decoding = Default::default();
         config.replica(
             BootId(config.boot_id.0.wrapping_add(next.0.into())),
-            crate::quotas::for_catalog(config.log_capacity),
+            weir_machine::quotas::for_catalog(config.log_capacity),
         )
     }
 }

@@ -19,6 +19,13 @@ use weir_log::{
     Change, Checkpoint, Entry, EntryKind, Lineage, Membership, Provenance, Recovered, Vote,
     footprint,
 };
+use weir_machine::interface::job::BlockingJob;
+use weir_machine::interface::message::Body;
+use weir_machine::interface::message::Forwarded;
+use weir_machine::interface::message::Proposal;
+use weir_machine::interface::shard_event::Purpose;
+use weir_machine::output::Output;
+use weir_machine::{quotas, voters};
 use weir_raft::Replica;
 use weir_types::{
     BrokerId, ClusterId, ClusterVersion, Incarnation, LogId, LogIndex, Moment, Position, Term,
@@ -30,14 +37,8 @@ use self::contact::Contact;
 use self::decoding::{Decoding, Ready};
 use self::proposals::{Proposals, Taken};
 use crate::archive_witness::ArchiveWitness;
-use crate::interface::job::BlockingJob;
-use crate::interface::message::Body;
-use crate::interface::message::Forwarded;
-use crate::interface::message::Proposal;
-use crate::interface::shard_event::Purpose;
-use crate::output::Output;
 use crate::peer_table::PeerTable;
-use crate::{NodeConfig, Refusal, quotas, voters};
+use crate::{NodeConfig, Refusal};
 
 /// The catalog's log is dropped behind a checkpoint as often as this much has been added.
 const CHECKPOINT_EVERY: u64 = 16 << 20;

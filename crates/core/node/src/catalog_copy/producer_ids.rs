@@ -6,9 +6,9 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+use weir_machine::output::Output;
 use weir_types::{Moment, ProducerId, Ticket};
 
-use crate::output::Output;
 use crate::{Refusal, Reply};
 
 /// A rejection is an entry in the catalog's log too, so asking again at once would flood it.

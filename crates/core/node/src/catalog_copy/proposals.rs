@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_catalog::Command;
+use weir_machine::interface::message::Forwarded;
+use weir_machine::interface::message::Proposal;
+use weir_machine::interface::message::ProposalId;
+use weir_machine::interface::shard_event::Purpose;
 use weir_types::{BootId, LogIndex, Moment, Position, format};
 
 use crate::Refusal;
-use crate::interface::message::Forwarded;
-use crate::interface::message::Proposal;
-use crate::interface::message::ProposalId;
-use crate::interface::shard_event::Purpose;
 
 pub(super) const RESEND_AFTER: Duration = Duration::from_millis(250);
 pub(super) const PATIENCE: Duration = Duration::from_secs(3);

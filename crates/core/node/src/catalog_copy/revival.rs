@@ -5,20 +5,15 @@
 //! A claim cannot be taken back, so after one the old log is ended first, and the archive is claimed
 //! again with what that had gained. If the process ends halfway, the log is as it was.
 
-use std::time::Duration;
-
 use weir_catalog::{ArchiveError, Catalog};
+use weir_machine::interface::job::BucketJob;
+use weir_machine::output::Output;
+use weir_machine::revival_plan::{TRY_AGAIN_AFTER, UNSURE_OF_THE_BUCKET};
 use weir_types::{BootId, CatalogVersion, Incarnation, LogId, Moment};
 
 use super::{CatalogCopy, lineage_of};
 use crate::bucket_check::BucketCheck;
-use crate::interface::job::BucketJob;
-use crate::output::Output;
 use crate::peer_table::PeerTable;
-
-pub(crate) const TRY_AGAIN_AFTER: Duration = Duration::from_millis(500);
-pub(crate) const UNSURE_OF_THE_BUCKET: &str =
-    "it waits for the other brokers to agree that it has the right bucket";
 
 pub(crate) struct CatalogRevival {
     attempt: Option<Attempt>,

@@ -6,14 +6,14 @@ use std::time::Duration;
 use weir_catalog::{Command, MAX_UNANSWERED};
 use weir_group::UnansweredSweep;
 use weir_log::Change;
+use weir_machine::duties::{Hindrance, Stopping};
+use weir_machine::interface::machine::next_housekeeping;
+use weir_machine::interface::shard_event::Purpose;
 use weir_raft::TransferReason;
 use weir_types::{BrokerId, Incarnation, LogId, Moment};
 
 use super::Node;
 use crate::BucketStanding;
-use crate::duties::{Hindrance, Stopping};
-use crate::interface::machine::next_housekeeping;
-use crate::interface::shard_event::Purpose;
 
 const REGISTER_EVERY: Duration = Duration::from_millis(500);
 const FREE_NAMES_EVERY: Duration = Duration::from_millis(100);
@@ -149,7 +149,7 @@ impl Node {
             false => voters >= count(&|it| self.peer_table.is_ready(it)),
         };
         if !wanted.voters.is_empty() && !self.copy.is_old_copy() {
-            crate::voters::steer(
+            weir_machine::voters::steer(
                 &mut self.copy.replica,
                 self.config.me,
                 wanted,

@@ -1,17 +1,17 @@
 //! Gathers the evidence of whether this disk and this process still speak for their broker (I12), for
-//! [`crate::disk_standing`] to weigh.
+//! [`weir_machine::disk_standing`] to weigh.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use weir_index::BucketError;
 use weir_log::CleanStop;
+use weir_machine::disk_standing::{Doubt, Evidence};
 use weir_raft::Trouble;
 use weir_types::{BrokerId, LogId, Moment};
 
 use super::Node;
 use crate::archive_witness::ArchiveWitness;
-use crate::disk_standing::{Doubt, Evidence};
 use crate::{AccessRules, Proofs, ShardEvent};
 
 /// Brokers that joined after a disk was copied are unknown to it. They dial it well within this.

@@ -1,9 +1,9 @@
 //! Routes the result of each job to the part that started it.
 
+use weir_machine::interface::job::{Finished, ForRevival};
 use weir_types::{LogId, Moment};
 
 use super::Node;
-use crate::interface::job::{Finished, ForRevival};
 use crate::{Done, ShardEvent};
 
 impl Node {

@@ -18,6 +18,14 @@ use std::sync::Arc;
 
 use weir_catalog::{Command, Outcome};
 use weir_log::{Provenance, Recovered};
+use weir_machine::disk_standing::{DiskStanding, Evidence};
+use weir_machine::duties::{Duty, Stopping};
+use weir_machine::interface::message::Body;
+use weir_machine::interface::shard_event::Purpose;
+use weir_machine::interface::shard_status::ShardStatus;
+use weir_machine::output::Output;
+use weir_machine::quotas::Quotas;
+use weir_machine::voters;
 use weir_types::{BrokerId, ClusterVersion, LogId, Moment, ShardId, Term, Ticket, Timestamp};
 
 use crate::bucket_check::BucketCheck;
@@ -25,20 +33,13 @@ use crate::catalog_copy::producer_ids::ProducerIds;
 use crate::catalog_copy::revival::CatalogRevival;
 use crate::catalog_copy::{CatalogCopy, Settled};
 use crate::clocks::Clocks;
-use crate::disk_standing::{DiskStanding, Evidence};
-use crate::duties::{Duty, Stopping};
 use crate::health::HealthMonitor;
-use crate::interface::message::Body;
-use crate::interface::shard_event::Purpose;
-use crate::interface::shard_status::ShardStatus;
-use crate::output::Output;
 use crate::peer_table::PeerTable;
 use crate::planner::Planner;
-use crate::quotas::Quotas;
 use crate::scrubber::Scrubber;
 use crate::{
     Address, Event, FlushId, LogReport, Machine, NodeConfig, Outbox, OwnState, PeerMessage,
-    Refusal, Reply, Sample, ShardEvent, View, clean_stop, voters,
+    Refusal, Reply, Sample, ShardEvent, View, clean_stop,
 };
 
 pub struct Node {

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use weir_log::Standing;
+use weir_machine::disk_standing::Doubt;
+use weir_machine::duties::{Duty, Stopping};
+use weir_machine::interface::message::Body;
+use weir_machine::interface::message::BrokerHeartbeat;
 use weir_types::{BrokerId, LogId, Moment};
 
 use super::Node;
-use crate::disk_standing::Doubt;
-use crate::duties::{Duty, Stopping};
-use crate::interface::message::Body;
-use crate::interface::message::BrokerHeartbeat;
 use crate::peer_table::BROKER_HEARTBEAT_EVERY;
 use crate::{BrokerReport, Holding, LogReport, View};
 

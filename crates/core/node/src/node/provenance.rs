@@ -3,11 +3,11 @@
 //! Invariant (P9): a disk that has logs names their cluster, whatever becomes of its catalog.
 
 use weir_log::{Change, Provenance};
+use weir_machine::disk_standing::Doubt;
 use weir_types::LogId;
 
 use super::Node;
 use crate::catalog_copy::lineage_of;
-use crate::disk_standing::Doubt;
 
 impl Node {
     /// Call after each poll of the catalog.

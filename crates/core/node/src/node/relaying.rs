@@ -3,10 +3,10 @@
 //! Invariant: only what may be delayed and repeated goes this way, and in two hops at most. No message
 //! of Raft's does, so a disk or a process that its peers turn away gains no vote by it.
 
+use weir_machine::interface::message::{Body, Relayed};
 use weir_types::BrokerId;
 
 use super::Node;
-use crate::interface::message::{Body, Relayed};
 use crate::{Envelope, PeerMessage};
 
 impl Node {

@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use weir_catalog::{Claim, Command};
 use weir_log::Change;
+use weir_machine::interface::message::BrokerHeartbeat;
+use weir_machine::interface::shard_event::Purpose;
+use weir_machine::interface::view::GivenUp;
+use weir_machine::revival_plan::TRY_AGAIN_AFTER;
 use weir_types::{CatalogVersion, Generation, Incarnation, LogId, Moment};
 
 use super::Node;
 use crate::catalog_copy::incarnations;
-use crate::catalog_copy::revival::TRY_AGAIN_AFTER;
-use crate::interface::message::BrokerHeartbeat;
-use crate::interface::shard_event::Purpose;
-use crate::interface::view::GivenUp;
 use crate::{BucketStanding, FlushId};
 
 /// Longer than a heartbeat counts for, so that each broker has spoken since.

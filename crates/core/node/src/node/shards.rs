@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use weir_log::Recovered;
+use weir_machine::duties::{BucketContact, CatalogContact, Fitness};
+use weir_machine::interface::shard_status::ReplicaStatus;
+use weir_machine::interface::shard_status::ShardStatus;
+use weir_machine::interface::view::OwnState;
+use weir_shard_machine::ShardMachine;
 use weir_types::{LogId, Moment, ShardId};
 
 use super::Node;
-use crate::duties::{BucketContact, CatalogContact, Fitness};
-use crate::interface::shard_status::ReplicaStatus;
-use crate::interface::shard_status::ShardStatus;
-use crate::interface::view::OwnState;
-use crate::shard::ShardMachine;
 use crate::{BucketStanding, Machine, ShardEvent, ShardNews, View};
 
 /// Each new leader reads a range back from its disk, so shards are handed back one at a time.

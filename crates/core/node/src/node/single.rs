@@ -6,12 +6,13 @@
 use std::time::Duration;
 
 use weir_catalog::Rejection;
+use weir_machine::disk_standing::{Doubt, Evidence};
+use weir_machine::interface::message::Body;
+use weir_machine::voters;
 use weir_types::{BrokerId, Moment};
 
 use super::Node;
-use crate::disk_standing::{Doubt, Evidence};
-use crate::interface::message::Body;
-use crate::{version_4, voters};
+use crate::version_4;
 
 pub(super) const OUTGROWN: &str = "old disk: it is from before the other brokers joined, so it \
     serves nobody; stop this broker, and start it on its newer disk or an empty one";

@@ -10,10 +10,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use weir_catalog::Command;
+use weir_machine::interface::shard_event::Purpose;
 use weir_types::{BrokerId, ClusterVersion, Moment};
 
 use super::Node;
-use crate::interface::shard_event::Purpose;
 
 const REPEAT_UPGRADE_EVERY: Duration = Duration::from_secs(1);
 

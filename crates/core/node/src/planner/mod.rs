@@ -35,22 +35,24 @@ const SEALING_FOR: Duration = Duration::from_secs(1);
 /// In hundredths of the mean load. Skewed traffic alone makes about 135.
 const FAR_MORE: u64 = 150;
 
-impl PlanRules {
-    /// Whether the broker leads far more than the others, in partitions that can be shared out.
-    pub(crate) fn will_relieve(&self, logs: &BTreeMap<LogId, LogReport>, broker: BrokerId) -> bool {
-        let (mut rates, mut busiest_partition) = (BTreeMap::<_, u64>::new(), 0);
-        for report in logs.values() {
-            let (Some(leader), Some(traffic)) = (report.leader, &report.traffic) else { continue };
-            *rates.entry(leader).or_default() += traffic.rate;
-            if let Some(&(_, rate)) = traffic.busiest.first().filter(|_| leader == broker) {
-                busiest_partition = busiest_partition.max(rate);
-            }
+/// Whether the broker leads far more than the others, in partitions that can be shared out.
+pub(crate) fn will_relieve(
+    rules: &PlanRules,
+    logs: &BTreeMap<LogId, LogReport>,
+    broker: BrokerId,
+) -> bool {
+    let (mut rates, mut busiest_partition) = (BTreeMap::<_, u64>::new(), 0);
+    for report in logs.values() {
+        let (Some(leader), Some(traffic)) = (report.leader, &report.traffic) else { continue };
+        *rates.entry(leader).or_default() += traffic.rate;
+        if let Some(&(_, rate)) = traffic.busiest.first().filter(|_| leader == broker) {
+            busiest_partition = busiest_partition.max(rate);
         }
-        let mean = rates.values().sum::<u64>() / rates.len().max(1) as u64;
-        let rate = rates.get(&broker).copied().unwrap_or(0);
-        let floor = (mean * FAR_MORE / 100).max(self.balance_above).max(busiest_partition * 2);
-        self.moves_partitions && rate > floor
     }
+    let mean = rates.values().sum::<u64>() / rates.len().max(1) as u64;
+    let rate = rates.get(&broker).copied().unwrap_or(0);
+    let floor = (mean * FAR_MORE / 100).max(rules.balance_above).max(busiest_partition * 2);
+    rules.moves_partitions && rate > floor
 }
 
 pub(crate) struct Planner {
@@ -170,20 +172,5 @@ impl Planner {
             }
         }
         health
-    }
-}
-
-impl View {
-    /// Two of three voters can keep a leader in a corner of a large cluster. If it misses as many
-    /// brokers as it hears, the fault is more likely here than there, and it plans nothing.
-    ///
-    /// One that is draining or holds nothing is not missed. A new one is heard before it holds
-    /// anything, since only a plan gives it something.
-    pub fn misses_half(&self) -> bool {
-        let catalog = &self.catalog;
-        let (up, down): (Vec<BrokerId>, _) =
-            catalog.brokers().keys().partition(|&&it| self.is_up(it));
-        let is_missed = |&&it: &&BrokerId| catalog.relies_on(it) && !catalog.is_draining(it);
-        up.len() <= down.iter().filter(is_missed).count()
     }
 }

@@ -8,11 +8,12 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use weir_catalog::Command;
+use weir_machine::quotas;
 use weir_types::{BrokerId, LogId};
 
 use super::BrokerStates;
 use super::short_disks::{ShortDisks, voters_of};
-use crate::{Holding, LogReport, View, quotas};
+use crate::{Holding, LogReport, View};
 
 /// Each copies the unsealed tail of a shard, beside the live traffic.
 const REPAIRS_AT_ONCE: usize = 4;

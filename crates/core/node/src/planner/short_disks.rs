@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use weir_machine::quotas::SHORT_DISK;
 use weir_types::{BrokerId, LogId, Moment};
 
 use crate::View;
-use crate::quotas::SHORT_DISK;
 
 /// A short disk may well hold the log after the next few seals.
 const PASS_OVER_AFTER: Duration = Duration::from_secs(10);

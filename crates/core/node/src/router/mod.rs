@@ -12,13 +12,13 @@ mod tests;
 
 use slab::Slab;
 use weir_catalog::Catalog;
+use weir_machine::interface::outbox::ReplySlot;
+use weir_machine::interface::query::Query;
+use weir_machine::interface::query::WORK_IN_A_TURN;
+use weir_machine::interface::shard_event::{Produce, ShardEvent};
 use weir_types::{Batch, CatalogVersion, Moment, PartitionId, ShardId, Ticket};
 
 use self::split_fetch::SplitFetch;
-use crate::interface::outbox::ReplySlot;
-use crate::interface::query::Query;
-use crate::interface::shard_event::{Produce, ShardEvent};
-use crate::shard::reads::WORK_IN_A_TURN;
 use crate::{Answers, Envelope, Event, Fetch, Lookup, Refusal, Reply, Request, RouterId};
 
 /// `T` says whom to give a reply to.

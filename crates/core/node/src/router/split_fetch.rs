@@ -8,10 +8,10 @@
 //!
 //! Invariant: the reply keeps to `min_bytes`, `max_bytes` and `max_wait` as one shard's would.
 
+use weir_machine::interface::query::FetchTick;
+use weir_machine::interface::query::Query;
 use weir_types::{Limit, Moment};
 
-use crate::interface::query::FetchTick;
-use crate::interface::query::Query;
 use crate::{Fetch, Fetched, Records, Refusal};
 
 type Results = [Result<Fetched, Refusal>];

@@ -3,9 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use weir_machine::interface::traffic::Strain;
 use weir_types::{BrokerId, PartitionId, ShardId};
 
-use crate::interface::traffic::Strain;
 use crate::{Traffic, View};
 
 /// In hundredths of the mean. Evening out starts a little below the 130 that is promised, and goes

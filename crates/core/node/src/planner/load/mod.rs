@@ -25,6 +25,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_catalog::Command;
+use weir_machine::interface::traffic::Strain;
+use weir_machine::interface::traffic::WINDOW;
 use weir_types::{BrokerId, Moment, ShardId};
 
 use self::loads::{Load, Loads, START_ABOVE, STOP_BELOW};
@@ -32,8 +34,6 @@ use self::streaks::Streaks;
 use self::tried::Tried;
 use super::FAR_MORE;
 use crate::PlanRules;
-use crate::interface::traffic::Strain;
-use crate::shard::leader::traffic::WINDOW;
 use crate::{Traffic, View};
 
 /// Just long enough to have been measured in two windows, and in three.

@@ -1,11 +1,11 @@
 //! Newcomers whose disks cannot hold the log.
 
 use weir_log::Standing;
+use weir_machine::quotas::SHORT_DISK;
 use weir_raft::Remains;
 
 use super::*;
 use crate::Holding;
-use crate::quotas::SHORT_DISK;
 
 /// Returns the brokers that the only shard is given, in order. A `short` one says so only while it
 /// has the log, and never gets its vote.

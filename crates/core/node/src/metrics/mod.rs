@@ -1,4 +1,0 @@
-//! What a node shows its operator: totals that it keeps as it works, and a sample of its state.
-
-pub(crate) mod sample;
-pub(crate) mod totals;

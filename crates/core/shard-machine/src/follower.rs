@@ -1,0 +1,141 @@
+//! What a broker does for a shard only while it follows it and has readers (KIP-392).
+//!
+//! Invariant (I4): no partition is looked at before this replica has applied all that its leader,
+//! asked after the fetch arrived, said was committed. So P6 holds here as it does on a leader.
+//!
+//! A follower that cannot do that promptly refuses its readers, which sends them to the leader.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use weir_machine::interface::job::{BlockingJob, ForTail, TailOwner};
+use weir_machine::interface::query::Query;
+use weir_machine::interface::query::WORK_IN_A_TURN;
+use weir_raft::{ReadRound, Replica};
+use weir_shard::{FollowerTail, RecentEntries, Shard};
+use weir_types::{LogId, Moment, ShardId, Ticket};
+
+use crate::reads::Reads;
+use crate::reads::query::{ReplicaTail, Source};
+use crate::turn::Turn;
+
+/// A fetch whose tick is far enough off lets others share its request to the leader.
+const WAIT_FOR_OTHERS: Duration = Duration::from_millis(2);
+/// As long as it takes to give up on a leader. Sending readers away costs some of them seconds, so
+/// it is not worth doing for less.
+const WAIT_FOR_THE_LEADER: Duration = Duration::from_millis(500);
+
+pub(crate) struct ShardFollower {
+    pub tail: FollowerTail,
+    pub reads: Reads,
+    /// Those for whom the leader has not been asked, and when it must be.
+    unasked: Vec<Ticket>,
+    ask_at: Moment,
+    asked: VecDeque<Asked>,
+    /// From asking to having applied that far, the last time.
+    round_took: Duration,
+}
+
+struct Asked {
+    round: ReadRound,
+    at: Moment,
+    tickets: Vec<Ticket>,
+}
+
+impl ShardFollower {
+    pub fn new(turn: &Turn, raft: &Replica) -> Self {
+        Self {
+            tail: FollowerTail::new(turn.now, raft.memory().applied, raft.applied()),
+            reads: Reads::new(turn.config.fetch_pace),
+            unasked: Vec::new(),
+            ask_at: Moment::NEVER,
+            asked: VecDeque::new(),
+            round_took: Duration::ZERO,
+        }
+    }
+
+    pub fn fetch(&mut self, turn: &mut Turn, ticket: Ticket, query: Query) {
+        let now = turn.now;
+        if now >= self.overdue_at() {
+            return turn.out.refuse_query(ticket, query);
+        }
+        query.partitions().for_each(|partition| self.tail.note_fetch(now, partition));
+        let to_spare =
+            (self.reads.arrive(now, ticket, query) - now).saturating_sub(2 * self.round_took);
+        self.ask_at = self.ask_at.min(now + to_spare.min(WAIT_FOR_OTHERS));
+        self.unasked.push(ticket);
+    }
+
+    /// Call before the replica is polled, which sends the request.
+    pub fn ask_if_due(&mut self, now: Moment, raft: &mut Replica) {
+        if now >= self.ask_at {
+            let (round, tickets) =
+                (raft.ask_leader_for_read_index(), std::mem::take(&mut self.unasked));
+            self.asked.push_back(Asked { round, at: now, tickets });
+            self.ask_at = Moment::NEVER;
+        }
+    }
+
+    /// Call once `shard` has been given all that the replica has applied.
+    pub fn poll(
+        &mut self,
+        turn: &mut Turn,
+        id: ShardId,
+        log: LogId,
+        shard: &Shard,
+        recent: &RecentEntries,
+        raft: &Replica,
+    ) {
+        let (now, confirmed) = (turn.now, raft.confirmed_by_leader());
+        while let Some(asked) = self.asked.pop_front_if(|asked| asked.round <= confirmed) {
+            self.round_took = now - asked.at;
+            asked.tickets.into_iter().for_each(|ticket| self.reads.confirmed(now, ticket));
+        }
+        if now >= self.overdue_at() {
+            self.refuse_all(turn);
+        }
+        let (catalog, tail) = (turn.catalog, ReplicaTail::Follower(&mut self.tail));
+        let (out, work_left) = (&mut *turn.out, WORK_IN_A_TURN);
+        self.reads.poll(&mut Source { now, id, catalog, shard, tail, out, work_left });
+
+        let owner = TailOwner::Follower;
+        self.tail.budget = raft.memory().applied;
+        for range in self.tail.poll(now, shard, recent, raft.persisted()) {
+            turn.out.start(BlockingJob::ReadBack { log, owner, range });
+        }
+        if let Some(order) = self.tail.order_slab(turn.config.seal.size) {
+            turn.out.start(BlockingJob::TouchSlab { log, owner, order });
+        }
+    }
+
+    pub fn finished(&mut self, now: Moment, finished: ForTail) {
+        match finished {
+            ForTail::ReadBack { to, contents } => {
+                self.tail.read_back(now, to, contents.ok().flatten())
+            }
+            ForTail::Slab(slab) => self.tail.add_slab(slab),
+        }
+    }
+
+    /// Its last round stays, so that it takes no readers until it has caught up that far.
+    pub fn refuse_all(&mut self, turn: &mut Turn) {
+        self.reads.refuse_all(turn.out);
+        self.unasked.clear();
+        self.ask_at = Moment::NEVER;
+        if let Some(Asked { at, .. }) = self.asked.front()
+            && let Some(&Asked { round, .. }) = self.asked.back()
+        {
+            self.asked = [Asked { round, at: *at, tickets: Vec::new() }].into();
+        }
+    }
+
+    pub fn next_wake(&self) -> Moment {
+        let has_waiters = self.asked.iter().any(|asked| !asked.tickets.is_empty());
+        let overdue_at = if has_waiters { self.overdue_at() } else { Moment::NEVER };
+        self.ask_at.min(self.reads.next_wake()).min(overdue_at)
+    }
+
+    fn overdue_at(&self) -> Moment {
+        self.asked.front().map_or(Moment::NEVER, |asked| asked.at + WAIT_FOR_THE_LEADER)
+    }
+}

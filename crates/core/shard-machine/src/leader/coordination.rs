@@ -1,0 +1,231 @@
+//! Joins a shard's group coordinator to its log: proposes its changes, and reports what they did.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_catalog::{Catalog, Command as CatalogCommand};
+use weir_group::{
+    ChangeId, Coordinator, GroupCall, GroupChange, GroupEffect, GroupOutcome, GroupRequest,
+};
+use weir_log::footprint;
+use weir_machine::interface::job::{BlockingJob, ForGroups};
+use weir_machine::interface::shard_event::Purpose;
+use weir_machine::output::Output;
+use weir_machine::{GroupRoom, Refusal, Reply};
+use weir_raft::Replica;
+use weir_shard::{Room, Shard, ShardCommand};
+use weir_types::{Incarnation, LogId, Moment, ShardId, Term, Ticket};
+
+use crate::turn::Turn;
+
+const KEEP_HOUSE_EVERY: Duration = Duration::from_millis(100);
+
+pub(crate) struct Coordination {
+    log: LogId,
+    term: Term,
+    coordinator: Coordinator,
+    /// Carried out at the next poll.
+    effects: Vec<GroupEffect>,
+    /// In the log's order, so all wait behind a large one whose entry a job is still encoding.
+    unproposed: VecDeque<(ChangeId, Option<Bytes>)>,
+    /// Not yet applied, in the log's order.
+    proposed: VecDeque<ChangeId>,
+    /// The unanswered requests to delete a group or its offsets.
+    deletions: BTreeSet<Ticket>,
+    keep_house_at: Moment,
+}
+
+impl Coordination {
+    pub fn new(turn: &Turn, log: LogId, term: Term, shard: &Shard) -> Self {
+        let coordinator =
+            Coordinator::new(shard.groups(), term, turn.config.group_expiry, turn.now);
+        Self {
+            log,
+            term,
+            coordinator,
+            effects: Vec::new(),
+            unproposed: VecDeque::new(),
+            proposed: VecDeque::new(),
+            deletions: BTreeSet::new(),
+            keep_house_at: turn.now,
+        }
+    }
+
+    pub fn follow_quota(&mut self, replica: &Replica) {
+        self.coordinator.set_quota(replica.smallest_wanted_quota());
+    }
+
+    pub fn request(&mut self, turn: &Turn, shard: &Shard, ticket: Ticket, call: GroupCall) {
+        if matches!(call.request, GroupRequest::Delete { .. } | GroupRequest::DeleteOffsets { .. })
+        {
+            self.deletions.insert(ticket);
+        }
+        self.coordinator.set_version(turn.out.version);
+        self.coordinator.request(
+            turn.now,
+            shard.groups(),
+            turn.catalog,
+            ticket,
+            call,
+            &mut self.effects,
+        );
+    }
+
+    pub fn applied(&mut self, now: Moment, outcome: GroupOutcome) {
+        let change = self.proposed.pop_front().expect("a term has one proposer");
+        self.coordinator.applied(now, change, Some(outcome), &mut self.effects);
+    }
+
+    pub fn finished(&mut self, now: Moment, finished: ForGroups) {
+        match finished {
+            ForGroups::Assigned(targets) => {
+                self.coordinator.assigned(now, &targets, &mut self.effects)
+            }
+            ForGroups::Encoded(id, entry) => {
+                let waiting = self.unproposed.iter_mut().find(|(other, _)| *other == id);
+                waiting.expect("a change waits for its job").1 = Some(entry);
+            }
+        }
+    }
+
+    /// Proposes the changes that no client asks for.
+    pub fn keep_house(
+        &mut self,
+        turn: &mut Turn,
+        id: ShardId,
+        incarnation: Incarnation,
+        shard: &Shard,
+    ) {
+        if turn.now < self.keep_house_at {
+            return;
+        }
+        self.keep_house_at = turn.now + KEEP_HOUSE_EVERY;
+        if shard.groups().should_keep_deleted_topics() {
+            self.coordinator.propose(GroupChange::KeepDeletedTopics, &mut self.effects);
+        }
+        if let Some(change) = shard.groups().room_to_keep(self.coordinator.stored_bytes_limit()) {
+            self.coordinator.propose(change, &mut self.effects);
+        }
+        let (time, groups) = (turn.view.time.witnessed(), shard.groups());
+        let dates = time.at_the_latest().and_then(|now| groups.deletions_to_date(now));
+        let expired = time.for_expiry().map(|now| now - turn.config.undelete_window);
+        for change in dates.into_iter().chain(expired.and_then(|it| groups.deletions_to_purge(it)))
+        {
+            self.coordinator.propose(change, &mut self.effects);
+        }
+        self.split(turn, id, incarnation, shard);
+    }
+
+    /// Once shards have been added, splits this one's groups: in its log, and then in the catalog.
+    fn split(&mut self, turn: &mut Turn, id: ShardId, incarnation: Incarnation, shard: &Shard) {
+        let (logged, recorded) = (shard.groups().split(), turn.catalog.group_split(id));
+        if logged.shards > recorded.map_or(0, |it| it.shards) {
+            let record = CatalogCommand::SplitGroups { incarnation, split: logged.clone() };
+            turn.out.propose(record, Purpose::Unwatched);
+            self.keep_house_at = turn.now + 5 * KEEP_HOUSE_EVERY;
+        } else if let Some(recorded) = recorded.filter(|it| *it != logged) {
+            self.coordinator.propose(GroupChange::AdoptSplit(recorded.clone()), &mut self.effects);
+        } else if let Some(shards) = turn.catalog.shards_to_split_for(id)
+            && shards > logged.shards
+            && turn.view.leader_of(LogId::Catalog).is_some()
+        {
+            // Until the catalog has the split too, nobody serves the names that it passes on.
+            self.coordinator.propose(GroupChange::Split { shard: id, shards }, &mut self.effects);
+        }
+    }
+
+    /// Changes are refused unless the log `is_assigned` as far as the catalog here can tell.
+    pub fn poll(
+        &mut self,
+        turn: &mut Turn,
+        is_assigned: bool,
+        shard: &Shard,
+        replica: &mut Replica,
+    ) {
+        self.follow_quota(replica);
+        self.coordinator.poll(turn.now, shard.groups(), turn.catalog, &mut self.effects);
+        for effect in std::mem::take(&mut self.effects) {
+            match effect {
+                GroupEffect::Reply(ticket, reply) => {
+                    self.deletions.remove(&ticket);
+                    turn.out.reply(ticket, Reply::Group(Ok(reply)))
+                }
+                GroupEffect::Propose(id, change) if change.is_large() => {
+                    turn.out.start(BlockingJob::EncodeGroupChange {
+                        log: self.log,
+                        term: self.term,
+                        id,
+                        change,
+                    });
+                    self.unproposed.push_back((id, None));
+                }
+                GroupEffect::Propose(id, change) => {
+                    self.unproposed.push_back((id, Some(ShardCommand::Group(change).encode())));
+                }
+                GroupEffect::Assign(job) => {
+                    let (log, term, catalog) = (self.log, self.term, turn.view.catalog.clone());
+                    turn.out.start(BlockingJob::Assign { log, term, job, catalog });
+                }
+            }
+        }
+        while let Some((id, Some(entry))) = self.unproposed.pop_front_if(|(_, it)| it.is_some()) {
+            let room = Room::Groups.bytes_left(replica.fullness(), replica.smallest_quota());
+            if is_assigned && footprint(entry.len()) <= room && replica.propose(entry).is_ok() {
+                self.proposed.push_back(id);
+            } else {
+                self.coordinator.applied(turn.now, id, None, &mut self.effects);
+            }
+        }
+    }
+
+    pub fn next_wake(&self) -> Moment {
+        let can_propose = matches!(self.unproposed.front(), Some((_, Some(_))));
+        if self.effects.is_empty() && !can_propose {
+            self.coordinator.next_wake()
+        } else {
+            Moment::START
+        }
+    }
+
+    pub fn room(&self, shard: &Shard) -> GroupRoom {
+        let limit = self.coordinator.stored_bytes_limit() as u64;
+        GroupRoom { bytes: shard.groups().weight() as u64, limit }
+    }
+
+    pub fn trouble(&self, shard: &Shard) -> Option<String> {
+        self.coordinator.trouble(shard.groups())
+    }
+
+    /// Answers everyone who was waiting.
+    pub fn abdicate(self, out: &mut Output) {
+        for effect in self.effects {
+            if let GroupEffect::Reply(ticket, reply) = effect {
+                out.reply(ticket, Reply::Group(Ok(reply)));
+            }
+        }
+        for ticket in self.coordinator.unanswered() {
+            // Anything else can be asked again. A second deletion would take later commits.
+            let is_deletion = self.deletions.contains(&ticket);
+            let why = if is_deletion { Refusal::FateUnknown } else { Refusal::NotLeader };
+            out.reply(ticket, Reply::Group(Err(why)));
+        }
+        if self.coordinator.is_large() {
+            out.start(BlockingJob::Free(Box::new(self.coordinator)));
+        }
+    }
+}
+
+/// A copy of the catalog that is older than the log lacks the names of the newest topics, whose offsets
+/// would read as "none". But a topic that both know has the same name in both, unless it was brought back.
+/// A log that has yet to hear of such a topic's return still has its offsets set aside.
+pub(super) fn can_read(request: &GroupRequest, catalog: &Catalog, shard: &Shard) -> bool {
+    if shard.may_have_renamed_since(catalog.version())
+        || shard.adopted() < catalog.last_undeletion()
+    {
+        return false;
+    }
+    catalog.version() >= shard.adopted()
+        || matches!(request, GroupRequest::FetchOffsets { partitions: Some(asked), .. }
+            if asked.iter().all(|it| shard.topics().binary_search(&it.topic).is_ok()))
+}

@@ -1,0 +1,297 @@
+//! What a broker does for a shard only while it leads it. Besides the tail, that is:
+//!
+//! | module | its job |
+//! |---|---|
+//! | `read_index` | holds readers until a quorum has confirmed the leader |
+//! | `assignment_proposer` | copies the catalog's assignments into the log |
+//! | `sealing` | sees the ranges into the bucket |
+//! | `coordination` | coordinates the groups |
+//! | `producers` | sizes the producers' table, and keeps its time |
+//! | `version_4` | at cluster version 4, keeps the number of producers within a bound |
+//! | `mover` | sees partitions off to other shards |
+//! | `traffic` | measures the load, for the planner |
+//!
+//! A `ShardLeader` begins when the first entry of its term is applied, and ends with that term.
+//! None of it needs to outlive it.
+
+mod assignment_proposer;
+mod coordination;
+mod mover;
+pub(crate) mod producers;
+mod read_index;
+pub(crate) mod sealing;
+pub(crate) mod traffic;
+mod version_4;
+
+use std::time::Duration;
+
+use weir_group::GroupCall;
+use weir_machine::interface::job::{BlockingJob, BucketJob, ForTail, TailOwner, UploadOwner};
+use weir_machine::interface::message::Body;
+use weir_machine::interface::query::WORK_IN_A_TURN;
+use weir_machine::{Refusal, Reply, memory};
+use weir_raft::Replica;
+use weir_shard::{Applied, Room, Shard, Tail};
+use weir_types::{Incarnation, LogId, Moment, Position, ShardId, Term, Ticket};
+
+use self::assignment_proposer::AssignmentProposer;
+use self::coordination::{Coordination, can_read};
+use self::mover::Mover;
+use self::producers::ProducerKeeper;
+use self::read_index::ReadIndexQueue;
+pub(crate) use self::read_index::Reader;
+use self::sealing::Sealing;
+use self::traffic::TrafficGauge;
+use self::version_4::Eviction;
+use crate::commits::answer_ends;
+use crate::reads::Reads;
+use crate::reads::query::{ReplicaTail, Source};
+use crate::turn::Turn;
+use crate::uploader::Uploader;
+
+/// Beyond twice `seal.interval`. A request that hangs brings no error to tell of.
+const SEAL_IS_OVERDUE_AFTER: Duration = Duration::from_secs(60);
+
+pub(crate) struct ShardLeader {
+    pub term: Term,
+    pub since: Moment,
+    pub tail: Tail,
+    pub read_index: ReadIndexQueue,
+    pub reads: Reads,
+    /// They will be sent back to this broker once it follows, a moment behind.
+    pub has_readers_in_its_rack: bool,
+    pub mover: Mover,
+    pub producers: ProducerKeeper,
+    pub gauge: TrafficGauge,
+    pub coordination: Coordination,
+    pub sealing: Sealing,
+    id: ShardId,
+    incarnation: Incarnation,
+    assignment_proposer: AssignmentProposer,
+    is_seal_overdue: bool,
+    eviction: Eviction,
+}
+
+impl ShardLeader {
+    pub fn new(
+        turn: &Turn,
+        id: ShardId,
+        incarnation: Incarnation,
+        term: Term,
+        shard: &Shard,
+        tail: Tail,
+    ) -> Self {
+        let now = turn.now;
+        Self {
+            term,
+            since: now,
+            tail,
+            read_index: ReadIndexQueue::new(),
+            reads: Reads::new(turn.config.fetch_pace),
+            has_readers_in_its_rack: false,
+            mover: Mover::new(now, id, term, shard),
+            producers: ProducerKeeper::default(),
+            gauge: TrafficGauge::new(now, shard),
+            id,
+            incarnation,
+            assignment_proposer: AssignmentProposer::new(shard),
+            sealing: Sealing::new(turn, UploadOwner::Leader(term), shard),
+            is_seal_overdue: false,
+            eviction: Eviction::default(),
+            coordination: Coordination::new(turn, LogId::Shard(id, incarnation), term, shard),
+        }
+    }
+
+    /// A read waits to be confirmed first (I4). A change is confirmed by its own commit.
+    pub fn group(
+        &mut self,
+        turn: &Turn,
+        is_busy: bool,
+        shard: &Shard,
+        ticket: Ticket,
+        call: GroupCall,
+    ) {
+        if call.request.is_read() {
+            self.read_index.wait(turn.now, is_busy, Reader::Group(ticket, Box::new(call)));
+        } else {
+            self.coordination.request(turn, shard, ticket, call);
+        }
+    }
+
+    pub fn applied(&mut self, now: Moment, shard: &Shard, applied: Applied) {
+        match applied {
+            Applied::Cut(to) => {
+                self.tail.cut(now, to);
+                self.sealing.sealer.cut_applied(now, shard, to);
+            }
+            Applied::Group(outcome) => self.coordination.applied(now, outcome),
+            Applied::Sealed(range) => {
+                self.sealing.sealer.sealed(range.to.index);
+                self.mover.sealed(range.to.index);
+            }
+            Applied::Evicted => self.eviction.applied(),
+            Applied::Nothing => {}
+        }
+    }
+
+    pub fn finished(&mut self, now: Moment, finished: ForTail) {
+        match finished {
+            ForTail::ReadBack { to, contents } => {
+                self.tail.read_back(now, to, contents.ok().flatten())
+            }
+            ForTail::Slab(slab) => self.tail.add_slab(slab),
+        }
+    }
+
+    pub fn poll(
+        &mut self,
+        turn: &mut Turn,
+        shard: &Shard,
+        replica: &mut Replica,
+        uploader: &mut Uploader,
+    ) {
+        let checkpoints = shard.checkpoints.memory().min(memory::for_checkpoints(replica.memory()));
+        let evicted = version_4::for_evicted_rows(replica.memory(), shard.evicted_rows());
+        let producers = shard.census().bytes().min(memory::for_producers(replica.memory()));
+        self.tail.budget = replica.memory().applied - checkpoints - evicted - producers;
+        self.admit_confirmed_readers(turn, shard, replica);
+        self.mover.poll(turn, shard, replica, &mut self.reads);
+        self.gauge.poll(turn.now, shard);
+        let late_by = self.unsealed_for(turn.now).saturating_sub(SEAL_IS_OVERDUE_AFTER);
+        self.is_seal_overdue = late_by / 2 > turn.config.seal.interval;
+
+        // The catalog's copy here may be too old to know this incarnation, and then has no say.
+        let (id, incarnation) = (self.id, self.incarnation);
+        if turn.catalog.shards().get(&id).is_some_and(|info| info.incarnation == incarnation)
+            && !sealing::has_diverged(turn.catalog, id, incarnation, shard)
+        {
+            self.follow_the_catalog(turn, shard, replica);
+            self.coordination.keep_house(turn, id, incarnation, shard);
+            self.sealing.upload_and_record(turn, id, shard, &mut self.tail, uploader);
+        }
+        // After the assignment, so that whoever leads next knows every topic that has a commit.
+        let is_assigned = self.assignment_proposer.withheld_bytes().is_none()
+            && !self.assignment_proposer.is_giving_back()
+            && !turn.view.own.fitness.is_catalog_revived;
+        self.coordination.poll(turn, is_assigned, shard, replica);
+        self.eviction.poll(turn, shard, replica);
+        if self.tail.is_open_range_full() {
+            self.sealing.sealer.cut_soon();
+        }
+        self.sealing.cut_if_due(
+            turn.now,
+            self.assignment_proposer.withheld_bytes().is_some(),
+            shard,
+            replica,
+        );
+        self.supply_the_tail(turn, shard, replica);
+    }
+
+    /// Looks at the fetches and lookups that are due.
+    pub fn answer_reads(&mut self, turn: &mut Turn, shard: &Shard) {
+        let Self { id, term, tail, reads, .. } = self;
+        let Turn { now, catalog, out, .. } = turn;
+        let work_left = WORK_IN_A_TURN;
+        reads.poll(&mut Source {
+            now: *now,
+            id: *id,
+            catalog,
+            shard,
+            tail: ReplicaTail::Leader(*term, tail),
+            out,
+            work_left,
+        });
+    }
+
+    pub fn next_wake(&self, replica: &Replica) -> Moment {
+        if self.read_index.has_confirmed(replica) {
+            return Moment::START;
+        }
+        self.read_index.ask_at().min(self.coordination.next_wake()).min(self.reads.next_wake())
+    }
+
+    /// The cut whose checkpoint the next upload waits for.
+    pub fn awaited_checkpoint(&self) -> Option<Position> {
+        self.sealing.sealer.awaited_checkpoint
+    }
+
+    /// The age of the oldest unsealed record.
+    pub fn unsealed_for(&self, now: Moment) -> Duration {
+        self.sealing.unsealed_for(now)
+    }
+
+    pub fn trouble(&self, shard: &Shard, fullness: f64) -> Option<String> {
+        let effect = (fullness > Room::SLOW_FROM).then(|| {
+            format!("its log is {:.0}% full, so producers are held back", fullness * 100.0)
+        });
+        match (self.sealing.failure(shard), effect) {
+            (Some(error), Some(effect)) => Some(format!("cannot seal, and {effect}: {error}")),
+            (Some(error), None) => Some(format!("cannot seal: {error}")),
+            (None, Some(effect)) => Some(format!("sealing is behind, and {effect}")),
+            (None, None) if self.is_seal_overdue => Some(
+                "sealing is behind; check the bucket, and that the catalog has a leader".into(),
+            ),
+            (None, None) => self.assignment_proposer.withheld_bytes().map(|bytes| {
+                format!("its log has no room for a brief of {bytes} bytes; raise log.capacity")
+            }),
+        }
+    }
+
+    /// Answers everyone who was waiting for this leader.
+    pub fn abdicate(mut self, turn: &mut Turn) {
+        // Nobody would record them, and they may be what fills this broker's link.
+        turn.out.transfer(BucketJob::AbandonUploads(self.id));
+        self.coordination.abdicate(turn.out);
+        for reader in self.read_index.abdicate() {
+            match reader {
+                Reader::Records(_) | Reader::Ends(..) => {}
+                Reader::Group(ticket, _) => {
+                    turn.out.reply(ticket, Reply::Group(Err(Refusal::NotLeader)))
+                }
+            }
+        }
+        turn.out.refuse(self.mover.abdicate(), Refusal::NotLeader);
+        self.reads.refuse_all(turn.out);
+    }
+
+    fn admit_confirmed_readers(&mut self, turn: &mut Turn, shard: &Shard, replica: &Replica) {
+        for reader in self.read_index.take_confirmed(replica) {
+            match reader {
+                Reader::Records(ticket) => self.reads.confirmed(turn.now, ticket),
+                Reader::Ends(requester, request) => {
+                    turn.out.send_via(
+                        request.via,
+                        requester,
+                        Body::Ends(answer_ends(*request, shard, turn.catalog)),
+                    );
+                }
+                Reader::Group(ticket, call) if !can_read(&call.request, turn.catalog, shard) => {
+                    turn.out.reply(ticket, Reply::Group(Err(Refusal::CatchingUp)));
+                }
+                Reader::Group(ticket, call) => {
+                    self.coordination.request(turn, shard, ticket, *call);
+                }
+            }
+        }
+    }
+
+    fn follow_the_catalog(&mut self, turn: &mut Turn, shard: &Shard, replica: &mut Replica) {
+        if self.assignment_proposer.give_back_lost_changes(turn, shard)
+            && replica.takes_proposals()
+            && let Some(assignment) = self.assignment_proposer.due(turn.now, turn.catalog, self.id)
+        {
+            self.assignment_proposer.offer(turn, assignment, shard, replica);
+        }
+    }
+
+    /// Starts the jobs that bring it a range from the log, and fresh memory.
+    fn supply_the_tail(&mut self, turn: &mut Turn, shard: &Shard, replica: &Replica) {
+        let (log, owner) = (LogId::Shard(self.id, self.incarnation), TailOwner::Leader(self.term));
+        if let Some(range) = self.tail.poll(turn.now, shard, replica.persisted()) {
+            turn.out.start(BlockingJob::ReadBack { log, owner, range });
+        }
+        if let Some(order) = self.tail.order_slab() {
+            turn.out.start(BlockingJob::TouchSlab { log, owner, order });
+        }
+    }
+}

@@ -1,0 +1,352 @@
+//! A shard leader's part in moving partitions: it sees them off, and tells the catalog of arrivals.
+//!
+//! A partition is frozen for as long as one range takes to seal. To keep that range small, all
+//! before it is sealed first. The mover keeps nothing that matters: the shard's log and the catalog
+//! say how far each move has come, so a new leader carries on from there.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_catalog::{Catalog, Command as CatalogCommand, HandOver, Move, MoveId};
+use weir_log::footprint;
+use weir_machine::interface::outbox::ReplySlot;
+use weir_machine::interface::shard_event::Purpose;
+use weir_machine::{Refusal, quotas};
+use weir_raft::Replica;
+use weir_shard::{Departure, MoveStage, Room, Shard, ShardCommand};
+use weir_types::{LogIndex, Moment, PartitionId, ShardId, Term};
+
+use super::version_4;
+use crate::reads::Reads;
+use crate::turn::Turn;
+
+/// If sealing takes longer than this, the producers get their partition back for a while.
+const LONGEST_FREEZE: Duration = Duration::from_secs(2);
+const FREEZE_AGAIN_AFTER: Duration = Duration::from_secs(10);
+/// A refusal waits for the move to end, so that it can name the new leader, and so that a client
+/// with few retries does not spend them all on one pause.
+const HOLD_REFUSALS_FOR: Duration = Duration::from_millis(700);
+const TELL_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// The catalog's log may have no room for a hand-over, and the partition is down while it waits.
+const CANCEL_HAND_OVER_AFTER: Duration = Duration::from_secs(10);
+/// Of chunks, in one command for the catalog or one entry. So many take a few milliseconds.
+const MOST_CHUNK_BYTES: u64 = 256 << 10;
+/// The catalog rejects chunks while much waits for its archive.
+const CARRY_AGAIN_AFTER: Duration = Duration::from_millis(250);
+/// A move with no more bytes of producers than this is tried, however small the catalog's log.
+const ALWAYS_CARRIED: u64 = 256 << 10;
+
+pub(crate) struct Mover {
+    here: ShardId,
+    term: Term,
+    stage: Stage,
+    /// When the catalog may be told of each partition again, unless it has more than so many chunks by then.
+    tell_at: BTreeMap<PartitionId, (Moment, usize)>,
+    /// Likewise, when each move whose hand-over has begun is given up.
+    cancel_at: BTreeMap<(PartitionId, MoveId), (Moment, usize)>,
+    /// For each arriving partition, how many chunks it awaited when this leader last proposed some.
+    chunks_proposed: BTreeMap<PartitionId, u32>,
+    /// The partitions that have arrived, each with the index from which any cut's checkpoint has its producers.
+    arrivals: BTreeMap<(PartitionId, MoveId), LogIndex>,
+    held: Vec<HeldRefusal>,
+}
+
+struct HeldRefusal {
+    until: Moment,
+    partition: PartitionId,
+    slot: ReplySlot,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    /// No move is begun before `until`.
+    Idle { until: Moment },
+    /// All up to `cut` is being sealed, while the partitions still take records.
+    Clearing { cut: LogIndex },
+    /// That is done, which shows that the bucket works.
+    Cleared,
+    /// The partitions take no records, and their last range, up to `cut`, is being sealed.
+    Frozen { cut: LogIndex, thaw_at: Moment },
+}
+
+impl Mover {
+    pub fn new(now: Moment, here: ShardId, term: Term, shard: &Shard) -> Self {
+        let frozen = shard.outgoing_moves().stages().find_map(|stage| match stage {
+            MoveStage::Frozen(cut) => Some(Stage::Frozen { cut, thaw_at: now + LONGEST_FREEZE }),
+            MoveStage::Open | MoveStage::Final => None,
+        });
+        let stage = frozen.unwrap_or(Stage::Idle { until: now });
+        Self {
+            here,
+            term,
+            stage,
+            tell_at: BTreeMap::new(),
+            cancel_at: BTreeMap::new(),
+            chunks_proposed: BTreeMap::new(),
+            arrivals: BTreeMap::new(),
+            held: Vec::new(),
+        }
+    }
+
+    /// The batch was refused because its partition is leaving, or has left.
+    pub fn hold(&mut self, now: Moment, partition: PartitionId, slot: ReplySlot) {
+        self.held.push(HeldRefusal { until: now + HOLD_REFUSALS_FOR, partition, slot });
+    }
+
+    pub fn abdicate(self) -> impl Iterator<Item = ReplySlot> {
+        self.held.into_iter().map(|held| held.slot)
+    }
+
+    pub fn sealed(&mut self, through: LogIndex) {
+        if matches!(self.stage, Stage::Clearing { cut } if cut <= through) {
+            self.stage = Stage::Cleared;
+        }
+    }
+
+    pub fn poll(
+        &mut self,
+        turn: &mut Turn,
+        shard: &Shard,
+        replica: &mut Replica,
+        reads: &mut Reads,
+    ) {
+        self.advance(turn, shard, replica);
+        self.take_chunks(turn, shard, replica);
+        self.cut_after_arrivals(turn, shard, replica);
+        self.tell_the_catalog(turn, shard, reads);
+        self.send_held_refusals(turn, shard);
+    }
+
+    /// Those whose partition has left or thawed, or that have waited for long enough.
+    fn send_held_refusals(&mut self, turn: &mut Turn, shard: &Shard) {
+        let (now, catalog) = (turn.now, turn.catalog);
+        let is_over = |held: &mut HeldRefusal| {
+            let is_here = catalog.shard_of(held.partition) == Some(self.here);
+            now >= held.until || !is_here || shard.takes_records_of(held.partition)
+        };
+        let slots = self.held.extract_if(.., is_over).map(|held| held.slot);
+        turn.out.refuse(slots, Refusal::NotLeader);
+    }
+
+    fn advance(&mut self, turn: &Turn, shard: &Shard, replica: &mut Replica) {
+        let now = turn.now;
+        // A log that is filling has a slow bucket, and no room for cuts that it does not need.
+        let may_go = shard.outgoing_moves().stages().any(|stage| stage == MoveStage::Open)
+            && replica.fullness() < Room::SLOW_FROM;
+        let is_any_frozen =
+            shard.outgoing_moves().stages().any(|it| matches!(it, MoveStage::Frozen(_)));
+        let mut propose =
+            |command: ShardCommand| Some(replica.propose(command.encode()).ok()?.index);
+        let next = match self.stage {
+            Stage::Idle { until } if may_go && now >= until => {
+                propose(ShardCommand::Cut { age: Duration::ZERO })
+                    .map(|cut| Stage::Clearing { cut })
+            }
+            Stage::Cleared if may_go => {
+                propose(ShardCommand::Freeze { most_producers: version_4::most_moved(turn) })
+                    .map(|cut| Stage::Frozen { cut, thaw_at: now + LONGEST_FREEZE })
+            }
+            Stage::Cleared => Some(Stage::Idle { until: now }),
+            // Only an assignment ends a freeze, and it may come well after the range was dropped.
+            Stage::Frozen { cut, .. } if shard.last_cut() >= cut && !is_any_frozen => {
+                Some(Stage::Idle { until: now })
+            }
+            Stage::Frozen { thaw_at, .. } if now >= thaw_at => {
+                propose(ShardCommand::Thaw).map(|_| Stage::Idle { until: now + FREEZE_AGAIN_AFTER })
+            }
+            Stage::Idle { .. } | Stage::Clearing { .. } | Stage::Frozen { .. } => None,
+        };
+        self.stage = next.unwrap_or(self.stage);
+    }
+
+    /// Copies the producers of arriving partitions from the catalog into the log, as far as that has room.
+    fn take_chunks(&mut self, turn: &Turn, shard: &Shard, replica: &mut Replica) {
+        self.chunks_proposed.retain(|&id, awaited| shard.awaited_chunks(id) == Some(*awaited));
+        // A catalog that lags may have yet to hear of them, and one that has lost the upgrade will get it back.
+        if turn.catalog.version() < shard.adopted() || !turn.out.version.has_producer_table() {
+            return;
+        }
+        for (partition, moves, awaited) in shard.arriving() {
+            let is_current =
+                turn.catalog.placement_epoch(partition).is_some_and(|it| it.moves == moves);
+            if !is_current || self.chunks_proposed.contains_key(&partition) {
+                continue;
+            }
+            // A restore drops the chunks that may name lost batches. The partition then goes on without.
+            let moving = turn.catalog.moves().get(&partition).filter(|it| it.to == self.here);
+            let left = moving
+                .and_then(|it| it.chunks.get(it.chunks.len().checked_sub(awaited as usize)?..));
+            let room = Room::Assignments.bytes_left(replica.fullness(), replica.smallest_quota());
+            let on_disk = room.min(replica.room_to_propose(0).unwrap_or(0));
+            let (most, mut bytes) = (MOST_CHUNK_BYTES.min(on_disk / 4), 0);
+            let fits = |chunk: &&Bytes| {
+                bytes += chunk.len() as u64;
+                bytes <= most.max(chunk.len() as u64)
+            };
+            let chunks = left.unwrap_or_default().iter().take_while(fits).cloned().collect();
+            let entry = ShardCommand::TakeChunks { partition, moves, awaited, chunks }.encode();
+            if footprint(entry.len()) <= room && replica.propose(entry).is_ok() {
+                self.chunks_proposed.insert(partition, awaited);
+            }
+        }
+    }
+
+    /// The catalog forgets a partition's producers when it hears of the arrival. By then they must be in
+    /// a sealed checkpoint, or a disaster would turn their retries into duplicates (P3).
+    fn cut_after_arrivals(&mut self, turn: &Turn, shard: &Shard, replica: &mut Replica) {
+        let catalog = turn.catalog;
+        self.arrivals.retain(|(partition, id), _| {
+            catalog.moves().get(partition).is_some_and(|it| it.id == *id)
+        });
+        let arrived = catalog.moves().iter().filter(|&(&partition, it)| {
+            it.to == self.here
+                && it.producers.is_some()
+                && shard.awaited_chunks(partition) == Some(0)
+                && shard.placement_epoch(partition) == catalog.placement_epoch(partition)
+        });
+        let arrived = arrived.map(|(&partition, it)| (partition, it.id));
+        let new = Vec::from_iter(arrived.filter(|it| !self.arrivals.contains_key(it)));
+        if new.is_empty() {
+            return;
+        }
+        // A log that is filling has no room for cuts that it does not need, so this one waits. But with
+        // no range before it, nothing else would drop the producers' entry, which may be what fills it.
+        let may_cut = replica.fullness() < Room::SLOW_FROM || shard.unsealed().is_empty();
+        let cut = ShardCommand::Cut { age: Duration::ZERO };
+        if may_cut && replica.propose(cut.encode()).is_ok() {
+            self.arrivals.extend(new.into_iter().map(|it| (it, shard.last_cut().next())));
+        }
+    }
+
+    fn is_arrival_sealed(&self, shard: &Shard, arrival: (PartitionId, MoveId)) -> bool {
+        self.arrivals.get(&arrival).is_some_and(|&cut| cut <= shard.sealed_through())
+    }
+
+    fn tell_the_catalog(&mut self, turn: &mut Turn, shard: &Shard, reads: &mut Reads) {
+        let (now, catalog, here) = (turn.now, turn.catalog, self.here);
+        self.tell_at.retain(|partition, (at, chunks)| {
+            now < *at && catalog.moves().get(partition).is_some_and(|it| it.chunks.len() == *chunks)
+        });
+        self.cancel_at.retain(|(partition, id), (_, chunks)| {
+            catalog
+                .moves()
+                .get(partition)
+                .is_some_and(|it| (it.id, it.chunks.len()) == (*id, *chunks))
+        });
+        for (&partition, moving @ &Move { id, from, to, ref producers, .. }) in catalog.moves() {
+            let is_handed_over = producers.is_some();
+            if from == here && is_handed_over {
+                // Whoever waits here for its records should look for them elsewhere.
+                reads.wake_watchers(partition);
+                continue;
+            }
+            if (from != here && to != here) || self.tell_at.contains_key(&partition) {
+                continue;
+            }
+            let outgoing = shard.outgoing_moves().get(partition).filter(|&(known, _)| known == id);
+            let command = match outgoing {
+                Some((_, MoveStage::Final)) => {
+                    self.hand_over(turn, shard, partition, moving);
+                    None
+                }
+                Some((_, MoveStage::Open))
+                    if !shard.can_move(partition, None)
+                        && !shard.can_move(partition, version_4::most_moved(turn)) =>
+                {
+                    tracing::warn!(%partition, "cannot move a partition with so many producers");
+                    Some(CatalogCommand::CancelMove { partition, id })
+                }
+                None if is_handed_over
+                    && shard.placement_epoch(partition) == catalog.placement_epoch(partition)
+                    && self.is_arrival_sealed(shard, (partition, id)) =>
+                {
+                    Some(CatalogCommand::Arrived { partition, id })
+                }
+                Some(_) | None => None,
+            };
+            if let Some(command) = command {
+                self.tell_at.insert(partition, (now + TELL_AGAIN_AFTER, moving.chunks.len()));
+                turn.out.propose(command, Purpose::Unwatched);
+            }
+        }
+    }
+
+    /// Sends the next of the partition's producers, or hands it over with the last, or cancels the move.
+    /// Of the last two, the catalog takes whichever comes first and rejects the other.
+    fn hand_over(&mut self, turn: &mut Turn, shard: &Shard, partition: PartitionId, moving: &Move) {
+        let (now, catalog, id, sent) = (turn.now, turn.catalog, moving.id, moving.chunks.len());
+        let in_catalog = room_in_the_catalog(catalog).unwrap_or(u64::MAX);
+        let most = MOST_CHUNK_BYTES
+            .min(in_catalog / 4)
+            .min(quotas::for_catalog(turn.config.log_capacity) / 16) as usize
+            / catalog.moves().len();
+        let Some((departure, bounds)) =
+            shard.depart(partition, &moving.chunks, most).zip(shard.bounds(partition))
+        else {
+            return;
+        };
+        let (more, again_after, command) = match departure {
+            Departure::Chunks(chunks) => {
+                let after = sent as u32;
+                (
+                    size(&chunks),
+                    CARRY_AGAIN_AFTER,
+                    CatalogCommand::CarryProducers { partition, id, after, chunks },
+                )
+            }
+            Departure::Last(producers) => {
+                let hand_over =
+                    HandOver { partition, id, end: bounds.end, term: self.term, producers };
+                (
+                    hand_over.producers.len() as u64,
+                    TELL_AGAIN_AFTER,
+                    CatalogCommand::HandOver(hand_over),
+                )
+            }
+        };
+        let bytes = size(&moving.chunks) + more;
+        let carried = catalog.moves().values().map(|it| size(&it.chunks)).sum::<u64>() + more;
+        let fits = match shard.has_producer_table() {
+            true => {
+                bytes <= room_to_arrive(turn, moving.to)
+                    && (bytes <= ALWAYS_CARRIED || carried <= in_catalog)
+            }
+            false => version_4::may_hand_over(
+                turn,
+                shard,
+                partition,
+                bytes,
+                (room_to_arrive(turn, moving.to), in_catalog),
+            ),
+        };
+        let (cancel_at, _) =
+            *self.cancel_at.entry((partition, id)).or_insert((now + CANCEL_HAND_OVER_AFTER, sent));
+        let again_after = if now < cancel_at { again_after } else { TELL_AGAIN_AFTER };
+        self.tell_at.insert(partition, (now + again_after, sent));
+        // It goes first even when it is overdue, so a catalog that was merely away still takes it.
+        if fits {
+            turn.out.propose(command, Purpose::Unwatched);
+        }
+        if !fits || now >= cancel_at {
+            let why = if fits { "the catalog has not taken them" } else { "a log is too small" };
+            tracing::warn!(%partition, bytes, "cannot move a partition with its producers: {why}");
+            turn.out.propose(CatalogCommand::CancelMove { partition, id }, Purpose::Unwatched);
+        }
+    }
+}
+
+fn size(chunks: &[Bytes]) -> u64 {
+    chunks.iter().map(|chunk| chunk.len() as u64).sum()
+}
+
+/// For producers that arrive. The target's checkpoints must hold them, and by then no move can be cancelled.
+fn room_to_arrive(turn: &Turn, to: ShardId) -> u64 {
+    turn.view.shard(to).and_then(|it| it.quota).unwrap_or(u64::MAX) / 2
+}
+
+/// For those of all moves in the catalog, whose log and checkpoint both hold them.
+fn room_in_the_catalog(catalog: &Catalog) -> Option<u64> {
+    let capacities = catalog.brokers().values().map(|it| it.log_capacity).filter(|&it| it > 0);
+    Some(capacities.map(quotas::for_catalog).min()? / 4)
+}

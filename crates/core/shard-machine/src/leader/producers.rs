@@ -1,0 +1,89 @@
+//! Sizes a shard's producers' table, and keeps its time.
+
+use std::time::Duration;
+
+use weir_machine::{NodeConfig, ProducerTableSize, memory};
+use weir_raft::Replica;
+use weir_shard::{Admission, Room, Shard, Timekeeper};
+use weir_types::{Moment, ShardId};
+
+use crate::turn::Turn;
+
+/// In memory, a row takes 54 bytes with one batch and 86 with five. Each checkpoint takes a third to a
+/// half as much again.
+const MEMORY_PER_ROW: u64 = 96;
+/// A checkpoint then takes a twentieth of the quota at most, and the catalog has room for any move.
+const QUOTA_PER_ROW: u64 = 1024;
+const LEAST_ROWS: u64 = 16_384;
+/// A log that is filling takes writes only if it has taken one so lately.
+const SURELY_WRITABLE_FOR: Duration = Duration::from_secs(1);
+
+pub(crate) fn size(config: &NodeConfig, shard: &Shard, replica: &Replica) -> ProducerTableSize {
+    let (rows, bytes) = (shard.census().rows(), shard.census().bytes());
+    ProducerTableSize { rows, most_rows: most_rows(config, replica), bytes }
+}
+
+fn most_rows(config: &NodeConfig, replica: &Replica) -> usize {
+    let in_memory = memory::for_producers(replica.memory()) / MEMORY_PER_ROW;
+    let in_log = replica.smallest_wanted_quota() / QUOTA_PER_ROW;
+    (in_memory.min(in_log).max(LEAST_ROWS) as usize).min(config.max_producers.unwrap_or(usize::MAX))
+}
+
+#[derive(Default)]
+pub(crate) struct ProducerKeeper {
+    /// `None` until the shard has a producers' table.
+    time: Option<Timekeeper>,
+    last_write: Moment,
+}
+
+impl ProducerKeeper {
+    /// The shard `is_open` unless something other than a full log keeps it from taking writes.
+    pub fn poll(
+        &mut self,
+        turn: &Turn,
+        id: ShardId,
+        is_open: bool,
+        shard: &Shard,
+        replica: &mut Replica,
+    ) {
+        if !shard.has_producer_table() {
+            return;
+        }
+        let time = self.time.get_or_insert_with(|| Timekeeper::new(turn.now, shard));
+        let has_room = replica.fullness() < Room::SLOW_FROM
+            || turn.now - self.last_write < SURELY_WRITABLE_FOR;
+        time.tick(turn.now, is_open && has_room);
+        let is_arriving = |(&partition, moving): (&_, &weir_catalog::Move)| {
+            let is_whole = shard.placement_epoch(partition)
+                == turn.catalog.placement_epoch(partition)
+                && shard.awaited_chunks(partition) == Some(0);
+            moving.to == id && moving.producers.is_some() && !is_whole
+        };
+        if turn.catalog.moves().iter().any(is_arriving) {
+            time.drop_unlogged_time();
+        }
+        // The last of the log is for the entries that empty it (I11).
+        if is_open && Room::Groups.bytes_left(replica.fullness(), replica.smallest_quota()) > 0 {
+            let (most, window) = (most_rows(turn.config, replica), turn.config.retry_window);
+            time.make_room(shard, most, window, |it| replica.propose(it.encode()).is_ok());
+        }
+    }
+
+    /// For the next entry of batches. Those in flight can add `promised` rows.
+    pub fn admission<'a>(
+        &self,
+        turn: &Turn,
+        shard: &'a Shard,
+        replica: &Replica,
+        promised: usize,
+    ) -> Option<Admission<'a>> {
+        let now = self.time.as_ref()?.now();
+        Some(Admission { shard, most_rows: most_rows(turn.config, replica), promised, now })
+    }
+
+    /// That entry has been proposed.
+    pub fn proposed(&mut self, now: Moment) {
+        self.last_write = now;
+        self.time.iter_mut().for_each(Timekeeper::proposed);
+    }
+}

@@ -1,0 +1,137 @@
+//! Carries out what a shard's sealer decides: its cuts go to the log, its uploads to the uploader, and
+//! its seals to the catalog.
+
+use std::time::Duration;
+
+use weir_catalog::{Catalog, Command as CatalogCommand};
+use weir_index::{BucketError, Seal};
+use weir_machine::duties::Duty;
+use weir_machine::interface::job::{BucketJob, UploadContents, UploadOwner};
+use weir_machine::interface::shard_event::Purpose;
+use weir_raft::Replica;
+use weir_shard::{Range, Room, SealStep, Sealer, Shard, Tail};
+use weir_types::{Incarnation, LogIndex, Moment, ShardId};
+
+use crate::turn::Turn;
+use crate::uploader::{LogSpan, Uploader};
+
+pub(crate) struct Sealing {
+    pub sealer: Sealer,
+    pub owner: UploadOwner,
+    /// Why the last upload failed, and the cut that ends its range.
+    failure: Option<(LogIndex, BucketError)>,
+}
+
+impl Sealing {
+    pub fn new(turn: &Turn, owner: UploadOwner, shard: &Shard) -> Self {
+        let sealer = Sealer::new(turn.now, turn.config.seal, shard);
+        Self { sealer, owner, failure: None }
+    }
+
+    pub fn cut_if_due(
+        &mut self,
+        now: Moment,
+        an_assignment_waits: bool,
+        shard: &Shard,
+        replica: &mut Replica,
+    ) {
+        self.sealer.has_time = replica.fullness() < Room::SLOW_FROM;
+        self.sealer.keeps_log_short = replica.wants_a_short_log(self.sealer.short_range(shard));
+        // No disk can give these records back, so this leader's memory has the only copy.
+        if replica.damage_to_outlive().is_some_and(|index| index > shard.last_cut()) {
+            self.sealer.cut_soon();
+        }
+        if replica.takes_proposals()
+            && let Some(cut) =
+                self.sealer.cut_if_due(now, shard, replica.quota_for_ranges(), an_assignment_waits)
+            && replica.propose(cut.encode()).is_err()
+        {
+            self.sealer.cut_refused();
+        }
+    }
+
+    pub fn upload_and_record(
+        &mut self,
+        turn: &mut Turn,
+        id: ShardId,
+        shard: &Shard,
+        tail: &mut Tail,
+        uploader: &mut Uploader,
+    ) {
+        // The other brokers could not read what this one put into another bucket (I13).
+        if turn.view.own.fitness.may(Duty::Seal).is_err() {
+            return;
+        }
+        let Some(oldest) = shard.unsealed().front() else { return };
+        // A catalog that lags behind the shard's own assignment would hold up the next record.
+        let recorded = turn.catalog.recorded_end(id).max(oldest.from);
+        uploader.forget_through(self.owner, recorded);
+        let class = |topic| turn.catalog.retention_class(topic);
+        while let Some(step) = self.sealer.poll(turn.now, shard, tail, recorded, class) {
+            match step {
+                SealStep::Upload { range, runs, checkpoint, pace } => {
+                    let to = range.to.index;
+                    // Until a restored cluster is resumed, another restore must give the same time.
+                    let cut_at = self.sealer.cut_at(to).filter(|_| turn.catalog.is_writable());
+                    // A base that is not archived could be lost with the catalog, and replaced by another.
+                    let may_be_a_delta = range.from == shard.sealed_through()
+                        && shard.has_many_producers(turn.config.seal.size);
+                    let span = LogSpan {
+                        from: range.from,
+                        to: range.to,
+                        log_digest: range.log_digest,
+                        retries_after: range.retries_after,
+                        changes_since: may_be_a_delta.then_some(range.began),
+                    };
+                    let contents = UploadContents {
+                        runs,
+                        checkpoint,
+                        filling: self.sealer.filling(range),
+                        since_cut: cut_at.map(|cut| turn.now - cut),
+                        pace,
+                    };
+                    uploader.start(turn, self.owner, span, contents);
+                }
+                SealStep::Hurry(within) => turn.out.transfer(BucketJob::HurryUploads(id, within)),
+                SealStep::Record(seal) => {
+                    turn.out.propose(CatalogCommand::Seal(seal), Purpose::Seal);
+                }
+            }
+        }
+    }
+
+    pub fn uploaded(&mut self, now: Moment, to: LogIndex, seal: Result<Seal, BucketError>) {
+        self.failure = seal.as_ref().err().map(|error| (to, error.clone()));
+        self.sealer.uploaded(now, to, seal.ok());
+    }
+
+    /// Why the last upload failed, if that still matters. An earlier leader's upload may have sealed
+    /// the range, and then no retry would clear the error.
+    pub fn failure(&self, shard: &Shard) -> Option<&BucketError> {
+        let (to, error) = self.failure.as_ref()?;
+        shard.range(*to).map(|_| error)
+    }
+
+    pub fn unsealed_for(&self, now: Moment) -> Duration {
+        self.sealer.unsealed_since().map_or(Duration::ZERO, |since| now - since)
+    }
+}
+
+/// Whether the bucket's history ends where this log has no cut, or after other entries than it has. It
+/// then came from another log, such as an old disk's. Nothing of this one can be sealed, and nothing of
+/// it may be dropped as sealed.
+pub(crate) fn has_diverged(
+    catalog: &Catalog,
+    id: ShardId,
+    incarnation: Incarnation,
+    shard: &Shard,
+) -> bool {
+    let history = catalog.history();
+    history.last_recorded(id).is_some_and(|end| {
+        let is_recorded = |it: &Range| it.to == end && it.log_digest == history.log_digest(id);
+        shard.sealed_through() < end.index
+            && end.index <= shard.last_cut()
+            && !shard.range(end.index).is_some_and(is_recorded)
+            && catalog.shards().get(&id).is_some_and(|it| it.incarnation == incarnation)
+    })
+}

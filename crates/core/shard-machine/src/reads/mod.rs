@@ -1,0 +1,183 @@
+//! A replica's fetches and lookups that are waiting: first for its leader to be confirmed, then for records.
+//!
+//! Invariant (I4): no partition is looked at before a quorum has confirmed its leader since the
+//! read arrived. So a read sees everything that was acknowledged before it began (P6).
+
+pub(crate) mod fetch_pace;
+pub(crate) mod query;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use weir_machine::interface::query::Query;
+use weir_machine::output::Output;
+use weir_types::{Moment, PartitionId, Ticket};
+
+use self::fetch_pace::{FetchPace, end_of_wait};
+use self::query::{Source, Wait};
+
+/// How often to look again at a read whose range is on its way from the disk.
+const LOOK_WHILE_LOADING: Duration = Duration::from_millis(10);
+/// Hundreds of reads can fall due on one tick. Produces get a turn after this many.
+const LOOKS_IN_A_TURN: usize = 64;
+
+pub(crate) struct Reads {
+    reads: FxHashMap<Ticket, Read>,
+    due: BTreeSet<(Moment, Ticket)>,
+    /// The fetches that have found a partition idle, and cost nothing until it is not.
+    watchers: FxHashMap<PartitionId, SmallVec<[Ticket; 2]>>,
+    pace: FetchPace,
+}
+
+struct Read {
+    query: Query,
+    arrived: Moment,
+    /// Until then, a few records are not enough to answer it.
+    paced_until: Moment,
+    /// When to look first, if the leader has been confirmed by then.
+    first_look: Moment,
+    is_confirmed: bool,
+    /// `NEVER` until it is confirmed.
+    due: Moment,
+    last_look: Moment,
+    /// It may be among the `watchers`, and must be taken out when it is answered.
+    is_watching: bool,
+}
+
+impl Reads {
+    pub fn new(pace: Duration) -> Self {
+        let (reads, due, watchers) = Default::default();
+        Self { reads, due, watchers, pace: FetchPace::new(pace) }
+    }
+
+    /// Returns when it will first be looked at, if it is confirmed by then.
+    pub fn arrive(&mut self, now: Moment, ticket: Ticket, query: Query) -> Moment {
+        let paced_until = self.pace.next(query.tick(), now);
+        let mut first_look = now;
+        if query.keeps_up() {
+            // A look before its fetch tick would only find too little.
+            first_look = paced_until.min(now + query.max_wait());
+            self.pace.count_held(now);
+        }
+        let read = Read {
+            query,
+            arrived: now,
+            paced_until,
+            first_look,
+            is_confirmed: false,
+            due: Moment::NEVER,
+            last_look: now,
+            is_watching: false,
+        };
+        assert!(self.reads.insert(ticket, read).is_none(), "a ticket is in use once at a time");
+        first_look
+    }
+
+    pub fn confirmed(&mut self, now: Moment, ticket: Ticket) {
+        let read = self.reads.get_mut(&ticket).expect("no read is answered before this");
+        read.is_confirmed = true;
+        let first_look = read.first_look.max(now);
+        self.look_by(ticket, first_look);
+    }
+
+    /// The fetch is answered as soon as the leader is confirmed, if it has not been answered yet.
+    pub fn end_wait(&mut self, now: Moment, ticket: Ticket) {
+        let Some(read) = self.reads.get_mut(&ticket) else { return };
+        read.query.end_wait();
+        read.first_look = now;
+        if read.is_confirmed {
+            self.look_by(ticket, now);
+        }
+    }
+
+    #[inline]
+    pub fn wake_watchers(&mut self, partition: PartitionId) {
+        if self.watchers.is_empty() {
+            return;
+        }
+        for ticket in self.watchers.remove(&partition).into_iter().flatten() {
+            let read = &self.reads[&ticket];
+            self.look_by(ticket, self.pace.next(read.query.tick(), read.last_look));
+        }
+    }
+
+    /// Sends every reader to look for the leader.
+    pub fn refuse_all(&mut self, out: &mut Output) {
+        self.reads.drain().for_each(|(ticket, read)| out.refuse_query(ticket, read.query));
+        self.due.clear();
+        self.watchers.clear();
+    }
+
+    pub fn next_wake(&self) -> Moment {
+        self.due.first().map_or(Moment::NEVER, |&(due, _)| due)
+    }
+
+    pub fn poll(&mut self, source: &mut Source) {
+        let now = source.now;
+        for _ in 0..LOOKS_IN_A_TURN {
+            let next = self.due.first().filter(|(due, _)| *due <= now && source.work_left > 0);
+            let Some(&(_, ticket)) = next else { break };
+            self.due.pop_first();
+            let read = self.reads.get_mut(&ticket).expect("it was due");
+            read.due = Moment::NEVER;
+            read.last_look = now;
+            let Read { arrived, paced_until, .. } = *read;
+            let max_wait = read.query.max_wait();
+            let deadline = arrived + max_wait;
+
+            let is_paced = now < paced_until;
+            match source.answer(&mut read.query, now - arrived, is_paced) {
+                Ok(reply) => {
+                    self.forget(ticket);
+                    source.out.reply(ticket, reply);
+                }
+                Err(Wait::NextTurn) => self.look_by(ticket, now),
+                Err(Wait::Loading) => self.look_by(ticket, deadline.min(now + LOOK_WHILE_LOADING)),
+                // On a busy partition the second look finds records, and nothing is ever watched.
+                Err(Wait::Records) if is_paced => {
+                    self.pace.count_held(now);
+                    self.look_by(ticket, deadline.min(paced_until));
+                }
+                Err(Wait::Records) => {
+                    self.watch(ticket);
+                    self.look_by(ticket, end_of_wait(arrived, max_wait));
+                }
+            }
+        }
+    }
+
+    /// Brings the read's next look forward to `due`, and never puts it off.
+    fn look_by(&mut self, ticket: Ticket, due: Moment) {
+        let read = self.reads.get_mut(&ticket).expect("it still waits");
+        if due < read.due {
+            self.due.remove(&(read.due, ticket));
+            self.due.insert((due, ticket));
+            read.due = due;
+        }
+    }
+
+    fn watch(&mut self, ticket: Ticket) {
+        let read = self.reads.get_mut(&ticket).expect("it still waits");
+        for partition in read.query.partitions() {
+            let watchers = self.watchers.entry(partition).or_default();
+            if !(read.is_watching && watchers.contains(&ticket)) {
+                watchers.push(ticket);
+            }
+        }
+        read.is_watching = true;
+    }
+
+    fn forget(&mut self, ticket: Ticket) {
+        let Some(read) = self.reads.remove(&ticket).filter(|read| read.is_watching) else { return };
+        for partition in read.query.partitions() {
+            if let Some(watchers) = self.watchers.get_mut(&partition) {
+                watchers.retain(|watcher| *watcher != ticket);
+                if watchers.is_empty() {
+                    self.watchers.remove(&partition);
+                }
+            }
+        }
+    }
+}

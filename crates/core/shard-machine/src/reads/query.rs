@@ -1,0 +1,204 @@
+//! Answers a fetch or a lookup from this broker's replica of a shard, or says what it waits for.
+
+use std::time::Duration;
+
+use weir_catalog::{Catalog, EpochShift};
+use weir_machine::interface::query::Query;
+use weir_machine::output::Output;
+use weir_machine::{Fetch, FetchPartition, Fetched, Found, Lookup, Records, Refusal, Reply};
+use weir_shard::{Bounds, FollowerTail, Loading, ReadTail, Shard, Slices, Tail};
+use weir_types::{Limit, Moment, Offset, PartitionId, ShardId, Term};
+
+/// A consumer that is this far behind is catching up, and is never paced.
+const PLENTY: usize = 256 << 10;
+/// The unit of work is a look at one partition. Reading this many bytes is as much, and so is a
+/// search by time, which walks the headers of a chunk or two, this many times over.
+const BYTES_PER_LOOK: usize = 1 << 10;
+const LOOKS_PER_SEARCH: usize = 256;
+
+pub(crate) enum Wait {
+    Records,
+    Loading,
+    /// It has more to do, but has had the thread for long enough.
+    NextTurn,
+}
+
+/// The shard that reads look at, for one turn.
+pub(crate) struct Source<'a> {
+    pub now: Moment,
+    pub id: ShardId,
+    pub catalog: &'a Catalog,
+    pub shard: &'a Shard,
+    pub tail: ReplicaTail<'a>,
+    pub out: &'a mut Output,
+    /// What is left of this turn, in looks at a partition.
+    pub work_left: usize,
+}
+
+pub(crate) enum ReplicaTail<'a> {
+    Leader(Term, &'a mut Tail),
+    Follower(&'a mut FollowerTail),
+}
+
+impl ReplicaTail<'_> {
+    fn records(&mut self) -> &mut dyn ReadTail {
+        match self {
+            Self::Leader(_, tail) => *tail,
+            Self::Follower(tail) => *tail,
+        }
+    }
+}
+
+impl Source<'_> {
+    /// While `paced`, a fetch that would get only a few records waits for a few more.
+    pub(crate) fn answer(
+        &mut self,
+        query: &mut Query,
+        waited: Duration,
+        paced: bool,
+    ) -> Result<Reply, Wait> {
+        let may_wait = waited < query.max_wait();
+        match query {
+            Query::Fetch(fetch, _) => {
+                self.spend(fetch.partitions.len());
+                if may_wait && fetch.min_bytes > 0 {
+                    self.has_enough(fetch, paced)?;
+                }
+                Ok(Reply::Fetched(self.fetch(fetch)))
+            }
+            Query::Lookup(searches) => {
+                for search in searches.iter_mut().filter(|search| search.found.is_none()) {
+                    if self.work_left == 0 {
+                        return Err(Wait::NextTurn);
+                    }
+                    search.found = self.look_up(search.partition, search.lookup).transpose();
+                    // One that waits for a range is tried again each turn, and must not use it all up.
+                    if search.found.is_some() {
+                        self.spend(if search.lookup == Lookup::Bounds {
+                            1
+                        } else {
+                            LOOKS_PER_SEARCH
+                        });
+                    }
+                }
+                if may_wait && searches.iter().any(|search| search.found.is_none()) {
+                    return Err(Wait::Loading);
+                }
+                let found = searches.drain(..).map(|s| s.found.unwrap_or(Err(Refusal::CatchingUp)));
+                Ok(Reply::Found(found.collect()))
+            }
+        }
+    }
+
+    fn spend(&mut self, looks: usize) {
+        self.work_left = self.work_left.saturating_sub(looks);
+    }
+
+    fn has_enough(&mut self, fetch: &Fetch, paced: bool) -> Result<(), Wait> {
+        let plenty = fetch.min_bytes.max(PLENTY.min(fetch.max_bytes));
+        let mut enough = if paced { plenty } else { fetch.min_bytes };
+        let (now, shard, mut bytes, mut wait) = (self.now, self.shard, 0, Wait::Records);
+        for wanted in &fetch.partitions {
+            // A refusal is news that should not wait.
+            let Ok(bounds) = self.bounds_around(wanted) else { return Ok(()) };
+            if wanted.offset >= bounds.end {
+                continue;
+            }
+            match self.tail.records().bytes_from(
+                now,
+                shard,
+                wanted.partition,
+                wanted.offset,
+                plenty,
+            ) {
+                Ok(ready) if ready >= wanted.max_bytes => {
+                    (bytes, enough) = (bytes + ready, fetch.min_bytes);
+                }
+                Ok(ready) => bytes += ready,
+                Err(Loading) => wait = Wait::Loading,
+            }
+            if bytes >= enough {
+                return Ok(());
+            }
+        }
+        Err(wait)
+    }
+
+    fn fetch(&mut self, fetch: &Fetch) -> Vec<Result<Fetched, Refusal>> {
+        let (now, shard, mut taken) = (self.now, self.shard, 0);
+        let fetch_one = |wanted: &FetchPartition| {
+            let Bounds { start, end } = match self.bounds_around(wanted) {
+                Ok(bounds) => bounds,
+                Err(why) => {
+                    self.out.metrics.refused(why);
+                    return Err(why);
+                }
+            };
+            let bytes = wanted.max_bytes.min(fetch.max_bytes.saturating_sub(taken));
+            let limit = Limit { bytes, at_least_one: taken == 0 };
+            let records = (wanted.offset < end)
+                .then(|| {
+                    self.tail
+                        .records()
+                        .read(now, shard, wanted.partition, wanted.offset, limit)
+                        .ok()
+                })
+                .flatten()
+                .unwrap_or(Records::Tail(Slices::new()));
+            if let Records::Tail(slices) = &records {
+                taken += slices.iter().map(|slice| slice.len()).sum::<usize>();
+            }
+            Ok(Fetched { start, end, records })
+        };
+        let fetched = fetch.partitions.iter().map(fetch_one).collect();
+        self.spend(taken / BYTES_PER_LOOK);
+        fetched
+    }
+
+    /// `None` while a range is loading.
+    fn look_up(&mut self, id: PartitionId, lookup: Lookup) -> Result<Option<Found>, Refusal> {
+        let (now, shard, (Bounds { start, end }, shift)) = (self.now, self.shard, self.place(id)?);
+        let ReplicaTail::Leader(term, tail) = &mut self.tail else {
+            unreachable!("a follower takes only fetches");
+        };
+        let epoch = shift.epoch(*term);
+        let batches = match lookup {
+            Lookup::Bounds => Ok(Vec::new()),
+            Lookup::Time(time) => tail.batches_since(now, shard, id, start, time),
+            Lookup::Newest => tail.newest_batches(now, shard, id, start),
+        };
+        let sealed_end = shard.sealed_end(id).max(start);
+        Ok(batches.ok().map(|batches| Found { start, sealed_end, end, epoch, batches }))
+    }
+
+    fn bounds_around(&self, wanted: &FetchPartition) -> Result<Bounds, Refusal> {
+        let (bounds, _) = self.place(wanted.partition)?;
+        // After a restore, a consumer may be past the end because it read records that are now
+        // lost. Its offset is about to fall in a hole, so it must wait rather than be reset.
+        let end = if self.shard.is_writable() { bounds.end } else { Offset(u64::MAX) };
+        match self.tail {
+            _ if (bounds.start..=end).contains(&wanted.offset) => Ok(bounds),
+            ReplicaTail::Leader(..) => Err(Refusal::OutOfRange),
+            // It would be true here too, but clients doubt a follower that says so, each in its own way.
+            ReplicaTail::Follower(_) => Err(Refusal::NotLeader),
+        }
+    }
+
+    fn place(&self, partition: PartitionId) -> Result<(Bounds, EpochShift), Refusal> {
+        if self.catalog.shard_of(partition).ok_or(Refusal::UnknownPartition)? != self.id {
+            return Err(Refusal::NotLeader);
+        }
+        // The client may mean a later topic of that name, which this copy of the catalog lacks.
+        if self.shard.is_deleted(partition.topic)
+            || self.shard.may_have_renamed_since(self.catalog.version())
+        {
+            return Err(Refusal::NotLeader);
+        }
+        // Unless the ledger and the catalog agree, one of them has yet to hear of a move.
+        let agrees = |it: &_| Some(*it) == self.catalog.placement_epoch(partition);
+        let shift = self.shard.placement_epoch(partition).filter(agrees).map(|it| it.shift);
+        // A revived log begins at its last seal, and gets its hole only with an assignment (P6).
+        let is_past_holes = |it: &Bounds| it.end >= self.catalog.lowest_end(partition);
+        self.shard.bounds(partition).filter(is_past_holes).zip(shift).ok_or(Refusal::NotLeader)
+    }
+}

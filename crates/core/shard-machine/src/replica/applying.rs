@@ -1,0 +1,138 @@
+//! A batch's way out of a shard's log: its committed entry is applied, and its producer answered.
+//!
+//! Invariant (P1, P5): a batch is acknowledged, and becomes visible, in the one step that applies
+//! its committed entry.
+
+use weir_log::{Entry, EntryKind};
+use weir_machine::Refusal;
+use weir_machine::interface::outbox::ReplySlot;
+use weir_machine::output::Committed;
+use weir_shard::{AppendOutcome, LazyRecords, Shard, Tail};
+use weir_types::{PartitionId, Term};
+
+use super::ShardReplica;
+use crate::leader::ShardLeader;
+use crate::turn::Turn;
+
+impl ShardReplica {
+    pub(super) fn apply_committed(&mut self, turn: &mut Turn) {
+        let log = self.log();
+        for committed in turn.out.poll_replica(turn.now, log, self.incarnation, &mut self.raft) {
+            match committed {
+                Committed::Apply(entry) => self.apply(turn, &entry),
+                Committed::Restore(checkpoint) => {
+                    self.step_down(turn);
+                    self.stop_following(turn);
+                    self.in_flight.lose_track(turn);
+                    self.truncate_at = checkpoint.position;
+                    self.shard = Shard::restore(checkpoint.position.index, checkpoint.state)
+                        .unwrap_or_else(|error| panic!("the checkpoint of {log} is {error}"));
+                }
+            }
+        }
+        self.follow_the_logs_start();
+        // A peer had truncated its log there, so the range is sealed, though no assignment says so
+        // yet.
+        if let Some(range) = self.raft.take_checkpoint_wanted().and_then(|to| self.shard.range(to))
+        {
+            self.truncate(range.to);
+        }
+        if self.leader.as_ref().is_some_and(|leader| self.raft.leading() != Some(leader.term)) {
+            self.step_down(turn);
+        }
+    }
+
+    fn apply(&mut self, turn: &mut Turn, entry: &Entry) {
+        let (log, position) = (self.log(), entry.position);
+        assert!(position.index > self.shard.last_cut(), "an entry is applied once");
+        if self.leader.as_ref().is_some_and(|leader| leader.term != position.term) {
+            self.step_down(turn);
+        }
+        let unreadable = |error| -> ! { panic!("entry {} of {log} is {error}", position.index) };
+        let keeps_recent = self.leader.as_ref().is_none_or(|it| it.has_readers_in_its_rack);
+        let gauge = self.leader.as_mut().map(|leader| &mut leader.gauge);
+        let own = self.in_flight.committed(turn, position, gauge);
+        let (slots, records) = own.map(|own| (own.slots, own.records)).unzip();
+        let mut slots = slots.unwrap_or_default().into_iter();
+        let mut records = LazyRecords::new(entry, records);
+        let is_own = slots.len() > 0;
+
+        let topics = self.shard.topics().len();
+        let applied = self.shard.follow(entry, |partition, header, outcome| {
+            if let Some(leader) = &mut self.leader {
+                let batch = records.next(header).unwrap_or_else(|e| unreadable(e));
+                leader.tail.keep(partition, &batch, outcome, position.term);
+                leader.reads.wake_watchers(partition);
+            } else if let Some(follower) =
+                self.follower.as_mut().filter(|it| it.tail.is_read(partition))
+            {
+                let batch = records.next(header).unwrap_or_else(|e| unreadable(e));
+                follower.tail.keep(partition, &batch, outcome, position.term);
+                follower.reads.wake_watchers(partition);
+            } else {
+                records.skip(header);
+            }
+            if keeps_recent {
+                self.recent.note(outcome);
+            }
+            if is_own {
+                let slot = slots.next().expect("an entry has one reply slot for each batch");
+                answer(turn, self.leader.as_mut(), slot, partition, outcome);
+            }
+        });
+        let applied = applied.unwrap_or_else(|e| unreadable(e));
+        assert_eq!(slots.len(), 0, "an entry has one batch for each reply slot");
+        // A deleted topic's name is held back until the catalog's leader hears of this.
+        self.has_news |= self.leader.is_some() && self.shard.topics().len() < topics;
+
+        self.recent.push(entry, turn.config.seal.size, self.raft.memory().applied);
+        if let Some(follower) = &mut self.follower {
+            follower.tail.applied(turn.now, &self.shard, position.index);
+        }
+        self.keep_checkpoints(turn, &applied);
+        let opens_a_term = entry.kind == EntryKind::Command && entry.data.is_empty();
+        if let Some(leader) = &mut self.leader {
+            leader.applied(turn.now, &self.shard, applied);
+        } else if opens_a_term && self.raft.leading() == Some(position.term) {
+            self.begin_leading(turn, position.term);
+        }
+    }
+
+    /// Only now has this broker applied all that earlier leaders committed.
+    fn begin_leading(&mut self, turn: &mut Turn, term: Term) {
+        tracing::info!(log = %self.log(), %term, "has applied its log, and serves clients");
+        turn.out.metrics.elections += 1;
+        self.proposal_queue.forget_refusals();
+        let recent = std::mem::take(&mut self.recent);
+        let mut tail = Tail::new(self.raft.memory().applied, turn.config.seal.size, recent);
+        if let Some(warm) = self.stop_following(turn) {
+            tail.inherit(turn.now, warm);
+        }
+        let leader = ShardLeader::new(turn, self.id, self.incarnation, term, &self.shard, tail);
+        let leader = self.leader.insert(leader);
+        leader.coordination.follow_quota(&self.raft);
+        self.has_news = true;
+    }
+}
+
+/// Tells a producer what became of its batch. There is no `leader` if this broker has been deposed
+/// since it proposed the batch.
+#[inline]
+fn answer(
+    turn: &mut Turn,
+    leader: Option<&mut ShardLeader>,
+    slot: ReplySlot,
+    partition: PartitionId,
+    outcome: AppendOutcome,
+) {
+    match (outcome, leader) {
+        (AppendOutcome::Appended(at, _) | AppendOutcome::Duplicate(at), _) => {
+            turn.out.answer(slot, Ok(at))
+        }
+        // The ledger says this only of a partition that is moving.
+        (AppendOutcome::Refused(Refusal::NotLeader), Some(leader)) => {
+            leader.mover.hold(turn.now, partition, slot)
+        }
+        (AppendOutcome::Refused(refusal), _) => turn.out.answer(slot, Err(refusal)),
+    }
+}

@@ -1,0 +1,89 @@
+//! The entries of batches that this broker has proposed, and whose fate it has yet to learn.
+//!
+//! Invariant (I2): a batch that was proposed is refused outright only once the log shows that its
+//! entry can never commit.
+
+use std::collections::VecDeque;
+
+use weir_machine::Refusal;
+use weir_machine::interface::outbox::ReplySlot;
+use weir_machine::metrics::totals::Proposed;
+use weir_shard::EntryRecords;
+use weir_types::{Moment, Position};
+
+use crate::leader::traffic::TrafficGauge;
+use crate::turn::Turn;
+
+/// In the log's order.
+#[derive(Default)]
+pub(crate) struct InFlight(VecDeque<OwnEntry>);
+
+pub(crate) struct OwnEntry {
+    pub position: Position,
+    /// Before it was compressed.
+    pub bytes: u64,
+    pub records: EntryRecords,
+    /// One for each of its batches.
+    pub slots: Vec<ReplySlot>,
+    /// The most rows that it can add to the producers' table.
+    pub new_rows: usize,
+    pub proposed: Proposed,
+    /// Since when its oldest batch has waited for this machine, and not for room in the log.
+    pub strains_since: Moment,
+}
+
+impl InFlight {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.0.iter().map(|own| own.bytes).sum()
+    }
+
+    pub fn new_rows(&self) -> usize {
+        self.0.iter().map(|own| own.new_rows).sum()
+    }
+
+    /// When the oldest was proposed.
+    pub fn proposed_at(&self) -> Option<Moment> {
+        self.0.front().map(|own| own.proposed.at)
+    }
+
+    pub fn waits_since(&self) -> Option<Moment> {
+        self.0.front().map(|own| own.strains_since)
+    }
+
+    pub fn push(&mut self, own: OwnEntry) {
+        assert!(
+            self.0.back().is_none_or(|last| last.position < own.position),
+            "in the log's order"
+        );
+        self.0.push_back(own);
+    }
+
+    /// The entry at `position`, if it is one of ours.
+    pub fn committed(
+        &mut self,
+        turn: &mut Turn,
+        position: Position,
+        gauge: Option<&mut TrafficGauge>,
+    ) -> Option<OwnEntry> {
+        // Terms only rise along a log, so whatever this entry has overtaken can never commit.
+        while let Some(lost) = self.0.pop_front_if(|own| own.position < position) {
+            turn.out.refuse(lost.slots, Refusal::NotLeader);
+        }
+        let own = self.0.pop_front_if(|own| own.position == position)?;
+        turn.out.metrics.committed(turn.now, own.proposed, own.slots.len());
+        turn.out.activity.committed(turn.now - own.strains_since, own.bytes);
+        if let Some(gauge) = gauge {
+            gauge.committed(own.bytes, turn.now - own.strains_since);
+        }
+        Some(own)
+    }
+
+    pub fn lose_track(&mut self, turn: &mut Turn) {
+        let slots = self.0.drain(..).flat_map(|own| own.slots);
+        turn.out.refuse(slots, Refusal::FateUnknown);
+    }
+}

@@ -1,0 +1,207 @@
+//! A batch's way into a shard's log: it waits in the proposal queue, and is then proposed or refused.
+//!
+//! Invariant (I2): a batch that is refused while it is still in the proposal queue was never
+//! proposed.
+
+use std::time::Duration;
+
+use weir_machine::Refusal;
+use weir_machine::duties::{Duty, Hindrance};
+use weir_machine::interface::outbox::ReplySlot;
+use weir_machine::metrics::totals::Proposed;
+use weir_shard::{EntryFormat, Packed};
+use weir_types::{Batch, Moment, PartitionId};
+
+use super::ShardReplica;
+use super::in_flight::OwnEntry;
+use crate::turn::Turn;
+
+/// Some clients retry only three times, 100 ms apart, so an instant refusal would exhaust them.
+const WAIT_FOR_ROOM: Duration = Duration::from_secs(3);
+/// Shorter, because this broker may be the one that is cut off, and the client should look around.
+const WAIT_FOR_A_LEADER: Duration = Duration::from_millis(700);
+/// How long a deposed leader watches the log for the fate of what it had proposed.
+const WAIT_FOR_FATE: Duration = Duration::from_millis(200);
+/// At the usual pace these span 30 ms, so that a batch does not wait out one slow write or round
+/// trip before its own can begin.
+const ENTRIES_IN_FLIGHT: usize = 32;
+/// This keeps an overload in the proposal queue, and out of the disks' queues, where votes wait too.
+const BYTES_IN_FLIGHT: u64 = 4 << 20;
+/// A log that has kept a batch waiting for so long, and committed none, takes no writes.
+const STUCK_AFTER: Duration = Duration::from_secs(1);
+/// A sweep of the producers' table then takes a tenth of the thread at most.
+const SWEEP_EVERY: Duration = Duration::from_millis(2);
+
+impl ShardReplica {
+    /// Gives the reply slot back if the proposal queue is full.
+    #[inline]
+    pub fn produce(
+        &mut self,
+        now: Moment,
+        to: PartitionId,
+        batch: Batch,
+        slot: ReplySlot,
+    ) -> Result<(), ReplySlot> {
+        self.proposal_queue.release(to, &batch, &self.shard);
+        self.proposal_queue.push(now, to, batch, slot)
+    }
+
+    pub(super) fn propose_batches(&mut self, turn: &mut Turn) {
+        // These were queued before this replica had applied that far.
+        if self.shard.may_have_renamed_since(turn.catalog.version()) {
+            turn.out
+                .refuse(self.proposal_queue.expire(turn.now, Duration::ZERO), Refusal::NotLeader);
+        }
+        while self.may_propose(turn.now) && self.takes_records(turn) {
+            let Some(leader) = &mut self.leader else { return };
+            let (fullness, quota) = (self.raft.fullness(), self.raft.smallest_quota());
+            // It would hold up every batch behind it, and its producer would send it for ever.
+            if let Some(slot) =
+                self.proposal_queue.drop_too_large(self.raft.smallest_wanted_quota())
+            {
+                turn.out.answer(slot, Err(Refusal::TooLarge));
+                continue;
+            }
+            // This one will fit once the disks have their space back.
+            if let Some(slot) = self.proposal_queue.refuse_too_large(turn.now, quota) {
+                turn.out.answer(slot, Err(Refusal::LogFull));
+                continue;
+            }
+            let format = EntryFormat { may_compress: turn.config.compresses_log };
+            let promised = self.in_flight.new_rows();
+            let mut admission = leader.producers.admission(turn, &self.shard, &self.raft, promised);
+            let disk_room = |at_least| self.raft.room_to_propose(at_least);
+            let Some(packed) = self.proposal_queue.pack(
+                turn.now,
+                fullness,
+                quota,
+                format,
+                admission.as_mut(),
+                disk_room,
+            ) else {
+                break;
+            };
+            let Packed {
+                data,
+                plain_bytes: bytes,
+                records,
+                slots,
+                behind_refusals,
+                over_share,
+                since,
+                strains_since,
+            } = packed;
+            turn.out.refuse(behind_refusals, Refusal::LogFull);
+            turn.out.refuse(over_share, Refusal::TooManyProducers);
+            let new_rows = admission.map_or(0, |it| it.promised - promised);
+            if slots.is_empty() {
+                continue;
+            }
+            // The commit of this entry will confirm the leader to the readers who are waiting.
+            leader.read_index.ask(&mut self.raft);
+            // If everything was sealed until now, the other brokers must hear that it is not.
+            self.has_news |= self.unsealed_bytes() == 0;
+            // A producer that waits for each acknowledgement has nobody to share an entry with.
+            let is_shared = slots.len() > 1;
+            self.next_entry_at =
+                if is_shared { turn.now + turn.config.entry_pace } else { turn.now };
+
+            let proposed = Proposed { since, at: turn.now };
+            match self.raft.propose(data) {
+                Ok(position) => {
+                    self.leader.iter_mut().for_each(|it| it.producers.proposed(turn.now));
+                    self.in_flight.push(OwnEntry {
+                        position,
+                        bytes,
+                        records,
+                        slots,
+                        new_rows,
+                        proposed,
+                        strains_since,
+                    });
+                }
+                Err(_) => turn.out.refuse(slots, Refusal::NotLeader),
+            }
+        }
+        // Those for whom no entry came in time get a round of heartbeats.
+        if let Some(leader) = &mut self.leader
+            && leader.read_index.ask_at() <= turn.now
+        {
+            leader.read_index.ask(&mut self.raft);
+        }
+    }
+
+    /// Time counts against a producer's retry only while this leader could take that retry.
+    pub(super) fn keep_producers(&mut self, turn: &Turn) {
+        // Whoever does not lead answers them as it does the rest of its queue.
+        let due = if self.leader.is_some() { turn.now } else { Moment::NEVER };
+        self.proposal_queue.ask_for_rows_again(turn.now, due);
+        let is_open = self.takes_records(turn);
+        let waits_since = self.in_flight.proposed_at().or(self.proposal_queue.waits_since());
+        let is_stuck = waits_since.is_some_and(|since| turn.now - since > STUCK_AFTER);
+        if let Some(leader) = &mut self.leader {
+            leader.producers.poll(turn, self.id, is_open && !is_stuck, &self.shard, &mut self.raft);
+        }
+        if turn.now >= self.sweep_at && self.shard.has_rows_to_sweep() {
+            self.sweep_at = turn.now + SWEEP_EVERY;
+            self.shard.sweep_rows();
+        }
+    }
+
+    /// When the pace next lets the queue's batches go. If it already does, they wait for something
+    /// else, and that will come as an event.
+    pub(super) fn next_entry_wake(&self, now: Moment) -> Moment {
+        let at = self.next_entry_at.max(self.proposal_queue.slowed_until());
+        if self.proposal_queue.is_empty() || at <= now { Moment::NEVER } else { at }
+    }
+
+    pub fn has_enough_voters(&self, turn: &Turn) -> bool {
+        weir_machine::voters::are_enough_for_writes(&self.raft, turn.catalog)
+    }
+
+    fn may_propose(&self, now: Moment) -> bool {
+        !self.proposal_queue.is_empty()
+            && (now >= self.next_entry_at || self.proposal_queue.fills_an_entry())
+            && self.in_flight.len() < ENTRIES_IN_FLIGHT
+            && self.in_flight.bytes() < BYTES_IN_FLIGHT
+    }
+
+    fn takes_records(&self, turn: &Turn) -> bool {
+        turn.view.own.fitness.may(Duty::Append).is_ok()
+            && self.has_enough_voters(turn)
+            && self.shard.is_writable()
+            && !self.has_diverged
+            && self.raft.takes_proposals()
+    }
+
+    pub(super) fn refuse_the_overdue(&mut self, turn: &mut Turn) {
+        if self.leader.is_none() && turn.now - self.stepped_down_at >= WAIT_FOR_FATE {
+            self.in_flight.lose_track(turn);
+        }
+        if self.proposal_queue.is_empty() {
+            return;
+        }
+        let has_successor = turn.view.leader_of(self.log()).is_some_and(|leader| {
+            leader.broker != turn.config.me && leader.term >= self.raft.term()
+        });
+        let may_append = turn.view.own.fitness.may(Duty::Append);
+        let (patience, refusal) = match &self.leader {
+            Some(_) if may_append == Err(Hindrance::BucketMistaken) => {
+                (WAIT_FOR_A_LEADER, Refusal::NotLeader)
+            }
+            Some(_) if may_append == Err(Hindrance::ClusterRestored) => {
+                (WAIT_FOR_ROOM, Refusal::ReadOnly)
+            }
+            Some(_) if may_append == Err(Hindrance::CatalogRevived) => {
+                (WAIT_FOR_A_LEADER, Refusal::NoMajority)
+            }
+            Some(_) if self.has_diverged => (WAIT_FOR_ROOM, Refusal::NoMajority),
+            Some(_) if !self.has_enough_voters(turn) => (WAIT_FOR_ROOM, Refusal::TooFewVoters),
+            Some(_) if self.shard.is_writable() => (WAIT_FOR_ROOM, Refusal::LogFull),
+            Some(_) => (WAIT_FOR_ROOM, Refusal::ReadOnly),
+            None if has_successor => (Duration::ZERO, Refusal::NotLeader),
+            None => (WAIT_FOR_A_LEADER, Refusal::NoMajority),
+        };
+        turn.out.refuse(self.proposal_queue.expire(turn.now, patience), refusal);
+    }
+}
