@@ -26,6 +26,9 @@ part of the layer's configuration, and the simulator makes it endless.
 - Seed 29: a broker whose clock was a year behind served a produce 80 ms after it started, before its view had any other clock in it.
   It answered INVALID_TIMESTAMP, which no client retries. It now answers NOT_LEADER_OR_FOLLOWER in that state.
   Refusing every batch in that state would have been simpler, but would stop a last survivor at version 4 for good.
+- Seed 70000472 with `--reshaping`: just after a revival of the catalog, OffsetFetch left out a topic that the shards had yet to give back.
+  A coordinator refuses such reads while its catalog is older than its log, but it judged that by version, and a revival skips versions.
+  It now also asks whether the catalog has lost a change that its log has. Two seeds of `--survivors --wild undelete` had the same cause.
 
 The other failures were the new clients' own: they took the empty batch that leads out of a hole for a batch that nobody had sent.
 

@@ -199,3 +199,15 @@ fn a_lead_may_leave_a_short_disk_that_an_outage_of_the_bucket_fills() {
         plan
     });
 }
+
+/// Few runs ask within that moment, so this keeps those that did.
+#[test]
+fn a_revived_catalog_that_still_lacks_a_topics_last_change_hides_no_offset() {
+    passes(3, |run| match run {
+        0 => Plan::reshaping(70_000_472).with_kafka_clients(),
+        _ => {
+            let seed = [70_001_198, 70_001_208][run as usize - 1];
+            Plan::of(seed).with_survivors().twisted(weir_sim::Twist::Undelete)
+        }
+    });
+}
