@@ -55,7 +55,11 @@ A light producer sent 600 records a second beside it. The host took processor ti
 | its slowest acknowledgement, third run | 118 ms | 71 ms |
 | its slowest, other runs | 2.9 and 5.7 s | 151 and 176 ms |
 
-The aim for the slowest was 50 ms. With 4.8 million rows on each shard and 400,000 records a second, nothing was refused, a broker's tables took 0.96 GB, and the slowest of the third run was 58 ms.
+The aim for the slowest was 50 ms, so three more runs at eda1a37a recorded each second's slowest. Around the cuts it was never over 14 ms.
+Over a whole run it was 8 and 14 ms when the host took no time, and 186 ms when it did. A control with 10,000 rows on each shard gave 20, 27 and 233 ms.
+So the host explains the long waits, though not the one of 71 ms, whose second was not recorded.
+
+With 4.8 million rows on each shard and 400,000 records a second, nothing was refused, a broker's tables took 0.96 GB, and the slowest of the third run was 58 ms.
 
 `crates/core/shard/examples/apply.rs` gave these in the third run, with 1.3 million rows:
 
@@ -67,7 +71,8 @@ The aim for the slowest was 50 ms. With 4.8 million rows on each shard and 400,0
 | encoding a checkpoint | 247 ms | 151 ms |
 | decoding it | 257 ms | 302 ms |
 
-So applying a batch gained little. A checkpoint is still decoded on the shard's thread, at a start or when a peer sends one.
+The later ones were slow because only the two ends of a long row were prefetched. With all of it, two quiet runs gave 243 and 283 ns, and 248 and 264 ns before the change of leader.
+So applying a batch costs about what it did, and the table is no gain there. A checkpoint is still decoded on the shard's thread, at a start or when a peer sends one.
 
 ## What went wrong
 
