@@ -93,6 +93,27 @@ async fn a_late_retry_is_known_while_there_is_room_and_an_idle_shard_writes_noth
     assert_eq!(broker.produce_as(0, 0, 0).await, Ok(Offset(0)));
 }
 
+#[tokio::test(start_paused = true)]
+async fn small_ranges_do_not_each_write_a_large_table_to_the_disk() {
+    let mut broker = Broker::found_with(8 * CAPACITY).await;
+    arrive(&mut broker, 0..5_000).await;
+    broker.run_and_archive().await;
+    pass(&mut broker, 610).await;
+
+    let before = broker.written.len();
+    let truncations = |broker: &Broker| {
+        let of_shard = broker.written[before..].iter().filter(|it| it.0 != LogId::Catalog);
+        of_shard.filter(|it| matches!(it.1, weir_log::Change::Truncate(_))).count()
+    };
+    for id in 5_000..5_010 {
+        arrive(&mut broker, id..id + 1).await;
+        broker.run_and_archive().await;
+    }
+    assert_eq!(truncations(&broker), 0);
+    pass(&mut broker, 600).await;
+    assert_eq!(truncations(&broker), 1, "one drops them all in the end");
+}
+
 #[tokio::test]
 async fn time_in_which_a_shard_takes_no_writes_ages_no_row() {
     let mut broker = flooded().await;
