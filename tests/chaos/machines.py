@@ -11,6 +11,7 @@ import os
 import struct
 import subprocess
 import sys
+import threading
 
 from chaos.network import BUCKET
 from cluster import wait_until
@@ -45,6 +46,8 @@ class Machines:
     """This process, and so every client, is on the router between them."""
 
     are_machines = True
+    # Two faults that cut one link at the same moment must add one rule, since only one is taken away.
+    lock = threading.Lock()
 
     def __init__(self, disk_bytes):
         """With `disk_bytes` of None, a disk is only a folder, which cannot fill up or lose power."""
@@ -106,11 +109,13 @@ class Machines:
     def cut(self, directions):
         """The router drops those packets in silence."""
         directions = collections.Counter(directions)
-        self.route("add", directions.keys() - (+self.cuts).keys())
-        self.cuts.update(directions)
+        with self.lock:
+            self.route("add", directions.keys() - (+self.cuts).keys())
+            self.cuts.update(directions)
         yield
-        self.cuts.subtract(directions)
-        self.route("del", directions.keys() - (+self.cuts).keys())
+        with self.lock:
+            self.cuts.subtract(directions)
+            self.route("del", directions.keys() - (+self.cuts).keys())
 
     def route(self, verb, directions):
         rules = (f"rule {verb} from {subnet(a)}.2 to {subnet(b)}.2 blackhole\n" for a, b in directions)

@@ -37,11 +37,16 @@ def clients(shared: Shared, recorder: Recorder, stop: Flag) -> list[Callable[[],
 class Applications:
     def __init__(self, shared: Shared, recorder: Recorder, stop: Flag) -> None:
         self.recorder, self.stop, self.producers = recorder, stop, 16 if shared.has_many_producers else 2
-        seeds = [f"{host}:{LISTENER_PORTS[1]}" for host, *_ in json.loads(shared.address_book.read_text())]
-        self.settings: dict[str, Any] = {**QUICK, "bootstrap.servers": ",".join(seeds)}
+        self.address_book = shared.address_book
         self.written: Counter[int] = Counter()
         self.read: dict[str, Counter[int]] = {protocol: Counter() for protocol in PROTOCOLS}
         self.written_at: float | None = None
+
+    @property
+    def settings(self) -> dict[str, Any]:
+        """The machines of a moment ago may all have been replaced."""
+        seeds = [f"{host}:{LISTENER_PORTS[1]}" for host, *_ in json.loads(self.address_book.read_text())]
+        return {**QUICK, "bootstrap.servers": ",".join(seeds)}
 
     def run(self) -> None:
         readers = [self.start(self.consume, protocol) for protocol in PROTOCOLS * 2]

@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import contextlib
 import shutil
 import signal
 import time
+from pathlib import Path
 from typing import TYPE_CHECKING
 
 from chaos.faults.catalogue import Harm, Unavailable, both_ways, down, scenario_fault
@@ -75,13 +77,20 @@ def unmounted(tempest: Tempest) -> Harm:
             time.sleep(tempest.random.choice([0, 0, 2]))
 
 
+def last_written(path: Path) -> float:
+    """A running broker may rename a segment at any time."""
+    with contextlib.suppress(FileNotFoundError):
+        return path.stat().st_mtime
+    return 0
+
+
 @scenario_fault
 def damage_recent_segments(tempest: Tempest) -> Harm:
     """Flips bits, half of the time while the broker runs."""
     with tempest.take(1, destroy=True) as [victim]:
         with down([victim] if tempest.happens(0.5) else []):
-            for path in sorted(victim.data_dir.glob("segment-*"), key=lambda path: -path.stat().st_mtime)[:3]:
-                with open(path, "r+b", buffering=0) as file:
+            for path in sorted(victim.data_dir.glob("segment-*"), key=last_written)[-3:]:
+                with contextlib.suppress(FileNotFoundError), open(path, "r+b", buffering=0) as file:
                     written = len(file.read().rstrip(b"\0"))
                     for at in tempest.random.sample(range(written), min(written, tempest.random.choice([1, 3, 30]))):
                         file.seek(at)
