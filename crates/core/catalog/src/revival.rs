@@ -106,6 +106,7 @@ impl Catalog {
     /// They come in order of id, and undeletions last, so a name is freed before its next topic takes it.
     /// `as_of` is the version of the assignment that had them.
     pub fn lost_change(&self, logged: &UnarchivedTopics, as_of: CatalogVersion) -> Option<Command> {
+        self.revival.as_ref()?;
         let lost = logged.iter().filter(|&(&id, outline)| self.lacks(id, outline));
         let (&id, outline) = lost.min_by_key(|&(&id, outline)| {
             matches!(outline, Some(TopicOutline { lifecycle: Lifecycle::Undeleted { .. }, .. }))
