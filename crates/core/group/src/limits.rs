@@ -3,6 +3,8 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use weir_types::timing::clients;
+
 // Every replica must refuse the same changes (I1), so the first seven are part of the log's format.
 // Each weight is at least what its thing takes in a checkpoint.
 
@@ -65,7 +67,7 @@ pub const LISTED_AT_ONCE: usize = 1024;
 pub const SESSION_TIMEOUT: RangeInclusive<Duration> =
     Duration::from_secs(1)..=Duration::from_secs(30 * 60);
 /// For members of consumer groups, unless their sessions are short. The classic protocol's default.
-pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
+pub const HEARTBEAT_INTERVAL: Duration = clients::HEARTBEAT_INTERVAL;
 pub const LEAST_REBALANCE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A group that was empty waits this long after each newcomer for another.
 pub const GATHERING_PAUSE: Duration = Duration::from_millis(300);

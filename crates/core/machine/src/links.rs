@@ -11,12 +11,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use weir_types::{BrokerId, Moment};
+use weir_types::{BrokerId, Moment, assert_ascending, timing};
 
 use crate::BrokerReport;
 
 /// Far longer than brokers take to agree that one of them has died, or come back.
 const LASTS: Duration = Duration::from_secs(10);
+assert_ascending!(timing::BROKER_DOWN_AFTER.saturating_mul(2), LASTS);
 /// Then another third broker has its turn, in case this one's links lose large packets.
 const DETOUR_KEPT_FOR: Duration = Duration::from_millis(300);
 /// A lane that is stuck is given up after 3 s, or after 11 s behind a proxy. Lanes that close together are one break.

@@ -8,12 +8,10 @@ use std::time::Duration;
 
 use weir_machine::interface::message::BrokerHeartbeat;
 use weir_machine::links::{Breaks, Cuts, Links};
-use weir_types::{BrokerId, CatalogVersion, Incarnation, LogId, Moment, ShardId};
+use weir_types::{BrokerId, CatalogVersion, Incarnation, LogId, Moment, ShardId, timing};
 
 use crate::{BrokerReport, BucketStanding, Health, Leader, LogReport};
 
-pub(crate) const BROKER_HEARTBEAT_EVERY: Duration = Duration::from_millis(200);
-const DOWN_AFTER: Duration = Duration::from_millis(1500);
 /// As long as Kafka takes to fence a dead broker, which is what clients are used to.
 const LINGERS_FOR: Duration = Duration::from_secs(9);
 
@@ -91,7 +89,8 @@ impl PeerTable {
     }
 
     pub fn lose_the_silent(&mut self, now: Moment) {
-        let is_silent = |broker: &BrokerId| now - self.last_heard[broker] >= DOWN_AFTER;
+        let is_silent =
+            |broker: &BrokerId| now - self.last_heard[broker] >= timing::BROKER_DOWN_AFTER;
         let silent: Vec<_> = self.brokers.keys().copied().filter(is_silent).collect();
         for broker in silent {
             self.lose(broker);
@@ -105,7 +104,9 @@ impl PeerTable {
     /// Works out which leaders only its peers hear.
     pub fn gather_hearsay(&mut self, now: Moment, me: BrokerId) {
         // Its peers may take a little longer than this broker to miss one that has died.
-        let is_unheard = |it| self.last_heard.get(&it).is_none_or(|&at| now - at >= 2 * DOWN_AFTER);
+        let is_unheard = |it| {
+            self.last_heard.get(&it).is_none_or(|&at| now - at >= 2 * timing::BROKER_DOWN_AFTER)
+        };
         let mut hearsay = BTreeMap::<_, Leader>::new();
         for (&log, &leader) in self.heard_by.values().flatten() {
             let is_news = |it: &LogReport| it.leader.is_none() && it.term <= leader.term;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_log::Membership;
-use weir_types::{BootId, BrokerId, Moment};
+use weir_types::{BootId, BrokerId, Moment, timing};
 
 #[derive(Clone, Copy, Debug)]
 pub struct ReplicaConfig {
@@ -113,9 +113,9 @@ pub struct Timing {
 impl Default for Timing {
     fn default() -> Self {
         Self {
-            heartbeat: Duration::from_millis(50),
-            election_min: Duration::from_millis(300),
-            election_max: Duration::from_millis(450),
+            heartbeat: timing::RAFT_HEARTBEAT,
+            election_min: timing::ELECTION_MIN,
+            election_max: timing::ELECTION_MAX,
             stall: Duration::from_millis(400),
         }
     }

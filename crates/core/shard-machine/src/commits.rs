@@ -22,10 +22,12 @@ use weir_machine::interface::message::EndsRequest;
 use weir_machine::interface::message::EndsResponse;
 use weir_machine::interface::message::RequestId;
 use weir_shard::Shard;
-use weir_types::{BootId, Moment, Offset, PartitionId, ShardId, Ticket};
+use weir_types::timing::clients;
+use weir_types::{BootId, Moment, Offset, PartitionId, ShardId, Ticket, assert_ascending, timing};
 
 /// Long enough for a change of leader. The member's heartbeats wait behind its commit.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
+assert_ascending!(timing::ELECTION_MAX, LONGEST_WAIT, clients::HEARTBEAT_SLACK);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// A leader that is well answers sooner.
 const OVERDUE_AFTER: Duration = Duration::from_millis(200);

@@ -13,7 +13,7 @@ use weir_machine::interface::query::Query;
 use weir_machine::interface::query::WORK_IN_A_TURN;
 use weir_raft::{ReadRound, Replica};
 use weir_shard::{FollowerTail, RecentEntries, Shard};
-use weir_types::{LogId, Moment, ShardId, Ticket};
+use weir_types::{LogId, Moment, ShardId, Ticket, assert_ascending, timing};
 
 use crate::reads::Reads;
 use crate::reads::query::{ReplicaTail, Source};
@@ -24,6 +24,7 @@ const WAIT_FOR_OTHERS: Duration = Duration::from_millis(2);
 /// As long as it takes to give up on a leader. Sending readers away costs some of them seconds, so
 /// it is not worth doing for less.
 const WAIT_FOR_THE_LEADER: Duration = Duration::from_millis(500);
+assert_ascending!(timing::ELECTION_MAX, WAIT_FOR_THE_LEADER);
 
 pub(crate) struct ShardFollower {
     pub tail: FollowerTail,

@@ -6,12 +6,13 @@
 
 use std::time::Duration;
 
-use weir_types::{LogId, Moment};
+use weir_types::{LogId, Moment, assert_ascending, timing};
 
 use crate::turn::Turn;
 
 /// Time for a few elections, and for replicas to rejoin after a power cut.
 const ELECTS_WITHIN: Duration = Duration::from_secs(5);
+assert_ascending!(timing::ELECTION_MAX.saturating_mul(3), ELECTS_WITHIN);
 
 #[derive(Default)]
 pub(super) struct RevivalPause {

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_log::footprint;
-use weir_types::{Batch, Moment, PartitionId, Pipelining, ProducerId};
+use weir_types::timing::clients;
+use weir_types::{Batch, Moment, PartitionId, Pipelining, ProducerId, assert_ascending};
 
 use crate::compressing::Compressor;
 use crate::packing::{EntryRecords, Packer};
@@ -36,6 +37,7 @@ const SLOW_OVER: Duration = Duration::from_secs(1);
 /// A batch waits so long for a row before it is refused. sarama would spend its three retries on
 /// instant refusals in a third of a second.
 const WAIT_FOR_A_ROW: Duration = Duration::from_secs(3);
+assert_ascending!(clients::FEWEST_RETRIES_LAST, WAIT_FOR_A_ROW, clients::REQUEST_TIMEOUT);
 /// Once a producer that pipelines has been refused, its batches wait only this long. It retries for
 /// minutes, and each batch that is held stops all those behind it on its connection.
 const WAIT_FOR_A_ROW_AGAIN: Duration = Duration::from_millis(100);

@@ -11,7 +11,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_types::{Batch, Moment, PartitionId, Pipelining, ProducerId, Sequence};
+use weir_types::timing::clients;
+use weir_types::{Batch, Moment, PartitionId, Pipelining, ProducerId, Sequence, assert_ascending};
 
 use crate::producers::precedes;
 
@@ -25,6 +26,7 @@ const ABSENCE: Duration = Duration::from_secs(120);
 const MOST: usize = 1 << 17;
 /// And so long after the last refusal, or every batch would pay a look-up for those that never return.
 const KEPT_FOR: Duration = Duration::from_secs(600);
+assert_ascending!(clients::REQUEST_TIMEOUT.saturating_mul(2), ABSENCE, KEPT_FOR);
 
 #[derive(Default)]
 pub(crate) struct Refused {

@@ -23,6 +23,7 @@ mod record;
 pub mod sample;
 mod stripped;
 mod time;
+pub mod timing;
 mod user_key;
 mod validation;
 pub mod varint;

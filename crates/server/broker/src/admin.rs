@@ -15,7 +15,7 @@ use weir_bucket::S3Bucket;
 use weir_catalog::{Catalog, Command, check_shard_count};
 use weir_log::Standing;
 use weir_node::{Event, Holding, RevivalPlan};
-use weir_types::{BrokerId, ClusterVersion, LogId, PartitionId, ShardId};
+use weir_types::{BrokerId, ClusterVersion, LogId, PartitionId, ShardId, assert_ascending, timing};
 
 use crate::Status;
 use crate::node_handle::NodeHandle;
@@ -25,6 +25,10 @@ use crate::security::RELOCKING;
 
 /// Longer than an election takes, or than a broker that has just started needs to hear of a leader.
 const LEADERLESS_BEFORE_A_REVIVAL: Duration = Duration::from_secs(1);
+assert_ascending!(
+    timing::ELECTION_MAX.saturating_add(timing::BROKER_HEARTBEAT_EVERY),
+    LEADERLESS_BEFORE_A_REVIVAL
+);
 
 /// The operator's word that a broker's disk is current.
 #[derive(Debug, Serialize, Deserialize)]

@@ -12,13 +12,14 @@ use std::time::Duration;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
 use weir_kafka::Received;
-use weir_types::{CatalogVersion, Timestamp};
+use weir_types::{CatalogVersion, Timestamp, assert_ascending};
 
 use crate::clock;
 use crate::node_handle::NodeHandle;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
+assert_ascending!(LOOK_EVERY, SHORTEST_PAUSE);
 /// Time enough to have looked into every socket.
 const DOUBT_LASTS: Duration = Duration::from_secs(1);
 

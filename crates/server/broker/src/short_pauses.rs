@@ -11,9 +11,11 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
+use weir_types::assert_ascending;
 
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(40);
+assert_ascending!(LOOK_EVERY, SHORTEST_PAUSE);
 /// A thread turns to its sockets between any two, so by then it has found what came in a pause.
 const LOOKS_KEPT: usize = 5;
 

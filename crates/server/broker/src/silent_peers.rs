@@ -23,7 +23,7 @@ use weir_node::View;
 use crate::node_handle::NodeHandle;
 use crate::security::cryptography;
 
-const PATIENCE: Duration = Duration::from_secs(1);
+const PEER_ANSWERS_WITHIN: Duration = Duration::from_secs(1);
 const AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// Version 0 of the request, which needs no login.
 const API_VERSIONS: &[u8] = &[0, 0, 0, 10, 0, 18, 0, 0, 0, 0, 0, 0, 0, 0];
@@ -52,7 +52,7 @@ async fn probe(address: &Address) -> Probed {
         Err(found) => return found,
     };
     // The kernel accepts for a paused process too, and a proxy for a dead one, but neither answers.
-    match timeout(PATIENCE, ask(stream)).await {
+    match timeout(PEER_ANSWERS_WITHIN, ask(stream)).await {
         // A short answer's length begins so, and no record of TLS does.
         Ok(Ok(0)) => Probed::Running,
         // The port may want TLS, whatever this broker's settings say: a proxy can add that.
@@ -77,7 +77,7 @@ async fn probe_with_tls(address: &Address) -> Probed {
         .with_no_client_auth();
     let connector = TlsConnector::from(Arc::new(config));
     let asked = async { ask(connector.connect(name, stream).await?).await };
-    match timeout(PATIENCE * 2, asked).await {
+    match timeout(PEER_ANSWERS_WITHIN * 2, asked).await {
         Ok(Ok(_)) => Probed::Running,
         // TLS itself has failed, as when a proxy wants a client's certificate. That tells nothing.
         Ok(Err(error)) if error.kind() == ErrorKind::InvalidData => Probed::Unreachable,
@@ -86,7 +86,7 @@ async fn probe_with_tls(address: &Address) -> Probed {
 }
 
 async fn connect(address: &Address) -> Result<TcpStream, Probed> {
-    match timeout(PATIENCE, TcpStream::connect((&*address.host, address.port))).await {
+    match timeout(PEER_ANSWERS_WITHIN, TcpStream::connect((&*address.host, address.port))).await {
         Ok(Ok(stream)) => Ok(stream),
         Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused => Err(Probed::Down),
         Ok(Err(_)) | Err(_) => Err(Probed::Unreachable),

@@ -13,7 +13,7 @@ use weir_bucket::Bucket;
 use weir_jobs::publish_proof;
 use weir_log::CleanStop;
 use weir_node::{Event, NodeConfig, Proofs, View};
-use weir_types::BootId;
+use weir_types::{BootId, assert_ascending};
 use weir_wal::Log;
 
 use crate::node_handle::{Input, NodeHandle};
@@ -24,9 +24,15 @@ const TRANSFER_WITHIN: Duration = Duration::from_secs(1);
 /// After transferring leadership, so that clients are told where to go instead of finding a closed
 /// socket.
 const REDIRECT_FOR: Duration = Duration::from_millis(300);
-/// Meanwhile. With the next, a stop stays under the ten seconds that Docker allows.
+/// The proof is published during those three steps.
 const PUBLISH_WITHIN: Duration = Duration::from_secs(5);
 const CLOSE_WITHIN: Duration = Duration::from_secs(3);
+/// Docker kills a container so long after it has told it to stop.
+const KILLED_AFTER: Duration = Duration::from_secs(10);
+const LEAVES_WITHIN: Duration =
+    SEAL_WITHIN.saturating_add(TRANSFER_WITHIN).saturating_add(REDIRECT_FOR);
+assert_ascending!(LEAVES_WITHIN.saturating_add(CLOSE_WITHIN), KILLED_AFTER);
+assert_ascending!(PUBLISH_WITHIN.saturating_add(CLOSE_WITHIN), KILLED_AFTER);
 /// A bucket that is down should not make every stop slow.
 const TRIES: u32 = 3;
 

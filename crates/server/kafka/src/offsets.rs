@@ -19,7 +19,8 @@ use kafka_protocol::messages::{
 use tokio::time::{Instant, timeout_at};
 use weir_access::Operation;
 use weir_node::{Found, Lookup};
-use weir_types::{LeaderEpoch, Offset, PartitionId, RecordTime, Timestamp};
+use weir_types::timing::clients;
+use weir_types::{LeaderEpoch, Offset, PartitionId, RecordTime, Timestamp, assert_ascending};
 
 use crate::Backend;
 use crate::call::{Call, distinct, side_by_side};
@@ -46,6 +47,7 @@ const UNSEALED_SEARCHES_AT_ONCE: usize = 16;
 
 /// Well within the time that clients give a request, so that they hear of it and ask again.
 const SEARCH_TIME: Duration = Duration::from_secs(15);
+assert_ascending!(SEARCH_TIME, clients::REQUEST_TIMEOUT);
 
 /// One question about one partition, unless it has been refused already.
 pub type Question = Result<(PartitionId, Lookup), Code>;

@@ -10,16 +10,20 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use weir_broker::{CopyStatus, LogStatus, Revive, Status, Survivors};
 use weir_node::{Advice, Remedy, RevivalPlan, Stakes};
-use weir_types::{BrokerId, Incarnation, LogId, ShardId};
+use weir_types::{BrokerId, Incarnation, LogId, ShardId, assert_ascending, timing};
 
 use crate::admin_client::{Admin, AdminArgs, has_not_caught_up};
 use crate::progress::Progress;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A revival that no broker is working on, or that keeps failing, is waited for this long.
-const PATIENCE: Duration = Duration::from_secs(60);
+const WAIT_FOR_PROGRESS: Duration = Duration::from_secs(60);
 /// Longer than an election, or than brokers that have just met need to say what they hold.
 const SETTLES_WITHIN: Duration = Duration::from_secs(10);
+assert_ascending!(
+    timing::ELECTION_MAX.saturating_add(timing::BROKER_HEARTBEAT_EVERY),
+    SETTLES_WITHIN
+);
 
 #[derive(clap::Args)]
 #[group(id = "which", required = true, multiple = true, args = ["catalog", "shard"])]
@@ -320,7 +324,7 @@ async fn await_revival(admin: &Admin, survivor: &Admin, order: &Revive) -> Resul
         };
         let why = failure.unwrap_or("`weir status` says why".into());
         ensure!(
-            moved_at.elapsed() < PATIENCE,
+            moved_at.elapsed() < WAIT_FOR_PROGRESS,
             "{target} is not revived after a minute: {why}. Broker {from} goes on trying; to call \
              that off, restart it. What it has sent may still take effect, as `weir status` will show"
         );

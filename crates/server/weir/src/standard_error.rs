@@ -12,8 +12,8 @@ use tracing::{Level, Metadata};
 use tracing_subscriber::fmt::MakeWriter;
 
 /// For the first message that is held up. Those that queue behind it do not wait at all.
-const PATIENCE: Duration = Duration::from_millis(100);
-const LAST_PATIENCE: Duration = Duration::from_secs(2);
+const WAIT_FOR_A_WRITE: Duration = Duration::from_millis(100);
+const WAIT_FOR_THE_LAST_WRITE: Duration = Duration::from_secs(2);
 /// Beyond this, messages are dropped. Errors have as much again.
 const MOST_BYTES: usize = 1 << 20;
 const NO_PANIC: &str = "nothing panics under it";
@@ -51,7 +51,7 @@ impl StandardError {
         Ok(this)
     }
 
-    /// Waits longer, since the process may end next, and a busy machine alone can use up `PATIENCE`.
+    /// Waits longer, since the process may end next, and a busy machine alone can use up `WAIT_FOR_A_WRITE`.
     pub fn last_words(&self, message: &[u8]) {
         self.wait_long(self.enqueue(message, 2 * MOST_BYTES));
     }
@@ -65,7 +65,7 @@ impl StandardError {
 
     fn wait_long(&self, (queue, ours): (MutexGuard<'_, Queue>, u64)) {
         let is_awaited = |it: &mut Queue| it.written < ours && it.blocked_at != Some(it.written);
-        let waited = self.changed.wait_timeout_while(queue, LAST_PATIENCE, is_awaited);
+        let waited = self.changed.wait_timeout_while(queue, WAIT_FOR_THE_LAST_WRITE, is_awaited);
         let mut queue = waited.expect(NO_PANIC).0;
         if queue.written < ours {
             queue.blocked_at = Some(queue.written);
@@ -75,7 +75,7 @@ impl StandardError {
     pub fn say(&self, message: &[u8]) {
         let (queue, ours) = self.enqueue(message, MOST_BYTES);
         let is_awaited = |it: &mut Queue| it.written < ours && !it.is_stuck;
-        let waited = self.changed.wait_timeout_while(queue, PATIENCE, is_awaited);
+        let waited = self.changed.wait_timeout_while(queue, WAIT_FOR_A_WRITE, is_awaited);
         let mut queue = waited.expect(NO_PANIC).0;
         queue.is_stuck |= queue.written < ours;
     }

@@ -15,7 +15,7 @@ use weir_types::{Timestamp, batches};
 
 const PARALLEL_READS: usize = 32;
 /// As long as a shard expects a client to go on retrying.
-const RETRIES_LAST: Duration = Duration::from_secs(10 * 60);
+const RETRIES_LAST: Duration = weir_shard::RETRY_WINDOW;
 /// Only its records' times say how old an extent is, and producers choose those. So a partition's last
 /// so many ranges are read whatever they say. They are minutes of a busy shard, and an hour of a quiet one.
 const LEAST_RANGES: usize = 64;

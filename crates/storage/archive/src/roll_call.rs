@@ -10,10 +10,11 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use weir_bucket::{Bucket, retry};
 use weir_index::BucketError;
-use weir_types::{BrokerId, ClusterId, Generation};
+use weir_types::{BrokerId, ClusterId, Generation, assert_ascending};
 
 /// Three of a broker's looks for the question, and time for a slow bucket to take an answer.
 pub const ROLL_CALL_LASTS: Duration = Duration::from_secs(15);
+assert_ascending!(weir_catalog::ANSWER_ROLL_CALL_EVERY.saturating_mul(3), ROLL_CALL_LASTS);
 const LOOK_FOR_ANSWERS_EVERY: Duration = Duration::from_millis(500);
 
 /// Of one generation of one cluster.

@@ -21,7 +21,7 @@ use crate::{Bucket, UploadWindow};
 /// Enough for all of a range's objects at once. Each further wave would wait for its slowest PUT.
 const PARALLEL_PUTS: usize = 128;
 /// A run fails once an object has been refused for this long, so that its leader can say why.
-const PATIENCE: Duration = Duration::from_secs(10);
+const RETRY_AN_OBJECT_FOR: Duration = Duration::from_secs(10);
 
 /// An [`Upload`] that is run once, shares its window with no other, and comes from no log.
 pub async fn upload(
@@ -122,7 +122,8 @@ impl Run<'_> {
 
     async fn put(&self, bucket: &dyn Bucket, closed: Closed) -> Result<ObjectRef, BucketError> {
         let key = closed.object.key;
-        let (deadline, mut backoff) = (Instant::now() + PATIENCE, Backoff::new(&key.to_string()));
+        let (deadline, mut backoff) =
+            (Instant::now() + RETRY_AN_OBJECT_FOR, Backoff::new(&key.to_string()));
         while !self.landings.has_landed(closed.object) {
             let permit = tokio::select! {
                 biased;
@@ -154,7 +155,7 @@ impl Run<'_> {
         loop {
             match self.window.refusal() {
                 Some(refusal) => return refusal,
-                None => sleep(PATIENCE).await,
+                None => sleep(RETRY_AN_OBJECT_FOR).await,
             }
         }
     }

@@ -13,7 +13,7 @@ const BURST: Duration = Duration::from_millis(50);
 /// The share of GETs that count as slow, and of bytes that hedges may add.
 const SLOW_SHARE: f64 = 0.05;
 const MOST_HEDGE_CREDIT: f64 = (16 << 20) as f64;
-const LEAST_PATIENCE: Duration = Duration::from_millis(20);
+const EARLIEST_HEDGE: Duration = Duration::from_millis(20);
 /// A bucket that is slow for another reason is still asked this much at once.
 const NARROWEST_WINDOW: usize = 8;
 /// Each SlowDown narrows the window, and each answer widens it. The two balance when one GET in nine is refused.
@@ -103,7 +103,7 @@ impl Throttle {
     /// The steps up and down are in the ratio that balances at the percentile wanted.
     pub fn note_answer(&mut self, bytes: u64, latency: Duration) {
         let step = if latency > self.patience { 1.0 - SLOW_SHARE } else { -SLOW_SHARE };
-        self.patience = self.patience.mul_f64(1.0 + step / 10.0).max(LEAST_PATIENCE);
+        self.patience = self.patience.mul_f64(1.0 + step / 10.0).max(EARLIEST_HEDGE);
         self.hedge_credit = (self.hedge_credit + bytes as f64 * SLOW_SHARE).min(MOST_HEDGE_CREDIT);
     }
 

@@ -23,7 +23,7 @@ use crate::layout::Partition;
 pub const LATEST: i64 = -1;
 pub const EARLIEST: i64 = -2;
 
-const PATIENCE: Duration = Duration::from_secs(120);
+const WAIT_FOR_THE_CLUSTER: Duration = Duration::from_secs(120);
 /// Kafka refuses a request that would write more than 10,000 metadata records.
 const PARTITIONS_A_REQUEST: u32 = 2000;
 
@@ -86,7 +86,7 @@ pub async fn create_topics(bench: &Bench) -> Result<()> {
     for some in topics.chunks((PARTITIONS_A_REQUEST / spec.partitions).max(1) as usize) {
         let request =
             CreateTopicsRequest::default().with_topics(some.to_vec()).with_timeout_ms(25_000);
-        let created = persist(bench, PATIENCE, async |any| {
+        let created = persist(bench, WAIT_FOR_THE_CLUSTER, async |any| {
             let mut connection = connect(&bench.leaders.controller().unwrap_or(any)).await?;
             for topic in connection.call(&request).await?.topics {
                 if let Some(code) = topic.error_code.err()
@@ -104,7 +104,7 @@ pub async fn create_topics(bench: &Bench) -> Result<()> {
 
 async fn await_leaders(bench: &Bench) -> Result<()> {
     let all = bench.layout.shares.len();
-    let led = persist(bench, PATIENCE, async |address| {
+    let led = persist(bench, WAIT_FOR_THE_CLUSTER, async |address| {
         let mut connection = connect(&address).await?;
         let led = bench.leaders.refresh(&mut connection, &bench.layout.topics).await?;
         ensure!(led == all, "only {led} of {all} partitions have a leader");
@@ -117,7 +117,7 @@ async fn await_leaders(bench: &Bench) -> Result<()> {
 /// names it, and says whether they are all empty.
 pub async fn await_partitions(bench: &Bench) -> Result<bool> {
     let all: Vec<_> = bench.layout.topics.all_partitions().collect();
-    let ends = list_offsets(bench, &all, LATEST, PATIENCE).await?;
+    let ends = list_offsets(bench, &all, LATEST, WAIT_FOR_THE_CLUSTER).await?;
     Ok(ends.values().all(|&end| end == Offset(0)))
 }
 
@@ -126,7 +126,7 @@ pub async fn delete_topics(bench: &Bench) -> Result<()> {
     let by_name = |name| DeleteTopicState::default().with_name(Some(name));
     let topics = bench.layout.topics.all_names().map(by_name).collect();
     let request = DeleteTopicsRequest::default().with_topics(topics).with_timeout_ms(25_000);
-    let deleted = persist(bench, PATIENCE, async |any| {
+    let deleted = persist(bench, WAIT_FOR_THE_CLUSTER, async |any| {
         let mut connection = connect(&bench.leaders.controller().unwrap_or(any)).await?;
         let topics = connection.call(&request).await?.responses;
         let mut refusals = topics.iter().filter_map(|topic| topic.error_code.err());
@@ -141,7 +141,7 @@ pub async fn delete_topics(bench: &Bench) -> Result<()> {
 pub async fn producer_ids(bench: &Bench, count: usize) -> Result<Vec<i64>> {
     let request = InitProducerIdRequest::default().with_transactional_id(None);
     let mut ids = Vec::new();
-    let granted = persist(bench, PATIENCE, async |address| {
+    let granted = persist(bench, WAIT_FOR_THE_CLUSTER, async |address| {
         let mut connection = connect(&address).await?;
         while ids.len() < count {
             let response = connection.call(&request).await?;

@@ -22,7 +22,7 @@ use crate::trash::{self, Trash};
 const STAGING: &str = ".staging";
 const MAX_FILE_NAME_BYTES: usize = 255;
 /// A process that was just killed holds its lock until its last write returns.
-const LOCK_PATIENCE: Duration = Duration::from_secs(5);
+const WAIT_FOR_THE_LOCK: Duration = Duration::from_secs(5);
 
 pub struct Store {
     root: PathBuf,
@@ -263,7 +263,7 @@ fn lock(directory: &Path) -> io::Result<File> {
         match file.try_lock() {
             Ok(()) => return Ok(file),
             Err(TryLockError::Error(error)) => return Err(error),
-            Err(TryLockError::WouldBlock) if started.elapsed() > LOCK_PATIENCE => {
+            Err(TryLockError::WouldBlock) if started.elapsed() > WAIT_FOR_THE_LOCK => {
                 return Err(io::Error::other("another local bucket is using it"));
             }
             Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(20)),

@@ -4,14 +4,15 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
-use weir_types::PartitionId;
+use weir_types::timing::clients;
+use weir_types::{PartitionId, assert_ascending, timing};
 
 use crate::{Fetch, Found, Lookup, Refusal};
 
 /// A shard's reads give up the thread once they have looked at this many partitions, or done as much other work.
 pub const WORK_IN_A_TURN: usize = 2048;
-const LONGEST_FETCH_WAIT: Duration = Duration::from_secs(30);
 const LONGEST_LOOKUP_WAIT: Duration = Duration::from_secs(5);
+assert_ascending!(LONGEST_LOOKUP_WAIT, clients::REQUEST_TIMEOUT);
 
 /// One shard's part of a client's request.
 pub enum Query {
@@ -68,7 +69,7 @@ impl Query {
 
     pub fn max_wait(&self) -> Duration {
         match self {
-            Self::Fetch(fetch, _) => fetch.max_wait.min(LONGEST_FETCH_WAIT),
+            Self::Fetch(fetch, _) => fetch.max_wait.min(timing::LONGEST_FETCH_WAIT),
             Self::Lookup(_) => LONGEST_LOOKUP_WAIT,
         }
     }

@@ -11,16 +11,18 @@
 use std::time::Duration;
 
 use weir_catalog::{Catalog, Revocations};
-use weir_types::{CatalogVersion, LogId, Moment};
+use weir_types::{CatalogVersion, LogId, Moment, assert_ascending, timing};
 
 use super::proposals::RESEND_AFTER;
 use crate::peer_table::PeerTable;
 use crate::{AccessRules, BrokerReport};
 
 /// Longer than the catalog's election, or than a healthy copy ever lags.
-const PATIENCE: Duration = Duration::from_secs(3);
+const LOST_AFTER: Duration = Duration::from_secs(3);
+assert_ascending!(timing::ELECTION_MAX, LOST_AFTER);
 /// Once one broker has been heard, all that are up and in reach are within this.
 const HEARS_ALL_WITHIN: Duration = Duration::from_secs(1);
+assert_ascending!(timing::BROKER_HEARTBEAT_EVERY, HEARS_ALL_WITHIN);
 /// Time for a proposal that the leader had left to be sent again, and applied.
 const ANSWERED_WITHIN: Duration = RESEND_AFTER.saturating_mul(2);
 
@@ -84,13 +86,13 @@ impl Contact {
     }
 
     pub fn has_long_lagged(&self, now: Moment) -> bool {
-        self.lacks.is_some_and(|(_, since)| now - since >= PATIENCE)
+        self.lacks.is_some_and(|(_, since)| now - since >= LOST_AFTER)
     }
 
     /// For long enough that its shards would be better off elsewhere.
     pub fn is_lost(&self, now: Moment) -> bool {
         let mut troubled_since = self.lacks.iter().map(|it| it.1).chain(self.leaderless_since);
-        self.is_unanswered || troubled_since.any(|since| now - since >= PATIENCE)
+        self.is_unanswered || troubled_since.any(|since| now - since >= LOST_AFTER)
     }
 
     /// Stricter than "not lost", so that no shard changes hands while the catalog is down for all.
@@ -105,7 +107,7 @@ mod tests {
 
     /// Whether a proposal that falls overdue this long after the last entry loses the catalog.
     fn is_lost(after: Duration, unarchived_bytes: u64) -> bool {
-        let (mut contact, moved_at) = (Contact::default(), Moment::START + PATIENCE);
+        let (mut contact, moved_at) = (Contact::default(), Moment::START + LOST_AFTER);
         contact.log_has_moved(moved_at);
         contact.proposal_is_overdue(moved_at + after, unarchived_bytes);
         contact.is_lost(moved_at + after)
@@ -113,7 +115,7 @@ mod tests {
 
     #[test]
     fn a_seal_that_waited_for_the_archive_is_sent_again_before_it_counts_as_unanswered() {
-        assert!(!is_lost(PATIENCE, 1));
+        assert!(!is_lost(LOST_AFTER, 1));
         assert!(!is_lost(RESEND_AFTER, 0));
         assert!(is_lost(ANSWERED_WITHIN, 0));
     }

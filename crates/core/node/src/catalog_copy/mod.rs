@@ -292,7 +292,7 @@ impl CatalogCopy {
         command: Command,
         ticket: Ticket,
     ) {
-        let deadline = until.unwrap_or(now + proposals::PATIENCE);
+        let deadline = until.unwrap_or(now + proposals::OVERDUE_AFTER);
         self.proposals.add(now, deadline, command, Purpose::Client(ticket));
     }
 

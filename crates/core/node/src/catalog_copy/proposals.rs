@@ -13,15 +13,20 @@ use weir_machine::interface::message::Forwarded;
 use weir_machine::interface::message::Proposal;
 use weir_machine::interface::message::ProposalId;
 use weir_machine::interface::shard_event::Purpose;
-use weir_types::{BootId, LogIndex, Moment, Position, format};
+use weir_types::{BootId, LogIndex, Moment, Position, assert_ascending, format, timing};
 
 use crate::Refusal;
 
 pub(super) const RESEND_AFTER: Duration = Duration::from_millis(250);
-pub(super) const PATIENCE: Duration = Duration::from_secs(3);
+pub(super) const OVERDUE_AFTER: Duration = Duration::from_secs(3);
+assert_ascending!(timing::ELECTION_MAX.saturating_add(RESEND_AFTER), OVERDUE_AFTER);
 /// Every copy of a client's change is one more that could come late. So it takes no second way until
 /// a cut link would have shown as one.
 const CLIENTS_DETOUR_AFTER: Duration = Duration::from_millis(2500);
+assert_ascending!(
+    timing::BROKER_DOWN_AFTER.saturating_add(timing::BROKER_HEARTBEAT_EVERY),
+    CLIENTS_DETOUR_AFTER
+);
 const MOST_PENDING: usize = 1024;
 /// Users' changes may wait for the archive, so they must leave room for the command that says that it
 /// has caught up, and for a super user to stop them.
@@ -68,7 +73,7 @@ impl Proposals {
     pub fn propose(&mut self, now: Moment, command: Command, purpose: Purpose) {
         // A seed is granted only once, so its claim must not be given up while it may yet succeed.
         let is_claim = matches!(purpose, Purpose::Seed(_));
-        let deadline = if is_claim { Moment::NEVER } else { now + PATIENCE };
+        let deadline = if is_claim { Moment::NEVER } else { now + OVERDUE_AFTER };
         self.add(now, deadline, command, purpose);
     }
 
@@ -91,7 +96,7 @@ impl Proposals {
             send_at: now,
             detour_at: now + if is_clients { CLIENTS_DETOUR_AFTER } else { RESEND_AFTER },
             deadline,
-            overdue_at: (deadline != Moment::NEVER).then(|| now + PATIENCE),
+            overdue_at: (deadline != Moment::NEVER).then(|| now + OVERDUE_AFTER),
             is_lost_track_of: false,
         };
         self.pending.insert(self.last_number, pending);

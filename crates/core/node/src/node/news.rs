@@ -8,10 +8,9 @@ use weir_machine::disk_standing::Doubt;
 use weir_machine::duties::{Duty, Stopping};
 use weir_machine::interface::message::Body;
 use weir_machine::interface::message::BrokerHeartbeat;
-use weir_types::{BrokerId, LogId, Moment};
+use weir_types::{BrokerId, LogId, Moment, timing};
 
 use super::Node;
-use crate::peer_table::BROKER_HEARTBEAT_EVERY;
 use crate::{BrokerReport, Holding, LogReport, View};
 
 impl Node {
@@ -134,7 +133,7 @@ impl Node {
         self.peer_table.observe_cuts(now, self.config.me);
         self.peer_table.has_news = true;
         self.announced_leading = self.copy.leading;
-        self.announce_at = now + BROKER_HEARTBEAT_EVERY;
+        self.announce_at = now + timing::BROKER_HEARTBEAT_EVERY;
     }
 
     /// One for each log that this broker leads.

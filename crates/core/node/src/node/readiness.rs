@@ -7,12 +7,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_types::{BrokerId, LogId, Moment};
+use weir_types::{BrokerId, LogId, Moment, assert_ascending, timing};
 
 use super::Node;
 
 /// Ample for an election, also when every broker has just started.
 const WAIT_FOR_A_LEADER: Duration = Duration::from_secs(10);
+assert_ascending!(timing::ELECTION_MAX, WAIT_FOR_A_LEADER);
 /// A replica that has been in sync may lag this long, so that a burst does not make a broker flap.
 const MAY_LAG_FOR: Duration = Duration::from_secs(5);
 

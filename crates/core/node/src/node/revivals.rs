@@ -12,7 +12,9 @@ use weir_machine::interface::message::BrokerHeartbeat;
 use weir_machine::interface::shard_event::Purpose;
 use weir_machine::interface::view::GivenUp;
 use weir_machine::revival_plan::TRY_AGAIN_AFTER;
-use weir_types::{CatalogVersion, Generation, Incarnation, LogId, Moment};
+use weir_types::{
+    CatalogVersion, Generation, Incarnation, LogId, Moment, assert_ascending, timing,
+};
 
 use super::Node;
 use crate::catalog_copy::incarnations;
@@ -20,6 +22,7 @@ use crate::{BucketStanding, FlushId};
 
 /// Longer than a heartbeat counts for, so that each broker has spoken since.
 const ABANDONED_AFTER: Duration = Duration::from_secs(2);
+assert_ascending!(timing::BROKER_DOWN_AFTER, ABANDONED_AFTER);
 
 #[derive(Default)]
 pub(super) struct Chores {

@@ -9,7 +9,7 @@ use weir_catalog::Rejection;
 use weir_machine::disk_standing::{Doubt, Evidence};
 use weir_machine::interface::message::Body;
 use weir_machine::voters;
-use weir_types::{BrokerId, Moment};
+use weir_types::{BrokerId, Moment, assert_ascending, timing};
 
 use super::Node;
 use crate::version_4;
@@ -18,6 +18,7 @@ pub(super) const OUTGROWN: &str = "old disk: it is from before the other brokers
     serves nobody; stop this broker, and start it on its newer disk or an empty one";
 /// A broker that wants to join sends several heartbeats in this time.
 const CALLER_IS_NAMED_FOR: Duration = Duration::from_secs(2);
+assert_ascending!(timing::BROKER_HEARTBEAT_EVERY.saturating_mul(3), CALLER_IS_NAMED_FOR);
 
 impl Node {
     pub(super) fn is_sole_voter(&self) -> bool {

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use weir_catalog::Command;
-use weir_types::{BrokerId, LogId, Moment};
+use weir_types::{BrokerId, LogId, Moment, assert_ascending, timing};
 
 use self::load::Balancer;
 use self::replicas::Layout;
@@ -28,6 +28,7 @@ use crate::{LogReport, View};
 const PLAN_EVERY: Duration = Duration::from_millis(250);
 /// A new leader may have been the one that was cut off. It first listens for this long.
 const LISTEN_FIRST: Duration = Duration::from_secs(2);
+assert_ascending!(timing::BROKER_DOWN_AFTER, LISTEN_FIRST);
 /// A broker is given its share only once it has been ready for this long.
 const STEADY_AFTER: Duration = Duration::from_secs(3);
 /// Logs are taken to be draining for this long after a seal.

@@ -10,7 +10,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_types::{BrokerId, Moment};
+use weir_types::timing::clients;
+use weir_types::{BrokerId, Moment, assert_ascending};
 
 use super::followers::is_quorum;
 use crate::ReadRound;
@@ -19,6 +20,7 @@ use crate::raft_core::RaftCore;
 
 /// Longer than a consumer's usual wait, after which it asks again.
 const READERS_STAY_FOR: Duration = Duration::from_secs(2);
+assert_ascending!(clients::FETCH_WAIT, READERS_STAY_FOR);
 
 #[derive(Default)]
 pub(super) struct ReadIndexRequests {

@@ -15,7 +15,8 @@ use weir_machine::interface::shard_event::Purpose;
 use weir_machine::{Refusal, quotas};
 use weir_raft::Replica;
 use weir_shard::{Departure, MoveStage, Room, Shard, ShardCommand};
-use weir_types::{LogIndex, Moment, PartitionId, ShardId, Term};
+use weir_types::timing::clients;
+use weir_types::{LogIndex, Moment, PartitionId, ShardId, Term, assert_ascending};
 
 use super::version_4;
 use crate::reads::Reads;
@@ -27,6 +28,7 @@ const FREEZE_AGAIN_AFTER: Duration = Duration::from_secs(10);
 /// A refusal waits for the move to end, so that it can name the new leader, and so that a client
 /// with few retries does not spend them all on one pause.
 const HOLD_REFUSALS_FOR: Duration = Duration::from_millis(700);
+assert_ascending!(clients::FEWEST_RETRIES_LAST, HOLD_REFUSALS_FOR, clients::REQUEST_TIMEOUT);
 const TELL_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// The catalog's log may have no room for a hand-over, and the partition is down while it waits.
 const CANCEL_HAND_OVER_AFTER: Duration = Duration::from_secs(10);

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use weir_machine::interface::job::{BlockingJob, ForTail, TailOwner, UploadOwner};
 use weir_shard::{Applied, RecentEntries, Shard, Tail};
-use weir_types::{Moment, Position};
+use weir_types::{Moment, Position, assert_ascending, timing};
 
 use super::ShardReplica;
 use crate::leader::sealing::Sealing;
@@ -21,6 +21,7 @@ use crate::turn::Turn;
 
 /// Longer than an election, after which the new leader would upload the same ranges.
 const WAIT_FOR_A_LEADER: Duration = Duration::from_secs(2);
+assert_ascending!(timing::ELECTION_MAX, WAIT_FOR_A_LEADER);
 
 pub(super) enum Draining {
     NotNeeded,

@@ -10,7 +10,8 @@ use weir_machine::duties::{Duty, Hindrance};
 use weir_machine::interface::outbox::ReplySlot;
 use weir_machine::metrics::totals::Proposed;
 use weir_shard::{EntryFormat, Packed};
-use weir_types::{Batch, Moment, PartitionId};
+use weir_types::timing::clients;
+use weir_types::{Batch, Moment, PartitionId, assert_ascending, timing};
 
 use super::ShardReplica;
 use super::in_flight::OwnEntry;
@@ -20,6 +21,13 @@ use crate::turn::Turn;
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(3);
 /// Shorter, because this broker may be the one that is cut off, and the client should look around.
 const WAIT_FOR_A_LEADER: Duration = Duration::from_millis(700);
+assert_ascending!(
+    clients::FEWEST_RETRIES_LAST,
+    WAIT_FOR_A_LEADER,
+    WAIT_FOR_ROOM,
+    clients::REQUEST_TIMEOUT
+);
+assert_ascending!(timing::ELECTION_MAX, WAIT_FOR_A_LEADER);
 /// How long a deposed leader watches the log for the fate of what it had proposed.
 const WAIT_FOR_FATE: Duration = Duration::from_millis(200);
 /// At the usual pace these span 30 ms, so that a batch does not wait out one slow write or round

@@ -16,7 +16,7 @@ use weir_types::{PartitionId, ShardId};
 use crate::node_handle::NodeHandle;
 
 /// A leader that has lost its majority takes seconds to say so, and the page is needed most then.
-const PATIENCE: Duration = Duration::from_millis(400);
+const WAIT_FOR_A_COORDINATOR: Duration = Duration::from_millis(400);
 /// These two keep an answer within about a megabyte, whatever the members say of themselves.
 const MOST_MEMBERS: usize = 500;
 const MOST_PARTITIONS: usize = 10_000;
@@ -110,7 +110,7 @@ pub(super) async fn states(node: &NodeHandle) -> BTreeMap<String, String> {
 }
 
 async fn ask(node: &NodeHandle, shard: ShardId, request: GroupRequest) -> Option<GroupReply> {
-    match timeout(PATIENCE, node.ask(Request::Group(shard, request.into()))).await {
+    match timeout(WAIT_FOR_A_COORDINATOR, node.ask(Request::Group(shard, request.into()))).await {
         Ok(Reply::Group(reply)) => reply.ok(),
         _ => None,
     }

@@ -10,7 +10,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 use weir_log::Lineage;
-use weir_types::{BrokerId, ClusterVersion};
+use weir_types::{BrokerId, ClusterVersion, assert_ascending};
 
 use super::Socket;
 use super::duplicates::Process;
@@ -20,12 +20,13 @@ const MAGIC: [u8; 4] = *b"WEIR";
 const LARGEST: u32 = 1 << 20;
 /// Short, so that unauthenticated callers cannot hold many sockets, and a lost SYN is soon sent
 /// again.
-const PATIENCE: Duration = Duration::from_secs(1);
+const ROUND_TRIP_WITHIN: Duration = Duration::from_secs(1);
 /// A dialler that gave up on a slow proxy or peer would only rejoin the back of its queue, and make
 /// that longer. Then no connection would ever be made.
-const PATIENCE_FOR_AN_ANSWER: Duration = Duration::from_secs(10);
+const WAIT_FOR_AN_ANSWER: Duration = Duration::from_secs(10);
 /// TCP backs off for minutes across a partition. A fresh connection is back as soon as it heals.
 const UNACKNOWLEDGED_FOR: Duration = Duration::from_secs(3);
+assert_ascending!(ROUND_TRIP_WITHIN, UNACKNOWLEDGED_FOR);
 
 pub(super) struct Greeting {
     /// `None` from a broker with an empty disk that has met nobody yet.
@@ -42,13 +43,13 @@ pub(super) struct Greeting {
 }
 
 pub(super) async fn connect(address: &str) -> io::Result<TcpStream> {
-    connect_to_any(timeout(PATIENCE_FOR_AN_ANSWER, lookup_host(address)).await??).await
+    connect_to_any(timeout(WAIT_FOR_AN_ANSWER, lookup_host(address)).await??).await
 }
 
 /// Each has its own time. If they shared it, a silent first one would hide the others for good.
 async fn connect_to_any(addresses: impl Iterator<Item = SocketAddr>) -> io::Result<TcpStream> {
     for address in addresses {
-        if let Ok(Ok(stream)) = timeout(PATIENCE, TcpStream::connect(address)).await {
+        if let Ok(Ok(stream)) = timeout(ROUND_TRIP_WITHIN, TcpStream::connect(address)).await {
             return Ok(stream);
         }
     }
@@ -60,8 +61,8 @@ pub(super) async fn in_time<T>(
     step: impl Future<Output = io::Result<T>>,
 ) -> io::Result<T> {
     let patience = match side {
-        Side::Dialling => PATIENCE_FOR_AN_ANSWER,
-        Side::Answering => PATIENCE,
+        Side::Dialling => WAIT_FOR_AN_ANSWER,
+        Side::Answering => ROUND_TRIP_WITHIN,
     };
     timeout(patience, step).await?
 }
@@ -70,7 +71,9 @@ pub(super) fn tune(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
     let socket = SockRef::from(stream);
     // An idle socket is given up only when a probe falls due, and by default the second does after 75 s.
-    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(PATIENCE).with_interval(PATIENCE))?;
+    socket.set_tcp_keepalive(
+        &TcpKeepalive::new().with_time(ROUND_TRIP_WITHIN).with_interval(ROUND_TRIP_WITHIN),
+    )?;
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_FOR))?;
     Ok(())
@@ -143,7 +146,7 @@ mod tests {
         let dial =
             async { exchange(&mut Socket::Plain(Tcp::new(stream)), Side::Dialling, &of(0)).await };
         let answer = async {
-            tokio::time::sleep(PATIENCE * 3 / 2).await;
+            tokio::time::sleep(ROUND_TRIP_WITHIN * 3 / 2).await;
             exchange(
                 &mut Socket::Plain(Tcp::new(listener.accept().await?.0)),
                 Side::Answering,

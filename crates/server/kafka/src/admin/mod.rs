@@ -19,6 +19,8 @@ use kafka_protocol::protocol::StrBytes;
 use tokio::time::{Instant, sleep};
 use weir_access::{Operation, Resource};
 use weir_node::BrokerReport;
+use weir_types::assert_ascending;
+use weir_types::timing::clients;
 
 use crate::call::{Call, side_by_side, text};
 use crate::codec::millis;
@@ -29,7 +31,8 @@ use crate::{Backend, Security};
 const USUAL_WAIT: Duration = Duration::from_secs(5);
 
 /// Less than the 30 s after which the Java client stops listening.
-const LONGEST_WAIT: Duration = Duration::from_secs(25);
+const LONGEST_WAIT: Duration = clients::REQUEST_TIMEOUT.saturating_sub(Duration::from_secs(5));
+assert_ascending!(USUAL_WAIT, LONGEST_WAIT);
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// A broker that takes longer to learn of a change is not waited for.

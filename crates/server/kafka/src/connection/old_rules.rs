@@ -14,7 +14,7 @@ use weir_types::CatalogVersion;
 use crate::pass::Pass;
 use crate::{Backend, Closed};
 
-const PATIENCE: Duration = Duration::from_secs(2);
+const WAIT_FOR_NEW_RULES: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
@@ -42,7 +42,8 @@ impl OldRules {
                 break;
             }
             let wait = self.0.get_or_insert_with(|| {
-                let (deadline, pause) = (Instant::now() + PATIENCE, Box::pin(sleep(LOOK_EVERY)));
+                let (deadline, pause) =
+                    (Instant::now() + WAIT_FOR_NEW_RULES, Box::pin(sleep(LOOK_EVERY)));
                 Box::new(Wait { awaited, deadline, pause })
             });
             if view.catalog.version() >= wait.awaited {

@@ -17,7 +17,7 @@ use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 use weir_access::Operation;
 use weir_node::{Fetch, FetchPartition, View};
-use weir_types::Offset;
+use weir_types::{Offset, timing};
 
 pub use racks::{BytesByRack, ReaderRack};
 
@@ -28,9 +28,6 @@ use crate::fetcher::{Part, Served, Wanted};
 use crate::names::{TopicKey, locate_at, unless_in_doubt};
 use crate::response::Response;
 use crate::{Backend, Closed};
-
-/// No client waits this long by default. A fetch that does holds memory for as long.
-const LONGEST_WAIT: Duration = Duration::from_secs(30);
 
 pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let began = Instant::now();
@@ -44,7 +41,7 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let stays_at_the_leader =
         profile.keeps_to_a_follower_that_refuses(call.version(), request.session_epoch);
     let if_unready = IfUnready::of(request.session_epoch, profile, call.version());
-    let deadline = began + max_wait.min(LONGEST_WAIT);
+    let deadline = began + max_wait.min(timing::LONGEST_FETCH_WAIT);
     let limits = Limits {
         min_bytes: request.min_bytes.min(max_bytes),
         max_bytes,

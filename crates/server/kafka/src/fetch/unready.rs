@@ -8,12 +8,16 @@
 
 use std::time::Duration;
 
+use weir_types::assert_ascending;
+use weir_types::timing::clients;
+
 use super::{Limits, Part};
 use crate::codes;
 use crate::quirks::profile::ClientProfile;
 
 /// sarama's heartbeats wait behind its fetches, and its session lasts ten seconds.
 const HOLD: Duration = Duration::from_secs(3);
+assert_ascending!(HOLD, clients::HEARTBEAT_SLACK);
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum IfUnready {

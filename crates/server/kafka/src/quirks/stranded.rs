@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use weir_node::View;
-use weir_types::{BrokerId, ShardId};
+use weir_types::{BrokerId, ShardId, assert_ascending, timing};
 
 use super::profile::ClientProfile;
 use crate::frame::Frame;
@@ -23,6 +23,7 @@ const KAFKA_GO_FIND_COORDINATOR: i16 = 0;
 
 /// Long enough for an election, and for a tool to ask who leads and then send its one request.
 const ASKS_IN_VAIN_FOR: Duration = Duration::from_secs(2);
+assert_ascending!(timing::ELECTION_MAX, ASKS_IN_VAIN_FOR);
 
 /// Of one connection.
 #[derive(Default)]

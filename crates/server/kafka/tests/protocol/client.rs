@@ -20,7 +20,7 @@ use weir_kafka::{Closed, ConnectionId, Listener, Wire, WireConfig};
 
 use crate::fake::{Fake, settle};
 
-const PATIENCE: Duration = Duration::from_secs(60);
+const WAIT_FOR_THE_SERVER: Duration = Duration::from_secs(60);
 
 pub struct Client {
     pub stream: DuplexStream,
@@ -54,7 +54,10 @@ impl Client {
     }
 
     pub async fn write(&mut self, bytes: &[u8]) {
-        timeout(PATIENCE, self.stream.write_all(bytes)).await.expect("nobody reads").unwrap();
+        timeout(WAIT_FOR_THE_SERVER, self.stream.write_all(bytes))
+            .await
+            .expect("nobody reads")
+            .unwrap();
     }
 
     pub async fn send<R: Request>(&mut self, request: &R, version: i16) {
@@ -68,7 +71,7 @@ impl Client {
             let mut frame = vec![0; self.stream.read_u32().await? as usize];
             self.stream.read_exact(&mut frame).await.map(|_| frame.into())
         };
-        timeout(PATIENCE, read).await.expect("no response came")
+        timeout(WAIT_FOR_THE_SERVER, read).await.expect("no response came")
     }
 
     pub async fn receive<T: Decodable + Encodable + HeaderVersion>(&mut self) -> T {
@@ -94,7 +97,8 @@ impl Client {
     }
 
     pub async fn closed(self) -> Closed {
-        let ended = timeout(PATIENCE, self.server).await.expect("the connection stayed open");
+        let ended =
+            timeout(WAIT_FOR_THE_SERVER, self.server).await.expect("the connection stayed open");
         ended.unwrap().unwrap_err()
     }
 }

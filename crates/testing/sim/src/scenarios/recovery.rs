@@ -8,7 +8,7 @@ use weir_types::LogId;
 
 use crate::faults;
 use crate::faults::reshaping;
-use crate::world::{PATIENCE, World};
+use crate::world::{RECOVERY_STEP_WITHIN, World};
 
 const LONGEST_QUARANTINE: Duration = Duration::from_secs(600);
 
@@ -30,7 +30,7 @@ pub async fn settle(world: &Rc<World>) {
 
 /// A broker that has limped gets its leads back up to ten minutes later, which is no sign of unrest.
 pub async fn outwait_quarantines(world: &World) {
-    let end = Instant::now() + LONGEST_QUARANTINE + PATIENCE;
+    let end = Instant::now() + LONGEST_QUARANTINE + RECOVERY_STEP_WITHIN;
     while world.cluster().processes().any(|it| !it.node_client.view().health.unfit.is_empty()) {
         assert!(Instant::now() < end, "a quarantine does not end");
         sleep(Duration::from_secs(1)).await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use weir_node::View;
 
-use crate::world::{PATIENCE, World};
+use crate::world::{RECOVERY_STEP_WITHIN, World};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
@@ -19,7 +19,10 @@ pub async fn wait_until_it_is_clean(world: &World) {
         let views = Vec::from_iter(cluster.processes().map(|it| it.node_client.view()));
         match views.iter().find_map(|view| first_trouble(world, view)) {
             Some(trouble) => {
-                assert!(began.elapsed() < PATIENCE, "a trouble outlasts every fault: {trouble}");
+                assert!(
+                    began.elapsed() < RECOVERY_STEP_WITHIN,
+                    "a trouble outlasts every fault: {trouble}"
+                );
                 clean_since = None;
             }
             None if clean_since.get_or_insert(Instant::now()).elapsed() >= world.plan.watch => {

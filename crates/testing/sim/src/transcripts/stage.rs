@@ -18,7 +18,7 @@ use crate::clients::admin;
 use crate::faults::{FOR_GOOD, Strike};
 use crate::plan::Limp;
 use crate::scenarios::{disaster, recovery};
-use crate::world::{Cluster, Machine, PATIENCE, Process, Trap, World, healthy};
+use crate::world::{Cluster, Machine, Process, RECOVERY_STEP_WITHIN, Trap, World, healthy};
 
 /// A cluster is at rest once nothing has changed for this long. That is longer than a request
 /// may wait, and than a stand-in leads before it hands back.
@@ -137,7 +137,11 @@ impl Stage {
     pub async fn tell_the_rest(self: Rc<Self>) -> String {
         let (began, mut changed_at) = (Instant::now(), Instant::now());
         while changed_at.elapsed() < REST {
-            assert!(began.elapsed() < PATIENCE, "no rest:{}", self.world.cluster().describe());
+            assert!(
+                began.elapsed() < RECOVERY_STEP_WITHIN,
+                "no rest:{}",
+                self.world.cluster().describe()
+            );
             if self.narrator.borrow_mut().look(&self.world) {
                 changed_at = Instant::now();
             }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use weir_types::{LogIndex, Moment, Offset, PartitionId, Stripped, Term};
+use weir_types::{LogIndex, Moment, Offset, PartitionId, Stripped, Term, assert_ascending, timing};
 
 use self::missing::{FromLog, FromRecent};
 use super::RANGES_IN_A_BUDGET;
@@ -25,6 +25,7 @@ use crate::{AppendOutcome, Contents, Loading, ReadBack, RecentEntries, Shard, Sl
 
 /// Longer than a fetch can wait, and than most rebalances take.
 const READER_IS_GONE_AFTER: Duration = Duration::from_secs(60);
+assert_ascending!(timing::LONGEST_FETCH_WAIT, READER_IS_GONE_AFTER);
 /// A sealed portion stays for this long after it was last read, to spare its readers the bucket.
 const READERS_RETURN_WITHIN: Duration = Duration::from_secs(1);
 /// However small they are, since a read looks into each.

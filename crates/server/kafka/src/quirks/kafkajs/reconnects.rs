@@ -13,12 +13,13 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use weir_types::PartitionId;
+use weir_types::timing::clients;
 
 /// Longer than KafkaJS tries to connect again, and than its session.
 const KEPT_FOR: Duration = Duration::from_secs(60);
 const KEPT: usize = 80_000;
 /// A broken connection may look open from here. One that works has a heartbeat every 3 s.
-const SPEAKS_WITHIN: Duration = Duration::from_secs(4);
+const SPEAKS_WITHIN: Duration = clients::HEARTBEAT_INTERVAL.saturating_add(Duration::from_secs(1));
 
 /// How other connections can tell whether this one is still there.
 pub struct Presence {

@@ -12,6 +12,7 @@ use object_store::aws::{AmazonS3Builder, AwsCredential, AwsCredentialProvider};
 use object_store::{ClientOptions, RetryConfig, StaticCredentialProvider};
 use tokio::time::{Instant, timeout};
 use weir_index::BucketError;
+use weir_types::assert_ascending;
 
 use super::config::{BucketConfig, Variables, misconfigured};
 use super::resolver::Resolver;
@@ -22,6 +23,7 @@ const VALID_FOR: Duration = Duration::from_secs(300);
 const RENEWAL_TIMEOUT: Duration = Duration::from_secs(15);
 /// Longer than a renewal may take, so that only one request waits for it.
 const ASK_EVERY: Duration = Duration::from_secs(20);
+assert_ascending!(RENEWAL_TIMEOUT, ASK_EVERY, VALID_FOR);
 
 pub(super) struct Credentials {
     provider: AwsCredentialProvider,
