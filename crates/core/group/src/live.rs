@@ -155,6 +155,10 @@ impl LiveGroups {
         if wake != Moment::NEVER {
             self.timers.insert((wake, name.clone()));
         }
+        debug_assert!(
+            !self.groups.contains_key(&name),
+            "a group has one timer, and is weighed once"
+        );
         self.weights.replace(group.owner(), 0, weight);
         self.groups.insert(name, Filed { group, wake, weight });
     }

@@ -62,6 +62,10 @@ impl PartitionSet {
             left.push(Run { topic, indexes: start..end });
         }
         left.retain(|run| !run.indexes.is_empty());
+        debug_assert!(
+            left.is_sorted_by(|a, b| (a.topic, a.indexes.end) < (b.topic, b.indexes.start)),
+            "the runs are in order, and none touches the next"
+        );
         Self(left.into())
     }
 

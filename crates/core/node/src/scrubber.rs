@@ -59,6 +59,7 @@ impl Scrubber {
     }
 
     pub fn finished(&mut self, now: Moment, log: LogId, step: &Scrubbed, out: &mut Output) {
+        debug_assert_eq!(self.due, Moment::NEVER, "one read is under way at a time");
         let until = self.until.unwrap_or(step.last);
         let next = step.next.filter(|&next| next <= until);
         (self.at, self.until) = (Some((log, next)), next.and(Some(until)));

@@ -56,6 +56,10 @@ impl FollowerReads {
     pub fn run(&mut self, raft: &mut RaftCore, is_follower: bool) -> Moment {
         let applied = raft.applied();
         while let Some((round, _)) = self.applying.pop_front_if(|(_, index)| *index <= applied) {
+            debug_assert!(
+                self.confirmed < round && round <= self.sent,
+                "I4: rounds are confirmed in order, once they were sent"
+            );
             self.confirmed = round;
         }
         let Some(leader) = raft.raft_rs.leader().filter(|_| is_follower) else {

@@ -25,6 +25,7 @@ impl Credit {
     }
 
     pub fn granted(&mut self, grant: Grant) {
+        debug_assert!(self.is_asking, "I11: a grant answers the one open request");
         (self.grant, self.is_fresh, self.is_asking) = (grant, true, false);
     }
 

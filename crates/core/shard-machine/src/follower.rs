@@ -72,6 +72,10 @@ impl ShardFollower {
         if now >= self.ask_at {
             let (round, tickets) =
                 (raft.ask_leader_for_read_index(), std::mem::take(&mut self.unasked));
+            debug_assert!(
+                round > raft.confirmed_by_leader(),
+                "I4: the leader is asked after the fetch arrived"
+            );
             self.asked.push_back(Asked { round, at: now, tickets });
             self.ask_at = Moment::NEVER;
         }

@@ -78,6 +78,10 @@ impl KeptCheckpoints {
         }
         while self.memory > self.budget && self.kept.len() > LEAST_KEPT {
             let cut = self.least_missed();
+            debug_assert!(
+                self.kept.keys().next() < Some(&cut),
+                "the first checkpoint is never dropped"
+            );
             let (state, _) = self.kept.remove(&cut).expect("it was just found");
             self.memory -= state.len() as u64;
             dropped.push((cut, state));

@@ -144,8 +144,13 @@ impl ConsumerGroup {
     }
 
     fn propose(&mut self, proposal: Proposal, out: &mut Outbox) {
+        debug_assert!(
+            proposal.members().all(|id| !self.busy.contains(id)),
+            "a member has one change under way at most"
+        );
         self.busy.extend(proposal.members().cloned());
         self.busy_instances.extend(proposal.instance().cloned());
+        debug_assert!(!proposal.granted.intersects(&self.taken), "no partition has two owners");
         self.taken = self.taken.union(&proposal.granted);
         self.members_weight += proposal.growth;
         let (group, charge) = (self.name.to_string(), out.charge(self.owner.to_string()));

@@ -46,6 +46,7 @@ impl Schedule {
         let basis = live.consumer(&group)?.wants_targets();
         let change = basis.filter(|basis| basis.topics <= topics.topics_version())?.change;
         let consumers = groups.get(&group)?.consumers.clone()?;
+        debug_assert!(self.began.is_none(), "a shard has one job under way at most");
         self.began = Some(now);
         Some(AssignmentJob { group, change, consumers })
     }

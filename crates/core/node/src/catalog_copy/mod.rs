@@ -408,6 +408,11 @@ impl CatalogCopy {
 
     fn apply(&mut self, entry: Entry) -> Option<Settled> {
         assert!(!self.borrowing.is_borrowed, "entries follow their log's own checkpoint");
+        debug_assert_eq!(
+            entry.position.index,
+            self.applied.index.next(),
+            "entries are applied once, in order"
+        );
         self.proposals.reached(entry.position);
         self.applied = entry.position;
         self.since_checkpoint += footprint(entry.data.len());

@@ -10,6 +10,8 @@ mod split_fetch;
 #[cfg(test)]
 mod tests;
 
+use std::mem::discriminant;
+
 use slab::Slab;
 use weir_catalog::Catalog;
 use weir_machine::interface::outbox::ReplySlot;
@@ -226,6 +228,10 @@ impl<T> Router<T> {
         let open = &mut self.open[key];
         let is_first_of_split = open.split_fetch.is_some() && open.missing == open.parts.len();
         open.missing -= 1;
+        debug_assert!(
+            open.reply.as_ref().is_none_or(|whole| discriminant(whole) == discriminant(&reply)),
+            "a reply is of its request's kind"
+        );
         match (&mut open.reply, reply) {
             (Some(Reply::Fetched(all)), Reply::Fetched(some)) if open.split_fetch.is_some() => {
                 open.parts[part].scatter(some, all);

@@ -107,6 +107,7 @@ impl Inflights {
     /// An append has been sent.
     pub fn book(&mut self, now: Moment, lane: Lane, last: LogIndex, bytes: u64) {
         if self.is_empty() {
+            debug_assert_eq!(self.bytes, 0, "only what is under way counts against the bound");
             self.lane = lane;
             self.owing_since = now;
             self.is_queried = false;

@@ -86,6 +86,11 @@ impl QuotaUse {
     pub fn cut_after(&mut self, index: LogIndex) {
         let kept = self.tallies.len() - self.wholly_after(index);
         self.used -= self.tallies.drain(kept..).map(|(_, bytes)| bytes).sum::<u64>();
+        debug_assert_eq!(
+            self.used,
+            self.through(LogIndex(u64::MAX)),
+            "every tally that is left counts in full"
+        );
         if let Some((last, _)) = self.tallies.back_mut() {
             *last = index.min(*last);
         }

@@ -121,6 +121,10 @@ impl Reads {
             let Some(&(_, ticket)) = next else { break };
             self.due.pop_first();
             let read = self.reads.get_mut(&ticket).expect("it was due");
+            debug_assert!(
+                read.is_confirmed,
+                "I4: no partition is looked at before its leader is confirmed"
+            );
             read.due = Moment::NEVER;
             read.last_look = now;
             let Read { arrived, paced_until, .. } = *read;

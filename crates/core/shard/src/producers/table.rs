@@ -139,6 +139,10 @@ impl Directory {
         self.firsts.first_mut().into_iter().for_each(|first| *first = ProducerId(0));
         self.firsts.insert(place, page.row(0).id());
         self.pages.insert(place, Arc::new(page));
+        debug_assert!(
+            self.firsts[place.saturating_sub(1)..].iter().take(3).is_sorted_by(|a, b| a < b),
+            "the ids rise through the pages"
+        );
     }
 }
 
@@ -209,6 +213,7 @@ impl Page {
     fn insert(&mut self, row: Words) {
         let len = self.len();
         let at = len - (0..len).rev().take_while(|&at| self.row(at).id() > row.id()).count();
+        debug_assert!(at == 0 || self.row(at - 1).id() < row.id(), "a producer has one row");
         self.tags.copy_within(at..len, at + 1);
         self.starts.copy_within(at..=len, at + 1);
         (self.tags[at], self.len) = (tag(row.id()), self.len + 1);
