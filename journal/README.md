@@ -147,6 +147,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Checking the promises from outside, with real clients and faults](chaos.md).
 - [Checking the promises at full load](checking-at-full-load.md). Digests in place of records, and machines in place of relays.
 - [One check of the promises](one-check-of-the-promises.md). Two checks became one stage with two loads.
+- [Checks of the promises](checks-of-the-promises.md). What each check found.
 - [Halving the test run](halving-the-test-run.md). Where the time went, and three tests that failed by chance.
 - [Long waits in chaos runs](long-waits-in-chaos-runs.md). Which are the harness's, and how near the tests come to their limits.
 - [A dead member lasted three sessions](a-dead-member-and-three-sessions.md).

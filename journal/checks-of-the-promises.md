@@ -1,0 +1,135 @@
+# Checks of the promises
+
+What each check found, newest first. [tests/PROMISES.md](../tests/PROMISES.md) numbers the promises, and has their present verdicts.
+
+## Cluster version 5
+
+| commit | runs | faults | records acknowledged |
+|---|---|---|---|
+| 56a4cf2f | 20 scenarios | 282 | 79 million |
+| 5b7cb848 | 2 plain runs with `--machines --harsh`: an upgrade with TLS, and growth from one broker | 74 | 2.4 million |
+| 6669ef75 | 18 scenarios | 205 | 70 million |
+| 5f45321e | 20 scenarios | 304 | 58 million |
+| 5f45321e | 1 plain run with `--machines --harsh --secure` | 33 | 1.5 million |
+
+None found a record lost, altered or repeated, or an offset reused.
+
+**One finding was Weir's.** After a revival that lost nothing, franz-go reported lost records 58 times (seed 41002). They had only been moved beyond the hole, and an epoch now ends where its hole begins.
+We could have ended the epoch after the moved records. But those are just the ones that a later leader may have replaced, so the broker cannot rule out that the consumer read others.
+The answer stays, and the documents now describe it. The check excuses that error only at the offset where a revival's hole begins.
+
+**Four were the check's own,** and are mended.
+
+- Both runs at 5b7cb848 still expected retention to stop in the middle of a batch.
+- A true alarm about a checksum outlasted the 30 s that a revival has to get well (`revivals`, seed 31000).
+- New consumers were given only the first broker's address, and its machine had been replaced (`growing`, seed 63002).
+- Two faults cut one link in the same instant, and it stayed cut when both had ended (`storms`, seed 1, outside the table).
+
+## Cluster versions 1 to 4
+
+| commit | runs | faults | records acknowledged | commits of offsets |
+|---|---|---|---|---|
+| 6cdd8af5 | 15, of 2 to 5 brokers at their start | 237 | 92 million | 122,000 |
+| 004cda1d | 21, of 1 to 7 brokers at their start | 357 | 93 million | 92,000 |
+| 004cda1d | 2 of `scripts/chaos --machines --secure`, of 3 and 5 brokers | 87 | 149,000 | 45,000 |
+| a6ad0fa9 | 15, of 2 to 6 brokers at their start | 167 | 110 million | 141,000 |
+| 89d4d085 | 21, of 2 to 5 brokers at their start | 330 | 138 million | 162,000 |
+| 89d4d085 | 5 of `scripts/chaos --machines`, of 1 to 5 brokers at their start | 278 | 798,000 | 250,000 |
+| bd9f7c32 | 9, of 3 to 6 brokers at their start | 207 | 46 million | 55,000 |
+| bd9f7c32 | 2 of `scripts/chaos --machines --harsh`, of 1 and 4 brokers at their start | 157 | 403,000 | not counted |
+| a584945a | 24, of 1 to 5 brokers at their start | 373 | 134 million | 170,000 |
+| a584945a | 4 of `scripts/chaos --machines`, of 1 to 5 brokers at their start | 204 | 16.5 million | 231,000 |
+| 46f491fc | 15, of 1 to 7 brokers at their start | 299 | 77 million | 92,000 |
+| 46f491fc | 2 of `scripts/chaos --machines --secure`, of 4 and 5 brokers | 95 | 13.3 million | 147,000 |
+| 5d1cf5f1 | 16, of 1 to 5 brokers at their start | 242 | 94 million | 115,000 |
+| 5d1cf5f1 | 3 of `scripts/chaos --machines`, of 3 or 4 brokers | 133 | 4.6 million | 92,000 |
+| 925d8333 | 6, of 1 to 5 brokers at their start | 112 | 37 million | 42,000 |
+| 925d8333 | 1 of `scripts/chaos --machines --secure`, which grew to 5 brokers | 53 | 7.1 million | 86,000 |
+| f2a8a717 | 10, of 1 to 7 brokers at their start | 154 | 44 million | 57,000 |
+| f2a8a717 | 2 of `scripts/chaos --machines`, of 3 and 4 brokers | 71 | 2.6 million | 83,000 |
+| 494177d3 | 12, of 1 to 7 brokers at their start | 138 | 50 million | 63,000 |
+| 494177d3 | 1 of `scripts/chaos --machines --secure`, which grew to 3 brokers | 27 | 82,000 | 14,000 |
+| 9be14b81 | 12 | 154 | 45 million | 56,000 |
+| af6557ec | 32, of 2 to 6 brokers at their start | 357 | 133 million | 154,000 |
+| af6557ec | 4 of `scripts/chaos --machines`, of 3 to 5 brokers at their start | 209 | 21.8 million | 286,000 |
+| 43bf0124 | 29, of 1 to 5 brokers at their start | 376 | 128 million | 158,000 |
+| 43bf0124 | 3 of `scripts/chaos --machines --harsh`, of 3 to 5 brokers at their start | 145 | 14.0 million | 215,000 |
+| 4a330d31 | 8, six of them with `--skip-missing` | not counted | 47 million | not counted |
+| f14d6f4f | 41, of 2 to 6 brokers at their start | 478 | 232 million | 283,000 |
+| f14d6f4f | 5 of `scripts/chaos --machines --secure`, of 1 to 5 brokers at their start | 261 | 11.8 million | 240,000 |
+| 280b4c18 | 24, of 2 to 5 brokers at their start | 325 | 108 million | 134,000 |
+| 280b4c18 | 1 of `scripts/chaos --machines --secure`, of 5 brokers | 55 | 115,000 | 41,000 |
+| 63e1ff87 | 6, of 3 to 5 brokers at their start | 84 | 28 million | 32,000 |
+| 964a6ff3 | 40, of 1 to 7 brokers at their start | 407 | 187 million | 210,000 |
+| 964a6ff3 | 5 of `scripts/chaos --machines`, four of them secured, of 1 to 4 brokers at their start | 177 | 1.5 million | 180,000 |
+| 70008fd4 | 18, of 2 to 6 brokers at their start | 195 | 78 million | 99,000 |
+| 70008fd4 | 3 of `scripts/chaos --machines`, two of them secured | 111 | 1.2 million | 87,000 |
+
+At 70008fd4, 63 promises are held and 46 broken. No run found lost data or a wrong answer. Three of the 21 failed, and none was run again:
+
+- In the one with outages, a partition that was being moved took no write while the bucket was down (G6, G8). That is a known issue.
+- In the one with `fetch.min.bytes`, 1,328 fetches with a FindCoordinator behind them were answered early, all with no records. That is [the cure for librdkafka's loop](a-commit-that-drops-every-coordinator.md).
+  The check forbids an early answer, which no promise does, and was left as it is. No consumer skipped, repeated, lost its partitions or went 10 s without a commit.
+- In a chaos run (`--machines --secure --harsh --java --brokers 5 --minutes 4`, seed 452053754), Java's producer gave up after its 60 s. The check had killed every broker, and kept them down for 69 s while it waited for a log to fill.
+  G12 does not cover a fault that outlasts the client's timeout, so the check is wrong there. It has not been mended.
+
+The runs also met the known issue of I4, and had two upgrades from 6cdd8af5. The check noticed all 19 doctored histories, and a real loss after a false vouch.
+One of six restores from a copy gave no time for commits, so the loss of earlier ones could not have been noticed.
+
+Eight promises that were held now count as broken, by the known issues and not by a run. C6, E8, F6, G3 and G9 have new cases. B4's was open at the last check too, and E2 and F2 follow from it.
+
+No run at 964a6ff3 found lost data or a wrong answer. They had outages, damaged greetings, four upgrades from 6cdd8af5 among faults, ten losses of a majority among restarts, and consumers with `fetch.min.bytes` through changes of coordinator.
+
+- One met a new bug: [a broker with a new disk advises a revival that cannot be run there](a-revival-asked-of-a-new-disk.md) (I4). Twenty other revivals failed rightly, since the check had just stopped a broker that they needed.
+- In all three with outages, a partition that was being moved took no write while the bucket was down (G6, G8). That is a known issue.
+- Three failed by mistakes in new parts of the check, which are mended. It took an unfinished upgrade for a trouble, and gave two consumers one group. And it forbade a leader that steps down to answer with less than `fetch.min.bytes`, which no promise does.
+
+The check noticed all 19 doctored histories, and twice a real loss after a false vouch. One of five restores from a copy gave no time for commits, so the loss of earlier ones could not have been noticed.
+Only I4, G6 and G8 had their verdicts from those runs.
+
+No run at 280b4c18 or 63e1ff87 failed. They had 28 restores from a lagging copy, 17 interruptions of them, revivals among restarts, and damaged packets. They did not repeat the outages that catch a move, or a flood of producers.
+Two of the fixes since f14d6f4f gave up part of a promise to save data. Both counted as broken until [eras](eras.md) mended B13, and L5 took in the holes of A3:
+
+- A3: `--skip-missing` leaves [narrow holes among the records that it keeps](narrow-holes.md). The runs crossed 547. The check lets a gap pass only if it is exactly what the restore named, and excuses no record in it that was acknowledged before the restore's time.
+- B13: where offsets and ids go on after `--skip-missing` [depends on the time of day](a-copy-older-than-a-revival.md).
+
+A restore is held to the earliest of its shards' times. In six of the 28 some shard had no time for commits, and in three of those none for records, so the loss of earlier ones could not have been noticed.
+
+The runs at f14d6f4f had 19 restores from a lagging copy, 11 interruptions of them, 14 losses of a majority among restarts, and moves during outages. They were the first to damage packets between brokers. Ten of the 41 failed:
+
+- Two met a new bug: [a damaged length silences a connection](a-damaged-length.md) (B14, G1). The search for its cause found a worse one, which no run met: [a damaged greeting](a-damaged-greeting.md) can lose a topic (A18, A19, G10, H1).
+- Four restores named objects that had never arrived, all of a topic that keeps records for 12 s (C1). That is a known issue.
+- One restore found no checkpoint of a shard. Offsets of groups were lost, and two retries were stored twice (A8, D3, D4). Both are known issues.
+- In three, a partition that was being moved took no write while the bucket was down (G6, G8). That is a known issue.
+
+Two of the five chaos runs failed, both with `--harsh --grow --rate 20000` and seed 953003:
+
+- With `--evict` too, the only shard had over 2,200 pairs of producer and partition for a bound of 400. Records were stored twice in six partitions, and some partitions took no freight for over two minutes.
+  That fits L14 and the limits of P3, but was not proved to be only that. Without `--evict` the same seed stored nothing twice.
+- Without it, a dead member's partitions went unread for 107 s, where the check allows 105. The coordinator changed thirteen times, and put it out 110 s after its death and 87 s after the first change.
+  That is within the two sessions of groups.md, which count from that change. [The check has met this before](long-waits-in-chaos-runs.md).
+
+A sixth began by mistake with an early build of cluster version 4. The upgrade was rightly refused, and that run is not counted.
+
+No run at 4a330d31 broke anything. Three runs at 43bf0124 failed:
+
+- One of the two that restore from a lagging copy with `--skip-missing` found two new bugs. Offsets went back to [before the time that the restore gave](a-time-that-a-stand-in-does-not-keep.md) (A8, C3, F1).
+  4a330d31 fixes that, but for a restore that was interrupted or finds no checkpoint. Still open is that the catalog [named objects that had never arrived](a-late-object-taken-for-expired.md) (C1). The check took that for a false alarm (I1), but the status was right.
+- In the chaos run that began with an upgrade from 6cdd8af5, deleted users created three topics at brokers that still ran the old build (J5). That is a known issue.
+- The first with `weir revive --gone` left two shards without a leader, by the check's own fault: its operator never vouched, though the status said to. With one that does, the same seed held.
+
+The check noticed all 19 histories that were doctored to test it, and a real loss after a false vouch.
+Only in the chaos runs does a power cut drop unsynced writes, and only their clusters were secured: two of those three. The third had sarama and KafkaJS.
+
+No run at af6557ec broke anything. In one, a wait for progress took all its 45 s, since the check never asked the broker that rightly went on leading. In another, a group went 76 s without a commit, of the 80 that are allowed.
+At 9be14b81 one run broke A1, A8, E2 and F2: [a shard was revived from nothing while its survivor restarted](a-survivor-that-restarted.md).
+At 43bf0124, which has the fix, the same seed held.
+At f2a8a717 one run broke J5: [a deleted user created topics during an upgrade](a-deleted-user-during-an-upgrade.md). That has been fixed since, but for a change that is on its way as its user is deleted, and for brokers that still run the old build. No other run of the table from 46f491fc to af6557ec broke anything.
+At a584945a one run broke G12: [librdkafka asked a former coordinator for offsets](offsets-from-a-former-coordinator.md).
+The search for its cause found [a worse bug](an-unstable-offset-taken-for-none.md), which no run had met. 46f491fc has both fixes.
+
+Two fixes gave up part of a promise to save data, and the documents now promise less than this list. The list stands, so G6, H3 and D8 count as broken:
+6f0d4053 has a single broker without a proof wait for the bucket, and c1116f8f widens the hole after `weir restore --skip-missing`.
+
+The check allows two things that it once reported, since both are true answers. The status may call a clock wrong while the check has one a minute or more out, and must stop once all are right.
+A cluster that was restored from may refuse a change with 44.
