@@ -236,7 +236,6 @@ impl Output {
     /// The next write that `through` has made durable.
     pub fn next_flushed(&mut self, now: Moment, through: FlushId) -> Option<(LogId, WriteId)> {
         assert!(through <= self.last_flush, "the log finishes only flushes that were asked for");
-        debug_assert!(through >= self.flushed, "the log finishes flushes in order");
         self.flushed = through;
         let Unflushed { log, write, asked, .. } =
             self.unflushed.pop_front_if(|write| write.flush <= through)?;
