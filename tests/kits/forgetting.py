@@ -25,9 +25,10 @@ def forget_everybody(cluster: Cluster, topic: str, first_id: int = 10**9, but_fo
     def is_taken() -> bool:
         connection = wire.Connection(cluster.leader().kafka)
         connection.send_produce(parts)
-        errors = {it.error for it in connection.receive_produce()}
+        # A refusal is held for longer than the retry window. The others, if sent again, would rightly be stored again.
+        parts[:] = [part for part, answer in zip(parts, connection.receive_produce(), strict=True) if answer.error]
         connection.close()
-        return errors == {0}
+        return not parts
 
     wait_until(is_taken, "the crowd to be taken")
     wait_until(lambda: producer_rows(cluster) in range(but_for + 1), "every producer to be forgotten")
