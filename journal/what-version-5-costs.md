@@ -29,3 +29,11 @@ The host was busy during b988c235's first run: its processors waited for 18 s, a
 
 With nine brokers nothing has changed by more than the runs differ, though the keyed load carried 1 to 3% less for each core in every pair.
 With three brokers the p99 is about an eighth lower. No change was timed by itself here, so it is not known which one gave that.
+
+## Twelve million pairs on nine brokers
+
+The tests take one shard's share of the keyed producers, so the whole was run once at e1397fb6, with the `Fleet` of `tests/clients/test_many_producers.py`.
+Nine brokers had the default `memory`, `log.capacity` and `seal.interval`, and 3,000 producers each wrote one batch to each of 4,000 partitions.
+
+A hundred of them retried all their batches after two minutes. One broker was then killed and restarted, and a partition was moved twice. Six hundred retried after nine minutes.
+Every retry got its first offset, and no batch was refused but for the want of a leader. No broker took more than 630 MiB.
