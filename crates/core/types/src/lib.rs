@@ -10,6 +10,7 @@ mod batch;
 mod builder;
 pub mod codec;
 mod compression;
+mod flow;
 pub mod format;
 mod histogram;
 mod ids;
@@ -36,6 +37,7 @@ pub use batch::{
 };
 pub use builder::BatchBuilder;
 pub use compression::{Compression, Effort};
+pub use flow::Flow;
 pub use histogram::Histogram;
 pub use ids::*;
 pub use keyed_map::KeyedMap;
