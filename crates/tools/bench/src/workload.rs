@@ -9,11 +9,12 @@ use serde::{Deserialize, Serialize};
 use crate::compression::Compression;
 use crate::data::{Data, EVENT_RECORD_BYTES, STAMP_BYTES};
 
-const BUILT_IN: [(&str, &str); 4] = [
+const BUILT_IN: [(&str, &str); 5] = [
     ("peak", include_str!("../../../../workloads/peak.toml")),
     ("bulk", include_str!("../../../../workloads/bulk.toml")),
     ("replay", include_str!("../../../../workloads/replay.toml")),
     ("fleet", include_str!("../../../../workloads/fleet.toml")),
+    ("lone", include_str!("../../../../workloads/lone.toml")),
 ];
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,6 +24,9 @@ pub struct Workload {
     pub warmup: Duration,
     #[serde(with = "weir_input::duration")]
     pub duration: Duration,
+    /// The share of the rate that is offered during the warm-up. Below 1, the load jumps when that ends.
+    #[serde(default = "wholly")]
+    pub warmup_share: f64,
     /// Decides which partitions are hot. It is fixed so that runs compare; their data is fresh.
     #[serde(default)]
     pub seed: u64,
@@ -80,6 +84,9 @@ pub struct Producers {
     pub buffer_bytes: u64,
     pub compression: Compression,
     pub outages: Option<Outages>,
+    /// A closed loop: each partition's next record falls due when its last is acknowledged.
+    /// `records_per_s` is then only an estimate, by which the run is sized.
+    pub awaits_each: bool,
 }
 
 impl Default for Producers {
@@ -95,6 +102,7 @@ impl Default for Producers {
             buffer_bytes: 32 << 20,
             compression: Compression::None,
             outages: None,
+            awaits_each: false,
         }
     }
 }
@@ -175,7 +183,8 @@ impl Workload {
         let text = match BUILT_IN.iter().find(|(known, _)| *known == name) {
             Some((_, text)) => text.to_string(),
             None => weir_input::text::read_file(name).with_context(|| {
-                format!("no workload {name}; give peak, bulk, replay, fleet or a TOML file's path")
+                let known = BUILT_IN.map(|(known, _)| known).join(", ");
+                format!("no workload {name}; give {known} or a TOML file's path")
             })?,
         };
         let mut table: toml::Table = text.parse().with_context(|| format!("reading {name}"))?;
@@ -209,7 +218,12 @@ impl Workload {
         ensure!(partitions > Some(0), "set topics.count and topics.partitions to 1 or more");
         ensure!((0.0..=10.0).contains(&self.topics.zipf), "set topics.zipf between 0 and 10");
         ensure!((0.0..=1.0).contains(&self.random_share), "set random_share between 0 and 1");
+        ensure!((1e-6..=1.0).contains(&self.warmup_share), "set warmup_share above 0, up to 1");
         for (name, class) in &self.producers {
+            ensure!(
+                !(class.awaits_each && class.outages.is_some()),
+                "producers.{name} cannot have both awaits_each and outages"
+            );
             ensure!(
                 class.count > 0 && class.records_per_s > 0.0 && class.partitions_each != Some(0),
                 "set count, records_per_s and partitions_each of producers.{name} above 0"

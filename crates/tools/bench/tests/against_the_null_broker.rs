@@ -44,6 +44,17 @@ fn the_whole_rate_is_offered_and_acknowledged_though_producers_drop_off() {
 }
 
 #[test]
+fn a_closed_loop_sends_each_record_once_the_last_is_acknowledged() {
+    let dir = tempfile::tempdir().unwrap();
+    // At this rate an open loop would offer one record, and a second in flight would be shed.
+    let flags = "--set producers.bulk.awaits_each=true --set producers.bulk.records_per_s=1 \
+        --set producers.bulk.partitions_each=1 --set producers.bulk.buffer_bytes=1000";
+    let saved = small_bulk(&dir.path().join("run"), flags);
+    assert!(total(&saved, "acked_records") > 8);
+    assert_eq!(total(&saved, "acked_records"), total(&saved, "offered_records"));
+}
+
+#[test]
 fn what_does_not_fit_a_producers_buffer_is_shed_and_counted() {
     let dir = tempfile::tempdir().unwrap();
     let flags = "--set producers.bulk.buffer_bytes=1000 --set producers.bulk.linger=100ms";

@@ -91,6 +91,11 @@ impl Sender<'_> {
                     None => self.on_ack(sent.route, answer.base_offset, now),
                     Some(code) => self.on_refusal(sent.route, code, answer, now),
                 }
+                let route = &self.routes[sent.route];
+                let awaits_each = self.producers[route.producer as usize].class.awaits_each;
+                if awaits_each && route.stream.dues.is_empty() {
+                    self.awaited.push((now, sent.route));
+                }
             }
         }
         self.links[index].batches.drain(..batches);

@@ -43,6 +43,8 @@ pub struct Sender<'a> {
     poll: Poll,
     nap: Nap,
     arrivals: Arrivals,
+    /// The streams of closed loops whose last record is settled, and since when.
+    awaited: Vec<(Time, RouteNo)>,
     producers: Vec<Producer<'a>>,
     routes: Routes,
     links: Vec<Link>,
@@ -89,7 +91,9 @@ impl<'a> Sender<'a> {
             streams.sort_by_cached_key(|&(to, _)| (bench.leaders.of(to).map(|l| l.broker), to));
             let partitions = streams.iter().map(|&(partition, _)| partition);
             routes.add(id, Batching { linger: class.linger, records }, partitions);
-            rates.extend(streams.iter().map(|&(_, rate)| rate));
+            rates.extend(
+                streams.iter().map(|&(_, rate)| if class.awaits_each { 0.0 } else { rate }),
+            );
             producers.push(Producer {
                 no: plan.no,
                 class,
@@ -106,6 +110,7 @@ impl<'a> Sender<'a> {
             poll: Poll::new()?,
             nap: Nap::within(hand.iter().map(|(plan, _)| plan.class.linger)),
             arrivals: Arrivals::new(rates)?,
+            awaited: Vec::new(),
             producers,
             routes,
             links: Vec::new(),
@@ -139,7 +144,10 @@ impl<'a> Sender<'a> {
 
     /// Offers the load, then waits for the last acknowledgements.
     pub fn run(mut self, schedule: Schedule) -> Result<()> {
-        self.arrivals.next = schedule.start;
+        self.arrivals.start(schedule, self.bench.workload.warmup_share);
+        let awaits =
+            |&no: &RouteNo| self.producers[self.routes[no].producer as usize].class.awaits_each;
+        self.awaited = self.routes.all().filter(awaits).map(|no| (schedule.start, no)).collect();
         for producer in &mut self.producers {
             if let Some(outages) = producer.class.outages {
                 producer.next_outage = schedule.start + self.arrivals.spell(outages.online);
@@ -159,6 +167,11 @@ impl<'a> Sender<'a> {
             while let Some((due, route)) = self.arrivals.take(now.min(schedule.stop)) {
                 self.tally.lag.record(now - due);
                 self.admit(route, due);
+            }
+            while let Some((due, route)) = self.awaited.pop_if(|(due, _)| *due <= now) {
+                if due <= schedule.stop {
+                    self.admit(route, due);
+                }
             }
             self.fire_timers(now)?;
             if now >= next_tally {
@@ -196,7 +209,7 @@ impl<'a> Sender<'a> {
     /// When it next has something to send or to admit.
     fn next_due(&self, stop: Time) -> Time {
         let timer = self.timers.peek().map_or(Time::NEVER, |&Reverse((at, _))| at);
-        if self.arrivals.next <= stop { timer.min(self.arrivals.next) } else { timer }
+        if self.arrivals.next() <= stop { timer.min(self.arrivals.next()) } else { timer }
     }
 
     fn listen(&mut self, events: &mut Events, timeout: Duration) -> Result<()> {
