@@ -120,6 +120,16 @@ async fn a_log_that_forked_just_after_its_cluster_was_upgraded_takes_no_record()
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "it takes the history for its own")] // A known issue.
+async fn a_leaderless_log_that_is_damaged_where_it_differs_from_a_forks_takes_no_record() {
+    let broker =
+        meet(Broker::found().await, &["the forks one"], &["soon damaged!"], as_it_is).await;
+    let (file, at) = broker.disk.find(b"soon damaged!").unwrap();
+    broker.disk.flip_bit(&file, at);
+    assert_it_keeps_its_log_and_takes_no_record(broker).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_follower_that_restarts_does_not_skip_to_a_forks_checkpoint() {
     let broker = meet(Broker::found().await, &["span"; 5], &["scan"; 5], with_other_voters).await;
     assert_it_keeps_its_log_and_takes_no_record(broker).await;
