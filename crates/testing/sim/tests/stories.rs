@@ -387,3 +387,23 @@ fn a_backlog_of_seals_leaves_a_full_voter_the_room_to_commit_that_they_are_archi
     };
     tell(2 * TELLINGS, plan);
 }
+
+#[test]
+fn a_retry_is_stored_once_after_an_outage_that_outlasts_the_retry_window() {
+    // Without the bucket the log fills, and its leader stays, with a crowded table of producers.
+    let acts = [Recover, wait(2000), Act::LoseTheBucket, wait(25_000)].repeat(2);
+    let plan = |seed| Plan {
+        brokers: 3,
+        shards: 1,
+        log_capacity: 1 << 20,
+        largest_record: 3000,
+        max_producers: Some(128),
+        forgets_producers: true,
+        upgrade_after: None,
+        more_stock_producers: 10,
+        ..story(seed, &acts)
+    };
+    let counts = tell(TELLINGS, plan);
+    assert!(counts.refused_as_full > 100 * TELLINGS, "{counts:?}");
+    assert!(counts.floods_of_ids > TELLINGS, "{counts:?}");
+}

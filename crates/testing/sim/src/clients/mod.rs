@@ -32,6 +32,7 @@ const GIVE_UP_AFTER: Duration = Duration::from_millis(1500);
 /// Returns those that commit offsets.
 pub fn start(world: &Rc<World>) -> Vec<JoinHandle<()>> {
     world.oracle.borrow_mut().offsets.expiry = world.plan.group_expiry;
+    world.oracle.borrow_mut().records.producers.retry_window = world.plan.retry_window();
     spawn_local(admin::run(world.clone()));
     spawn_local(producer::plain(world.clone()));
     spawn_local(consumer::search(world.clone()));

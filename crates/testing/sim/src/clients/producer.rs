@@ -95,13 +95,13 @@ async fn session(world: &Rc<World>) -> Option<()> {
     let producer = producer_id(world, &cluster).await?;
     let (mut unacknowledged, mut next, mut last_base) = (VecDeque::new(), 0, None::<Offset>);
     // When its last acknowledged batch was made. Its row is no older than that.
-    let mut known_since = Instant::now();
+    let now = || (Instant::now(), world.oracle.borrow().records.producers.writable_time(partition));
+    let mut known_since = now();
     while next_turn(world).await && world.dice.chance(0.97) {
         for _ in 0..world.dice.within(1..=3).min(MOST_IN_FLIGHT - unacknowledged.len()) {
             let (sequence, count) =
                 (Sequence { producer, epoch: 0, first: next }, world.dice.within(1..=3));
-            unacknowledged
-                .push_back((compose(world, partition, Some(sequence), count), Instant::now()));
+            unacknowledged.push_back((compose(world, partition, Some(sequence), count), now()));
             next += count as i32;
         }
         let Some(leader) = leader_of(world, &cluster, partition) else { continue };
@@ -114,7 +114,9 @@ async fn session(world: &Rc<World>) -> Option<()> {
         let answers = join_all(requests).await;
         // A revived shard has forgotten its producers, and says so in its own way.
         Some(era).filter(|&era| era == world.oracle.borrow().era())?;
-        (known_since.elapsed() <= world.plan.retry_window()).then_some(())?;
+        let may_be_forgotten = known_since.0.elapsed() > world.plan.retry_window()
+            && world.oracle.borrow().records.producers.outlasts_the_window(now().1 - known_since.1);
+        (!may_be_forgotten).then_some(())?;
         for answer in answers {
             match answer.map(|results| results[0]) {
                 // The reply is lost on its way, so a batch that was written is sent again.
@@ -200,7 +202,7 @@ pub(super) fn request(
         let records = &mut world.oracle.borrow_mut().records;
         let (partition, batch) = records.attempt(id);
         let Some(sequence) = batch.view().sequence() else { return (partition, batch) };
-        records.producers.sent(sequence, world.plan.retry_window());
+        records.producers.sent(partition, sequence);
         // Each producer is a user of its own, and all invented ids are one more user's.
         let user = if sequence.producer.0 / INVENTED_IDS == 1 {
             INVENTED_IDS
@@ -209,15 +211,21 @@ pub(super) fn request(
         };
         (partition, batch.sent_by(UserKey::of(&user.to_le_bytes())))
     };
-    let batches = ids.iter().map(attempt).collect();
+    let batches: Vec<_> = ids.iter().map(attempt).collect();
+    let sent = Vec::from_iter(batches.iter().map(|(to, batch)| (*to, batch.view().sequence())));
     let (world, reply) = (world.clone(), to.node_client.ask(Request::Produce(batches)));
     async move {
-        let reply = reply.await?;
+        let reply = reply.await;
+        for (to, sequence) in sent.iter().filter_map(|&(to, sequence)| Some((to, sequence?))) {
+            world.oracle.borrow_mut().records.producers.ended(to, sequence);
+        }
+        let reply = reply?;
         let Reply::Produced(results) = reply else { panic!("a produce got {reply:?}") };
         assert_eq!(results.len(), ids.len(), "P8: each batch has one result");
         let (records, mut counts) =
             (&mut world.oracle.borrow_mut().records, world.counts.borrow_mut());
-        for (&id, &result) in ids.iter().zip(&results) {
+        for ((&id, &result), &(to, _)) in ids.iter().zip(&results).zip(&sent) {
+            world.answers.borrow_mut().note(to, result.map(drop));
             world.witness(result.map(|appended| appended.base));
             counts.acknowledged += u64::from(result.is_ok());
             counts.refused_as_full += u64::from(result == Err(Refusal::LogFull));
