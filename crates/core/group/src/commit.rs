@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use weir_types::{Offset, PartitionId};
+use weir_types::{Offset, PartitionId, Transactor};
 
 use crate::{Caller, Committed, GroupRefusal, limits};
 
@@ -19,6 +19,8 @@ pub struct Commit {
     pub user: String,
     /// `None` from outside the group (generation -1): a tool, or a consumer that assigns itself.
     pub caller: Option<Caller>,
+    /// If there is one, the offsets are pending until its transaction ends.
+    pub transactor: Option<Transactor>,
     pub offsets: Vec<(PartitionId, Committed)>,
     /// Their results follow those of `offsets`.
     pub resets: Vec<(PartitionId, Reset)>,

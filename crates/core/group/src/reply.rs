@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use weir_types::PartitionId;
+use weir_types::{PartitionId, TransactionRefusal};
 
 use crate::{
     Assignor, Committed, Consumer, DeletedOffsets, Deletion, GroupGeneration, HeartbeatAnswer,
@@ -24,6 +24,8 @@ pub enum GroupReply {
     Each(Vec<Result<(), GroupRefusal>>),
     /// In the request's order; sorted by partition if it asked for all.
     Offsets(Vec<(PartitionId, Option<Committed>)>),
+    /// Sorted.
+    Unstable(Vec<PartitionId>),
     Described(Description),
     DescribedConsumers(ConsumerDescription),
     /// Sorted. If there are [`crate::limits::LISTED_AT_ONCE`], more may follow.
@@ -94,6 +96,8 @@ pub enum GroupRefusal {
     Full,
     #[error("the shard's log cannot take the change now; try again")]
     Unavailable,
+    #[error(transparent)]
+    Transaction(TransactionRefusal),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -46,6 +46,11 @@ pub enum GroupRequest {
         group: String,
         after: PartitionId,
     },
+    /// In which of these partitions, or without a list of any, a transaction has an offset pending.
+    Unstable {
+        group: String,
+        partitions: Option<Vec<PartitionId>>,
+    },
     Describe {
         group: String,
     },
@@ -98,6 +103,7 @@ impl GroupRequest {
             | Self::Commit(Commit { group, .. })
             | Self::FetchOffsets { group, .. }
             | Self::FetchOffsetsAfter { group, .. }
+            | Self::Unstable { group, .. }
             | Self::Describe { group }
             | Self::Delete { group, .. }
             | Self::Peek { group, .. }
@@ -114,6 +120,7 @@ impl GroupRequest {
     pub fn is_read(&self) -> bool {
         match self {
             Self::FetchOffsets { .. }
+            | Self::Unstable { .. }
             | Self::FetchOffsetsAfter { .. }
             | Self::Describe { .. }
             | Self::List { .. }
@@ -167,6 +174,7 @@ impl GroupRequest {
             }
             Self::Commit(_)
             | Self::FetchOffsets { .. }
+            | Self::Unstable { .. }
             | Self::DeleteOffsets { .. }
             | Self::Peek { .. }
             | Self::DeletionsAnswered(_) => {
@@ -200,9 +208,9 @@ impl GroupRequest {
             Self::Leave(leave) => leave.members.len(),
             Self::ConsumerHeartbeat(heartbeat) => heartbeat.items(),
             Self::Commit(commit) => commit.offsets.len() + commit.resets.len(),
-            Self::FetchOffsets { partitions, .. } | Self::Peek { partitions, .. } => {
-                partitions.as_ref().map_or(0, Vec::len)
-            }
+            Self::FetchOffsets { partitions, .. }
+            | Self::Unstable { partitions, .. }
+            | Self::Peek { partitions, .. } => partitions.as_ref().map_or(0, Vec::len),
             Self::DeleteOffsets { partitions, .. } => partitions.len(),
             Self::DeletionsAnswered(deletions) => deletions.len(),
             Self::Heartbeat(_)

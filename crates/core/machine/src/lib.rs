@@ -39,7 +39,9 @@ pub use interface::machine::{Address, AnyMachine, Envelope, Machine};
 pub use interface::message::PeerMessage;
 pub use interface::outbox::{Answers, Flush, FlushId, Outbox, RouterId, Transfer};
 pub use interface::proofs::{NoProof, Proofs};
-pub use interface::request::{Fetch, FetchPartition, Fetched, Found, Lookup, Reply, Request};
+pub use interface::request::{
+    Fetch, FetchPartition, Fetched, Found, Isolation, Lookup, Reply, Request,
+};
 pub use interface::shard_event::{ShardEvent, ShardNews};
 pub use interface::traffic::Traffic;
 pub use interface::view::{

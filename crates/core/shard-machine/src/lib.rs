@@ -277,6 +277,14 @@ impl Machine for ShardMachine {
         }
         match (event, &mut self.placement.replica) {
             (ShardEvent::Produce(produce), _) => self.produce(now, produce),
+            (ShardEvent::ProduceInTransaction(produce), _) => {
+                let slots = produce.1.batches.into_iter().map(|(_, _, slot)| slot);
+                self.around.out.refuse(slots, Refusal::NotLeader);
+            }
+            (ShardEvent::Transaction(ticket, _), _) => {
+                let reply = weir_machine::Reply::Transaction(Err(Refusal::NotLeader));
+                self.around.out.reply(ticket, reply);
+            }
             (ShardEvent::Read(ticket, query), replica) => match replica {
                 Some(replica) => replica.read(&mut self.around.turn(now), ticket, query),
                 None => self.around.out.refuse_query(ticket, query),

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use smallvec::SmallVec;
 use weir_catalog::EpochShift;
-use weir_types::Offset;
+use weir_types::{Offset, TransactionRefusal};
 
 /// A partition holds the offsets `start..end`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,11 +84,13 @@ pub enum Refusal {
     /// taken if it is sent again with none before it.
     UnknownProducer,
     StaleProducerEpoch,
+    /// The batch is transactional, and no open transaction takes it.
+    Transaction(TransactionRefusal),
 }
 
 impl Refusal {
     /// One refusal of each name, for whoever must list the names before any has occurred.
-    pub const OF_EACH_NAME: [Self; 15] = [
+    pub const OF_EACH_NAME: [Self; 16] = [
         Self::NotLeader,
         Self::NoMajority,
         Self::LogFull,
@@ -104,6 +106,7 @@ impl Refusal {
         Self::OutOfOrder,
         Self::UnknownProducer,
         Self::StaleProducerEpoch,
+        Self::Transaction(TransactionRefusal::InvalidState),
     ];
 
     /// What the operator sees it counted as. Those that differ only for a client share a name.
@@ -126,6 +129,7 @@ impl Refusal {
             }
             Self::UnknownProducer => "unknown_producer",
             Self::StaleProducerEpoch => "stale_producer_epoch",
+            Self::Transaction(_) => "not_in_transaction",
         }
     }
 }

@@ -251,6 +251,17 @@ impl<'a> BatchView<'a> {
         })
     }
 
+    /// It is a transaction's: its records, or its marker.
+    #[inline]
+    pub fn is_transactional(self) -> bool {
+        self.attributes() & attribute::TRANSACTIONAL != 0
+    }
+
+    #[inline]
+    pub fn is_marker(self) -> bool {
+        self.attributes() & attribute::CONTROL != 0
+    }
+
     pub fn checksum_holds(self) -> bool {
         u32::from_be_bytes(self.field(at::CRC)) == crc32c(&self.0[at::ATTRIBUTES..])
     }
@@ -279,6 +290,11 @@ pub fn batches(mut bytes: &[u8]) -> impl Iterator<Item = BatchView<'_>> {
         bytes = &bytes[batch.0.len()..];
         Some(batch)
     })
+}
+
+/// How many of these bytes hold batches that begin below `end`.
+pub fn batches_below(bytes: &[u8], end: Offset) -> usize {
+    batches(bytes).take_while(|it| it.base_offset() < end).map(|it| it.0.len()).sum()
 }
 
 /// A batch of no records, such as compaction leaves in Kafka. It moves a consumer on to `offset`.

@@ -25,6 +25,7 @@ pub mod sample;
 mod stripped;
 mod time;
 pub mod timing;
+mod transaction;
 mod user_key;
 mod validation;
 pub mod varint;
@@ -33,7 +34,8 @@ mod version;
 pub use arrival_time::ArrivalTime;
 pub use bad_batch::BadBatch;
 pub use batch::{
-    Batch, BatchView, Fingerprint, Reuse, Sequence, batches, empty_batch_before, stamp,
+    Batch, BatchView, Fingerprint, Reuse, Sequence, batches, batches_below, empty_batch_before,
+    stamp,
 };
 pub use builder::BatchBuilder;
 pub use compression::{Compression, Effort};
@@ -47,6 +49,9 @@ pub use producer_id::Pipelining;
 pub use record::RecordTime;
 pub use stripped::{HEADER_BYTES, Header, Stripped};
 pub use time::{Moment, Now, Timestamp};
+pub use transaction::{
+    Aborted, Decision, ProducerEpoch, TransactionProtocol, TransactionRefusal, Transactor,
+};
 pub use user_key::UserKey;
 pub use validation::BatchRules;
 pub use version::{ClusterVersion, Medium, PREVIOUS_RELEASE, TooOld};

@@ -100,6 +100,11 @@ impl ClusterVersion {
         self >= Self::FIFTH
     }
 
+    /// Whether shards coordinate transactions, and take part in them.
+    pub fn has_transactions(self) -> bool {
+        self >= Self::FIFTH
+    }
+
     /// Whether a heartbeat may name its broker's admin port.
     pub fn announces_admin_ports(self) -> bool {
         self >= Self::FIFTH

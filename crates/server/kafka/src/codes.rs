@@ -103,6 +103,7 @@ pub fn produce(refusal: Refusal) -> (Code, Option<&'static str>) {
             ),
         ),
         Refusal::StaleProducerEpoch => (Code::InvalidProducerEpoch, None),
+        Refusal::Transaction(_) => (Code::InvalidTxnState, None),
     }
 }
 
@@ -157,6 +158,7 @@ macro_rules! about_producers {
             | Refusal::TooLarge
             | Refusal::UnknownProducer
             | Refusal::StaleProducerEpoch
+            | Refusal::Transaction(_)
     };
 }
 
@@ -256,6 +258,7 @@ pub fn group(refusal: &GroupRefusal) -> Code {
         GroupRefusal::OnAnotherShard => Code::NotCoordinator,
         GroupRefusal::TooLong | GroupRefusal::InvalidHeartbeat(_) => Code::InvalidRequest,
         GroupRefusal::Full => Code::GroupMaxSizeReached,
+        GroupRefusal::Transaction(_) => Code::InvalidTxnState,
         GroupRefusal::Unavailable => Code::CoordinatorNotAvailable,
     }
 }

@@ -33,6 +33,7 @@ impl Coordinator {
             }
             GroupRequest::Commit(_)
             | GroupRequest::Peek { .. }
+            | GroupRequest::Unstable { .. }
             | GroupRequest::DeletionsAnswered(_) => unless_small((items, bytes)),
             GroupRequest::FetchOffsets { partitions: None, .. }
             | GroupRequest::FetchOffsetsAfter { .. } => {

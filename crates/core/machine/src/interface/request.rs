@@ -9,16 +9,21 @@ use bytes::Bytes;
 use weir_catalog::{Command, Outcome, Rejection};
 use weir_group::{GroupCall, GroupReply};
 use weir_shard::{Appended, Records, Refusal};
+use weir_transaction::{TransactionReply, TransactionRequest};
 use weir_types::{
-    Batch, BatchView, LeaderEpoch, Offset, PartitionId, ProducerId, RecordTime, ShardId, Timestamp,
+    Aborted, Batch, BatchView, LeaderEpoch, Offset, PartitionId, ProducerId, RecordTime, ShardId,
+    Timestamp, Transactor,
 };
 
 #[derive(Debug)]
 pub enum Request {
     Produce(Vec<(PartitionId, Batch)>),
+    /// Every batch is transactional, and bears this producer id and epoch.
+    ProduceInTransaction(Transactor, Vec<(PartitionId, Batch)>),
     Fetch(Fetch),
     Lookup(Vec<(PartitionId, Lookup)>),
     Group(ShardId, GroupCall),
+    Transaction(ShardId, TransactionRequest),
     Catalog(Command),
     /// The same, for a client who waits just so long. After that it is offered to no leader.
     Change(Command, Duration),
@@ -31,6 +36,7 @@ pub enum Reply {
     Fetched(Vec<Result<Fetched, Refusal>>),
     Found(Vec<Result<Found, Refusal>>),
     Group(Result<GroupReply, Refusal>),
+    Transaction(Result<TransactionReply, Refusal>),
     Catalog(Result<Result<Outcome, Rejection>, Refusal>),
     ProducerId(Result<ProducerId, Refusal>),
 }
@@ -46,6 +52,8 @@ pub struct Fetch {
     pub keeps_up: bool,
     /// Its client is in this broker's rack, so a follower may answer it.
     pub may_follow: bool,
+    /// It is at `read_committed`, and gets nothing from the last stable offset on.
+    pub committed_only: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -61,6 +69,27 @@ pub struct Fetched {
     /// The high watermark.
     pub end: Offset,
     pub records: Records,
+    /// `None` if it would say nothing, as in any partition without transactions that is read from memory.
+    pub isolation: Option<Box<Isolation>>,
+}
+
+/// What a reader must know of a partition's transactions.
+#[derive(Clone, Debug, Default)]
+pub struct Isolation {
+    /// The last stable offset.
+    pub stable: Offset,
+    /// The bucket has the aborts whose markers lie below this. Like the next, only at `read_committed`.
+    pub sealed_end: Offset,
+    /// Those of the others that touch the records served, or for `Cold` the offsets up to `sealed_end`.
+    pub aborted: Vec<Aborted>,
+}
+
+impl Fetched {
+    /// The last stable offset.
+    #[inline]
+    pub fn stable(&self) -> Offset {
+        self.isolation.as_ref().map_or(self.end, |it| it.stable)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -77,6 +106,8 @@ pub struct Found {
     pub start: Offset,
     pub sealed_end: Offset,
     pub end: Offset,
+    /// Where its oldest open transaction begins.
+    pub open_from: Option<Offset>,
     pub epoch: LeaderEpoch,
     /// For a search, the batches that hold its answer among offsets from `sealed_end` on. Earlier
     /// ones must be searched in the bucket.
@@ -84,6 +115,11 @@ pub struct Found {
 }
 
 impl Found {
+    /// The last stable offset.
+    pub fn stable(&self) -> Offset {
+        self.open_from.map_or(self.end, |it| it.max(self.start))
+    }
+
     /// Opens the batches, which is why the node leaves this to another thread.
     pub fn record(&self, lookup: Lookup) -> Option<RecordTime> {
         let mut batches = self.batches.iter().filter_map(|batch| BatchView::first_of(batch));

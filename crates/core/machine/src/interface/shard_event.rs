@@ -3,8 +3,9 @@
 use weir_catalog::{Command, Outcome, Rejection};
 use weir_group::GroupCall;
 use weir_log::{CleanStop, Damage};
+use weir_transaction::TransactionRequest;
 use weir_types::{
-    Batch, BrokerId, CatalogVersion, ClusterVersion, LogId, Moment, PartitionId, Ticket,
+    Batch, BrokerId, CatalogVersion, ClusterVersion, LogId, Moment, PartitionId, Ticket, Transactor,
 };
 
 use crate::interface::message::EndsRequest;
@@ -18,10 +19,12 @@ use crate::{Done, FlushId, PeerMessage, Refusal};
 pub enum ShardEvent {
     // From a router.
     Produce(Produce),
+    ProduceInTransaction(Box<(Transactor, Produce)>),
     Read(Ticket, Query),
     /// The fetch is to be answered now, with whatever there is.
     EndWait(Ticket),
     Group(Ticket, Box<GroupCall>),
+    Transaction(Ticket, Box<TransactionRequest>),
 
     // From the driver.
     Message(BrokerId, PeerMessage),

@@ -79,12 +79,26 @@ impl<T> Router<T> {
         let ticket = self.id.ticket(key, 0);
         match request {
             Request::Produce(batches) => self.route_batches(key, catalog, batches),
+            Request::ProduceInTransaction(transactor, batches) => {
+                let plain = std::mem::take(&mut self.produces);
+                self.route_batches(key, catalog, batches);
+                for (shard, produce) in std::mem::replace(&mut self.produces, plain) {
+                    let produce = Box::new((transactor.clone(), produce));
+                    self.mail.push(ShardEvent::ProduceInTransaction(produce).to(shard));
+                }
+            }
             Request::Fetch(fetch) => self.route_fetch(now, key, catalog, fetch),
             Request::Lookup(lookups) => self.route_lookups(key, catalog, lookups),
             Request::Group(shard, request) if catalog.shards().contains_key(&shard) => {
                 self.mail.push(ShardEvent::Group(ticket, Box::new(request)).to(shard));
             }
             Request::Group(..) => self.take_reply(ticket, Reply::Group(Err(Refusal::NotLeader))),
+            Request::Transaction(shard, request) if catalog.shards().contains_key(&shard) => {
+                self.mail.push(ShardEvent::Transaction(ticket, Box::new(request)).to(shard));
+            }
+            Request::Transaction(..) => {
+                self.take_reply(ticket, Reply::Transaction(Err(Refusal::NotLeader)))
+            }
             Request::Catalog(command) => {
                 self.mail.push(Event::Command(ticket, command, None).into())
             }

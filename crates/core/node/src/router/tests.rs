@@ -70,7 +70,8 @@ impl Stage {
 
     fn answer(&mut self, ticket: Ticket, batches: usize) {
         let records = Records::Tail(vec![batch().bytes().clone(); batches].into());
-        let fetched = Fetched { start: Offset(0), end: Offset(batches as u64), records };
+        let fetched =
+            Fetched { start: Offset(0), end: Offset(batches as u64), records, isolation: None };
         let replies = vec![(ticket, Reply::Fetched(vec![Ok(fetched)]))];
         self.router.receive(NOW, Answers { replies, ..Answers::default() });
     }
@@ -183,8 +184,14 @@ fn a_very_wide_fetch_reaches_no_shard_in_one_piece_and_is_answered_in_order() {
         let ShardEvent::Read(ticket, Query::Fetch(part, _)) = event else { panic!() };
         assert!(part.partitions.len() <= WORK_IN_A_TURN);
         let own_index = |it: &FetchPartition| Offset(it.partition.index.into());
-        let fetched =
-            |it| Ok(Fetched { start: own_index(it), end: own_index(it), records: Records::Cold });
+        let fetched = |it| {
+            Ok(Fetched {
+                start: own_index(it),
+                end: own_index(it),
+                records: Records::Cold,
+                isolation: None,
+            })
+        };
         let replies = vec![(ticket, Reply::Fetched(part.partitions.iter().map(fetched).collect()))];
         stage.router.receive(NOW, Answers { replies, ..Answers::default() });
     }

@@ -19,6 +19,7 @@ async fn a_range_that_is_being_uploaded_is_served_without_reading_the_log() {
     let partitions = vec![FetchPartition { partition: SCANS, offset: Offset(0), max_bytes: 1000 }];
     let max_wait = Duration::ZERO;
     let fetch = Fetch {
+        committed_only: false,
         partitions,
         min_bytes: 1,
         max_bytes: 1000,

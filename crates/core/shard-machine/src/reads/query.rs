@@ -148,7 +148,7 @@ impl Source<'_> {
             if let Records::Tail(slices) = &records {
                 taken += slices.iter().map(|slice| slice.len()).sum::<usize>();
             }
-            Ok(Fetched { start, end, records })
+            Ok(Fetched { start, end, records, isolation: None })
         };
         let fetched = fetch.partitions.iter().map(fetch_one).collect();
         self.spend(taken / BYTES_PER_LOOK);
@@ -168,7 +168,14 @@ impl Source<'_> {
             Lookup::Newest => tail.newest_batches(now, shard, id, start),
         };
         let sealed_end = shard.sealed_end(id).max(start);
-        Ok(batches.ok().map(|batches| Found { start, sealed_end, end, epoch, batches }))
+        Ok(batches.ok().map(|batches| Found {
+            start,
+            sealed_end,
+            end,
+            open_from: None,
+            epoch,
+            batches,
+        }))
     }
 
     fn bounds_around(&self, wanted: &FetchPartition) -> Result<Bounds, Refusal> {

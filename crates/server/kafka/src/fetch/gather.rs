@@ -176,7 +176,7 @@ impl<B: Backend> Gathering<'_, B> {
         {
             let Ok(served @ Served { is_cold: false, .. }) = &mut part.outcome else { continue };
             let answer = answers.next().expect("one answer for each partition");
-            let records = answer.as_mut().map(|Fetched { start, end, records }| {
+            let records = answer.as_mut().map(|Fetched { start, end, records, .. }| {
                 (served.start, served.end) = (if is_first { *start } else { served.start }, *end);
                 records
             });

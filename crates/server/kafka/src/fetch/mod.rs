@@ -108,6 +108,7 @@ impl Limits {
     fn fetch(self, partitions: Vec<FetchPartition>) -> Fetch {
         let max_wait = self.deadline.saturating_duration_since(Instant::now());
         Fetch {
+            committed_only: false,
             partitions,
             min_bytes: self.min_bytes,
             max_bytes: self.max_bytes,

@@ -129,6 +129,7 @@ fn authorize<B: Backend>(call: &Call<B>, request: &GroupRequest) -> Result<(), C
         }
         FetchOffsets { .. }
         | FetchOffsetsAfter { .. }
+        | Unstable { .. }
         | Describe { .. }
         | List { .. }
         | ListDeleted { .. }

@@ -22,6 +22,7 @@ use weir_types::*;
 pub const TERM: Term = Term(7);
 pub const WALL: Timestamp = Timestamp(1_000_000);
 pub const FOUND: Found = Found {
+    open_from: None,
     start: Offset(10),
     sealed_end: Offset(50),
     end: Offset(90),
@@ -172,7 +173,7 @@ impl Fake {
 
     fn agree(&self, request: Request) -> Reply {
         match request {
-            Request::Produce(batches) => {
+            Request::Produce(batches) | Request::ProduceInTransaction(_, batches) => {
                 let taken = self.batches_taken.replace(self.batches_taken.get() + batches.len());
                 let appended = |base| {
                     Ok(Appended { base: Offset(base as u64), start: Offset(0), earlier_by: 0 })
@@ -193,6 +194,7 @@ impl Fake {
                 }
                 Reply::Catalog(Ok(outcome))
             }
+            Request::Transaction(..) => Reply::Transaction(Err(Refusal::NotLeader)),
             Request::ProducerId => Reply::ProducerId(Ok(ProducerId(5))),
         }
     }
@@ -231,6 +233,7 @@ fn agree_on_group(request: GroupRequest) -> GroupReply {
         GroupRequest::FetchOffsets { partitions, .. } => GroupReply::Offsets(
             partitions.into_iter().flatten().map(|id| (id, Some(committed.clone()))).collect(),
         ),
+        GroupRequest::Unstable { .. } => GroupReply::Unstable(Vec::new()),
         GroupRequest::FetchOffsetsAfter { .. } => GroupReply::Offsets(Vec::new()),
         GroupRequest::Describe { .. } => {
             let members = vec![DescribedMember { instance, ..Default::default() }];
@@ -325,9 +328,14 @@ pub fn batch(size: usize) -> Bytes {
 }
 
 pub fn tail(records: &[Bytes]) -> Result<Fetched, Refusal> {
-    Ok(Fetched { start: FOUND.start, end: FOUND.end, records: Records::Tail(records.into()) })
+    Ok(Fetched {
+        start: FOUND.start,
+        end: FOUND.end,
+        records: Records::Tail(records.into()),
+        isolation: None,
+    })
 }
 
 pub fn cold() -> Result<Fetched, Refusal> {
-    Ok(Fetched { start: FOUND.start, end: FOUND.end, records: Records::Cold })
+    Ok(Fetched { start: FOUND.start, end: FOUND.end, records: Records::Cold, isolation: None })
 }

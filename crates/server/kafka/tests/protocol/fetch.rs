@@ -340,8 +340,12 @@ async fn a_fetch_inside_a_hole_continues_at_its_end_once_the_hole_is_archived() 
 
     // With nothing after the hole, a batch of no records takes the consumer to the end.
     client.send(&fetch(&[(0, 5)]), 12).await;
-    let idle =
-        Fetched { start: Offset(0), end: Offset(end), records: Records::Tail(Default::default()) };
+    let idle = Fetched {
+        start: Offset(0),
+        end: Offset(end),
+        records: Records::Tail(Default::default()),
+        isolation: None,
+    };
     serve(&fake, vec![Ok(idle)]).await;
     let response: FetchResponse = client.receive().await;
     let records = response.responses[0].partitions[0].records.clone().unwrap();

@@ -76,11 +76,14 @@ impl Backend for Broker {
     fn ask(&self, request: Request) -> Self::Answer {
         let why = Refusal::FateUnknown;
         let refusal = match &request {
-            Request::Produce(batches) => Reply::Produced(vec![Err(why); batches.len()]),
+            Request::Produce(batches) | Request::ProduceInTransaction(_, batches) => {
+                Reply::Produced(vec![Err(why); batches.len()])
+            }
             Request::Fetch(fetch) => Reply::Fetched(vec![Err(why); fetch.partitions.len()]),
             Request::Lookup(lookups) => Reply::Found(vec![Err(why); lookups.len()]),
             Request::Group(..) => Reply::Group(Err(why)),
             Request::Catalog(_) | Request::Change(..) => Reply::Catalog(Err(why)),
+            Request::Transaction(..) => Reply::Transaction(Err(why)),
             Request::ProducerId => Reply::ProducerId(Err(why)),
         };
         ready(self.0.borrow_mut().ask(request).unwrap_or(refusal))

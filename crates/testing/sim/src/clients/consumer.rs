@@ -193,6 +193,7 @@ impl Reader {
             }
         }
         let fetch = Fetch {
+            committed_only: false,
             partitions,
             min_bytes: dice.pick(&[0, 1, 1, 3000]),
             max_bytes: dice.pick(&[1, 5000, 1 << 20, 1 << 20]),
@@ -235,7 +236,7 @@ async fn take(
     (broker, consumer): (&Process, ConsumerId),
     asked: FetchPartition,
     expected: Expected,
-    Fetched { start, end, records }: Fetched,
+    Fetched { start, end, records, .. }: Fetched,
 ) -> Option<Place> {
     let FetchPartition { partition, offset, max_bytes } = asked;
     take_bounds(world, broker, expected, start..end);

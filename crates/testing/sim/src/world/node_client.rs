@@ -181,11 +181,12 @@ impl Mailboxes {
 
 fn kind(request: &Request) -> &'static str {
     match request {
-        Request::Produce(_) => "a produce",
+        Request::Produce(_) | Request::ProduceInTransaction(..) => "a produce",
         Request::Fetch(_) => "a fetch",
         Request::Lookup(_) => "a lookup",
         Request::Group(..) => "a group's request",
         Request::Catalog(_) | Request::Change(..) => "a command to the catalog",
+        Request::Transaction(..) => "a request about a transaction",
         Request::ProducerId => "a request for a producer id",
     }
 }

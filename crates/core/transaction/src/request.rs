@@ -1,0 +1,112 @@
+//! What clients ask about transactions, and what they are told. Kafka's codes are chosen at the wire.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_types::{
+    Decision, Offset, PartitionId, ProducerEpoch, ProducerId, Timestamp, TransactionRefusal,
+    Transactor,
+};
+
+/// All but the last two go to the shard that coordinates the id.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum TransactionRequest {
+    Init(Init),
+    /// Adds all of them, or none.
+    Add(Transactor, Vec<Participant>),
+    End {
+        transactor: Transactor,
+        decision: Decision,
+        /// An unused id. It is needed only under KIP-890, at [`crate::limits::LAST_EPOCH`].
+        fresh: Option<ProducerId>,
+    },
+    /// An operator's: ends the open transaction as its timeout would.
+    Abort {
+        id: Arc<str>,
+    },
+    Describe {
+        id: Arc<str>,
+    },
+    /// The ids on one shard that follow this one.
+    List {
+        after: Option<Arc<str>>,
+    },
+    /// To the partition's shard.
+    Producers(PartitionId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Init {
+    pub id: Arc<str>,
+    /// Who has logged in, if anybody. The id takes that user's share of the shard.
+    pub user: Arc<str>,
+    pub timeout: Duration,
+    /// Who the producer was until now, if it only wants a new epoch (KIP-360).
+    pub was: Option<ProducerEpoch>,
+    /// An unused id, issued to this user and client. It is taken if the id's own will not do.
+    pub fresh: ProducerId,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Participant {
+    Partition(PartitionId),
+    Group(Arc<str>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum TransactionReply {
+    Refused(TransactionRefusal),
+    /// To `Init` and `End`: who the producer is from now on.
+    Producer(ProducerEpoch),
+    /// To `Add` and `Abort`.
+    Done,
+    /// `None` if there is no such id.
+    Described(Option<Description>),
+    /// Sorted, and without participants. If there are [`crate::limits::LISTED_AT_ONCE`], more may follow.
+    Listed(Vec<Description>),
+    Producers(Vec<DescribedProducer>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Description {
+    pub id: Arc<str>,
+    pub user: Arc<str>,
+    pub instance: ProducerEpoch,
+    pub state: TransactionState,
+    pub timeout: Duration,
+    /// Of the transaction that is open or ending.
+    pub began: Option<Timestamp>,
+    pub participants: Vec<Participant>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransactionState {
+    Empty,
+    Ongoing,
+    /// Its markers are on their way.
+    Ending(Decision),
+    Ended(Decision),
+}
+
+impl TransactionState {
+    /// As Kafka's tools spell it.
+    pub const fn name(self) -> &'static str {
+        match self {
+            Self::Empty => "Empty",
+            Self::Ongoing => "Ongoing",
+            Self::Ending(Decision::Commit) => "PrepareCommit",
+            Self::Ending(Decision::Abort) => "PrepareAbort",
+            Self::Ended(Decision::Commit) => "CompleteCommit",
+            Self::Ended(Decision::Abort) => "CompleteAbort",
+        }
+    }
+}
+
+/// What a partition knows of a producer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DescribedProducer {
+    pub instance: ProducerEpoch,
+    pub last_sequence: Option<i32>,
+    /// Where its open transaction begins in this partition.
+    pub open_from: Option<Offset>,
+}
