@@ -15,6 +15,7 @@ Examples:
   weir bench bulk --bootstrap 127.0.0.1:9092 --pids $(scripts/kafka pids /tmp/kafka)
   weir bench peak --cluster .weir --set data=events     (JSON in place of random bytes)
   weir bench peak --cluster .weir --set 'producers.*.compression=lz4' --set random_share=0.3
+  weir bench neighbours backfill --cluster .weir        (a light producer beside a heavy one)
 
 On two machines, whose clocks must agree for end-to-end latency to mean anything:
   weir bench peak --bootstrap LIST --run-id a1 --part 0/2 --save 0.json
@@ -25,9 +26,10 @@ On two machines, whose clocks must agree for end-to-end latency to mean anything
 #[derive(Debug, clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Args {
-    /// peak, bulk, replay, fleet, lone or the path of a TOML file; or `merge`
+    /// peak, bulk, replay, fleet, lone or the path of a TOML file; or `neighbours` or `merge`
     pub workload: String,
-    /// After `merge`: the files that the parts of a run saved
+    /// After `merge`: the files that the parts of a run saved. After `neighbours`: some of backfill, flood,
+    /// tiny, replays and fan-out [default: all]
     pub files: Vec<PathBuf>,
 
     /// Brokers to start from
@@ -47,6 +49,9 @@ pub struct Args {
     pub bucket: Option<String>,
     #[command(flatten)]
     pub security: SecurityArgs,
+    /// Where nobody logs in, quotas and fair shares go by this
+    #[arg(long, default_value = crate::client::DEFAULT_CLIENT_ID)]
+    pub client_id: String,
 
     /// Multiplies the workload's rates
     #[arg(long, default_value_t = 1.0)]

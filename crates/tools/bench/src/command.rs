@@ -12,10 +12,15 @@ use crate::report::Report;
 
 /// Fails if an answer was wrong, or if an acknowledged record could not be read back.
 pub fn run(args: Args) -> Result<()> {
+    if args.workload == "neighbours" {
+        ensure!(args.security.tls_ca.is_none(), "neighbours needs a cluster where nobody logs in");
+        return crate::neighbours::run(&args);
+    }
     let outcome = if args.workload == "merge" {
         merge(&args.files)?
     } else {
         ensure!(args.files.is_empty(), "give one workload; only `merge` takes files");
+        crate::client::set_client_id(args.client_id.clone());
         args.security.install()?;
         crate::run::run(&args, args.load_workload()?)?
     };

@@ -11,7 +11,7 @@
 //! | subject | modules |
 //! |---|---|
 //! | what to run | `args`, `workload`, `layout`, `part` |
-//! | running it | `command`, `run`, `bench`, `produce`, `consume`, `admin`, `client`, `clock` |
+//! | running it | `command`, `neighbours`, `run`, `bench`, `produce`, `consume`, `admin`, `client`, `clock` |
 //! | the bytes | `data`, `record`, `event`, `batch` |
 //! | what came of it | `check`, `tally`, `observe`, `outcome`, `report` |
 //! | the floor to measure against | [`null_broker`] |
@@ -28,6 +28,7 @@ mod consume;
 mod data;
 mod event;
 mod layout;
+mod neighbours;
 pub mod null_broker;
 mod observe;
 mod outcome;

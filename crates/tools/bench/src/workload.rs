@@ -9,12 +9,18 @@ use serde::{Deserialize, Serialize};
 use crate::compression::Compression;
 use crate::data::{Data, EVENT_RECORD_BYTES, STAMP_BYTES};
 
-const BUILT_IN: [(&str, &str); 5] = [
+const BUILT_IN: [(&str, &str); 11] = [
     ("peak", include_str!("../../../../workloads/peak.toml")),
     ("bulk", include_str!("../../../../workloads/bulk.toml")),
     ("replay", include_str!("../../../../workloads/replay.toml")),
     ("fleet", include_str!("../../../../workloads/fleet.toml")),
     ("lone", include_str!("../../../../workloads/lone.toml")),
+    ("neighbours/light", include_str!("../../../../workloads/neighbours/light.toml")),
+    ("neighbours/backfill", include_str!("../../../../workloads/neighbours/backfill.toml")),
+    ("neighbours/flood", include_str!("../../../../workloads/neighbours/flood.toml")),
+    ("neighbours/tiny", include_str!("../../../../workloads/neighbours/tiny.toml")),
+    ("neighbours/replays", include_str!("../../../../workloads/neighbours/replays.toml")),
+    ("neighbours/fan-out", include_str!("../../../../workloads/neighbours/fan-out.toml")),
 ];
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

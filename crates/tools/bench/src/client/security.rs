@@ -12,10 +12,8 @@ use kafka_protocol::protocol::{Encodable, Request};
 use rustls::{ClientConfig, ClientConnection};
 use weir_client::{Address, Connection, Dialer, Login, Mechanism, trusting};
 
-use super::CLIENT_ID;
+use super::client_id;
 use crate::primitives::put_frame;
-
-const OPEN: Dialer = Dialer { client_id: CLIENT_ID, tls: None, login: None };
 
 static SECURITY: OnceLock<Security> = OnceLock::new();
 
@@ -43,7 +41,7 @@ impl SecurityArgs {
     pub fn install(&self) -> Result<()> {
         let Some(file) = &self.tls_ca else { return Ok(()) };
         let tls = trusting(Some(file))?;
-        let mut dialer = Dialer { tls: Some(tls.clone()), ..OPEN };
+        let mut dialer = Dialer { tls: Some(tls.clone()), ..open() };
         let mut requests = Vec::new();
         if let Some(file) = &self.password_file {
             let password =
@@ -61,7 +59,11 @@ impl SecurityArgs {
 }
 
 pub async fn connect(address: &Address) -> Result<Connection> {
-    Security::get().map_or(&OPEN, |security| &security.dialer).connect(address).await
+    Security::get().map_or(&open(), |security| &security.dialer).connect(address).await
+}
+
+fn open() -> Dialer {
+    Dialer { client_id: client_id(), tls: None, login: None }
 }
 
 impl Security {

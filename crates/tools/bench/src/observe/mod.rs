@@ -145,6 +145,17 @@ impl Observer {
         counters.map(|name| Some((name.to_owned(), stats[name].as_u64()?))).collect()
     }
 
+    /// Sets the local bucket's `put_mb_per_s`, and returns what it was.
+    pub async fn limit_puts(&self, limit: Value) -> Result<Value> {
+        let base = self.bucket_url.as_ref().context("this needs --cluster or --bucket")?;
+        let faults = self.get(base, "/_weir/faults").await.filter(Value::is_object);
+        let mut faults = faults.with_context(|| format!("{base} is not Weir's local bucket"))?;
+        let before = std::mem::replace(&mut faults["put_mb_per_s"], limit);
+        let url = format!("{}/_weir/faults", base.trim_end_matches('/'));
+        self.http.put(url).json(&faults).send().await?.error_for_status()?;
+        Ok(before)
+    }
+
     async fn get(&self, base: &str, path: &str) -> Option<Value> {
         let url = format!("{}{path}", base.trim_end_matches('/'));
         self.http.get(url).send().await.ok()?.json().await.ok()

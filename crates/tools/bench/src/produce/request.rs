@@ -2,7 +2,7 @@
 
 use kafka_protocol::messages::ApiKey;
 
-use crate::client::{CLIENT_ID, Leader, REQUEST_TIMEOUT};
+use crate::client::{Leader, REQUEST_TIMEOUT, client_id};
 use crate::layout::Partition;
 use crate::layout::TopicNames;
 use crate::primitives::{Encoding, Input, put_frame};
@@ -48,8 +48,8 @@ impl Codec {
             out.extend_from_slice(&(ApiKey::Produce as i16).to_be_bytes());
             out.extend_from_slice(&self.version.to_be_bytes());
             out.extend_from_slice(&correlation.to_be_bytes());
-            out.extend_from_slice(&(CLIENT_ID.len() as i16).to_be_bytes());
-            out.extend_from_slice(CLIENT_ID.as_bytes());
+            out.extend_from_slice(&(client_id().len() as i16).to_be_bytes());
+            out.extend_from_slice(client_id().as_bytes());
             encoding.put_no_tags(out);
 
             // No transactional id.

@@ -14,7 +14,7 @@ use serde::Serialize;
 use crate::outcome::{Outcome, Second};
 pub use finding::Check;
 use finding::Finding;
-pub use monitor::Monitor;
+pub use monitor::{Monitor, Phase};
 
 use crate::data::Data;
 use crate::tally::Percentiles;

@@ -84,7 +84,7 @@ impl Monitor {
 }
 
 #[derive(Clone, Copy)]
-enum Phase {
+pub enum Phase {
     Warm,
     Run,
     Drain,
@@ -111,7 +111,7 @@ impl Phase {
         }
     }
 
-    fn name(self) -> &'static str {
+    pub fn name(self) -> &'static str {
         match self {
             Phase::Warm => "warm",
             Phase::Run => "run",
