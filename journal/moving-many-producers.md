@@ -12,4 +12,8 @@ So with the default log a partition can move though every van of the fleet write
 
 **Cost.** Cluster version 4. Such a hand-over is a command of a few megabytes. A move whose bytes do not fit is called off only after its pause.
 
-**What is left.** The bounds remain, as a known issue: `test_a_partition_takes_the_whole_fleet_along_and_knows_its_retries[46000]`. To be rid of it, the target would have to read the producers from the source's sealed checkpoint, and log them in parts. That has not been tried.
+**Since cluster version 5** the producers travel [in chunks](one-table-of-producers.md#moves), and no count bounds them. A move that did not fit was still called off only after its pause, and with no reason for the operator.
+Now each leader reports the room in its table, and its eight partitions with most producers. `weir move` and the planner check a move against that, and the source checks the true count before it freezes the partition.
+
+A table that is under five eighths full may hold only rows past their window, which it would drop for the newcomers. So it takes any partition that an empty table could hold, and may be overfilled for a while.
+Counting its rows in full would have refused such a move for up to a day. The bytes are estimated from the first 64 rows, so the count of the true bytes after the freeze stays as the last check.

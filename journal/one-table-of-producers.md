@@ -34,6 +34,16 @@ But each new leader would then give a flood seven eighths of what is left. So a 
 With the rule "seven times what is free" alone, eight floods in turn leave no row of eight million. The last eighth of the table is therefore handed out by a stricter rule.
 After twenty floods in turn, a newcomer still gets over 9,000 rows.
 
+A move, a restore or a smaller `memory` can overfill a table. Nothing was then free, so every new producer waited, whoever held the rows.
+
+| option | verdict |
+|---|---|
+| The leader raises its limit to an eighth above the rows that it finds. | Each change of leader would raise it again, without bound. |
+| A user with only a few rows is always admitted. | The sketch bounds that only if "few" is about 1,000 rows of eight million, which is three keyed producers. |
+| Only the rows of users who have few count against the last eighth. | Chosen. It needs no state, and it bounds the table at an eighth above what came unasked. |
+
+If the excess itself belongs to many small users, they all wait, as they do when they fill a table by themselves.
+
 ## Moves
 
 Naming the source's sealed checkpoint would have made the target download a whole shard's rows, and every kind of restore would have had to keep that object.
@@ -72,7 +82,10 @@ With 4.8 million rows on each shard and 400,000 records a second, nothing was re
 | decoding it | 257 ms | 302 ms |
 
 The later ones were slow because only the two ends of a long row were prefetched. With all of it, two quiet runs gave 243 and 283 ns, and 248 and 264 ns before the change of leader.
-So applying a batch costs about what it did, and the table is no gain there. A checkpoint is still decoded on the shard's thread, at a start or when a peer sends one.
+So applying a batch costs about what it did, and the table is no gain there.
+
+Decoding stopped the shard's thread for those 0.3 s, at a start or when a peer sent a checkpoint. A job now decodes any that is over 256 kB, while Raft goes on without applying.
+Decoding each partition at its first use was rejected: the count of each user's rows needs them all, and one partition can have most of them.
 
 ## What went wrong
 

@@ -161,6 +161,26 @@ def test_a_partition_takes_the_whole_fleet_along_and_knows_its_retries(start_clu
     assert connection.fetch("scans", 0, 0).end == vans, "a retry is stored twice"
 
 
+def test_a_move_whose_producers_the_target_cannot_hold_is_refused_with_the_reason(start_cluster):
+    cluster = start_cluster(brokers=1, shards=2, settings={"tuning.max_producers": 4000})
+    wire.create_topic(cluster.bootstrap, "scans", partitions=2)
+    connection, record = wire.Connection(cluster.bootstrap), wire.record(b"a scan")
+
+    def move(partition, to, **options):
+        return weir("move", "--topic=scans", f"--partition={partition}", f"--to={to}", f"--dir={cluster.dir}", **options)
+
+    for partition in [0, 1]:
+        move(partition, to=partition)
+        wait_until(lambda p=partition: connection.produce("scans", p, wire.batch(record)).error == 0, "a first batch")
+        for first in range(0, 2800, 100):
+            vans = range(first, first + 100)
+            connection.send_produce([("scans", partition, wire.batch(record, sequence=(van, 0, 0))) for van in vans])
+            connection.receive_produce()
+    reason = "partition scans/0 cannot move: it has 2800 producers, and the table of shard 1 has room for 1200"
+    time.sleep(3)  # Leaders report their tables once a second.
+    wait_until(lambda: reason in move(0, to=1, succeeds=False), "the move to be refused")
+
+
 # --- P3: "After a disaster, a retry of a batch that was kept gets its offset." Also if its partition had just moved.
 
 

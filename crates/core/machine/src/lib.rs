@@ -23,6 +23,7 @@ pub mod interface;
 pub mod links;
 pub mod memory;
 pub mod metrics;
+pub mod moves;
 pub mod output;
 pub mod quotas;
 pub mod revival_plan;

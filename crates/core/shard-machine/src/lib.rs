@@ -197,6 +197,9 @@ impl ShardMachine {
             (Finished::CheckpointEncoded(at, state), Some(replica)) => {
                 replica.checkpoint_encoded(at, state);
             }
+            (Finished::CheckpointDecoded(at, shard), Some(replica)) => {
+                replica.checkpoint_decoded(at, shard);
+            }
             (Finished::CheckpointRebuilt(at, state), Some(replica)) => {
                 replica.checkpoint_rebuilt(now, at, state);
             }
@@ -367,7 +370,10 @@ impl Machine for ShardMachine {
 
         let raft = self.placement.replica.as_mut().map(|replica| &mut replica.raft);
         self.around.credit.renew(is_due, raft, &mut self.around.out);
-        if is_due || self.has_news {
+        // Its ledger would say less than its disk knows.
+        if self.placement.replica.as_ref().is_some_and(ShardReplica::is_restoring) {
+            self.has_news = true;
+        } else if is_due || self.has_news {
             let status = self.status(now);
             self.around.out.tell_node(ShardNews::Status(Box::new(status)));
         }

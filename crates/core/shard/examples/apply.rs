@@ -78,8 +78,7 @@ fn round(producers: u32, first: i32) -> Vec<Bytes> {
         queue.push(Moment::START, to, batch, ()).expect("the proposal queue has room");
     }
     let shard = &with_partitions();
-    let mut admission =
-        Admission { shard, most_rows: usize::MAX, promised: 0, now: Default::default() };
+    let mut admission = Admission::new(shard, usize::MAX, 0, Default::default());
     std::iter::from_fn(|| {
         Some(
             queue

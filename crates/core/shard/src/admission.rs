@@ -21,15 +21,21 @@ const LONGEST_STEP: Duration = Duration::from_secs(1);
 
 /// Decides which batches of one entry may add rows to the table.
 pub struct Admission<'a> {
-    pub shard: &'a Shard,
-    pub most_rows: usize,
+    shard: &'a Shard,
+    most_rows: usize,
     /// The most rows that batches which are not yet applied can add.
     pub promised: usize,
     /// The time that the entry is to bear.
     pub now: Uptime,
+    /// The rows of the users who have few. Counted only when they matter.
+    light_rows: Option<usize>,
 }
 
-impl Admission<'_> {
+impl<'a> Admission<'a> {
+    pub fn new(shard: &'a Shard, most_rows: usize, promised: usize, now: Uptime) -> Self {
+        Self { shard, most_rows, promised, now, light_rows: None }
+    }
+
     /// A producer that has a row is never held back, and neither is one without idempotence.
     #[inline]
     pub(crate) fn admits(&mut self, to: PartitionId, batch: &Batch) -> bool {
@@ -42,12 +48,21 @@ impl Admission<'_> {
         if is_crowded(rows, self.most_rows) {
             if batch.view().sequence().is_none_or(|it| !self.shard.lacks_row(to, it.producer)) {
                 return true;
-            } else if census.rows_of(batch.user()) + self.promised >= share(rows, self.most_rows) {
+            } else if !self.is_within_share(census.rows_of(batch.user()) + self.promised, rows) {
                 return false;
             }
         }
         self.promised += 1;
         true
+    }
+
+    fn is_within_share(&mut self, own: usize, rows: usize) -> bool {
+        let (census, most) = (self.shard.census(), self.most_rows);
+        own < share(rows, most) || {
+            let few = share_of_the_reserve(0, most);
+            let light = self.light_rows.get_or_insert_with(|| census.rows_of_users_with_up_to(few));
+            own < share_of_the_reserve(*light + self.promised, most)
+        }
     }
 }
 
@@ -56,6 +71,17 @@ impl Admission<'_> {
 fn share(rows: usize, most: usize) -> usize {
     let (free, reserve) = (most.saturating_sub(rows), most / (SHARE + 1));
     SHARE.saturating_mul(free.saturating_sub(reserve)).max(free.div_ceil(SHARE + 1))
+}
+
+/// A move, a restore or a smaller limit can overfill a table with rows that nobody admitted. The users who
+/// have few keep their eighth all the same, so only their own rows count against it.
+fn share_of_the_reserve(light_rows: usize, most: usize) -> usize {
+    (most / (SHARE + 1)).saturating_sub(light_rows).div_ceil(SHARE + 1)
+}
+
+/// How many rows a partition may bring. Until a table is crowded, its own may all be past their window.
+pub fn room_for_arrivals(rows: usize, most: usize) -> usize {
+    if is_crowded(rows, most) { most.saturating_sub(rows) } else { most }
 }
 
 fn is_crowded(rows: usize, most: usize) -> bool {

@@ -41,7 +41,7 @@ mod stand_in;
 mod tail;
 mod version_4;
 
-pub use admission::{Admission, RETRY_WINDOW, Timekeeper};
+pub use admission::{Admission, RETRY_WINDOW, Timekeeper, room_for_arrivals};
 pub use answer::{AppendOutcome, Appended, Bounds, Records, Refusal, Slices};
 pub use checkpoint::LedgerCopy;
 pub use command::ShardCommand;
@@ -52,7 +52,7 @@ pub use packing::{EntryRecords, LazyRecords};
 pub use producers::Uptime;
 pub use producers::ageing::Clock;
 pub use producers::census::Census;
-pub use producers::moving::Departure;
+pub use producers::moving::{Departure, ProducerCount};
 pub use proposal_queue::{EntryFormat, Packed, ProposalQueue};
 pub use room::Room;
 pub use salvage::{Certainty, RangeEnd, Salvage, Salvaged};

@@ -24,8 +24,8 @@ use crate::ledger::partition::Span;
 use crate::ledger::{LOOKED_UP_TOGETHER, Ledger};
 use crate::packing::{EntryRecords, RowReader};
 use crate::{
-    AppendOutcome, Bounds, Census, Clock, Departure, LedgerCopy, MoveStage, OutgoingMoves, Rows,
-    ShardCommand, Uptime,
+    AppendOutcome, Bounds, Census, Clock, Departure, LedgerCopy, MoveStage, OutgoingMoves,
+    ProducerCount, Rows, ShardCommand, Uptime,
 };
 
 pub struct Shard {
@@ -317,6 +317,15 @@ impl Shard {
     /// False at version 4, if it has too many producers to carry along.
     pub fn can_move(&self, partition: PartitionId, most_producers: Option<u32>) -> bool {
         self.ledger.can_move(partition, most_producers)
+    }
+
+    /// None are counted at version 4.
+    pub fn producer_count(&self, partition: PartitionId) -> Option<ProducerCount> {
+        Some(self.ledger.partitions.get(&partition)?.producers.count(self.ledger.clock))
+    }
+
+    pub fn rows_by_partition(&self) -> impl Iterator<Item = (PartitionId, usize)> {
+        self.ledger.partitions.iter().map(|(&id, it)| (id, it.producers.table.row_count()))
     }
 
     /// The next of the producers that a partition takes to another shard, after the chunks that are `sent`.

@@ -271,6 +271,17 @@ async fn move_partition(State(orders): State<Orders>, Json(asked): Json<MovePart
             let missing = format!("there is no partition {}/{}", asked.topic, asked.partition);
             return Err((StatusCode::NOT_FOUND, missing));
         };
+        if let Some(to) = asked.to.filter(|_| !catalog.moves().contains_key(&partition)) {
+            weir_node::moves::check_reported(&orders.node.view(), partition, to).map_err(
+                |why| {
+                    let MovePartition { topic, partition, .. } = &asked;
+                    (
+                        StatusCode::CONFLICT,
+                        format!("partition {topic}/{partition} cannot move: {why}"),
+                    )
+                },
+            )?;
+        }
         Ok(match (asked.to, catalog.moves().get(&partition)) {
             (None, Some(under_way)) => Command::CancelMove { partition, id: under_way.id },
             // With no move to cancel, it is to stay: also against one that is still on its way.

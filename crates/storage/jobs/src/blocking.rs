@@ -3,7 +3,7 @@
 use weir_catalog::Catalog;
 use weir_log::{Entry, ReadError};
 use weir_node::job::{BlockingJob, Done, Finished, ForGroups, ForRevival, ForTail, ReadBackError};
-use weir_shard::ShardCommand;
+use weir_shard::{Shard, ShardCommand};
 use weir_types::{LogId, LogIndex};
 use weir_wal::LogReader;
 
@@ -32,6 +32,11 @@ pub fn run_blocking(job: BlockingJob, reader: &LogReader) -> Done {
         }
         BlockingJob::EncodeCheckpoint { log, at, ledger } => {
             Done(log, Finished::CheckpointEncoded(at, ledger.encode()))
+        }
+        BlockingJob::DecodeCheckpoint { log, at, state } => {
+            let shard = Shard::restore(at.index, state)
+                .unwrap_or_else(|error| panic!("the checkpoint of {log} is {error}"));
+            Done(log, Finished::CheckpointDecoded(at, Box::new(shard)))
         }
         BlockingJob::RebuildCheckpoint { log, at, rebuild } => {
             let state = rebuild.run(|from| Ok(reader.read(log, from, at.index, READ_BACK_STEP)?));

@@ -5,6 +5,7 @@
 
 use weir_log::Standing;
 use weir_proto::node as proto;
+use weir_shard::ProducerCount;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
 use weir_types::{PartitionId, format_as_enum};
@@ -17,6 +18,7 @@ use crate::interface::bucket_check::Marker;
 use crate::interface::bucket_check::Question;
 use crate::interface::bucket_check::TrialReport;
 use crate::interface::message::{BrokerHeartbeat, ClockReading};
+use crate::moves::ProducerReport;
 use crate::{BrokerReport, BucketStanding, GroupRoom, Holding, Leader, LogReport};
 
 format_as_enum!(BucketStanding, proto::BucketStanding, [Checking, Unconfirmed, Confirmed, Wrong]);
@@ -98,8 +100,10 @@ impl Format for LogReport {
             groups,
             quota,
             sealed,
+            producers,
         } = self;
         proto::LogReport {
+            producers: producers.to_proto(),
             leader: leader.to_proto(),
             term: term.to_proto(),
             applied_index: applied.to_proto(),
@@ -130,8 +134,29 @@ impl Format for LogReport {
             quota: proto.quota_bytes,
             sealed: live(proto.sealed_index)?,
             traffic: live(proto.traffic)?,
+            producers: live(proto.producers)?,
             groups: proto.groups.map(|it| GroupRoom { bytes: it.bytes, limit: it.limit }),
         })
+    }
+}
+
+impl Format for ProducerReport {
+    type Proto = proto::ProducerReport;
+
+    fn to_proto(&self) -> Self::Proto {
+        let pack = |&(id, ProducerCount { rows, bytes }): &(PartitionId, _)| {
+            proto::producer_report::Count { partition: Some(id.to_proto()), rows, bytes }
+        };
+        let largest = self.largest.iter().map(pack).collect();
+        proto::ProducerReport { room_rows: self.room, largest }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let unpack = |proto::producer_report::Count { partition, rows, bytes }| {
+            Ok((required(partition)?, ProducerCount { rows, bytes }))
+        };
+        let largest = proto.largest.into_iter().map(unpack).collect::<Decoded<_>>()?;
+        Ok(Self { room: proto.room_rows, largest })
     }
 }
 

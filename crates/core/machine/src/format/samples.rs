@@ -90,6 +90,10 @@ fn heartbeat(standing: BucketStanding) -> BrokerHeartbeat {
         fullness: 0.25,
         quota: None,
         sealed: Some(LogIndex(800)),
+        producers: Some(crate::moves::ProducerReport {
+            room: 9000,
+            largest: vec![(PARTITION, weir_shard::ProducerCount { rows: 2000, bytes: 30_000 })],
+        }),
         groups: Some(crate::GroupRoom { bytes: 700, limit: 1 << 20 }),
         traffic: Some(Traffic {
             rate: 9000,

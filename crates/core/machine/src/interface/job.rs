@@ -61,6 +61,11 @@ pub enum BlockingJob {
         at: Position,
         ledger: LedgerCopy,
     },
+    DecodeCheckpoint {
+        log: LogId,
+        at: Position,
+        state: Bytes,
+    },
     RebuildCheckpoint {
         log: LogId,
         at: Position,
@@ -138,6 +143,7 @@ impl BucketJob {
 pub enum Finished {
     Entries(ReadId, Result<Vec<Entry>, ReadError>),
     CheckpointEncoded(Position, Bytes),
+    CheckpointDecoded(Position, Box<weir_shard::Shard>),
     CheckpointRebuilt(Position, Result<Bytes, ReadBackError>),
     CatalogEncoded(Position, Bytes),
     CatalogDecoded(Position, Box<Catalog>),

@@ -13,7 +13,7 @@ use weir_log::Lineage;
 use weir_log::Membership;
 use weir_raft::Remains;
 use weir_raft::Replica;
-use weir_shard::Room;
+use weir_shard::{ProducerCount, Room};
 use weir_types::{
     BrokerId, CatalogVersion, ClusterVersion, Incarnation, LeaderEpoch, LogId, LogIndex, Moment,
     PartitionId, ShardId, Term,
@@ -143,6 +143,17 @@ pub struct LogReport {
     pub quota: Option<u64>,
     /// Likewise. The leader has found its own log sealed this far, and not another.
     pub sealed: Option<LogIndex>,
+    /// Likewise, and at cluster version 4.
+    pub producers: Option<ProducerReport>,
+}
+
+/// What a shard's leader says of its producers' table.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ProducerReport {
+    /// How many rows a partition may bring.
+    pub room: u64,
+    /// The few partitions that have most, if they have many.
+    pub largest: Vec<(PartitionId, ProducerCount)>,
 }
 
 /// What a shard's groups and their offsets take of its checkpoint, and the most that they may.

@@ -32,6 +32,8 @@ pub struct Broker {
     replies: BTreeMap<Ticket, Reply>,
     /// No upload ends, and no read of the log.
     pub jobs_hang: bool,
+    /// The results of decoding shards' checkpoints wait here.
+    pub held_decodings: Option<Vec<Envelope>>,
     /// A shard's log gives back one entry in a turn.
     pub reads_slowly: bool,
     /// The claim of a clean stop gets no answer, but the test's.
@@ -196,6 +198,7 @@ impl Broker {
             sent: Vec::new(),
             replies: BTreeMap::new(),
             jobs_hang: false,
+            held_decodings: None,
             reads_slowly: false,
             claims_hang: false,
             flushes_hang_at: None,
@@ -248,7 +251,12 @@ impl Broker {
             {
                 *through = *from;
             }
-            self.node.post(self.now, owner.done(run_blocking(job, &self.log.reader())));
+            let decodes = matches!(job, job::BlockingJob::DecodeCheckpoint { .. });
+            let done = owner.done(run_blocking(job, &self.log.reader()));
+            match self.held_decodings.as_mut().filter(|_| decodes) {
+                Some(held) => held.push(done),
+                None => self.node.post(self.now, done),
+            }
         }
         for (owner, mut job) in round.bucket_jobs {
             if self.claims_hang && matches!(job, job::BucketJob::ClaimCleanStop { .. }) {
@@ -363,6 +371,14 @@ impl Broker {
 
     pub fn hear(&mut self, from: BrokerId, message: PeerMessage) {
         self.node.post(self.now, Envelope::message(from, message));
+    }
+
+    pub fn release_decodings(&mut self) {
+        self.held_decodings
+            .take()
+            .into_iter()
+            .flatten()
+            .for_each(|it| self.node.post(self.now, it));
     }
 
     pub fn notify(&mut self, event: Event) {

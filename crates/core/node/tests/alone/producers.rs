@@ -225,3 +225,78 @@ async fn fill_the_disk_after_a_hand_over_of(hundreds: u64, shards: u16) {
     assert_eq!(broker.produce_as(0, 0, 1).await, Ok(Offset(hundreds * 100)), "room ends it");
     assert!(while_short.is_ok(), "the partition is down: {while_short:?}");
 }
+
+/// `SCANS` has 12,000 of the 16,384 rows of its shard. Returns a partition that has so many of the other shard's.
+async fn two_tables(rows_of_the_other: u64) -> (Broker, PartitionId) {
+    let mut broker = Broker::found_with(16 * CAPACITY).await;
+    broker.ask(Request::Catalog(Command::AddShards { total: 2, among: [ME].into() })).await;
+    broker.run_and_archive().await;
+    broker.create("routes", 1).await;
+    let catalog = broker.view.as_ref().unwrap().catalog.clone();
+    let routes = PartitionId::new(catalog.topic("routes").unwrap().id, 0);
+    broker.ask(Request::Catalog(Command::Move { partitions: vec![routes], to: ShardId(1) })).await;
+    broker.run_and_archive().await;
+    arrive(&mut broker, 0..12_000).await;
+    arrive_at(&mut broker, (0..rows_of_the_other).map(|id| (id, routes))).await;
+    broker.run_and_archive().await;
+    (broker, routes)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_table_that_a_move_has_overfilled_still_admits_a_user_who_has_few_rows() {
+    let (mut broker, _) = two_tables(9_000).await;
+    broker.ask(Request::Catalog(Command::Move { partitions: vec![SCANS], to: ShardId(1) })).await;
+    broker.run_and_archive().await;
+    broker.run_and_archive().await;
+    assert_eq!(broker.view.as_ref().unwrap().catalog.shard_of(SCANS), Some(ShardId(1)));
+    assert_eq!(admitted(&mut broker, "vans", 50_000..50_200).await, 200);
+
+    let mut all = 200;
+    for user in 1..=40 {
+        all +=
+            admitted(&mut broker, &format!("flood {user}"), user << 20..(user << 20) + 500).await;
+    }
+    assert!((1_900..=2_100).contains(&all), "together they get the last eighth: {all}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_that_the_targets_table_cannot_hold_is_refused_before_its_partition_pauses() {
+    let (mut broker, _) = two_tables(11_000).await;
+    let (to, view) = (ShardId(1), broker.view.clone().unwrap());
+    let refusal = weir_node::moves::check_reported(&view, SCANS, to).unwrap_err().to_string();
+    assert!(
+        refusal.starts_with("it has 12000 producers, and the table of shard 1 has room for 5384")
+    );
+
+    // A partition is frozen only after an upload.
+    broker.held_uploads = Some(Default::default());
+    broker.ask(Request::Catalog(Command::Move { partitions: vec![SCANS], to })).await;
+    broker.run_and_archive().await;
+    let catalog = broker.view.as_ref().unwrap().catalog.clone();
+    assert!(catalog.moves().is_empty() && catalog.shard_of(SCANS) == Some(SHARD));
+    assert_eq!(broker.produce_as(0, 0, 1).await, Ok(Offset(12_000)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_checkpoint_is_decoded_by_a_job_and_what_follows_it_is_applied_in_order() {
+    let mut broker = Broker::found().await;
+    for hundred in 0..20 {
+        arrive(&mut broker, hundred * 100..(hundred + 1) * 100).await;
+        broker.run_and_archive().await;
+    }
+    pass(&mut broker, 610).await;
+    arrive(&mut broker, 2_000..2_010).await;
+
+    let disk = broker.disk.clone();
+    drop(broker);
+    let mut broker = Broker::new(disk, BootId(3));
+    (broker.held_decodings, broker.trusts_its_bucket) = (Some(Vec::new()), true);
+    broker.run().await;
+    assert_eq!(broker.held_decodings.as_ref().unwrap().len(), 1);
+    assert!(broker.produce_as(0, 0, 0).await.is_err(), "it judges no batch without its producers");
+    broker.release_decodings();
+    broker.run().await;
+    assert_eq!(broker.produce_as(0, 0, 0).await, Ok(Offset(0)));
+    assert_eq!(broker.produce_as(2_005, 0, 0).await, Ok(Offset(2_005)));
+    assert_eq!(broker.produce_as(0, 0, 1).await, Ok(Offset(2_010)));
+}

@@ -66,7 +66,8 @@ impl RaftCore {
     /// As after a restart. If it were elected now, it could serve nobody until it had finished.
     pub fn is_applying_from_disk(&self) -> bool {
         let is_on_disk = || self.store().cache.get(self.applied.next()).is_none();
-        self.applied < self.store().commit && (self.has_more_to_apply || is_on_disk())
+        self.is_restoring
+            || self.applied < self.store().commit && (self.has_more_to_apply || is_on_disk())
     }
 
     /// Starts the state machine again from the checkpoint.
@@ -81,7 +82,10 @@ impl RaftCore {
     pub fn apply_committed(&mut self) {
         let mut bytes = 0;
         self.has_more_to_apply = false;
-        while self.applied < self.store().commit && !self.store().damage.checkpoint {
+        while self.applied < self.store().commit
+            && !self.store().damage.checkpoint
+            && !self.is_restoring
+        {
             if bytes >= APPLIED_AT_ONCE {
                 self.has_more_to_apply = true;
                 return;

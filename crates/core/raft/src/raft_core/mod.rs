@@ -76,6 +76,8 @@ pub(crate) struct RaftCore {
     pub has_met_a_voter: bool,
     /// Committed entries wait in memory for the next poll.
     pub has_more_to_apply: bool,
+    /// The state machine is busy with its checkpoint, and can take no entry.
+    pub is_restoring: bool,
 
     boots: Boots,
     offers: Offers,
@@ -114,6 +116,7 @@ impl RaftCore {
             clean_stop: None,
             has_met_a_voter: false,
             has_more_to_apply: false,
+            is_restoring: false,
             boots: Boots::new(config.boot_id, config.timing.round_trip()),
             offers: Offers::default(),
             parts: None,

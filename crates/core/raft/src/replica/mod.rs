@@ -171,6 +171,12 @@ impl Replica {
         self.raft.take_effects(out);
     }
 
+    /// While the state machine decodes its checkpoint, it is given no further entries.
+    pub fn set_restoring(&mut self, now: Moment, is_restoring: bool) {
+        self.stir(now);
+        self.raft.is_restoring = is_restoring;
+    }
+
     pub fn next_wake(&self) -> Moment {
         if self.is_stirred { self.raft.now } else { self.wake }
     }

@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use weir_catalog::{Catalog, Command as CatalogCommand, HandOver, Move, MoveId};
+use weir_catalog::{Command as CatalogCommand, HandOver, Move, MoveId};
 use weir_log::footprint;
 use weir_machine::interface::outbox::ReplySlot;
 use weir_machine::interface::shard_event::Purpose;
-use weir_machine::{Refusal, quotas};
+use weir_machine::{Refusal, moves, quotas};
 use weir_raft::Replica;
 use weir_shard::{Departure, MoveStage, Room, Shard, ShardCommand};
 use weir_types::timing::clients;
@@ -36,8 +36,6 @@ const CANCEL_HAND_OVER_AFTER: Duration = Duration::from_secs(10);
 const MOST_CHUNK_BYTES: u64 = 256 << 10;
 /// The catalog rejects chunks while much waits for its archive.
 const CARRY_AGAIN_AFTER: Duration = Duration::from_millis(250);
-/// A move with no more bytes of producers than this is tried, however small the catalog's log.
-const ALWAYS_CARRIED: u64 = 256 << 10;
 
 pub(crate) struct Mover {
     here: ShardId,
@@ -252,12 +250,10 @@ impl Mover {
                     self.hand_over(turn, shard, partition, moving);
                     None
                 }
-                Some((_, MoveStage::Open))
-                    if !shard.can_move(partition, None)
-                        && !shard.can_move(partition, version_4::most_moved(turn)) =>
-                {
-                    tracing::warn!(%partition, "cannot move a partition with so many producers");
-                    Some(CatalogCommand::CancelMove { partition, id })
+                Some((_, MoveStage::Open)) => {
+                    let why = obstacle(turn, shard, partition, to);
+                    why.inspect(|why| tracing::warn!(%partition, "cannot move a partition: {why}"))
+                        .map(|_| CatalogCommand::CancelMove { partition, id })
                 }
                 None if is_handed_over
                     && shard.placement_epoch(partition) == catalog.placement_epoch(partition)
@@ -278,7 +274,7 @@ impl Mover {
     /// Of the last two, the catalog takes whichever comes first and rejects the other.
     fn hand_over(&mut self, turn: &mut Turn, shard: &Shard, partition: PartitionId, moving: &Move) {
         let (now, catalog, id, sent) = (turn.now, turn.catalog, moving.id, moving.chunks.len());
-        let in_catalog = room_in_the_catalog(catalog).unwrap_or(u64::MAX);
+        let in_catalog = moves::room_in_catalog(catalog);
         let most = MOST_CHUNK_BYTES
             .min(in_catalog / 4)
             .min(quotas::for_catalog(turn.config.log_capacity) / 16) as usize
@@ -310,16 +306,13 @@ impl Mover {
         let bytes = size(&moving.chunks) + more;
         let carried = catalog.moves().values().map(|it| size(&it.chunks)).sum::<u64>() + more;
         let fits = match shard.has_producer_table() {
-            true => {
-                bytes <= room_to_arrive(turn, moving.to)
-                    && (bytes <= ALWAYS_CARRIED || carried <= in_catalog)
-            }
+            true => moves::check_logs(turn.view, bytes, carried, moving.to).is_ok(),
             false => version_4::may_hand_over(
                 turn,
                 shard,
                 partition,
                 bytes,
-                (room_to_arrive(turn, moving.to), in_catalog),
+                (moves::room_in_log(turn.view, moving.to), in_catalog),
             ),
         };
         let (cancel_at, _) =
@@ -338,17 +331,14 @@ impl Mover {
     }
 }
 
+/// It is looked for while the partition still takes records, so that no pause is spent in vain.
+fn obstacle(turn: &Turn, shard: &Shard, partition: PartitionId, to: ShardId) -> Option<String> {
+    if !shard.can_move(partition, None) && !shard.can_move(partition, version_4::most_moved(turn)) {
+        return Some("it has too many producers for cluster version 4".into());
+    }
+    Some(moves::check(turn.view, shard.producer_count(partition)?, to).err()?.to_string())
+}
+
 fn size(chunks: &[Bytes]) -> u64 {
     chunks.iter().map(|chunk| chunk.len() as u64).sum()
-}
-
-/// For producers that arrive. The target's checkpoints must hold them, and by then no move can be cancelled.
-fn room_to_arrive(turn: &Turn, to: ShardId) -> u64 {
-    turn.view.shard(to).and_then(|it| it.quota).unwrap_or(u64::MAX) / 2
-}
-
-/// For those of all moves in the catalog, whose log and checkpoint both hold them.
-fn room_in_the_catalog(catalog: &Catalog) -> Option<u64> {
-    let capacities = catalog.brokers().values().map(|it| it.log_capacity).filter(|&it| it > 0);
-    Some(capacities.map(quotas::for_catalog).min()? / 4)
 }

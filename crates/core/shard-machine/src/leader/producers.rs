@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use weir_machine::moves::ProducerReport;
 use weir_machine::{NodeConfig, ProducerTableSize, memory};
 use weir_raft::Replica;
-use weir_shard::{Admission, Room, Shard, Timekeeper};
+use weir_shard::{Admission, Room, Shard, Timekeeper, room_for_arrivals};
 use weir_types::{Moment, ShardId};
 
 use crate::turn::Turn;
@@ -17,6 +18,10 @@ const QUOTA_PER_ROW: u64 = 1024;
 const LEAST_ROWS: u64 = 16_384;
 /// A log that is filling takes writes only if it has taken one so lately.
 const SURELY_WRITABLE_FOR: Duration = Duration::from_secs(1);
+const REPORT_EVERY: Duration = Duration::from_secs(1);
+/// A report names so many partitions at most, each with at least so many rows.
+const MOST_REPORTED: usize = 8;
+const REPORTED_FROM_ROWS: usize = 1024;
 
 pub(crate) fn size(config: &NodeConfig, shard: &Shard, replica: &Replica) -> ProducerTableSize {
     let (rows, bytes) = (shard.census().rows(), shard.census().bytes());
@@ -29,9 +34,21 @@ fn most_rows(config: &NodeConfig, replica: &Replica) -> usize {
     (in_memory.min(in_log).max(LEAST_ROWS) as usize).min(config.max_producers.unwrap_or(usize::MAX))
 }
 
+fn report(shard: &Shard, most_rows: usize) -> ProducerReport {
+    let mut many =
+        Vec::from_iter(shard.rows_by_partition().filter(|it| it.1 >= REPORTED_FROM_ROWS));
+    many.sort_unstable_by_key(|&(id, rows)| (std::cmp::Reverse(rows), id));
+    let counts = many.into_iter().filter_map(|(id, _)| Some((id, shard.producer_count(id)?)));
+    let room = room_for_arrivals(shard.census().rows(), most_rows) as u64;
+    ProducerReport { room, largest: counts.take(MOST_REPORTED).collect() }
+}
+
 #[derive(Default)]
 pub(crate) struct ProducerKeeper {
     /// `None` until the shard has a producers' table.
+    pub report: Option<ProducerReport>,
+    report_at: Moment,
+    /// Likewise.
     time: Option<Timekeeper>,
     last_write: Moment,
 }
@@ -48,6 +65,10 @@ impl ProducerKeeper {
     ) {
         if !shard.has_producer_table() {
             return;
+        }
+        if turn.now >= self.report_at {
+            self.report = Some(report(shard, most_rows(turn.config, replica)));
+            self.report_at = turn.now + REPORT_EVERY;
         }
         let time = self.time.get_or_insert_with(|| Timekeeper::new(turn.now, shard));
         let has_room = replica.fullness() < Room::SLOW_FROM
@@ -78,7 +99,7 @@ impl ProducerKeeper {
         promised: usize,
     ) -> Option<Admission<'a>> {
         let now = self.time.as_ref()?.now();
-        Some(Admission { shard, most_rows: most_rows(turn.config, replica), promised, now })
+        Some(Admission::new(shard, most_rows(turn.config, replica), promised, now))
     }
 
     /// That entry has been proposed.

@@ -7,7 +7,7 @@ use weir_log::{Entry, EntryKind};
 use weir_machine::Refusal;
 use weir_machine::interface::outbox::ReplySlot;
 use weir_machine::output::Committed;
-use weir_shard::{AppendOutcome, LazyRecords, Shard, Tail};
+use weir_shard::{AppendOutcome, LazyRecords, Tail};
 use weir_types::{PartitionId, Term};
 
 use super::ShardReplica;
@@ -17,18 +17,18 @@ use crate::turn::Turn;
 impl ShardReplica {
     pub(super) fn apply_committed(&mut self, turn: &mut Turn) {
         let log = self.log();
+        for entry in self.finish_restoring(turn) {
+            self.apply(turn, &entry);
+        }
         for committed in turn.out.poll_replica(turn.now, log, self.incarnation, &mut self.raft) {
-            match committed {
-                Committed::Apply(entry) => self.apply(turn, &entry),
-                Committed::Restore(checkpoint) => {
-                    self.step_down(turn);
-                    self.stop_following(turn);
-                    self.in_flight.lose_track(turn);
-                    self.truncate_at = checkpoint.position;
-                    self.shard = Shard::restore(checkpoint.position.index, checkpoint.state)
-                        .unwrap_or_else(|error| panic!("the checkpoint of {log} is {error}"));
-                }
+            match (committed, &mut self.restoring) {
+                (Committed::Apply(entry), None) => self.apply(turn, &entry),
+                (Committed::Apply(entry), Some(restoring)) => restoring.entries.push(entry),
+                (Committed::Restore(checkpoint), _) => self.begin_restoring(turn, checkpoint),
             }
+        }
+        if self.is_restoring() {
+            return;
         }
         self.follow_the_logs_start();
         // A peer had truncated its log there, so the range is sealed, though no assignment says so

@@ -72,6 +72,9 @@ impl ShardReplica {
     }
 
     pub fn checkpoint_encoded(&mut self, at: Position, state: Bytes) {
+        if self.is_restoring() {
+            return;
+        }
         let dropped = self.shard.checkpoint_encoded(at.index, &state);
         if let Some(leader) = &mut self.leader {
             dropped.into_iter().for_each(|(cut, state)| leader.tail.keep_checkpoint(cut, state));

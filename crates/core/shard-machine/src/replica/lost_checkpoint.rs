@@ -33,6 +33,9 @@ pub(super) struct CheckpointDownload {
 
 impl ShardReplica {
     pub(super) fn download_checkpoint_if_it_helps(&mut self, turn: &mut Turn) {
+        if self.is_restoring() {
+            return;
+        }
         self.take_the_downloaded_checkpoint(turn);
         let is_well = self.raft.damage().is_empty() && !self.raft.is_applying_from_disk();
         if is_well || turn.now < self.download.due || self.download.held.is_some() {

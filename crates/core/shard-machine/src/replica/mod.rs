@@ -11,6 +11,7 @@ mod following;
 mod in_flight;
 pub(crate) mod lost_checkpoint;
 mod proposing;
+mod restoring;
 
 use std::time::Duration;
 
@@ -28,6 +29,7 @@ use weir_types::{BrokerId, Incarnation, LogId, LogIndex, Moment, Position, Shard
 use self::draining::Draining;
 use self::in_flight::InFlight;
 use self::lost_checkpoint::CheckpointDownload;
+use self::restoring::Restoring;
 use crate::follower::ShardFollower;
 use crate::leader::sealing::has_diverged;
 use crate::leader::{Reader, ShardLeader};
@@ -47,6 +49,7 @@ pub(crate) struct ShardReplica {
     /// When `entry_pace` allows the next entry.
     pub next_entry_at: Moment,
     shard: Shard,
+    restoring: Option<Restoring>,
     recent: RecentEntries,
     leader: Option<ShardLeader>,
     follower: Option<ShardFollower>,
@@ -82,6 +85,7 @@ impl ShardReplica {
             next_entry_at: Moment::START,
             // A stand-in: the replica hands over its checkpoint before its first entry.
             shard: Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("just encoded"),
+            restoring: None,
             recent: RecentEntries::default(),
             leader: None,
             follower: None,
@@ -200,6 +204,9 @@ impl ShardReplica {
         }
         self.download_checkpoint_if_it_helps(turn);
         self.apply_committed(turn);
+        if self.is_restoring() {
+            return self.refuse_the_overdue(turn);
+        }
         self.step_down_if_outdated(turn);
         self.has_diverged = has_diverged(turn.catalog, self.id, self.incarnation, &self.shard);
         if !self.has_diverged && !self.has_yet_to_compare(turn) {
@@ -236,7 +243,8 @@ impl ShardReplica {
         let leader =
             self.leader.as_ref().map_or(Moment::NEVER, |leader| leader.next_wake(&self.raft));
         let follower = self.follower.as_ref().map_or(Moment::NEVER, ShardFollower::next_wake);
-        let sweep = if self.shard.has_rows_to_sweep() { self.sweep_at } else { Moment::NEVER };
+        let may_sweep = self.shard.has_rows_to_sweep() && !self.is_restoring();
+        let sweep = if may_sweep { self.sweep_at } else { Moment::NEVER };
         self.raft.next_wake().min(sweep).min(leader).min(follower).min(self.next_entry_wake(now))
     }
 
@@ -250,6 +258,7 @@ impl ShardReplica {
             groups: Some(leader.coordination.room(&self.shard)),
             quota: Some(self.raft.smallest_quota()),
             sealed: Some(self.shard.sealed_through()),
+            producers: leader.producers.report.clone(),
             traffic: leader.gauge.traffic.clone(),
             ..LogReport::of(now, config.me, leader.term, &self.raft)
         })

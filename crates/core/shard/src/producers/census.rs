@@ -38,6 +38,12 @@ impl Census {
         one.min(other) as usize
     }
 
+    /// Between them. A user who shares one counter with a heavy user shows in the other.
+    pub(crate) fn rows_of_users_with_up_to(&self, few: usize) -> usize {
+        let light = |half: &[u32]| half.iter().map(|&it| it as usize).filter(|&it| it <= few).sum();
+        self.by_user.chunks(1 << HALF).map(light).max().unwrap_or(0)
+    }
+
     pub(crate) fn add(&mut self, row: Words) {
         self.by_user.resize(2 << HALF, 0);
         (self.rows, self.words) = (self.rows + 1, self.words + row.0.len());

@@ -32,7 +32,24 @@ pub enum Departure {
     Last(Bytes),
 }
 
+/// What a partition would take along.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ProducerCount {
+    pub rows: u64,
+    /// About what their chunks would take.
+    pub bytes: u64,
+}
+
 impl Producers {
+    /// It goes by the size of the first chunk.
+    pub fn count(&self, clock: Clock) -> ProducerCount {
+        let first = self.table.rows().take(ROWS_IN_A_CHUNK).map(|it| (it.id(), it.to_row()));
+        let first = Chunk { number: 0, now: clock.now, rows: first.collect() };
+        let rows = self.table.row_count() as u64;
+        let bytes = format::encode(&first).len() as u64 * rows / first.rows.len().max(1) as u64;
+        ProducerCount { rows, bytes }
+    }
+
     /// Goes on after the chunks that are `sent`, with about `most_bytes` more.
     pub fn depart(&self, sent: &[Bytes], most_bytes: usize, clock: Clock) -> Departure {
         let last =

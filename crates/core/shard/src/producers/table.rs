@@ -27,6 +27,7 @@ struct Directory {
     /// For each page, the lowest id that belongs in it. The first page also takes all below that.
     firsts: Vec<ProducerId>,
     pages: Vec<Arc<Page>>,
+    rows: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -42,6 +43,10 @@ pub(crate) struct Page {
 }
 
 impl Table {
+    pub fn row_count(&self) -> usize {
+        self.0.rows
+    }
+
     #[inline]
     pub fn page_of(&self, id: ProducerId) -> Option<&Page> {
         self.0.pages.get(self.0.place_of(id)).map(Arc::as_ref)
@@ -67,6 +72,7 @@ impl Table {
     pub fn put(&mut self, row: Words, census: &mut Census) {
         let (id, directory) = (row.id(), Arc::make_mut(&mut self.0));
         census.add(row);
+        directory.rows += 1;
         if directory.pages.is_empty() {
             return directory.insert(0, Page::of([row]));
         }
@@ -75,6 +81,7 @@ impl Table {
         let page = Arc::make_mut(&mut directory.pages[place]);
         if let Some(at) = page.find(id) {
             census.remove(page.row(at));
+            directory.rows -= 1;
             page.replace(at, row);
         } else if page.len() < ROWS_IN_A_PAGE {
             page.insert(row);
@@ -112,10 +119,11 @@ impl Table {
         if self.0.pages.get(place)?.oldest >= horizon {
             return next;
         }
-        let Directory { firsts, pages } = Arc::make_mut(&mut self.0);
+        let Directory { firsts, pages, rows } = Arc::make_mut(&mut self.0);
         let is_old = |row: &Words| row.changed() < horizon;
         pages[place].rows().filter(is_old).for_each(|row| census.remove(row));
         let left = Page::of(pages[place].rows().filter(|row| !is_old(row)));
+        *rows -= pages[place].len() - left.len();
         if place > 0 && pages[place - 1].len() + left.len() <= ROWS_IN_A_PAGE * 3 / 4 {
             pages[place - 1] = Arc::new(Page::of(pages[place - 1].rows().chain(left.rows())));
         } else if left.len() > 0 {
@@ -274,7 +282,7 @@ mod tests {
                     next = table.sweep_page(from, Uptime(horizon as u32), &mut census);
                 }
                 map.retain(|_, row| row[1] >= horizon);
-                assert_eq!(census.rows(), map.len());
+                assert_eq!((census.rows(), table.row_count()), (map.len(), map.len()));
                 assert!(table.0.pages.len() <= map.len() / 12 + 1, "thin pages are merged");
             }
         }

@@ -35,7 +35,7 @@ pub fn start(_: u64) -> Box<dyn Target> {
         }
         let format = EntryFormat { may_compress: true };
         let shard = &Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("it is valid");
-        let admission = &mut Admission { shard, most_rows: 1000, promised: 0, now: Uptime(5) };
+        let admission = &mut Admission::new(shard, 1000, 0, Uptime(5));
         let packed = queue.pack(now, 0.0, 1 << 30, format, Some(admission), |_| Some(1 << 30));
         packed.expect("an empty log has room").data.to_vec()
     };

@@ -7,6 +7,7 @@
 use std::cmp::Reverse;
 
 use weir_catalog::{Command, MAX_MOVES};
+use weir_machine::moves::check_reported;
 use weir_types::{BrokerId, PartitionId, ShardId};
 
 use super::loads::{Loads, START_ABOVE};
@@ -63,7 +64,9 @@ fn deal(
     let total: u64 = sources.iter().map(|(_, traffic)| traffic.rate).sum();
     let (mut at_source, mut moves) = (total, 0);
     for (partition, rate) in candidates {
-        let Some(target) = targets.iter_mut().min_by_key(|target| target.rate) else { break };
+        let has_room = |it: &&mut Target| check_reported(view, partition, it.shard).is_ok();
+        let least = targets.iter_mut().filter(has_room).min_by_key(|target| target.rate);
+        let Some(target) = least else { continue };
         let is_worth_it = rate * SMALLEST_SHARE >= total && at_source > mean;
         // With a margin, or noise would make the way back look like a gain too.
         let is_a_gain = target.rate + rate + rate / 2 <= at_source;
