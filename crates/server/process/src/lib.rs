@@ -51,11 +51,13 @@ pub fn ask_for_short_turns() {
 #[cfg(not(target_os = "linux"))]
 pub fn ask_for_short_turns() {}
 
-/// Makes this thread yield the processor to others, the more the higher `nice` is. Only Linux gives
-/// each thread a priority of its own.
-pub fn lower_thread_priority(nice: i32) {
+/// Makes this thread's nice value so much higher than the main thread's, whatever the process was started
+/// with. Only Linux gives each thread a priority of its own.
+pub fn lower_thread_priority(nicer: i32) {
+    use rustix::process::{getpid, getpriority_process, setpriority_process};
     if cfg!(target_os = "linux") {
-        // It fails only if the whole process is already nicer, which is as good.
-        let _ = rustix::process::setpriority_process(None, nice);
+        // It fails only if this thread is already nicer, which is as good.
+        let _ = getpriority_process(Some(getpid()))
+            .and_then(|nice| setpriority_process(None, nice + nicer));
     }
 }
