@@ -5,6 +5,8 @@
 //! explore THREADS wiping (the same, but the losses are wipes that may overlap)
 //! explore THREADS identity LEARNER TERMS ENTRIES REJOINS CRASHES CLEAN_STOPS WIPES [RULE...]
 //! explore THREADS sealing RANGES COMMANDS DEEDS RESTORES [RULE...]
+//! explore THREADS classic INSTANCES TRANSACTIONS MOVES TIMEOUTS [RULE...]
+//! explore THREADS kip890 (the same)
 //! ```
 
 use std::fmt::Debug;
@@ -13,6 +15,7 @@ use weir_models::explore;
 use weir_models::identity::{self, Identity};
 use weir_models::rejoining::{self, Rejoining};
 use weir_models::sealing::{self, Sealing};
+use weir_models::transactions::{self, Protocol, Transactions};
 
 fn main() {
     let words: Vec<String> = std::env::args().collect();
@@ -59,6 +62,22 @@ fn main() {
                 deeds: count(5),
                 restores: number(6) > 0,
                 without: words[7..].iter().map(|name| named(&sealing::Rule::ALL, name)).collect(),
+            };
+            let expects_a_flaw = !model.without.is_empty();
+            explore(model, count(1), expects_a_flaw)
+        }
+        Some(name @ ("classic" | "kip890")) => {
+            let classic = Protocol::Classic { late_ends: false };
+            let model = Transactions {
+                protocol: if name == "classic" { classic } else { Protocol::Kip890 },
+                instances: count(3),
+                transactions: count(4),
+                moves: number(5),
+                timeouts: number(6),
+                without: words[7..]
+                    .iter()
+                    .map(|name| named(&transactions::Rule::ALL, name))
+                    .collect(),
             };
             let expects_a_flaw = !model.without.is_empty();
             explore(model, count(1), expects_a_flaw)

@@ -10,6 +10,8 @@ pub mod identity;
 pub mod regrowth;
 pub mod rejoining;
 pub mod sealing;
+pub mod stable_offsets;
+pub mod transactions;
 
 use std::fmt::Debug;
 use std::hash::Hash;
