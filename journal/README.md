@@ -100,6 +100,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Retries across leaders: why five remembered batches are not enough for Java](retries-across-leaders.md).
 - [Evicting idempotent producers, and letting them begin again](forgotten-producers.md).
 - [One table of producers, from which rows leave only by age](one-table-of-producers.md). It replaced eviction.
+- [Transactions at the wire: the model, the codes and the checks](transactions-at-the-wire.md).
 - [When the simulator may excuse a duplicate](retry-window-in-the-oracle.md).
 - [Checkpoints that hold only the producers that changed](checkpoint-deltas.md).
 - [Accepting compacted topics without compacting them](compacted-topics-that-never-compact.md). What MirrorMaker, Connect and Streams needed.

@@ -122,6 +122,7 @@ impl Access {
         let (kind, name) = match resource {
             Resource::Topic(name) => (ResourceKind::Topic, name),
             Resource::Group(name) => (ResourceKind::Group, name),
+            Resource::TransactionalId(name) => (ResourceKind::TransactionalId, name),
             Resource::Cluster => {
                 let on_cluster = self.sets(user).flat_map(|acls| {
                     acls.range(Acl::first(ResourceKind::Cluster, Pattern::Literal, "")..)

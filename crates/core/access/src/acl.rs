@@ -22,6 +22,8 @@ pub enum ResourceKind {
     Topic,
     Group,
     Cluster,
+    /// Since cluster version 5.
+    TransactionalId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,6 +56,7 @@ pub enum Operation {
 pub enum Resource<'a> {
     Topic(&'a str),
     Group(&'a str),
+    TransactionalId(&'a str),
     Cluster,
 }
 

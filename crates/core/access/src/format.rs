@@ -12,7 +12,7 @@ use weir_types::format_as_enum;
 use crate::*;
 
 format_as_enum!(Mechanism, proto::Mechanism, [Sha256, Sha512]);
-format_as_enum!(ResourceKind, proto::ResourceType, [Topic, Group, Cluster]);
+format_as_enum!(ResourceKind, proto::ResourceType, [Topic, Group, Cluster, TransactionalId]);
 format_as_enum!(Pattern, proto::PatternType, [Literal, Prefixed]);
 format_as_enum!(Permission, proto::Permission, [Deny, Allow]);
 format_as_enum!(BadChange, proto::BadChange, [BadName, ReservedName, NoSuchPassword, Full]);

@@ -28,7 +28,9 @@ pub enum BadBatch {
     NegativeSequence,
     #[error("a record in a compacted topic must have a key")]
     NoKey,
-    #[error("Weir does not support transactions")]
+    #[error(
+        "batches are transactional just if their request has a transactional id, and then all of one producer and epoch; only brokers write the markers of transactions"
+    )]
     Transactional,
     #[error("the timestamp {} is more than message.timestamp.after.max.ms ahead of the broker's clock", .0.0)]
     TooNew(Timestamp),

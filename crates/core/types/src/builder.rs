@@ -1,6 +1,6 @@
 //! Writes batches as a producer would, for tests and the simulator.
 
-use crate::batch::{at, put, put_framing, renew_checksum};
+use crate::batch::{at, attribute, put, put_framing, renew_checksum};
 use crate::record::undated;
 use crate::varint::put_signed;
 use crate::{Batch, Compression, Fingerprint, Sequence, Timestamp, UserKey};
@@ -9,6 +9,7 @@ use crate::{Batch, Compression, Fingerprint, Sequence, Timestamp, UserKey};
 pub struct BatchBuilder {
     compression: Compression,
     sequence: Option<Sequence>,
+    attributes: u16,
     times: Vec<Timestamp>,
     records: Vec<u8>,
 }
@@ -20,6 +21,10 @@ impl BatchBuilder {
 
     pub fn sequence(self, sequence: Sequence) -> Self {
         Self { sequence: Some(sequence), ..self }
+    }
+
+    pub fn transactional(self) -> Self {
+        Self { attributes: attribute::TRANSACTIONAL, ..self }
     }
 
     /// Adds a record with no key and no headers.
@@ -52,7 +57,7 @@ impl BatchBuilder {
         batch.extend(self.compression.deflate(&self.records).expect("writing to memory"));
         let size = batch.len();
         put_framing(&mut batch, size);
-        put(&mut batch, at::ATTRIBUTES, (self.compression as u16).to_be_bytes());
+        put(&mut batch, at::ATTRIBUTES, (self.compression as u16 | self.attributes).to_be_bytes());
         put(&mut batch, at::LAST_OFFSET_DELTA, (count - 1).to_be_bytes());
         put(&mut batch, at::BASE_TIMESTAMP, self.times[0].0.to_be_bytes());
         put(&mut batch, at::MAX_TIMESTAMP, newest.0.to_be_bytes());

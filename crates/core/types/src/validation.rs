@@ -19,6 +19,8 @@ pub struct BatchRules {
     /// Whether its records carry the broker's time instead of the producer's.
     pub append_time: bool,
     pub needs_keys: bool,
+    /// Its request has a transactional id.
+    pub in_transaction: bool,
     /// How far a producer's timestamp may lie before the broker's clock, and how far after it.
     pub most_before: Duration,
     pub most_after: Duration,
@@ -30,6 +32,7 @@ impl BatchRules {
         max_bytes: usize::MAX,
         append_time: false,
         needs_keys: false,
+        in_transaction: false,
         most_before: Duration::MAX,
         most_after: Duration::MAX,
     };
@@ -92,7 +95,7 @@ impl Batch {
         }
         let whole = |batch: &BatchView| batch.bytes().len() == bytes.len();
         let batch = BatchView::first_of(&bytes).filter(whole).ok_or(BadBatch::NotOneBatch)?;
-        check_header(batch)?;
+        check_header(batch, rules.in_transaction)?;
 
         let (mut newest, mut ages_from_arrival, mut fault) = (Timestamp::MIN, false, None);
         let records = batch.walk(effort, Reading::Strict, |_, timestamp, has_key| {
@@ -126,11 +129,11 @@ impl Batch {
     }
 }
 
-fn check_header(batch: BatchView) -> Result<(), BadBatch> {
+fn check_header(batch: BatchView, in_transaction: bool) -> Result<(), BadBatch> {
     let last_delta = i32::from_be_bytes(batch.field(at::LAST_OFFSET_DELTA));
     if !batch.checksum_holds() {
         Err(BadBatch::WrongChecksum)
-    } else if batch.attributes() & (attribute::TRANSACTIONAL | attribute::CONTROL) != 0 {
+    } else if batch.is_marker() || batch.is_transactional() != in_transaction {
         Err(BadBatch::Transactional)
     } else if last_delta < 0 || last_delta as u32 + 1 != batch.record_count() {
         Err(BadBatch::LiesAboutRecords)

@@ -192,8 +192,9 @@ impl<'a> Broker<'a> {
             let section = settings.section();
             let KafkaListener { name, tls, has_logins, .. } = settings;
             let tls = if tls == self.settings.tls { usual.clone() } else { start(tls, &section)? };
-            let listener =
-                Listener { name: name.map(Arc::from), has_tls: tls.is_some(), has_logins };
+            let (name, has_transactions) =
+                (name.map(Arc::from), self.settings.producers.transactions);
+            let listener = Listener { name, has_tls: tls.is_some(), has_transactions, has_logins };
             Ok(Port { socket, section, listener, tls })
         };
         bound.into_iter().map(port).collect()

@@ -4,7 +4,9 @@
 
 use std::ops::RangeInclusive;
 
-use kafka_protocol::messages::api_versions_response::ApiVersion;
+use kafka_protocol::messages::api_versions_response::{
+    ApiVersion, FinalizedFeatureKey, SupportedFeatureKey,
+};
 use kafka_protocol::messages::{ApiKey, ApiVersionsResponse};
 
 use crate::Closed;
@@ -13,6 +15,8 @@ use crate::codec::Reader;
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 const SHORTEST_HEADER: usize = 10;
+/// At this level of this feature, clients that can do so follow KIP-890's protocol.
+const TRANSACTION_VERSION: (&str, i16) = ("transaction.version", 2);
 
 macro_rules! apis {
     ($($name:ident: $versions:expr, $flexible_from:expr, $max_bytes:expr;)*) => {
@@ -50,7 +54,7 @@ apis! {
     Metadata:                0..=12,  9,   2 * MIB;
     OffsetCommit:            2..=10,  8,   4 * MIB;
     OffsetFetch:             1..=10,  6,   2 * MIB;
-    FindCoordinator:         0..=4,   3,   MIB;
+    FindCoordinator:         0..=5,   3,   MIB;
     JoinGroup:               0..=9,   6,   4 * MIB;
     Heartbeat:               0..=4,   4,  64 * KIB;
     LeaveGroup:              0..=5,   4,   MIB;
@@ -61,7 +65,7 @@ apis! {
     CreateTopics:            2..=7,   5,   MIB;
     DeleteTopics:            1..=6,   4,   MIB;
     DeleteRecords:           0..=2,   2,   MIB;
-    InitProducerId:          0..=4,   2,  64 * KIB;
+    InitProducerId:          0..=5,   2,  64 * KIB;
     OffsetForLeaderEpoch:    2..=4,   4,   2 * MIB;
     DescribeConfigs:         1..=4,   4,   MIB;
     AlterConfigs:            0..=2,   2,   MIB;
@@ -79,6 +83,14 @@ apis! {
     DeleteAcls:              1..=3,   2,   MIB;
     ConsumerGroupHeartbeat:  0..=1,   0,   4 * MIB;
     ConsumerGroupDescribe:   0..=1,   0,   MIB;
+    // Advertised only with transactions. Later versions of AddPartitionsToTxn are for Kafka's own brokers.
+    AddPartitionsToTxn:      0..=3,   3,   MIB;
+    AddOffsetsToTxn:         0..=4,   3,  64 * KIB;
+    EndTxn:                  0..=5,   3,  64 * KIB;
+    TxnOffsetCommit:         0..=5,   3,   4 * MIB;
+    DescribeProducers:       0..=0,   0,  64 * KIB;
+    DescribeTransactions:    0..=0,   0,   MIB;
+    ListTransactions:        0..=1,   0,  64 * KIB;
     // Only ever refused: see `unsupported`.
     ElectLeaders:            0..=2,   2,   MIB;
     AlterPartitionReassignments: 0..=1, 0, MIB;
@@ -134,16 +146,35 @@ impl Api {
     }
 
     /// The answer to ApiVersions.
-    pub fn advertise(is_secured: bool) -> ApiVersionsResponse {
+    pub fn advertise(is_secured: bool, has_transactions: bool) -> ApiVersionsResponse {
         let range = |api: &Self| {
             // Unless Produce v0 is listed, librdkafka silently stops compressing.
             let oldest = if *api == Self::Produce { 0 } else { *api.versions().start() };
+            let newest = match api {
+                Self::FindCoordinator | Self::InitProducerId if !has_transactions => 4,
+                _ => *api.versions().end(),
+            };
             ApiVersion::default()
                 .with_api_key(api.key() as i16)
                 .with_min_version(oldest)
-                .with_max_version(*api.versions().end())
+                .with_max_version(newest)
         };
         let offered = Self::ALL.iter().take_while(|&&api| is_secured || api != Self::SaslHandshake);
-        ApiVersionsResponse::default().with_api_keys(offered.map(range).collect())
+        let of_transactions = Self::AddPartitionsToTxn..=Self::ListTransactions;
+        let offered = offered.filter(|&api| has_transactions || !of_transactions.contains(api));
+        let response = ApiVersionsResponse::default().with_api_keys(offered.map(range).collect());
+        if !has_transactions {
+            return response;
+        }
+        let (name, level) = TRANSACTION_VERSION;
+        let supported = SupportedFeatureKey::default().with_name(name.into());
+        let finalized = FinalizedFeatureKey::default().with_name(name.into());
+        response
+            // Old Java clients reject a lowest version of 0.
+            .with_supported_features(vec![supported.with_min_version(1).with_max_version(level)])
+            .with_finalized_features(vec![
+                finalized.with_min_version_level(level).with_max_version_level(level),
+            ])
+            .with_finalized_features_epoch(1)
     }
 }

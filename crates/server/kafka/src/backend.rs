@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tokio::time::Instant;
 use weir_node::{Reply, Request, View};
-use weir_types::{BrokerId, CatalogVersion, Offset, PartitionId, RecordTime, Timestamp};
+use weir_types::{Aborted, BrokerId, CatalogVersion, Offset, PartitionId, RecordTime, Timestamp};
 
 use crate::received::Received;
 
@@ -87,6 +87,17 @@ pub trait Backend: 'static {
         offset: Offset,
         max_bytes: usize,
     ) -> impl Future<Output = Option<Vec<Bytes>>> + 'static;
+
+    /// The aborted transactions that touch `offsets`, and whose markers lie below `sealed_end`.
+    fn aborted_cold(
+        &self,
+        _user: &str,
+        _partition: PartitionId,
+        _offsets: Range<Offset>,
+        _sealed_end: Offset,
+    ) -> impl Future<Output = Option<Vec<Aborted>>> + 'static {
+        std::future::ready(None)
+    }
 
     /// The first record among `offsets` whose timestamp is at least `time`.
     fn find_time_cold(

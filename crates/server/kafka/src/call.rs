@@ -11,6 +11,7 @@ use weir_access::{Operation, Resource};
 use weir_catalog::{Command, Outcome, Rejection};
 use weir_group::{GroupCall, GroupReply, GroupRequest};
 use weir_node::{Fetch, Fetched, Found, Lookup, Refusal, Reply, Request, View};
+use weir_transaction::{TransactionReply, TransactionRequest};
 use weir_types::{CatalogVersion, PartitionId, ProducerId, ShardId};
 
 use crate::budget::{ALLOWANCE, Account};
@@ -188,6 +189,17 @@ impl<'a, B: Backend> Call<'a, B> {
         }
         let shard = request.group().and_then(|group| self.view().catalog.shard_of_group(group));
         self.ask_shard(shard.ok_or(Refusal::CatchingUp)?, request).await
+    }
+
+    pub async fn ask_transaction(
+        &self,
+        shard: ShardId,
+        request: TransactionRequest,
+    ) -> Result<TransactionReply, Refusal> {
+        match self.wire.backend.ask(Request::Transaction(shard, request)).await {
+            Reply::Transaction(reply) => reply,
+            other => mismatched(other),
+        }
     }
 
     /// Proposes, once, a command that was decided on version `seen` of the catalog.

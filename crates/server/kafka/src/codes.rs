@@ -9,10 +9,18 @@ use weir_access::{BadChange, Resource};
 use weir_catalog::Rejection;
 use weir_group::GroupRefusal;
 use weir_node::Refusal;
-use weir_types::BadBatch;
+use weir_types::{BadBatch, TransactionRefusal};
+
+use crate::api::Api;
 
 /// The only answer to InitProducerId at which every client gives up at once.
 pub const NO_TRANSACTIONS: Code = Code::TransactionalIdAuthorizationFailed;
+
+pub const NO_TRANSACTIONS_HERE: &str =
+    "Weir does not support transactions; remove transactional.id";
+
+/// For a transaction, or a user's transactional ids, at their size limit. No client retries it.
+pub const TRANSACTION_FULL: Code = Code::PolicyViolation;
 
 /// For a request that is advertised only so that it can be refused with a message.
 pub const LEFT_OUT: Code = Code::UnsupportedVersion;
@@ -52,6 +60,7 @@ pub fn forbidden(resource: Resource) -> Code {
     match resource {
         Resource::Topic(_) => Code::TopicAuthorizationFailed,
         Resource::Group(_) => Code::GroupAuthorizationFailed,
+        Resource::TransactionalId(_) => Code::TransactionalIdAuthorizationFailed,
         Resource::Cluster => Code::ClusterAuthorizationFailed,
     }
 }
@@ -103,7 +112,63 @@ pub fn produce(refusal: Refusal) -> (Code, Option<&'static str>) {
             ),
         ),
         Refusal::StaleProducerEpoch => (Code::InvalidProducerEpoch, None),
-        Refusal::Transaction(_) => (Code::InvalidTxnState, None),
+        Refusal::Transaction(refusal) => transactional_produce(refusal),
+    }
+}
+
+fn transactional_produce(refusal: TransactionRefusal) -> (Code, Option<&'static str>) {
+    use TransactionRefusal::*;
+    match refusal {
+        InvalidId | InvalidTimeout => (Code::InvalidRequest, None),
+        UnknownProducer => (Code::InvalidProducerIdMapping, None),
+        // Not "fenced", which ends a producer. After a timeout, it may abort and go on.
+        Fenced => (
+            Code::InvalidProducerEpoch,
+            Some("the transaction has timed out, or a newer producer has this transactional id"),
+        ),
+        InvalidState => (Code::InvalidTxnState, Some("no open transaction has this partition")),
+        Full => (TRANSACTION_FULL, Some("the transaction is at its size limit")),
+        // Producers expect no coordinator's code here. Kafka too says this one instead.
+        Concurrent | OnAnotherShard | Unavailable => {
+            (Code::NotEnoughReplicas, Some("the transaction's coordinator has not answered yet"))
+        }
+    }
+}
+
+/// A request to a transaction's coordinator.
+pub fn transaction(refusal: TransactionRefusal, api: Api, version: i16) -> Code {
+    use TransactionRefusal::*;
+    let knows_fenced_from = if api == Api::InitProducerId { 4 } else { 2 };
+    match refusal {
+        InvalidId => Code::InvalidRequest,
+        InvalidTimeout => Code::InvalidTransactionTimeout,
+        UnknownProducer => Code::InvalidProducerIdMapping,
+        Fenced if version >= knows_fenced_from => Code::ProducerFenced,
+        Fenced => Code::InvalidProducerEpoch,
+        InvalidState => Code::InvalidTxnState,
+        Concurrent => Code::ConcurrentTransactions,
+        Full => TRANSACTION_FULL,
+        OnAnotherShard => Code::NotCoordinator,
+        Unavailable => Code::CoordinatorNotAvailable,
+    }
+}
+
+/// Of TxnOffsetCommit, given the code that a plain commit would get. A code that a producer does not
+/// expect ends it for good, where these refusals should only end its transaction.
+pub fn transactional_commit(code: i16, version: i16) -> i16 {
+    match Code::try_from_code(code) {
+        Some(Code::PolicyViolation | Code::OffsetOutOfRange) if version >= 4 => {
+            Code::TransactionAbortable.code()
+        }
+        Some(
+            Code::PolicyViolation
+            | Code::OffsetOutOfRange
+            | Code::StaleMemberEpoch
+            | Code::FencedMemberEpoch
+            | Code::RebalanceInProgress
+            | Code::GroupIdNotFound,
+        ) => Code::IllegalGeneration.code(),
+        _ => code,
     }
 }
 
@@ -116,6 +181,8 @@ pub enum Unfit {
     BadAcks,
     /// Its timestamps are too far from a clock that may itself be wrong.
     ClockInDoubt,
+    NoTransactions,
+    TransactionalId(Code),
     Batch(BadBatch),
 }
 
@@ -126,6 +193,8 @@ pub fn unfit(unfit: Unfit) -> (Code, Option<String>) {
         Unfit::Forbidden => (Code::TopicAuthorizationFailed, None),
         Unfit::BadAcks => (Code::InvalidRequiredAcks, None),
         Unfit::ClockInDoubt => (Code::NotLeaderOrFollower, None),
+        Unfit::NoTransactions => (Code::InvalidRecord, Some(NO_TRANSACTIONS_HERE.into())),
+        Unfit::TransactionalId(code) => (code, None),
         Unfit::Batch(bad) => (batch(bad), Some(bad.to_string())),
     }
 }
@@ -258,7 +327,13 @@ pub fn group(refusal: &GroupRefusal) -> Code {
         GroupRefusal::OnAnotherShard => Code::NotCoordinator,
         GroupRefusal::TooLong | GroupRefusal::InvalidHeartbeat(_) => Code::InvalidRequest,
         GroupRefusal::Full => Code::GroupMaxSizeReached,
-        GroupRefusal::Transaction(_) => Code::InvalidTxnState,
+        // It is the group's coordinator that says so, and the client must not go looking for another.
+        GroupRefusal::Transaction(
+            TransactionRefusal::Concurrent
+            | TransactionRefusal::OnAnotherShard
+            | TransactionRefusal::Unavailable,
+        ) => Code::CoordinatorLoadInProgress,
+        GroupRefusal::Transaction(refusal) => transactional_produce(*refusal).0,
         GroupRefusal::Unavailable => Code::CoordinatorNotAvailable,
     }
 }

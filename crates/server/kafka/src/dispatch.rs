@@ -14,7 +14,8 @@ use crate::groups::{
 };
 use crate::response::Response;
 use crate::{
-    Backend, Closed, fetch, metadata, offsets, producer_id, security, undelete, unsupported,
+    Backend, Closed, fetch, metadata, offsets, producer_id, security, transactions, undelete,
+    unsupported,
 };
 
 pub type Running<'a> = LocalBoxFuture<'a, Result<Response, Closed>>;
@@ -30,7 +31,8 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         Api::ApiVersions => {
             let (is_secured, mut profile) =
                 (call.wire.config.security.is_some(), call.client.profile.get());
-            let response = api_versions(&call.frame, is_secured, &mut profile);
+            let has_transactions = call.client.listener.has_transactions;
+            let response = api_versions(&call.frame, is_secured, has_transactions, &mut profile);
             call.client.profile.set(profile);
             async { response }.boxed_local()
         }
@@ -51,6 +53,14 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         Api::OffsetCommit => commits::commit(call).boxed_local(),
         Api::OffsetFetch => offset_fetch::fetch(call).boxed_local(),
         Api::OffsetDelete => run(call, commits::delete),
+
+        Api::AddPartitionsToTxn => run(call, transactions::producer::add_partitions),
+        Api::AddOffsetsToTxn => run(call, transactions::producer::add_offsets),
+        Api::EndTxn => run(call, transactions::producer::end),
+        Api::TxnOffsetCommit => transactions::offsets::commit(call).boxed_local(),
+        Api::DescribeProducers => run(call, transactions::describe::producers),
+        Api::DescribeTransactions => run(call, transactions::describe::transactions),
+        Api::ListTransactions => run(call, transactions::describe::list),
 
         Api::CreateTopics => run(call, topics::create),
         Api::CreatePartitions => run(call, topics::grow),

@@ -13,7 +13,7 @@
 //! | bounds on memory | `budget`, `unsent` |
 //! | one request | `api`, `frame`, `codec`, `response`, `call`, `dispatch` |
 //! | records | `produce`, `producer_id`, `fetcher`, `fetch`, `offsets` |
-//! | the other requests | `api_versions`, `metadata`, `groups`, `admin`, `unsupported` |
+//! | the other requests | `api_versions`, `metadata`, `groups`, `transactions`, `admin`, `unsupported` |
 //! | slow work | `routing`, `fairness` |
 //! | Kafka's words for Weir's | `names`, `leaders`, `codes` |
 //! | what some clients need | `quirks` |
@@ -54,6 +54,7 @@ mod received;
 mod response;
 mod routing;
 mod security;
+mod transactions;
 mod undelete;
 mod unsent;
 mod unsupported;

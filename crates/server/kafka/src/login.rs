@@ -72,6 +72,7 @@ pub async fn log_in<S: AsyncRead + AsyncWrite + Unpin>(
                 stream,
                 profile,
                 has_tls,
+                has_transactions: listener.has_transactions,
                 is_bare: false,
                 unanswered: None,
             };
@@ -89,6 +90,7 @@ struct Login<'a, V, S> {
     stream: &'a mut S,
     profile: &'a mut ClientProfile,
     has_tls: bool,
+    has_transactions: bool,
     /// After SaslHandshake v0, tokens travel with a length and nothing else.
     is_bare: bool,
     unanswered: Option<Frame>,
@@ -119,7 +121,7 @@ impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {
         let mut frame = self.receive_frame().await?;
         for _ in 0..MOST_API_VERSIONS {
             if frame.api == Api::ApiVersions {
-                let response = api_versions(&frame, true, self.profile)?;
+                let response = api_versions(&frame, true, self.has_transactions, self.profile)?;
                 self.send(response).await?;
                 frame = self.receive_frame().await?;
             }

@@ -82,7 +82,7 @@ pub(crate) struct Tally {
     displaced: BTreeMap<TopicId, TopicTotals>,
 }
 
-const RESOURCES: [&str; 3] = ["topic", "group", "cluster"];
+const RESOURCES: [&str; 4] = ["topic", "group", "cluster", "transactional_id"];
 
 impl Meters {
     /// Call it now and then even if nobody looks, since it is what forgets deleted topics.
@@ -161,6 +161,7 @@ impl Tally {
             Resource::Topic(_) => 0,
             Resource::Group(_) => 1,
             Resource::Cluster => 2,
+            Resource::TransactionalId(_) => 3,
         }] += 1;
     }
 

@@ -57,6 +57,7 @@ pub type Question = Result<(PartitionId, Lookup), Code>;
 struct Answer {
     start: Offset,
     sealed_end: Offset,
+    stable: Offset,
     end: Offset,
     epoch: LeaderEpoch,
     record: Option<RecordTime>,
@@ -108,7 +109,7 @@ pub async fn list<B: Backend>(
                         view.catalog.holes(partition).flat_map(|hole| [hole.start, hole.end]);
                     (HOLES_TAG, edges.flat_map(|edge| edge.0.to_be_bytes()).collect())
                 });
-                listed(asked.timestamp, answer, call.version())
+                listed(asked.timestamp, answer, request.isolation_level != 0, call.version())
                     .with_unknown_tagged_fields(holes.into_iter().collect())
                     .with_partition_index(asked.partition_index)
             });
@@ -179,7 +180,7 @@ async fn answer<B: Backend>(
 impl Answer {
     fn of(found: &Found, record: Option<RecordTime>) -> Self {
         let Found { start, sealed_end, end, epoch, .. } = *found;
-        Self { start, sealed_end, end, epoch, record }
+        Self { start, sealed_end, stable: found.stable(), end, epoch, record }
     }
 }
 
@@ -247,7 +248,12 @@ async fn search(
     })
 }
 
-fn listed(time: i64, answer: Result<Answer, Code>, version: i16) -> ListOffsetsPartitionResponse {
+fn listed(
+    time: i64,
+    answer: Result<Answer, Code>,
+    committed_only: bool,
+    version: i16,
+) -> ListOffsetsPartitionResponse {
     let nothing = ListOffsetsPartitionResponse::default();
     let found = match answer {
         Ok(found) => found,
@@ -256,8 +262,10 @@ fn listed(time: i64, answer: Result<Answer, Code>, version: i16) -> ListOffsetsP
     // Clients order positions by epoch first, so it must be the record's own, or else unknown.
     let at = |offset| (offset, -1, (offset == found.end).then_some(found.epoch));
     let has_sealed = found.start < found.sealed_end;
-    let (offset, timestamp, appended_in) = match (time, found.record) {
-        (LATEST, _) => at(found.end),
+    let readable_end = if committed_only { found.stable } else { found.end };
+    let record = found.record.filter(|it| !committed_only || it.offset < found.stable);
+    let (offset, timestamp, appended_in) = match (time, record) {
+        (LATEST, _) => at(readable_end),
         (EARLIEST, _) => at(found.start),
         (EARLIEST_LOCAL, _) => at(found.sealed_end),
         (LATEST_TIERED, _) if has_sealed => at(Offset(found.sealed_end.0 - 1)),

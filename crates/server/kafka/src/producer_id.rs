@@ -1,25 +1,27 @@
-//! InitProducerId: always a new id at epoch 0, and never a transaction.
+//! InitProducerId. Without a transactional id it always gives a new id, at epoch 0.
 
 use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse};
 use weir_access::Resource;
-use weir_types::ProducerId;
+use weir_types::{ProducerEpoch, ProducerId};
 
-use crate::Backend;
 use crate::call::Call;
-use crate::codes;
+use crate::{Backend, codes, transactions};
 
 pub async fn init<B: Backend>(
     call: &Call<'_, B>,
     request: InitProducerIdRequest,
 ) -> InitProducerIdResponse {
+    let first_epoch = |serial| ProducerEpoch { producer: issue(call, &request, serial), epoch: 0 };
     let granted = match &request.transactional_id {
-        Some(id) if !id.is_empty() => Err(codes::NO_TRANSACTIONS),
+        Some(id) if !id.is_empty() => transactions::producer::init(call, id, &request).await,
         _ if !writes_somewhere(call) => Err(call.wire.deny(Resource::Cluster)),
-        _ => call.ask_producer_id().await.map_err(codes::producer_id),
+        _ => call.ask_producer_id().await.map(first_epoch).map_err(codes::producer_id),
     };
     let response = InitProducerIdResponse::default();
     match granted {
-        Ok(serial) => response.with_producer_id((issue(call, &request, serial).0 as i64).into()),
+        Ok(ProducerEpoch { producer, epoch }) => {
+            response.with_producer_id((producer.0 as i64).into()).with_producer_epoch(epoch)
+        }
         Err(code) => response.with_error_code(code.code()).with_producer_epoch(-1),
     }
 }

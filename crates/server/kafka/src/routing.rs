@@ -2,7 +2,7 @@
 //!
 //! | request | thread |
 //! |---|---|
-//! | trivial: ApiVersions, InitProducerId, Metadata of a few topics | its connection's own |
+//! | trivial: ApiVersions, Metadata of a few topics, a producer's small request for an id or to its coordinator | its connection's own |
 //! | a consumer's | a consumers' thread, where its connection usually is by then |
 //! | any other | the broker's one thread for admin requests, at which users take turns |
 //!
@@ -82,22 +82,27 @@ impl Api {
     fn is_a_consumers(self) -> bool {
         use Api::*;
         self.marks_a_consumer()
-            || matches!(self, OffsetForLeaderEpoch | FindCoordinator | LeaveGroup)
+            || matches!(self, OffsetForLeaderEpoch | FindCoordinator | LeaveGroup | TxnOffsetCommit)
+    }
+
+    fn is_a_producers(self) -> bool {
+        use Api::*;
+        matches!(self, InitProducerId | AddPartitionsToTxn | AddOffsetsToTxn | EndTxn)
     }
 }
 
 fn is_trivial<B: Backend>(call: &Call<B>) -> bool {
     call.frame.bytes.len() <= LARGEST_TRIVIAL
         && match call.frame.api {
-            Api::ApiVersions | Api::InitProducerId => true,
+            Api::ApiVersions => true,
             Api::Metadata => metadata::is_small(call),
-            _ => false,
+            api => api.is_a_producers(),
         }
 }
 
 async fn pace<B: Backend>(call: &Call<'_, B>) {
     // It waits for the node, and so gives up the thread anyway.
-    if call.frame.api == Api::InitProducerId {
+    if call.frame.api.is_a_producers() {
         return;
     }
     let (now, paced_until) = (Instant::now(), &call.client.paced_until);

@@ -14,6 +14,7 @@ const ANY: i8 = 1;
 const TOPIC: i8 = 2;
 const GROUP: i8 = 3;
 const CLUSTER: i8 = 4;
+const TRANSACTIONAL_ID: i8 = 5;
 const LITERAL: i8 = 3;
 const PREFIXED: i8 = 4;
 const DENY: i8 = 2;
@@ -39,6 +40,8 @@ pub struct Acl {
 pub enum Resource {
     Topic(String),
     Group(String),
+    #[serde(rename = "transactional_id")]
+    TransactionalId(String),
     Cluster,
 }
 
@@ -83,6 +86,7 @@ impl Client {
                     resource: match on.resource_type {
                         TOPIC => Resource::Topic(on.resource_name.to_string()),
                         GROUP => Resource::Group(on.resource_name.to_string()),
+                        TRANSACTIONAL_ID => Resource::TransactionalId(on.resource_name.to_string()),
                         CLUSTER => Resource::Cluster,
                         other => anyhow::bail!("an ACL is on a resource of unknown kind {other}"),
                     },
@@ -130,6 +134,7 @@ impl Acl {
         let (kind, name) = match &self.resource {
             Resource::Topic(name) => (TOPIC, name.as_str()),
             Resource::Group(name) => (GROUP, name.as_str()),
+            Resource::TransactionalId(name) => (TRANSACTIONAL_ID, name.as_str()),
             Resource::Cluster => (CLUSTER, "kafka-cluster"),
         };
         AclCreation::default()

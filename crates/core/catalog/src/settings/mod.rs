@@ -212,6 +212,7 @@ impl TopicSettings {
             max_bytes: self.max_message_bytes,
             append_time: self.timestamp_type == TimestampType::LogAppendTime,
             needs_keys: self.is_compacted,
+            in_transaction: false,
             most_before: self.timestamp_before_max,
             most_after: self.timestamp_after_max,
         }

@@ -175,11 +175,14 @@ pub struct Producers {
     /// shard could take writes counts. Keep it above the clients' `delivery.timeout.ms`.
     #[serde(with = "duration")]
     pub retry_window: Duration,
+    /// Offer transactions. Set it alike on every broker. It is off while they are being finished:
+    /// `journal/transactions-at-the-wire.md` says what is missing.
+    pub transactions: bool,
 }
 
 impl Default for Producers {
     fn default() -> Self {
-        Self { retry_window: weir_node::RETRY_WINDOW }
+        Self { retry_window: weir_node::RETRY_WINDOW, transactions: false }
     }
 }
 

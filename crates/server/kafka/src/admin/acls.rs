@@ -41,8 +41,13 @@ const ANY: i8 = 1;
 const COVERING: i8 = 2;
 
 const KINDS: Numbers<ResourceKind> = Numbers {
-    known: &[(2, ResourceKind::Topic), (3, ResourceKind::Group), (4, ResourceKind::Cluster)],
-    otherwise: "Weir has ACLs on topics, groups and the cluster only",
+    known: &[
+        (2, ResourceKind::Topic),
+        (3, ResourceKind::Group),
+        (4, ResourceKind::Cluster),
+        (5, ResourceKind::TransactionalId),
+    ],
+    otherwise: "Weir has ACLs on topics, groups, transactional ids and the cluster only",
 };
 const PATTERNS: Numbers<Pattern> = Numbers {
     known: &[(3, Pattern::Literal), (4, Pattern::Prefixed)],
@@ -83,6 +88,7 @@ pub fn authorized<B: Backend>(call: &Call<B>, is_asked: bool, on: Resource) -> i
             &[Read, Write, Create, Delete, Alter, Describe, DescribeConfigs, AlterConfigs]
         }
         Resource::Group(_) => &[Read, Delete, Describe],
+        Resource::TransactionalId(_) => &[Write, Describe],
         Resource::Cluster => {
             &[Create, Alter, Describe, DescribeConfigs, AlterConfigs, IdempotentWrite]
         }
@@ -99,7 +105,9 @@ pub async fn create<B: Backend>(
     let deadline = Instant::now() + LONGEST_WAIT;
     let create_one = async |creation| {
         secured(call, Operation::Alter)?;
-        change(call, Command::Access(AccessChange::AddAcl(acl(creation)?)), deadline).await
+        let acl = acl(creation)?;
+        check_kind(call, Some(acl.kind))?;
+        change(call, Command::Access(AccessChange::AddAcl(acl)), deadline).await
     };
     let results = request.creations.into_iter().map(async |creation| {
         let (code, message) = code_and_message(&create_one(creation).await);
@@ -115,7 +123,9 @@ pub async fn delete<B: Backend>(
     let deadline = Instant::now() + LONGEST_WAIT;
     let delete_some = async |asked| {
         secured(call, Operation::Alter)?;
-        let filters = for_each_user(call, filter(asked)?, deadline).await?;
+        let filter = filter(asked)?;
+        check_kind(call, filter.kind)?;
+        let filters = for_each_user(call, filter, deadline).await?;
         let removed = each(filters.map(|filter| remove(call, filter, deadline))).await;
         let removed = removed.into_iter().collect::<Result<Vec<_>, _>>()?;
         Ok(removed.iter().flatten().map(in_numbers).collect())
@@ -129,6 +139,15 @@ pub async fn delete<B: Backend>(
             .with_matching_acls(removed.unwrap_or_default())
     });
     DeleteAclsResponse::default().with_filter_results(each(results).await)
+}
+
+/// A broker of an older release could not read the command.
+fn check_kind<B: Backend>(call: &Call<B>, kind: Option<ResourceKind>) -> Result<(), Failure> {
+    let is_known = call.view().catalog.cluster_version().has_transactions();
+    match kind == Some(ResourceKind::TransactionalId) && !is_known {
+        true => Err(invalid("ACLs on transactional ids need `weir upgrade finish` first")),
+        false => Ok(()),
+    }
 }
 
 /// The same selection, as filters that each name a user. Every broker applies a filter between

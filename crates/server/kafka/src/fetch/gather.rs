@@ -176,9 +176,10 @@ impl<B: Backend> Gathering<'_, B> {
         {
             let Ok(served @ Served { is_cold: false, .. }) = &mut part.outcome else { continue };
             let answer = answers.next().expect("one answer for each partition");
-            let records = answer.as_mut().map(|Fetched { start, end, records, .. }| {
-                (served.start, served.end) = (if is_first { *start } else { served.start }, *end);
-                records
+            let records = answer.as_mut().map(|fetched| {
+                served.start = if is_first { fetched.start } else { served.start };
+                served.note_end(fetched, self.limits.committed_only);
+                &mut fetched.records
             });
             match records {
                 Ok(Records::Tail(records)) => match &mut portions {
@@ -202,7 +203,7 @@ impl<B: Backend> Gathering<'_, B> {
         }
         assert_eq!(answers.len(), 0, "one partition for each answer");
         portions.iter_mut().for_each(|it| it.take_back_the_excess(self.parts));
-        call.client.fetcher.ends_told.set(sum(self.parts, |it| it.end));
+        call.client.fetcher.ends_told.set(sum(self.parts, |it| it.readable_end));
         call.client.fetcher.backlog.borrow().give(call, self.parts, self.limits);
         if !now_cold.is_empty() {
             self.begin_cold_reads(now_cold);

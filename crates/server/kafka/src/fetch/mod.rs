@@ -3,6 +3,7 @@
 //!
 //! `gather` collects the records, and `unready` says what a client hears of those that came too late.
 
+mod committed;
 mod gather;
 mod memory;
 mod passed_over;
@@ -48,6 +49,7 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
         deadline,
         held_until: deadline + if_unready.hold(),
         may_follow: reader_rack == ReaderRack::Same && call.view().may_serve_as_follower(me),
+        committed_only: request.committed_only,
     };
 
     let (sessions, user) = (&call.wire.sessions, || call.client.user());
@@ -64,6 +66,9 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
         Box::pin(racks::send_to_followers(call, &mut parts, rack)).await;
     }
     gather::gather(call, &mut parts, limits).await;
+    if limits.committed_only && served(&parts).any(|it| it.cold_bytes > 0) {
+        Box::pin(committed::complete(call, &mut parts)).await;
+    }
     let taken = record_bytes(&parts);
     call.client.fetcher.backlog.borrow_mut().read_ahead(call, &parts, limits, taken, began);
     if_unready.apply(&mut parts, limits, taken);
@@ -91,6 +96,7 @@ struct Limits {
     /// The deadline of a fetch that has no records yet, though some exist.
     held_until: Instant,
     may_follow: bool,
+    committed_only: bool,
 }
 
 impl Limits {
@@ -108,7 +114,7 @@ impl Limits {
     fn fetch(self, partitions: Vec<FetchPartition>) -> Fetch {
         let max_wait = self.deadline.saturating_duration_since(Instant::now());
         Fetch {
-            committed_only: false,
+            committed_only: self.committed_only,
             partitions,
             min_bytes: self.min_bytes,
             max_bytes: self.max_bytes,

@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep};
 use weir_node::{FetchPartition, Fetched, Records, Reply, Request};
-use weir_types::Offset;
+use weir_types::{Offset, batches};
 
 use super::portions::Portions;
 use super::{Limits, Part, Served, served};
@@ -68,9 +68,12 @@ impl Backlog {
             // A revival may have given them up since they were read.
             let exist = end_of(&records).is_some_and(|end| {
                 let last = Offset(end.0 - 1);
-                end <= served.end && view.catalog.past_holes(from.partition, last) == last
+                end <= served.readable_end && view.catalog.past_holes(from.partition, last) == last
             });
-            if exist && served.records.is_empty() && !served.is_cold {
+            // A copy comes without the aborts among its records.
+            let needs_aborts = limits.committed_only
+                && records.iter().flat_map(|it| batches(it)).any(|it| it.is_transactional());
+            if exist && !needs_aborts && served.records.is_empty() && !served.is_cold {
                 portions.give(place, served, records);
             }
         }
@@ -119,7 +122,8 @@ impl Backlog {
                 let offset = end_of(&it.records).unwrap_or(it.asked.offset);
                 let turn = (!it.records.is_empty(), place.unwrap_or(usize::MAX));
                 next.extend(
-                    (offset < it.end).then_some((turn, FetchPartition { offset, ..it.asked })),
+                    (offset < it.readable_end)
+                        .then_some((turn, FetchPartition { offset, ..it.asked })),
                 );
             }
         }

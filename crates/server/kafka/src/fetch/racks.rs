@@ -86,6 +86,7 @@ pub(super) async fn send_to_followers<B: Backend>(
         let Ok(found) = found else { continue };
         if (found.start..=found.end).contains(&served.asked.offset) {
             (served.start, served.end, *preferred) = (found.start, found.end, Some(follower));
+            served.stable = found.stable();
             redirects.note(now, served.asked.partition, served.asked.offset);
         }
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::Part;
+use super::committed::aborted_among;
 use crate::Backend;
 use crate::api::Api;
 use crate::call::Call;
@@ -118,18 +119,24 @@ fn begin<'a>(frame: &Frame, out: &'a mut Vec<u8>, code: i16, session: i32) -> Wr
 }
 
 fn write_fields(writer: &mut Writer, part: &Part, version: i16) {
-    let (code, start, end) = match &part.outcome {
-        Ok(served) => (0, served.start.0 as i64, served.end.0 as i64),
-        Err(code) => (code.code(), -1, -1),
+    let (code, [start, stable, end]) = match &part.outcome {
+        Ok(it) => (0, [it.start, it.stable, it.end].map(|offset| offset.0 as i64)),
+        Err(code) => (code.code(), [-1; 3]),
     };
     writer.i32(part.wanted.index);
     writer.i16(code);
     writer.i64(end);
-    writer.i64(end); // The last stable offset, at which readers of committed records stop.
+    writer.i64(stable);
     if version >= 5 {
         writer.i64(start);
     }
-    writer.count(0); // Aborted transactions.
+    let aborted = part.outcome.as_ref().map_or(Vec::new(), aborted_among);
+    writer.count(aborted.len());
+    for aborted in aborted {
+        writer.i64(aborted.producer.0 as i64);
+        writer.i64(aborted.first.0 as i64);
+        writer.end_struct();
+    }
     if version >= 11 {
         writer.i32(part.preferred.map_or(-1, |replica| replica.0.into()));
     }

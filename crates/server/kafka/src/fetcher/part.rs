@@ -1,8 +1,8 @@
 //! One partition of a fetch, on its way from the request to the response.
 
 use bytes::Bytes;
-use weir_node::{FetchPartition, Slices};
-use weir_types::{BrokerId, Offset, batches, empty_batch_before};
+use weir_node::{FetchPartition, Fetched, Records, Slices};
+use weir_types::{Aborted, BrokerId, Offset, batches, empty_batch_before};
 
 use super::Wanted;
 use crate::codes::Code;
@@ -22,6 +22,14 @@ pub struct Served {
     pub asked: FetchPartition,
     pub start: Offset,
     pub end: Offset,
+    /// The last stable offset.
+    pub stable: Offset,
+    /// Where this reader must stop: one of those two.
+    pub readable_end: Offset,
+    /// At `read_committed`: where the bucket's aborts ended when the part first went there.
+    pub sealed_end: Option<Offset>,
+    /// Likewise: some may be repeated, or lie beyond the records.
+    pub aborted: Vec<Aborted>,
     pub records: Slices,
     /// What follows those records is in the bucket.
     pub is_cold: bool,
@@ -64,12 +72,37 @@ pub fn end_of(records: &[Bytes]) -> Option<Offset> {
 impl Served {
     pub fn new(asked: FetchPartition) -> Self {
         let (start, end, records) = (asked.offset, asked.offset, Slices::new());
-        Self { asked, start, end, records, is_cold: false, cold_bytes: 0, copies: 0 }
+        Self {
+            asked,
+            start,
+            end,
+            stable: end,
+            readable_end: end,
+            sealed_end: None,
+            aborted: Vec::new(),
+            records,
+            is_cold: false,
+            cold_bytes: 0,
+            copies: 0,
+        }
+    }
+
+    /// Takes what the node says of the partition's end and of its transactions.
+    #[inline]
+    pub fn note_end(&mut self, fetched: &mut Fetched, committed_only: bool) {
+        (self.end, self.stable) = (fetched.end, fetched.stable());
+        self.readable_end = if committed_only { self.stable } else { self.end };
+        if let Some(isolation) = fetched.isolation.take().filter(|_| committed_only) {
+            self.aborted.extend(isolation.aborted);
+            if matches!(fetched.records, Records::Cold) {
+                self.sealed_end.get_or_insert(isolation.sealed_end);
+            }
+        }
     }
 
     /// Whether the partition has records at the offset that was asked for.
     pub fn is_behind(&self) -> bool {
-        self.asked.offset < self.end
+        self.asked.offset < self.readable_end
     }
 
     /// What is left of the partition's limit.

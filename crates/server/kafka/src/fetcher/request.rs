@@ -11,6 +11,8 @@ pub struct FetchRequest {
     pub max_wait: Duration,
     pub min_bytes: usize,
     pub max_bytes: usize,
+    /// Its isolation level is `read_committed`.
+    pub committed_only: bool,
     pub session_id: i32,
     /// -1 asks for no session and 0 for a new one. Each later request of a session counts up.
     pub session_epoch: i32,
@@ -38,7 +40,7 @@ impl FetchRequest {
             let _replica = body.i32()?;
         }
         let (max_wait, min_bytes, max_bytes) = (millis(body.i32()?), size(body)?, size(body)?);
-        body.skip(1)?; // The isolation level: without transactions, all is committed.
+        let committed_only = frame.bytes[body.skip(1)?] != [0];
         let (session_id, session_epoch) =
             if version >= 7 { (body.i32()?, body.i32()?) } else { (0, -1) };
         let wanted = by_topic(body, has_topic_ids, |body| Wanted::decode(body, version))?;
@@ -52,6 +54,7 @@ impl FetchRequest {
             max_wait,
             min_bytes,
             max_bytes,
+            committed_only,
             session_id,
             session_epoch,
             has_topic_ids,

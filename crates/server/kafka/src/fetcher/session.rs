@@ -50,8 +50,8 @@ pub struct Session {
 struct Followed {
     topic: TopicKey,
     wanted: Wanted,
-    /// The start and end that the client last heard.
-    told: Option<(Offset, Offset)>,
+    /// The start, the last stable offset and the end that the client last heard.
+    told: Option<[Offset; 3]>,
 }
 
 impl Sessions {
@@ -188,7 +188,7 @@ impl Session {
             if part.is_left_out {
                 return false;
             }
-            let bounds = part.outcome.as_ref().ok().map(|served| (served.start, served.end));
+            let bounds = part.outcome.as_ref().ok().map(|it| [it.start, it.stable, it.end]);
             let told = std::mem::replace(&mut self.followed[place].told, bounds);
             bounds.is_none()
                 || told != bounds

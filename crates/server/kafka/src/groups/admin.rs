@@ -1,5 +1,8 @@
 //! What tools ask of groups: listing and deleting them.
 
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
 use futures::future::join_all;
 use kafka_protocol::messages::delete_groups_response::DeletableGroupResult;
 use kafka_protocol::messages::list_groups_response::ListedGroup;
@@ -53,14 +56,21 @@ pub async fn list<B: Backend>(
             .with_group_state(listing.state.name().into())
             .with_group_type(listing.group_type.name().into())
     });
-    let mut response = ListGroupsResponse::default().with_groups(groups.collect());
-    if request.unknown_tagged_fields.contains_key(&LISTED_SHARDS_TAG) {
-        let total = view.catalog.shards().len() as u16;
-        let numbers = [total].into_iter().chain(mine.iter().map(|shard| shard.0));
-        let field = numbers.flat_map(u16::to_be_bytes).collect();
-        response.unknown_tagged_fields.insert(LISTED_SHARDS_TAG, field);
-    }
-    response
+    ListGroupsResponse::default()
+        .with_groups(groups.collect())
+        .with_unknown_tagged_fields(listed_shards(&request.unknown_tagged_fields, &view, &mine))
+}
+
+/// The tagged fields of a listing, given those of its request.
+pub(crate) fn listed_shards(
+    asked: &BTreeMap<i32, Bytes>,
+    view: &View,
+    listed: &[ShardId],
+) -> BTreeMap<i32, Bytes> {
+    let total = view.catalog.shards().len() as u16;
+    let numbers = [total].into_iter().chain(listed.iter().map(|shard| shard.0));
+    let field = || (LISTED_SHARDS_TAG, numbers.flat_map(u16::to_be_bytes).collect());
+    asked.contains_key(&LISTED_SHARDS_TAG).then(field).into_iter().collect()
 }
 
 /// A shard with no leader is asked too, or its groups would be missing and nobody would say so.

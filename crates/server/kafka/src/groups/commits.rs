@@ -2,7 +2,9 @@
 //!
 //! A long list goes to the coordinator in parts, one after another, so that none holds up the node.
 
-use kafka_protocol::messages::offset_commit_request::OffsetCommitRequestPartition;
+use kafka_protocol::messages::offset_commit_request::{
+    OffsetCommitRequestPartition, OffsetCommitRequestTopic,
+};
 use kafka_protocol::messages::offset_commit_response::{
     OffsetCommitResponsePartition, OffsetCommitResponseTopic,
 };
@@ -61,36 +63,19 @@ async fn commit_each<B: Backend>(
     }
     let client = is_kafkajs.then(|| (call.client.user(), same_client(call, &head.group)));
 
-    let (mut codes, mut parts) = split(call, &request, is_kafkajs);
+    let (mut codes, mut parts) = split(call, &request.topics, is_kafkajs);
     if is_member && call.client.member.readmission.refuses_commits() {
         codes.fill(Code::RebalanceInProgress.code());
         parts.clear();
     }
-    for part in parts {
-        let offsets = part.offsets.iter().map(|(place, (partition, _))| (*place, *partition));
-        let resets = part.resets.iter().map(|(place, (partition, _))| (*place, *partition));
-        let places = Vec::from_iter(offsets.chain(resets));
-        let offsets = part.offsets.into_iter().map(|(_, offset)| offset).collect();
-        let resets = part.resets.into_iter().map(|(_, reset)| reset).collect();
-        let commit = GroupRequest::Commit(Commit { offsets, resets, ..head.clone() });
-        let answered = match ask_each(call, commit).await {
-            Ok(answered) => answered,
-            // A client may send all of it again: an offset that is repeated changes nothing.
-            Err(code) => {
-                codes.fill(code.code());
-                break;
-            }
-        };
-        assert_eq!(answered.len(), places.len(), "one result for each partition");
-        for ((place, partition), code) in places.into_iter().zip(answered) {
-            codes[place] = code;
-            if let Some((user, (client, presence))) = &client {
-                let is_backward = code == backward();
-                call.client.member.rewinds.note(&head.group, partition, is_backward);
-                call.wire.config.rewinds.note(user, (client, presence), partition, is_backward);
-            }
+    let note_rewind = |partition, code| {
+        if let Some((user, (client, presence))) = &client {
+            let is_backward = code == backward();
+            call.client.member.rewinds.note(&head.group, partition, is_backward);
+            call.wire.config.rewinds.note(user, (client, presence), partition, is_backward);
         }
-    }
+    };
+    commit_parts(call, &head, parts, &mut codes, note_rewind).await;
     if is_kafkajs && codes.iter().any(|&code| code != 0) {
         call.client.admin.moves.commit_failed(&head.group);
     }
@@ -115,15 +100,54 @@ async fn commit_each<B: Backend>(
     OffsetCommitResponse::default().with_topics(topics.collect())
 }
 
+/// Returns a code for each partition, with no allowance for any client's quirks.
+pub async fn commit_topics<B: Backend>(
+    call: &Call<'_, B>,
+    head: &Commit,
+    topics: &[OffsetCommitRequestTopic],
+) -> Vec<i16> {
+    let (mut codes, parts) = split(call, topics, false);
+    commit_parts(call, head, parts, &mut codes, |_, _| {}).await;
+    codes
+}
+
+/// Fills in the coordinator's `codes`, and shows each to `note`.
+async fn commit_parts<B: Backend>(
+    call: &Call<'_, B>,
+    head: &Commit,
+    parts: Vec<Part>,
+    codes: &mut [i16],
+    note: impl Fn(PartitionId, i16),
+) {
+    for part in parts {
+        let offsets = part.offsets.iter().map(|(place, (partition, _))| (*place, *partition));
+        let resets = part.resets.iter().map(|(place, (partition, _))| (*place, *partition));
+        let places = Vec::from_iter(offsets.chain(resets));
+        let offsets = part.offsets.into_iter().map(|(_, offset)| offset).collect();
+        let resets = part.resets.into_iter().map(|(_, reset)| reset).collect();
+        let commit = GroupRequest::Commit(Commit { offsets, resets, ..head.clone() });
+        let answered = match ask_each(call, commit).await {
+            Ok(answered) => answered,
+            // A client may send all of it again: an offset that is repeated changes nothing.
+            Err(code) => return codes.fill(code.code()),
+        };
+        assert_eq!(answered.len(), places.len(), "one result for each partition");
+        for ((place, partition), code) in places.into_iter().zip(answered) {
+            codes[place] = code;
+            note(partition, code);
+        }
+    }
+}
+
 /// A code for each partition, which is 0 so far if the coordinator is to say, and what to ask it.
 fn split<B: Backend>(
     call: &Call<'_, B>,
-    request: &OffsetCommitRequest,
+    topics: &[OffsetCommitRequestTopic],
     is_kafkajs: bool,
 ) -> (Vec<i16>, Vec<Part>) {
     let view = call.view();
     let (mut codes, mut parts, mut part) = (Vec::new(), Vec::new(), Part::default());
-    for topic in &request.topics {
+    for topic in topics {
         let named = match call.version() >= TOPIC_IDS_FROM {
             true => call.topic_by_key(&view, Operation::Read, &TopicKey::Id(topic.topic_id)),
             false => call.topic(&view, Operation::Read, &topic.name),

@@ -1,4 +1,4 @@
-//! FindCoordinator: a group's coordinator is the leader of the shard that holds its name.
+//! FindCoordinator: the coordinator of a group or a transactional id is the leader of the shard that holds its name.
 
 use kafka_protocol::messages::find_coordinator_response::Coordinator;
 use kafka_protocol::messages::{FindCoordinatorRequest, FindCoordinatorResponse};
@@ -42,20 +42,30 @@ fn coordinator<B: Backend>(call: &Call<B>, view: &View, kind: i8, key: StrBytes)
         GROUP if let Err(forbidden) = call.may(Operation::Describe, Resource::Group(&key)) => {
             Err((forbidden, "no ACL lets this user describe the group"))
         }
-        GROUP => {
+        TRANSACTION if let Some(why) = call.client.listener.refuses_transactions(view) => {
+            Err((codes::transaction_coordinator(call.version()), why))
+        }
+        TRANSACTION
+            if let Err(forbidden) =
+                call.may(Operation::Describe, Resource::TransactionalId(&key)) =>
+        {
+            Err((forbidden, "no ACL lets this user describe the transactional id"))
+        }
+        GROUP | TRANSACTION => {
             let shard = view.catalog.shard_of_group(&key);
             let another = |shard| coordinator_to_try(call.wire, &call.frame, view, shard);
             let leader =
                 shard.and_then(|it| leaders::leader_to_name(view, it).or_else(|| another(it)));
             let leader = leader.and_then(|leader| call.client.listener.endpoint(view, leader));
-            let code = unheard_coordinators::not_known(call.client.profile.get());
-            leader.ok_or((code, "the group's shard has no leader yet"))
+            leader.ok_or(match kind {
+                GROUP => (
+                    unheard_coordinators::not_known(call.client.profile.get()),
+                    "the group's shard has no leader yet",
+                ),
+                _ => (Code::CoordinatorNotAvailable, "the id's shard has no leader yet"),
+            })
         }
-        TRANSACTION => Err((
-            codes::transaction_coordinator(call.version()),
-            "Weir does not support transactions; remove transactional.id",
-        )),
-        _ => Err((Code::InvalidRequest, "Weir coordinates consumer groups only")),
+        _ => Err((Code::InvalidRequest, "Weir coordinates consumer groups and transactions only")),
     };
     let coordinator = Coordinator::default().with_key(key);
     match found {

@@ -188,7 +188,7 @@ pub(super) fn client_host<B: Backend>(call: &Call<B>) -> String {
     format!("/{}", call.client.peer.ip())
 }
 
-pub(super) fn caller(member: &StrBytes, instance: &Option<StrBytes>, generation: i32) -> Caller {
+pub(crate) fn caller(member: &StrBytes, instance: &Option<StrBytes>, generation: i32) -> Caller {
     Caller {
         member: member.to_string(),
         instance: instance.as_ref().and_then(given),

@@ -53,7 +53,7 @@ pub(crate) fn make_room<B: Backend>(call: &Call<B>, bytes: usize) -> Result<(), 
 }
 
 /// Answers each of the groups that a request names, and lets the thread's other clients in between.
-async fn each_group<T>(groups: impl Iterator<Item = impl Future<Output = T>>) -> Vec<T> {
+pub(crate) async fn each_group<T>(groups: impl Iterator<Item = impl Future<Output = T>>) -> Vec<T> {
     let (mut groups, mut answers) = (groups.peekable(), Vec::new());
     loop {
         answers.extend(join_all(groups.by_ref().take(GROUPS_AT_ONCE)).await);

@@ -3,7 +3,7 @@
 //! Invariant: "no offset" is said only on the coordinator's word. A consumer that hears it starts
 //! over from the beginning or the end, so it must not come from a catalog that merely lags.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopics;
@@ -55,13 +55,18 @@ async fn fetch_groups<B: Backend>(
     request: OffsetFetchRequest,
 ) -> OffsetFetchResponse {
     let size = ResponseSize::default();
+    // Whether or not this broker offers transactions, another may.
+    let only_stable =
+        request.require_stable && call.view().catalog.cluster_version().has_transactions();
     if call.version() < 8 {
         let asked = request.topics.map(|all| {
             all.into_iter()
                 .map(|t| (TopicKey::Name(t.name.as_str().into()), t.partition_indexes))
                 .collect()
         });
-        return unbatched(fetch_group(call, &request.group_id, None, asked, &size).await);
+        return unbatched(
+            fetch_group(call, &request.group_id, None, asked, only_stable, &size).await,
+        );
     }
     let key = |topic: &OffsetFetchRequestTopics| match call.version() >= TOPIC_IDS_FROM {
         true => TopicKey::Id(topic.topic_id),
@@ -75,7 +80,7 @@ async fn fetch_groups<B: Backend>(
             // Only a member of a consumer group gives an epoch.
             let member = group.member_id.filter(|_| group.member_epoch > 0);
             let caller = member.map(|member| caller(&member, &None, group.member_epoch));
-            fetch_group(call, &group.group_id, caller, asked, &size)
+            fetch_group(call, &group.group_id, caller, asked, only_stable, &size)
                 .await
                 .with_group_id(group.group_id)
         });
@@ -87,14 +92,22 @@ async fn fetch_group<B: Backend>(
     group: &str,
     caller: Option<Caller>,
     asked: Asked,
+    only_stable: bool,
     size: &ResponseSize,
 ) -> OffsetFetchResponseGroup {
     let asked = asked.map(each_once);
-    let (code, offsets, view) = match read(call, group, caller, &asked, size).await {
-        Ok((offsets, view)) => (0, offsets, view),
-        Err(code) => (code.code(), BTreeMap::new(), call.view()),
+    let found = async {
+        // First, or a transaction could end in between, and leave its older offset unmarked.
+        let unstable =
+            if only_stable { ask_for_unstable(call, group).await? } else { BTreeSet::new() };
+        Ok::<_, Code>((unstable, read(call, group, caller, &asked, size).await?))
     };
-    let asked = asked.unwrap_or_else(|| by_topic(call, &view, offsets.keys().copied().collect()));
+    let (code, unstable, (offsets, view)) = match found.await {
+        Ok((unstable, read)) => (0, unstable, read),
+        Err(code) => (code.code(), BTreeSet::new(), (BTreeMap::new(), call.view())),
+    };
+    let all = || BTreeSet::from_iter(offsets.keys().chain(&unstable).copied());
+    let asked = asked.unwrap_or_else(|| by_topic(call, &view, Vec::from_iter(all())));
     let topics = asked.into_iter().map(|(key, indexes)| {
         let (known, code) = match call.topic_by_key(&view, Operation::Describe, &key).topic {
             _ if code != 0 => (None, code),
@@ -106,7 +119,11 @@ async fn fetch_group<B: Backend>(
             let entry = OffsetFetchResponsePartitions::default()
                 .with_partition_index(index)
                 .with_error_code(code);
-            match locate(known, index).and_then(|(partition, _)| offsets.get(&partition)) {
+            let partition = locate(known, index).map(|(partition, _)| partition);
+            match partition.and_then(|it| offsets.get(&it)) {
+                _ if partition.is_some_and(|it| unstable.contains(&it)) => entry
+                    .with_error_code(Code::UnstableOffsetCommit.code())
+                    .with_committed_offset(unstable_offsets::offset_for(call.client.profile.get())),
                 Some(committed) => entry
                     .with_committed_offset(committed.offset.0 as i64)
                     .with_committed_leader_epoch(committed.leader_epoch.unwrap_or(-1))
@@ -177,14 +194,8 @@ async fn ask_for_offsets<B: Backend>(
     let (mut offsets, reads_all) = (Vec::new(), partitions.is_none());
     let mut request = GroupRequest::FetchOffsets { group: group.to_owned(), partitions, caller };
     loop {
-        authorize(call, &request)?;
-        let page = match call.ask_group(request).await.map_err(codes::offset_fetch)? {
+        let page = match ask(call, request).await? {
             GroupReply::Offsets(page) => page,
-            // Older Java clients do not expect "not available" here.
-            GroupReply::Refused(GroupRefusal::Unavailable) => {
-                return Err(Code::CoordinatorLoadInProgress);
-            }
-            GroupReply::Refused(refusal) => return Err(codes::group(&refusal)),
             other => mismatched(other),
         };
         make_room(call, bytes_of(page.iter().flat_map(|(_, committed)| committed)))?;
@@ -192,6 +203,27 @@ async fn ask_for_offsets<B: Backend>(
         offsets.extend(page);
         let Some(after) = last_of_a_full_page.filter(|_| reads_all) else { return Ok(offsets) };
         request = GroupRequest::FetchOffsetsAfter { group: group.to_owned(), after };
+    }
+}
+
+/// The partitions in which a transaction has an offset pending. Asking for all depends on no name.
+async fn ask_for_unstable<B: Backend>(
+    call: &Call<'_, B>,
+    group: &str,
+) -> Result<BTreeSet<PartitionId>, Code> {
+    match ask(call, GroupRequest::Unstable { group: group.to_owned(), partitions: None }).await? {
+        GroupReply::Unstable(partitions) => Ok(partitions.into_iter().collect()),
+        other => mismatched(other),
+    }
+}
+
+async fn ask<B: Backend>(call: &Call<'_, B>, request: GroupRequest) -> Result<GroupReply, Code> {
+    authorize(call, &request)?;
+    match call.ask_group(request).await.map_err(codes::offset_fetch)? {
+        // Older Java clients do not expect "not available" here.
+        GroupReply::Refused(GroupRefusal::Unavailable) => Err(Code::CoordinatorLoadInProgress),
+        GroupReply::Refused(refusal) => Err(codes::group(&refusal)),
+        reply => Ok(reply),
     }
 }
 

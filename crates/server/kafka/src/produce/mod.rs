@@ -10,6 +10,7 @@
 
 mod inflating;
 mod response;
+mod transactional;
 mod waiting_users;
 
 use std::ops::Range;
@@ -21,9 +22,10 @@ use uuid::Uuid;
 use weir_access::{Operation, Resource};
 use weir_catalog::TimestampType;
 use weir_node::{Refusal, Reply, Request, View};
-use weir_types::{BadBatch, Batch, BatchView, PartitionId, Timestamp, TopicId};
+use weir_types::{BadBatch, Batch, BatchRules, BatchView, PartitionId, Timestamp, TopicId};
 
 use self::inflating::{Refused, Validating, in_name_of, validate_elsewhere, validate_here};
+use self::transactional::InTransaction;
 pub use self::waiting_users::WaitingUsers;
 use crate::call::mismatched;
 use crate::client::Client;
@@ -66,7 +68,7 @@ pub struct Producing<B: Backend> {
 struct Produce {
     frame: Frame,
     acks: i16,
-    transactional: bool,
+    transactional: Option<Box<InTransaction>>,
     parts: SmallVec<[Part; 3]>,
     /// Read once for all its batches.
     wall: Option<Timestamp>,
@@ -94,7 +96,8 @@ struct Valid {
 impl Checking {
     pub fn decode(frame: Frame) -> Result<Self, Malformed> {
         let mut body = frame.body();
-        let transactional = body.string()?.is_some_and(|id| !id.is_empty());
+        let id = body.string()?.filter(|id| !id.is_empty());
+        let transactional = id.map(|id| InTransaction::new(&frame.bytes[id], frame.version));
         let (acks, _timeout) = (body.i16()?, body.i32()?);
         let mut parts = SmallVec::new();
         for _ in 0..body.count()? {
@@ -190,17 +193,18 @@ impl Checking {
         if !matches!(acks, -1..=1) {
             return Err(Unfit::BadAcks);
         }
-        if *transactional {
-            return Err(Unfit::Batch(BadBatch::Transactional));
-        }
         let part = &parts[place];
+        if let Some(transactional) = transactional {
+            transactional.admit(wire, client, view, &frame.bytes[part.batch.clone()])?;
+        }
         let name = part.topic_name(frame, view).ok_or(Unfit::UnknownTopicId)?;
         let allowed = wire.authorize(client, view, Operation::Write, Resource::Topic(name));
         allowed.map_err(|_| Unfit::Forbidden)?;
         let topic = view.catalog.topic(name).ok_or(Unfit::UnknownPartition)?;
         let (partition, _) = locate(Some(topic), part.index).ok_or(Unfit::UnknownPartition)?;
 
-        let rules = topic.settings.batch_rules();
+        let rules =
+            BatchRules { in_transaction: transactional.is_some(), ..topic.settings.batch_rules() };
         let wall = *wall.get_or_insert_with(|| wire.backend.wall());
         *is_wall_in_doubt |= view.time.is_uncompared;
         let bytes = || frame.bytes.slice(part.batch.clone());
@@ -227,8 +231,12 @@ impl Checking {
         Ok(Valid { topic: topic.id, records, timestamp_type, is_from_kafkajs })
     }
 
-    pub fn submit<B: Backend>(self, backend: &B) -> Producing<B> {
-        let answer = (!self.valid.is_empty()).then(|| backend.ask(Request::Produce(self.valid)));
+    pub fn submit<B: Backend>(mut self, backend: &B) -> Producing<B> {
+        let transactor = self.request.transactional.take().and_then(|it| it.transactor);
+        let answer = (!self.valid.is_empty()).then(|| match transactor {
+            None => backend.ask(Request::Produce(self.valid)),
+            Some(transactor) => backend.ask(Request::ProduceInTransaction(transactor, self.valid)),
+        });
         Producing { request: self.request, answer }
     }
 }

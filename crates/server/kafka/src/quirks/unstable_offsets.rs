@@ -7,6 +7,7 @@
 
 use kafka_protocol::messages::OffsetFetchResponse;
 
+use super::profile::ClientProfile;
 use crate::codes::Code;
 
 /// The first version of OffsetFetch whose answer may call an offset unstable.
@@ -16,6 +17,11 @@ pub const FIRST_VERSION: i16 = 7;
 /// unstable partition from the offset in the answer. This one means "ask the coordinator", where -1
 /// would mean `auto.offset.reset`.
 const ASK_AGAIN: i64 = -1000;
+
+/// For a partition whose offset really is unstable.
+pub fn offset_for(profile: ClientProfile) -> i64 {
+    if profile.gives_up_fetching_offsets() { ASK_AGAIN } else { -1 }
+}
 
 /// A consumer's request requires stable offsets unless it reads uncommitted. An admin client's does not.
 pub fn tell_to_ask_again(response: &mut OffsetFetchResponse, requires_stable: bool) {

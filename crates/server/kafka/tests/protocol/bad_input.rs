@@ -36,7 +36,7 @@ async fn a_frame_that_cannot_be_served_is_refused_by_its_first_bytes() {
         assert!(matches!(fate(opening).await, Closed::ImpossibleSize { .. }));
     }
     assert!(matches!(fate(&[0, 0x30, 0, 0, 0, 3, 0, 1]).await, Closed::TooLarge { .. }));
-    assert!(matches!(fate(&raw(24, 0, &[])).await, Closed::UnknownApi { key: 24 }));
+    assert!(matches!(fate(&raw(27, 0, &[])).await, Closed::UnknownApi { key: 27 }));
     for (key, version) in [(0, -1), (0, 14), (1, 18), (3, -1)] {
         assert!(matches!(fate(&raw(key, version, &[])).await, Closed::UnsupportedVersion { .. }));
     }

@@ -42,6 +42,7 @@ pub struct State {
     /// How long a cold read takes, and what it brings.
     pub cold_read: RefCell<(Duration, Option<Vec<Bytes>>)>,
     pub cold_search: Cell<Option<Option<RecordTime>>>,
+    pub cold_aborts: RefCell<Option<Vec<Aborted>>>,
     pub version_before_pause: Cell<Option<CatalogVersion>>,
     /// What answers at the port for clients of a broker that is not heard.
     pub probed: Cell<Probed>,
@@ -113,6 +114,7 @@ impl Fake {
             batches_taken: Cell::new(0),
             cold_read: RefCell::default(),
             cold_search: Cell::new(Some(None)),
+            cold_aborts: RefCell::default(),
             version_before_pause: Cell::new(None),
             probed: Cell::new(Probed::Running),
         }));
@@ -294,6 +296,17 @@ impl Backend for Fake {
             }
             records
         }
+    }
+
+    fn aborted_cold(
+        &self,
+        _: &str,
+        _: PartitionId,
+        _: Range<Offset>,
+        sealed_end: Offset,
+    ) -> impl Future<Output = Option<Vec<Aborted>>> + 'static {
+        assert_eq!(sealed_end, FOUND.sealed_end);
+        std::future::ready(self.cold_aborts.borrow().clone())
     }
 
     fn find_time_cold(

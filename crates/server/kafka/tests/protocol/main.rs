@@ -23,5 +23,6 @@ mod reused_sequences;
 mod security;
 mod stranded;
 mod tables;
+mod transactions;
 mod unheard_coordinators;
 mod versions;

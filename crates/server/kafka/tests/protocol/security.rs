@@ -19,7 +19,7 @@ use crate::fake::{Fake, batch};
 use crate::tables::with_another_thread;
 use crate::versions::Tour;
 
-fn gate() -> Gate {
+pub fn gate() -> Gate {
     Gate::new(Secret::new(&"s".repeat(32)).unwrap(), None, &["boss".into()])
 }
 
@@ -55,7 +55,7 @@ async fn logged_in(fake: &Fake, user: &str) -> Client {
     log_in(unauthenticated(fake, true), fake, user).await
 }
 
-async fn log_in(mut client: Client, fake: &Fake, user: &str) -> Client {
+pub async fn log_in(mut client: Client, fake: &Fake, user: &str) -> Client {
     set_password(fake, user, Some("pencil"));
     client.call(&plain(), 1).await;
     let token = format!("\0{user}\0pencil").into();

@@ -47,7 +47,7 @@ enum Command {
     /// Delete the ACLs that `list` shows for the same arguments
     #[command(after_help = "Example:\n  weir acl delete van-17 --topic scans")]
     Delete {
-        #[arg(value_name = "USER", required_unless_present_any = ["topic", "group", "cluster"])]
+        #[arg(value_name = "USER", required_unless_present_any = ["topic", "group", "transactional_id", "cluster"])]
         name: Option<String>,
         #[command(flatten)]
         parts: Parts,
@@ -67,10 +67,13 @@ struct Parts {
     /// A group, or * for all
     #[arg(long, short)]
     group: Vec<String>,
+    /// A transactional id, or * for all. Its producer needs write on it
+    #[arg(long, value_name = "ID")]
+    transactional_id: Vec<String>,
     /// The cluster itself
     #[arg(long)]
     cluster: bool,
-    /// Every topic or group whose name begins so
+    /// Every topic, group or transactional id whose name begins so
     #[arg(long)]
     prefixed: bool,
     /// Only from this address
@@ -91,7 +94,10 @@ pub async fn run(Args { command, json, client }: Args) -> Result<()> {
     match command {
         Command::Create { name, parts } => {
             let acls = parts.acls_of(user_name(&name));
-            ensure!(!acls.is_empty(), "give --operation, and --topic, --group or --cluster");
+            ensure!(
+                !acls.is_empty(),
+                "give --operation, and --topic, --group, --transactional-id or --cluster"
+            );
             let create = async || {
                 for acl in &acls {
                     client.create_acl(acl).await?;
@@ -132,7 +138,8 @@ impl Parts {
     fn resources(&self) -> Vec<Resource> {
         let topics = self.topic.iter().cloned().map(Resource::Topic);
         let groups = self.group.iter().cloned().map(Resource::Group);
-        topics.chain(groups).chain(self.cluster.then_some(Resource::Cluster)).collect()
+        let ids = self.transactional_id.iter().cloned().map(Resource::TransactionalId);
+        topics.chain(groups).chain(ids).chain(self.cluster.then_some(Resource::Cluster)).collect()
     }
 
     fn acls_of(&self, user: &str) -> Vec<Acl> {
@@ -167,6 +174,7 @@ fn print(acls: &[Acl], json: bool) -> Result<()> {
         let (kind, name) = match resource {
             Resource::Topic(name) => ("topic", Some(name)),
             Resource::Group(name) => ("group", Some(name)),
+            Resource::TransactionalId(name) => ("transactional-id", Some(name)),
             Resource::Cluster => ("cluster", None),
         };
         let operation = operation.to_possible_value().expect("none is skipped");

@@ -1,0 +1,67 @@
+//! Makes records from the bucket fit for a reader at `read_committed`.
+//!
+//! A shard does that for its own records. The cold reader knows nothing of open transactions, and the
+//! aborts whose markers are sealed are in the bucket alone.
+//!
+//! Invariant: a response has no record from the last stable offset on, and names every aborted
+//! transaction among those that it has.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::timeout;
+use weir_types::{Aborted, Offset, batches, batches_below};
+
+use super::{Part, Served};
+use crate::call::Call;
+use crate::fetcher::end_of;
+use crate::{Backend, codes};
+
+/// The index is mostly cached, since the records were found by it. The client asks again after this.
+const LONGEST_LOOKUP: Duration = Duration::from_secs(2);
+
+pub(super) async fn complete<B: Backend>(call: &Call<'_, B>, parts: &mut [Part]) {
+    let is_concerned = |it: &&mut Part| it.outcome.as_ref().is_ok_and(|it| it.cold_bytes > 0);
+    join_all(parts.iter_mut().filter(is_concerned).map(async |part| {
+        let served = part.outcome.as_mut().expect("it has records");
+        if complete_one(call, served).await.is_none() {
+            part.outcome = Err(codes::UNREADY);
+        }
+    }))
+    .await;
+}
+
+async fn complete_one<B: Backend>(call: &Call<'_, B>, served: &mut Served) -> Option<()> {
+    cut(served, served.stable);
+    if !served.records.iter().flat_map(|it| batches(it)).any(|it| it.is_transactional()) {
+        return Some(());
+    }
+    // The shard has named the unsealed aborts of no later record.
+    let sealed_end = served.sealed_end?;
+    cut(served, sealed_end);
+    let (user, offsets) = (call.client.user(), served.asked.offset..end_of(&served.records)?);
+    let lookup = call.wire.backend.aborted_cold(&user, served.asked.partition, offsets, sealed_end);
+    served.aborted.extend(timeout(LONGEST_LOOKUP, lookup).await.ok()??);
+    Some(())
+}
+
+fn cut(served: &mut Served, end: Offset) {
+    if end_of(&served.records) > Some(end) {
+        served.records.iter_mut().for_each(|it| it.truncate(batches_below(it, end)));
+        served.records.retain(|it| !it.is_empty());
+    }
+}
+
+/// What the response says of a part: by first offset, as clients expect.
+pub(super) fn aborted_among(served: &Served) -> Vec<Aborted> {
+    if served.aborted.is_empty() {
+        return Vec::new();
+    }
+    let offsets: Range<_> = served.asked.offset..end_of(&served.records).unwrap_or_default();
+    let mut aborted =
+        Vec::from_iter(served.aborted.iter().copied().filter(|it| it.touches(&offsets)));
+    aborted.sort_unstable_by_key(|it| it.first);
+    aborted.dedup();
+    aborted
+}

@@ -1,0 +1,66 @@
+//! TxnOffsetCommit: a group's offsets, which count only once their transaction has committed.
+
+use kafka_protocol::messages::offset_commit_request::{
+    OffsetCommitRequestPartition, OffsetCommitRequestTopic,
+};
+use kafka_protocol::messages::txn_offset_commit_request::TxnOffsetCommitRequestTopic;
+use kafka_protocol::messages::txn_offset_commit_response::{
+    TxnOffsetCommitResponsePartition, TxnOffsetCommitResponseTopic,
+};
+use kafka_protocol::messages::{TxnOffsetCommitRequest, TxnOffsetCommitResponse};
+use weir_group::Commit;
+
+use super::transactor;
+use crate::call::Call;
+use crate::groups::commits::commit_topics;
+use crate::groups::membership::caller;
+use crate::response::Response;
+use crate::{Backend, Closed, codes};
+
+pub async fn commit<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
+    // Before it is decoded, when it takes ten times as much memory.
+    let (turns, user) = (&call.wire.config.fairness.commit_bytes, call.client.user());
+    let _turn = turns.turns(&user, call.frame.bytes.len()).await;
+    let request: TxnOffsetCommitRequest = call.decode().await?;
+    let mut codes = commit_each(call, &request).await.into_iter();
+    let topics = request.topics.into_iter().map(|topic| {
+        let partitions = topic.partitions.iter().zip(&mut codes).map(|(asked, code)| {
+            TxnOffsetCommitResponsePartition::default()
+                .with_partition_index(asked.partition_index)
+                .with_error_code(codes::transactional_commit(code, call.version()))
+        });
+        TxnOffsetCommitResponseTopic::default()
+            .with_partitions(partitions.collect())
+            .with_name(topic.name)
+    });
+    call.encode(&TxnOffsetCommitResponse::default().with_topics(topics.collect()), call.version())
+}
+
+async fn commit_each<B: Backend>(call: &Call<'_, B>, request: &TxnOffsetCommitRequest) -> Vec<i16> {
+    let (id, generation) = (&request.transactional_id, request.generation_id_or_member_epoch);
+    let transactor = match transactor(call, id, request.producer_id.0, request.producer_epoch) {
+        Ok(transactor) => Some(transactor),
+        Err(code) => {
+            return vec![code.code(); request.topics.iter().map(|it| it.partitions.len()).sum()];
+        }
+    };
+    // Before KIP-447 a producer did not say which member it commits for. One that names a member
+    // without a generation has been put out of its group, and must not pass for such a producer.
+    let caller = (generation >= 0 || !request.member_id.is_empty())
+        .then(|| caller(&request.member_id, &request.group_instance_id, generation));
+    let (group, user) = (request.group_id.to_string(), call.client.login().to_owned());
+    let head = Commit { group, user, caller, transactor, ..Commit::default() };
+    commit_topics(call, &head, &Vec::from_iter(request.topics.iter().map(as_in_a_commit))).await
+}
+
+fn as_in_a_commit(topic: &TxnOffsetCommitRequestTopic) -> OffsetCommitRequestTopic {
+    let partitions = topic.partitions.iter().map(|it| {
+        OffsetCommitRequestPartition::default()
+            .with_partition_index(it.partition_index)
+            .with_committed_offset(it.committed_offset)
+            .with_committed_leader_epoch(it.committed_leader_epoch)
+            .with_committed_metadata(it.committed_metadata.clone())
+    });
+    let named = OffsetCommitRequestTopic::default().with_name(topic.name.clone());
+    named.with_partitions(partitions.collect())
+}
