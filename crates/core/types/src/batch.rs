@@ -5,7 +5,7 @@
 
 use std::num::NonZeroU32;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use twox_hash::XxHash32;
 
 use crate::{ArrivalTime, LeaderEpoch, Offset, Pipelining, ProducerId, Timestamp, UserKey, crc32c};
@@ -56,6 +56,28 @@ impl Batch {
 
     pub fn bytes(&self) -> &Bytes {
         &self.bytes
+    }
+
+    /// With memory of its own, so that it keeps nothing else alive.
+    #[must_use]
+    pub fn copied(self) -> Self {
+        Self { bytes: Bytes::copy_from_slice(&self.bytes), ..self }
+    }
+
+    /// In the next bytes of `block`, which must be empty.
+    #[must_use]
+    #[inline]
+    pub fn copied_to(self, block: &mut BytesMut) -> Self {
+        debug_assert!(block.is_empty());
+        block.extend_from_slice(&self.bytes);
+        Self { bytes: block.split().freeze(), ..self }
+    }
+
+    /// If it lies in `original`, it is from now on the same part of `copy`.
+    pub fn move_to_copy(&mut self, original: &[u8], copy: &Bytes) {
+        if let Some(start) = original.element_offset(&self.bytes[0]) {
+            self.bytes = copy.slice(start..start + self.bytes.len());
+        }
     }
 
     /// `None` unless the producer is idempotent.
@@ -262,6 +284,11 @@ impl<'a> BatchView<'a> {
         self.attributes() & attribute::CONTROL != 0
     }
 
+    #[inline]
+    pub fn is_compressed(self) -> bool {
+        self.attributes() & attribute::COMPRESSION != 0
+    }
+
     pub fn checksum_holds(self) -> bool {
         u32::from_be_bytes(self.field(at::CRC)) == crc32c(&self.0[at::ATTRIBUTES..])
     }
@@ -273,6 +300,7 @@ impl<'a> BatchView<'a> {
         if has_append_time || written == Timestamp::UNSET { self.max_timestamp() } else { written }
     }
 
+    #[inline]
     pub(crate) fn attributes(self) -> u16 {
         u16::from_be_bytes(self.field(at::ATTRIBUTES))
     }

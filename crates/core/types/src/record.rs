@@ -113,6 +113,7 @@ struct Fields<'a>(&'a [u8]);
 
 impl<'a> Fields<'a> {
     /// Reads a whole record, and returns its timestamp delta and whether it has a key.
+    #[inline(always)]
     fn record(&mut self, offset_delta: u32, reading: Reading) -> Option<(i64, bool)> {
         let start = self.0;
         let size = self.int()?;
@@ -148,6 +149,7 @@ impl<'a> Fields<'a> {
         record.0.is_empty().then_some((time_delta, key.is_some()))
     }
 
+    #[inline(always)]
     fn nullable(&mut self) -> Option<Option<&'a [u8]>> {
         match self.int()? {
             -1 => Some(None),
@@ -155,12 +157,13 @@ impl<'a> Fields<'a> {
         }
     }
 
+    #[inline(always)]
     fn take(&mut self, size: i32) -> Option<&'a [u8]> {
         self.0.split_off(..usize::try_from(size).ok()?)
     }
 
     /// Java consumers throw on a 32-bit varint of more than five bytes, whatever its value.
-    #[inline]
+    #[inline(always)]
     fn int(&mut self) -> Option<i32> {
         let before = self.0.len();
         let value = varint::take_signed(&mut self.0)?;

@@ -152,11 +152,20 @@ impl Here {
     async fn serve(self, wire: Rc<Wire<NodeClient>>, connection: LoggedIn) {
         let LoggedIn { arrival, from, mut slot, counted } = connection;
         let id = arrival.id();
-        let belongs_here = |role| {
-            self.in_use().spread_if_swamped(self.number);
-            role == self.role && self.in_use().thread_for(id) == self.number
+        let here = self.clone();
+        let belongs_here = move |role| {
+            here.in_use().spread_if_swamped(here.number);
+            role == here.role && here.in_use().thread_for(id) == here.number
         };
-        let served = slot.during(Box::pin(arrival.serve(wire, &belongs_here))).await;
+        // In a task of its own, so that its turns touch nothing of this one.
+        let mut task = spawn_local(async move { arrival.serve(wire, &belongs_here).await });
+        let served =
+            slot.during(async { (&mut task).await.expect("a panic ends the process") }).await;
+        if !task.is_finished() {
+            task.abort();
+            // Its socket must be closed before the slot is free.
+            let _ = task.await;
+        }
         match served {
             Ok(Some(arrival)) => self.dealer.deal(LoggedIn { arrival, from, slot, counted }).await,
             Ok(None) => {}

@@ -9,18 +9,18 @@ use std::ops::Range;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
+use slab::Slab;
 use tokio::runtime::Handle;
-use tokio::sync::oneshot::error::TryRecvError;
-use tokio::sync::{Notify, oneshot, watch};
+use tokio::sync::{Notify, watch};
 use tokio::task::spawn_local;
 use tokio::time::Instant;
 use weir_cold::{ColdReader, ConsumerId, UserId};
 use weir_kafka::{Backend, ConnectionId, Probed, Received};
-use weir_node::{Answers, Reply, Request, RequestKey, Router, View};
-use weir_types::{BrokerId, CatalogVersion, Offset, PartitionId, RecordTime, Timestamp};
+use weir_node::{Answers, Appended, Refusal, Reply, Request, RequestKey, Router, View};
+use weir_types::{Batch, BrokerId, CatalogVersion, Offset, PartitionId, RecordTime, Timestamp};
 
 use crate::mailbox::Mailbox;
 use crate::node_handle::NodeHandle;
@@ -46,7 +46,9 @@ struct OwnView {
 
 struct Shared {
     node: NodeHandle,
-    router: RefCell<Router<oneshot::Sender<Reply>>>,
+    /// It knows each request by its place in `awaited`.
+    router: RefCell<Router<usize>>,
+    awaited: RefCell<Slab<Awaited>>,
     has_mail: Notify,
     /// `has_mail` has been notified since the last post.
     is_due: Cell<bool>,
@@ -55,35 +57,57 @@ struct Shared {
 pub(crate) struct Answer {
     shared: Rc<Shared>,
     key: RequestKey,
-    reply: oneshot::Receiver<Reply>,
+    /// In `awaited`, until the reply has been taken.
+    place: Option<usize>,
+}
+
+enum Awaited {
+    Asked(Option<Waker>),
+    Replied(Reply),
+    Abandoned,
 }
 
 impl NodeClient {
     pub fn open(
         node: NodeHandle,
         cold: ColdReader,
-        router: Router<oneshot::Sender<Reply>>,
+        router: Router<usize>,
         answers: Arc<Mailbox<Answers>>,
     ) -> Self {
         let view = RefCell::new(OwnView { published: node.views.clone(), copy: node.view() });
-        let (has_mail, is_due) = Default::default();
+        let (awaited, has_mail, is_due) = Default::default();
         let pauses = PauseWatch::start(&Handle::current(), node.clone());
         let short_pauses = ShortPauses::default();
         tokio::spawn(short_pauses.clone().watch());
         let read_through = ReadThrough::start(node.clone());
-        let shared = Rc::new(Shared { node, router: RefCell::new(router), has_mail, is_due });
+        let shared =
+            Rc::new(Shared { node, router: RefCell::new(router), awaited, has_mail, is_due });
         spawn_local(post_mail(shared.clone()));
         spawn_local(take_answers(shared.clone(), answers));
         Self { shared, view, cold, pauses, short_pauses, read_through }
+    }
+
+    fn route(&self, route: impl FnOnce(&mut Router<usize>, usize) -> RequestKey) -> Answer {
+        poll_coalescing::count_request();
+        let place = self.shared.awaited.borrow_mut().insert(Awaited::Asked(None));
+        let key = self.shared.with_router(|router| route(router, place));
+        Answer { shared: self.shared.clone(), key, place: Some(place) }
     }
 }
 
 impl Shared {
     /// Does something with the router, and then whatever that has left to be done.
-    fn with_router<T>(&self, act: impl FnOnce(&mut Router<oneshot::Sender<Reply>>) -> T) -> T {
+    fn with_router<T>(&self, act: impl FnOnce(&mut Router<usize>) -> T) -> T {
         let mut router = self.router.borrow_mut();
         let result = act(&mut router);
-        router.take_replies().for_each(|(sender, reply)| drop(sender.send(reply)));
+        let mut awaited = self.awaited.borrow_mut();
+        for (place, reply) in router.take_replies() {
+            match std::mem::replace(&mut awaited[place], Awaited::Replied(reply)) {
+                Awaited::Asked(waker) => waker.into_iter().for_each(Waker::wake),
+                Awaited::Abandoned => drop(awaited.remove(place)),
+                Awaited::Replied(_) => unreachable!("a request gets one reply"),
+            }
+        }
         if router.has_mail() && !self.is_due.replace(true) {
             self.has_mail.notify_one();
         }
@@ -122,12 +146,17 @@ impl Backend for NodeClient {
     }
 
     fn ask(&self, request: Request) -> Answer {
-        poll_coalescing::count_request();
-        let (now, view, (sender, reply)) =
-            (self.shared.node.clock.now(), self.view(), oneshot::channel());
-        let key =
-            self.shared.with_router(|router| router.route(now, &view.catalog, request, sender));
-        Answer { shared: self.shared.clone(), key, reply }
+        let (now, view) = (self.shared.node.clock.now(), self.view());
+        self.route(|router, place| router.route(now, &view.catalog, request, place))
+    }
+
+    fn produce(
+        &self,
+        batches: &mut Vec<(PartitionId, Batch)>,
+        results: Vec<Result<Appended, Refusal>>,
+    ) -> Answer {
+        let view = self.view();
+        self.route(|router, place| router.produce(&view.catalog, batches, results, place))
     }
 
     fn wall(&self) -> Timestamp {
@@ -191,15 +220,28 @@ impl Backend for NodeClient {
 impl Future for Answer {
     type Output = Reply;
 
-    fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Reply> {
-        Pin::new(&mut self.reply).poll(context).map(|it| it.expect("every request is answered"))
+    fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<Reply> {
+        let Self { shared, place, .. } = self.get_mut();
+        let mut awaited = shared.awaited.borrow_mut();
+        let at = place.expect("it is not polled once it is ready");
+        if let Awaited::Asked(waker) = &mut awaited[at] {
+            waker.get_or_insert_with(|| context.waker().clone()).clone_from(context.waker());
+            return Poll::Pending;
+        }
+        let Awaited::Replied(reply) = awaited.remove(at) else { unreachable!("it is held here") };
+        *place = None;
+        Poll::Ready(reply)
     }
 }
 
 impl Drop for Answer {
     fn drop(&mut self) {
-        if matches!(self.reply.try_recv(), Err(TryRecvError::Empty)) {
-            self.shared.with_router(|router| router.abandon(self.key));
+        let Some(place) = self.place else { return };
+        let was =
+            std::mem::replace(&mut self.shared.awaited.borrow_mut()[place], Awaited::Abandoned);
+        match was {
+            Awaited::Asked(_) => self.shared.with_router(|router| router.abandon(self.key)),
+            _ => drop(self.shared.awaited.borrow_mut().remove(place)),
         }
     }
 }

@@ -25,6 +25,11 @@ use crate::versions::LastRead;
 /// A link with a wrong MTU loses only what is larger: QUIC relies on the same (RFC 9000 §14).
 const SMALL_PACKET: usize = 1200;
 
+thread_local! {
+    /// No thread works for two runtimes.
+    static RUNTIME: runtime::Id = Handle::current().id();
+}
+
 /// `T` is what lies under TLS: a [`Tcp`], perhaps with a buffer.
 pub(crate) enum Socket<T = Tcp> {
     Plain(Tcp),
@@ -58,7 +63,7 @@ impl Tcp {
     /// As a stream that the caller's runtime watches.
     #[inline]
     pub fn stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
-        let here = Handle::current().id();
+        let here = RUNTIME.with(|it| *it);
         if std::mem::replace(&mut self.watcher, here) != here {
             let moved = self.stream.take().map(|it| it.into_std().and_then(TcpStream::from_std));
             self.stream = moved.transpose()?;

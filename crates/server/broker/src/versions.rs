@@ -7,8 +7,9 @@
 
 use std::collections::VecDeque;
 use std::os::fd::RawFd;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tokio::time::Instant;
 use weir_kafka::{Kernel, Received};
@@ -23,9 +24,10 @@ const VERSIONS_REMEMBERED: usize = 4096;
 #[derive(Clone, Default)]
 pub(crate) struct Versions(Arc<Mutex<VecDeque<(Instant, SystemTime, CatalogVersion)>>>);
 
-/// When the bytes that were last read from a socket had reached it.
+/// When the bytes that were last read from a socket had reached it, in nanoseconds since 1970. Zero if
+/// the kernel has not said.
 #[derive(Clone, Default)]
-pub(crate) struct LastRead(Arc<Mutex<Option<SystemTime>>>);
+pub(crate) struct LastRead(Arc<AtomicU64>);
 
 pub(crate) struct ClientSocket {
     pub socket: RawFd,
@@ -58,8 +60,14 @@ impl Versions {
 }
 
 impl LastRead {
-    pub fn came_at(&self, stamp: Option<SystemTime>) {
-        *self.0.lock().expect("a panic ends the process") = stamp;
+    /// `stamp` counts from 1970.
+    pub fn came_at(&self, stamp: Option<Duration>) {
+        self.0.store(stamp.map_or(0, |it| it.as_nanos() as u64), Relaxed);
+    }
+
+    fn get(&self) -> Option<SystemTime> {
+        let nanos = self.0.load(Relaxed);
+        (nanos != 0).then(|| UNIX_EPOCH + Duration::from_nanos(nanos))
     }
 }
 
@@ -67,7 +75,7 @@ impl Kernel for ClientSocket {
     fn last_bytes(&self) -> Option<Received> {
         let age = sockets::since_last_bytes(self.socket)?;
         let at = Instant::now().checked_sub(age.saturating_sub(KERNEL_IS_OFF_BY))?;
-        let stamp = *self.last_read.0.lock().expect("a panic ends the process");
+        let stamp = self.last_read.get();
         let exact_age = stamp.and_then(|stamp| stamp.elapsed().ok());
         let exact_age = exact_age.filter(|exact| exact.abs_diff(age) <= KERNEL_IS_OFF_BY);
         let seen = self.versions.seen(at, exact_age.and(stamp));
@@ -110,7 +118,7 @@ mod tests {
         served.last_read = Some(last_read.clone());
         let kernel = ClientSocket { socket, last_read, versions };
         // The kernel begins to stamp a moment after it is first asked to.
-        while kernel.last_read.0.lock().unwrap().is_none() {
+        while kernel.last_read.get().is_none() {
             client.write_u8(0).await.unwrap();
             served.read_u8().await.unwrap();
         }
@@ -119,7 +127,7 @@ mod tests {
         served.stream().unwrap().peek(&mut [0]).await.unwrap();
         kernel.versions.note(CatalogVersion(2));
         served.read_u8().await.unwrap();
-        let stamp = *kernel.last_read.0.lock().unwrap();
+        let stamp = kernel.last_read.get();
         let (at, ..) = *kernel.versions.0.lock().unwrap().back().unwrap();
         assert_eq!(kernel.versions.seen(at, stamp), CatalogVersion(1));
         assert_eq!(kernel.versions.seen(at, None), CatalogVersion(2));

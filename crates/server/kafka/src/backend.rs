@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio::time::Instant;
-use weir_node::{Reply, Request, View};
-use weir_types::{Aborted, BrokerId, CatalogVersion, Offset, PartitionId, RecordTime, Timestamp};
+use weir_node::{Appended, Refusal, Reply, Request, View};
+use weir_types::{
+    Aborted, Batch, BrokerId, CatalogVersion, Offset, PartitionId, RecordTime, Timestamp,
+};
 
 use crate::received::Received;
 
@@ -48,6 +50,15 @@ pub trait Backend: 'static {
     /// Enqueues the request before it returns, so requests reach the node in the order of the
     /// calls. Dropping the answer withdraws a change that has not left, and no other request.
     fn ask(&self, request: Request) -> Self::Answer;
+
+    /// Asks for a produce of `batches`, which it empties. The reply may take the memory of `_results`.
+    fn produce(
+        &self,
+        batches: &mut Vec<(PartitionId, Batch)>,
+        _results: Vec<Result<Appended, Refusal>>,
+    ) -> Self::Answer {
+        self.ask(Request::Produce(std::mem::take(batches)))
+    }
 
     fn wall(&self) -> Timestamp;
 

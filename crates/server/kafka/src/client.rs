@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use weir_access::{Operation, Resource};
 use weir_group::CorrelationIds;
 use weir_node::View;
-use weir_types::UserKey;
+use weir_types::{UserKey, prefetch_whole};
 
 use crate::answered::Answered;
 use crate::dating::Dating;
@@ -28,6 +28,8 @@ pub struct Client {
     pub listener: Listener,
     /// `None` where nobody logs in.
     pub pass: Option<Box<Pass>>,
+    /// Stands for [`user`](Self::user).
+    user_key: UserKey,
     pub profile: Cell<ClientProfile>,
     pub dating: Dating,
     pub unsent: Unsent,
@@ -86,11 +88,17 @@ impl Client {
         pass: Option<Box<Pass>>,
         profile: ClientProfile,
     ) -> Self {
+        let user_key = match (pass.as_ref().filter(|pass| !pass.is_anonymous()), peer.ip()) {
+            (Some(pass), _) => UserKey::of(pass.user().as_bytes()),
+            (None, IpAddr::V4(address)) => UserKey::of(&address.octets()),
+            (None, IpAddr::V6(address)) => UserKey::of(&address.octets()),
+        };
         Self {
             connection,
             peer,
             listener,
             pass,
+            user_key,
             profile: profile.into(),
             dating: Dating::default(),
             unsent: Unsent::default(),
@@ -102,6 +110,15 @@ impl Client {
             elsewhere: Cell::new(None),
             table_bytes_elsewhere: Cell::new(0),
         }
+    }
+
+    /// Asks for what every produce looks at.
+    #[inline]
+    pub fn warm_up(&self) {
+        prefetch_whole(&self.pass);
+        prefetch_whole(&self.user_key);
+        prefetch_whole(&self.profile);
+        prefetch_whole(&self.dating);
     }
 
     /// The copy that goes with a request to another thread.
@@ -149,13 +166,9 @@ impl Client {
         pass.map_or_else(|| self.peer.ip().to_string(), |pass| pass.user().into())
     }
 
-    /// Stands for [`user`](Self::user), and allocates nothing.
+    #[inline]
     pub fn user_key(&self) -> UserKey {
-        match (self.pass.as_ref().filter(|pass| !pass.is_anonymous()), self.peer.ip()) {
-            (Some(pass), _) => UserKey::of(pass.user().as_bytes()),
-            (None, IpAddr::V4(address)) => UserKey::of(&address.octets()),
-            (None, IpAddr::V6(address)) => UserKey::of(&address.octets()),
-        }
+        self.user_key
     }
 
     /// For choosing what to show it. What it has asked for goes through `Wire::authorize`.

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::str::Utf8Error;
 use std::time::Duration;
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, Bytes};
 use kafka_protocol::protocol::Decodable;
 use kafka_protocol::protocol::buf::{ByteBuf, NotEnoughBytesError};
 use uuid::Uuid;
@@ -35,30 +35,37 @@ pub struct Reader<'a> {
 }
 
 impl<'a> Reader<'a> {
+    #[inline]
     pub fn new(frame: &'a [u8], position: usize, flexible: bool) -> Self {
         Self { frame, position, flexible, elements: 0 }
     }
 
+    #[inline]
     pub fn position(&self) -> usize {
         self.position
     }
 
+    #[inline]
     pub fn i16(&mut self) -> Result<i16, Malformed> {
         self.fixed().map(i16::from_be_bytes)
     }
 
+    #[inline]
     pub fn i32(&mut self) -> Result<i32, Malformed> {
         self.fixed().map(i32::from_be_bytes)
     }
 
+    #[inline]
     pub fn i64(&mut self) -> Result<i64, Malformed> {
         self.fixed().map(i64::from_be_bytes)
     }
 
+    #[inline]
     pub fn uuid(&mut self) -> Result<Uuid, Malformed> {
         self.fixed().map(Uuid::from_bytes)
     }
 
+    #[inline]
     pub fn string(&mut self) -> Result<Option<Range<usize>>, Malformed> {
         let length = if self.flexible { self.length()? } else { self.i16()?.try_into().ok() };
         match length {
@@ -68,21 +75,25 @@ impl<'a> Reader<'a> {
     }
 
     /// It is compared and repeated for each of its partitions, so it must be short. It need not be UTF-8.
+    #[inline]
     pub fn topic_name(&mut self) -> Result<&'a [u8], Malformed> {
         let name = self.string()?.filter(|name| name.len() <= LONGEST_TOPIC_NAME);
         Ok(&self.frame[name.ok_or(Malformed)?])
     }
 
+    #[inline]
     pub fn blob(&mut self) -> Result<Option<Range<usize>>, Malformed> {
         self.length()?.map(|length| self.skip(length)).transpose()
     }
 
     /// The length of an array. All of a frame's arrays and tagged fields share one limit.
+    #[inline]
     pub fn count(&mut self) -> Result<usize, Malformed> {
         let count = self.length()?.unwrap_or(0);
         self.add_elements(count)
     }
 
+    #[inline]
     fn add_elements(&mut self, count: usize) -> Result<usize, Malformed> {
         self.elements = self.elements.saturating_add(count);
         let fits = self.elements <= MAX_ELEMENTS && count <= self.frame.len() - self.position;
@@ -90,11 +101,13 @@ impl<'a> Reader<'a> {
     }
 
     /// Skips the tagged fields that end every struct at a flexible version.
+    #[inline]
     pub fn end_struct(&mut self) -> Result<(), Malformed> {
         self.tagged_field(0).map(drop)
     }
 
     /// The same, but returns the field that has this tag.
+    #[inline]
     pub fn tagged_field(&mut self, wanted: u8) -> Result<Option<Range<usize>>, Malformed> {
         let mut found = None;
         if self.flexible {
@@ -107,6 +120,7 @@ impl<'a> Reader<'a> {
         Ok(found)
     }
 
+    #[inline]
     pub fn skip(&mut self, length: usize) -> Result<Range<usize>, Malformed> {
         let start = self.position;
         let end = start.checked_add(length).filter(|&end| end <= self.frame.len());
@@ -114,10 +128,12 @@ impl<'a> Reader<'a> {
         Ok(start..self.position)
     }
 
+    #[inline]
     fn length(&mut self) -> Result<Option<usize>, Malformed> {
         Ok(if self.flexible { self.varint()?.checked_sub(1) } else { self.i32()?.try_into().ok() })
     }
 
+    #[inline]
     fn varint(&mut self) -> Result<usize, Malformed> {
         let mut value = 0;
         for shift in [0, 7, 14, 21, 28] {
@@ -130,6 +146,7 @@ impl<'a> Reader<'a> {
         Err(Malformed)
     }
 
+    #[inline]
     fn fixed<const N: usize>(&mut self) -> Result<[u8; N], Malformed> {
         self.frame[self.skip(N)?].try_into().map_err(|_| Malformed)
     }
@@ -142,26 +159,32 @@ pub struct Writer<'a> {
 }
 
 impl<'a> Writer<'a> {
+    #[inline]
     pub fn new(out: &'a mut Vec<u8>, flexible: bool) -> Self {
         Self { out, flexible }
     }
 
+    #[inline]
     pub fn i16(&mut self, value: i16) {
-        self.out.put_i16(value);
+        self.raw(&value.to_be_bytes());
     }
 
+    #[inline]
     pub fn i32(&mut self, value: i32) {
-        self.out.put_i32(value);
+        self.raw(&value.to_be_bytes());
     }
 
+    #[inline]
     pub fn i64(&mut self, value: i64) {
-        self.out.put_i64(value);
+        self.raw(&value.to_be_bytes());
     }
 
+    #[inline]
     pub fn raw(&mut self, bytes: &[u8]) {
         self.out.extend_from_slice(bytes);
     }
 
+    #[inline]
     pub fn string(&mut self, text: impl AsRef<[u8]>) {
         let text = text.as_ref();
         if self.flexible {
@@ -172,6 +195,7 @@ impl<'a> Writer<'a> {
         self.raw(text);
     }
 
+    #[inline]
     pub fn nullable_string(&mut self, text: Option<&str>) {
         match text {
             Some(text) => self.string(text),
@@ -181,10 +205,12 @@ impl<'a> Writer<'a> {
     }
 
     /// The length of the array or blob that follows.
+    #[inline]
     pub fn count(&mut self, count: usize) {
         if self.flexible { self.varint(count + 1) } else { self.i32(count as i32) }
     }
 
+    #[inline]
     pub fn end_struct(&mut self) {
         if self.flexible {
             self.varint(0);
@@ -201,6 +227,7 @@ impl<'a> Writer<'a> {
         self.raw(&field);
     }
 
+    #[inline]
     fn varint(&mut self, mut value: usize) {
         while value >= 0x80 {
             self.out.push(value as u8 | 0x80);

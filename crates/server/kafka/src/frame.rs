@@ -23,6 +23,8 @@ pub struct Frame {
     pub api: Api,
     pub version: i16,
     pub bytes: Bytes,
+    /// Its bytes are in the thread's buffer, which the next read will need.
+    pub is_borrowed: bool,
     /// The connection fills this in.
     pub received: Received,
     /// And this: it lay in its socket while the broker stood still.
@@ -55,6 +57,7 @@ impl Frame {
             api,
             version,
             bytes,
+            is_borrowed: false,
             received,
             was_read_late: false,
             has_asked_in_vain: false,

@@ -87,6 +87,7 @@ use connection::ReadBuffer;
 use fetcher::Sessions;
 use groups::pattern::RecentPatterns;
 use meters::ThreadMeters;
+use produce::SpareLists;
 pub use produce::WaitingUsers;
 use quirks::gaps::Gaps;
 
@@ -158,6 +159,7 @@ pub struct Wire<B> {
     budget: Budget,
     tables: Budget,
     read_buffer: ReadBuffer,
+    spare_lists: SpareLists,
     sessions: Sessions,
     patterns: RecentPatterns,
     meters: ThreadMeters,
@@ -188,6 +190,7 @@ impl<B: Backend> Wire<B> {
             budget: Budget::new(config.thread_bytes),
             tables: Budget::new(config.table_bytes),
             read_buffer: ReadBuffer::default(),
+            spare_lists: SpareLists::default(),
             sessions: Sessions::new(config.session_bytes),
             patterns: RecentPatterns::default(),
             meters: config.meters.for_a_thread(),

@@ -165,6 +165,7 @@ impl Tally {
         }] += 1;
     }
 
+    #[inline]
     pub fn topic(&mut self, id: TopicId) -> &mut TopicTotals {
         let (holder, totals) = &mut self.topics[id.0 as usize % PLACES];
         if *holder != id {

@@ -65,6 +65,7 @@ fn is_in_doubt(view: &View, code: Code) -> bool {
 }
 
 /// The partition of a topic, if this view knows both.
+#[inline]
 pub fn locate(topic: Option<&Topic>, index: i32) -> Option<(PartitionId, ShardId)> {
     let (topic, index) = (topic?, u32::try_from(index).ok()?);
     Some((PartitionId::new(topic.id, index), *topic.shards.get(index as usize)?))

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::os::fd::RawFd;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "neither std nor rustix wraps TCP_INFO")]
@@ -106,10 +106,10 @@ pub fn ask_for_timestamps(socket: RawFd) {
 #[cfg(not(target_os = "linux"))]
 pub fn ask_for_timestamps(_socket: RawFd) {}
 
-/// Reads once. Returns how many bytes, and when the last of them came if the kernel says so.
+/// Reads once. Returns how many bytes, and when the last of them came, since 1970, if the kernel says so.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "neither std nor rustix decodes SCM_TIMESTAMPNS")]
-pub fn receive(socket: RawFd, into: &mut [u8]) -> io::Result<(usize, Option<SystemTime>)> {
+pub fn receive(socket: RawFd, into: &mut [u8]) -> io::Result<(usize, Option<Duration>)> {
     let mut buffer = libc::iovec { iov_base: into.as_mut_ptr().cast(), iov_len: into.len() };
     // Words, so that it is aligned for a header.
     let mut control = [0_u64; 8];
@@ -129,7 +129,7 @@ pub fn receive(socket: RawFd, into: &mut [u8]) -> io::Result<(usize, Option<Syst
         });
         let came = is_time.then(|| {
             let time = libc::CMSG_DATA(header).cast::<libc::timespec>().read_unaligned();
-            SystemTime::UNIX_EPOCH + Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+            Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
         });
         Ok((count, came))
     }
@@ -137,7 +137,7 @@ pub fn receive(socket: RawFd, into: &mut [u8]) -> io::Result<(usize, Option<Syst
 
 #[cfg(not(target_os = "linux"))]
 #[allow(unsafe_code, reason = "the caller has the socket only by its number")]
-pub fn receive(socket: RawFd, into: &mut [u8]) -> io::Result<(usize, Option<SystemTime>)> {
+pub fn receive(socket: RawFd, into: &mut [u8]) -> io::Result<(usize, Option<Duration>)> {
     // SAFETY: the call writes at most `into.len()` bytes.
     let count = unsafe { libc::recv(socket, into.as_mut_ptr().cast(), into.len(), 0) };
     Ok((count.try_into().map_err(|_| io::Error::last_os_error())?, None))

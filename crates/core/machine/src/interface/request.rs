@@ -15,6 +15,10 @@ use weir_types::{
     Timestamp, Transactor,
 };
 
+/// A produce whose batches come to no more than this is copied as it is routed. So those may lie in a
+/// buffer that is about to be used again.
+pub const LARGEST_COPIED_PRODUCE: usize = 256 << 10;
+
 #[derive(Debug)]
 pub enum Request {
     Produce(Vec<(PartitionId, Batch)>),

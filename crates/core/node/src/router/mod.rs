@@ -6,6 +6,7 @@
 //! Invariants: every request gets exactly one reply. A shard gets a router's batches in the order in
 //! which they were routed. A request's key is free again only when every part has been answered.
 
+mod blocks;
 mod split_fetch;
 #[cfg(test)]
 mod tests;
@@ -17,11 +18,13 @@ use weir_catalog::Catalog;
 use weir_machine::interface::outbox::ReplySlot;
 use weir_machine::interface::query::Query;
 use weir_machine::interface::query::WORK_IN_A_TURN;
+use weir_machine::interface::request::LARGEST_COPIED_PRODUCE;
 use weir_machine::interface::shard_event::{Produce, ShardEvent};
 use weir_types::{Batch, CatalogVersion, Moment, PartitionId, ShardId, Ticket};
 
+use self::blocks::Blocks;
 use self::split_fetch::SplitFetch;
-use crate::{Answers, Envelope, Event, Fetch, Lookup, Refusal, Reply, Request, RouterId};
+use crate::{Answers, Appended, Envelope, Event, Fetch, Lookup, Refusal, Reply, Request, RouterId};
 
 /// `T` says whom to give a reply to.
 pub struct Router<T> {
@@ -29,6 +32,7 @@ pub struct Router<T> {
     open: Slab<Open<T>>,
     /// The batches that were routed since the last `take_mail`, as one message for each shard.
     produces: Vec<(ShardId, Produce)>,
+    blocks: Blocks,
     mail: Vec<Envelope>,
     replies: Vec<(T, Reply)>,
 }
@@ -56,7 +60,14 @@ struct Part {
 
 impl<T> Router<T> {
     pub fn new(id: RouterId) -> Self {
-        Self { id, open: Slab::new(), produces: Vec::new(), mail: Vec::new(), replies: Vec::new() }
+        Self {
+            id,
+            open: Slab::new(),
+            produces: Vec::new(),
+            blocks: Blocks::default(),
+            mail: Vec::new(),
+            replies: Vec::new(),
+        }
     }
 
     /// `catalog` must be from a view that the node has published. Then every shard in it is running.
@@ -67,21 +78,15 @@ impl<T> Router<T> {
         request: Request,
         requester: T,
     ) -> RequestKey {
-        let whole = Open {
-            requester,
-            missing: 1,
-            reply: None,
-            parts: Vec::new(),
-            split_fetch: None,
-            is_change: false,
-        };
-        let key = self.open.insert(whole);
+        let key = self.open.insert(Open::new(requester));
         let ticket = self.id.ticket(key, 0);
         match request {
-            Request::Produce(batches) => self.route_batches(key, catalog, batches),
-            Request::ProduceInTransaction(transactor, batches) => {
+            Request::Produce(mut batches) => {
+                self.route_batches(key, catalog, &mut batches, Vec::new())
+            }
+            Request::ProduceInTransaction(transactor, mut batches) => {
                 let plain = std::mem::take(&mut self.produces);
-                self.route_batches(key, catalog, batches);
+                self.route_batches(key, catalog, &mut batches, Vec::new());
                 for (shard, produce) in std::mem::replace(&mut self.produces, plain) {
                     let produce = Box::new((transactor.clone(), produce));
                     self.mail.push(ShardEvent::ProduceInTransaction(produce).to(shard));
@@ -112,6 +117,22 @@ impl<T> Router<T> {
         RequestKey(key)
     }
 
+    /// Like `route`, with no allocation. It empties `batches`, and the reply takes the memory of `results`.
+    pub fn produce(
+        &mut self,
+        catalog: &Catalog,
+        batches: &mut Vec<(PartitionId, Batch)>,
+        results: Vec<Result<Appended, Refusal>>,
+        requester: T,
+    ) -> RequestKey {
+        let key = self.open.insert(Open::new(requester));
+        self.route_batches(key, catalog, batches, results);
+        if self.open[key].missing == 0 {
+            self.finish(key);
+        }
+        RequestKey(key)
+    }
+
     /// Nobody waits for this request any more. A fetch would otherwise be held for its whole wait,
     /// in no connection's budget (I5), and a change might undo a later one. It is still replied to.
     pub fn abandon(&mut self, RequestKey(key): RequestKey) {
@@ -135,7 +156,9 @@ impl<T> Router<T> {
             };
             results[batch] = result;
             open.missing -= 1;
-            self.finish_if_whole(now, key);
+            if open.missing == 0 {
+                self.finish(key);
+            }
         }
         for (ticket, reply) in answers.replies {
             self.take_reply(ticket, reply);
@@ -163,11 +186,22 @@ impl<T> Router<T> {
         self.open.iter().map(|(_, open)| &open.requester)
     }
 
-    fn route_batches(&mut self, key: usize, catalog: &Catalog, batches: Vec<(PartitionId, Batch)>) {
-        let results = vec![Err(Refusal::UnknownPartition); batches.len()];
+    fn route_batches(
+        &mut self,
+        key: usize,
+        catalog: &Catalog,
+        batches: &mut Vec<(PartitionId, Batch)>,
+        mut results: Vec<Result<Appended, Refusal>>,
+    ) {
+        results.clear();
+        results.resize(batches.len(), Err(Refusal::UnknownPartition));
+        let bytes: usize = batches.iter().map(|(_, batch)| batch.bytes().len()).sum();
         let mut missing = 0;
-        for (place, (partition, batch)) in batches.into_iter().enumerate() {
+        for (place, (partition, mut batch)) in batches.drain(..).enumerate() {
             let Some(shard) = catalog.shard_of(partition) else { continue };
+            if bytes <= LARGEST_COPIED_PRODUCE {
+                batch = self.blocks.copy(shard, batch);
+            }
             let slot = ReplySlot(self.id.ticket(key, place));
             self.produce_for(shard, catalog.version()).batches.push((partition, batch, slot));
             missing += 1;
@@ -279,8 +313,26 @@ impl<T> Router<T> {
             }
             split.keep_within_max_bytes(all);
         }
+        self.finish(key);
+    }
+
+    fn finish(&mut self, key: usize) {
         let Open { requester, reply, .. } = self.open.remove(key);
         self.replies.push((requester, reply.expect("every part has been answered")));
+    }
+}
+
+impl<T> Open<T> {
+    /// For a request that is sent whole.
+    fn new(requester: T) -> Self {
+        Self {
+            requester,
+            missing: 1,
+            reply: None,
+            parts: Vec::new(),
+            split_fetch: None,
+            is_change: false,
+        }
     }
 }
 

@@ -15,6 +15,7 @@ pub struct Share {
     patience: Duration,
     held: usize,
     in_flight: usize,
+    last_read: usize,
     overdraft: Overdraft,
     /// Of the frame that has had to wait for room.
     ticket: Option<Ticket>,
@@ -37,6 +38,7 @@ impl Share {
             patience,
             held: 0,
             in_flight: 0,
+            last_read: 0,
             overdraft: Overdraft::None,
             ticket: None,
             timer: None,
@@ -44,9 +46,10 @@ impl Share {
     }
 
     /// Reports the bytes of requests that have not yet begun, and of those that have.
+    #[inline]
     pub fn hold(&mut self, unread: usize, in_flight: usize) {
         let (tab, held) = (&*self.account.tab, unread + in_flight);
-        let [before, after] = [self.held, held].map(|bytes| bytes.saturating_sub(ALLOWANCE));
+        let (before, after) = (self.held.saturating_sub(ALLOWANCE), held.saturating_sub(ALLOWANCE));
         (self.held, self.in_flight) = (held, in_flight);
         if before != after {
             tab.ledger().change(&tab.user, before, after);
@@ -74,8 +77,16 @@ impl Share {
         self.timer = None;
     }
 
+    pub fn has_read(&mut self, bytes: usize) {
+        self.last_read = bytes;
+    }
+
     /// How much may be read now. `missing` is what has yet to come of the frame that has begun.
     pub fn poll_room(&mut self, cx: &mut Context, missing: usize) -> Poll<usize> {
+        // A client whose requests fit well into its allowance needs no look at the budget.
+        if self.held + missing.max(self.last_read) < ALLOWANCE / 4 * 3 {
+            return Poll::Ready(ALLOWANCE - self.held);
+        }
         let Tab { user, connection, .. } = &*self.account.tab;
         let mut ledger = self.account.tab.ledger();
         // An answer of its own may be about to make room.
@@ -102,10 +113,12 @@ impl Share {
         if is_sitting {
             tab.waker.register(cx.waker());
         }
-        let holds_little = self.held <= ALLOWANCE
-            && self.overdraft == Overdraft::None
-            && tab.work.load(Relaxed) == 0;
-        if !is_sitting || holds_little {
+        let holds_little = || {
+            self.held <= ALLOWANCE
+                && self.overdraft == Overdraft::None
+                && tab.work.load(Relaxed) == 0
+        };
+        if !is_sitting || holds_little() {
             self.timer = None;
             return Poll::Pending;
         }

@@ -69,13 +69,17 @@ impl Tables {
         Self { charge: Charge { account, bytes: 0 }, patience, has_grown: false, timer: None }
     }
 
-    /// They now take `bytes`. Ready when the connection must be closed to free them.
+    pub fn set(&mut self, bytes: usize) {
+        self.has_grown |= bytes.saturating_sub(ALLOWANCE) > self.charge.bytes;
+        self.charge.set(bytes.saturating_sub(ALLOWANCE));
+    }
+
+    /// Ready when the connection must be closed to free them.
     ///
     /// The answer that made them grow is sent first, as long as patience lasts. Otherwise its client
     /// would ask the same on one new connection after another, and never hear it.
-    pub fn poll(&mut self, cx: &mut Context, bytes: usize, is_all_sent: bool) -> Poll<()> {
-        self.has_grown |= bytes.saturating_sub(ALLOWANCE) > self.charge.bytes;
-        self.charge.set(bytes.saturating_sub(ALLOWANCE));
+    #[inline]
+    pub fn poll(&mut self, cx: &mut Context, is_all_sent: bool) -> Poll<()> {
         if self.charge.bytes == 0 {
             self.timer = None;
             return Poll::Pending;

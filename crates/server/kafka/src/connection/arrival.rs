@@ -129,8 +129,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Arrival<S> {
         belongs_here: &dyn Fn(Role) -> bool,
     ) -> Result<Option<Self>, Closed> {
         let Self { stream, client, inbox, role } = self;
-        let connection = Connection::new(&wire, &client, stream, inbox, role, belongs_here);
-        let moving = connection.run().await?;
-        Ok(moving.map(|(stream, inbox, role)| Self { stream, client, inbox, role }))
+        let mut connection = Connection::new(&wire, &client, stream, inbox, role, belongs_here);
+        if !connection.run().await? {
+            return Ok(None);
+        }
+        let (stream, inbox, role) = connection.leave();
+        Ok(Some(Self { stream, client, inbox, role }))
     }
 }

@@ -1,15 +1,19 @@
 //! Cuts the bytes of a socket into frames.
 //!
+//! Whole produces are served where they were read, in the thread's buffer. Only what has to wait is
+//! copied out.
+//!
 //! Invariant: memory follows the bytes that have arrived, not the size that a frame claims. An
-//! inbox with nothing in it holds none.
+//! inbox with nothing in it holds none. Between turns, nothing refers to the thread's buffer.
 
-use std::cell::RefCell;
+use std::cell::Cell;
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use tokio::io::{AsyncRead, ReadBuf};
+use weir_node::LARGEST_COPIED_PRODUCE;
 
 use crate::Closed;
 use crate::api::Api;
@@ -19,68 +23,97 @@ use crate::frame::Frame;
 /// frame at once.
 const LARGEST_MOVED: usize = 4 << 20;
 
-/// Every connection of a thread reads into this, and copies out exactly what it got. Frames cut
-/// from a shared buffer would save that copy, but one slow produce would pin all of it.
-pub struct ReadBuffer(RefCell<Box<[u8]>>);
+/// Every connection of a thread reads into this, so it stays in the processor's cache.
+#[derive(Default)]
+pub struct ReadBuffer(Cell<Bytes>);
 
-impl Default for ReadBuffer {
-    fn default() -> Self {
-        Self(RefCell::new(vec![0; 256 << 10].into()))
+impl ReadBuffer {
+    const BYTES: usize = LARGEST_COPIED_PRODUCE;
+
+    /// It is a new one only at first, or if a backend has kept a batch.
+    fn take(&self) -> BytesMut {
+        let used = self.0.take().try_into_mut().ok().filter(|it| it.len() == Self::BYTES);
+        // Once it has been split, it has a reference count, and slicing it allocates none.
+        used.unwrap_or_else(|| BytesMut::zeroed(Self::BYTES + 1).split_to(Self::BYTES))
     }
 }
 
 #[derive(Default)]
 pub struct Inbox {
-    unread: BytesMut,
-    /// The size of the buffer of which `unread` is the end, and which it keeps alive. Of a very
+    /// A part of the thread's buffer. It is empty unless `own` is.
+    borrowed: Bytes,
+    own: BytesMut,
+    /// The size of the buffer of which `own` is the end, and which it keeps alive. Of a very
     /// large one, the pages far beyond what has arrived are untouched, and do not count.
     allocated: usize,
 }
 
 impl Inbox {
+    #[inline]
     pub fn bytes(&self) -> usize {
-        self.allocated
+        self.allocated + self.borrowed.len()
     }
 
+    #[inline]
     pub fn is_empty(&self) -> bool {
-        self.unread.is_empty()
+        self.unread().is_empty()
     }
 
     /// Of the next request, once enough of it is here.
+    #[inline]
     pub fn api(&self) -> Option<Api> {
         let (api, _) = self.front().ok()??;
         Some(api)
     }
 
+    #[inline]
     pub fn has_frame(&self) -> Result<bool, Closed> {
-        Ok(self.front()?.is_some_and(|(_, size)| size <= self.unread.len()))
+        Ok(self.front()?.is_some_and(|(_, size)| size <= self.unread().len()))
     }
 
     /// Whether the client has begun a frame and not finished it.
+    #[inline]
     pub fn is_partial(&self) -> bool {
         !self.is_empty() && matches!(self.has_frame(), Ok(false))
     }
 
     /// What has yet to come of the first frame, as far as is known.
+    #[inline]
     pub fn missing(&self) -> usize {
-        self.front_size().saturating_sub(self.unread.len())
+        self.front_size().saturating_sub(self.unread().len())
     }
 
     pub fn next(&mut self) -> Result<Option<Frame>, Closed> {
-        let Some((api, size)) = self.front()?.filter(|&(_, size)| size <= self.unread.len()) else {
+        let Some((api, size)) = self.front()?.filter(|&(_, size)| size <= self.unread().len())
+        else {
             return Ok(None);
         };
-        // Only a produce is sure to be answered soon, and so may keep more alive than it counts for.
-        let is_copied = api != Api::Produce && size < self.allocated;
-        let mut bytes = match size == self.unread.len() {
-            true => std::mem::take(self).unread,
-            false => self.unread.split_to(size),
+        let is_borrowed = self.own.is_empty();
+        // Only a produce is sure to be done with soon, and so may keep more alive than it counts for.
+        let is_copied =
+            (is_borrowed || size < self.allocated) && !is_served_in_place(api, self.unread());
+        let mut bytes = match (is_borrowed, size == self.unread().len()) {
+            (true, true) => std::mem::take(&mut self.borrowed),
+            (true, false) => self.borrowed.split_to(size),
+            (false, true) => std::mem::take(self).own.freeze(),
+            (false, false) => self.own.split_to(size).freeze(),
         };
         if is_copied {
-            bytes = bytes[..].into();
+            bytes = Bytes::copy_from_slice(&bytes);
         }
-        let frame = Frame::parse(api, bytes.freeze());
-        frame.map(Some).map_err(|_| Closed::Malformed { api: api.key() })
+        let mut frame =
+            Frame::parse(api, bytes).map_err(|_| Closed::Malformed { api: api.key() })?;
+        frame.is_borrowed = is_borrowed && !is_copied;
+        Ok(Some(frame))
+    }
+
+    /// Gives the thread's buffer back. Call it before any other connection has a turn.
+    #[inline]
+    pub fn keep(&mut self) {
+        if !self.borrowed.is_empty() {
+            let (frame_size, rest) = (self.front_size(), std::mem::take(&mut self.borrowed));
+            self.append(&rest, frame_size);
+        }
     }
 
     /// Reads once, at most `limit` bytes.
@@ -88,40 +121,60 @@ impl Inbox {
         &mut self,
         cx: &mut Context,
         stream: Pin<&mut impl AsyncRead>,
-        buffer: &ReadBuffer,
+        shared: &ReadBuffer,
         limit: usize,
     ) -> Poll<io::Result<usize>> {
-        let mut buffer = buffer.0.borrow_mut();
-        let mut limit = limit.min(buffer.len());
-        if self.unread.len() >= buffer.len() && self.front_size() > self.unread.len() {
+        self.keep();
+        let mut limit = limit.min(ReadBuffer::BYTES);
+        if self.own.len() >= ReadBuffer::BYTES && self.missing() > 0 {
             // Reading past the end of a large frame would make us move all of it.
-            limit = limit.min(self.front_size() - self.unread.len());
+            limit = limit.min(self.missing());
         }
+        let mut buffer = shared.take();
         let mut read = ReadBuf::new(&mut buffer[..limit]);
-        ready!(stream.poll_read(cx, &mut read))?;
-        self.append(read.filled());
-        Poll::Ready(Ok(read.filled().len()))
+        let outcome = stream.poll_read(cx, &mut read);
+        let (count, buffer) = (read.filled().len(), buffer.freeze());
+        if self.own.is_empty() {
+            self.borrowed = buffer.slice(..count);
+        } else {
+            self.append(&buffer[..count], self.front_size());
+        }
+        shared.0.set(buffer);
+        ready!(outcome)?;
+        Poll::Ready(Ok(count))
     }
 
-    fn append(&mut self, bytes: &[u8]) {
-        let needed = self.unread.len() + bytes.len();
-        if needed > self.unread.capacity() {
+    fn append(&mut self, bytes: &[u8], frame_size: usize) {
+        let needed = self.own.len() + bytes.len();
+        if needed > self.own.capacity() {
             let most = if 4 * needed > LARGEST_MOVED { usize::MAX } else { 4 * needed };
-            let mut larger = BytesMut::with_capacity(self.front_size().clamp(needed, most));
-            larger.extend_from_slice(&self.unread);
-            *self = Self { allocated: 0, unread: larger };
+            let mut larger = BytesMut::with_capacity(frame_size.clamp(needed, most));
+            larger.extend_from_slice(&self.own);
+            (self.allocated, self.own) = (0, larger);
         }
-        self.unread.extend_from_slice(bytes);
-        self.allocated = self.allocated.max(self.unread.capacity().min(4 * needed));
+        self.own.extend_from_slice(bytes);
+        self.allocated = self.allocated.max(self.own.capacity().min(4 * needed));
+    }
+
+    #[inline]
+    fn unread(&self) -> &[u8] {
+        if self.own.is_empty() { &self.borrowed } else { &self.own }
     }
 
     /// Zero until the first frame has said.
+    #[inline]
     fn front_size(&self) -> usize {
         self.front().ok().flatten().map_or(0, |(_, size)| size)
     }
 
     /// The first frame's API and size, once it has said.
+    #[inline]
     fn front(&self) -> Result<Option<(Api, usize)>, Closed> {
-        Api::of_frame(&self.unread)
+        if self.is_empty() { Ok(None) } else { Api::of_frame(self.unread()) }
     }
+}
+
+/// A produce in an old format waits for its turn to be refused, like any other request.
+fn is_served_in_place(api: Api, frame: &[u8]) -> bool {
+    api == Api::Produce && api.serves(i16::from_be_bytes([frame[6], frame[7]]))
 }

@@ -52,6 +52,7 @@ pub enum Kind {
 }
 
 impl Kind {
+    #[inline]
     pub fn api(self) -> Api {
         if let Self::InTurn(api) = self { api } else { Api::Produce }
     }
@@ -133,6 +134,10 @@ impl<R> ConnectionMachine<R> {
         self.queue.push_back(Begun { kind, bytes: bytes + REQUEST_OVERHEAD, request });
     }
 
+    pub fn oldest(&self) -> Option<&R> {
+        self.queue.front().map(|it| &it.request)
+    }
+
     /// The oldest request, if there is room for its response.
     pub fn next_to_answer(
         &mut self,
@@ -153,6 +158,8 @@ impl<R> ConnectionMachine<R> {
         if self.queue.is_empty() {
             assert_eq!((self.queued_bytes, self.queued_others), (0, 0));
             self.queue.shrink_to(8);
+            // The next then takes the first place again, which is likelier to be in the cache.
+            self.queue.clear();
         }
     }
 

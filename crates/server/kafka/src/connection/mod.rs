@@ -25,6 +25,7 @@ use futures::FutureExt;
 use kafka_protocol::messages::ApiKey;
 use tokio::io::{AsyncRead, AsyncWrite};
 use weir_group::CorrelationIds;
+use weir_types::prefetch_whole;
 
 pub use admission::AdmissionControl;
 pub use arrival::{Arrival, Role};
@@ -48,6 +49,9 @@ use old_rules::OldRules;
 use response_queue::ResponseQueue;
 
 const TCP_ENDS_WITHIN: Duration = Duration::from_millis(100);
+
+/// One reads it and one begins it. Those need no look at the clock.
+const ROUNDS_OF_ONE_REQUEST: u32 = 2;
 
 enum Pause {
     TurnIsOver,
@@ -79,6 +83,8 @@ struct Connection<'a, B: Backend, S> {
     /// It has admitted a change, and has yet to look whether the client is still there.
     has_new_change: bool,
     has_had_change: bool,
+    /// They lie all over memory, so they are not measured after every produce.
+    tables_may_have_changed: bool,
 }
 
 #[expect(clippy::large_enum_variant, reason = "nearly all are produces, which a box would slow")]
@@ -119,17 +125,22 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             last_read_at: Instant::now(),
             has_new_change: false,
             has_had_change: false,
+            tables_may_have_changed: true,
         }
     }
 
-    /// Ends when the client hangs up, or with what another thread needs to carry on.
-    async fn run(mut self) -> Result<Option<(S, Inbox, Option<Role>)>, Closed> {
+    /// Ends when the client hangs up, or with true when another thread is to carry on.
+    async fn run(&mut self) -> Result<bool, Closed> {
         loop {
             let pause = poll_fn(|cx| {
+                self.warm_up();
                 let pause = self.poll(cx);
+                self.inbox.keep();
                 let stays = matches!(pause, Poll::Pending | Poll::Ready(Ok(Pause::TurnIsOver)));
-                let (bytes, is_all_sent) = (self.client.table_bytes(), self.machine.is_all_sent());
-                if stays && self.tables.poll(cx, bytes, is_all_sent).is_ready() {
+                if std::mem::take(&mut self.tables_may_have_changed) {
+                    self.tables.set(self.client.table_bytes());
+                }
+                if stays && self.tables.poll(cx, self.machine.is_all_sent()).is_ready() {
                     return Poll::Ready(Err(Closed::TablesFull));
                 }
                 pause
@@ -140,10 +151,15 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 // A task that only woke itself would get dozens of turns before the thread next
                 // looked at its sockets, and so before any other was known to want one.
                 Pause::TurnIsOver => tokio::task::yield_now().await,
-                Pause::IsToMove => return Ok(Some((self.stream, self.inbox, self.machine.role()))),
-                Pause::HungUp => return Ok(None),
+                Pause::IsToMove => return Ok(true),
+                Pause::HungUp => return Ok(false),
             }
         }
+    }
+
+    /// What another thread needs.
+    fn leave(self) -> (S, Inbox, Option<Role>) {
+        (self.stream, self.inbox, self.machine.role())
     }
 
     /// A socket that is closed with bytes unread sends a reset, and acknowledges none that come later.
@@ -175,6 +191,18 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         *has_read_all = kernel.is_none_or(|it| it.has_read_all() == Some(true));
     }
 
+    /// Other connections have had the processor's cache since this one's last turn.
+    #[inline]
+    fn warm_up(&mut self) {
+        prefetch_whole(self);
+        self.client.warm_up();
+        prefetch_whole(self.belongs_here);
+        self.response_queue.warm_up();
+        if let Some((Queued::Produce(produce), _)) = self.machine.oldest() {
+            produce.warm_up();
+        }
+    }
+
     fn poll(&mut self, cx: &mut Context) -> Poll<Result<Pause, Closed>> {
         if let Some(pass) = &self.client.pass {
             let may_go_on = self.old_rules.poll(cx, &self.wire.backend, pass)?;
@@ -184,9 +212,9 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             }
         }
         self.turn_began = Instant::now();
-        let turn_ends = self.turn_began + self.wire.config.turn;
-        let turn_is_over = || Instant::now() >= turn_ends;
-        loop {
+        let (began, turn) = (self.turn_began, self.wire.config.turn);
+        let turn_is_over = || began.elapsed() >= turn;
+        for round in 0.. {
             let mut busy = self.accept(cx, &turn_is_over)?;
             if !std::mem::take(&mut self.has_new_change) {
                 busy |= self.answer(cx, &turn_is_over)?;
@@ -196,7 +224,10 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             self.machine.sent(self.response_queue.bytes(), self.response_queue.is_flushed());
             match self.machine.ending() {
                 Some(Ending::Close) => return Poll::Ready(Err(Closed::CutOff)),
-                Some(Ending::Move) => return Poll::Ready(Ok(Pause::IsToMove)),
+                Some(Ending::Move) => {
+                    self.note_unread();
+                    return Poll::Ready(Ok(Pause::IsToMove));
+                }
                 None => {}
             }
             match self.receive(cx)? {
@@ -207,11 +238,14 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             if !busy {
                 break;
             }
-            if turn_is_over() {
+            if round >= ROUNDS_OF_ONE_REQUEST && turn_is_over() {
+                self.note_unread();
+                self.inbox.keep();
                 self.share.hold(self.inbox.bytes(), self.machine.in_flight());
                 return Poll::Ready(Ok(Pause::TurnIsOver));
             }
         }
+        self.inbox.keep();
         let in_flight = self.machine.in_flight();
         self.share.hold(self.inbox.bytes(), in_flight);
         // A request that is full of bombs holds its memory for minutes, which is its client's doing too.
@@ -261,7 +295,10 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         self.last_read_at = self.turn_began;
         if frame.api == Api::Produce && Api::Produce.serves(frame.version) {
             let malformed = |_| Closed::Malformed { api: ApiKey::Produce };
-            self.check(Checking::decode(frame).map_err(malformed)?, turn_is_over);
+            self.check(
+                Checking::decode(frame, &self.wire.spare_lists).map_err(malformed)?,
+                turn_is_over,
+            );
         } else {
             let (api, bytes) = (frame.api, frame.bytes.len());
             self.client.member.awaited_coordinators.note_queued(api);
@@ -271,6 +308,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 Some(CorrelationIds::with(self.client.admin.ids.get(), frame.correlation as u32));
             self.client.admin.ids.set(frame.ids);
             frame.has_asked_in_vain = self.stranded.has_asked_in_vain();
+            self.note_unread();
             self.date(&mut frame);
             let running =
                 route(Call::new(self.wire, self.client, self.share.account.clone(), frame));
@@ -285,14 +323,14 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
 
     /// Sends the produce to the node, or keeps it in `checking` if it cannot go yet.
     fn check(&mut self, mut checking: Checking, turn_is_over: &impl Fn() -> bool) {
-        let backend = &self.wire.backend;
         if checking.advance(self.wire, self.client, turn_is_over)
             && self.permit.admits(self.machine.unanswered_bytes(), checking.bytes())
         {
             let bytes = checking.bytes();
-            let produce = Queued::Produce(checking.submit(backend));
+            let produce = Queued::Produce(checking.submit(self.wire));
             self.machine.begin(Kind::Produce, bytes, (produce, self.last_read_at));
         } else {
+            checking.keep();
             self.machine.hold(checking.bytes());
             self.checking = Some(Box::new(checking));
         }
@@ -323,6 +361,8 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         while let Some((api, (request, read_at))) =
             self.machine.next_to_answer(|| self.share.account.has_room())
         {
+            self.tables_may_have_changed |=
+                !matches!(request, Queued::Produce(it) if !it.is_remembered());
             let answered = match request {
                 Queued::Produce(produce) => {
                     produce.poll(cx, self.wire, self.client, self.response_queue.open())?
@@ -370,12 +410,17 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
     /// Reads once, if there is room for more. Zero means that the client has hung up.
     fn receive(&mut self, cx: &mut Context) -> Result<Poll<usize>, Closed> {
         let read = self.read(cx)?;
-        if read == Some(Poll::Pending) && self.inbox.is_empty() {
-            self.client.dating.note_idle();
-        } else {
-            self.client.dating.note_busy(&self.wire.backend);
+        match read {
+            Some(Poll::Pending) if self.inbox.is_empty() => self.client.dating.note_idle(),
+            // A produce needs no date. Whatever is behind it gets one before this turn ends.
+            Some(Poll::Ready(_)) if self.inbox.api() == Some(Api::Produce) => {}
+            _ => self.note_unread(),
         }
         Ok(read.unwrap_or(Poll::Pending))
+    }
+
+    fn note_unread(&self) {
+        self.client.dating.note_busy(&self.wire.backend);
     }
 
     /// `None` if it has no room.
@@ -388,7 +433,11 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         let Poll::Ready(room) = self.share.poll_room(cx, missing) else { return Ok(None) };
         let limit = room.min(self.machine.most_to_read(|| self.inbox.api(), missing));
         let stream = Pin::new(&mut self.stream);
-        Ok(Some(self.inbox.receive(cx, stream, &self.wire.read_buffer, limit)?))
+        let read = self.inbox.receive(cx, stream, &self.wire.read_buffer, limit)?;
+        if let Poll::Ready(count) = read {
+            self.share.has_read(count);
+        }
+        Ok(Some(read))
     }
 
     /// Whether a request has begun to arrive, and this thread is to serve it.

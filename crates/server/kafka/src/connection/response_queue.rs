@@ -14,6 +14,8 @@ use smallvec::SmallVec;
 use tokio::io::AsyncWrite;
 use tokio::time::{Sleep, sleep};
 
+use weir_types::prefetch;
+
 use crate::response::{Response, size};
 
 /// The most memory that an idle connection keeps for its next response.
@@ -48,16 +50,23 @@ enum Loan {
 }
 
 impl ResponseQueue {
+    #[inline]
     pub fn bytes(&self) -> usize {
         self.piece_bytes + self.open.len()
     }
 
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.bytes() == 0
     }
 
     pub fn is_flushed(&self) -> bool {
         !self.unflushed
+    }
+
+    #[inline]
+    pub fn warm_up(&mut self) {
+        prefetch(self.open.spare_capacity_mut());
     }
 
     pub fn open(&mut self) -> &mut Vec<u8> {

@@ -6,6 +6,7 @@
 //! Invariant: no batch keeps a client thread for more than a few milliseconds.
 
 use std::cell::OnceCell;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -42,10 +43,12 @@ impl Refused {
 /// `None` if the batch is too much for this thread.
 #[inline]
 pub fn validate_here(
-    bytes: Bytes,
+    frame: &Bytes,
+    batch: Range<usize>,
     rules: BatchRules,
     wall: Timestamp,
 ) -> Option<Result<Batch, Refused>> {
+    let bytes = &frame[batch.clone()];
     if bytes.len() > LARGEST_HERE && bytes.len() <= rules.max_bytes {
         return None;
     }
@@ -55,9 +58,9 @@ pub fn validate_here(
         inflated_bytes: (ALWAYS_HERE + USUAL_RATIO * bytes.len()).min(LARGEST_HERE),
         is_out_of_time: &|| began.get_or_init(Instant::now).elapsed() > LONGEST_HERE,
     };
-    match Batch::validate_within(effort, bytes.clone(), rules, wall) {
+    match Batch::validate_within(effort, frame.slice(batch), rules, wall) {
         Err(BadBatch::InflatesTooFar) => None,
-        validity => Some(validity.map_err(|why| Refused::new(why, &bytes, rules, wall))),
+        validity => Some(validity.map_err(|why| Refused::new(why, bytes, rules, wall))),
     }
 }
 

@@ -3,12 +3,13 @@
 //! A request is [`Checking`] while its batches are validated, and [`Producing`] while the node has
 //! them. Then `response` writes what became of each.
 //!
-//! A request costs one list for the node. Its batches are slices of its frame, and its response
-//! takes the topics' names from there too.
+//! A small request allocates nothing. It is checked in the buffer that it was read into, and the router
+//! copies its batches from there. What its response needs is kept in `lists`.
 //!
 //! Invariant: no batch reaches the node unless the whole frame is well formed and that batch valid.
 
 mod inflating;
+mod lists;
 mod response;
 mod transactional;
 mod waiting_users;
@@ -16,15 +17,20 @@ mod waiting_users;
 use std::ops::Range;
 use std::task::{Context, Poll, ready};
 
+use bytes::Bytes;
 use futures::FutureExt;
-use smallvec::SmallVec;
 use uuid::Uuid;
 use weir_access::{Operation, Resource};
-use weir_catalog::TimestampType;
+use weir_catalog::{TimestampType, Topic};
 use weir_node::{Refusal, Reply, Request, View};
-use weir_types::{BadBatch, Batch, BatchRules, BatchView, PartitionId, Timestamp, TopicId};
+use weir_types::{
+    BadBatch, Batch, BatchRules, BatchView, PartitionId, Sequence, Timestamp, TopicId, prefetch,
+    prefetch_whole,
+};
 
 use self::inflating::{Refused, Validating, in_name_of, validate_elsewhere, validate_here};
+use self::lists::Lists;
+pub use self::lists::SpareLists;
 use self::transactional::InTransaction;
 pub use self::waiting_users::WaitingUsers;
 use crate::call::mismatched;
@@ -46,6 +52,9 @@ const MOST_PARTS: usize = 1 << 14;
 /// In one response. A stock client's batch has no more than 10,000 records by default.
 const MOST_BAD_RECORDS: usize = 1 << 14;
 
+/// So many bytes of plain batches take microseconds to validate, and so need no look at the clock.
+const BYTES_BETWEEN_LOOKS: usize = 16 << 10;
+
 /// From this version on, a topic goes by its id and not by its name.
 const TOPIC_IDS_FROM: i16 = 13;
 
@@ -66,47 +75,64 @@ pub struct Producing<B: Backend> {
 }
 
 struct Produce {
+    /// It has no bytes once its batches have gone to the node.
     frame: Frame,
     acks: i16,
     transactional: Option<Box<InTransaction>>,
-    parts: SmallVec<[Part; 3]>,
+    lists: Lists,
     /// Read once for all its batches.
     wall: Option<Timestamp>,
     is_wall_in_doubt: bool,
+    /// Some batch of it is.
+    is_from_kafkajs: bool,
     /// The places of a part and of a record for which its batch was refused, in order.
     bad_records: Vec<(usize, u32)>,
 }
 
-/// One partition of a request. The ranges are of its frame.
+/// One partition of a request.
 struct Part {
-    topic: Range<usize>,
+    /// In the list of topics.
+    topic: Span,
     index: i32,
-    batch: Range<usize>,
+    /// In the frame.
+    batch: Span,
+    /// What its batch's header claims, even if that is not valid.
+    sequence: Option<Sequence>,
+    records: u32,
     validity: Result<Valid, Unfit>,
+}
+
+/// A range in half the room, since no frame is as large as 4 GiB.
+#[derive(Clone, Copy, PartialEq)]
+struct Span {
+    start: u32,
+    end: u32,
 }
 
 #[derive(Clone, Copy)]
 struct Valid {
     topic: TopicId,
-    records: u32,
     timestamp_type: TimestampType,
     is_from_kafkajs: bool,
 }
 
 impl Checking {
-    pub fn decode(frame: Frame) -> Result<Self, Malformed> {
+    pub fn decode(frame: Frame, spare: &SpareLists) -> Result<Self, Malformed> {
         let mut body = frame.body();
         let id = body.string()?.filter(|id| !id.is_empty());
         let transactional = id.map(|id| InTransaction::new(&frame.bytes[id], frame.version));
         let (acks, _timeout) = (body.i16()?, body.i32()?);
-        let mut parts = SmallVec::new();
+        let mut lists = spare.take();
+        let Lists { parts, topics, .. } = &mut lists;
         for _ in 0..body.count()? {
             let topic = if frame.version >= TOPIC_IDS_FROM {
-                body.skip(size_of::<Uuid>())?
+                &frame.bytes[body.skip(size_of::<Uuid>())?]
             } else {
-                let name_bytes = body.topic_name()?.len();
-                body.position() - name_bytes..body.position()
+                body.topic_name()?
             };
+            let start = topics.len();
+            topics.extend_from_slice(topic);
+            let topic = Span::from(start..topics.len());
             let count = body.count()?;
             if parts.len() + count > MOST_PARTS {
                 return Err(Malformed);
@@ -115,26 +141,40 @@ impl Checking {
                 let (index, batch) = (body.i32()?, body.blob()?.unwrap_or_default());
                 body.end_struct()?;
                 let validity = Err(Unfit::UnknownPartition);
-                parts.push(Part { topic: topic.clone(), index, batch, validity });
+                let header = BatchView::first_of(&frame.bytes[batch.clone()]);
+                let sequence = header.and_then(BatchView::sequence);
+                let records = header.map_or(0, BatchView::record_count);
+                parts.push(Part { topic, index, batch: batch.into(), sequence, records, validity });
             }
             body.end_struct()?;
         }
         body.end_struct()?;
-        let valid = Vec::with_capacity(parts.len());
+        let valid = spare.batches.take();
         let request = Produce {
             frame,
             acks,
             transactional,
-            parts,
+            lists,
             wall: None,
             is_wall_in_doubt: false,
+            is_from_kafkajs: false,
             bad_records: Vec::new(),
         };
         Ok(Self { request, checked: 0, valid, elsewhere: None })
     }
 
     pub fn bytes(&self) -> usize {
-        self.request.frame.bytes.len() + self.request.parts.len() * PART_OVERHEAD
+        self.request.frame.bytes.len() + self.request.lists.parts.len() * PART_OVERHEAD
+    }
+
+    /// It must wait, and so gives the thread's buffer back.
+    pub fn keep(&mut self) {
+        let frame = &mut self.request.frame;
+        if std::mem::take(&mut frame.is_borrowed) {
+            let copy = Bytes::copy_from_slice(&frame.bytes);
+            self.valid.iter_mut().for_each(|(_, batch)| batch.move_to_copy(&frame.bytes, &copy));
+            frame.bytes = copy;
+        }
     }
 
     /// Validates batches until all are done (true), the turn is over, or one has gone to another
@@ -146,12 +186,22 @@ impl Checking {
         turn_is_over: &impl Fn() -> bool,
     ) -> bool {
         let view = wire.backend.view();
-        let first = self.checked;
-        for place in first..self.request.parts.len() {
-            if place > first && turn_is_over() {
-                return false;
+        let (mut last_topic, mut unclocked_bytes) = (None, 0);
+        for place in self.checked..self.request.lists.parts.len() {
+            if unclocked_bytes >= BYTES_BETWEEN_LOOKS {
+                if turn_is_over() {
+                    return false;
+                }
+                unclocked_bytes = 0;
             }
-            self.request.parts[place].validity = self.check(place, wire, client, &view);
+            let validity = self.check(place, wire, client, &view, &mut last_topic);
+            let part = &mut self.request.lists.parts[place];
+            part.validity = validity;
+            let batch = BatchView::first_of(part.batch.of(&self.request.frame.bytes));
+            unclocked_bytes += match batch.is_some_and(BatchView::is_compressed) {
+                true => BYTES_BETWEEN_LOOKS,
+                false => PART_OVERHEAD + part.batch.range().len(),
+            };
             self.checked += 1;
             if self.waits() {
                 return false;
@@ -172,7 +222,8 @@ impl Checking {
                 Ok(batch) => self.valid.push((*partition, batch)),
                 Err(refused) => {
                     let place = self.checked - 1;
-                    self.request.parts[place].validity = Err(self.request.blame(place, refused));
+                    self.request.lists.parts[place].validity =
+                        Err(self.request.blame(place, refused));
                 }
             }
             self.elsewhere = None;
@@ -180,39 +231,47 @@ impl Checking {
         Poll::Ready(())
     }
 
-    /// Adds the batch of the part at `place` to `valid`, if it is.
-    fn check(
+    /// Adds the batch of the part at `place` to `valid`, if it is. `last_topic` is the last that this
+    /// client was found to be allowed to write to.
+    fn check<'v>(
         &mut self,
         place: usize,
         wire: &Wire<impl Backend>,
         client: &Client,
-        view: &View,
+        view: &'v View,
+        last_topic: &mut Option<(Span, &'v Topic)>,
     ) -> Result<Valid, Unfit> {
-        let Produce { frame, acks, transactional, parts, wall, is_wall_in_doubt, .. } =
+        let Produce { frame, acks, transactional, lists, wall, is_wall_in_doubt, .. } =
             &mut self.request;
         if !matches!(acks, -1..=1) {
             return Err(Unfit::BadAcks);
         }
-        let part = &parts[place];
+        let part = &lists.parts[place];
         if let Some(transactional) = transactional {
-            transactional.admit(wire, client, view, &frame.bytes[part.batch.clone()])?;
+            transactional.admit(wire, client, view, part.batch.of(&frame.bytes))?;
         }
-        let name = part.topic_name(frame, view).ok_or(Unfit::UnknownTopicId)?;
-        let allowed = wire.authorize(client, view, Operation::Write, Resource::Topic(name));
-        allowed.map_err(|_| Unfit::Forbidden)?;
-        let topic = view.catalog.topic(name).ok_or(Unfit::UnknownPartition)?;
+        let topic = match *last_topic {
+            Some((given, topic)) if given == part.topic => topic,
+            _ => {
+                let name = topic_name(part.topic.of(&lists.topics), frame.version, view);
+                let name = name.ok_or(Unfit::UnknownTopicId)?;
+                let allowed = wire.authorize(client, view, Operation::Write, Resource::Topic(name));
+                allowed.map_err(|_| Unfit::Forbidden)?;
+                let topic = view.catalog.topic(name).ok_or(Unfit::UnknownPartition)?;
+                last_topic.insert((part.topic, topic)).1
+            }
+        };
         let (partition, _) = locate(Some(topic), part.index).ok_or(Unfit::UnknownPartition)?;
 
         let rules =
             BatchRules { in_transaction: transactional.is_some(), ..topic.settings.batch_rules() };
         let wall = *wall.get_or_insert_with(|| wire.backend.wall());
         *is_wall_in_doubt |= view.time.is_uncompared;
-        let bytes = || frame.bytes.slice(part.batch.clone());
-        let sent = &frame.bytes[part.batch.clone()];
+        let (range, sent) = (part.batch.range(), part.batch.of(&frame.bytes));
         let (profile, acknowledged) = (client.profile.get(), &client.producer.acknowledged);
         let reuse =
             pipelining::reuse(&view.catalog, profile, acknowledged, frame.version, partition, sent);
-        match validate_here(bytes(), rules, wall) {
+        match validate_here(&frame.bytes, range.clone(), rules, wall) {
             Some(Ok(batch)) => {
                 let batch =
                     in_name_of(client.owner(), batch).noting(reuse).sent_by(client.user_key());
@@ -220,28 +279,47 @@ impl Checking {
             }
             Some(Err(refused)) => return Err(self.request.blame(place, refused)),
             None => {
+                self.keep();
+                let bytes = self.request.frame.bytes.slice(range);
                 let fairness = wire.config.fairness.clone();
-                let validity = validate_elsewhere(fairness, client, reuse, bytes(), rules, wall);
+                let validity = validate_elsewhere(fairness, client, reuse, bytes, rules, wall);
                 self.elsewhere = Some((partition, validity));
             }
         }
-        let records = BatchView::first_of(&frame.bytes[part.batch.clone()]);
-        let records = records.map_or(0, BatchView::record_count);
         let (timestamp_type, is_from_kafkajs) = (topic.settings.timestamp_type, reuse.is_some());
-        Ok(Valid { topic: topic.id, records, timestamp_type, is_from_kafkajs })
+        self.request.is_from_kafkajs |= is_from_kafkajs;
+        Ok(Valid { topic: topic.id, timestamp_type, is_from_kafkajs })
     }
 
-    pub fn submit<B: Backend>(mut self, backend: &B) -> Producing<B> {
-        let transactor = self.request.transactional.take().and_then(|it| it.transactor);
-        let answer = (!self.valid.is_empty()).then(|| match transactor {
-            None => backend.ask(Request::Produce(self.valid)),
-            Some(transactor) => backend.ask(Request::ProduceInTransaction(transactor, self.valid)),
+    pub fn submit<B: Backend>(self, wire: &Wire<B>) -> Producing<B> {
+        let Self { mut request, mut valid, .. } = self;
+        let results = &mut request.lists.results;
+        let transactor = request.transactional.take().and_then(|it| it.transactor);
+        let answer = (!valid.is_empty()).then(|| match transactor {
+            None => wire.backend.produce(&mut valid, std::mem::take(results)),
+            Some(it) => {
+                wire.backend.ask(Request::ProduceInTransaction(it, std::mem::take(&mut valid)))
+            }
         });
-        Producing { request: self.request, answer }
+        wire.spare_lists.batches.set(valid);
+        request.frame.bytes = Bytes::new();
+        Producing { request, answer }
     }
 }
 
 impl<B: Backend> Producing<B> {
+    #[inline]
+    pub fn warm_up(&self) {
+        prefetch_whole(self);
+        prefetch(&self.request.lists.parts);
+        prefetch(&self.request.lists.topics);
+    }
+
+    /// Whether its connection keeps a note of what becomes of it.
+    pub fn is_remembered(&self) -> bool {
+        self.request.is_from_kafkajs
+    }
+
     /// Appends the response to `out` once the node has answered.
     pub fn poll(
         &mut self,
@@ -261,14 +339,15 @@ impl<B: Backend> Producing<B> {
         if results.contains(&Err(Refusal::TooManyProducers)) {
             wire.config.waiting_users.note(client.user());
         }
+        let has_failed = || {
+            results.iter().filter(|result| result.is_ok()).count() < self.request.lists.parts.len()
+        };
         if self.request.acks != 0 {
-            self.request.respond(results, wire, client, out);
-            return Poll::Ready(Ok(()));
-        }
-        let appended = results.iter().filter(|result| result.is_ok()).count();
-        if appended < self.request.parts.len() {
+            self.request.respond(&results, wire, client, out);
+        } else if has_failed() {
             return Poll::Ready(Err(Closed::UnacknowledgedProduceFailed));
         }
+        wire.spare_lists.give_back(Lists { results, ..std::mem::take(&mut self.request.lists) });
         Poll::Ready(Ok(()))
     }
 }
@@ -284,14 +363,30 @@ impl Produce {
     }
 }
 
-impl Part {
-    /// `None` for an id that the view does not know.
-    fn topic_name<'a>(&self, frame: &'a Frame, view: &'a View) -> Option<&'a str> {
-        let given = &frame.bytes[self.topic.clone()];
-        if frame.version < TOPIC_IDS_FROM {
-            // No topic has a name that is not UTF-8, nor this one.
-            return Some(str::from_utf8(given).unwrap_or("\u{fffd}"));
-        }
-        Some(&topic_by_uuid(view, Uuid::from_slice(given).ok()?)?.name)
+impl Span {
+    #[inline]
+    fn range(self) -> Range<usize> {
+        self.start as usize..self.end as usize
     }
+
+    #[inline]
+    fn of(self, bytes: &[u8]) -> &[u8] {
+        &bytes[self.range()]
+    }
+}
+
+impl From<Range<usize>> for Span {
+    #[inline]
+    fn from(range: Range<usize>) -> Self {
+        Self { start: range.start as u32, end: range.end as u32 }
+    }
+}
+
+/// `None` for an id that the view does not know.
+fn topic_name<'a>(given: &'a [u8], version: i16, view: &'a View) -> Option<&'a str> {
+    if version < TOPIC_IDS_FROM {
+        // No topic has a name that is not UTF-8, nor this one.
+        return Some(str::from_utf8(given).unwrap_or("\u{fffd}"));
+    }
+    Some(&topic_by_uuid(view, Uuid::from_slice(given).ok()?)?.name)
 }

@@ -2,9 +2,9 @@
 
 use weir_catalog::TimestampType;
 use weir_node::{Appended, Refusal};
-use weir_types::{BatchView, Offset, PartitionId, Timestamp};
+use weir_types::{Offset, PartitionId, Timestamp};
 
-use super::{Part, Produce, TOPIC_IDS_FROM};
+use super::{Part, Produce, TOPIC_IDS_FROM, topic_name};
 use crate::api::Api;
 use crate::client::Client;
 use crate::codec::{Writer, put_size};
@@ -21,22 +21,24 @@ const HINT_TAG: usize = 0;
 impl Produce {
     pub(super) fn respond<B: Backend>(
         &self,
-        results: Vec<Result<Appended, Refusal>>,
+        results: &[Result<Appended, Refusal>],
         wire: &Wire<B>,
         client: &Client,
         out: &mut Vec<u8>,
     ) {
-        self.note_acknowledgements(&results, client);
+        if self.is_from_kafkajs {
+            self.note_acknowledgements(results, client);
+        }
         let start = out.len();
         let version = self.frame.version;
-        let mut results = results.into_iter();
+        let mut results = results.iter().copied();
         let mut hints = Hints::new(&client.listener);
         let mut writer = self.frame.begin_response(out);
         let (mut bad_records, mut place) = (&self.bad_records[..], 0);
-        let topics = || self.parts.chunk_by(|a, b| a.topic == b.topic);
+        let topics = || self.lists.parts.chunk_by(|a, b| a.topic == b.topic);
         writer.count(topics().count());
         for parts in topics() {
-            let topic = &self.frame.bytes[parts[0].topic.clone()];
+            let topic = parts[0].topic.of(&self.lists.topics);
             if version >= TOPIC_IDS_FROM {
                 writer.raw(topic)
             } else {
@@ -59,7 +61,7 @@ impl Produce {
                 let hint = match outcome.code {
                     Some(code) if version >= 10 => {
                         let view = wire.backend.view();
-                        let name = part.topic_name(&self.frame, &view);
+                        let name = topic_name(topic, version, &view);
                         let topic = name.and_then(|name| view.catalog.topic(name));
                         hints.give(&view, wire.config.me, code, topic, part.index)
                     }
@@ -77,12 +79,12 @@ impl Produce {
 
     pub(super) fn count(&self, results: &[Result<Appended, Refusal>], tally: &mut Tally) {
         let mut results = results.iter();
-        for part in &self.parts {
+        for part in &self.lists.parts {
             match part.validity.map(|it| (it, results.next().expect("one result for each batch"))) {
                 Ok((valid, Ok(_))) => {
                     let topic = tally.topic(valid.topic);
-                    topic.produced_records += u64::from(valid.records);
-                    topic.produced_bytes += part.batch.len() as u64;
+                    topic.produced_records += u64::from(part.records);
+                    topic.produced_bytes += part.batch.range().len() as u64;
                 }
                 Ok((_, &Err(refusal))) => tally.failed(Api::Produce, codes::produce(refusal).0),
                 Err(unfit) => tally.failed(Api::Produce, codes::unfit(unfit).0),
@@ -92,9 +94,9 @@ impl Produce {
 
     fn note_acknowledgements(&self, results: &[Result<Appended, Refusal>], client: &Client) {
         // KafkaJS goes by the first error alone, and sends everything again if that is retriable.
-        let all_are_valid = results.len() == self.parts.len();
+        let all_are_valid = results.len() == self.lists.parts.len();
         let first_refusal = results.iter().find_map(|it| it.err());
-        let valid = self.parts.iter().filter_map(|part| Some((part, part.validity.ok()?)));
+        let valid = self.lists.parts.iter().filter_map(|part| Some((part, part.validity.ok()?)));
         for ((part, valid), result) in valid.zip(results).filter(|((_, it), _)| it.is_from_kafkajs)
         {
             let is_told = match result {
@@ -106,7 +108,8 @@ impl Produce {
                 Err(_) => continue,
             };
             let to = PartitionId::new(valid.topic, part.index.cast_unsigned());
-            client.producer.acknowledged.note(to, &self.frame.bytes[part.batch.clone()], is_told);
+            let Some(sequence) = part.sequence else { continue };
+            client.producer.acknowledged.note(to, sequence, part.records, is_told);
         }
     }
 
@@ -119,10 +122,8 @@ impl Produce {
         part: &Part,
         outcome: &mut Outcome,
     ) {
-        let Some(batch) = BatchView::first_of(&self.frame.bytes[part.batch.clone()]) else {
-            return;
-        };
-        let topic = &self.frame.bytes[part.topic.clone()];
+        let Some(batch) = part.sequence else { return };
+        let topic = part.topic.of(&self.lists.topics);
         let pipeline = Pipeline { connection: client.connection, topic, index: part.index };
         if outcome.skips && gaps.excuse(pipeline, batch) {
             let (code, message) = codes::BEHIND_A_REFUSAL;
@@ -130,11 +131,12 @@ impl Produce {
                 Outcome { code: Some(code), message: Some(message.into()), ..Outcome::default() };
         }
         if outcome.code.is_some_and(|code| code.is_retriable()) {
-            gaps.open(pipeline, batch);
+            gaps.open(pipeline, batch, part.records);
         }
     }
 
     /// Takes the next of `results` if the part's batch went to the node.
+    #[inline]
     fn outcome(
         &self,
         part: &Part,
@@ -187,6 +189,7 @@ impl Outcome {
         }
     }
 
+    #[inline]
     fn write(&self, writer: &mut Writer, index: i32, bad_records: &[(usize, u32)], version: i16) {
         writer.i32(index);
         writer.i16(self.code.map_or(0, |code| code.code()));

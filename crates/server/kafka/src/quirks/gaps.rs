@@ -12,7 +12,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
 use tokio::time::Instant;
-use weir_types::BatchView;
+use weir_types::Sequence;
 
 use crate::ConnectionId;
 
@@ -50,25 +50,22 @@ impl Gaps {
     }
 
     /// The client has been told to send `batch` again.
-    pub fn open(&mut self, pipeline: Pipeline, batch: BatchView) {
-        if let Some(successor) = self.fingerprint(pipeline, batch, batch.record_count()) {
-            self.age();
-            self.newer.insert(successor);
-        }
+    pub fn open(&mut self, pipeline: Pipeline, batch: Sequence, records: u32) {
+        self.age();
+        self.newer.insert(self.fingerprint(pipeline, batch, records));
     }
 
     /// True, once, if `batch` directly follows one that was refused.
-    pub fn excuse(&mut self, pipeline: Pipeline, batch: BatchView) -> bool {
+    pub fn excuse(&mut self, pipeline: Pipeline, batch: Sequence) -> bool {
         self.age();
         let own = self.fingerprint(pipeline, batch, 0);
-        own.is_some_and(|own| self.newer.remove(&own) | self.older.remove(&own))
+        self.newer.remove(&own) | self.older.remove(&own)
     }
 
     /// Of the batch that starts `ahead` records after this one does.
-    fn fingerprint(&self, pipeline: Pipeline, batch: BatchView, ahead: u32) -> Option<u64> {
-        let sequence = batch.sequence()?;
+    fn fingerprint(&self, pipeline: Pipeline, sequence: Sequence, ahead: u32) -> u64 {
         let first = sequence.first.wrapping_add_unsigned(ahead) & i32::MAX;
-        Some(self.hasher.hash_one((pipeline, sequence.producer, sequence.epoch, first)))
+        self.hasher.hash_one((pipeline, sequence.producer, sequence.epoch, first))
     }
 
     fn age(&mut self) {
@@ -83,21 +80,18 @@ impl Gaps {
 
 #[cfg(test)]
 mod tests {
-    use weir_types::{BatchBuilder, ProducerId, Sequence, Timestamp};
+    use weir_types::ProducerId;
 
     use super::*;
 
     #[test]
     fn a_flood_of_refusals_pushes_out_only_the_oldest() {
-        let batch = |first| {
-            let sequence = Sequence { producer: ProducerId(7), epoch: 0, first };
-            BatchBuilder::default().sequence(sequence).record(Timestamp(0), b"").build()
-        };
+        let batch = |first| Sequence { producer: ProducerId(7), epoch: 0, first };
         let pipeline = |index| Pipeline { connection: ConnectionId(0), topic: b"scans", index };
         let (mut gaps, refused, next) = (Gaps::new(), batch(i32::MAX), batch(0));
-        (0..3 * KEPT as i32).for_each(|index| gaps.open(pipeline(index), refused.view()));
+        (0..3 * KEPT as i32).for_each(|index| gaps.open(pipeline(index), refused, 1));
         assert!(gaps.newer.len() + gaps.older.len() <= 2 * KEPT);
-        assert!(!gaps.excuse(pipeline(0), next.view()));
-        assert!(gaps.excuse(pipeline(3 * KEPT as i32 - 1), next.view()));
+        assert!(!gaps.excuse(pipeline(0), next));
+        assert!(gaps.excuse(pipeline(3 * KEPT as i32 - 1), next));
     }
 }

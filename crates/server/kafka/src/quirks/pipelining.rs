@@ -67,10 +67,8 @@ enum Told {
 
 impl Acknowledged {
     /// Only for a batch that is stored. `is_told` is whether KafkaJS will learn that from the answer.
-    pub fn note(&self, to: PartitionId, batch: &[u8], is_told: bool) {
-        let Some(batch) = BatchView::first_of(batch) else { return };
-        let Some(Sequence { first, .. }) = batch.sequence() else { return };
-        let end = first.saturating_add_unsigned(batch.record_count());
+    pub fn note(&self, to: PartitionId, batch: Sequence, records: u32, is_told: bool) {
+        let (first, end) = (batch.first, batch.first.saturating_add_unsigned(records));
         let mut all = self.0.borrow_mut();
         if all.len() < MOST_PARTITIONS || all.contains_key(&to) {
             all.insert(to, if is_told { Told::StoredUpTo(end) } else { Told::FailedAt(first) });

@@ -1,0 +1,33 @@
+//! Asks the processor for memory ahead of need.
+//!
+//! Whatever has lain for a millisecond on a busy broker has left the cache. Code that walks it would wait
+//! for one line after the other, where this has them all come at once.
+
+use prefetch_index::prefetch_index;
+
+const CACHE_LINE: usize = 64;
+/// Beyond this the processor sees the pattern of a walk, and fetches ahead by itself.
+const MOST_BYTES: usize = 512;
+
+/// The start of `memory`.
+#[inline]
+pub fn prefetch<T>(memory: &[T]) {
+    lines(memory.as_ptr().addr(), size_of_val(memory).min(MOST_BYTES));
+}
+
+/// All of `value`, whose fields will be read in no order.
+#[inline]
+pub fn prefetch_whole<T: ?Sized>(value: &T) {
+    lines(std::ptr::from_ref(value).addr(), size_of_val(value));
+}
+
+#[inline(always)]
+fn lines(start: usize, bytes: usize) {
+    // A prefetch reads nothing, so any address will do as an index into nothing.
+    const NOTHING: &[u8] = &[];
+    let mut line = start - start % CACHE_LINE;
+    while line < start + bytes {
+        prefetch_index(NOTHING, line.wrapping_sub(NOTHING.as_ptr().addr()));
+        line += CACHE_LINE;
+    }
+}
