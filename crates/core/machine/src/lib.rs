@@ -34,6 +34,7 @@ pub use interface::bucket_check::{BucketReport, BucketStanding, TrialReport};
 pub use interface::cluster_time::ClusterTime;
 pub use interface::config::{NodeConfig, PlanRules};
 pub use interface::event::Event;
+pub use interface::fetch_pace::FetchPace;
 pub use interface::health::Health;
 pub use interface::job::{self, BlockingJob, BucketJob, Done};
 pub use interface::machine::{Address, AnyMachine, Envelope, Machine};

@@ -46,11 +46,11 @@ pub use weir_machine::interface::request::LARGEST_COPIED_PRODUCE;
 pub use weir_machine::{
     AccessRules, Address, Advice, Answers, AnyMachine, BlockingJob, BrokerReport, BucketJob,
     BucketReport, BucketStanding, Candidate, ClusterTime, CopyEnd, Done, Envelope, Event, Fetch,
-    FetchPartition, Fetched, Flush, FlushId, Found, GroupRoom, Health, Holding, Isolation, Leader,
-    LedShard, LogReport, Lookup, Machine, MalformedPlan, NoProof, NodeConfig, NodeMetrics, Outbox,
-    OwnState, PeerMessage, PlanRefusal, PlanRules, ProducerTableSize, Proofs, Remedy, Reply,
-    Request, RevivalPlan, RouterId, Sample, ShardEvent, ShardMemory, ShardNews, Stakes, Traffic,
-    Transfer, TrialReport, View, job, moves,
+    FetchPace, FetchPartition, Fetched, Flush, FlushId, Found, GroupRoom, Health, Holding,
+    Isolation, Leader, LedShard, LogReport, Lookup, Machine, MalformedPlan, NoProof, NodeConfig,
+    NodeMetrics, Outbox, OwnState, PeerMessage, PlanRefusal, PlanRules, ProducerTableSize, Proofs,
+    Remedy, Reply, Request, RevivalPlan, RouterId, Sample, ShardEvent, ShardMemory, ShardNews,
+    Stakes, Traffic, Transfer, TrialReport, View, job, moves,
 };
 pub use weir_raft::{Lane, Timing, TransferReason};
 pub use weir_shard::{Appended, RETRY_WINDOW, Records, Refusal, SealRules, Slices};

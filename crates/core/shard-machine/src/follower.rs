@@ -47,7 +47,7 @@ impl ShardFollower {
     pub fn new(turn: &Turn, raft: &Replica) -> Self {
         Self {
             tail: FollowerTail::new(turn.now, raft.memory().applied, raft.applied()),
-            reads: Reads::new(turn.config.fetch_pace),
+            reads: Reads::default(),
             unasked: Vec::new(),
             ask_at: Moment::NEVER,
             asked: VecDeque::new(),

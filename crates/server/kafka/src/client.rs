@@ -56,6 +56,8 @@ pub struct FetcherState {
     /// The sum of the partitions' ends in its last fetch. If the next asks for offsets with the same
     /// sum, the client keeps up.
     pub ends_told: Cell<Option<u64>>,
+    /// Its last fetch got records from the tail, and did not wait long for them.
+    pub is_busy: Cell<bool>,
     pub backlog: RefCell<Backlog>,
     pub redirects: RefCell<Redirects>,
 }

@@ -72,6 +72,7 @@ pub use closed::Closed;
 pub use connection::{AdmissionControl, Arrival, Role};
 pub use fairness::Fairness;
 pub use fetch::{BytesByRack, ReaderRack};
+pub use fetcher::Crowd;
 pub use groups::assignment::assigned_partitions;
 pub use listener::Listener;
 pub use login::log_in;
@@ -119,6 +120,7 @@ pub struct WireConfig {
     /// One for all threads, since a connection may move between a refusal and the batch behind it.
     pub gaps: Arc<Mutex<Gaps>>,
     pub fairness: Arc<Fairness>,
+    pub crowd: Arc<Crowd>,
     pub routes: Routes,
     pub bytes_by_rack: BytesByRack,
     pub meters: Meters,
@@ -144,6 +146,7 @@ impl Default for WireConfig {
             gaps: Arc::new(Gaps::new().into()),
             admission: AdmissionControl::default(),
             fairness: Fairness::new(None),
+            crowd: Arc::new(Crowd::new(Duration::from_millis(8))),
             routes: Routes::default(),
             bytes_by_rack: BytesByRack::default(),
             meters: Meters::default(),

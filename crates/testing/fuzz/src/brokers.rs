@@ -143,7 +143,6 @@ fn start(me: BrokerId, boot_id: BootId, founding: Option<Founding>) -> (Lockstep
         group_expiry: weir_node::ExpiryRules::default(),
         undelete_window: Duration::from_secs(86_400),
         entry_pace: Duration::ZERO,
-        fetch_pace: Duration::ZERO,
         max_producers: Some(100),
         retry_window: weir_node::RETRY_WINDOW,
         memory: weir_node::ShardMemory(1 << 20),

@@ -32,8 +32,6 @@ pub struct NodeConfig {
     pub undelete_window: Duration,
     /// A busy shard proposes an entry at most this often. An idle one does not wait.
     pub entry_pace: Duration,
-    /// A consumer that keeps up with a busy partition is answered at most this often.
-    pub fetch_pace: Duration,
     /// The most pairs of producer and partition that a shard remembers, if its log has room for them.
     pub max_producers: Option<usize>,
     /// How long after a batch its retry is sure to be known.

@@ -12,6 +12,7 @@ pub mod bucket_check;
 pub(crate) mod cluster_time;
 pub mod config;
 pub mod event;
+pub mod fetch_pace;
 pub mod health;
 pub mod job;
 pub mod machine;

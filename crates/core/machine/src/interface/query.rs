@@ -1,11 +1,9 @@
 //! One shard's part of a client's request to read.
 
-use std::hash::BuildHasher;
 use std::time::Duration;
 
-use rustc_hash::FxBuildHasher;
 use weir_types::timing::clients;
-use weir_types::{PartitionId, assert_ascending, timing};
+use weir_types::{Moment, PartitionId, assert_ascending, timing};
 
 use crate::{Fetch, Found, Lookup, Refusal};
 
@@ -16,7 +14,8 @@ assert_ascending!(LONGEST_LOOKUP_WAIT, clients::REQUEST_TIMEOUT);
 
 /// One shard's part of a client's request.
 pub enum Query {
-    Fetch(Fetch, FetchTick),
+    /// With its fetch tick, until which a few records are not enough to answer it.
+    Fetch(Fetch, Moment),
     Lookup(Vec<Search>),
 }
 
@@ -27,21 +26,11 @@ pub struct Search {
     pub found: Option<Result<Found, Refusal>>,
 }
 
-/// Which tick of each pace is a fetch's own.
-#[derive(Clone, Copy, Default)]
-pub struct FetchTick(pub u32);
-
 impl Query {
-    /// `tick` is that of the whole fetch, if this is a part of one.
-    pub fn fetch(fetch: Fetch, tick: Option<FetchTick>) -> Self {
-        let tick = tick.unwrap_or_else(|| FetchTick::of(&fetch));
-        Self::Fetch(fetch, tick)
-    }
-
-    pub fn tick(&self) -> FetchTick {
+    pub fn paced_until(&self) -> Moment {
         match self {
             Self::Fetch(_, tick) => *tick,
-            Self::Lookup(_) => FetchTick::default(),
+            Self::Lookup(_) => Moment::START,
         }
     }
 
@@ -80,16 +69,15 @@ impl Query {
 
     /// Whether it will be held until its fetch tick, whatever has come since it was last answered.
     pub fn keeps_up(&self) -> bool {
-        matches!(self, Self::Fetch(fetch, _) if fetch.keeps_up && fetch.min_bytes > 0 && !fetch.max_wait.is_zero())
-    }
-}
-
-impl FetchTick {
-    pub fn of(fetch: &Fetch) -> Self {
-        Self::of_partitions(fetch.partitions.iter().map(|wanted| wanted.partition))
+        matches!(self, Self::Fetch(fetch, _) if fetch.keeps_up && !fetch.max_wait.is_zero())
     }
 
-    pub fn of_partitions(partitions: impl Iterator<Item = PartitionId>) -> Self {
-        Self(FxBuildHasher.hash_one(partitions.min()) as u32)
+    /// Whether a moment's wait for its confirmation is unlikely to delay its answer.
+    pub fn is_in_no_hurry(&self, now: Moment) -> bool {
+        self.keeps_up() && (now < self.paced_until() || !self.expects_records())
+    }
+
+    pub fn expects_records(&self) -> bool {
+        matches!(self, Self::Fetch(fetch, _) if fetch.expects_records)
     }
 }

@@ -11,9 +11,11 @@ use weir_group::{GroupCall, GroupReply};
 use weir_shard::{Appended, Records, Refusal};
 use weir_transaction::{TransactionReply, TransactionRequest};
 use weir_types::{
-    Aborted, Batch, BatchView, LeaderEpoch, Offset, PartitionId, ProducerId, RecordTime, ShardId,
-    Timestamp, Transactor,
+    Aborted, Batch, BatchView, LeaderEpoch, Moment, Offset, PartitionId, ProducerId, RecordTime,
+    ShardId, Timestamp, Transactor,
 };
+
+use crate::FetchPace;
 
 /// A produce whose batches come to no more than this is copied as it is routed. So those may lie in a
 /// buffer that is about to be used again.
@@ -51,13 +53,23 @@ pub struct Fetch {
     pub min_bytes: usize,
     pub max_bytes: usize,
     pub max_wait: Duration,
-    /// It goes on from the very ends that its client was last told. This decides only when it is
-    /// answered, so it need not be true.
+    /// This and the next two decide only when it is answered, so they need not be true.
+    pub pace: FetchPace,
+    /// It goes on from the very ends that its client was last told, and will wait for records.
     pub keeps_up: bool,
+    /// Its client did not wait long for its last records.
+    pub expects_records: bool,
     /// Its client is in this broker's rack, so a follower may answer it.
     pub may_follow: bool,
     /// It is at `read_committed`, and gets nothing from the last stable offset on.
     pub committed_only: bool,
+}
+
+impl Fetch {
+    /// Its next fetch tick.
+    pub fn paced_until(&self, now: Moment) -> Moment {
+        self.pace.next_tick(now, self.partitions.iter().map(|wanted| wanted.partition))
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

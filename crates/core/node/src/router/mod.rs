@@ -228,14 +228,15 @@ impl<T> Router<T> {
         if let [only] = &parts[..]
             && routed == fetch.partitions.len()
         {
-            let query = Query::fetch(fetch, None);
+            let tick = fetch.paced_until(now);
+            let query = Query::Fetch(fetch, tick);
             self.mail.push(ShardEvent::Read(self.id.ticket(key, 0), query).to(only.shard));
             (open.reply, open.parts) = (Some(Reply::Fetched(Vec::new())), parts);
             return;
         }
         if routed < fetch.partitions.len() {
             // A refusal is news that should not wait.
-            fetch.min_bytes = 0;
+            (fetch.min_bytes, fetch.keeps_up) = (0, false);
         }
         let unknown = vec![Err(Refusal::UnknownPartition); fetch.partitions.len()];
         (open.reply, open.parts) = (Some(Reply::Fetched(unknown)), parts);
@@ -274,7 +275,8 @@ impl<T> Router<T> {
     fn take_reply(&mut self, ticket: Ticket, reply: Reply) {
         let (key, part) = RouterId::key_and_part(ticket);
         let open = &mut self.open[key];
-        let is_first_of_split = open.split_fetch.is_some() && open.missing == open.parts.len();
+        let is_first_of_split = open.split_fetch.as_ref().is_some_and(|it| it.waits_for_records())
+            && open.missing == open.parts.len();
         open.missing -= 1;
         debug_assert!(
             open.reply.as_ref().is_none_or(|whole| discriminant(whole) == discriminant(&reply)),

@@ -6,9 +6,11 @@
 //! so a round that falls short of `min_bytes` is followed by another. Most consumers ask for one
 //! byte, and need one round.
 //!
+//! A busy consumer's fetch is likely to find records at its fetch tick, though not on every shard. So in
+//! its first round no shard waits beyond that, and none has to be told to stop.
+//!
 //! Invariant: the reply keeps to `min_bytes`, `max_bytes` and `max_wait` as one shard's would.
 
-use weir_machine::interface::query::FetchTick;
 use weir_machine::interface::query::Query;
 use weir_types::{Limit, Moment};
 
@@ -19,7 +21,9 @@ type Results = [Result<Fetched, Refusal>];
 pub(super) struct SplitFetch {
     whole: Fetch,
     /// Of the whole, so that all its parts are answered at the same moment.
-    tick: FetchTick,
+    tick: Moment,
+    /// This round ends at that tick, whatever it finds.
+    ends_at_its_tick: bool,
     began: Moment,
     /// What the last round found.
     bytes: usize,
@@ -27,31 +31,42 @@ pub(super) struct SplitFetch {
 
 impl SplitFetch {
     pub fn new(now: Moment, whole: Fetch) -> Self {
-        Self { tick: FetchTick::of(&whole), whole, began: now, bytes: 0 }
+        let tick = whole.paced_until(now);
+        let ends_at_its_tick = whole.keeps_up && whole.expects_records && tick > now;
+        Self { tick, ends_at_its_tick, whole, began: now, bytes: 0 }
+    }
+
+    /// Whether one shard's answer must end the others' waits.
+    pub fn waits_for_records(&self) -> bool {
+        !self.ends_at_its_tick
     }
 
     /// For the shard that has the partitions at `places`, which is one of `shards`.
     pub fn part(&self, now: Moment, places: &[usize], shards: usize, so_far: &Results) -> Query {
-        let had: usize = places.iter().map(|&place| size(&so_far[place])).sum();
+        let share = || {
+            let had: usize = places.iter().map(|&place| size(&so_far[place])).sum();
+            had + (self.whole.min_bytes - self.bytes).div_ceil(shards)
+        };
         let part = Fetch {
             partitions: places.iter().map(|&place| self.whole.partitions[place]).collect(),
-            min_bytes: had + (self.whole.min_bytes - self.bytes).div_ceil(shards),
+            min_bytes: if self.ends_at_its_tick { 0 } else { share() },
             max_wait: self.whole.max_wait.saturating_sub(now - self.began),
             ..self.whole
         };
-        Query::fetch(part, Some(self.tick))
+        Query::Fetch(part, self.tick)
     }
 
     pub fn give_up(&mut self) {
         (self.whole.min_bytes, self.bytes) = (0, 0);
     }
 
-    /// Not if the last one found nothing new: then a limit on its size is what keeps the reply small.
+    /// Not if the last one waited and found nothing new: then a limit on its size is what keeps the reply small.
     pub fn needs_another_round(&mut self, now: Moment, results: &Results) -> bool {
         let has_news =
             |result: &_| !matches!(result, Ok(Fetched { records: Records::Tail(_), .. }));
         let before = std::mem::replace(&mut self.bytes, results.iter().map(size).sum());
-        (before + 1..self.whole.min_bytes).contains(&self.bytes)
+        let has_waited = !std::mem::take(&mut self.ends_at_its_tick);
+        (before + usize::from(has_waited)..self.whole.min_bytes).contains(&self.bytes)
             && now - self.began < self.whole.max_wait
             && !results.iter().any(has_news)
     }

@@ -181,7 +181,6 @@ impl Broker {
             group_expiry: ExpiryRules::default(),
             undelete_window: Duration::from_secs(86_400),
             entry_pace: Duration::ZERO,
-            fetch_pace: Duration::ZERO,
             max_producers: None,
             retry_window: weir_node::RETRY_WINDOW,
             scrub_rate: 0,

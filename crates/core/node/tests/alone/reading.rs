@@ -18,15 +18,7 @@ async fn a_range_that_is_being_uploaded_is_served_without_reading_the_log() {
 
     let partitions = vec![FetchPartition { partition: SCANS, offset: Offset(0), max_bytes: 1000 }];
     let max_wait = Duration::ZERO;
-    let fetch = Fetch {
-        committed_only: false,
-        partitions,
-        min_bytes: 1,
-        max_bytes: 1000,
-        max_wait,
-        keeps_up: false,
-        may_follow: false,
-    };
+    let fetch = Fetch { partitions, min_bytes: 1, max_bytes: 1000, max_wait, ..Fetch::default() };
     let Reply::Fetched(fetched) = broker.ask(Request::Fetch(fetch)).await else { panic!() };
     let records = &fetched[0].as_ref().unwrap().records;
     assert!(matches!(records, Records::Tail(slices) if !slices.is_empty()), "{records:?}");

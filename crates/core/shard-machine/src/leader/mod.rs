@@ -87,7 +87,7 @@ impl ShardLeader {
             since: now,
             tail,
             read_index: ReadIndexQueue::new(),
-            reads: Reads::new(turn.config.fetch_pace),
+            reads: Reads::default(),
             has_readers_in_its_rack: false,
             mover: Mover::new(now, id, term, shard),
             producers: ProducerKeeper::default(),

@@ -3,7 +3,6 @@
 //! Invariant (I4): no partition is looked at before a quorum has confirmed its leader since the
 //! read arrived. So a read sees everything that was acknowledged before it began (P6).
 
-pub(crate) mod fetch_pace;
 pub(crate) mod query;
 
 use std::collections::BTreeSet;
@@ -11,74 +10,56 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+use weir_machine::interface::fetch_pace::{end_of_wait, next_multiple};
 use weir_machine::interface::query::Query;
 use weir_machine::output::Output;
 use weir_types::{Moment, PartitionId, Ticket};
 
-use self::fetch_pace::{FetchPace, end_of_wait};
 use self::query::{Source, Wait};
 
 /// How often to look again at a read whose range is on its way from the disk.
 const LOOK_WHILE_LOADING: Duration = Duration::from_millis(10);
+/// And at most how often at one that has records, but fewer than its `min_bytes`.
+const LOOK_FOR_MORE: Duration = Duration::from_millis(8);
 /// Hundreds of reads can fall due on one tick. Produces get a turn after this many.
 const LOOKS_IN_A_TURN: usize = 64;
 
+#[derive(Default)]
 pub(crate) struct Reads {
     reads: FxHashMap<Ticket, Read>,
     due: BTreeSet<(Moment, Ticket)>,
     /// The fetches that have found a partition idle, and cost nothing until it is not.
     watchers: FxHashMap<PartitionId, SmallVec<[Ticket; 2]>>,
-    pace: FetchPace,
 }
 
 struct Read {
     query: Query,
     arrived: Moment,
-    /// Until then, a few records are not enough to answer it.
-    paced_until: Moment,
-    /// When to look first, if the leader has been confirmed by then.
-    first_look: Moment,
+    /// Neither its confirmation nor a record brings a look before this.
+    rests_until: Moment,
     is_confirmed: bool,
     /// `NEVER` until it is confirmed.
     due: Moment,
-    last_look: Moment,
     /// It may be among the `watchers`, and must be taken out when it is answered.
     is_watching: bool,
 }
 
 impl Reads {
-    pub fn new(pace: Duration) -> Self {
-        let (reads, due, watchers) = Default::default();
-        Self { reads, due, watchers, pace: FetchPace::new(pace) }
-    }
-
     /// Returns when it will first be looked at, if it is confirmed by then.
     pub fn arrive(&mut self, now: Moment, ticket: Ticket, query: Query) -> Moment {
-        let paced_until = self.pace.next(query.tick(), now);
-        let mut first_look = now;
-        if query.keeps_up() {
-            // A look before its fetch tick would only find too little.
-            first_look = paced_until.min(now + query.max_wait());
-            self.pace.count_held(now);
-        }
-        let read = Read {
-            query,
-            arrived: now,
-            paced_until,
-            first_look,
-            is_confirmed: false,
-            due: Moment::NEVER,
-            last_look: now,
-            is_watching: false,
-        };
+        // A look before its fetch tick would only find too little.
+        let held_until = if query.keeps_up() { query.paced_until() } else { now };
+        let rests_until = held_until.clamp(now, now + query.max_wait());
+        let (is_confirmed, due, is_watching) = (false, Moment::NEVER, false);
+        let read = Read { query, arrived: now, rests_until, is_confirmed, due, is_watching };
         assert!(self.reads.insert(ticket, read).is_none(), "a ticket is in use once at a time");
-        first_look
+        rests_until
     }
 
     pub fn confirmed(&mut self, now: Moment, ticket: Ticket) {
         let read = self.reads.get_mut(&ticket).expect("no read is answered before this");
         read.is_confirmed = true;
-        let first_look = read.first_look.max(now);
+        let first_look = read.rests_until.max(now);
         self.look_by(ticket, first_look);
     }
 
@@ -86,7 +67,7 @@ impl Reads {
     pub fn end_wait(&mut self, now: Moment, ticket: Ticket) {
         let Some(read) = self.reads.get_mut(&ticket) else { return };
         read.query.end_wait();
-        read.first_look = now;
+        read.rests_until = now;
         if read.is_confirmed {
             self.look_by(ticket, now);
         }
@@ -98,8 +79,7 @@ impl Reads {
             return;
         }
         for ticket in self.watchers.remove(&partition).into_iter().flatten() {
-            let read = &self.reads[&ticket];
-            self.look_by(ticket, self.pace.next(read.query.tick(), read.last_look));
+            self.look_by(ticket, self.reads[&ticket].rests_until);
         }
     }
 
@@ -126,8 +106,7 @@ impl Reads {
                 "I4: no partition is looked at before its leader is confirmed"
             );
             read.due = Moment::NEVER;
-            read.last_look = now;
-            let Read { arrived, paced_until, .. } = *read;
+            let (arrived, paced_until) = (read.arrived, read.query.paced_until());
             let max_wait = read.query.max_wait();
             let deadline = arrived + max_wait;
 
@@ -140,11 +119,13 @@ impl Reads {
                 Err(Wait::NextTurn) => self.look_by(ticket, now),
                 Err(Wait::Loading) => self.look_by(ticket, deadline.min(now + LOOK_WHILE_LOADING)),
                 // On a busy partition the second look finds records, and nothing is ever watched.
-                Err(Wait::Records) if is_paced => {
-                    self.pace.count_held(now);
+                Err(Wait::Records | Wait::MoreRecords) if is_paced => {
                     self.look_by(ticket, deadline.min(paced_until));
                 }
-                Err(Wait::Records) => {
+                Err(wait @ (Wait::Records | Wait::MoreRecords)) => {
+                    if wait == Wait::MoreRecords {
+                        read.rests_until = next_multiple(now, LOOK_FOR_MORE, Duration::ZERO);
+                    }
                     self.watch(ticket);
                     self.look_by(ticket, end_of_wait(arrived, max_wait));
                 }

@@ -16,8 +16,11 @@ const PLENTY: usize = 256 << 10;
 const BYTES_PER_LOOK: usize = 1 << 10;
 const LOOKS_PER_SEARCH: usize = 256;
 
+#[derive(PartialEq)]
 pub(crate) enum Wait {
     Records,
+    /// It has some, but too few.
+    MoreRecords,
     Loading,
     /// It has more to do, but has had the thread for long enough.
     NextTurn,
@@ -121,7 +124,7 @@ impl Source<'_> {
                 return Ok(());
             }
         }
-        Err(wait)
+        Err(if bytes > 0 && wait == Wait::Records { Wait::MoreRecords } else { wait })
     }
 
     fn fetch(&mut self, fetch: &Fetch) -> Vec<Result<Fetched, Refusal>> {

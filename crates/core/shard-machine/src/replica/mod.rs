@@ -119,8 +119,10 @@ impl ShardReplica {
 
     /// The read waits for a quorum to confirm this leader (I4), and then perhaps for records.
     pub fn read(&mut self, turn: &mut Turn, ticket: Ticket, query: Query) {
-        // One that would be held until its fetch tick anyway is in no hurry.
-        let may_wait = query.keeps_up() || self.is_busy(turn.now);
+        // A consumer that is about to get records waits only for an entry that is sure to come.
+        let may_wait = query.is_in_no_hurry(turn.now)
+            || !self.proposal_queue.is_empty()
+            || (!query.expects_records() && self.is_busy(turn.now));
         let Some(leader) = &mut self.leader else {
             return self.read_as_follower(turn, ticket, query);
         };

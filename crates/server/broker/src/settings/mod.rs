@@ -244,8 +244,8 @@ pub struct Tuning {
     /// A busy shard proposes an entry at most this often.
     #[serde(with = "duration")]
     pub entry_pace: Duration,
-    /// A consumer that keeps up with a busy partition is answered at most this often. Hundreds of
-    /// them stretch it, up to four times.
+    /// How often each of a few dozen busy consumers is answered. Fewer are answered sooner, and one
+    /// or two at once. Hundreds stretch it, up to four times.
     #[serde(with = "duration")]
     pub fetch_pace: Duration,
     /// A broker that takes no longer than this over a round trip and a write never counts as limping,
@@ -434,7 +434,6 @@ impl Settings {
             },
             undelete_window: self.undelete.window,
             entry_pace: self.tuning.entry_pace,
-            fetch_pace: self.tuning.fetch_pace,
             max_producers: self.tuning.max_producers.map(|it| it as usize),
             retry_window: self.producers.retry_window,
         })

@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use tokio::time::{Instant, sleep, sleep_until};
-use weir_node::{Fetch, FetchPartition, Fetched, Records, Refusal};
+use weir_node::{Fetch, FetchPace, FetchPartition, Fetched, Records, Refusal};
 use weir_types::Offset;
 
 use super::memory::{ASK_AGAIN_AFTER, Kept, keep_within_the_room};
@@ -29,7 +29,12 @@ use crate::fetcher::end_of;
 /// The cold reader has made its own retries by the time that a read fails.
 const READ_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
-pub(super) async fn gather<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], limits: Limits) {
+pub(super) async fn gather<B: Backend>(
+    call: &Call<'_, B>,
+    parts: &mut [Part],
+    limits: Limits,
+    pace: FetchPace,
+) {
     let (awaited, backlog) =
         (&call.client.member.awaited_coordinators, &call.client.fetcher.backlog);
     let has_news = parts.iter().any(Part::needs_action) || backlog.borrow().has_records_for(parts);
@@ -40,7 +45,7 @@ pub(super) async fn gather<B: Backend>(call: &Call<'_, B>, parts: &mut [Part], l
         if awaited.any() {
             round = round.without_waiting();
         }
-        let asked = fetch.question(round);
+        let asked = fetch.question(round, pace);
         let may_wait = !asked.max_wait.is_zero();
         let mut can_go_on = true;
         tokio::select! {
@@ -154,16 +159,18 @@ impl<B: Backend> Gathering<'_, B> {
         }
     }
 
-    fn question(&self, round: Limits) -> Fetch {
+    fn question(&self, round: Limits, pace: FetchPace) -> Fetch {
         let mut partitions = Vec::with_capacity(self.parts.len());
         let warm = served(self.parts).filter(|it| !it.is_cold);
         match self.has_bounds {
             true => partitions.extend(warm.map(|it| continuation(self.call, it))),
             false => partitions.extend(warm.map(|it| it.asked)),
         }
+        let fetcher = &self.call.client.fetcher;
         let keeps_up = !self.has_bounds
-            && self.call.client.fetcher.ends_told.get() == sum(self.parts, |it| it.asked.offset);
-        Fetch { keeps_up, ..round.fetch(partitions) }
+            && round.min_bytes > 0
+            && fetcher.ends_told.get() == sum(self.parts, |it| it.asked.offset);
+        Fetch { pace, keeps_up, expects_records: fetcher.is_busy.get(), ..round.fetch(partitions) }
     }
 
     /// Takes the answer to [`Self::question`]. False if a part that has records can get no more.

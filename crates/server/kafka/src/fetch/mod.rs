@@ -65,11 +65,16 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     {
         Box::pin(racks::send_to_followers(call, &mut parts, rack)).await;
     }
-    gather::gather(call, &mut parts, limits).await;
+    let (crowd, is_busy) = (&call.wire.config.crowd, &call.client.fetcher.is_busy);
+    let (pace, in_crowd) = crowd.join(call.client.user_key(), parts.len(), is_busy.get());
+    gather::gather(call, &mut parts, limits, pace).await;
+    drop(in_crowd);
     if limits.committed_only && served(&parts).any(|it| it.cold_bytes > 0) {
         Box::pin(committed::complete(call, &mut parts)).await;
     }
-    let taken = record_bytes(&parts);
+    let (taken, took) = (record_bytes(&parts), began.elapsed());
+    let is_from_the_tail = taken > 0 && served(&parts).all(|it| it.cold_bytes == 0);
+    is_busy.set(is_from_the_tail && took <= crowd.busy_within());
     call.client.fetcher.backlog.borrow_mut().read_ahead(call, &parts, limits, taken, began);
     if_unready.apply(&mut parts, limits, taken);
     if rack.is_some() && parts.iter().any(|part| part.outcome.is_err()) {
@@ -77,7 +82,7 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     }
     parts.iter_mut().for_each(Part::lead_out_of_a_hole);
     call.wire.config.bytes_by_rack.add(reader_rack, taken);
-    response::count(&parts, began.elapsed(), &mut call.wire.meters.tally());
+    response::count(&parts, took, &mut call.wire.meters.tally());
 
     let mut session_id = 0;
     if let Some(session) = &mut *call.client.fetcher.session.borrow_mut() {
@@ -119,8 +124,8 @@ impl Limits {
             min_bytes: self.min_bytes,
             max_bytes: self.max_bytes,
             max_wait,
-            keeps_up: false,
             may_follow: self.may_follow,
+            ..Fetch::default()
         }
     }
 }

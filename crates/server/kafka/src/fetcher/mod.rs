@@ -2,12 +2,14 @@
 //! `fetch` answers it.
 
 mod backlog;
+mod crowd;
 mod part;
 mod redirects;
 mod request;
 mod session;
 
 pub use backlog::{Backlog, ReadAhead};
+pub use crowd::Crowd;
 pub use part::{Part, Served, end_of};
 pub use redirects::Redirects;
 pub use request::{FetchRequest, Wanted};

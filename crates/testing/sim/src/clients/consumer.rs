@@ -7,7 +7,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_cold::{ConsumerId, UserId};
-use weir_node::{Fetch, FetchPartition, Fetched, Found, Lookup, Records, Refusal, Reply, Request};
+use weir_node::{
+    Fetch, FetchPace, FetchPartition, Fetched, Found, Lookup, Records, Refusal, Reply, Request,
+};
 use weir_types::{Offset, PartitionId, Timestamp};
 
 use super::{leader_of, next_turn, patiently, replica_of, some_partitions};
@@ -198,7 +200,9 @@ impl Reader {
             min_bytes: dice.pick(&[0, 1, 1, 3000]),
             max_bytes: dice.pick(&[1, 5000, 1 << 20, 1 << 20]),
             max_wait: if world.is_closing.get() { Duration::ZERO } else { dice.millis(0..=300) },
+            pace: FetchPace { tick: dice.millis(0..=2), ticks: dice.pick(&[0, 4, 4, 16]) },
             keeps_up: dice.pick(&[false, true]),
+            expects_records: dice.pick(&[false, true]),
             may_follow: self.may_follow,
         };
         world.note(format_args!("{} is asked {fetch:?}", broker.id));

@@ -82,13 +82,12 @@ async fn expect_records(broker: &Process, id: PartitionId, offset: Offset) {
 /// Fetches until the answer is more than "not yet". `None` if the operator has deleted the record.
 async fn first_news(broker: &Process, partition: PartitionId, offset: Offset) -> Option<Records> {
     let fetch = Fetch {
-        committed_only: false,
         partitions: vec![FetchPartition { partition, offset, max_bytes: 1000 }],
         min_bytes: 1,
         max_bytes: 1000,
         max_wait: Duration::from_millis(100),
-        keeps_up: false,
         may_follow: true,
+        ..Fetch::default()
     };
     let began = Instant::now();
     while began.elapsed() < SERVED_WITHIN {

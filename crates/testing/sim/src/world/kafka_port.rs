@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use tokio::time::Instant;
 use weir_cold::{ColdReader, ConsumerId, UserId};
-use weir_kafka::{Backend, ConnectionId, Wire, WireConfig};
+use weir_kafka::{Backend, ConnectionId, Crowd, Wire, WireConfig};
 use weir_node::{Reply, Request, View};
 use weir_types::{Moment, Offset, PartitionId, RecordTime, Timestamp};
 
@@ -48,6 +48,7 @@ impl KafkaPort {
             connection_bytes: dice.pick(&[2000, usual.connection_bytes]),
             fetch_bytes: dice.pick(&[5000, usual.fetch_bytes]),
             session_bytes: dice.pick(&[0, usual.session_bytes, usual.session_bytes]),
+            crowd: Arc::new(Crowd::new(dice.millis(0..=8))),
             ..usual
         };
         let (machine, run_began) = (Rc::downgrade(machine), world.began);
