@@ -17,6 +17,7 @@ use weir_types::{
     LeaderEpoch, LogIndex, Offset, PartitionId, ProducerId, ShardId, Timestamp, TopicId,
 };
 
+use crate::Place;
 use crate::backlog::Backlog;
 use crate::broker::Roles;
 use crate::numbering::Numbering;
@@ -193,6 +194,7 @@ impl Catalog {
         self.topics.next_id
     }
 
+    #[inline]
     pub fn topic_by_id(&self, id: TopicId) -> Option<&Topic> {
         self.stored_topic(id).filter(|it| it.is_live())
     }
@@ -202,6 +204,7 @@ impl Catalog {
         self.stored_topics().filter(|it| it.is_live())
     }
 
+    #[inline]
     pub fn shard_of(&self, partition: PartitionId) -> Option<ShardId> {
         self.topic_by_id(partition.topic)?.shards.get(partition.index as usize).copied()
     }
@@ -212,6 +215,7 @@ impl Catalog {
         self.topics.iter()
     }
 
+    #[inline]
     pub fn stored_topic(&self, id: TopicId) -> Option<&Topic> {
         self.topics.get(id)
     }
@@ -257,8 +261,17 @@ impl Catalog {
     /// Offsets below this may have been read from a log that is lost, so no end below it is true.
     /// A restored cluster says where its records end until it is resumed.
     pub fn lowest_end(&self, partition: PartitionId) -> Offset {
-        let numbering = self.numbering(partition).filter(|_| self.is_writable());
-        numbering.map_or(Offset(0), |numbering| numbering.floor(self.version()))
+        self.place_of(partition).map_or(Offset(0), |place| place.lowest_end)
+    }
+
+    /// All that a shard checks before each read of the partition. `None` unless its topic is live.
+    #[inline]
+    pub fn place_of(&self, partition: PartitionId) -> Option<Place> {
+        let (topic, index) = (self.topic_by_id(partition.topic)?, partition.index as usize);
+        let shard = *topic.shards.get(index)?;
+        let floor = self.is_writable().then(|| topic.numberings[index].floor(self.version()));
+        let lowest_end = floor.unwrap_or(Offset(0));
+        Some(Place { shard, epoch: topic.placement_epochs[index], lowest_end })
     }
 
     /// How many records there are among `offsets`, which must not run past the partition's end.

@@ -75,7 +75,7 @@ pub use era::Era;
 pub use format::{CatalogHeader, Notice, pack_unarchived_topics, unpack_unarchived_topics};
 pub use lifecycle::{Lifecycle, TopicDeletion};
 pub use limits::{MAX_MOVES, MAX_UNANSWERED, check_shard_count};
-pub use moves::{EpochShift, HandOver, Move, MoveId, PlacementEpoch};
+pub use moves::{EpochShift, HandOver, Move, MoveId, Place, PlacementEpoch};
 pub use recent_changes::Subject;
 pub use rejection::Rejection;
 pub use retention::Retention;

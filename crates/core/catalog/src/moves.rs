@@ -25,6 +25,14 @@ pub struct Move {
     pub(crate) left: Option<(CatalogVersion, PlacementEpoch)>,
 }
 
+/// Where the catalog has a partition.
+pub struct Place {
+    pub shard: ShardId,
+    pub epoch: PlacementEpoch,
+    /// See [`Catalog::lowest_end`](crate::Catalog::lowest_end).
+    pub lowest_end: Offset,
+}
+
 /// A partition's time on its present shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PlacementEpoch {

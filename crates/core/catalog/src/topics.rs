@@ -81,6 +81,7 @@ impl Topics {
         self.get(*self.by_name.get(name)?)
     }
 
+    #[inline]
     pub fn get(&self, id: TopicId) -> Option<&Topic> {
         self.by_id.get(&id).map(Arc::as_ref)
     }

@@ -194,21 +194,21 @@ impl Source<'_> {
         }
     }
 
+    #[inline]
     fn place(&self, partition: PartitionId) -> Result<(Bounds, EpochShift), Refusal> {
-        if self.catalog.shard_of(partition).ok_or(Refusal::UnknownPartition)? != self.id {
-            return Err(Refusal::NotLeader);
-        }
+        let place = self.catalog.place_of(partition).ok_or(Refusal::UnknownPartition)?;
         // The client may mean a later topic of that name, which this copy of the catalog lacks.
-        if self.shard.is_deleted(partition.topic)
+        if place.shard != self.id
+            || self.shard.is_deleted(partition.topic)
             || self.shard.may_have_renamed_since(self.catalog.version())
         {
             return Err(Refusal::NotLeader);
         }
         // Unless the ledger and the catalog agree, one of them has yet to hear of a move.
-        let agrees = |it: &_| Some(*it) == self.catalog.placement_epoch(partition);
+        let agrees = |it: &_| *it == place.epoch;
         let shift = self.shard.placement_epoch(partition).filter(agrees).map(|it| it.shift);
         // A revived log begins at its last seal, and gets its hole only with an assignment (P6).
-        let is_past_holes = |it: &Bounds| it.end >= self.catalog.lowest_end(partition);
+        let is_past_holes = |it: &Bounds| it.end >= place.lowest_end;
         self.shard.bounds(partition).filter(is_past_holes).zip(shift).ok_or(Refusal::NotLeader)
     }
 }

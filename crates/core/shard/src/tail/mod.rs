@@ -326,12 +326,8 @@ impl Tail {
 }
 
 impl Runs for Tail {
-    fn growing(&self) -> &Contents {
-        &self.open
-    }
-
-    fn scraps(&mut self) -> &mut Scraps {
-        &mut self.scraps
+    fn growing(&mut self) -> (&Contents, &mut Scraps) {
+        (&self.open, &mut self.scraps)
     }
 
     fn find(

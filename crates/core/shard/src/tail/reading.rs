@@ -41,10 +41,8 @@ pub(super) enum Whereabouts<'a> {
 }
 
 pub(super) trait Runs {
-    /// Those that the next entry will add to.
-    fn growing(&self) -> &Contents;
-
-    fn scraps(&mut self) -> &mut Scraps;
+    /// Those that the next entry will add to, and where small reads are copied to.
+    fn growing(&mut self) -> (&Contents, &mut Scraps);
 
     fn find(
         &mut self,
@@ -64,7 +62,7 @@ impl<T: Runs> ReadTail for T {
         offset: Offset,
         enough: usize,
     ) -> Result<usize, Loading> {
-        match self.growing().run_holding(partition, offset) {
+        match self.growing().0.run_holding(partition, offset) {
             Some(run) => Ok(run.bytes_from(offset, enough)),
             None => self.find(now, shard, partition, offset).map(|_| enough),
         }
@@ -78,13 +76,17 @@ impl<T: Runs> ReadTail for T {
         offset: Offset,
         limit: Limit,
     ) -> Result<Records, Loading> {
-        let mut scraps = std::mem::take(self.scraps());
+        let (growing, scraps) = self.growing();
+        if let Some(run) = growing.run_holding(partition, offset) {
+            return Ok(Records::Tail(run.read(offset, limit, scraps)));
+        }
+        let mut scraps = std::mem::take(scraps);
         let records = self.find(now, shard, partition, offset).map(|found| match found {
             Whereabouts::Memory(run) => Records::Tail(run.read(offset, limit, &mut scraps)),
             Whereabouts::Bucket => Records::Cold,
             Whereabouts::Leader => Records::AtLeader,
         });
-        *self.scraps() = scraps;
+        *self.growing().1 = scraps;
         records
     }
 }

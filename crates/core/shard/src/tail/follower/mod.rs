@@ -221,12 +221,8 @@ impl FollowerTail {
 }
 
 impl Runs for FollowerTail {
-    fn growing(&self) -> &Contents {
-        &self.newest
-    }
-
-    fn scraps(&mut self) -> &mut Scraps {
-        &mut self.scraps
+    fn growing(&mut self) -> (&Contents, &mut Scraps) {
+        (&self.newest, &mut self.scraps)
     }
 
     fn find(
