@@ -21,7 +21,7 @@ The flood itself is served nearly as fast as before. The first guess was to cach
 ## Consumers cost by the fetch
 
 1,200 groups keep over a thousand fetches at every broker. Answered every 6 ms, they came to 100,000 a second, twice the produces. The pace now stretches while more than 25,000 fetches a second are being held
-(`shard-machine/reads/fetch_pace.rs`). Forty consumers never get there, and a consumer of a quiet partition has usually waited out its pace before a record comes. One broker's share of `fleet`, two runs each:
+(now in `kafka/fetcher/crowd.rs`). Forty consumers never get there, and a consumer of a quiet partition has usually waited out its pace before a record comes. One broker's share of `fleet`, two runs each:
 
 | longest pace | fetches/s | cores | ack p50 | ack p99 | end to end p99 | generator's lag p99 |
 |---|---|---|---|---|---|---|

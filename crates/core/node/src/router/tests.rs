@@ -6,7 +6,7 @@ use weir_catalog::{BrokerInfo, Command, Founding};
 use weir_types::{BatchBuilder, BrokerId, ClusterId, ClusterVersion, Offset, Timestamp};
 
 use super::*;
-use crate::{Appended, FetchPartition, Fetched, Records};
+use crate::{Appended, FetchPace, FetchPartition, Fetched, Records};
 
 const NOW: Moment = Moment::START;
 
@@ -43,12 +43,16 @@ impl Stage {
     }
 
     /// Of the first two partitions.
-    fn fetch(&mut self, min_bytes: usize, max_bytes: usize) -> RequestKey {
+    fn of_two(&self, min_bytes: usize, max_bytes: usize) -> Fetch {
         let wanted = |&partition| FetchPartition { partition, offset: Offset(0), max_bytes };
         let partitions = self.partitions[..2].iter().map(wanted).collect();
         let max_wait = Duration::from_secs(1);
-        let fetch = Fetch { partitions, min_bytes, max_bytes, max_wait, ..Fetch::default() };
-        self.router.route(NOW, &self.catalog, Request::Fetch(fetch), "fetch")
+        Fetch { partitions, min_bytes, max_bytes, max_wait, ..Fetch::default() }
+    }
+
+    fn fetch(&mut self, min_bytes: usize, max_bytes: usize) -> RequestKey {
+        let fetch = Request::Fetch(self.of_two(min_bytes, max_bytes));
+        self.router.route(NOW, &self.catalog, fetch, "fetch")
     }
 
     fn mail(&mut self) -> Vec<ShardEvent> {
@@ -127,6 +131,28 @@ fn records_on_one_shard_end_the_wait_on_the_other() {
     assert_eq!(stage.fetched(), None);
     stage.answer(first, 0);
     assert_eq!(stage.fetched(), Some(vec![0, 2]));
+}
+
+#[test]
+fn a_busy_consumers_split_fetch_ends_at_its_tick_and_waits_on_only_if_no_shard_had_records() {
+    for had in [[0, 2], [0, 0]] {
+        let mut stage = Stage::new();
+        let pace = FetchPace { tick: Duration::from_millis(2), ticks: 4 };
+        let fetch =
+            Fetch { pace, keeps_up: true, expects_records: true, ..stage.of_two(1, 1 << 20) };
+        stage.router.route(NOW, &stage.catalog, Request::Fetch(fetch), "fetch");
+        let [(first, 0), (second, 0)] = stage.asked()[..] else { panic!() };
+        stage.answer(second, had[1]);
+        assert!(stage.mail().is_empty());
+        stage.answer(first, had[0]);
+        if had == [0, 0] {
+            let [(first, 1), (second, 1)] = stage.asked()[..] else { panic!() };
+            stage.answer(second, 2);
+            assert!(matches!(stage.mail()[..], [ShardEvent::EndWait(ticket)] if ticket == first));
+            stage.answer(first, 0);
+        }
+        assert_eq!(stage.fetched(), Some(vec![0, 2]));
+    }
 }
 
 #[test]
