@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_types::{PartitionId, ShardId, Timestamp, TopicId};
+use weir_types::{PartitionId, ProducerEpoch, ShardId, Timestamp, TopicId};
 
 use crate::{
     Committed, ConsumersChange, Deletion, DeletionId, GroupMetadata, GroupRefusal, PersistentMap,
@@ -16,6 +16,13 @@ pub enum GroupChange {
         group: String,
         charge: Charge,
         from_member: bool,
+        offsets: Vec<(PartitionId, Committed)>,
+    },
+    /// They are pending until this producer's transaction ends. Since cluster version 5.
+    CommitInTransaction {
+        group: String,
+        charge: Charge,
+        instance: ProducerEpoch,
         offsets: Vec<(PartitionId, Committed)>,
     },
     GroupMetadata {

@@ -8,7 +8,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_types::{PartitionId, TopicId};
+use weir_types::{PartitionId, ShardId, TopicId, TransactionRefusal};
 
 use crate::deleted_offsets::KeptDeletions;
 use crate::shares::Shares;
@@ -48,6 +48,10 @@ impl Groups {
         let outcome = match change {
             GroupChange::Commit { group, charge, from_member, offsets } => {
                 self.commit(group, charge, *from_member, offsets)
+            }
+            // Whoever holds the transactions takes this one first.
+            GroupChange::CommitInTransaction { .. } => {
+                Err(GroupRefusal::Transaction(TransactionRefusal::InvalidState))
             }
             GroupChange::GroupMetadata { group, charge, group_metadata } => {
                 self.set_metadata(group, charge, group_metadata)
@@ -90,18 +94,7 @@ impl Groups {
                 Ok(GroupOutcome::Done)
             }
             GroupChange::Split { shard, shards } => {
-                if *shards > self.split.shards {
-                    // A deletion's repeat, or its undoing, must come to the shard that knows of it. But a name
-                    // that an adopted split has passed on may be a group's elsewhere by now.
-                    let kept = self.deleted.all().map(|it| split::hash(&it.group));
-                    let deleted = self
-                        .unanswered
-                        .hashes()
-                        .chain(kept)
-                        .filter(|&it| !self.split.passes_on(it));
-                    let held = self.names().map(split::hash).chain(deleted);
-                    self.split = Split::new(*shard, *shards, held);
-                }
+                self.split_keeping(*shard, *shards, []);
                 Ok(GroupOutcome::Done)
             }
             GroupChange::AdoptSplit(split) => self.adopt_split(split),
@@ -125,6 +118,26 @@ impl Groups {
         };
         self.make_room();
         outcome.unwrap_or_else(GroupOutcome::Refused)
+    }
+
+    /// A [`GroupChange::Split`] that also keeps these other names on this shard.
+    pub fn split_keeping<'a>(
+        &mut self,
+        shard: ShardId,
+        shards: u16,
+        others: impl IntoIterator<Item = &'a str>,
+    ) {
+        if shards > self.split.shards {
+            // A deletion's repeat, or its undoing, must come to the shard that knows of it. But a name
+            // that an adopted split has passed on may be a group's elsewhere by now.
+            let kept = self.deleted.all().map(|it| split::hash(&it.group));
+            let kept = kept.chain(others.into_iter().map(split::hash));
+            let deleted =
+                self.unanswered.hashes().chain(kept).filter(|&it| !self.split.passes_on(it));
+            let held = self.names().map(split::hash).chain(deleted);
+            self.split = Split::new(shard, shards, held);
+        }
+        self.make_room();
     }
 
     /// Whether it is time for [`GroupChange::KeepDeletedTopics`].
@@ -241,7 +254,7 @@ impl Groups {
         percent(self.weights.held(user), for_new_groups).max(by_count)
     }
 
-    fn left_by_split(&self, limit: usize) -> usize {
+    pub(crate) fn left_by_split(&self, limit: usize) -> usize {
         limit.saturating_sub(self.split.weight())
     }
 

@@ -13,7 +13,7 @@
 //! in the `queue`, and a costly metadata write for its `metadata_pace`. `expiry` gives back what
 //! idle groups no longer need, and `split` says which shard holds a group. A deletion stays among the
 //! `unanswered` until its client is known not to repeat it, and what it took among the `deleted_offsets`,
-//! for `undelete`.
+//! for `undelete`. A transaction's offsets are `pending` until it ends.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -37,6 +37,7 @@ mod live;
 mod metadata_pace;
 mod outbox;
 mod partition_set;
+mod pending;
 mod queue;
 mod reply;
 mod request;
@@ -58,12 +59,14 @@ pub use coordinator::Coordinator;
 pub use correlation_ids::CorrelationIds;
 pub use deleted_offsets::{DeletedOffsets, DeletionId};
 pub use expiry::ExpiryRules;
+pub use format::offsets::{from_proto as unpack_offsets, to_proto as pack_offsets};
 pub use group_metadata::GroupMetadata;
 pub use groups::Groups;
 pub use outbox::GroupEffect;
 pub use partition_set::{PartitionSet, Run};
 pub use reply::*;
 pub use request::*;
+pub use shares::Shares;
 pub use split::{Split, shard_of};
 pub use stored_consumers::{Consumer, ConsumersChange, Subscription};
 pub use topic_id_fence::KnownTopics;

@@ -328,7 +328,7 @@ pub struct Committed {
 
 impl Committed {
     /// At least the bytes that it takes in a checkpoint.
-    pub(crate) fn weight(&self) -> usize {
+    pub fn weight(&self) -> usize {
         32 + self.metadata.len()
     }
 }

@@ -35,7 +35,7 @@ impl Split {
         self.kept.len() * size_of::<u32>()
     }
 
-    pub(crate) fn holds(&self, group: &str) -> bool {
+    pub fn holds(&self, group: &str) -> bool {
         self.shards == 0 || !self.passes_on(hash(group))
     }
 

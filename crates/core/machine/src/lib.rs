@@ -50,7 +50,7 @@ pub use interface::view::{
     AccessRules, BrokerReport, GroupRoom, Holding, Leader, LogReport, OwnState, View,
 };
 pub use memory::ShardMemory;
-pub use metrics::sample::{LedShard, ProducerTableSize, Sample};
+pub use metrics::sample::{LedShard, ProducerTableSize, Sample, TransactionReport};
 pub use metrics::totals::NodeMetrics;
 pub use revival_plan::{Candidate, CopyEnd, MalformedPlan, PlanRefusal, RevivalPlan, Stakes};
 pub use weir_shard::{Appended, Records, Refusal};

@@ -48,6 +48,11 @@ impl<T> Lockstep<T> {
         }
     }
 
+    /// Without this, the node knows no time of day.
+    pub fn set_wall(&mut self, now: Moment, wall: weir_types::Timestamp) {
+        self.node.set_wall(now, wall);
+    }
+
     /// Only after the first round, which brings the first view.
     pub fn ask(&mut self, now: Moment, request: Request, name: T) {
         let view = self.view.as_ref().expect("there has been a round");

@@ -1,16 +1,16 @@
 //! A group's request on its way to its coordinator. A commit first learns where its partitions end.
 
 use weir_catalog::Catalog;
-use weir_group::{GroupCall, GroupReply, GroupRequest};
+use weir_group::{Commit, GroupCall, GroupReply, GroupRequest};
 use weir_machine::interface::message::Body;
 use weir_machine::interface::message::EndsRequest;
-use weir_machine::links::Links;
 use weir_machine::{Refusal, Reply, ShardEvent};
 use weir_shard::Shard;
 use weir_types::{LogId, Moment, Ticket};
 
 use super::ShardMachine;
 use super::commits::Waiting;
+use super::leader::transactions::Write;
 
 impl ShardMachine {
     pub(super) fn group(&mut self, now: Moment, ticket: Ticket, call: GroupCall) {
@@ -18,17 +18,26 @@ impl ShardMachine {
         if let Err(refusal) = request.check() {
             return self.around.out.reply(ticket, Reply::Group(Ok(GroupReply::Refused(refusal))));
         }
-        let led = self.placement.replica.as_ref().filter(|it| it.leading_since().is_some());
-        match (request, led) {
-            (GroupRequest::Commit(commit), Some(replica)) => {
-                let catalog = &self.around.view.catalog;
-                if let Some(commit) =
-                    self.commits.arrive(now, ticket, commit, catalog, replica.shard())
-                {
-                    self.coordinate(now, ticket, GroupRequest::Commit(commit).into());
+        match request {
+            GroupRequest::Commit(commit) => match commit.transactor.clone() {
+                Some(from) => {
+                    self.write_in_transaction(now, from, Write::Offsets(ticket, commit.into()))
                 }
-            }
-            (request, _) => self.coordinate(now, ticket, GroupCall { user, request }),
+                None => self.commit(now, ticket, commit),
+            },
+            request => self.coordinate(now, ticket, GroupCall { user, request }),
+        }
+    }
+
+    pub(super) fn commit(&mut self, now: Moment, ticket: Ticket, commit: Commit) {
+        let catalog = &self.around.view.catalog;
+        let ready = match self.placement.replica.as_ref().filter(|it| it.leading_since().is_some())
+        {
+            Some(replica) => self.commits.arrive(now, ticket, commit, catalog, replica.shard()),
+            None => Some(commit),
+        };
+        if let Some(commit) = ready {
+            self.coordinate(now, ticket, GroupRequest::Commit(commit).into());
         }
     }
 
@@ -52,19 +61,8 @@ impl ShardMachine {
         if shard != self.id && info.replicas.contains(&self.around.config.me) {
             out.tell_shard(shard, ShardEvent::AskApplied(request.clone()));
         }
-        let Some(leader) = view.leader(shard).or_else(|| view.leader_by_hearsay(shard)) else {
-            return;
-        };
-        let (me, leader, links) = (self.around.config.me, leader.broker, Links(&view.brokers));
         let question = Body::AskEnds(LogId::Shard(shard, info.incarnation), request);
-        // The fault may be the link's, and the leader well.
-        if leader != me
-            && (!links.reaches(me, leader) || self.commits.is_overdue(now, shard))
-            && let via @ Some(_) = links.detour(now, me, leader)
-        {
-            out.send_via(via, leader, question.clone());
-        }
-        out.send(leader, question);
+        self.around.turn(now).send_to_leader(shard, self.commits.is_overdue(now, shard), question);
     }
 
     fn coordinate(&mut self, now: Moment, ticket: Ticket, call: GroupCall) {

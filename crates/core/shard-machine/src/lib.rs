@@ -9,6 +9,7 @@
 //! | `leader` | what only the leader does; its fetches and lookups wait in `reads` |
 //! | `follower` | what a follower does while it has readers; their fetches wait in `reads` too |
 //! | `groups`, `commits` | a group's request on its way to the coordinator |
+//! | `transactions` | a transaction's request or write on its way to the leader |
 //! | `placement`, `seeds`, `tombstones` | starts, steers and drops the replica as the catalog says |
 //! | `revival` | goes on from this broker's log when the majority is lost |
 //! | `credit`, `status` | what it asks of the node, and tells it |
@@ -31,6 +32,7 @@ mod revival_pause;
 mod revival_rest;
 mod seeds;
 mod tombstones;
+mod transactions;
 mod turn;
 mod uploader;
 
@@ -57,6 +59,7 @@ use weir_types::{BrokerId, LogId, Moment, Offset, PartitionId, ShardId};
 
 use self::commits::Commits;
 use self::credit::Credit;
+use self::leader::transactions::Write;
 use self::placement::Placement;
 use self::replica::ShardReplica;
 use self::revival::Revivals;
@@ -159,7 +162,7 @@ impl ShardMachine {
 
     fn receive(&mut self, now: Moment, from: BrokerId, PeerMessage { version, body }: PeerMessage) {
         let Surroundings { config, view, out, .. } = &mut self.around;
-        if view.own.is_isolated {
+        if view.own.is_isolated && from != config.me {
             return;
         }
         if version > out.version {
@@ -181,6 +184,7 @@ impl ShardMachine {
                     replica.tell_ends(now, from, request);
                 }
             }
+            Body::Transactions(notes) => self.take_notes(notes),
             Body::Ends(response) => self.commits.answered(now, response),
             _ => unreachable!("it is addressed to the node"),
         }
@@ -281,12 +285,10 @@ impl Machine for ShardMachine {
         match (event, &mut self.placement.replica) {
             (ShardEvent::Produce(produce), _) => self.produce(now, produce),
             (ShardEvent::ProduceInTransaction(produce), _) => {
-                let slots = produce.1.batches.into_iter().map(|(_, _, slot)| slot);
-                self.around.out.refuse(slots, Refusal::NotLeader);
+                self.write_in_transaction(now, produce.0, Write::Records(produce.1))
             }
-            (ShardEvent::Transaction(ticket, _), _) => {
-                let reply = weir_machine::Reply::Transaction(Err(Refusal::NotLeader));
-                self.around.out.reply(ticket, reply);
+            (ShardEvent::Transaction(ticket, request), _) => {
+                self.transaction(now, ticket, *request)
             }
             (ShardEvent::Read(ticket, query), replica) => match replica {
                 Some(replica) => replica.read(&mut self.around.turn(now), ticket, query),
@@ -367,6 +369,10 @@ impl Machine for ShardMachine {
         }
         self.poll_commits(now);
         self.poll_replica(now);
+        if self.poll_transactions(now) {
+            self.poll_commits(now);
+            self.poll_replica(now);
+        }
 
         let raft = self.placement.replica.as_mut().map(|replica| &mut replica.raft);
         self.around.credit.renew(is_due, raft, &mut self.around.out);
@@ -398,6 +404,7 @@ impl Machine for ShardMachine {
             id: self.id,
             room: Room::Records.bytes_left(replica.raft.fullness(), replica.raft.smallest_quota()),
             groups: replica.shard().groups().clone(),
+            transactions: replica.report_transactions(),
             producers: leader::producers::size(&self.around.config, replica.shard(), &replica.raft),
         });
         Sample { metrics: self.around.out.metrics.clone(), led: led.collect(), ..Sample::default() }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_catalog::ShardAssignment;
 use weir_group::GroupChange;
+use weir_transaction::Changes;
 use weir_types::format::Undecodable;
 use weir_types::{PartitionId, format};
 
@@ -26,6 +27,8 @@ pub enum ShardCommand {
     /// Brings the catalog's facts into the log, so that all replicas learn them at the same index.
     Adopt(ShardAssignment),
     Group(GroupChange),
+    /// Since cluster version 5.
+    Transactions(Changes),
     /// Stops the partitions that are leaving and can take their producers along, and ends the open range.
     Freeze {
         /// How many each may have, if that is more than any move can carry. Only version 4 has a limit.

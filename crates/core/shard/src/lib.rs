@@ -14,6 +14,7 @@
 //! | what a client is told | `answer` |
 //! | the leader's records in memory, and a follower's for its readers | `tail` |
 //! | the way to the bucket | `sealer` |
+//! | what readers and leaders ask about transactions | `transactions` |
 //! | after a disaster | `salvage`, `stand_in` |
 //! | the producers of a log that is still at cluster version 4 | `version_4` |
 
@@ -39,6 +40,7 @@ mod sealer;
 mod shard;
 mod stand_in;
 mod tail;
+mod transactions;
 mod version_4;
 
 pub use admission::{Admission, RETRY_WINDOW, Timekeeper, room_for_arrivals};
@@ -66,4 +68,5 @@ pub use tail::read_back::{CheckpointRebuild, ReadBack};
 pub use tail::reading::{Loading, ReadTail};
 pub use tail::recent::RecentEntries;
 pub use tail::stock::{Slab, SlabOrder};
+pub use transactions::pack_markers;
 pub use version_4::eviction::Rows;

@@ -8,6 +8,8 @@
 pub enum Room {
     Records,
     Groups,
+    /// And all else that ends a transaction, which holds readers back until then.
+    Markers,
     Assignments,
 }
 
@@ -20,6 +22,7 @@ impl Room {
         let limit = match self {
             Self::Records => 0.88,
             Self::Groups => 0.92,
+            Self::Markers => 0.94,
             Self::Assignments => 0.95,
         };
         (limit - fullness).max(0.0)

@@ -4,7 +4,8 @@
 //! Invariant (I6): a range is given up only once the catalog, or an assignment, says that it is
 //! sealed.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,8 +15,8 @@ use weir_group::{GroupOutcome, Groups};
 use weir_log::{Entry, EntryKind, footprint};
 use weir_types::format::Undecodable;
 use weir_types::{
-    CatalogVersion, Header, LogDigest, LogIndex, Offset, PartitionId, Position, ProducerId,
-    Stripped, format,
+    Aborted, CatalogVersion, Header, LogDigest, LogIndex, Offset, PartitionId, Position,
+    ProducerId, Stripped, format,
 };
 
 use crate::command::{self, Decoded};
@@ -29,13 +30,15 @@ use crate::{
 };
 
 pub struct Shard {
-    ledger: Ledger,
+    pub(crate) ledger: Ledger,
     /// Oldest first.
     unsealed: VecDeque<Range>,
     open: OpenRange,
     pub checkpoints: KeptCheckpoints,
     /// The room that entries of batches have taken in the log. It only rises, from no particular start.
     entry_bytes: u64,
+    /// Each partition's last abort marker, in the ranges that have been cut since this was restored.
+    pub(crate) last_aborts: FxHashMap<PartitionId, Offset>,
 }
 
 /// The entries after `from`, up to and including the cut at `to`.
@@ -53,6 +56,8 @@ pub struct Range {
     /// How long it took to fill. Only the sealer's own cuts say.
     pub age: Option<Duration>,
     pub(crate) spans: FxHashMap<PartitionId, Span>,
+    /// Those whose markers it holds, in order.
+    pub aborted: Arc<BTreeMap<PartitionId, Vec<Aborted>>>,
 }
 
 /// Every write to a replica's disk lists its log's terms and memberships, so an idle shard must not
@@ -104,6 +109,7 @@ pub enum Applied {
     /// The log may now be dropped through this range.
     Sealed(Range),
     Group(GroupOutcome),
+    Transactions(Vec<weir_transaction::Outcome>),
     Evicted,
 }
 
@@ -118,6 +124,7 @@ impl Shard {
     pub fn first_checkpoint_after(sealed: &[u8]) -> Result<Bytes, Undecodable> {
         let mut ledger: Ledger = format::decode(sealed)?;
         (ledger.writable, ledger.log_digest) = (false, None);
+        ledger.transactions.ids.lose_track();
         Ok(format::encode(&ledger))
     }
 
@@ -125,7 +132,14 @@ impl Shard {
         let ledger: Ledger = format::decode(&checkpoint)?;
         let open = OpenRange::after(at, ledger.clock.now);
         let checkpoints = KeptCheckpoints::starting_with(at, checkpoint);
-        Ok(Self { ledger, unsealed: VecDeque::new(), open, checkpoints, entry_bytes: 0 })
+        Ok(Self {
+            ledger,
+            unsealed: VecDeque::new(),
+            open,
+            checkpoints,
+            entry_bytes: 0,
+            last_aborts: FxHashMap::default(),
+        })
     }
 
     /// Applies the next committed entry, and shows `judged` each of its batches in order.
@@ -173,6 +187,10 @@ impl Shard {
             Decoded::Command(ShardCommand::Freeze { most_producers }) => {
                 self.ledger.freeze(entry.position.index, most_producers);
                 self.cut(entry.position, Duration::ZERO)
+            }
+            Decoded::Command(ShardCommand::Transactions(changes)) => {
+                self.open.dirty = true;
+                Applied::Transactions(self.ledger.change_transactions(&changes))
             }
             Decoded::Command(ShardCommand::Thaw) => {
                 self.ledger.outgoing_moves.thaw();
@@ -247,6 +265,10 @@ impl Shard {
         let OpenRange { from, began, record_bytes, .. } =
             std::mem::replace(&mut self.open, OpenRange::after(to.index, self.ledger.clock.now));
         let age = Some(age).filter(|age| !age.is_zero());
+        let aborted = Arc::new(self.ledger.transactions.parts.cut());
+        self.last_aborts.retain(|id, _| self.ledger.partitions.contains_key(id));
+        self.last_aborts
+            .extend(aborted.iter().filter_map(|(id, all)| Some((*id, all.last()?.marker))));
         let log_digest = self.log_digest();
         let retries_after =
             self.has_producer_table().then(|| self.ledger.date_range(from, to.index));
@@ -259,6 +281,7 @@ impl Shard {
             record_bytes,
             age,
             spans,
+            aborted,
         });
         Applied::Cut(to.index)
     }

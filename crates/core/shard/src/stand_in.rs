@@ -110,7 +110,7 @@ impl StandIn {
             partition.leader_changed(base, clock.now);
         }
         *known = Known { end: batch.end_offset(), epoch };
-        let Some(sequence) = batch.sequence() else { return };
+        let Some(sequence) = batch.sequence().filter(|_| !batch.is_marker()) else { return };
         // With no fingerprint, any records under its sequence would pass for its retry.
         let fingerprint @ Some(_) = batch.fingerprint() else { return };
         let content = Content::new(batch.record_count(), fingerprint, batch.append_time());

@@ -1,8 +1,39 @@
 //! Transactions: their coordinator, and what their participants keep (docs/design/transactions.md).
+//!
+//! Every shard plays both roles. Nothing here does I/O or reads a clock.
+//!
+//! | role | on every replica, changed only by the log | only on the leader |
+//! |---|---|---|
+//! | coordinator | [`TransactionalIds`], each with its `id_state` | [`Coordinator`] |
+//! | participant | [`Parts`] | [`Gate`] |
+//! | a group's shard, for restores | [`Fallbacks`] | [`Settler`] |
+//!
+//! The first column together is the ledger's `state`. A client sends a `request`. Leaders send each other a `note`, and put a `change` in their own log.
+//! All three leave through the `outbox`.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod change;
+mod coordinator;
+mod fallback;
+mod format;
+mod gate;
+mod id_state;
+mod ids;
 pub mod limits;
+mod note;
+mod outbox;
+mod parts;
 mod request;
+mod state;
 
+pub use change::{Change, Changes, Outcome};
+pub use coordinator::{Asker, Coordinator, Read};
+pub use fallback::{Fallbacks, Settler};
+pub use gate::{Gate, Leaving, Ledger};
+pub use ids::TransactionalIds;
+pub use note::{Marker, Note, Notes, QuestionId, TransactionKey};
+pub use outbox::{Outbox, Route, Routes};
+pub use parts::{MovedParts, Part, Parts};
 pub use request::*;
+pub use state::{Partitions, Transactions};

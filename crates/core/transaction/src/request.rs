@@ -20,10 +20,6 @@ pub enum TransactionRequest {
         /// An unused id. It is needed only under KIP-890, at [`crate::limits::LAST_EPOCH`].
         fresh: Option<ProducerId>,
     },
-    /// An operator's: ends the open transaction as its timeout would.
-    Abort {
-        id: Arc<str>,
-    },
     Describe {
         id: Arc<str>,
     },
@@ -58,7 +54,7 @@ pub enum TransactionReply {
     Refused(TransactionRefusal),
     /// To `Init` and `End`: who the producer is from now on.
     Producer(ProducerEpoch),
-    /// To `Add` and `Abort`.
+    /// To `Add`.
     Done,
     /// `None` if there is no such id.
     Described(Option<Description>),
@@ -109,4 +105,18 @@ pub struct DescribedProducer {
     pub last_sequence: Option<i32>,
     /// Where its open transaction begins in this partition.
     pub open_from: Option<Offset>,
+}
+
+impl Participant {
+    pub fn partition(&self) -> Option<PartitionId> {
+        if let Self::Partition(id) = self { Some(*id) } else { None }
+    }
+
+    /// Empty for a partition.
+    pub(crate) fn name(&self) -> &str {
+        match self {
+            Self::Partition(_) => "",
+            Self::Group(name) => name,
+        }
+    }
 }

@@ -1,4 +1,4 @@
-//! Writes batches as a producer would, for tests and the simulator.
+//! Writes batches as a producer would, for markers, tests and the simulator.
 
 use crate::batch::{at, attribute, put, put_framing, renew_checksum};
 use crate::record::undated;
@@ -28,14 +28,24 @@ impl BatchBuilder {
     }
 
     /// Adds a record with no key and no headers.
-    pub fn record(mut self, time: Timestamp, value: &[u8]) -> Self {
+    pub fn record(self, time: Timestamp, value: &[u8]) -> Self {
+        self.keyed_record(time, None, value)
+    }
+
+    pub(crate) fn keyed_record(
+        mut self,
+        time: Timestamp,
+        key: Option<&[u8]>,
+        value: &[u8],
+    ) -> Self {
         let time_delta = time.0 - self.times.first().unwrap_or(&time).0;
         let offset_delta = self.times.len() as i64;
         let (no_attributes, no_key, no_headers) = (0, -1, 0);
         let mut record = vec![no_attributes];
         put_signed(&mut record, time_delta);
         put_signed(&mut record, offset_delta);
-        put_signed(&mut record, no_key);
+        put_signed(&mut record, key.map_or(no_key, |key| key.len() as i64));
+        record.extend(key.unwrap_or_default());
         put_signed(&mut record, value.len() as i64);
         record.extend(value);
         put_signed(&mut record, no_headers);

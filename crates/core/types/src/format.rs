@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
-use weir_proto::records as proto;
+use weir_proto::{records as proto, transaction};
 
 use crate::*;
 
@@ -139,7 +139,25 @@ format_as_inner! {
     Offset(u64), LogIndex(u64), Term(u64), LeaderEpoch(u64), BrokerId(u16), ShardId(u16),
     TopicId(u32), ProducerId(u64), ClusterId(u64), Generation(u32), Incarnation(u32),
     CatalogVersion(u64), BootId(u64), Timestamp(i64), ClusterVersion(u32), LogDigest(u64),
+    TransactionNumber(u64),
 }
+
+format_as_enum!(Decision, transaction::Decision, [Abort, Commit]);
+format_as_enum!(
+    TransactionRefusal,
+    transaction::Refusal,
+    [
+        Unavailable,
+        InvalidId,
+        InvalidTimeout,
+        UnknownProducer,
+        Fenced,
+        InvalidState,
+        Concurrent,
+        Full,
+        OnAnotherShard
+    ]
+);
 
 macro_rules! sequences {
     ($($sequence:ident $(: $bound:ident)?),*) => {$(
@@ -248,6 +266,38 @@ impl Format for LogId {
             None => Self::Catalog,
             Some(shard) => Self::Shard(live(shard)?, live(proto.incarnation)?),
         })
+    }
+}
+
+impl Format for ProducerEpoch {
+    type Proto = transaction::ProducerEpoch;
+
+    fn to_proto(&self) -> Self::Proto {
+        transaction::ProducerEpoch { producer_id: self.producer.0, epoch: self.epoch.into() }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self { producer: live(proto.producer_id)?, epoch: live(proto.epoch)? })
+    }
+}
+
+impl Format for Transactor {
+    type Proto = transaction::Transactor;
+
+    fn to_proto(&self) -> Self::Proto {
+        transaction::Transactor {
+            id: self.id.to_string(),
+            instance: Some(self.instance.to_proto()),
+            has_epoch_for_each: self.protocol == TransactionProtocol::EpochForEach,
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let protocol = match proto.has_epoch_for_each {
+            true => TransactionProtocol::EpochForEach,
+            false => TransactionProtocol::Classic,
+        };
+        Ok(Self { id: proto.id.into(), instance: required(proto.instance)?, protocol })
     }
 }
 

@@ -90,6 +90,10 @@ number! {
     BootId(u64)
 }
 number! {
+    /// Counts the transactions of one transactional id.
+    TransactionNumber(u64)
+}
+number! {
     /// Names a client's request until it has been answered.
     Ticket(u64)
 }

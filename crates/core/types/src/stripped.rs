@@ -95,6 +95,17 @@ impl Header {
         Some(Sequence { producer, epoch: self.producer_epoch, first: self.base_sequence })
     }
 
+    /// It is a transaction's: its records, or its marker.
+    #[inline]
+    pub fn is_transactional(&self) -> bool {
+        self.attributes & attribute::TRANSACTIONAL != 0
+    }
+
+    #[inline]
+    pub fn is_marker(&self) -> bool {
+        self.attributes & attribute::CONTROL != 0
+    }
+
     /// The time that the broker gave it, if its topic goes by the broker's clock.
     #[inline]
     pub fn append_time(&self) -> Option<Timestamp> {

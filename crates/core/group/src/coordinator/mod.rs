@@ -284,6 +284,7 @@ impl Coordinator {
                 let page = inspection::page_of_offsets(groups, &group, Bound::Excluded(after));
                 Some(GroupReply::Offsets(page))
             }
+            // Whoever holds the transactions takes this one first, if it has any.
             GroupRequest::Unstable { .. } => Some(GroupReply::Unstable(Vec::new())),
             GroupRequest::Describe { group } => {
                 Some(inspection::description(groups, &group, self.live.get(&group)))

@@ -22,10 +22,19 @@ impl Coordinator {
         mut commit: Commit,
     ) -> Result<Option<GroupReply>, GroupRefusal> {
         let caller = commit.caller.as_ref();
+        let instance = commit.transactor.as_ref().map(|it| it.instance);
         let fence = match self.live.get_mut(&commit.group) {
             Some(LiveGroup::Classic(live)) => {
-                live.permit_commit(now, caller)?;
+                match live.permit_commit(now, caller) {
+                    // As in Kafka, a producer need not say which member it works for, nor wait for a rebalance.
+                    Err(GroupRefusal::RebalanceInProgress) if instance.is_some() => {}
+                    Err(_) if instance.is_some() && caller.is_none() => {}
+                    permit => permit?,
+                }
                 live.fence(caller)
+            }
+            Some(LiveGroup::Consumer(_)) if instance.is_some() && caller.is_none() => {
+                TopicIdFence::NONE
             }
             Some(LiveGroup::Consumer(live)) => {
                 let partitions = commit.offsets.iter().map(|(partition, _)| *partition);
@@ -62,7 +71,10 @@ impl Coordinator {
             Awaited::Items { ticket, screened: results }
         };
         let (charge, from_member) = (self.outbox.charge(user), caller.is_some());
-        let change = GroupChange::Commit { group, charge, from_member, offsets };
+        let change = match instance {
+            Some(instance) => GroupChange::CommitInTransaction { group, charge, instance, offsets },
+            None => GroupChange::Commit { group, charge, from_member, offsets },
+        };
         self.outbox.propose(change, awaited);
         Ok(None)
     }

@@ -5,7 +5,7 @@
 mod consumers;
 mod deleted_offsets;
 mod deletions;
-mod offsets;
+pub(crate) mod offsets;
 #[cfg(test)]
 mod samples;
 
@@ -16,7 +16,7 @@ use std::time::Duration;
 use weir_proto::group as proto;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, decode, encode, live, required};
-use weir_types::format_as_inner;
+use weir_types::{ProducerEpoch, format_as_inner};
 
 use crate::group_metadata::{Agreement, Profile};
 use crate::stored_group::Group;
@@ -154,6 +154,18 @@ impl Format for GroupChange {
                     )),
                 })
             }
+            Self::CommitInTransaction { group, charge, instance, offsets } => {
+                Kind::CommitInTransaction(CommitInTransaction {
+                    group: group.clone(),
+                    charge: Some(charge.to_proto()),
+                    producer_id: instance.producer.0,
+                    producer_epoch: instance.epoch.into(),
+                    offsets: Some(offsets::to_proto(
+                        offsets.len(),
+                        offsets.iter().map(|(id, it)| (id, it)),
+                    )),
+                })
+            }
             Self::GroupMetadata { group, charge, group_metadata } => {
                 Kind::SetMetadata(SetMetadata {
                     group: group.clone(),
@@ -239,6 +251,15 @@ impl Format for GroupChange {
                 group: it.group,
                 charge: required(it.charge)?,
                 from_member: it.from_member,
+                offsets: offsets::from_proto(it.offsets)?,
+            },
+            Kind::CommitInTransaction(it) => Self::CommitInTransaction {
+                group: it.group,
+                charge: required(it.charge)?,
+                instance: ProducerEpoch {
+                    producer: live(it.producer_id)?,
+                    epoch: live(it.producer_epoch)?,
+                },
                 offsets: offsets::from_proto(it.offsets)?,
             },
             Kind::SetMetadata(it) => Self::GroupMetadata {

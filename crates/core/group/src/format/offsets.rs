@@ -10,7 +10,7 @@ use crate::Committed;
 
 const NO_EPOCH: i32 = -1;
 
-pub(super) fn to_proto<'a>(
+pub fn to_proto<'a>(
     rows: usize,
     offsets: impl IntoIterator<Item = (&'a PartitionId, &'a Committed)>,
 ) -> proto::Offsets {
@@ -42,7 +42,7 @@ pub(super) fn to_proto<'a>(
     proto::Offsets { partitions: Some(runs), ..table }
 }
 
-pub(super) fn from_proto(table: Option<proto::Offsets>) -> Decoded<Vec<(PartitionId, Committed)>> {
+pub fn from_proto(table: Option<proto::Offsets>) -> Decoded<Vec<(PartitionId, Committed)>> {
     let proto::Offsets { partitions, offset, leader_epoch, metadata } = table.ok_or(Malformed)?;
     let proto::PartitionRuns { topic, first_index, count } = partitions.ok_or(Malformed)?;
     let rows = offset.len();

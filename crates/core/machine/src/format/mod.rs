@@ -68,6 +68,7 @@ impl PeerMessage {
             Some(Kind::BoundsRequest(request)) => ask_ends(request)?,
             Some(Kind::Relayed(relayed)) => relayed_from_proto(relayed)?,
             Some(Kind::BoundsResponse(response)) => Body::Ends(live(response)?),
+            Some(Kind::Transactions(notes)) => Body::Transactions(live(notes)?),
             Some(Kind::Probe(it)) => Body::Probe(probe::probe_from_proto(it)),
             Some(Kind::ProbeAnswer(it)) => Body::ProbeAnswer(probe::answer_from_proto(it)),
             None => Body::Unread,
@@ -86,6 +87,7 @@ fn relayed_from_proto(proto::Relayed { from, to, body }: proto::Relayed) -> Deco
         Some(RelayedKind::Proposal(forwarded)) => Body::Propose(live(forwarded)?),
         Some(RelayedKind::BoundsRequest(request)) => ask_ends(request)?,
         Some(RelayedKind::BoundsResponse(response)) => Body::Ends(live(response)?),
+        Some(RelayedKind::Transactions(notes)) => Body::Transactions(live(notes)?),
         None => return Ok(Body::Unread),
     };
     Ok(Body::Relayed(Relayed { from: live(from)?, to: live(to)?, body: Box::new(body) }))
@@ -96,6 +98,7 @@ fn relayed_to_proto(Relayed { from, to, body }: &Relayed) -> proto::Relayed {
         Kind::Proposal(forwarded) => RelayedKind::Proposal(forwarded),
         Kind::BoundsRequest(request) => RelayedKind::BoundsRequest(request),
         Kind::BoundsResponse(response) => RelayedKind::BoundsResponse(response),
+        Kind::Transactions(notes) => RelayedKind::Transactions(notes),
         _ => unreachable!("nothing else is relayed"),
     };
     proto::Relayed { from: from.to_proto(), to: to.to_proto(), body: Some(body) }
@@ -117,6 +120,7 @@ fn head_of(body: &Body) -> Kind {
             })
         }
         Body::Ends(response) => Kind::BoundsResponse(response.to_proto()),
+        Body::Transactions(notes) => Kind::Transactions(notes.to_proto()),
         Body::Probe(it) => Kind::Probe(probe::probe_to_proto(*it)),
         Body::ProbeAnswer(it) => Kind::ProbeAnswer(probe::answer_to_proto(*it)),
         Body::Relayed(relayed) => Kind::Relayed(relayed_to_proto(relayed)),

@@ -101,6 +101,7 @@ impl Envelope {
             Body::Replica(LogId::Shard(shard, _), ..)
             | Body::AskEnds(LogId::Shard(shard, _), _) => *shard,
             Body::Ends(response) => response.id.asker,
+            Body::Transactions(notes) => notes.to,
             _ => return Event::Message(from, message).into(),
         };
         ShardEvent::Message(from, message).to(shard)

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use weir_catalog::Command;
 use weir_health::{Probe, ProbeAnswer, ProbeSize};
 use weir_raft::{Lane, Message};
+use weir_transaction::Notes;
 use weir_types::{
     BootId, BrokerId, ClusterVersion, Incarnation, LogId, LogIndex, Offset, PartitionId, ShardId,
     Term, Timestamp,
@@ -28,6 +29,8 @@ pub enum Body {
     Replica(LogId, Incarnation, Message),
     AskEnds(LogId, EndsRequest),
     Ends(EndsResponse),
+    /// Since cluster version 5.
+    Transactions(Notes),
     Heartbeat(Box<BrokerHeartbeat>),
     Propose(Forwarded),
     Probe(Probe),
@@ -50,7 +53,7 @@ impl PeerMessage {
         match &self.body {
             Body::Replica(_, _, message) => message.lane(),
             Body::Heartbeat(_) | Body::Unread => Lane::Control,
-            Body::AskEnds(..) | Body::Ends(_) => Lane::Data,
+            Body::AskEnds(..) | Body::Ends(_) | Body::Transactions(_) => Lane::Data,
             Body::Propose(_) | Body::Relayed(_) => Lane::Data,
             Body::Probe(probe) | Body::ProbeAnswer(ProbeAnswer { probe, .. }) => match probe.size {
                 ProbeSize::Small => Lane::Control,
@@ -60,7 +63,7 @@ impl PeerMessage {
     }
 }
 
-/// A proposal, a request for ends or its answer, on its way through a third broker.
+/// A proposal, or what two shards say to each other, on its way through a third broker.
 #[derive(Clone, Debug)]
 pub struct Relayed {
     pub from: BrokerId,

@@ -59,6 +59,16 @@ pub struct Produce {
     pub batches: Vec<(PartitionId, Batch, ReplySlot)>,
 }
 
+impl Produce {
+    pub fn partitions(&self) -> impl Iterator<Item = PartitionId> {
+        self.batches.iter().map(|(partition, ..)| *partition)
+    }
+
+    pub fn into_slots(self) -> impl Iterator<Item = ReplySlot> {
+        self.batches.into_iter().map(|(.., slot)| slot)
+    }
+}
+
 /// From a shard to the node.
 pub enum ShardNews {
     Status(Box<ShardStatus>),

@@ -2,6 +2,8 @@
 //!
 //! Taking one holds up acknowledgements, so it does no sums: groups are shared, not copied.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use weir_group::Groups;
 use weir_log::Space;
@@ -22,6 +24,20 @@ pub struct LedShard {
     pub room: u64,
     pub groups: Groups,
     pub producers: ProducerTableSize,
+    /// `None` if it has nothing to do with any.
+    pub transactions: Option<TransactionReport>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct TransactionReport {
+    /// These four are of those that it coordinates.
+    pub ids: u64,
+    /// How near the fullest user is to being refused new ids.
+    pub percent_of_limit: u32,
+    pub open: u64,
+    pub ending: u64,
+    /// The id whose transaction has held this shard's readers back for longest, and for how long at least.
+    pub oldest: Option<(String, Duration)>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -302,7 +302,11 @@ impl Node {
             }
             Body::ProbeAnswer(answer) => self.health.detector.on_answer(now, from, answer),
             // The rest are addressed to a shard, unless the log that they name makes no sense.
-            Body::Replica(..) | Body::AskEnds(..) | Body::Ends(_) | Body::Unread => {}
+            Body::Replica(..)
+            | Body::AskEnds(..)
+            | Body::Ends(_)
+            | Body::Transactions(_)
+            | Body::Unread => {}
         }
     }
 

@@ -30,6 +30,7 @@ pub struct Broker {
     pub written: Vec<(LogId, Change)>,
     pub sent: Vec<(BrokerId, PeerMessage)>,
     replies: BTreeMap<Ticket, Reply>,
+    pub has_a_clock: bool,
     /// No upload ends, and no read of the log.
     pub jobs_hang: bool,
     /// The results of decoding shards' checkpoints wait here.
@@ -196,6 +197,7 @@ impl Broker {
             written: Vec::new(),
             sent: Vec::new(),
             replies: BTreeMap::new(),
+            has_a_clock: false,
             jobs_hang: false,
             held_decodings: None,
             reads_slowly: false,
@@ -220,6 +222,9 @@ impl Broker {
 
     pub async fn turn(&mut self) {
         self.now = self.now + Duration::from_millis(10);
+        if self.has_a_clock {
+            self.node.set_wall(self.now, Timestamp(1 << 40) + (self.now - Moment::START));
+        }
         let round = self.node.round(self.now);
         self.view = self.node.view.clone();
         self.replies.extend(round.replies);

@@ -14,6 +14,7 @@ mod restores;
 mod room;
 mod stale_catalog;
 mod survivor;
+mod transactions;
 mod unanswered;
 mod unsealed;
 mod versions;

@@ -6,7 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use weir_catalog::{Catalog, Command as CatalogCommand};
 use weir_group::{
-    ChangeId, Coordinator, GroupCall, GroupChange, GroupEffect, GroupOutcome, GroupRequest,
+    ChangeId, Coordinator, GroupCall, GroupChange, GroupEffect, GroupOutcome, GroupReply,
+    GroupRequest,
 };
 use weir_log::footprint;
 use weir_machine::interface::job::{BlockingJob, ForGroups};
@@ -57,6 +58,12 @@ impl Coordination {
     }
 
     pub fn request(&mut self, turn: &Turn, shard: &Shard, ticket: Ticket, call: GroupCall) {
+        if let GroupRequest::Unstable { group, partitions } = &call.request
+            && shard.groups().split().holds(group)
+        {
+            let unstable = shard.transactions().parts.unstable(group, partitions.as_deref());
+            return self.effects.push(GroupEffect::Reply(ticket, GroupReply::Unstable(unstable)));
+        }
         if matches!(call.request, GroupRequest::Delete { .. } | GroupRequest::DeleteOffsets { .. })
         {
             self.deletions.insert(ticket);
@@ -228,6 +235,6 @@ pub(super) fn can_read(request: &GroupRequest, catalog: &Catalog, shard: &Shard)
     // A revived catalog has a higher version, but is the older until it has been given back what it lost.
     let has_lost_some = catalog.lost_change(shard.unarchived_topics(), shard.adopted()).is_some();
     (catalog.version() >= shard.adopted() && !has_lost_some)
-        || matches!(request, GroupRequest::FetchOffsets { partitions: Some(asked), .. }
+        || matches!(request, GroupRequest::FetchOffsets { partitions: Some(asked), .. } | GroupRequest::Unstable { partitions: Some(asked), .. }
             if asked.iter().all(|it| shard.topics().binary_search(&it.topic).is_ok()))
 }

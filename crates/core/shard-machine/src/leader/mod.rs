@@ -6,6 +6,7 @@
 //! | `assignment_proposer` | copies the catalog's assignments into the log |
 //! | `sealing` | sees the ranges into the bucket |
 //! | `coordination` | coordinates the groups |
+//! | `transactions` | coordinates transactions, and sees to those that write here |
 //! | `producers` | sizes the producers' table, and keeps its time |
 //! | `version_4` | at cluster version 4, keeps the number of producers within a bound |
 //! | `mover` | sees partitions off to other shards |
@@ -21,6 +22,7 @@ pub(crate) mod producers;
 mod read_index;
 pub(crate) mod sealing;
 pub(crate) mod traffic;
+pub(crate) mod transactions;
 mod version_4;
 
 use std::time::Duration;
@@ -42,6 +44,7 @@ use self::read_index::ReadIndexQueue;
 pub(crate) use self::read_index::Reader;
 use self::sealing::Sealing;
 use self::traffic::TrafficGauge;
+use self::transactions::TransactionLead;
 use self::version_4::Eviction;
 use crate::commits::answer_ends;
 use crate::reads::Reads;
@@ -64,6 +67,7 @@ pub(crate) struct ShardLeader {
     pub producers: ProducerKeeper,
     pub gauge: TrafficGauge,
     pub coordination: Coordination,
+    pub transactions: TransactionLead,
     pub sealing: Sealing,
     id: ShardId,
     incarnation: Incarnation,
@@ -98,6 +102,7 @@ impl ShardLeader {
             sealing: Sealing::new(turn, UploadOwner::Leader(term), shard),
             is_seal_overdue: false,
             eviction: Eviction::default(),
+            transactions: TransactionLead::new(now, (id, incarnation), term, shard),
             coordination: Coordination::new(turn, LogId::Shard(id, incarnation), term, shard),
         }
     }
@@ -129,6 +134,7 @@ impl ShardLeader {
                 self.sealing.sealer.sealed(range.to.index);
                 self.mover.sealed(range.to.index);
             }
+            Applied::Transactions(outcomes) => self.transactions.applied(now, outcomes),
             Applied::Evicted => self.eviction.applied(),
             Applied::Nothing => {}
         }
@@ -170,9 +176,7 @@ impl ShardLeader {
             self.sealing.upload_and_record(turn, id, shard, &mut self.tail, uploader);
         }
         // After the assignment, so that whoever leads next knows every topic that has a commit.
-        let is_assigned = self.assignment_proposer.withheld_bytes().is_none()
-            && !self.assignment_proposer.is_giving_back()
-            && !turn.view.own.fitness.is_catalog_revived;
+        let is_assigned = self.is_assigned(turn);
         self.coordination.poll(turn, is_assigned, shard, replica);
         self.eviction.poll(turn, shard, replica);
         if self.tail.is_open_range_full() {
@@ -185,6 +189,13 @@ impl ShardLeader {
             replica,
         );
         self.supply_the_tail(turn, shard, replica);
+    }
+
+    /// Whether the log has every assignment, as far as the catalog here can tell.
+    pub fn is_assigned(&self, turn: &Turn) -> bool {
+        self.assignment_proposer.withheld_bytes().is_none()
+            && !self.assignment_proposer.is_giving_back()
+            && !turn.view.own.fitness.is_catalog_revived
     }
 
     /// Looks at the fetches and lookups that are due.
@@ -242,6 +253,7 @@ impl ShardLeader {
         // Nobody would record them, and they may be what fills this broker's link.
         turn.out.transfer(BucketJob::AbandonUploads(self.id));
         self.coordination.abdicate(turn.out);
+        self.transactions.abdicate(turn.out);
         for reader in self.read_index.abdicate() {
             match reader {
                 Reader::Records(_) | Reader::Ends(..) => {}

@@ -3,6 +3,7 @@
 //! Invariant (I4): no partition is looked at before a quorum has confirmed its leader since the
 //! read arrived. So a read sees everything that was acknowledged before it began (P6).
 
+mod isolation;
 pub(crate) mod query;
 
 use std::collections::BTreeSet;

@@ -9,6 +9,8 @@ use weir_machine::{Fetch, FetchPartition, Fetched, Found, Lookup, Records, Refus
 use weir_shard::{Bounds, FollowerTail, Loading, ReadTail, Shard, Slices, Tail};
 use weir_types::{Limit, Moment, Offset, PartitionId, ShardId, Term};
 
+use super::isolation::{isolate, visible_end};
+
 /// A consumer that is this far behind is catching up, and is never paced.
 const PLENTY: usize = 256 << 10;
 /// The unit of work is a look at one partition. Reading this many bytes is as much, and so is a
@@ -104,7 +106,7 @@ impl Source<'_> {
         for wanted in &fetch.partitions {
             // A refusal is news that should not wait.
             let Ok(bounds) = self.bounds_around(wanted) else { return Ok(()) };
-            if wanted.offset >= bounds.end {
+            if wanted.offset >= visible_end(shard, wanted.partition, bounds, fetch) {
                 continue;
             }
             match self.tail.records().bytes_from(
@@ -130,7 +132,7 @@ impl Source<'_> {
     fn fetch(&mut self, fetch: &Fetch) -> Vec<Result<Fetched, Refusal>> {
         let (now, shard, mut taken) = (self.now, self.shard, 0);
         let fetch_one = |wanted: &FetchPartition| {
-            let Bounds { start, end } = match self.bounds_around(wanted) {
+            let bounds @ Bounds { start, end } = match self.bounds_around(wanted) {
                 Ok(bounds) => bounds,
                 Err(why) => {
                     self.out.metrics.refused(why);
@@ -139,7 +141,8 @@ impl Source<'_> {
             };
             let bytes = wanted.max_bytes.min(fetch.max_bytes.saturating_sub(taken));
             let limit = Limit { bytes, at_least_one: taken == 0 };
-            let records = (wanted.offset < end)
+            let visible = visible_end(shard, wanted.partition, bounds, fetch);
+            let mut records = (wanted.offset < visible)
                 .then(|| {
                     self.tail
                         .records()
@@ -148,10 +151,11 @@ impl Source<'_> {
                 })
                 .flatten()
                 .unwrap_or(Records::Tail(Slices::new()));
+            let isolation = isolate(shard, wanted, bounds, fetch, &mut records);
             if let Records::Tail(slices) = &records {
                 taken += slices.iter().map(|slice| slice.len()).sum::<usize>();
             }
-            Ok(Fetched { start, end, records, isolation: None })
+            Ok(Fetched { start, end, records, isolation })
         };
         let fetched = fetch.partitions.iter().map(fetch_one).collect();
         self.spend(taken / BYTES_PER_LOOK);
@@ -175,7 +179,7 @@ impl Source<'_> {
             start,
             sealed_end,
             end,
-            open_from: None,
+            open_from: shard.open_from(id),
             epoch,
             batches,
         }))

@@ -12,6 +12,7 @@ mod in_flight;
 pub(crate) mod lost_checkpoint;
 mod proposing;
 mod restoring;
+mod transactions;
 
 use std::time::Duration;
 
@@ -242,8 +243,9 @@ impl ShardReplica {
     }
 
     pub fn next_wake(&self, now: Moment) -> Moment {
-        let leader =
-            self.leader.as_ref().map_or(Moment::NEVER, |leader| leader.next_wake(&self.raft));
+        let leader = self.leader.as_ref().map_or(Moment::NEVER, |leader| {
+            leader.next_wake(&self.raft).min(leader.transactions.next_wake(&self.shard, &self.raft))
+        });
         let follower = self.follower.as_ref().map_or(Moment::NEVER, ShardFollower::next_wake);
         let may_sweep = self.shard.has_rows_to_sweep() && !self.is_restoring();
         let sweep = if may_sweep { self.sweep_at } else { Moment::NEVER };

@@ -174,7 +174,7 @@ impl ShardReplica {
             && self.in_flight.bytes() < BYTES_IN_FLIGHT
     }
 
-    fn takes_records(&self, turn: &Turn) -> bool {
+    pub(super) fn takes_records(&self, turn: &Turn) -> bool {
         turn.view.own.fitness.may(Duty::Append).is_ok()
             && self.has_enough_voters(turn)
             && self.shard.is_writable()

@@ -29,6 +29,7 @@ impl Format for ShardCommand {
             Self::Group(change) => Kind::GroupChange(change.to_proto()),
             Self::Freeze { most_producers: None } => Kind::Freeze(Unit {}),
             &Self::Freeze { most_producers: Some(most) } => Kind::FreezeWithProducers(most),
+            Self::Transactions(changes) => Kind::Transactions(changes.to_proto()),
             Self::Thaw => Kind::Thaw(Unit {}),
             &Self::SetClock(Clock { now, horizon, retry_window }) => Kind::SetClock(SetClock {
                 uptime_seconds: now.0,
@@ -61,6 +62,7 @@ impl Format for ShardCommand {
             Kind::GroupChange(change) => Self::Group(live(change)?),
             Kind::Freeze(Unit {}) => Self::Freeze { most_producers: None },
             Kind::FreezeWithProducers(most) => Self::Freeze { most_producers: Some(most) },
+            Kind::Transactions(changes) => Self::Transactions(live(changes)?),
             Kind::Thaw(Unit {}) => Self::Thaw,
             Kind::SetClock(it) => Self::SetClock(Clock {
                 now: Uptime(it.uptime_seconds),

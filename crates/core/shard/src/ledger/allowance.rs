@@ -18,8 +18,13 @@ pub(crate) struct Allowance {
 
 impl Allowance {
     #[inline]
-    pub fn covers(&self, records: u32) -> bool {
-        self.taken - self.sealed + u64::from(records) <= UNSEALED_OFFSET_LIMIT
+    pub fn covers(&self, records: u32, markers_to_come: usize) -> bool {
+        self.taken - self.sealed + u64::from(records) + markers_to_come as u64
+            <= UNSEALED_OFFSET_LIMIT
+    }
+
+    pub fn covers_a_marker(&self) -> bool {
+        self.covers(1, 0)
     }
 
     #[inline]

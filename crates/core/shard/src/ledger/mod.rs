@@ -9,6 +9,7 @@ pub(crate) mod outgoing_moves;
 pub(crate) mod partition;
 mod sweep;
 mod topics;
+mod transactions;
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, VecDeque};
@@ -18,6 +19,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use weir_catalog::{PlacementEpoch, ShardAssignment, UnarchivedTopics};
 use weir_group::Groups;
+use weir_transaction::Transactions;
 use weir_types::{
     CatalogVersion, Fingerprint, Header, LogDigest, LogIndex, Offset, PartitionId, Sequence,
     TopicId, UNSEALED_OFFSET_LIMIT, UserKey, format,
@@ -44,6 +46,7 @@ pub(crate) struct Ledger {
     pub adopted: CatalogVersion,
     pub writable: bool,
     pub groups: Groups,
+    pub transactions: Transactions,
     /// From the first assignment that says so. Until then, `version_4` has the producers.
     pub has_producer_table: bool,
     pub clock: Clock,
@@ -130,6 +133,20 @@ impl Ledger {
         fingerprint: Option<Fingerprint>,
         user: UserKey,
     ) -> AppendOutcome {
+        if batch.is_transactional() {
+            return self.append_in_transaction(id, batch, fingerprint, user);
+        }
+        self.append_records(id, batch, fingerprint, user)
+    }
+
+    #[inline(always)]
+    fn append_records(
+        &mut self,
+        id: PartitionId,
+        batch: &Header,
+        fingerprint: Option<Fingerprint>,
+        user: UserKey,
+    ) -> AppendOutcome {
         let is_deleted = self.is_deleted(id.topic);
         let Some(partition) = self.partitions.get_mut(&id) else {
             // If its topic is alive, it has moved away or is about to arrive.
@@ -146,7 +163,8 @@ impl Ledger {
         } else if !self.writable {
             Some(Refusal::ReadOnly)
         } else {
-            (!self.allowance.covers(count)).then_some(Refusal::LogFull)
+            (!self.allowance.covers(count, self.transactions.parts.count()))
+                .then_some(Refusal::LogFull)
         };
         let (rows, census, clock) = (&mut self.producer_rows, &mut self.census, self.clock);
         if let Some(refusal) = unjudged {
@@ -214,9 +232,13 @@ impl Ledger {
 
     pub fn depart(&self, id: PartitionId, sent: &[Bytes], most_bytes: usize) -> Option<Departure> {
         let partition = self.partitions.get(&id)?;
-        Some(match &partition.version_4 {
+        let departure = match &partition.version_4 {
             Some(old) => Departure::Last(old.to_hand_over()),
             None => partition.producers.depart(sent, most_bytes, self.clock),
+        };
+        Some(match departure {
+            Departure::Last(last) => Departure::Last(self.with_parts(id, last)),
+            chunks => chunks,
         })
     }
 
@@ -255,6 +277,7 @@ impl Ledger {
     /// Ends the open range at `index`, and says what it holds.
     pub fn cut(&mut self, index: LogIndex, age: Duration) -> FxHashMap<PartitionId, Span> {
         self.allowance.cut(index);
+        self.transactions.fallbacks.retain(|group, id| self.groups.committed(group, id).is_some());
         if !self.has_producer_table {
             self.age_by_a_range(age);
         }
@@ -294,6 +317,7 @@ impl Ledger {
         for (id, from) in moved {
             if let Some(partition) = self.partitions.get_mut(&id) {
                 partition.open = Span::empty(partition.open.end + UNSEALED_OFFSET_LIMIT);
+                self.transactions.parts.records_moved(id, from, UNSEALED_OFFSET_LIMIT);
                 if let Some(old) = &mut partition.version_4 {
                     old.records_moved(from, partition.open.end);
                 } else {
@@ -328,6 +352,7 @@ impl Ledger {
                     if let Entry::Occupied(gone) = &entry {
                         self.sweep.abandon(gone.get().producers.table.clone());
                     }
+                    self.transactions.parts.arrive(told.id, transactions::moved_parts(role));
                     let census = self.has_producer_table.then_some(&mut self.census);
                     let new = Partition::new(told, role, self.clock, census);
                     entry.insert_entry(new).into_mut()
@@ -350,6 +375,8 @@ impl Ledger {
             self.partitions
                 .extract_if(is_gone)
                 .for_each(|(_, it)| self.sweep.abandon(it.producers.table));
+            let parts = &mut self.transactions.parts;
+            parts.retain(|it| it.partition().is_none_or(|id| self.partitions.contains_key(&id)));
         }
         if rows_changed || self.partitions.len() < had {
             self.count_producers();

@@ -19,6 +19,13 @@ impl Ledger {
         match change {
             // It has come back since the leader looked.
             GroupChange::SetAside { topic, .. } if !self.is_deleted(*topic) => GroupOutcome::Done,
+            GroupChange::CommitInTransaction { group, charge, instance, offsets } => {
+                self.transactions.hold_offsets((group, *instance), charge, offsets, &self.groups)
+            }
+            &GroupChange::Split { shard, shards } => {
+                self.groups.split_keeping(shard, shards, self.transactions.names());
+                GroupOutcome::Done
+            }
             _ => self.groups.apply(change),
         }
     }

@@ -143,7 +143,7 @@ impl Producers {
     }
 
     /// Without whatever has lapsed since it was written.
-    fn row(&self, id: ProducerId, clock: Clock) -> Option<Row> {
+    pub fn row(&self, id: ProducerId, clock: Clock) -> Option<Row> {
         let mut row = self.table.get(id).filter(|it| it.changed() >= clock.horizon)?.to_row();
         row.gap.take_if(|(round, gap)| *round != self.round || !gap.found.is_recent(clock.now));
         if row.known.as_ref().is_some_and(|it| it.base < self.known_from) {

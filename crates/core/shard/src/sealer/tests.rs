@@ -42,6 +42,7 @@ fn an_upload_is_hastened_once_when_the_log_is_to_be_short() {
         to: Position { term: Term(1), index: LogIndex(9) },
         record_bytes: 96_000_000,
         age: None,
+        aborted: Default::default(),
         spans: Default::default(),
     };
     assert_eq!(sealer.pace_of(Moment::START, &inherited, 1).unwrap().over.as_secs(), 6);

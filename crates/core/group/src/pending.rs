@@ -1,0 +1,70 @@
+//! What groups do about offsets that are committed within a transaction. The transaction holds those until it ends.
+//!
+//! Invariant: whatever was let in as pending can be published, or the transaction would be torn.
+
+use weir_types::PartitionId;
+
+use crate::stored_group::Group;
+use crate::{Charge, Committed, GroupRefusal, Groups, limits};
+
+impl Groups {
+    /// Judges them as a plain commit would be judged now, and changes nothing.
+    pub fn screen_pending(
+        &self,
+        name: &str,
+        Charge { user, limit }: &Charge,
+        offsets: &[(PartitionId, Committed)],
+    ) -> Result<Vec<Result<(), GroupRefusal>>, GroupRefusal> {
+        if !self.split.holds(name) {
+            return Err(GroupRefusal::OnAnotherShard);
+        }
+        let (owner, weight) = self.get(name).map_or((&**user, 0), |it| (&*it.owner, it.weight));
+        let room = self.weights.room(owner, self.left_by_split(*limit).max(self.kept_room));
+        let growth = offsets.iter().map(|(partition, new)| {
+            new.weight()
+                .saturating_sub(self.committed(name, *partition).map_or(0, Committed::weight))
+        });
+        if !self.admits(name, user, *limit)
+            || growth.sum::<usize>() > room.min(limits::GROUP_BYTES.saturating_sub(weight))
+        {
+            return Err(GroupRefusal::Full);
+        }
+        let judge = |(partition, new): &(PartitionId, Committed)| {
+            let is_below =
+                self.committed(name, *partition).is_some_and(|it| new.offset < it.offset);
+            if is_below { Err(GroupRefusal::Backward) } else { Ok(()) }
+        };
+        Ok(offsets.iter().map(judge).collect())
+    }
+
+    /// Their transaction has committed. Where a plain commit has overtaken one, the higher stays (P7).
+    pub fn publish(&mut self, name: &str, user: &str, offsets: &[(PartitionId, Committed)]) {
+        let publish = |group: &mut Group, _| {
+            offsets
+                .iter()
+                .for_each(|(partition, new)| _ = group.commit(*partition, new, usize::MAX))
+        };
+        // Only a disaster can have passed its name on.
+        _ = self.grow_within(name, user, 0, publish);
+        self.make_room();
+    }
+
+    /// Only for a restore: lowers the offset to what it `was`. False if it is no higher than that.
+    pub fn fall_back(
+        &mut self,
+        name: &str,
+        partition: PartitionId,
+        was: Option<Committed>,
+    ) -> bool {
+        let offset = self.committed(name, partition).map(|it| it.offset);
+        let is_higher = offset > was.as_ref().map(|it| it.offset);
+        if is_higher {
+            let lower = |group: &mut Group, _| {
+                group.delete_offset(partition);
+                was.iter().for_each(|was| _ = group.commit(partition, was, usize::MAX));
+            };
+            self.grow_within(name, "", 0, lower).expect("the group was just found");
+        }
+        is_higher
+    }
+}

@@ -1,0 +1,350 @@
+//! Transactions across the shards of one broker.
+
+use std::time::Duration;
+
+use weir_catalog::Command;
+use weir_group::{Commit, Committed, GroupRefusal, GroupReply, GroupRequest};
+use weir_node::*;
+use weir_transaction::*;
+use weir_types::Decision::{Abort, Commit as Committing};
+use weir_types::TransactionProtocol::{Classic, EpochForEach};
+use weir_types::TransactionRefusal::{Fenced, InvalidState};
+use weir_types::*;
+
+use crate::broker::*;
+
+const PARCELS: PartitionId = PartitionId::new(TopicId(1), 0);
+const GROUP: &str = "readers";
+/// Every request takes five seconds of the broker's time.
+const LONG: Duration = Duration::from_secs(900);
+
+/// `SCANS` is on the first, and `PARCELS` on the second.
+async fn two_shards() -> Broker {
+    let mut broker = Broker::found_with(8 * CAPACITY).await;
+    broker.create("parcels", 1).await;
+    broker.ask(Request::Catalog(Command::AddShards { total: 2, among: [ME].into() })).await;
+    broker.run_and_archive().await;
+    move_to(&mut broker, PARCELS, ShardId(1)).await;
+    broker
+}
+
+async fn move_to(broker: &mut Broker, partition: PartitionId, to: ShardId) {
+    broker.ask(Request::Catalog(Command::Move { partitions: vec![partition], to })).await;
+    broker.run_and_archive().await;
+    assert_eq!(broker.view.as_ref().unwrap().catalog.shard_of(partition), Some(to));
+}
+
+fn shard_of(broker: &Broker, name: &str) -> ShardId {
+    broker.view.as_ref().unwrap().catalog.shard_of_group(name).unwrap()
+}
+
+async fn ask(broker: &mut Broker, id: &str, request: TransactionRequest) -> TransactionReply {
+    match broker.ask(Request::Transaction(shard_of(broker, id), request)).await {
+        Reply::Transaction(Ok(reply)) => reply,
+        other => panic!("{other:?}"),
+    }
+}
+
+async fn ask_group(broker: &mut Broker, request: GroupRequest) -> GroupReply {
+    match broker.ask(Request::Group(shard_of(broker, GROUP), request.into())).await {
+        Reply::Group(Ok(reply)) => reply,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[derive(Clone)]
+struct Producer {
+    me: Transactor,
+    sequences: [i32; 2],
+}
+
+impl Producer {
+    async fn start(broker: &mut Broker, id: &str, protocol: TransactionProtocol) -> Self {
+        Self::with_timeout(broker, id, protocol, LONG).await
+    }
+
+    async fn with_timeout(
+        broker: &mut Broker,
+        id: &str,
+        protocol: TransactionProtocol,
+        timeout: Duration,
+    ) -> Self {
+        broker.has_a_clock = true;
+        let Reply::ProducerId(Ok(fresh)) = broker.ask(Request::ProducerId).await else { panic!() };
+        let init = Init { id: id.into(), user: "".into(), timeout, was: None, fresh };
+        match ask(broker, id, TransactionRequest::Init(init)).await {
+            TransactionReply::Producer(instance) => {
+                Self { me: Transactor { id: id.into(), instance, protocol }, sequences: [0; 2] }
+            }
+            other => panic!("{other:?}"),
+        }
+    }
+
+    async fn add(&self, broker: &mut Broker, participant: Participant) {
+        if self.me.protocol == Classic {
+            let add = TransactionRequest::Add(self.me.clone(), vec![participant]);
+            assert_eq!(ask(broker, &self.me.id, add).await, TransactionReply::Done);
+        }
+    }
+
+    async fn write(&mut self, broker: &mut Broker, to: PartitionId) -> Offset {
+        self.add(broker, Participant::Partition(to)).await;
+        self.send(broker, to).await.unwrap()
+    }
+
+    async fn send(&mut self, broker: &mut Broker, to: PartitionId) -> Result<Offset, Refusal> {
+        let (ProducerEpoch { producer, epoch }, next) =
+            (self.me.instance, &mut self.sequences[to.topic.0 as usize]);
+        let batch = BatchBuilder::default().transactional().sequence(Sequence {
+            producer,
+            epoch,
+            first: *next,
+        });
+        let batches = vec![(to, batch.record(Timestamp(1), b"scan").build())];
+        let reply = broker.ask(Request::ProduceInTransaction(self.me.clone(), batches)).await;
+        let Reply::Produced(results) = reply else { panic!("{reply:?}") };
+        *next += i32::from(results[0].is_ok());
+        results[0].map(|it| it.base)
+    }
+
+    async fn commit_offset(&self, broker: &mut Broker, offset: u64) -> GroupReply {
+        self.add(broker, Participant::Group(GROUP.into())).await;
+        commit_offset(broker, Some(self.me.clone()), offset).await
+    }
+
+    async fn end(
+        &mut self,
+        broker: &mut Broker,
+        decision: Decision,
+    ) -> Result<(), TransactionRefusal> {
+        let end = TransactionRequest::End { transactor: self.me.clone(), decision, fresh: None };
+        match ask(broker, &self.me.id, end).await {
+            TransactionReply::Producer(next) if next == self.me.instance => {}
+            TransactionReply::Producer(next) => (self.me.instance, self.sequences) = (next, [0; 2]),
+            TransactionReply::Refused(refusal) => return Err(refusal),
+            other => panic!("{other:?}"),
+        }
+        Ok(())
+    }
+}
+
+async fn commit_offset(
+    broker: &mut Broker,
+    transactor: Option<Transactor>,
+    offset: u64,
+) -> GroupReply {
+    let offsets = vec![(SCANS, Committed { offset: Offset(offset), ..Committed::default() })];
+    let commit = Commit { group: GROUP.into(), transactor, offsets, ..Commit::default() };
+    ask_group(broker, GroupRequest::Commit(commit)).await
+}
+
+/// The group's offset in `SCANS`, and whether another is pending.
+async fn group_offset(broker: &mut Broker) -> (Option<u64>, bool) {
+    let (group, partitions) = (String::from(GROUP), Some(vec![SCANS]));
+    let unstable = GroupRequest::Unstable { group: group.clone(), partitions: partitions.clone() };
+    let is_pending = ask_group(broker, unstable).await == GroupReply::Unstable(vec![SCANS]);
+    match ask_group(broker, GroupRequest::FetchOffsets { group, partitions, caller: None }).await {
+        GroupReply::Offsets(all) => (all[0].1.as_ref().map(|it| it.offset.0), is_pending),
+        other => panic!("{other:?}"),
+    }
+}
+
+async fn fetch(broker: &mut Broker, partition: PartitionId, offset: Offset) -> Fetched {
+    let partitions = vec![FetchPartition { partition, offset, max_bytes: 1 << 20 }];
+    let max_wait = Duration::from_secs(1);
+    let fetch = Fetch {
+        partitions,
+        min_bytes: 1,
+        max_bytes: 1 << 20,
+        max_wait,
+        committed_only: true,
+        ..Fetch::default()
+    };
+    let Reply::Fetched(mut all) = broker.ask(Request::Fetch(fetch)).await else { panic!() };
+    all.remove(0).unwrap()
+}
+
+/// The offsets of the records that a Kafka client at `read_committed` hands on. None may be sealed.
+async fn visible(broker: &mut Broker, partition: PartitionId, from: u64) -> Vec<u64> {
+    let (mut offset, mut seen) = (Offset(from), Vec::new());
+    loop {
+        let Fetched { records, isolation, .. } = fetch(broker, partition, offset).await;
+        let Records::Tail(slices) = records else { panic!("{records:?}") };
+        if slices.is_empty() {
+            return seen;
+        }
+        let aborted = isolation.unwrap_or_default().aborted;
+        for batch in slices.iter().flat_map(|it| batches(it)) {
+            assert!(batch.checksum_holds());
+            let (at, producer) = (batch.base_offset(), batch.sequence().map(|it| it.producer));
+            let aborts_it =
+                |it: &Aborted| Some(it.producer) == producer && it.touches(&(at..at.next()));
+            seen.extend((!batch.is_marker() && !aborted.iter().any(aborts_it)).then_some(at.0));
+            offset = batch.end_offset();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_is_seen_on_every_shard_at_its_commit_and_never_after_its_abort() {
+    for protocol in [Classic, EpochForEach] {
+        let broker = &mut two_shards().await;
+        let mut producer = Producer::start(broker, "biller", protocol).await;
+        for (decision, before, after) in [
+            (Committing, vec![], vec![0]),
+            (Abort, vec![0], vec![0]),
+            (Committing, vec![0], vec![0, 4]),
+        ] {
+            producer.write(broker, SCANS).await;
+            producer.write(broker, PARCELS).await;
+            assert_eq!(visible(broker, PARCELS, 0).await, before);
+            assert_eq!(producer.end(broker, decision).await, Ok(()));
+            assert_eq!(visible(broker, SCANS, 0).await, after);
+            assert_eq!(visible(broker, PARCELS, 0).await, after);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_open_transaction_holds_back_later_records_also_through_a_restart() {
+    let mut broker = Broker::found().await;
+    let mut producer = Producer::start(&mut broker, "biller", Classic).await;
+    assert_eq!(broker.produce().await, Ok(Offset(0)));
+    producer.write(&mut broker, SCANS).await;
+    assert_eq!(broker.produce().await, Ok(Offset(2)));
+
+    let broker = &mut Broker::start(broker.disk.clone(), BootId(3)).await;
+    broker.has_a_clock = true;
+    assert_eq!(visible(broker, SCANS, 0).await, [0]);
+    assert_eq!(fetch(broker, SCANS, Offset(0)).await.stable(), Offset(1));
+    assert_eq!(producer.end(broker, Committing).await, Ok(()));
+    assert_eq!(visible(broker, SCANS, 0).await, [0, 1, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_instance_aborts_and_fences_the_one_before() {
+    for protocol in [Classic, EpochForEach] {
+        let broker = &mut two_shards().await;
+        let mut zombie = Producer::start(broker, "biller", protocol).await;
+        zombie.write(broker, SCANS).await;
+        let mut heir = Producer::start(broker, "biller", protocol).await;
+        assert_eq!(heir.write(broker, SCANS).await, Offset(2));
+        for to in [SCANS, PARCELS] {
+            assert_eq!(zombie.send(broker, to).await, Err(Refusal::Transaction(Fenced)));
+        }
+        for decision in [Committing, Abort] {
+            assert_eq!(zombie.end(broker, decision).await, Err(Fenced));
+        }
+        assert_eq!(heir.end(broker, Committing).await, Ok(()));
+        assert_eq!(visible(broker, SCANS, 0).await, [2]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_comes_after_its_transaction_has_ended_is_refused() {
+    for (protocol, refusal) in [(Classic, InvalidState), (EpochForEach, Fenced)] {
+        let broker = &mut Broker::found().await;
+        let mut producer = Producer::start(broker, "biller", protocol).await;
+        producer.write(broker, SCANS).await;
+        let mut late = producer.clone();
+        assert_eq!(producer.end(broker, Abort).await, Ok(()));
+        assert_eq!(late.send(broker, SCANS).await, Err(Refusal::Transaction(refusal)));
+        assert_eq!(late.clone().end(broker, Committing).await, Err(InvalidState));
+        assert_eq!(late.end(broker, Abort).await, Ok(()), "a repeat gets the same answer");
+        assert_eq!(late.me, producer.me);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_that_times_out_is_aborted_and_cannot_be_committed() {
+    for (protocol, refusal) in [(Classic, Fenced), (EpochForEach, InvalidState)] {
+        let broker = &mut Broker::found().await;
+        let mut producer =
+            Producer::with_timeout(broker, "biller", protocol, Duration::from_secs(22)).await;
+        producer.write(broker, SCANS).await;
+        broker.produce().await.unwrap();
+        assert!(visible(broker, SCANS, 0).await.is_empty());
+        broker.run().await;
+        broker.run().await;
+        assert_eq!(visible(broker, SCANS, 0).await, [1]);
+        assert_eq!(producer.end(broker, Committing).await, Err(refusal));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn offsets_are_pending_until_their_transaction_commits_and_never_move_backward() {
+    for protocol in [Classic, EpochForEach] {
+        let broker = &mut two_shards().await;
+        for _ in 0..4 {
+            broker.produce().await.unwrap();
+        }
+        let mut producer = Producer::start(broker, "biller", protocol).await;
+        for (offset, decision, was, then) in
+            [(1, Abort, None, None), (2, Committing, None, Some(2))]
+        {
+            assert_eq!(
+                producer.commit_offset(broker, offset).await,
+                GroupReply::Each(vec![Ok(())])
+            );
+            assert_eq!(group_offset(broker).await, (was, true));
+            assert_eq!(producer.end(broker, decision).await, Ok(()));
+            assert_eq!(group_offset(broker).await, (then, false));
+        }
+        let backward = GroupReply::Each(vec![Err(GroupRefusal::Backward)]);
+        assert_eq!(producer.commit_offset(broker, 1).await, backward);
+        producer.commit_offset(broker, 3).await;
+        commit_offset(broker, None, 4).await;
+        assert_eq!(producer.end(broker, Committing).await, Ok(()));
+        assert_eq!(group_offset(broker).await, (Some(4), false));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partition_takes_its_open_transaction_to_another_shard() {
+    let broker = &mut two_shards().await;
+    let mut producer = Producer::start(broker, "biller", EpochForEach).await;
+    producer.write(broker, SCANS).await;
+    move_to(broker, SCANS, ShardId(1)).await;
+    assert_eq!(producer.write(broker, SCANS).await, Offset(1));
+    assert_eq!(fetch(broker, SCANS, Offset(0)).await.stable(), Offset(0));
+
+    assert_eq!(producer.end(broker, Abort).await, Ok(()));
+    let isolation = fetch(broker, SCANS, Offset(0)).await.isolation.unwrap();
+    let aborted =
+        Aborted { first: Offset(0), marker: Offset(2), producer: producer.me.instance.producer };
+    assert_eq!((isolation.stable, isolation.aborted), (Offset(3), vec![aborted]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn transactional_ids_and_pending_offsets_stay_where_they_are_when_shards_are_added() {
+    let broker = &mut Broker::found_with(8 * CAPACITY).await;
+    let mut producers = Vec::new();
+    for id in ["a", "b", "c", "d"] {
+        let mut producer = Producer::start(broker, id, EpochForEach).await;
+        producer.write(broker, SCANS).await;
+        producers.push(producer);
+    }
+    producers[0].commit_offset(broker, 1).await;
+    broker.ask(Request::Catalog(Command::AddShards { total: 4, among: [ME].into() })).await;
+    broker.run_and_archive().await;
+    assert!(["e", "f", "g", "h"].iter().any(|id| shard_of(broker, id) != SHARD));
+    for producer in &mut producers {
+        assert_eq!(producer.end(broker, Committing).await, Ok(()));
+    }
+    assert_eq!(fetch(broker, SCANS, Offset(8)).await.stable(), Offset(8));
+    assert_eq!(group_offset(broker).await, (Some(1), false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_is_too_full_for_records_takes_markers() {
+    let broker = &mut Broker::found().await;
+    let mut producer = Producer::start(broker, "biller", Classic).await;
+    producer.write(broker, SCANS).await;
+    broker.held_uploads = Some(Default::default());
+    for bytes in [32 << 10, 4 << 10, 512] {
+        let filler = BatchBuilder::default().record(Timestamp(1), &sample::noise(1, bytes)).build();
+        while broker.send(filler.clone()).await.is_ok() {}
+    }
+    assert_eq!(producer.end(broker, Committing).await, Ok(()));
+    assert_eq!(visible(broker, SCANS, 0).await[..2], [0, 1]);
+}

@@ -1,0 +1,405 @@
+//! Joins a shard's transaction coordinator, and the gate of its participants, to its log and to other shards.
+//!
+//! Invariant (I4): whatever is answered from the ledger waits until a quorum has confirmed this leader
+//! since the question came, and all that it had proposed by then is applied.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use weir_catalog::Catalog;
+use weir_group::{Commit, GroupRefusal, GroupReply, KnownTopics};
+use weir_log::footprint;
+use weir_machine::interface::message::Body;
+use weir_machine::interface::shard_event::Produce;
+use weir_machine::output::Output;
+use weir_machine::{Refusal, Reply, TransactionReport};
+use weir_raft::{ReadRound, Replica};
+use weir_shard::{Room, Shard, ShardCommand, pack_markers};
+use weir_transaction::{
+    Asker, Change, Changes, Coordinator, Gate, Ledger, Marker, Note, Notes, Outbox, Outcome,
+    Participant, QuestionId, Read, Route, Routes, Settler, TransactionReply, TransactionRequest,
+    limits,
+};
+use weir_types::TransactionRefusal::Unavailable;
+use weir_types::{
+    Batch, Incarnation, LogIndex, MarkerTag, Moment, PartitionId, ShardId, Term, Ticket, Timestamp,
+    TransactionRefusal, Transactor,
+};
+
+use crate::turn::Turn;
+
+/// An entry takes no further change once it has so many bytes.
+const ENTRY_BYTES: usize = 256 << 10;
+const MARKERS_IN_AN_ENTRY: usize = 4096;
+
+pub(crate) struct TransactionLead {
+    here: (ShardId, Incarnation),
+    coordinator: Coordinator,
+    gate: Gate<Write>,
+    settler: Settler,
+    outbox: Outbox,
+    /// Those that have come since the last poll.
+    markers: Vec<(ShardId, Marker)>,
+    unasked: Vec<Question>,
+    confirming: VecDeque<(Confirmation, Vec<Question>)>,
+    /// For each entry of changes that is not yet applied, in the log's order.
+    proposed: VecDeque<Vec<(Change, Asker)>>,
+}
+
+pub(crate) enum Write {
+    Records(Produce),
+    Offsets(Ticket, Box<Commit>),
+}
+
+enum Question {
+    Coordinator(Read),
+    /// Which of its participants have it?
+    Marker(ShardId, Marker),
+    Producers(Ticket, PartitionId),
+    SealGoal(ShardId, QuestionId),
+}
+
+#[derive(Clone, Copy)]
+enum Confirmation {
+    /// Its commit confirms the leader at no cost.
+    Entry(LogIndex),
+    Round(ReadRound),
+}
+
+impl TransactionLead {
+    pub fn new(now: Moment, here: (ShardId, Incarnation), term: Term, shard: &Shard) -> Self {
+        let (outbox, markers, unasked, confirming, proposed) = Default::default();
+        let coordinator = Coordinator::new(now, &shard.transactions().ids);
+        let (gate, settler) = (Gate::new(now, term), Settler::new(now, term));
+        Self { here, coordinator, gate, settler, outbox, markers, unasked, confirming, proposed }
+    }
+
+    pub fn request(&mut self, now: Moment, ticket: Ticket, request: TransactionRequest) {
+        self.unasked.extend(match request {
+            TransactionRequest::Producers(partition) => {
+                Some(Question::Producers(ticket, partition))
+            }
+            _ => self
+                .coordinator
+                .request(now, ticket, request, &mut self.outbox)
+                .map(Question::Coordinator),
+        });
+    }
+
+    /// Gives the write back if it need not wait.
+    pub fn write(
+        &mut self,
+        now: Moment,
+        shard: &Shard,
+        from: Transactor,
+        write: Write,
+    ) -> Option<Write> {
+        let participants = match &write {
+            Write::Records(produce) => produce.partitions().map(Participant::Partition).collect(),
+            Write::Offsets(_, commit) => vec![Participant::Group(commit.group.as_str().into())],
+        };
+        self.gate.arrive(now, shard, (from, participants), write)
+    }
+
+    pub fn receive(&mut self, Notes { from, notes, .. }: Notes) {
+        for note in notes {
+            match note {
+                Note::Enlist(question, transactor, all) => {
+                    let read = self.coordinator.enlist(
+                        (from, question),
+                        transactor,
+                        all,
+                        &mut self.outbox,
+                    );
+                    self.unasked.extend(read.map(Question::Coordinator));
+                }
+                Note::Enlisted(question, answer) => self.gate.enlisted(question, answer),
+                Note::Marker(marker) => {
+                    self.gate.marker_came(&marker.key);
+                    self.markers.push((from, marker));
+                }
+                Note::Marked(key, participants) => self.coordinator.marked(&key, &participants),
+                Note::Inquire(key, all) => {
+                    self.unasked.push(Question::Coordinator(Read::Inquire(from, key, all)))
+                }
+                Note::AskSealGoal(question) => {
+                    self.unasked.push(Question::SealGoal(from, question))
+                }
+                Note::SealGoal(question, of, goal) => {
+                    self.settler.answered(from, question, (of, goal))
+                }
+            }
+        }
+    }
+
+    /// `outcomes` are those of the coordinator's changes in the oldest entry that was proposed.
+    pub fn applied(&mut self, now: Moment, outcomes: Vec<Outcome>) {
+        let changes = self.proposed.pop_front().expect("a term has one proposer");
+        let mut outcomes = outcomes.into_iter();
+        for it in changes {
+            self.conclude(now, it, || outcomes.next().expect("one outcome for each change"));
+        }
+    }
+
+    /// Returns the writes that may now be proposed. Nothing is proposed unless the log `is_open`.
+    pub fn poll(
+        &mut self,
+        turn: &mut Turn,
+        is_open: bool,
+        shard: &Shard,
+        raft: &mut Replica,
+    ) -> Vec<Write> {
+        while let Some((_, questions)) = self.confirming.pop_front_if(|it| it.0.has_come(raft)) {
+            questions.into_iter().for_each(|it| self.answer(turn, shard, it));
+        }
+        let (now, routes, state) = (turn.now, &ByCatalog(turn.catalog), shard.transactions());
+        let time = turn.view.time.median.filter(|_| is_open).map(|(at, wall)| wall + (now - at));
+        let mut log = Log { time, raft, last: None };
+
+        let expiry = turn.view.time.for_expiry();
+        self.coordinator.poll((now, expiry), &state.ids, routes, &mut self.outbox);
+        let mut changes = self.coordinator.take_changes();
+        let leaving = self.gate.poll(now, shard, routes, &mut self.outbox);
+        let settle = self.settler.poll(now, &state.fallbacks, routes, &mut self.outbox);
+        let markers = std::mem::take(&mut self.markers);
+        let marks = markers.iter().filter_map(|(_, marker)| mark_for_groups(marker));
+        changes.extend(
+            leaving.changes.into_iter().chain(marks).chain(settle).map(|it| (it, Asker::Nobody)),
+        );
+        self.propose(now, &mut log, changes);
+        log.propose_markers(markers.iter().map(|(_, marker)| marker));
+        self.unasked.extend(markers.into_iter().map(|(from, it)| Question::Marker(from, it)));
+        if !self.unasked.is_empty() {
+            let round = || Confirmation::Round(log.raft.request_read_index());
+            let confirmation = log.last.map_or_else(round, Confirmation::Entry);
+            self.confirming.push_back((confirmation, std::mem::take(&mut self.unasked)));
+        }
+        for (write, why) in leaving.refused {
+            write.refuse(turn.out, Ok(why));
+        }
+        self.flush(turn);
+        leaving.passed
+    }
+
+    pub fn next_wake(&self, shard: &Shard, raft: &Replica) -> Moment {
+        if !(self.markers.is_empty() && self.unasked.is_empty() && self.outbox.is_empty())
+            || self.confirming.front().is_some_and(|it| it.0.has_come(raft))
+        {
+            return Moment::START;
+        }
+        let state = shard.transactions();
+        let participants =
+            self.gate.next_wake(&state.parts).min(self.settler.next_wake(&state.fallbacks));
+        self.coordinator.next_wake(&state.ids).min(participants)
+    }
+
+    /// `None` if the shard has nothing to do with transactions.
+    pub fn report(&self, shard: &Shard, raft: &Replica) -> Option<TransactionReport> {
+        let (state, (open, ending)) = (shard.transactions(), self.coordinator.counts());
+        let limit = limits::stored_bytes(raft.smallest_wanted_quota());
+        (state.ids.count() > 0 || !state.parts.is_empty()).then(|| TransactionReport {
+            ids: state.ids.count() as u64,
+            percent_of_limit: state.ids.fullest_user(limit).map_or(0, |it| it.1 as u32),
+            open: open as u64,
+            ending: ending as u64,
+            oldest: self.gate.oldest().map(|(key, age)| (key.id.to_string(), age)),
+        })
+    }
+
+    /// Answers everyone who was waiting. Each of these requests can be made again.
+    pub fn abdicate(self, out: &mut Output) {
+        for (ticket, reply) in self.outbox.replies {
+            out.reply(ticket, Reply::Transaction(Ok(reply)));
+        }
+        let confirming = self.confirming.iter().flat_map(|(_, questions)| questions);
+        let readers = confirming.chain(&self.unasked).filter_map(|question| match question {
+            Question::Coordinator(read) => read.ticket(),
+            Question::Producers(ticket, _) => Some(*ticket),
+            Question::Marker(..) | Question::SealGoal(..) => None,
+        });
+        let writers = self.proposed.iter().flatten().filter_map(|(_, asker)| asker.ticket());
+        for ticket in readers.chain(writers).chain(self.coordinator.unanswered()) {
+            out.reply(ticket, Reply::Transaction(Err(Refusal::NotLeader)));
+        }
+        self.gate.into_held().for_each(|write| write.refuse(out, Err(Refusal::NotLeader)));
+    }
+
+    /// What ends a transaction has more of the log than what begins or widens one.
+    fn propose(&mut self, now: Moment, log: &mut Log, changes: Vec<(Change, Asker)>) {
+        let mut changes = changes.into_iter().peekable();
+        while changes.peek().is_some() {
+            let (mut taken, mut bytes, room) = (Vec::new(), 0, log.room(Room::Groups));
+            while let Some(it) = changes.next_if(|_| bytes < ENTRY_BYTES) {
+                let grows = matches!(it.0, Change::Init(_) | Change::Add(..) | Change::Begin(..));
+                if grows && footprint(bytes + it.0.bytes()) > room {
+                    self.conclude(now, it, || Err(Unavailable));
+                } else {
+                    bytes += it.0.bytes();
+                    taken.push(it);
+                }
+            }
+            if !taken.is_empty()
+                && log.propose_changes(taken.iter().map(|it| it.0.clone()).collect())
+            {
+                self.proposed.push_back(taken);
+            } else {
+                taken.into_iter().for_each(|it| self.conclude(now, it, || Err(Unavailable)));
+            }
+        }
+    }
+
+    fn conclude(&mut self, now: Moment, it: (Change, Asker), outcome: impl FnOnce() -> Outcome) {
+        match it.0 {
+            // The ledger refuses a write that has no part, and a marker is sent again until it has ended its own.
+            Change::Begin(..) | Change::Mark(_) => {}
+            Change::Settle => self.settler.concluded(now),
+            _ => self.coordinator.applied(now, it, outcome(), &mut self.outbox),
+        }
+    }
+
+    fn answer(&mut self, turn: &mut Turn, shard: &Shard, question: Question) {
+        let state = shard.transactions();
+        match question {
+            Question::Coordinator(read) => {
+                Coordinator::answer(read, &state.ids, shard.groups().split(), &mut self.outbox)
+            }
+            Question::Marker(from, Marker { key, mut participants, .. }) => {
+                self.gate.marker_applied(&key);
+                participants.retain(|it| {
+                    let part = state.parts.get(it, key.instance.producer);
+                    shard.stay(it).is_some() && part.is_none_or(|part| part.key != key)
+                });
+                self.outbox.notes.push((from, Note::Marked(key, participants)));
+            }
+            Question::Producers(ticket, partition) => {
+                let producers =
+                    shard.describe_producers(partition).map(TransactionReply::Producers);
+                turn.out.reply(ticket, Reply::Transaction(producers.ok_or(Refusal::NotLeader)));
+            }
+            Question::SealGoal(from, question) => self
+                .outbox
+                .notes
+                .push((from, Note::SealGoal(question, self.here.1, shard.seal_goal()))),
+        }
+    }
+
+    fn flush(&mut self, turn: &mut Turn) {
+        for (ticket, reply) in self.outbox.replies.drain(..) {
+            turn.out.reply(ticket, Reply::Transaction(Ok(reply)));
+        }
+        let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+        for (to, note) in self.outbox.notes.drain(..) {
+            by_shard.entry(to).or_default().push(note);
+        }
+        for (to, notes) in by_shard {
+            let notes = Notes { from: self.here.0, to, notes };
+            if to == self.here.0 {
+                self.receive(notes);
+            } else {
+                turn.send_to_leader(
+                    to,
+                    self.outbox.overdue.contains(&to),
+                    Body::Transactions(notes),
+                );
+            }
+        }
+        self.outbox.overdue.clear();
+    }
+}
+
+impl Write {
+    /// For the transaction's reason, or else for the shard's.
+    pub fn refuse(self, out: &mut Output, why: Result<TransactionRefusal, Refusal>) {
+        match self {
+            Self::Records(produce) => {
+                out.refuse(produce.into_slots(), why.map_or_else(|it| it, Refusal::Transaction))
+            }
+            Self::Offsets(ticket, _) => {
+                let why = why.map(|it| GroupReply::Refused(GroupRefusal::Transaction(it)));
+                out.reply(ticket, Reply::Group(why))
+            }
+        }
+    }
+}
+
+impl Confirmation {
+    fn has_come(self, raft: &Replica) -> bool {
+        match self {
+            Self::Entry(index) => raft.applied() >= index,
+            Self::Round(round) => raft.confirmed() >= round,
+        }
+    }
+}
+
+/// The shard's log, for one turn.
+struct Log<'a> {
+    /// `None` if nothing may be proposed.
+    time: Option<Timestamp>,
+    raft: &'a mut Replica,
+    /// The last entry that this turn has proposed.
+    last: Option<LogIndex>,
+}
+
+impl Log<'_> {
+    fn room(&self, room: Room) -> u64 {
+        room.bytes_left(self.raft.fullness(), self.raft.smallest_quota())
+    }
+
+    fn propose_changes(&mut self, changes: Vec<Change>) -> bool {
+        let limit = limits::stored_bytes(self.raft.smallest_wanted_quota());
+        self.time.is_some_and(|now| {
+            self.propose(ShardCommand::Transactions(Changes { now, limit, changes }).encode())
+        })
+    }
+
+    /// The answer to a marker goes by what the ledger has afterwards, so this may fail.
+    fn propose_markers<'a>(&mut self, markers: impl Iterator<Item = &'a Marker>) {
+        let Some(time) = self.time else { return };
+        let mut rows = Vec::new();
+        for Marker { key, decision, participants } in markers {
+            let batch = Batch::marker(key.instance, MarkerTag::new(key.number, *decision), time);
+            rows.extend(
+                participants.iter().filter_map(|it| Some((it.partition()?, batch.clone()))),
+            );
+        }
+        rows.chunks(MARKERS_IN_AN_ENTRY).for_each(|rows| _ = self.propose(pack_markers(rows)));
+    }
+
+    fn propose(&mut self, entry: Bytes) -> bool {
+        let fits = footprint(entry.len()) <= self.room(Room::Markers);
+        let position = fits.then(|| self.raft.propose(entry).ok()).flatten();
+        self.last = position.map(|it| it.index).or(self.last);
+        position.is_some()
+    }
+}
+
+fn mark_for_groups(marker: &Marker) -> Option<Change> {
+    let groups = marker.participants.iter().filter(|it| it.partition().is_none());
+    let participants = Some(Vec::from_iter(groups.cloned())).filter(|it| !it.is_empty())?;
+    Some(Change::Mark(Marker { key: marker.key.clone(), decision: marker.decision, participants }))
+}
+
+struct ByCatalog<'a>(&'a Catalog);
+
+impl Routes for ByCatalog<'_> {
+    fn participant(&self, participant: &Participant) -> Route {
+        let shard = match participant {
+            Participant::Partition(id) if self.0.is_purged(id.topic) => return Route::Gone,
+            Participant::Partition(id) => self.0.stored_shard_of(*id),
+            Participant::Group(name) => self.0.shard_of_group(name),
+        };
+        shard.map_or(Route::Unknown, Route::Shard)
+    }
+
+    fn coordinator(&self, id: &str) -> Option<ShardId> {
+        self.0.shard_of_group(id)
+    }
+
+    fn shards(&self) -> Vec<ShardId> {
+        self.0.shards().keys().copied().collect()
+    }
+
+    fn sealed(&self, shard: ShardId, incarnation: Incarnation) -> Option<LogIndex> {
+        self.0.sealed_through(shard, incarnation)
+    }
+}

@@ -1,0 +1,120 @@
+//! How the ledger takes transactions' records, markers and changes (docs/design/transactions.md).
+//!
+//! Invariant: a transactional batch is appended only into its transaction's part, and a marker only if
+//! it ends a part that has records. So each transaction's records in a partition have exactly one marker.
+
+use bytes::Bytes;
+use weir_catalog::MoveRole;
+use weir_transaction::{Changes, MovedParts, Outcome, Participant, Partitions};
+use weir_types::{
+    Fingerprint, Header, MarkerTag, PartitionId, ProducerEpoch, ProducerId, TopicId,
+    TransactionRefusal, UserKey, format,
+};
+
+use super::Ledger;
+use crate::{AppendOutcome, Appended, MoveStage, Refusal};
+
+/// The leader lets no batch through whose part is not on its way, so a retry will find out more.
+const NO_PART: AppendOutcome =
+    AppendOutcome::Refused(Refusal::Transaction(TransactionRefusal::Unavailable));
+
+impl Ledger {
+    #[inline(never)]
+    pub(super) fn append_in_transaction(
+        &mut self,
+        id: PartitionId,
+        batch: &Header,
+        fingerprint: Option<Fingerprint>,
+        user: UserKey,
+    ) -> AppendOutcome {
+        let Some(sequence) = batch.sequence() else { return NO_PART };
+        let instance = ProducerEpoch { producer: sequence.producer, epoch: sequence.epoch };
+        if batch.is_marker() {
+            let tag = fingerprint.map(MarkerTag);
+            return tag
+                .map_or(NO_PART, |tag| self.append_marker(id, batch, instance.producer, tag));
+        }
+        // One that is not here, or is leaving, has a better refusal.
+        if self.partitions.contains_key(&id)
+            && !self.outgoing_moves.is_frozen(id)
+            && !self.transactions.parts.takes(&Participant::Partition(id), instance)
+        {
+            return NO_PART;
+        }
+        let outcome = self.append_records(id, batch, fingerprint, user);
+        if let AppendOutcome::Appended(at, _) = outcome {
+            self.transactions.parts.wrote(id, instance.producer, at.base);
+        }
+        outcome
+    }
+
+    /// A deleted topic takes it too, since it may be brought back.
+    fn append_marker(
+        &mut self,
+        id: PartitionId,
+        batch: &Header,
+        producer: ProducerId,
+        tag: MarkerTag,
+    ) -> AppendOutcome {
+        let is_open =
+            self.writable && !self.outgoing_moves.is_frozen(id) && self.allowance.covers_a_marker();
+        let Some(partition) = self.partitions.get_mut(&id).filter(|_| is_open) else {
+            return NO_PART;
+        };
+        let (start, base) = (partition.start, partition.open.end);
+        if batch.record_count != 1 || !self.transactions.parts.mark(id, producer, tag, base) {
+            return NO_PART;
+        }
+        partition.open.end = base.next();
+        partition.open.newest = partition.open.newest.max(batch.max_timestamp);
+        partition.bytes_taken += batch.size() as u64;
+        self.allowance.take(1);
+        let appended = Appended { base, start, earlier_by: 0 };
+        AppendOutcome::Appended(appended, partition.placement_epoch.shift)
+    }
+
+    /// Returns the outcomes of the coordinator's changes among them.
+    pub fn change_transactions(
+        &mut self,
+        Changes { now, limit, changes }: &Changes,
+    ) -> Vec<Outcome> {
+        let (mut transactions, mut groups) =
+            (std::mem::take(&mut self.transactions), std::mem::take(&mut self.groups));
+        let apply = |change| transactions.apply(change, (*now, *limit), &mut groups, self);
+        let outcomes = changes.iter().filter_map(apply).collect();
+        (self.transactions, self.groups) = (transactions, groups);
+        outcomes
+    }
+
+    /// The last chunk of a partition that leaves, with its parts behind it.
+    pub(super) fn with_parts(&self, id: PartitionId, last_chunk: Bytes) -> Bytes {
+        [last_chunk, format::encode(&self.transactions.parts.depart(id))].concat().into()
+    }
+}
+
+/// The parts that a partition brings along.
+pub(super) fn moved_parts(role: Option<&MoveRole>) -> MovedParts {
+    match role {
+        Some(MoveRole::Arriving(handed_over)) => format::decode(handed_over).unwrap_or_default(),
+        Some(MoveRole::Leaving(_)) | None => MovedParts::default(),
+    }
+}
+
+impl Partitions for Ledger {
+    /// One that is frozen counts. Its parts are handed over only once its move's stage is final.
+    fn is_here(&self, partition: PartitionId) -> bool {
+        self.partitions.contains_key(&partition)
+            && !matches!(self.outgoing_moves.get(partition), Some((_, MoveStage::Final)))
+    }
+
+    /// A commit can be ahead of the assignments.
+    fn may_exist(&self, PartitionId { topic, .. }: PartitionId) -> bool {
+        Some(&topic) > self.topics.last().max(self.deleted_topics.last())
+            || self.topics.binary_search(&topic).is_ok()
+            || self.is_deleted(topic)
+    }
+
+    fn is_deleted(&self, topic: TopicId) -> bool {
+        Ledger::is_deleted(self, topic)
+    }
+}

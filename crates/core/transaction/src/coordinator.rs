@@ -1,0 +1,396 @@
+//! Coordinates the transactions of one shard for one term.
+//!
+//! The ledger judges every request, when its change is applied. The leader only keeps time, sends
+//! markers, and holds the answers that must wait. So a new leader needs nothing but the ledger.
+//!
+//! Invariants: every ticket is answered once, or handed back by `unanswered`. A marker is sent only
+//! for a decision that has been applied.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_group::Split;
+use weir_types::TransactionRefusal::{Concurrent, Full, InvalidId, InvalidTimeout, OnAnotherShard};
+use weir_types::{
+    Decision, Moment, ShardId, Ticket, Timestamp, TransactionNumber, TransactionProtocol,
+    Transactor,
+};
+
+use crate::limits::{self, LONGEST_HOLD, REPEAT_AFTER, SWEEP_EVERY};
+use crate::{
+    Change, Marker, Note, Outbox, Outcome, Participant, QuestionId, Route, Routes, TransactionKey,
+    TransactionReply, TransactionRequest, TransactionalIds,
+};
+
+/// A partition that the catalog has not heard of by then was lost with its log's end. If it does
+/// have a part after all, it will inquire.
+const GIVE_UP_ON_UNKNOWN_AFTER: Duration = Duration::from_secs(60);
+const EXPIRE_EVERY: Duration = Duration::from_secs(1);
+const IDS_IN_AN_EXPIRY: usize = 256;
+
+pub struct Coordinator {
+    /// To be proposed, in order.
+    changes: Vec<(Change, Asker)>,
+    /// These go ahead of the next change, and are not worth an entry sooner than the next sweep.
+    completed: Vec<Change>,
+    /// When each open transaction times out.
+    open: BTreeMap<Arc<str>, (TransactionNumber, Moment)>,
+    ending: BTreeMap<Arc<str>, Vec<Ending>>,
+    /// The ids that have been touched since the last poll.
+    stirred: BTreeSet<Arc<str>>,
+    /// Those who wait for an id's transactions to end.
+    held: BTreeMap<Arc<str>, Vec<Held>>,
+    sweep_at: Moment,
+    expire_at: Moment,
+    expire_after: Option<Arc<str>>,
+}
+
+/// Who waits for a change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Asker {
+    Nobody,
+    /// With the time at which it is answered, even if a transaction is still ending.
+    Client(Ticket, Moment),
+    Shard(ShardId, QuestionId),
+}
+
+/// What can be answered without the log, once a quorum has confirmed the leader (I4).
+#[derive(Debug)]
+pub enum Read {
+    Describe(Ticket, Arc<str>),
+    List(Ticket, Option<Arc<str>>),
+    Verify(ShardId, QuestionId, Transactor, Vec<Participant>),
+    Inquire(ShardId, TransactionKey, Vec<Participant>),
+}
+
+struct Ending {
+    key: TransactionKey,
+    decision: Decision,
+    unmarked: BTreeSet<Participant>,
+    since: Moment,
+    /// When its markers were last sent, or its completion proposed.
+    tried: Option<Moment>,
+}
+
+struct Held {
+    asker: Asker,
+    until: Moment,
+    then: Then,
+}
+
+enum Then {
+    Propose(Change),
+    Answer(TransactionReply),
+}
+
+impl Coordinator {
+    /// `ids` must have applied every entry of earlier terms.
+    pub fn new(now: Moment, ids: &TransactionalIds) -> Self {
+        let busy = ids.after(None).filter(|(_, it)| it.transactions().count() > 0);
+        let (changes, completed, open, ending, held, expire_after) = Default::default();
+        let stirred = busy.map(|(id, _)| id.clone()).collect();
+        let (sweep_at, expire_at) = (now, now + EXPIRE_EVERY);
+        Self { changes, completed, open, ending, stirred, held, sweep_at, expire_at, expire_after }
+    }
+
+    /// `request` must not be for a partition.
+    pub fn request(
+        &mut self,
+        now: Moment,
+        ticket: Ticket,
+        request: TransactionRequest,
+        out: &mut Outbox,
+    ) -> Option<Read> {
+        let change = match request {
+            TransactionRequest::Init(init) => Change::Init(init),
+            TransactionRequest::Add(transactor, all) => Change::Add(transactor, all),
+            TransactionRequest::End { transactor, decision, fresh } => {
+                Change::End { transactor, decision, fresh }
+            }
+            TransactionRequest::Describe { id } => return Some(Read::Describe(ticket, id)),
+            TransactionRequest::List { after } => return Some(Read::List(ticket, after)),
+            TransactionRequest::Producers(_) => unreachable!("its partition answers that"),
+        };
+        self.propose(change, Asker::Client(ticket, now + LONGEST_HOLD), out);
+        None
+    }
+
+    pub fn enlist(
+        &mut self,
+        (from, question): (ShardId, QuestionId),
+        transactor: Transactor,
+        participants: Vec<Participant>,
+        out: &mut Outbox,
+    ) -> Option<Read> {
+        if transactor.protocol == TransactionProtocol::Classic {
+            return Some(Read::Verify(from, question, transactor, participants));
+        }
+        self.propose(Change::Add(transactor, participants), Asker::Shard(from, question), out);
+        None
+    }
+
+    pub fn marked(&mut self, key: &TransactionKey, participants: &[Participant]) {
+        let mut endings = self.ending.get_mut(&key.id).into_iter().flatten();
+        let Some(ending) = endings.find(|it| it.key == *key && !it.unmarked.is_empty()) else {
+            return;
+        };
+        participants.iter().for_each(|it| _ = ending.unmarked.remove(it));
+        if ending.unmarked.is_empty() {
+            ending.tried = None;
+            self.stirred.insert(key.id.clone());
+        }
+    }
+
+    /// Call once a quorum has confirmed the leader since `read` was made.
+    pub fn answer(read: Read, ids: &TransactionalIds, split: &Split, out: &mut Outbox) {
+        match read {
+            Read::Describe(ticket, id) if !split.holds(&id) => {
+                out.replies.push((ticket, TransactionReply::Refused(OnAnotherShard)))
+            }
+            Read::Describe(ticket, id) => {
+                out.replies.push((ticket, TransactionReply::Described(ids.describe(&id))))
+            }
+            Read::List(ticket, after) => {
+                out.replies.push((ticket, TransactionReply::Listed(ids.list(after.as_deref()))))
+            }
+            Read::Verify(from, question, transactor, participants) => {
+                let verified = ids.find(&transactor.id, split).and_then(|state| {
+                    state.verify(transactor.instance, &participants).map(|()| state.number)
+                });
+                out.notes.push((from, Note::Enlisted(question, verified)));
+            }
+            Read::Inquire(from, key, participants) => {
+                let fate = match ids.find(&key.id, split) {
+                    Ok(state) => state.fate_of(&key),
+                    Err(OnAnotherShard) => None,
+                    Err(_) => Some(Decision::Abort),
+                };
+                let marker = fate.map(|decision| Marker { key, decision, participants });
+                out.notes.extend(marker.map(|it| (from, Note::Marker(it))));
+            }
+        }
+    }
+
+    /// What to propose now. Each must be given back to [`Self::applied`].
+    pub fn take_changes(&mut self) -> Vec<(Change, Asker)> {
+        if self.changes.is_empty() {
+            return Vec::new();
+        }
+        let completed = self.completed.drain(..).map(|it| (it, Asker::Nobody));
+        completed.chain(self.changes.drain(..)).collect()
+    }
+
+    /// A change that the log has refused has the outcome `Unavailable`.
+    pub fn applied(
+        &mut self,
+        now: Moment,
+        (change, asker): (Change, Asker),
+        outcome: Outcome,
+        out: &mut Outbox,
+    ) {
+        let id = change.id().expect("it is a coordinator's change").clone();
+        self.stirred.insert(id.clone());
+        let until = if let Asker::Client(_, until) = asker { until } else { now + REPEAT_AFTER };
+        let then = match (change, outcome) {
+            (change, Err(Concurrent)) if now < until => Then::Propose(change),
+            // Its predecessor's offsets and records must be settled before it reads them.
+            (Change::Init(_), Ok((instance, _))) => {
+                Then::Answer(TransactionReply::Producer(instance))
+            }
+            (change, outcome) => return tell(asker, outcome, &change, out),
+        };
+        self.held.entry(id).or_default().push(Held { asker, until, then });
+    }
+
+    /// `wall` is the time of day, if the brokers agree on one.
+    pub fn poll(
+        &mut self,
+        (now, wall): (Moment, Option<Timestamp>),
+        ids: &TransactionalIds,
+        routes: &dyn Routes,
+        out: &mut Outbox,
+    ) {
+        let is_sweep = now >= self.sweep_at;
+        if is_sweep {
+            self.sweep_at = now + SWEEP_EVERY;
+            self.stirred.extend(self.ending.keys().chain(self.held.keys()).cloned());
+            for (id, (number, at)) in self.open.iter_mut().filter(|(_, (_, at))| now >= *at) {
+                *at = now + REPEAT_AFTER;
+                let abort = Change::Abort { id: id.clone(), number: *number };
+                self.changes.push((abort, Asker::Nobody));
+            }
+        }
+        for id in std::mem::take(&mut self.stirred) {
+            self.follow_the_ledger((now, wall), ids, &id);
+            self.send_markers(now, &id, routes, out);
+            self.release(now, &id, out);
+        }
+        if is_sweep {
+            self.changes.splice(..0, self.completed.drain(..).map(|it| (it, Asker::Nobody)));
+        }
+        if now >= self.expire_at {
+            self.expire_at = now + EXPIRE_EVERY;
+            wall.into_iter().for_each(|wall| self.expire(wall, ids));
+        }
+    }
+
+    pub fn next_wake(&self, ids: &TransactionalIds) -> Moment {
+        if !self.stirred.is_empty() || !self.changes.is_empty() {
+            Moment::START
+        } else if !(self.open.is_empty() && self.ending.is_empty() && self.held.is_empty()) {
+            self.sweep_at
+        } else if ids.count() > 0 {
+            self.expire_at
+        } else {
+            Moment::NEVER
+        }
+    }
+
+    /// How many transactions are open, and how many are ending.
+    pub fn counts(&self) -> (usize, usize) {
+        (self.open.len(), self.ending.values().map(Vec::len).sum())
+    }
+
+    /// Every client that is still unanswered, for a leader that gives up.
+    pub fn unanswered(&self) -> impl Iterator<Item = Ticket> {
+        let held = self.held.values().flatten().map(|it| &it.asker);
+        self.changes.iter().map(|(_, asker)| asker).chain(held).filter_map(Asker::ticket)
+    }
+
+    fn propose(&mut self, change: Change, asker: Asker, out: &mut Outbox) {
+        let id = change.id().expect("it is a coordinator's change");
+        let refusal = match &change {
+            _ if !(1..=limits::ID_BYTES).contains(&id.len()) => InvalidId,
+            Change::Init(init) if !limits::TIMEOUT.contains(&init.timeout) => InvalidTimeout,
+            Change::Add(_, all) if !limits::may_add(all) => Full,
+            _ => return self.changes.push((change, asker)),
+        };
+        tell(asker, Err(refusal), &change, out);
+    }
+
+    fn follow_the_ledger(
+        &mut self,
+        (now, wall): (Moment, Option<Timestamp>),
+        ids: &TransactionalIds,
+        id: &Arc<str>,
+    ) {
+        let state = ids.get(id);
+        match state.and_then(|state| Some((state.open.as_ref()?, state.timeout))) {
+            Some((open, _)) if self.open.get(id).is_some_and(|it| it.0 == open.number) => {}
+            Some((open, timeout)) => {
+                // The time of day counts only for what passed under other leaders.
+                let age = wall.map_or(0, |wall| wall.0.saturating_sub(open.began.0).max(0));
+                let left = timeout.saturating_sub(Duration::from_millis(age as u64));
+                self.open.insert(id.clone(), (open.number, now + left));
+            }
+            None => _ = self.open.remove(id),
+        }
+        let mut known = self.ending.remove(id).unwrap_or_default();
+        let endings = state.iter().flat_map(|it| &it.ending).map(|(decision, transaction)| {
+            let place = known.iter().position(|it| it.key.number == transaction.number);
+            place.map(|it| known.remove(it)).unwrap_or_else(|| Ending {
+                key: transaction.key(id),
+                decision: *decision,
+                unmarked: transaction.participants.clone(),
+                since: now,
+                tried: None,
+            })
+        });
+        let endings = Vec::from_iter(endings);
+        if !endings.is_empty() {
+            self.ending.insert(id.clone(), endings);
+        }
+    }
+
+    /// Participants are looked up anew each time, so a marker follows a partition that moves.
+    fn send_markers(&mut self, now: Moment, id: &Arc<str>, routes: &dyn Routes, out: &mut Outbox) {
+        let endings = self.ending.get_mut(id).into_iter().flatten();
+        for ending in endings.filter(|it| it.tried.is_none_or(|at| now >= at + REPEAT_AFTER)) {
+            let mut by_shard = BTreeMap::<_, Vec<_>>::new();
+            ending.unmarked.retain(|participant| match routes.participant(participant) {
+                Route::Shard(shard) => {
+                    by_shard.entry(shard).or_default().push(participant.clone());
+                    true
+                }
+                Route::Gone => false,
+                Route::Unknown => now < ending.since + GIVE_UP_ON_UNKNOWN_AFTER,
+            });
+            if ending.tried.replace(now).is_some() {
+                out.overdue.extend(by_shard.keys());
+            }
+            for (shard, participants) in by_shard {
+                let (key, decision) = (ending.key.clone(), ending.decision);
+                out.notes.push((shard, Note::Marker(Marker { key, decision, participants })));
+            }
+            if ending.unmarked.is_empty() {
+                self.completed.push(Change::Complete { id: id.clone(), number: ending.key.number });
+            }
+        }
+    }
+
+    fn release(&mut self, now: Moment, id: &Arc<str>, out: &mut Outbox) {
+        let Some(mut all) = self.held.remove(id) else { return };
+        let has_ended = self.ending.get(id).into_iter().flatten().all(|it| it.unmarked.is_empty());
+        for Held { asker, then, .. } in all.extract_if(.., |it| has_ended || now >= it.until) {
+            match (then, asker) {
+                (Then::Propose(change), _) if has_ended => self.changes.push((change, asker)),
+                (Then::Answer(reply), Asker::Client(ticket, _)) if has_ended => {
+                    out.replies.push((ticket, reply))
+                }
+                (_, Asker::Client(ticket, _)) => {
+                    out.replies.push((ticket, TransactionReply::Refused(Concurrent)))
+                }
+                // A shard has asked again by now.
+                (_, Asker::Shard(..) | Asker::Nobody) => {}
+            }
+        }
+        if !all.is_empty() {
+            self.held.insert(id.clone(), all);
+        }
+    }
+
+    /// Looks at the next few ids.
+    fn expire(&mut self, wall: Timestamp, ids: &TransactionalIds) {
+        let after = self.expire_after.take();
+        for (id, state) in ids.after(after.as_deref()).take(IDS_IN_AN_EXPIRY) {
+            if state.used < wall - limits::ID_LIFETIME && state.transactions().count() == 0 {
+                let expire = Change::Expire { id: id.clone(), used: state.used };
+                self.changes.push((expire, Asker::Nobody));
+            }
+            self.expire_after = Some(id.clone());
+        }
+    }
+}
+
+impl Asker {
+    pub fn ticket(&self) -> Option<Ticket> {
+        if let Self::Client(ticket, _) = self { Some(*ticket) } else { None }
+    }
+}
+
+impl Read {
+    pub fn ticket(&self) -> Option<Ticket> {
+        match self {
+            Self::Describe(ticket, _) | Self::List(ticket, _) => Some(*ticket),
+            Self::Verify(..) | Self::Inquire(..) => None,
+        }
+    }
+}
+
+fn tell(asker: Asker, outcome: Outcome, change: &Change, out: &mut Outbox) {
+    match asker {
+        Asker::Nobody => {}
+        Asker::Shard(shard, question) => {
+            out.notes.push((shard, Note::Enlisted(question, outcome.map(|(_, number)| number))))
+        }
+        Asker::Client(ticket, _) => {
+            let reply = match (outcome, change) {
+                (Err(refusal), _) => TransactionReply::Refused(refusal),
+                (Ok((instance, _)), Change::End { .. }) => TransactionReply::Producer(instance),
+                (Ok(_), _) => TransactionReply::Done,
+            };
+            out.replies.push((ticket, reply));
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! The offsets that groups fall back to in a restore, so that none skips input whose output is lost.
+//!
+//! A restore takes each shard to its own last seal. A group's shard may then have an offset that a
+//! transaction committed, while another shard has lost that transaction's records. So the ledger keeps
+//! what each offset was before, until every shard has sealed all that it had by then.
+//!
+//! Invariant: every transaction that committed an offset below its fallback is wholly in the bucket.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_group::Committed;
+use weir_types::{Incarnation, LogIndex, Moment, PartitionId, ShardId, Term};
+
+use crate::{Change, Note, Outbox, QuestionId, Routes};
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+/// By group. `None` where it had no offset.
+pub(crate) type Offsets = BTreeMap<Arc<str>, BTreeMap<PartitionId, Option<Committed>>>;
+
+/// A part of the ledger.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Fallbacks {
+    /// What transactions replaced before the last [`Change::Settle`], and since.
+    pub(crate) older: Offsets,
+    pub(crate) newer: Offsets,
+}
+
+impl Fallbacks {
+    pub fn is_empty(&self) -> bool {
+        self.older.is_empty() && self.newer.is_empty()
+    }
+
+    /// A transaction is about to replace this offset.
+    pub fn note(&mut self, group: &Arc<str>, partition: PartitionId, was: Option<&Committed>) {
+        let offsets = self.newer.entry(group.clone()).or_default();
+        offsets.entry(partition).or_insert_with(|| was.cloned());
+    }
+
+    pub fn settle(&mut self) {
+        self.older = std::mem::take(&mut self.newer);
+    }
+
+    /// Forgets those of offsets that have been deleted, so that these never outweigh the groups.
+    pub fn retain(&mut self, exists: impl Fn(&str, PartitionId) -> bool) {
+        for all in [&mut self.older, &mut self.newer] {
+            all.retain(|group, offsets| {
+                offsets.retain(|&partition, _| exists(group, partition));
+                !offsets.is_empty()
+            });
+        }
+    }
+
+    /// Takes them out. Where a partition comes twice, the second is the one that is safe.
+    pub fn take(
+        &mut self,
+    ) -> impl Iterator<Item = (Arc<str>, PartitionId, Option<Committed>)> + use<> {
+        let Self { older, newer } = std::mem::take(self);
+        newer.into_iter().chain(older).flat_map(|(group, offsets)| {
+            offsets.into_iter().map(move |(partition, was)| (group.clone(), partition, was))
+        })
+    }
+}
+
+/// The leader's part: learns when every shard has sealed what it had at the last [`Change::Settle`].
+pub struct Settler {
+    /// Asked after that change was applied.
+    question: QuestionId,
+    /// How far each shard that has answered must seal.
+    goals: BTreeMap<ShardId, (Incarnation, LogIndex)>,
+    /// `NEVER` while the change is on its way through the log.
+    look_at: Moment,
+}
+
+impl Settler {
+    pub fn new(now: Moment, term: Term) -> Self {
+        Self { question: QuestionId { term, serial: 0 }, goals: BTreeMap::new(), look_at: now }
+    }
+
+    pub fn answered(&mut self, from: ShardId, question: QuestionId, goal: (Incarnation, LogIndex)) {
+        if question == self.question {
+            self.goals.entry(from).or_insert(goal);
+        }
+    }
+
+    /// The change has been applied, or else refused.
+    pub fn concluded(&mut self, now: Moment) {
+        self.question.serial += 1;
+        self.goals.clear();
+        self.look_at = now + LOOK_EVERY;
+    }
+
+    pub fn poll(
+        &mut self,
+        now: Moment,
+        fallbacks: &Fallbacks,
+        routes: &dyn Routes,
+        out: &mut Outbox,
+    ) -> Option<Change> {
+        if now < self.next_wake(fallbacks) {
+            return None;
+        }
+        self.look_at = now + LOOK_EVERY;
+        self.goals.retain(|&shard, (incarnation, _)| routes.sealed(shard, *incarnation).is_some());
+        let mut is_settled = true;
+        for shard in routes.shards().into_iter().filter(|_| !fallbacks.older.is_empty()) {
+            let goal = self.goals.get(&shard);
+            is_settled &= goal.is_some_and(|&(of, goal)| routes.sealed(shard, of) >= Some(goal));
+            out.notes.extend(goal.is_none().then_some((shard, Note::AskSealGoal(self.question))));
+        }
+        is_settled.then(|| {
+            self.look_at = Moment::NEVER;
+            Change::Settle
+        })
+    }
+
+    pub fn next_wake(&self, fallbacks: &Fallbacks) -> Moment {
+        if fallbacks.is_empty() { Moment::NEVER } else { self.look_at }
+    }
+}

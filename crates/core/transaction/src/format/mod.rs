@@ -1,0 +1,88 @@
+//! Converts transactions, their changes and their notes to and from their messages in `transaction.proto`.
+//!
+//! | module | converts |
+//! |---|---|
+//! | `changes` | an entry |
+//! | `notes` | what leaders say to each other |
+//! | `state` | what a checkpoint holds, and what a move carries |
+
+mod changes;
+mod notes;
+#[cfg(test)]
+mod samples;
+mod state;
+
+use weir_proto::transaction as proto;
+use weir_types::format::{Decoded, Format, live, required};
+use weir_types::{PartitionId, TopicId};
+
+use crate::{Marker, Participant, TransactionKey};
+
+impl Format for Participant {
+    type Proto = proto::Participant;
+
+    fn to_proto(&self) -> Self::Proto {
+        match self {
+            Self::Partition(id) => {
+                proto::Participant { topic: id.topic.0, index: id.index, group: None }
+            }
+            Self::Group(name) => {
+                proto::Participant { group: Some(name.to_string()), topic: 0, index: 0 }
+            }
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(match proto.group {
+            Some(name) => Self::Group(name.into()),
+            None => Self::Partition(PartitionId::new(TopicId(proto.topic), proto.index)),
+        })
+    }
+}
+
+impl Format for TransactionKey {
+    type Proto = proto::TransactionKey;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { id, number, instance } = self;
+        proto::TransactionKey {
+            id: id.to_string(),
+            number: number.0,
+            instance: Some(instance.to_proto()),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self {
+            id: proto.id.into(),
+            number: live(proto.number)?,
+            instance: required(proto.instance)?,
+        })
+    }
+}
+
+impl Format for Marker {
+    type Proto = proto::Marker;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { key, decision, participants } = self;
+        proto::Marker {
+            key: Some(key.to_proto()),
+            decision: decision.to_proto(),
+            participants: participants.to_proto(),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self {
+            key: required(proto.key)?,
+            decision: live(proto.decision)?,
+            participants: live(proto.participants)?,
+        })
+    }
+}
+
+fn keyed(key: &TransactionKey, participants: &[Participant]) -> proto::KeyedParticipants {
+    let participants = participants.iter().map(Format::to_proto).collect();
+    proto::KeyedParticipants { key: Some(key.to_proto()), participants }
+}

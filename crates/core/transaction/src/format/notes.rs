@@ -1,0 +1,84 @@
+//! The format of what leaders say to each other.
+
+use weir_proto::transaction as proto;
+use weir_proto::transaction::note::{self, Kind};
+use weir_types::format::Undecodable::Malformed;
+use weir_types::format::{Decoded, Format, live, required};
+
+use super::keyed;
+use crate::{Note, Notes, QuestionId};
+
+impl Format for Notes {
+    type Proto = proto::Notes;
+
+    fn to_proto(&self) -> Self::Proto {
+        let Self { from, to, notes } = self;
+        proto::Notes { from: from.to_proto(), to: to.to_proto(), notes: notes.to_proto() }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self { from: live(proto.from)?, to: live(proto.to)?, notes: live(proto.notes)? })
+    }
+}
+
+impl Format for Note {
+    type Proto = proto::Note;
+
+    fn to_proto(&self) -> Self::Proto {
+        let kind = match self {
+            Self::Enlist(question, transactor, participants) => Kind::Enlist(note::Enlist {
+                question: Some(question.to_proto()),
+                transactor: Some(transactor.to_proto()),
+                participants: participants.to_proto(),
+            }),
+            Self::Enlisted(question, answer) => Kind::Enlisted(note::Enlisted {
+                question: Some(question.to_proto()),
+                number: answer.unwrap_or_default().0,
+                refusal: answer.err().to_proto(),
+            }),
+            Self::Marker(marker) => Kind::Marker(marker.to_proto()),
+            Self::Marked(key, participants) => Kind::Marked(keyed(key, participants)),
+            Self::Inquire(key, participants) => Kind::Inquire(keyed(key, participants)),
+            Self::AskSealGoal(question) => Kind::AskSealGoal(question.to_proto()),
+            Self::SealGoal(question, incarnation, index) => Kind::SealGoal(note::SealGoal {
+                question: Some(question.to_proto()),
+                incarnation: incarnation.0,
+                index: index.0,
+            }),
+        };
+        proto::Note { kind: Some(kind) }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(match proto.kind.ok_or(Malformed)? {
+            Kind::Enlist(it) => Self::Enlist(
+                required(it.question)?,
+                required(it.transactor)?,
+                live(it.participants)?,
+            ),
+            Kind::Enlisted(it) => {
+                let (number, refusal): (_, Option<_>) = (live(it.number)?, live(it.refusal)?);
+                Self::Enlisted(required(it.question)?, refusal.map_or(Ok(number), Err))
+            }
+            Kind::Marker(it) => Self::Marker(live(it)?),
+            Kind::Marked(it) => Self::Marked(required(it.key)?, live(it.participants)?),
+            Kind::Inquire(it) => Self::Inquire(required(it.key)?, live(it.participants)?),
+            Kind::AskSealGoal(it) => Self::AskSealGoal(live(it)?),
+            Kind::SealGoal(it) => {
+                Self::SealGoal(required(it.question)?, live(it.incarnation)?, live(it.index)?)
+            }
+        })
+    }
+}
+
+impl Format for QuestionId {
+    type Proto = note::QuestionId;
+
+    fn to_proto(&self) -> Self::Proto {
+        note::QuestionId { term: self.term.0, serial: self.serial }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        Ok(Self { term: live(proto.term)?, serial: proto.serial })
+    }
+}

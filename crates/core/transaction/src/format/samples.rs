@@ -1,0 +1,114 @@
+//! One value of everything that is stored or sent about transactions, held against the bytes that are checked in.
+//!
+//! The state is made by applying the changes, so it also holds the coordinator's rules to what they were.
+
+use std::time::Duration;
+
+use weir_group::{Charge, Committed, Groups};
+use weir_types::format::{decode, encode};
+use weir_types::sample::check_sample;
+use weir_types::*;
+
+use crate::*;
+
+const SCANS: PartitionId = PartitionId::new(TopicId(7), 2);
+
+struct Everywhere;
+
+impl Partitions for Everywhere {
+    fn is_here(&self, _: PartitionId) -> bool {
+        true
+    }
+
+    fn may_exist(&self, _: PartitionId) -> bool {
+        true
+    }
+
+    fn is_deleted(&self, _: TopicId) -> bool {
+        false
+    }
+}
+
+fn participants() -> Vec<Participant> {
+    vec![Participant::Partition(SCANS), Participant::Group("billing".into())]
+}
+
+/// Each transaction has the epoch before its number.
+fn key(number: u64) -> TransactionKey {
+    let instance = ProducerEpoch { producer: ProducerId(40), epoch: number as i16 - 1 };
+    TransactionKey { id: "biller-1".into(), number: TransactionNumber(number), instance }
+}
+
+fn transactor(number: u64) -> Transactor {
+    let TransactionKey { id, instance, .. } = key(number);
+    Transactor { id, instance, protocol: TransactionProtocol::EpochForEach }
+}
+
+fn marker(number: u64) -> Marker {
+    Marker { key: key(number), decision: Decision::Commit, participants: participants() }
+}
+
+fn changes() -> Vec<Change> {
+    let (id, user, timeout) = (key(1).id, "ann".into(), Duration::from_secs(60));
+    let was = Some(ProducerEpoch { producer: ProducerId(3), epoch: 9 });
+    let mut all =
+        vec![Change::Init(Init { id: id.clone(), user, timeout, was, fresh: ProducerId(40) })];
+    for number in 1..=3 {
+        let (decision, fresh) = (Decision::Commit, Some(ProducerId(41)));
+        all.extend([
+            Change::Add(transactor(number), participants()),
+            Change::Begin(key(number), participants()),
+            Change::End { transactor: transactor(number), decision, fresh },
+            Change::Mark(marker(number)),
+            Change::Complete { id: id.clone(), number: TransactionNumber(number - 1) },
+        ]);
+        all.extend((number == 1).then_some(Change::Settle));
+    }
+    all.extend([
+        Change::Add(transactor(4), participants()),
+        Change::Begin(key(4), participants()),
+        Change::Abort { id: id.clone(), number: TransactionNumber(2) },
+        Change::Expire { id, used: Timestamp(5) },
+    ]);
+    all
+}
+
+#[test]
+fn changes_and_state_encode_as_their_samples_do() {
+    let entry = Changes { now: Timestamp(1_800_000_000_000), limit: 1 << 20, changes: changes() };
+    check_sample("transaction/changes", &entry);
+    assert_eq!(decode(&encode(&entry)).as_ref(), Ok(&entry));
+
+    let (mut state, mut groups) = (Transactions::default(), Groups::default());
+    for change in &entry.changes {
+        let outcome = state.apply(change, (entry.now, entry.limit), &mut groups, &Everywhere);
+        assert!(outcome.is_none_or(|it| it.is_ok()), "{change:?} was {outcome:?}");
+        if let Change::Begin(key, _) = change {
+            let committed = Committed { offset: Offset(key.number.0 * 10), ..Committed::default() };
+            let offsets = [(SCANS, committed)];
+            state.hold_offsets(("billing", key.instance), &Charge::default(), &offsets, &groups);
+            state.parts.wrote(SCANS, key.instance.producer, Offset(900));
+        }
+    }
+    check_sample("transaction/state", &state);
+    assert_eq!(decode(&encode(&state)).as_ref(), Ok(&state));
+    check_sample("transaction/moved-parts", &state.parts.depart(SCANS));
+}
+
+#[test]
+fn notes_encode_as_their_sample_does() {
+    let question = QuestionId { term: Term(5), serial: 77 };
+    let notes = vec![
+        Note::Enlist(question, transactor(2), participants()),
+        Note::Enlisted(question, Ok(TransactionNumber(2))),
+        Note::Enlisted(question, Err(TransactionRefusal::Unavailable)),
+        Note::Marker(marker(2)),
+        Note::Marked(key(2), participants()),
+        Note::Inquire(key(2), participants()),
+        Note::AskSealGoal(question),
+        Note::SealGoal(question, Incarnation(1), LogIndex(88)),
+    ];
+    let notes = Notes { from: ShardId(1), to: ShardId(3), notes };
+    check_sample("transaction/notes", &notes);
+    assert_eq!(decode(&encode(&notes)), Ok(notes));
+}

@@ -1,0 +1,281 @@
+//! Holds a transactional write at its shard's leader until its participants have their parts.
+//!
+//! Invariant: no part is proposed after its transaction's marker, so none stays open for ever. The
+//! coordinator had not decided when it answered. Its marker therefore comes after the question, and
+//! either reaches this leader, which then drops the answer, or a later one, after which this one
+//! can commit nothing, or a shard to which the partition has moved, which this leader sees too.
+//!
+//! One producer's writes leave in the order in which they came.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use weir_types::TransactionRefusal::{Concurrent, InvalidId, OnAnotherShard, Unavailable};
+use weir_types::{Moment, Term, TransactionNumber, TransactionRefusal, Transactor};
+
+use crate::limits::{self, LONGEST_HOLD, REPEAT_AFTER, SWEEP_EVERY};
+use crate::{Change, Note, Outbox, Participant, Parts, QuestionId, Routes, TransactionKey};
+
+/// A part is asked about so often, once it has been open for as long. Only after a disaster does that end one.
+const INQUIRE_EVERY: Duration = Duration::from_secs(2);
+
+/// What the gate must know of its shard, as far as the log has been applied.
+pub trait Ledger {
+    fn parts(&self) -> &Parts;
+
+    /// How often the participant had moved when it came here. `None` if another shard may have it.
+    fn stay(&self, participant: &Participant) -> Option<u32>;
+}
+
+/// `W` is a write.
+pub struct Gate<W> {
+    term: Term,
+    last_serial: u64,
+    /// By transactional id.
+    lines: BTreeMap<Arc<str>, VecDeque<Held<W>>>,
+    /// The line of each write, by the serial number of its question.
+    questions: BTreeMap<u64, Arc<str>>,
+    /// The lines to look at in the next poll.
+    stirred: BTreeSet<Arc<str>>,
+    /// Those whose first write waits for the marker of the transaction before.
+    behind_markers: BTreeSet<Arc<str>>,
+    sweep_at: Moment,
+    /// The transactions that had parts at the last inquiry, and since when they are known to.
+    seen: BTreeMap<TransactionKey, Moment>,
+    oldest: Option<(TransactionKey, Duration)>,
+    inquire_at: Moment,
+}
+
+struct Held<W> {
+    write: W,
+    transactor: Transactor,
+    /// Each with its stay when the write came.
+    participants: Vec<(Participant, Option<u32>)>,
+    serial: u64,
+    until: Moment,
+    asked: Option<Moment>,
+    answer: Option<Result<TransactionNumber, TransactionRefusal>>,
+    /// The last of its producer's transactions whose marker has come since the write did.
+    marked: Option<TransactionNumber>,
+}
+
+/// What leaves the gate in one poll. The changes must be proposed before the writes that pass.
+pub struct Leaving<W> {
+    pub changes: Vec<Change>,
+    pub passed: Vec<W>,
+    pub refused: Vec<(W, TransactionRefusal)>,
+}
+
+impl<W> Gate<W> {
+    pub fn new(now: Moment, term: Term) -> Self {
+        let (lines, questions, stirred, behind_markers, seen, oldest) = Default::default();
+        let (last_serial, sweep_at, inquire_at) = (0, now, now);
+        Self {
+            term,
+            last_serial,
+            lines,
+            questions,
+            stirred,
+            behind_markers,
+            sweep_at,
+            seen,
+            oldest,
+            inquire_at,
+        }
+    }
+
+    /// Gives the write back if it need not wait.
+    pub fn arrive(
+        &mut self,
+        now: Moment,
+        ledger: &dyn Ledger,
+        (transactor, participants): (Transactor, Vec<Participant>),
+        write: W,
+    ) -> Option<W> {
+        let mut lacking = participants;
+        lacking.retain(|it| !has_part(ledger, it, &transactor));
+        if lacking.is_empty() && !self.lines.contains_key(&transactor.id) {
+            return Some(write);
+        }
+        self.last_serial += 1;
+        let id = transactor.id.clone();
+        let held = Held {
+            write,
+            participants: lacking.into_iter().map(|it| (it.clone(), ledger.stay(&it))).collect(),
+            answer: (!(1..=limits::ID_BYTES).contains(&id.len())).then_some(Err(InvalidId)),
+            transactor,
+            serial: self.last_serial,
+            until: now + LONGEST_HOLD,
+            asked: None,
+            marked: None,
+        };
+        self.questions.insert(held.serial, id.clone());
+        self.lines.entry(id.clone()).or_default().push_back(held);
+        self.stirred.insert(id);
+        None
+    }
+
+    pub fn enlisted(
+        &mut self,
+        question: QuestionId,
+        answer: Result<TransactionNumber, TransactionRefusal>,
+    ) {
+        let id = self.questions.get(&question.serial).filter(|_| question.term == self.term);
+        let Some(id) = id else { return };
+        let line = self.lines.get_mut(id).expect("a question's write waits");
+        let held = line.iter_mut().find(|it| it.serial == question.serial).expect("likewise");
+        // These pass, and it will ask again.
+        if held.answer.is_none()
+            && !matches!(answer, Err(Concurrent | OnAnotherShard | Unavailable))
+        {
+            held.answer = Some(answer);
+            self.stirred.insert(id.clone());
+        }
+    }
+
+    /// Call before the marker is proposed.
+    pub fn marker_came(&mut self, key: &TransactionKey) {
+        for held in self.lines.get_mut(&key.id).into_iter().flatten() {
+            if held.transactor.instance.producer == key.instance.producer {
+                held.marked = held.marked.max(Some(key.number));
+            }
+        }
+    }
+
+    /// Call when a marker has been applied.
+    pub fn marker_applied(&mut self, key: &TransactionKey) {
+        self.stirred.extend(self.behind_markers.take(&key.id));
+    }
+
+    pub fn poll(
+        &mut self,
+        now: Moment,
+        ledger: &dyn Ledger,
+        routes: &dyn Routes,
+        out: &mut Outbox,
+    ) -> Leaving<W> {
+        if now >= self.sweep_at {
+            self.sweep_at = now + SWEEP_EVERY;
+            self.stirred.extend(self.lines.keys().cloned());
+            self.behind_markers.clear();
+        }
+        let mut leaving = Leaving { changes: Vec::new(), passed: Vec::new(), refused: Vec::new() };
+        for id in std::mem::take(&mut self.stirred) {
+            let Some(mut line) = self.lines.remove(&id) else { continue };
+            while let Some(verdict) = line.front().and_then(|it| it.verdict(now, ledger)) {
+                let held = line.pop_front().expect("it was just judged");
+                self.questions.remove(&held.serial);
+                match verdict {
+                    Ok(begin) => {
+                        leaving.changes.extend(begin);
+                        leaving.passed.push(held.write);
+                    }
+                    Err(refusal) => leaving.refused.push((held.write, refusal)),
+                }
+            }
+            line.iter_mut().for_each(|held| held.ask_if_due(now, self.term, routes, out));
+            if line.front().is_some_and(|it| it.answer.is_some()) {
+                self.behind_markers.insert(id.clone());
+            }
+            if !line.is_empty() {
+                self.lines.insert(id, line);
+            }
+        }
+        if now >= self.inquire_at {
+            self.inquire(now, ledger.parts(), routes, out);
+        }
+        leaving
+    }
+
+    pub fn next_wake(&self, parts: &Parts) -> Moment {
+        if !self.stirred.is_empty() {
+            Moment::START
+        } else if !self.lines.is_empty() {
+            self.sweep_at
+        } else if !parts.is_empty() || !self.seen.is_empty() {
+            self.inquire_at
+        } else {
+            Moment::NEVER
+        }
+    }
+
+    /// The transaction that has held readers back for longest, and for how long at least, as of the last inquiry.
+    pub fn oldest(&self) -> Option<(&TransactionKey, Duration)> {
+        self.oldest.as_ref().map(|(key, age)| (key, *age))
+    }
+
+    /// For a leader that gives up.
+    pub fn into_held(self) -> impl Iterator<Item = W> {
+        self.lines.into_values().flatten().map(|held| held.write)
+    }
+
+    fn inquire(&mut self, now: Moment, parts: &Parts, routes: &dyn Routes, out: &mut Outbox) {
+        self.inquire_at = now + INQUIRE_EVERY;
+        let mut open = BTreeMap::<_, Vec<_>>::new();
+        for (participant, part) in parts.all() {
+            open.entry(&part.key).or_default().push(participant.clone());
+        }
+        let seen = std::mem::take(&mut self.seen);
+        for (key, participants) in open {
+            let since = seen.get(key).copied();
+            self.seen.insert(key.clone(), since.unwrap_or(now));
+            if let Some(shard) = since.and_then(|_| routes.coordinator(&key.id)) {
+                out.notes.push((shard, Note::Inquire(key.clone(), participants)));
+            }
+        }
+        let written = parts.all().filter(|(_, it)| it.first.is_some() || !it.offsets.is_empty());
+        let oldest = written.map(|(_, it)| (self.seen[&it.key], &it.key)).min();
+        self.oldest = oldest.map(|(since, key)| (key.clone(), now - since));
+    }
+}
+
+impl<W> Held<W> {
+    /// `None` while it must wait. If it may pass, this has the change that must go before it.
+    fn verdict(
+        &self,
+        now: Moment,
+        ledger: &dyn Ledger,
+    ) -> Option<Result<Option<Change>, TransactionRefusal>> {
+        let Transactor { id, instance, .. } = &self.transactor;
+        // The ledger will refuse its writes to one that has moved, and the client will send them again.
+        let is_lacking = |(participant, stay): &&(Participant, Option<u32>)| {
+            stay.is_some()
+                && *stay == ledger.stay(participant)
+                && !has_part(ledger, participant, &self.transactor)
+        };
+        let lacking = Vec::from_iter(self.participants.iter().filter(is_lacking).map(|it| &it.0));
+        let has_another = |it: &&Participant| ledger.parts().get(it, instance.producer).is_some();
+        match self.answer {
+            Some(Err(refusal)) => Some(Err(refusal)),
+            _ if lacking.is_empty() => Some(Ok(None)),
+            // Its retry will hear from the coordinator what has happened.
+            Some(Ok(number)) if self.marked >= Some(number) => Some(Err(Unavailable)),
+            Some(Ok(number)) if !lacking.iter().any(has_another) => {
+                let key = TransactionKey { id: id.clone(), number, instance: *instance };
+                Some(Ok(Some(Change::Begin(key, lacking.into_iter().cloned().collect()))))
+            }
+            _ => (now >= self.until).then_some(Err(Unavailable)),
+        }
+    }
+
+    fn ask_if_due(&mut self, now: Moment, term: Term, routes: &dyn Routes, out: &mut Outbox) {
+        let is_due = self.asked.is_none_or(|at| now >= at + REPEAT_AFTER);
+        if self.answer.is_some() || self.participants.is_empty() || !is_due {
+            return;
+        }
+        let Some(shard) = routes.coordinator(&self.transactor.id) else { return };
+        if self.asked.replace(now).is_some() {
+            out.overdue.push(shard);
+        }
+        let question = QuestionId { term, serial: self.serial };
+        let participants = self.participants.iter().map(|it| it.0.clone()).collect();
+        out.notes.push((shard, Note::Enlist(question, self.transactor.clone(), participants)));
+    }
+}
+
+/// The id counts too, because it is what the client has been authorised for.
+fn has_part(ledger: &dyn Ledger, participant: &Participant, of: &Transactor) -> bool {
+    let part = ledger.parts().get(participant, of.instance.producer);
+    part.is_some_and(|it| it.key.instance == of.instance && it.key.id == of.id)
+}

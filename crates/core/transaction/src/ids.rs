@@ -1,0 +1,155 @@
+//! The transactional ids that one shard coordinates. A part of its ledger.
+//!
+//! Invariants: this is a pure function of the changes applied (I1). An id that is not here is refused
+//! everything but a fresh start, so to forget one fences its producers too.
+
+use std::ops::Bound;
+use std::sync::Arc;
+
+use weir_group::{Shares, Split};
+use weir_types::TransactionRefusal::{Full, OnAnotherShard, UnknownProducer};
+use weir_types::{Timestamp, TransactionRefusal};
+
+use crate::id_state::IdState;
+use crate::{Change, Description, Init, Outcome, limits};
+
+/// A clone shares every id with the original until one of them changes it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct TransactionalIds {
+    ids: immutable_chunkmap::map::Map<Arc<str>, Arc<IdState>, 32>,
+    /// What each user's ids weigh.
+    weights: Shares,
+}
+
+impl TransactionalIds {
+    /// `change` must be a coordinator's.
+    pub fn apply(
+        &mut self,
+        change: &Change,
+        now: Timestamp,
+        limit: usize,
+        split: &Split,
+    ) -> Outcome {
+        let id = change.id().expect("it is a coordinator's change");
+        if let Change::Init(init) = change {
+            self.admit(init, limit, split)?;
+            if self.get(id).is_none() {
+                let state = IdState { used: now, ..IdState::new(init) };
+                let outcome = (state.instance, state.number);
+                self.insert(id.clone(), state);
+                return Ok(outcome);
+            }
+        }
+        let room = self.weights.room(&self.find(id, split)?.user, limit);
+        let outcome = self.edit(id, |state| {
+            match change {
+                Change::Init(init) => state.init(init)?,
+                Change::Add(from, all) => state.add((id, from.instance), all, now, room)?,
+                Change::End { transactor: from, decision, fresh } => {
+                    state.end((from.instance, from.protocol), *decision, *fresh)?
+                }
+                Change::Abort { number, .. } if *number == state.number => state.time_out(),
+                Change::Complete { number, .. } => state.ending.retain(|it| it.1.number != *number),
+                _ => return Ok((state.instance, state.number)),
+            }
+            state.used = state.used.max(now);
+            Ok((state.instance, state.number))
+        });
+        if let Change::Expire { used, .. } = change
+            && self.get(id).is_some_and(|it| it.used == *used && it.transactions().count() == 0)
+        {
+            self.remove(id);
+        }
+        outcome
+    }
+
+    /// The log goes on from an earlier point than it had reached. Aborts what is open, and fences every producer.
+    pub fn lose_track(&mut self) {
+        for id in Vec::from_iter(self.after(None).map(|(id, _)| id.clone())) {
+            self.edit(&id, IdState::lose_track);
+        }
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.after(None).map(|(id, _)| &**id)
+    }
+
+    pub fn count(&self) -> usize {
+        self.ids.len()
+    }
+
+    pub fn weight(&self) -> usize {
+        self.weights.total()
+    }
+
+    /// The user who is nearest to being refused new ids, and how near, in percent.
+    pub fn fullest_user(&self, limit: usize) -> Option<(&str, usize)> {
+        let users = self.weights.users().map(|user| (user, self.percent_used(user, limit)));
+        users.max_by_key(|&(_, percent)| percent)
+    }
+
+    pub fn describe(&self, id: &Arc<str>) -> Option<Description> {
+        Some(self.get(id)?.describe(id, true))
+    }
+
+    pub fn list(&self, after: Option<&str>) -> Vec<Description> {
+        let page = self.after(after).take(limits::LISTED_AT_ONCE);
+        page.map(|(id, state)| state.describe(id, false)).collect()
+    }
+
+    pub(crate) fn get(&self, id: &str) -> Option<&IdState> {
+        self.ids.get(id).map(|state| &**state)
+    }
+
+    /// Above all, it must not disown an id that another shard has.
+    pub(crate) fn find(&self, id: &str, split: &Split) -> Result<&IdState, TransactionRefusal> {
+        self.get(id).ok_or(if split.holds(id) { UnknownProducer } else { OnAnotherShard })
+    }
+
+    /// In order.
+    pub(crate) fn after<'a>(
+        &'a self,
+        id: Option<&'a str>,
+    ) -> impl Iterator<Item = (&'a Arc<str>, &'a IdState)> {
+        let from = id.map_or(Bound::Unbounded, Bound::Excluded);
+        self.ids.range::<str, _>((from, Bound::Unbounded)).map(|(id, state)| (id, &**state))
+    }
+
+    pub(crate) fn insert(&mut self, id: Arc<str>, state: IdState) {
+        self.weights.replace(&state.user, 0, state.weight(&id));
+        assert!(self.ids.insert_cow(id, Arc::new(state)).is_none(), "an id is inserted once");
+    }
+
+    fn remove(&mut self, id: &str) {
+        let state = self.ids.remove_cow(id).expect("it was just found");
+        self.weights.replace(&state.user, state.weight(id), 0);
+    }
+
+    fn admit(&self, init: &Init, limit: usize, split: &Split) -> Result<(), TransactionRefusal> {
+        match self.get(&init.id) {
+            _ if !split.holds(&init.id) => Err(OnAnotherShard),
+            Some(state) if state.user == init.user => Ok(()),
+            _ if self.percent_used(&init.user, limit) >= 100 => Err(Full),
+            _ => Ok(()),
+        }
+    }
+
+    /// Half of a user's share is kept for transactions, so that a flood of new ids does not stop the old ones.
+    fn percent_used(&self, user: &str, limit: usize) -> usize {
+        let for_new_ids = self.weights.share(user, limit) / 2;
+        (self.weights.held(user) * 100).checked_div(for_new_ids).unwrap_or(100)
+    }
+
+    fn edit<T>(&mut self, id: &str, edit: impl FnOnce(&mut IdState) -> T) -> T {
+        let state = Arc::make_mut(self.ids.get_mut_cow(id).expect("it was just found"));
+        let (user, weight) = (state.user.clone(), state.weight(id));
+        let result = edit(state);
+        if user == state.user {
+            self.weights.replace(&user, weight, state.weight(id));
+        } else {
+            self.weights.replace(&user, weight, 0);
+            self.weights.replace(&state.user, 0, state.weight(id));
+        }
+        result
+    }
+}

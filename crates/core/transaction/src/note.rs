@@ -1,0 +1,59 @@
+//! What the leaders of two shards say to each other about transactions.
+//!
+//! A note may be lost, repeated or delayed, or reach a later leader. Whoever waits for an answer asks again.
+
+use std::sync::Arc;
+
+use weir_types::{
+    Decision, Incarnation, LogIndex, ProducerEpoch, ShardId, Term, TransactionNumber,
+    TransactionRefusal, Transactor,
+};
+
+use crate::Participant;
+
+/// All that one shard has for another in one turn.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Notes {
+    pub from: ShardId,
+    pub to: ShardId,
+    pub notes: Vec<Note>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Note {
+    /// To the coordinator: may this producer write to these participants?
+    Enlist(QuestionId, Transactor, Vec<Participant>),
+    /// It may, in the transaction with this number, which will send them its marker.
+    Enlisted(QuestionId, Result<TransactionNumber, TransactionRefusal>),
+    /// From the coordinator.
+    Marker(Marker),
+    /// These participants have no part in that transaction any more, and will never have one.
+    Marked(TransactionKey, Vec<Participant>),
+    /// To the coordinator: these have had their parts for a while. It answers with a marker, unless the transaction is open.
+    Inquire(TransactionKey, Vec<Participant>),
+    /// To every shard: how far must it be sealed for the bucket to have all that it has now?
+    AskSealGoal(QuestionId),
+    SealGoal(QuestionId, Incarnation, LogIndex),
+}
+
+/// A shard has one leader in a term, so only whoever asked takes the answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct QuestionId {
+    pub term: Term,
+    pub serial: u64,
+}
+
+/// Names one transaction.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TransactionKey {
+    pub id: Arc<str>,
+    pub number: TransactionNumber,
+    pub instance: ProducerEpoch,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Marker {
+    pub key: TransactionKey,
+    pub decision: Decision,
+    pub participants: Vec<Participant>,
+}

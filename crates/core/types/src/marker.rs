@@ -1,0 +1,52 @@
+//! A transaction's marker in a partition: Kafka's control batch.
+//!
+//! It goes through the log as any other batch does, so whatever reads an entry's records needs no second way.
+
+use std::num::NonZeroU32;
+
+use crate::batch::{at, attribute, put, renew_checksum};
+use crate::{
+    Batch, BatchBuilder, Decision, Fingerprint, ProducerEpoch, Sequence, Timestamp,
+    TransactionNumber,
+};
+
+/// Which transaction a marker ends, and how. It takes the fingerprint's place in an entry's table,
+/// because a follower reads nothing else.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MarkerTag(pub Fingerprint);
+
+impl MarkerTag {
+    pub fn new(number: TransactionNumber, decision: Decision) -> Self {
+        let bits = (number.0 as u32) << 2 | (1 + decision as u32);
+        Self(Fingerprint(NonZeroU32::new(bits).expect("one of its last two bits is set")))
+    }
+
+    /// A marker would have to be 2^30 of its producer's transactions late to pass for another's.
+    pub fn is_for(self, number: TransactionNumber) -> bool {
+        self == Self::new(number, self.decision())
+    }
+
+    pub fn decision(self) -> Decision {
+        if self.0.0.get() & 0b11 == 2 { Decision::Commit } else { Decision::Abort }
+    }
+}
+
+impl Batch {
+    pub fn marker(of: ProducerEpoch, tag: MarkerTag, time: Timestamp) -> Self {
+        // The key is a version and the decision. The value is a version and the coordinator's epoch.
+        let (key, value) = ([0, 0, 0, tag.decision() as u8], [0; 6]);
+        let sequence = Sequence { producer: of.producer, epoch: of.epoch, first: -1 };
+        let plain = BatchBuilder::default()
+            .sequence(sequence)
+            .keyed_record(time, Some(&key), &value)
+            .build();
+        let mut bytes = Vec::from(plain.bytes);
+        put(
+            &mut bytes,
+            at::ATTRIBUTES,
+            (attribute::TRANSACTIONAL | attribute::CONTROL).to_be_bytes(),
+        );
+        renew_checksum(&mut bytes);
+        Self { bytes: bytes.into(), fingerprint: Some(tag.0), ..plain }
+    }
+}
