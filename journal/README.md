@@ -117,7 +117,8 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Moving a partition between shards](moving-partitions.md). Seal first, then hand over.
 - [Scaling to floods, a thousand consumers and ten times the load](scale.md).
 - [The CPU cost of fetches and replays](the-cost-of-fetches.md). Answering fetches on a tick.
-- [Admission control for floods, overload, and a new cluster's balance](admission-control.md). Heavy connections take turns.
+- [Admission control for floods, overload, and a new cluster's balance](admission-control.md). Heavy connections took turns.
+- [Fair shares](fair-shares.md). Light users go first, and the heavy get a window that follows the time to commit.
 - [Files and memory held by unauthenticated clients and abandoned fetches](unauthenticated-clients-and-abandoned-fetches.md). Also a vouch for the wrong disk.
 - [Bounding the CPU and memory that one client can take](what-a-client-can-cost.md). Batches that inflate, long lists, and which thread pays for them.
 - [Securing the peer port and the admin port, and the limit on open files](ports.md). A handshake that could be relayed, a login for a browser, and who leaves a full broker.

@@ -3,22 +3,30 @@
 //! Invariant (I11): batches never take the log beyond `Room::Records`, so there is always space
 //! for the entries that empty it. A producer's batches for one partition keep their order, also
 //! while some wait for a row in the producers' table.
+//!
+//! Light users' batches go first. Heavy users take turns at what is left of each entry, of the window
+//! and of the log's room (docs/design/fairness.md).
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use weir_log::footprint;
 use weir_types::timing::clients;
-use weir_types::{Batch, Moment, PartitionId, Pipelining, ProducerId, assert_ascending};
+use weir_types::{Batch, Flow, Moment, PartitionId, Pipelining, ProducerId, assert_ascending};
 
 use crate::compressing::Compressor;
+use crate::fair_queue::{FairQueue, Queued};
 use crate::packing::{EntryRecords, Packer};
 use crate::prefetch::prefetch;
 use crate::refused::Refused;
 use crate::{Admission, Room, Shard};
 
 const QUEUE_BYTES: usize = 128 << 20;
+/// The last of the queue is kept for light users.
+const HEAVY_QUEUE_BYTES: usize = QUEUE_BYTES / 8 * 7;
+/// A batch takes a shard's thread as long as so many bytes of records do.
+const BATCH_WEIGHT: usize = 400;
 const ENTRY_BYTES: usize = 1 << 20;
 /// In batches.
 const PREFETCH_AHEAD: usize = 6;
@@ -48,16 +56,48 @@ const MOST_HELD_BYTES: usize = QUEUE_BYTES / 8;
 
 /// `T` says whom to answer.
 pub struct ProposalQueue<T> {
-    queue: VecDeque<Waiting<T>>,
+    queue: FairQueue<Waiting<T>>,
     bytes: usize,
+    /// Of the queue's batches, those that give way.
+    giving_way: Load,
+    /// The weight of those that the next entry may take.
+    window: usize,
+    /// The flow in which a producer that reuses sequences may still have a batch waiting, and since when.
+    reusers: BTreeMap<ProducerId, (Flow, Moment)>,
     held: Held<T>,
     /// Some producers that pipeline, each with when it was last refused a row.
     refused_a_row: BTreeMap<ProducerId, Moment>,
+    light: Pacing,
+    heavy: Pacing,
+    refused: Refused,
+    compressor: Compressor,
+}
+
+#[derive(Default)]
+struct Load {
+    bytes: usize,
+    weight: usize,
+}
+
+/// How light users, or heavy ones, are held to the room that the log has for them.
+struct Pacing {
     slowed_until: Moment,
     /// When the last wait for room ended. `None` while one lasts.
     has_room_since: Option<Moment>,
-    refused: Refused,
-    compressor: Compressor,
+}
+
+impl Pacing {
+    const FREE: Self = Self { slowed_until: Moment::START, has_room_since: Some(Moment::START) };
+
+    fn note(&mut self, now: Moment, has_room: bool) {
+        self.has_room_since = has_room.then(|| self.has_room_since.unwrap_or(now));
+    }
+
+    fn slow(&mut self, now: Moment, share_of_room: f64) {
+        if share_of_room > 0.0 {
+            self.slowed_until = now + SLOW_OVER.mul_f64(share_of_room.min(1.0));
+        }
+    }
 }
 
 struct Waiting<T> {
@@ -110,6 +150,18 @@ impl<T> Held<T> {
     }
 }
 
+impl<T> Queued for Waiting<T> {
+    #[inline]
+    fn flow(&self) -> Flow {
+        self.batch.flow()
+    }
+
+    #[inline]
+    fn weight(&self) -> usize {
+        self.size() + BATCH_WEIGHT
+    }
+}
+
 impl<T> Waiting<T> {
     fn size(&self) -> usize {
         self.batch.bytes().len()
@@ -136,6 +188,8 @@ pub struct Packed<T> {
     pub data: Bytes,
     /// Its size before it was compressed.
     pub plain_bytes: u64,
+    /// What it takes of the [`Window`](crate::Window).
+    pub weight: usize,
     /// Kept until it is applied, so that its leader need not inflate them.
     pub records: EntryRecords,
     /// If there are none, the entry is not worth proposing.
@@ -144,7 +198,7 @@ pub struct Packed<T> {
     pub behind_refusals: Vec<T>,
     /// Likewise, because each needs a row, and its user has its share of the producers' table.
     pub over_share: Vec<T>,
-    /// When the oldest of the batches arrived.
+    /// When the first of the batches arrived.
     pub since: Moment,
     /// Since when that one has waited for this machine, and not for room in the log.
     pub strains_since: Moment,
@@ -153,14 +207,16 @@ pub struct Packed<T> {
 impl<T> Default for ProposalQueue<T> {
     fn default() -> Self {
         let (refused, compressor) = Default::default();
-        let (slowed_until, has_room_since) = (Moment::START, Some(Moment::START));
         Self {
-            queue: VecDeque::new(),
+            queue: FairQueue::default(),
             bytes: 0,
+            giving_way: Load::default(),
+            window: usize::MAX,
+            reusers: BTreeMap::new(),
             held: Held::none(),
             refused_a_row: BTreeMap::new(),
-            slowed_until,
-            has_room_since,
+            light: Pacing::FREE,
+            heavy: Pacing::FREE,
             refused,
             compressor,
         }
@@ -171,13 +227,62 @@ impl<T> ProposalQueue<T> {
     /// Gives the reply slot back if the queue is full.
     #[inline]
     pub fn push(&mut self, now: Moment, to: PartitionId, batch: Batch, slot: T) -> Result<(), T> {
-        if self.bytes + batch.bytes().len() > QUEUE_BYTES {
+        let most = if batch.flow().is_light() { QUEUE_BYTES } else { HEAVY_QUEUE_BYTES };
+        if self.bytes + batch.bytes().len() > most {
             self.refused.add(now, to, &batch);
             return Err(slot);
         }
-        self.bytes += batch.bytes().len();
-        self.queue.push_back(Waiting { partition: to, batch, slot, since: now, held_since: None });
+        let mut waiting = Waiting { partition: to, batch, slot, since: now, held_since: None };
+        if waiting.batch.fingerprint().is_some_and(|it| it.reuse().is_some()) {
+            self.keep_to_one_flow(&mut waiting);
+        }
+        self.count_in(&waiting);
+        self.queue.push_back(waiting);
         Ok(())
+    }
+
+    /// A producer's next connection may have another flow, and so overtake a copy that its last one left
+    /// here. The ledger refuses such a late copy, unless its producer reuses sequences.
+    #[cold]
+    fn keep_to_one_flow(&mut self, waiting: &mut Waiting<T>) {
+        let Some((_, id)) = waiting.pair() else { return };
+        let may_wait = |&(flow, since): &(Flow, Moment)| {
+            self.queue.heads().any(|it| it.flow().line() == flow.line() && it.since <= since)
+        };
+        if let Some(&(flow, _)) = self.reusers.get(&id).filter(|it| may_wait(it)) {
+            waiting.batch.set_flow(flow);
+        }
+        if self.reusers.len() % MOST_HELD == MOST_HELD - 1 && !self.reusers.contains_key(&id) {
+            self.reusers.retain(|_, it| may_wait(it));
+        }
+        // Nothing overtakes the light.
+        match waiting.flow() {
+            Flow::LIGHT => self.reusers.remove(&id),
+            flow => self.reusers.insert(id, (flow, waiting.since)),
+        };
+    }
+
+    #[inline]
+    fn count_in(&mut self, waiting: &Waiting<T>) {
+        self.bytes += waiting.size();
+        if waiting.flow().gives_way() {
+            self.giving_way.bytes += waiting.size();
+            self.giving_way.weight += waiting.weight();
+        }
+    }
+
+    #[inline]
+    fn count_out(&mut self, waiting: &Waiting<T>) {
+        self.bytes -= waiting.size();
+        if waiting.flow().gives_way() {
+            self.giving_way.bytes -= waiting.size();
+            self.giving_way.weight -= waiting.weight();
+        }
+    }
+
+    /// Says how much [`Window::room`](crate::Window::room) there is for the next entry.
+    pub fn set_window(&mut self, room: usize) {
+        self.window = room;
     }
 
     /// A batch waits for no refused one that is stored. That was a late copy, and will not come again.
@@ -189,32 +294,43 @@ impl<T> ProposalQueue<T> {
     /// Puts the batches that wait for a row back at the head of the queue, if that is due by `due`.
     pub fn ask_for_rows_again(&mut self, now: Moment, due: Moment) {
         if self.held.until <= due {
-            let Held { batches, bytes, .. } = std::mem::replace(&mut self.held, Held::none());
-            // Their wait so far was not for the log, nor for this machine.
-            let since = self.waits_since().unwrap_or(now);
-            batches.into_iter().rev().for_each(|it| self.queue.push_front(Waiting { since, ..it }));
-            self.bytes += bytes;
+            let Held { batches, .. } = std::mem::replace(&mut self.held, Held::none());
+            for waiting in batches.into_iter().rev() {
+                let line = waiting.flow().line();
+                let head = self.queue.heads().find(|it| it.flow().line() == line);
+                // Its wait so far was not for the log, nor for this machine.
+                let since = head.map_or(now, |it| it.since);
+                self.count_in(&waiting);
+                self.queue.push_front(Waiting { since, ..waiting });
+            }
         }
     }
 
     pub fn waits_since(&self) -> Option<Moment> {
-        self.queue.front().map(|oldest| oldest.since)
+        self.queue.heads().map(|oldest| oldest.since).min()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.queue.is_empty()
+        self.queue.next().is_none()
     }
 
     /// Waiting longer would not make the next entry any larger.
-    pub fn fills_an_entry(&self) -> bool {
-        self.bytes >= ENTRY_BYTES
+    pub fn fills_an_entry(&self, now: Moment) -> bool {
+        let Load { bytes, weight } = self.giving_way;
+        let is_slowed = now < self.heavy.slowed_until;
+        self.bytes - bytes >= ENTRY_BYTES
+            || (self.window > 0 && !is_slowed && (weight >= self.window || bytes >= ENTRY_BYTES))
     }
 
+    /// Of the batch whose turn it is.
     pub fn slowed_until(&self) -> Moment {
-        self.slowed_until
+        match self.queue.next().is_some_and(|it| it.flow().is_light()) {
+            true => self.light.slowed_until,
+            false => self.heavy.slowed_until,
+        }
     }
 
-    /// Packs the oldest batches into one entry, as far as the log's quota allows.
+    /// Packs the next batches into one entry, as far as the log's quota allows.
     ///
     /// `disk_room` gives the largest footprint that the disk takes now, unless that is less than the
     /// one that it is asked about. There is no `admission` at version 4.
@@ -228,25 +344,52 @@ impl<T> ProposalQueue<T> {
         disk_room: impl FnOnce(u64) -> Option<u64>,
     ) -> Option<Packed<T>> {
         let room = Room::Records.left(fullness) * quota as f64;
-        let oldest = self.queue.front()?;
-        let (first_size, since) = (oldest.size(), oldest.since);
-        let had_room_since = self.has_room_since.take();
-        if now < self.slowed_until || footprint(first_size + ENTRY_OVERHEAD) as f64 > room {
+        let is_short = fullness > Room::SLOW_FROM;
+        let heavy_room =
+            if is_short { Room::HeavyRecords.left(fullness) * quota as f64 } else { room };
+        let first = self.queue.next()?;
+        let (first_size, is_light, since) = (first.size(), first.flow().is_light(), first.since);
+        if first.flow().gives_way() && self.window == 0 {
             return None;
         }
-        let fits = disk_room(footprint(first_size + ENTRY_OVERHEAD))? - footprint(ENTRY_OVERHEAD);
-        let strains_since = since.max(*self.has_room_since.insert(had_room_since.unwrap_or(now)));
+        let is_free = |pacing: &Pacing, room: f64, size: usize| {
+            now >= pacing.slowed_until && footprint(size + ENTRY_OVERHEAD) as f64 <= room
+        };
+        let (pacing, its_room) =
+            if is_light { (&mut self.light, room) } else { (&mut self.heavy, heavy_room) };
+        let fits = is_free(pacing, its_room, first_size)
+            .then(|| disk_room(footprint(first_size + ENTRY_OVERHEAD)))
+            .flatten();
+        pacing.note(now, fits.is_some());
+        let fits = fits? - footprint(ENTRY_OVERHEAD);
+        let strains_since = since.max(pacing.has_room_since.expect("it has room"));
         let most =
             ENTRY_BYTES.min((room * SHARE_OF_ROOM).min(fits as f64) as usize).max(first_size);
+        let most_heavy = match is_light {
+            true if now < self.heavy.slowed_until => 0,
+            true => (heavy_room * SHARE_OF_ROOM) as usize,
+            false => ((heavy_room * SHARE_OF_ROOM) as usize).max(first_size),
+        };
+        // The first batch goes whatever its weight.
+        let window = if is_light { self.window } else { self.window.max(first.weight()) };
+        let held_back = self.giving_way.bytes.saturating_sub(window);
+        let expected = most.min(self.bytes - held_back);
         self.refused.expire(now);
-        let mut packer =
-            Packer::with_fingerprints(most.min(self.bytes), self.refused.has_forgotten);
+        let mut packer = Packer::with_fingerprints(expected, self.refused.has_forgotten);
         admission.iter().for_each(|it| packer.set_uptime(it.now));
-        let mut slots = Vec::with_capacity(self.queue.len().min(most / first_size));
+        let mut slots = Vec::with_capacity(self.queue.len().min(expected / first_size));
         let (mut size, mut behind_refusals, mut over_share) = (0, Vec::new(), Vec::new());
-        while let Some(next) = self.queue.pop_front_if(|next| size + next.size() <= most) {
+        let (mut heavy_size, mut weight) = (0, 0);
+        while let Some(next) = self.queue.pop_next_if(|next| {
+            size + next.size() <= most
+                && (next.flow().is_light() || heavy_size + next.size() <= most_heavy)
+                && (!next.flow().gives_way() || weight + next.weight() <= window)
+        }) {
+            self.count_out(&next);
             size += next.size();
-            self.queue.get(PREFETCH_AHEAD).inspect(|later| prefetch(later.batch.bytes()));
+            heavy_size += if next.flow().is_light() { 0 } else { next.size() };
+            weight += if next.flow().gives_way() { next.weight() } else { 0 };
+            self.queue.upcoming(PREFETCH_AHEAD).inspect(|later| prefetch(later.batch.bytes()));
             if self.held.has_one_ahead_of(&next)
                 || admission.as_mut().is_some_and(|it| !it.admits(next.partition, &next.batch))
             {
@@ -258,19 +401,21 @@ impl<T> ProposalQueue<T> {
                 slots.push(next.slot);
             }
         }
-        self.bytes -= size;
         self.refused.has_forgotten &= slots.is_empty();
         let plain = Bytes::from(packer.finish());
         let records = EntryRecords::in_data(&plain).expect("it was just packed");
         let plain_bytes = plain.len() as u64;
         let compressed = format.may_compress.then(|| self.compressor.compress(&plain)).flatten();
         let data = compressed.map_or(plain, Bytes::from);
-        if fullness > Room::SLOW_FROM {
-            self.slowed_until = now + SLOW_OVER.mul_f64(footprint(data.len()) as f64 / room);
+        if is_short {
+            let stored = |part: usize| footprint(data.len()) as f64 * part as f64 / size as f64;
+            self.light.slow(now, stored(size - heavy_size) / room);
+            self.heavy.slow(now, stored(heavy_size) / heavy_room);
         }
         Some(Packed {
             data,
             plain_bytes,
+            weight,
             records,
             slots,
             behind_refusals,
@@ -314,16 +459,16 @@ impl<T> ProposalQueue<T> {
 
     fn pop_too_large(&mut self, quota: u64) -> Option<Waiting<T>> {
         let most = Room::Records.left(NEARLY_EMPTY) * quota as f64;
-        let oldest = self.queue.pop_front_if(|oldest| footprint(oldest.size()) as f64 > most)?;
-        self.bytes -= oldest.size();
+        let oldest = self.queue.pop_head_if(|oldest| footprint(oldest.size()) as f64 > most)?;
+        self.count_out(&oldest);
         Some(oldest)
     }
 
     /// Gives up on the batches that have waited for `patience` or longer.
     pub fn expire(&mut self, now: Moment, patience: Duration) -> impl Iterator<Item = T> {
         std::iter::from_fn(move || {
-            let expired = self.queue.pop_front_if(|waiting| now - waiting.since >= patience)?;
-            self.bytes -= expired.size();
+            let expired = self.queue.pop_head_if(|waiting| now - waiting.since >= patience)?;
+            self.count_out(&expired);
             self.refused.add(now, expired.partition, &expired.batch);
             Some(expired.slot)
         })
@@ -337,7 +482,7 @@ impl<T> ProposalQueue<T> {
 
 #[cfg(test)]
 mod tests {
-    use weir_types::{BatchBuilder, ProducerId, Sequence, Timestamp};
+    use weir_types::{BatchBuilder, ProducerId, Reuse, Sequence, Timestamp, UserKey};
 
     use super::*;
 
@@ -420,6 +565,90 @@ mod tests {
         assert_eq!(pack(2, 0.0), Some(at(1)));
         assert_eq!(pack(3, 0.9), None);
         assert_eq!([pack(4, 0.0), pack(5, 0.0)], [Some(at(4)); 2]);
+    }
+
+    fn batch_in(flow: Flow, size: usize) -> Batch {
+        let mut batch = BatchBuilder::default().record(Timestamp(0), &vec![0; size]).build();
+        batch.set_flow(flow);
+        batch
+    }
+
+    fn heavy() -> Flow {
+        Flow::heavy(UserKey::of(b"backfill"), false).giving_way()
+    }
+
+    /// A heavy user offers 50 MB/s and a light one 200 kB/s for 30 s, while a range is sealed in each
+    /// `ms_a_range`. Returns the light one's longest wait, the final fullness, and how full the log was
+    /// when the heavy one was last served.
+    fn flood_beside_a_light_user(ms_a_range: u64) -> (Duration, f64, f64) {
+        let batches = [batch_in(heavy(), 50_000), batch_in(Flow::LIGHT, 100)];
+        let (mut queue, mut used) = (ProposalQueue::default(), 0u64);
+        let (mut longest, mut heavy_served_at) = (Duration::ZERO, 0.0);
+        let fullness = |used| used as f64 / QUOTA as f64;
+        for ms in 1..30_000 {
+            let now = Moment::START + Duration::from_millis(ms);
+            for batch in &batches {
+                let slot = (batch.flow(), now);
+                let refused = queue.push(now, PartitionId::default(), batch.clone(), slot).is_err();
+                assert!(!refused || batch.flow() == heavy());
+            }
+            let mut done = Vec::from_iter(queue.expire(now, Duration::from_secs(3)));
+            while let Some(entry) =
+                queue.pack(now, fullness(used), QUOTA, EntryFormat::PLAIN, None, |_| Some(QUOTA))
+            {
+                used += footprint(entry.data.len());
+                heavy_served_at = if entry.weight > 0 { fullness(used) } else { heavy_served_at };
+                done.extend(entry.slots);
+            }
+            let light = done.iter().filter(|(flow, _)| flow.is_light());
+            longest = light.map(|&(_, since)| now - since).fold(longest, Duration::max);
+            used = used.saturating_sub(if ms % ms_a_range == 0 { QUOTA / 16 } else { 0 });
+        }
+        (longest, fullness(used), heavy_served_at)
+    }
+
+    #[test]
+    fn a_light_user_never_waits_beside_a_flood_at_twice_the_rate_of_sealing() {
+        let (longest, fullness, _) = flood_beside_a_light_user(250);
+        assert_eq!(longest, Duration::ZERO);
+        assert!(fullness > 0.5, "{fullness}");
+    }
+
+    #[test]
+    fn in_an_outage_all_of_the_logs_room_is_used_and_the_last_of_it_by_the_light() {
+        let (_, fullness, heavy_served_at) = flood_beside_a_light_user(u64::MAX);
+        assert!((0.875..=0.88).contains(&fullness), "{fullness}");
+        assert!((0.84..=0.85).contains(&heavy_served_at), "{heavy_served_at}");
+    }
+
+    #[test]
+    fn a_light_batch_passes_a_flood_of_tiny_ones_that_wait_for_the_window() {
+        let (mut queue, now) = (ProposalQueue::default(), Moment::START);
+        for flow in std::iter::repeat_n(heavy(), 10_000).chain([Flow::LIGHT]) {
+            queue.push(now, PartitionId::default(), batch_in(flow, 1), flow).unwrap();
+        }
+        let mut pack = |window| {
+            queue.set_window(window);
+            queue
+                .pack(now, 0.0, QUOTA, EntryFormat::PLAIN, None, |_| Some(QUOTA))
+                .map(|it| it.slots)
+        };
+        assert_eq!([pack(0), pack(0)], [Some(vec![Flow::LIGHT]), None]);
+        assert!((80..=100).contains(&pack(100 * BATCH_WEIGHT).unwrap().len()));
+    }
+
+    #[test]
+    fn a_producer_that_reuses_sequences_never_overtakes_what_its_last_connection_left() {
+        let (mut queue, now) = (ProposalQueue::default(), Moment::START);
+        for (first, flow) in [(0, heavy()), (1, Flow::LIGHT)] {
+            let sequence = Sequence { producer: ProducerId(7), epoch: 0, first };
+            let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(0), b"");
+            let mut batch = batch.build().noting(Some(Reuse::Possible));
+            batch.set_flow(flow);
+            queue.push(now, PartitionId::default(), batch, first).unwrap();
+        }
+        let packed = queue.pack(now, 0.0, QUOTA, EntryFormat::PLAIN, None, |_| Some(QUOTA));
+        assert_eq!(packed.unwrap().slots, [0, 1]);
     }
 
     #[test]

@@ -8,7 +8,9 @@ use std::num::NonZeroU32;
 use bytes::{Bytes, BytesMut};
 use twox_hash::XxHash32;
 
-use crate::{ArrivalTime, LeaderEpoch, Offset, Pipelining, ProducerId, Timestamp, UserKey, crc32c};
+use crate::{
+    ArrivalTime, Flow, LeaderEpoch, Offset, Pipelining, ProducerId, Timestamp, UserKey, crc32c,
+};
 
 /// Where each field of the header starts.
 pub(crate) mod at {
@@ -45,6 +47,7 @@ pub struct Batch {
     pub(crate) bytes: Bytes,
     pub(crate) fingerprint: Option<Fingerprint>,
     pub(crate) user: UserKey,
+    pub(crate) flow: Flow,
     /// Only if some record ages from it.
     pub(crate) arrival: Option<ArrivalTime>,
 }
@@ -95,6 +98,16 @@ impl Batch {
     #[inline]
     pub fn sent_by(self, user: UserKey) -> Self {
         Self { user, ..self }
+    }
+
+    #[inline]
+    pub fn flow(&self) -> Flow {
+        self.flow
+    }
+
+    #[inline]
+    pub fn set_flow(&mut self, flow: Flow) {
+        self.flow = flow;
     }
 
     /// Notes that its producer reuses sequences. The bytes stay as they are.

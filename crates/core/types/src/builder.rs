@@ -3,7 +3,7 @@
 use crate::batch::{at, attribute, put, put_framing, renew_checksum};
 use crate::record::undated;
 use crate::varint::put_signed;
-use crate::{Batch, Compression, Fingerprint, Sequence, Timestamp, UserKey};
+use crate::{Batch, Compression, Fingerprint, Flow, Sequence, Timestamp, UserKey};
 
 #[derive(Clone, Debug, Default)]
 pub struct BatchBuilder {
@@ -77,6 +77,12 @@ impl BatchBuilder {
         put(&mut batch, at::RECORD_COUNT, count.to_be_bytes());
         renew_checksum(&mut batch);
         let fingerprint = self.sequence.map(|_| Fingerprint::of(undated(&self.records)));
-        Batch { bytes: batch.into(), fingerprint, user: UserKey::default(), arrival: None }
+        Batch {
+            bytes: batch.into(),
+            fingerprint,
+            user: UserKey::default(),
+            flow: Flow::LIGHT,
+            arrival: None,
+        }
     }
 }

@@ -10,7 +10,9 @@ use bytes::Bytes;
 use crate::batch::{FORMAT_V2, at, attribute, put, renew_checksum};
 use crate::reading::Reading;
 use crate::record::undated;
-use crate::{ArrivalTime, BadBatch, Batch, BatchView, Effort, Fingerprint, Timestamp, UserKey};
+use crate::{
+    ArrivalTime, BadBatch, Batch, BatchView, Effort, Fingerprint, Flow, Timestamp, UserKey,
+};
 
 /// What a topic asks of its batches.
 #[derive(Clone, Copy, Debug)]
@@ -117,7 +119,7 @@ impl Batch {
         let time_type = if rules.append_time { attribute::LOG_APPEND_TIME } else { 0 };
         let attributes = (batch.attributes() & !attribute::LOG_APPEND_TIME) | time_type;
         if attributes == batch.attributes() && max_timestamp == batch.max_timestamp() {
-            return Ok(Self { bytes, fingerprint, user, arrival });
+            return Ok(Self { bytes, fingerprint, user, flow: Flow::LIGHT, arrival });
         }
         // Some clients leave the header's highest timestamp unset. Like Kafka we correct it, because
         // retention and searches by time look no deeper.
@@ -125,7 +127,7 @@ impl Batch {
         put(&mut corrected, at::ATTRIBUTES, attributes.to_be_bytes());
         put(&mut corrected, at::MAX_TIMESTAMP, max_timestamp.0.to_be_bytes());
         renew_checksum(&mut corrected);
-        Ok(Self { bytes: corrected.into(), fingerprint, user, arrival })
+        Ok(Self { bytes: corrected.into(), fingerprint, user, flow: Flow::LIGHT, arrival })
     }
 }
 

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use weir_archive::MaintenanceConfig;
 use weir_bucket::S3Bucket;
 use weir_cold::{ColdConfig, ColdReader};
-use weir_kafka::{BytesByRack, Fairness, Listener, Meters, Security, WireConfig};
+use weir_kafka::{Accounts, BytesByRack, Fairness, Listener, Meters, Security, WireConfig};
 use weir_node::{LogReport, Machine, Node, NodeConfig, SealRules, View};
 use weir_types::{BootId, BrokerId};
 use weir_wal::{Log, LogReader};
@@ -118,6 +118,7 @@ struct Broker<'a> {
     cold: ColdReader,
     bytes_by_rack: BytesByRack,
     meters: Meters,
+    accounts: Accounts,
     connections: ConnectionCounts,
     expiries: Expiries,
     /// `None` on an open cluster.
@@ -149,6 +150,7 @@ impl<'a> Broker<'a> {
             cold,
             bytes_by_rack: BytesByRack::default(),
             meters: Meters::default(),
+            accounts: Accounts::default(),
             connections: ConnectionCounts::default(),
         })
     }
@@ -164,6 +166,7 @@ impl<'a> Broker<'a> {
                 fairness,
                 bytes_by_rack: self.bytes_by_rack.clone(),
                 meters: self.meters.clone(),
+                accounts: self.accounts.clone(),
                 ..wire_config(settings)
             },
             nap: settings.tuning.client_nap,
@@ -171,6 +174,7 @@ impl<'a> Broker<'a> {
         pools
             .background
             .spawn(crate::waiting_users::report(node.clone(), threads.wire.waiting_users.clone()));
+        pools.background.spawn(crate::accounting::run(self.accounts.clone()));
         let threads = threads.spawn(threads_within_limit(settings.tuning.client_threads))?;
         pools.background.spawn(threads.clone().follow_the_load());
         Ok(Acceptor::new(node.clone(), security.clone(), self.connections.clone(), threads, files))

@@ -23,6 +23,7 @@
 //! does what the node's outbox says.
 
 mod accepting;
+mod accounting;
 mod admin;
 mod admin_port;
 mod awake_time;

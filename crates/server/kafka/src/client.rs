@@ -1,6 +1,6 @@
 //! What is known of the other end of a connection, for as long as it lasts, by the role that needs it.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, Ref, RefCell};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
@@ -10,9 +10,11 @@ use weir_group::CorrelationIds;
 use weir_node::View;
 use weir_types::{UserKey, prefetch_whole};
 
+use crate::accounts::{Account, Accounts, Name};
 use crate::answered::Answered;
 use crate::dating::Dating;
 use crate::fetcher::{Backlog, Redirects, Session};
+use crate::frame::Frame;
 use crate::pass::Pass;
 use crate::quirks::awaited_coordinators::AwaitedCoordinators;
 use crate::quirks::forgotten_ids::Readmission;
@@ -30,6 +32,8 @@ pub struct Client {
     pub pass: Option<Box<Pass>>,
     /// Stands for [`user`](Self::user).
     user_key: UserKey,
+    /// That of its latest request.
+    account: RefCell<Option<Arc<Account>>>,
     pub profile: Cell<ClientProfile>,
     pub dating: Dating,
     pub unsent: Unsent,
@@ -101,6 +105,7 @@ impl Client {
             listener,
             pass,
             user_key,
+            account: RefCell::default(),
             profile: profile.into(),
             dating: Dating::default(),
             unsent: Unsent::default(),
@@ -119,20 +124,23 @@ impl Client {
     pub fn warm_up(&self) {
         prefetch_whole(&self.pass);
         prefetch_whole(&self.user_key);
+        prefetch_whole(&self.account);
         prefetch_whole(&self.profile);
         prefetch_whole(&self.dating);
     }
 
     /// The copy that goes with a request to another thread.
     pub fn lend_copy(&self) -> Box<Self> {
-        self.elsewhere.take().unwrap_or_else(|| {
+        let copy = self.elsewhere.take().unwrap_or_else(|| {
             let (listener, pass) = (self.listener.clone(), self.pass.clone());
             let mut copy =
                 Self::new(self.connection, self.peer, listener, pass, self.profile.get());
             copy.admin.moves = self.admin.moves.clone();
             copy.admin.has_read_all = self.admin.has_read_all.clone();
             Box::new(copy)
-        })
+        });
+        copy.account.borrow_mut().clone_from(&self.account.borrow());
+        copy
     }
 
     pub fn take_copy_back(&self, copy: Box<Self>) {
@@ -150,6 +158,23 @@ impl Client {
             + self.member.rewinds.bytes()
             + self.fetcher.redirects.borrow().bytes()
             + self.admin.deletions.borrow().bytes()
+    }
+
+    /// Every request passes here first, since each names its client id anew.
+    #[inline]
+    pub fn choose_account(&self, accounts: &Accounts, frame: &Frame) {
+        let is_named = |it: &Arc<Account>| it.name.client_id.as_bytes() == frame.raw_client_id();
+        if !self.account.borrow().as_ref().is_some_and(is_named) {
+            let user =
+                self.pass.as_ref().filter(|it| !it.is_anonymous()).map(|it| it.user().into());
+            self.account.replace(Some(accounts.open(Name { user, client_id: frame.client_id() })));
+        }
+    }
+
+    /// Never keep it across an `await`.
+    #[inline]
+    pub fn account(&self) -> Ref<'_, Account> {
+        Ref::map(self.account.borrow(), |it| it.as_deref().expect("a request has chosen it"))
     }
 
     /// The user who has logged in. Empty where nobody does.

@@ -76,8 +76,13 @@ impl Frame {
 
     /// Cut short if need be: it is kept with a group's member, and shown to other clients.
     pub fn client_id(&self) -> String {
-        let id = &self.bytes[self.client_id.clone()];
+        let id = self.raw_client_id();
         String::from_utf8_lossy(&id[..id.len().min(LONGEST_CLIENT_ID)]).into_owned()
+    }
+
+    #[inline]
+    pub fn raw_client_id(&self) -> &[u8] {
+        &self.bytes[self.client_id.clone()]
     }
 
     pub fn body(&self) -> Reader<'_> {

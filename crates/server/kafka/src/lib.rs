@@ -14,12 +14,14 @@
 //! | one request | `api`, `frame`, `codec`, `response`, `call`, `dispatch` |
 //! | records | `produce`, `producer_id`, `fetcher`, `fetch`, `offsets` |
 //! | the other requests | `api_versions`, `metadata`, `groups`, `transactions`, `admin`, `unsupported` |
+//! | who uses what, and whose turn it is | `accounts` |
 //! | slow work | `routing`, `fairness` |
 //! | Kafka's words for Weir's | `names`, `leaders`, `codes` |
 //! | what some clients need | `quirks` |
 //! | what the operator sees | `meters` |
 //! | the rest of the broker | `backend` |
 
+mod accounts;
 mod admin;
 mod answered;
 mod api;
@@ -67,9 +69,10 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use weir_types::BrokerId;
 
+pub use accounts::{Accounts, Name, Usage};
 pub use backend::{Backend, ConnectionId, Kernel, Probed};
 pub use closed::Closed;
-pub use connection::{AdmissionControl, Arrival, Role};
+pub use connection::{Arrival, Role};
 pub use fairness::Fairness;
 pub use fetch::{BytesByRack, ReaderRack};
 pub use fetcher::Crowd;
@@ -84,7 +87,7 @@ pub use routing::{Forwarded, Routes};
 pub use security::Security;
 
 use budget::Budget;
-use connection::ReadBuffer;
+use connection::{HeavyTurns, ReadBuffer};
 use fetcher::Sessions;
 use groups::pattern::RecentPatterns;
 use meters::ThreadMeters;
@@ -116,7 +119,7 @@ pub struct WireConfig {
     pub security: Option<Arc<Security>>,
     pub hang_ups: HangUps,
     pub rewinds: RecentRewinds,
-    pub admission: AdmissionControl,
+    pub accounts: Accounts,
     /// One for all threads, since a connection may move between a refusal and the batch behind it.
     pub gaps: Arc<Mutex<Gaps>>,
     pub fairness: Arc<Fairness>,
@@ -144,7 +147,7 @@ impl Default for WireConfig {
             hang_ups: HangUps::default(),
             rewinds: RecentRewinds::default(),
             gaps: Arc::new(Gaps::new().into()),
-            admission: AdmissionControl::default(),
+            accounts: Accounts::default(),
             fairness: Fairness::new(None),
             crowd: Arc::new(Crowd::new(Duration::from_millis(8))),
             routes: Routes::default(),
@@ -166,6 +169,9 @@ pub struct Wire<B> {
     sessions: Sessions,
     patterns: RecentPatterns,
     meters: ThreadMeters,
+    /// What it counts under in every account.
+    thread: usize,
+    heavy_turns: HeavyTurns,
 }
 
 impl<B: Backend> Wire<B> {
@@ -197,6 +203,8 @@ impl<B: Backend> Wire<B> {
             sessions: Sessions::new(config.session_bytes),
             patterns: RecentPatterns::default(),
             meters: config.meters.for_a_thread(),
+            thread: config.accounts.next_thread(),
+            heavy_turns: HeavyTurns::default(),
             config,
         })
     }

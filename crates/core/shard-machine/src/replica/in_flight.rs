@@ -8,20 +8,24 @@ use std::collections::VecDeque;
 use weir_machine::Refusal;
 use weir_machine::interface::outbox::ReplySlot;
 use weir_machine::metrics::totals::Proposed;
-use weir_shard::EntryRecords;
+use weir_shard::{EntryRecords, Window, WindowShare};
 use weir_types::{Moment, Position};
 
 use crate::leader::traffic::TrafficGauge;
 use crate::turn::Turn;
 
-/// In the log's order.
 #[derive(Default)]
-pub(crate) struct InFlight(VecDeque<OwnEntry>);
+pub(crate) struct InFlight {
+    /// In the log's order.
+    entries: VecDeque<OwnEntry>,
+    pub window: Window,
+}
 
 pub(crate) struct OwnEntry {
     pub position: Position,
     /// Before it was compressed.
     pub bytes: u64,
+    pub share: WindowShare,
     pub records: EntryRecords,
     /// One for each of its batches.
     pub slots: Vec<ReplySlot>,
@@ -34,32 +38,32 @@ pub(crate) struct OwnEntry {
 
 impl InFlight {
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.entries.len()
     }
 
     pub fn bytes(&self) -> u64 {
-        self.0.iter().map(|own| own.bytes).sum()
+        self.entries.iter().map(|own| own.bytes).sum()
     }
 
     pub fn new_rows(&self) -> usize {
-        self.0.iter().map(|own| own.new_rows).sum()
+        self.entries.iter().map(|own| own.new_rows).sum()
     }
 
     /// When the oldest was proposed.
     pub fn proposed_at(&self) -> Option<Moment> {
-        self.0.front().map(|own| own.proposed.at)
+        self.entries.front().map(|own| own.proposed.at)
     }
 
     pub fn waits_since(&self) -> Option<Moment> {
-        self.0.front().map(|own| own.strains_since)
+        self.entries.front().map(|own| own.strains_since)
     }
 
     pub fn push(&mut self, own: OwnEntry) {
         assert!(
-            self.0.back().is_none_or(|last| last.position < own.position),
+            self.entries.back().is_none_or(|last| last.position < own.position),
             "in the log's order"
         );
-        self.0.push_back(own);
+        self.entries.push_back(own);
     }
 
     /// The entry at `position`, if it is one of ours.
@@ -70,10 +74,12 @@ impl InFlight {
         gauge: Option<&mut TrafficGauge>,
     ) -> Option<OwnEntry> {
         // Terms only rise along a log, so whatever this entry has overtaken can never commit.
-        while let Some(lost) = self.0.pop_front_if(|own| own.position < position) {
+        while let Some(lost) = self.entries.pop_front_if(|own| own.position < position) {
+            self.window.lost(lost.share);
             turn.out.refuse(lost.slots, Refusal::NotLeader);
         }
-        let own = self.0.pop_front_if(|own| own.position == position)?;
+        let own = self.entries.pop_front_if(|own| own.position == position)?;
+        self.window.committed(turn.now, own.share, turn.now - own.proposed.at);
         turn.out.metrics.committed(turn.now, own.proposed, own.slots.len());
         turn.out.activity.committed(turn.now - own.strains_since, own.bytes);
         if let Some(gauge) = gauge {
@@ -83,7 +89,8 @@ impl InFlight {
     }
 
     pub fn lose_track(&mut self, turn: &mut Turn) {
-        let slots = self.0.drain(..).flat_map(|own| own.slots);
+        self.window = Window::default();
+        let slots = self.entries.drain(..).flat_map(|own| own.slots);
         turn.out.refuse(slots, Refusal::FateUnknown);
     }
 }

@@ -60,6 +60,7 @@ impl ShardReplica {
             turn.out
                 .refuse(self.proposal_queue.expire(turn.now, Duration::ZERO), Refusal::NotLeader);
         }
+        self.proposal_queue.set_window(self.in_flight.window.room(turn.now));
         while self.may_propose(turn.now) && self.takes_records(turn) {
             let Some(leader) = &mut self.leader else { return };
             let (fullness, quota) = (self.raft.fullness(), self.raft.smallest_quota());
@@ -92,6 +93,7 @@ impl ShardReplica {
             let Packed {
                 data,
                 plain_bytes: bytes,
+                weight,
                 records,
                 slots,
                 behind_refusals,
@@ -118,9 +120,12 @@ impl ShardReplica {
             match self.raft.propose(data) {
                 Ok(position) => {
                     self.leader.iter_mut().for_each(|it| it.producers.proposed(turn.now));
+                    let share = self.in_flight.window.proposed(turn.now, weight);
+                    self.proposal_queue.set_window(self.in_flight.window.room(turn.now));
                     self.in_flight.push(OwnEntry {
                         position,
                         bytes,
+                        share,
                         records,
                         slots,
                         new_rows,
@@ -169,7 +174,7 @@ impl ShardReplica {
 
     fn may_propose(&self, now: Moment) -> bool {
         !self.proposal_queue.is_empty()
-            && (now >= self.next_entry_at || self.proposal_queue.fills_an_entry())
+            && (now >= self.next_entry_at || self.proposal_queue.fills_an_entry(now))
             && self.in_flight.len() < ENTRIES_IN_FLIGHT
             && self.in_flight.bytes() < BYTES_IN_FLIGHT
     }

@@ -26,7 +26,7 @@ pub struct ConnectionMachine<R> {
     queue: VecDeque<Begun<R>>,
     queued_bytes: usize,
     queued_others: usize,
-    /// The size of a produce that is being validated, or waits for admission. Nothing overtakes it.
+    /// The size of a produce that is being validated, or waits for its turn. Nothing overtakes it.
     held: Option<usize>,
     unsent_bytes: usize,
     is_flushed: bool,

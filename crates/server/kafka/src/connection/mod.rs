@@ -8,8 +8,9 @@
 //!
 //! Invariant: responses leave in the order of their requests.
 
-mod admission;
 mod arrival;
+mod flow;
+mod heavy_turns;
 mod inbox;
 mod machine;
 mod old_rules;
@@ -27,10 +28,11 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use weir_group::CorrelationIds;
 use weir_types::prefetch_whole;
 
-pub use admission::AdmissionControl;
 pub use arrival::{Arrival, Role};
+pub use heavy_turns::HeavyTurns;
 pub use inbox::ReadBuffer;
 
+use crate::accounts::{Direction, Standing, Usage};
 use crate::api::Api;
 use crate::budget::{Share, Tables};
 use crate::call::Call;
@@ -42,7 +44,7 @@ use crate::produce::{Checking, Producing};
 use crate::quirks::stranded::{Stranded, should_leave};
 use crate::routing::route;
 use crate::{Backend, Closed, Wire};
-use admission::AdmissionPermit;
+use flow::FlowChoice;
 use inbox::Inbox;
 use machine::{ConnectionMachine, Ending, Kind, READ_AHEAD_OF_OTHERS};
 use old_rules::OldRules;
@@ -55,6 +57,7 @@ const ROUNDS_OF_ONE_REQUEST: u32 = 2;
 
 enum Pause {
     TurnIsOver,
+    GivesWay,
     IsToMove,
     HungUp,
 }
@@ -67,10 +70,12 @@ struct Connection<'a, B: Backend, S> {
     share: Share,
     tables: Tables,
     inbox: Inbox,
-    /// A produce that takes more than one turn to validate, or waits for admission. Nothing
+    /// A produce that takes more than one turn to validate, or waits to change its flow. Nothing
     /// overtakes it.
     checking: Option<Box<Checking>>,
-    permit: AdmissionPermit<'a>,
+    flow: FlowChoice,
+    /// At its last fetch, and beside light ones.
+    is_heavy_reader: bool,
     /// It keeps each request with when that was read.
     machine: ConnectionMachine<(Queued<'a, B>, Instant)>,
     response_queue: ResponseQueue,
@@ -115,7 +120,8 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             tables: Tables::new(tables, wire.config.patience),
             inbox,
             checking: None,
-            permit: wire.config.admission.permit(client.connection),
+            flow: FlowChoice::default(),
+            is_heavy_reader: false,
             machine: ConnectionMachine::new(wire.config.connection_bytes, role),
             response_queue: ResponseQueue::default(),
             belongs_here,
@@ -131,10 +137,19 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
 
     /// Ends when the client hangs up, or with true when another thread is to carry on.
     async fn run(&mut self) -> Result<bool, Closed> {
+        let (heavy_turns, turn) = (&self.wire.heavy_turns, self.wire.config.turn);
+        let mut has_waited = None;
         loop {
             let pause = poll_fn(|cx| {
                 self.warm_up();
+                let (gives_way, has_waited) = (self.gives_way(), has_waited.take());
+                if gives_way && has_waited.is_none() && heavy_turns.must_wait(turn) {
+                    return Poll::Ready(Ok(Pause::GivesWay));
+                }
                 let pause = self.poll(cx);
+                if gives_way {
+                    heavy_turns.spend(self.turn_began.elapsed());
+                }
                 self.inbox.keep();
                 let stays = matches!(pause, Poll::Pending | Poll::Ready(Ok(Pause::TurnIsOver)));
                 if std::mem::take(&mut self.tables_may_have_changed) {
@@ -151,6 +166,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 // A task that only woke itself would get dozens of turns before the thread next
                 // looked at its sockets, and so before any other was known to want one.
                 Pause::TurnIsOver => tokio::task::yield_now().await,
+                Pause::GivesWay => has_waited = Some(heavy_turns.wait(turn).await),
                 Pause::IsToMove => return Ok(true),
                 Pause::HungUp => return Ok(false),
             }
@@ -160,6 +176,10 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
     /// What another thread needs.
     fn leave(self) -> (S, Inbox, Option<Role>) {
         (self.stream, self.inbox, self.machine.role())
+    }
+
+    fn gives_way(&self) -> bool {
+        self.flow.gives_way() || self.is_heavy_reader
     }
 
     /// A socket that is closed with bytes unread sends a reset, and acknowledges none that come later.
@@ -219,7 +239,6 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             if !std::mem::take(&mut self.has_new_change) {
                 busy |= self.answer(cx, &turn_is_over)?;
             }
-            busy |= self.permit.poll(cx, self.machine.unanswered_bytes());
             busy |= self.response_queue.send(cx, Pin::new(&mut self.stream))?;
             self.machine.sent(self.response_queue.bytes(), self.response_queue.is_flushed());
             match self.machine.ending() {
@@ -262,7 +281,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         turn_is_over: &impl Fn() -> bool,
     ) -> Result<bool, Closed> {
         let mut busy = false;
-        if !self.permit.waits()
+        if !self.flow.waits(self.machine.unanswered_bytes())
             && let Some(checking) = self.checking.take_if(|it| it.poll_ready(cx).is_ready())
         {
             self.check(*checking, turn_is_over);
@@ -293,6 +312,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             pass.check_user(&view.catalog)?;
         }
         self.last_read_at = self.turn_began;
+        self.client.choose_account(&self.wire.config.accounts, &frame);
         if frame.api == Api::Produce && Api::Produce.serves(frame.version) {
             let malformed = |_| Closed::Malformed { api: ApiKey::Produce };
             self.check(
@@ -301,6 +321,10 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             );
         } else {
             let (api, bytes) = (frame.api, frame.bytes.len());
+            let account = self.client.account();
+            account.count(self.wire.thread, Usage { requests: 1, ..Usage::default() });
+            self.is_heavy_reader = api == Api::Fetch
+                && account.standing(Direction::Reading) == Standing::HeavyBesideLight;
             self.client.member.awaited_coordinators.note_queued(api);
             self.has_new_change |= api.changes_something();
             self.has_had_change |= api.changes_something();
@@ -323,11 +347,13 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
 
     /// Sends the produce to the node, or keeps it in `checking` if it cannot go yet.
     fn check(&mut self, mut checking: Checking, turn_is_over: &impl Fn() -> bool) {
+        let (account, unanswered) = (self.client.account(), self.machine.unanswered_bytes());
         if checking.advance(self.wire, self.client, turn_is_over)
-            && self.permit.admits(self.machine.unanswered_bytes(), checking.bytes())
+            && let Some(flow) = self.flow.choose(self.turn_began, &account, unanswered)
         {
+            account.count(self.wire.thread, checking.usage());
             let bytes = checking.bytes();
-            let produce = Queued::Produce(checking.submit(self.wire));
+            let produce = Queued::Produce(checking.submit(self.wire, flow));
             self.machine.begin(Kind::Produce, bytes, (produce, self.last_read_at));
         } else {
             checking.keep();

@@ -82,7 +82,8 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     }
     parts.iter_mut().for_each(Part::lead_out_of_a_hole);
     call.wire.config.bytes_by_rack.add(reader_rack, taken);
-    response::count(&parts, took, &mut call.wire.meters.tally());
+    let usage = response::count(&parts, took, &mut call.wire.meters.tally());
+    call.client.account().count(call.wire.thread, usage);
 
     let mut session_id = 0;
     if let Some(session) = &mut *call.client.fetcher.session.borrow_mut() {

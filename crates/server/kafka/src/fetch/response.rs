@@ -7,6 +7,7 @@ use bytes::Bytes;
 use super::Part;
 use super::committed::aborted_among;
 use crate::Backend;
+use crate::accounts::Usage;
 use crate::api::Api;
 use crate::call::Call;
 use crate::codec::{Writer, put_size};
@@ -69,7 +70,8 @@ pub(super) fn write<B: Backend>(call: &Call<B>, session: i32, parts: &[Part]) ->
     interleave(out, &large)
 }
 
-pub(super) fn count(parts: &[Part], took: Duration, tally: &mut Tally) {
+pub(super) fn count(parts: &[Part], took: Duration, tally: &mut Tally) -> Usage<u64> {
+    let mut usage = Usage { fetches: 1, ..Usage::default() };
     let mut source = FetchSource::Nowhere;
     for part in parts {
         match (&part.outcome, part.record_bytes() as u64) {
@@ -78,6 +80,8 @@ pub(super) fn count(parts: &[Part], took: Duration, tally: &mut Tally) {
             (Ok(served), bytes) => {
                 let cold = bytes.min(served.cold_bytes as u64);
                 let topic = tally.topic(served.asked.partition.topic);
+                usage.bytes_out += bytes;
+                usage.bytes_from_bucket += cold;
                 topic.cold_bytes += cold;
                 topic.tail_bytes += bytes - cold;
                 source = source.max(if cold > 0 { FetchSource::Cold } else { FetchSource::Tail });
@@ -85,6 +89,7 @@ pub(super) fn count(parts: &[Part], took: Duration, tally: &mut Tally) {
         }
     }
     tally.fetched(source, took);
+    usage
 }
 
 fn by_topic(parts: &[Part]) -> impl Iterator<Item = &[Part]> {

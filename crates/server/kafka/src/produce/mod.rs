@@ -24,8 +24,8 @@ use weir_access::{Operation, Resource};
 use weir_catalog::{TimestampType, Topic};
 use weir_node::{Refusal, Reply, Request, View};
 use weir_types::{
-    BadBatch, Batch, BatchRules, BatchView, PartitionId, Sequence, Timestamp, TopicId, prefetch,
-    prefetch_whole,
+    BadBatch, Batch, BatchRules, BatchView, Flow, PartitionId, Sequence, Timestamp, TopicId,
+    prefetch, prefetch_whole,
 };
 
 use self::inflating::{Refused, Validating, in_name_of, validate_elsewhere, validate_here};
@@ -33,6 +33,7 @@ use self::lists::Lists;
 pub use self::lists::SpareLists;
 use self::transactional::InTransaction;
 pub use self::waiting_users::WaitingUsers;
+use crate::accounts::Usage;
 use crate::call::mismatched;
 use crate::client::Client;
 use crate::codec::Malformed;
@@ -291,8 +292,15 @@ impl Checking {
         Ok(Valid { topic: topic.id, timestamp_type, is_from_kafkajs })
     }
 
-    pub fn submit<B: Backend>(self, wire: &Wire<B>) -> Producing<B> {
+    pub fn usage(&self) -> Usage<u64> {
+        let parts = &self.request.lists.parts;
+        let bytes_in = parts.iter().map(|part| part.batch.range().len() as u64).sum();
+        Usage { bytes_in, requests: 1, batches: parts.len() as u64, ..Usage::default() }
+    }
+
+    pub fn submit<B: Backend>(self, wire: &Wire<B>, flow: Flow) -> Producing<B> {
         let Self { mut request, mut valid, .. } = self;
+        valid.iter_mut().for_each(|(_, batch)| batch.set_flow(flow));
         let results = &mut request.lists.results;
         let transactor = request.transactional.take().and_then(|it| it.transactor);
         let answer = (!valid.is_empty()).then(|| match transactor {

@@ -28,6 +28,7 @@ pub struct Client {
     /// The correlation id and version of each request that awaits its response.
     awaited: VecDeque<(i32, i16)>,
     sent: i32,
+    id: &'static str,
 }
 
 impl Client {
@@ -50,7 +51,11 @@ impl Client {
         let id = ConnectionId(CONNECTIONS.fetch_add(1, Ordering::Relaxed));
         let (stream, theirs) = duplex(64 << 10);
         let server = spawn_local(serve(theirs, id, ([10, 0, 0, 9], 5000).into()));
-        Self { stream, server, awaited: VecDeque::new(), sent: 0 }
+        Self { stream, server, awaited: VecDeque::new(), sent: 0, id: "van" }
+    }
+
+    pub fn named(self, id: &'static str) -> Self {
+        Self { id, ..self }
     }
 
     pub async fn write(&mut self, bytes: &[u8]) {
@@ -63,7 +68,7 @@ impl Client {
     pub async fn send<R: Request>(&mut self, request: &R, version: i16) {
         self.sent += 1;
         self.awaited.push_back((self.sent, version));
-        self.write(&frame(request, version, self.sent)).await;
+        self.write(&frame_of(self.id, request, version, self.sent)).await;
     }
 
     pub async fn read_frame(&mut self) -> std::io::Result<Bytes> {
@@ -104,11 +109,15 @@ impl Client {
 }
 
 pub fn frame<R: Request>(request: &R, version: i16, correlation: i32) -> Vec<u8> {
+    frame_of("van", request, version, correlation)
+}
+
+fn frame_of<R: Request>(id: &'static str, request: &R, version: i16, correlation: i32) -> Vec<u8> {
     let header = RequestHeader::default()
         .with_request_api_key(R::KEY)
         .with_request_api_version(version)
         .with_correlation_id(correlation)
-        .with_client_id(Some("van".into()))
+        .with_client_id(Some(id.into()))
         .with_unknown_tagged_field(99, "from the future".into());
     let mut bytes = Vec::new();
     header.encode(&mut bytes, R::header_version(version)).unwrap();

@@ -3,13 +3,13 @@
 //! Time is paused, so a test that would hang instead jumps to its timeout and fails.
 
 mod admin;
-mod admission;
 mod awaited_coordinators;
 mod backlogs;
 mod bad_input;
 mod client;
 mod fake;
 mod fetch;
+mod flows;
 mod forgotten_ids;
 mod gaps;
 mod groups;
