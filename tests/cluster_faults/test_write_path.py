@@ -97,6 +97,24 @@ def test_nothing_is_acknowledged_before_a_majority_of_writes_has_returned(
         answer.result()
 
 
+def test_a_busy_broker_whose_disk_stalls_goes_on_answering(disks, start_cluster):
+    """Its shard thread makes the writes of a quick disk itself, and is then the one that is stuck."""
+    cluster = start_cluster(brokers=3, shards=1, settings=LARGE_LOGS_ALONE)
+    topic = Topic(cluster, partitions=1)
+    cluster.wait_in_sync()
+    with topic.writing(per_second=100):
+        disks.hold([stalled := cluster.leader()])
+        try:
+            produce(Topic(cluster, "marked", partitions=1))
+            wait_until(lambda: disks.are_holding([stalled]), "the write to reach the disk")
+            wait_until(lambda: "not finished a write" in str(stalled.status()["troubles"]), "it to tell of its disk")
+            topic.wait_for_progress()
+        finally:
+            disks.release()
+    cluster.wait_in_sync()
+    topic.check()
+
+
 @pytest.mark.parametrize("brokers", [1, 3])
 def test_what_was_acknowledged_outlives_the_disks_caches(disks, start_cluster, brokers):
     cluster = start_cluster(brokers=brokers, shards=1, settings=LARGE_LOGS_ALONE)

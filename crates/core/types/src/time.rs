@@ -16,6 +16,15 @@ pub struct Moment {
 impl Moment {
     pub const START: Self = Self { nanos: 0 };
     pub const NEVER: Self = Self { nanos: u64::MAX };
+
+    /// The next multiple of `period`, or this moment if that is zero. Whatever a process paces by the
+    /// same period falls due together, and shares one wake-up.
+    #[must_use]
+    pub fn next_tick(self, period: Duration) -> Self {
+        let period = u64::try_from(period.as_nanos()).unwrap_or(u64::MAX);
+        let wait = self.nanos.checked_rem(period).map_or(0, |past| period - past);
+        Self { nanos: self.nanos.saturating_add(wait) }
+    }
 }
 
 impl Add<Duration> for Moment {

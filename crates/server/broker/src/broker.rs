@@ -24,6 +24,7 @@ use crate::clock::Clock;
 use crate::connection_counts::ConnectionCounts;
 use crate::descriptors::{for_clients, threads_within_limit};
 use crate::driver::{Driver, Outlets};
+use crate::log_thread::LogThread;
 use crate::node_handle::NodeHandle;
 use crate::peers::{Links, Peers, PeersConfig, Trust};
 use crate::pools::Pools;
@@ -31,7 +32,7 @@ use crate::security::{ClientTls, Expiries, hold_readiness, keep_passwords_open};
 use crate::settings::KafkaListener;
 use crate::shard_threads::ShardThreads;
 use crate::status::troubles;
-use crate::{Settings, admin, founding, log_thread, maintenance, observe, stopping, threads};
+use crate::{Settings, admin, founding, maintenance, observe, stopping, threads};
 
 /// Huge pages add some 25 MB to a replay, whatever its size: the allocator has part-used pages for
 /// each size of block and each thread. A smaller `cold.memory` than this has no room for that.
@@ -244,19 +245,20 @@ impl<'a> Broker<'a> {
         hand_back: oneshot::Sender<Log>,
     ) -> Result<Arc<Outlets>> {
         let count = threads_within_limit(self.settings.tuning.shard_threads);
+        let first = threads::MachineThread::new(0)?;
         let outlets = Arc::new(Outlets {
             node: self.node.clone(),
             links: Links::default(),
             views,
-            threads: Arc::new(ShardThreads::start(count)?),
+            threads: Arc::new(ShardThreads::start(first.clone(), count)?),
             reader: log.reader(),
             bucket: self.bucket.clone(),
             bucket_jobs: Default::default(),
             background: self.pools.background.handle().clone(),
         });
-        let log = log_thread::spawn(log, self.node.clone(), hand_back)?;
+        let log = LogThread::spawn(log, first, self.node.clone(), hand_back)?;
         let driver = Driver::new(Box::new(node), self.node.inbox().clone(), outlets.clone(), log);
-        outlets.threads.first().spawn(driver.run());
+        outlets.threads.spawn_on_the_first(driver.run());
         self.pools.background.spawn(outlets.threads.clone().balance());
         self.pools.background.spawn(self.node.clone().route_rare_requests());
         Ok(outlets)

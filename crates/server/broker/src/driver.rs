@@ -1,21 +1,23 @@
 //! The task that turns one machine, the node or a shard: take the events, poll, do what the outbox
 //! says, sleep. It keeps the rules of [`weir_node::Machine`], and decides nothing.
 
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::runtime::Handle;
 use tokio::sync::watch;
-use tokio::time::sleep_until;
+use tokio::time::{sleep, sleep_until};
 use weir_bucket::Bucket;
 use weir_jobs::{BucketJobs, run_blocking};
-use weir_node::{Address, AnyMachine, Flush, Outbox, ShardEvent, View};
+use weir_node::{Address, AnyMachine, Outbox, ShardEvent, View};
 use weir_types::ShardId;
 use weir_wal::LogReader;
 
 use crate::clock;
+use crate::log_thread::Flushes;
 use crate::node_handle::{Inbox, Input, NodeHandle};
 use crate::peers::Links;
+use crate::run_queue::after_the_tasks_that_are_ready;
 use crate::shard_threads::ShardThreads;
 
 /// A machine with nothing to do wakes `NEVER`, which no real clock can hold.
@@ -39,7 +41,7 @@ pub(crate) struct Driver<E> {
     views: watch::Receiver<Arc<View>>,
     outlets: Arc<Outlets>,
     /// The log's thread ends once every machine has dropped its sender.
-    log: mpsc::Sender<(Address, Flush)>,
+    log: Flushes,
 }
 
 impl<E: Send + 'static> Driver<E> {
@@ -47,7 +49,7 @@ impl<E: Send + 'static> Driver<E> {
         machine: AnyMachine<E>,
         inbox: Inbox<E>,
         outlets: Arc<Outlets>,
-        log: mpsc::Sender<(Address, Flush)>,
+        log: Flushes,
     ) -> Self {
         let mut views = outlets.node.views.clone();
         views.mark_changed();
@@ -56,6 +58,7 @@ impl<E: Send + 'static> Driver<E> {
 
     pub async fn run(mut self) {
         let (clock, mut inputs) = (self.outlets.node.clock, Vec::new());
+        let (mut timer, mut set_for) = (Box::pin(sleep(Duration::ZERO)), None);
         loop {
             self.inbox.take(&mut inputs);
             let address = self.machine.address();
@@ -80,8 +83,15 @@ impl<E: Send + 'static> Driver<E> {
                     Input::Halt => return self.halt().await,
                 }
             }
-            self.outlets.carry_out(address, self.machine.poll(now), &self.log);
+            let outbox = self.machine.poll(now);
+            let has_flush = outbox.flush.is_some();
+            self.outlets.carry_out(address, outbox, &self.log);
             samplers.into_iter().for_each(|it| drop(it.send(self.machine.sample())));
+            if has_flush {
+                // So that the machines which were woken with this one share its write.
+                after_the_tasks_that_are_ready().await;
+                self.log.start_writing();
+            }
 
             let (mut wake, paced_until) = (self.machine.next_wake(now), self.machine.paced_until());
             if paced_until > now {
@@ -93,12 +103,14 @@ impl<E: Send + 'static> Driver<E> {
                 tokio::task::yield_now().await;
                 continue;
             }
-            // A new timer each time, since one belongs to the thread that made it, and a shard may move.
-            let timer = sleep_until(clock.instant(wake.min(now + LONGEST_SLEEP)).into());
+            if set_for.replace(wake) != Some(wake) || timer.is_elapsed() {
+                // A new timer, since one belongs to the thread that made it, and a shard may move.
+                timer.set(sleep_until(clock.instant(wake.min(now + LONGEST_SLEEP)).into()));
+            }
             tokio::select! {
                 biased;
                 () = self.inbox.arrival() => {}
-                () = timer => {}
+                () = &mut timer => {}
             }
         }
     }
@@ -115,14 +127,9 @@ impl<E: Send + 'static> Driver<E> {
 }
 
 impl Outlets {
-    fn carry_out(
-        self: &Arc<Self>,
-        from: Address,
-        outbox: &mut Outbox,
-        log: &mpsc::Sender<(Address, Flush)>,
-    ) {
+    fn carry_out(self: &Arc<Self>, from: Address, outbox: &mut Outbox, log: &Flushes) {
         if let Some(flush) = outbox.flush.take() {
-            log.send((from, flush)).expect("the log's thread outlives its senders");
+            log.push(from, flush);
         }
         for (to, message) in outbox.messages.drain(..) {
             self.links.send(to, message);
@@ -150,12 +157,7 @@ impl Outlets {
     }
 
     /// It begins on the node's thread, so it has no turn before the view that names it is published.
-    fn start(
-        self: &Arc<Self>,
-        id: ShardId,
-        shard: AnyMachine<ShardEvent>,
-        log: &mpsc::Sender<(Address, Flush)>,
-    ) {
+    fn start(self: &Arc<Self>, id: ShardId, shard: AnyMachine<ShardEvent>, log: &Flushes) {
         let (inbox, name) = (self.node.add_shard(id), format!("shard {id}"));
         self.threads.spawn(name, Driver::new(shard, inbox, self.clone(), log.clone()).run());
     }

@@ -13,8 +13,8 @@
 //! |---|---|
 //! | before it runs, and at its end | `settings`, `founding`, `stopping` |
 //! | a client's way to a shard | `accepting`, `client_threads`, `threads_in_use`, `node_client`, `silent_peers` |
-//! | the machines, and how they are reached | `driver`, `shard_threads`, `node_handle` |
-//! | where their outboxes go | `peers`, `log_thread`, `maintenance` |
+//! | the machines, and how they are reached | `driver`, `shard_threads`, `run_queue`, `node_handle` |
+//! | where their outboxes go | `peers`, `log_thread`, `quick_writes`, `maintenance` |
 //! | the admin port | `admin_port`, `admin`, `status`, `observe` |
 //! | who gets in, and how many | `security`, `descriptors`, `connection_slots` |
 //! | what threads are made of | `threads`, `socket`, `mailbox`, `poll_coalescing`, `awake_time`, `clock` |
@@ -47,7 +47,9 @@ mod pauses;
 mod peers;
 mod poll_coalescing;
 mod pools;
+mod quick_writes;
 mod read_through;
+mod run_queue;
 mod security;
 mod settings;
 mod shard_threads;

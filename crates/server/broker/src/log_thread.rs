@@ -1,79 +1,250 @@
-//! The thread that writes the log.
+//! The thread that writes the log, unless it has lent the log to the first shard thread.
 //!
-//! It takes whatever all the replicas have asked for since its last write and makes that durable
-//! with one write. So the slower the disk, the more each fsync carries.
+//! A write takes whatever all the replicas have asked for since the last one. So the slower the disk,
+//! the more each fsync carries.
+//!
+//! To hand a write to another thread and hear back from it costs two wake-ups, which take longer than
+//! a quick disk does. So the first shard thread makes the writes itself while [`QuickWrites`] allows it.
+//! If such a write is slow after all, this thread runs the other's tasks until it has ended.
+//!
+//! Invariant: whoever takes the waiting flushes holds the log, so they are written in order. A disk that
+//! stalls holds up no machine for more than a few milliseconds.
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use tokio::sync::oneshot;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, oneshot};
 use weir_node::{Address, Event, Flush};
 use weir_wal::{Log, LogError};
 
 use crate::node_handle::{Input, NodeHandle};
+use crate::quick_writes::QuickWrites;
+use crate::threads::MachineThread;
 
 const LOOK_AT_DISK_EVERY: Duration = Duration::from_millis(250);
+/// How often it looks at a log that it may have lent, and for how long after the last write.
+const WATCH_EVERY: Duration = Duration::from_millis(5);
+const WATCH_FOR: Duration = Duration::from_millis(100);
+const STAND_IN_AFTER: Duration = Duration::from_millis(1);
 
-/// Once every sender is dropped and all that they sent is written, the log goes to `hand_back`.
-pub(crate) fn spawn(
-    mut log: Log,
+/// A machine's way to the log. Once every clone is dropped and all is written, the log is handed back.
+#[derive(Clone)]
+pub(crate) struct Flushes(Arc<Open>);
+
+struct Open(Arc<LogThread>);
+
+pub(crate) struct LogThread {
+    state: Mutex<State>,
+    /// For the log's thread, while it sleeps and while it stands in.
+    changed: Condvar,
+    returned: Notify,
+    /// For the first shard thread.
+    write_is_due: Notify,
+    first: MachineThread,
     node: NodeHandle,
-    hand_back: oneshot::Sender<Log>,
-) -> io::Result<Sender<(Address, Flush)>> {
-    let (sender, flushes) = mpsc::channel();
-    node.tell(Event::Space(log.space()));
-    std::thread::Builder::new().name("log".into()).spawn(move || {
-        weir_process::ask_for_short_turns();
-        if let Err(error) = run(&mut log, &flushes, &node) {
-            // After a failed fsync nobody knows what the disk holds, so nothing more may be said.
-            tracing::error!("{error}");
-            std::process::exit(1);
-        }
-        drop(hand_back.send(log));
-    })?;
-    Ok(sender)
 }
 
-fn run(
-    log: &mut Log,
-    flushes: &Receiver<(Address, Flush)>,
-    node: &NodeHandle,
-) -> Result<(), LogError> {
-    let (mut told, mut look_at) = (log.space(), Instant::now());
-    loop {
-        if Instant::now() >= look_at {
-            log.look_at_disk()?;
-            look_at = Instant::now() + LOOK_AT_DISK_EVERY;
+struct State {
+    /// `None` while either thread is using it.
+    log: Option<Box<Log>>,
+    flushes: Vec<(Address, Flush)>,
+    /// The log's thread is to have the log next.
+    is_wanted: bool,
+    /// That thread will look again within [`WATCH_EVERY`].
+    is_watched: bool,
+    is_closed: bool,
+    written_at: Instant,
+    quick_writes: QuickWrites,
+}
+
+impl Flushes {
+    /// It is not written before [`Self::start_writing`].
+    pub fn push(&self, from: Address, flush: Flush) {
+        self.0.0.lock().flushes.push((from, flush));
+    }
+
+    pub fn start_writing(&self) {
+        let shared = &self.0.0;
+        let state = shared.lock();
+        if state.flushes.is_empty() {
+            return;
         }
-        // Tidying goes a step at a time, so that a flush never waits long behind it.
-        let has_more_to_tidy = log.tidy()?;
-        if log.space() != told {
-            told = log.space();
-            node.tell(Event::Space(told));
+        let is_on_first = Handle::current().id() == shared.first.handle().id();
+        if is_on_first && state.may_lend() {
+            shared.write_is_due.notify_one();
+        } else {
+            shared.wake(state);
         }
-        let patience =
-            if has_more_to_tidy { Some(Duration::ZERO) } else { log.repeat_manifest_after() };
-        let first = match flushes.recv_timeout(patience.unwrap_or(LOOK_AT_DISK_EVERY)) {
-            Ok(flush) => flush,
-            Err(RecvTimeoutError::Timeout) if has_more_to_tidy || patience.is_none() => continue,
-            Err(RecvTimeoutError::Timeout) => {
-                log.repeat_manifest()?;
-                continue;
+    }
+}
+
+impl Drop for Open {
+    fn drop(&mut self) {
+        let mut state = self.0.lock();
+        state.is_closed = true;
+        self.0.wake(state);
+    }
+}
+
+impl LogThread {
+    /// Starts the log's thread and the `first` shard thread.
+    pub fn spawn(
+        log: Log,
+        first: MachineThread,
+        node: NodeHandle,
+        hand_back: oneshot::Sender<Log>,
+    ) -> io::Result<Flushes> {
+        node.tell(Event::Space(log.space()));
+        let now = Instant::now();
+        let state = Mutex::new(State {
+            log: Some(Box::new(log)),
+            flushes: Vec::new(),
+            is_wanted: true,
+            is_watched: false,
+            is_closed: false,
+            written_at: now,
+            quick_writes: QuickWrites::new(now),
+        });
+        let (changed, returned, write_is_due) = Default::default();
+        let this = Arc::new(Self { state, changed, returned, write_is_due, first, node });
+        let (own, lender) = (this.clone(), this.clone());
+        std::thread::Builder::new().name("log".into()).spawn(move || {
+            weir_process::ask_for_short_turns();
+            drop(hand_back.send(or_exit(own.run())));
+        })?;
+        this.first.spawn(move || {
+            loop {
+                lender.first.run_until(lender.write_is_due.notified());
+                or_exit(lender.borrow_and_write());
             }
-            Err(RecvTimeoutError::Disconnected) => return Ok(()),
+        })?;
+        Ok(Flushes(Arc::new(Open(this))))
+    }
+
+    fn run(&self) -> Result<Log, LogError> {
+        let (mut patience, mut look_at) = (Duration::ZERO, Instant::now());
+        loop {
+            let (mut log, flushes, is_closed) = self.wait_for_the_log(patience);
+            self.write(&mut log, flushes)?;
+            if is_closed {
+                return Ok(*log);
+            }
+            let (now, told) = (Instant::now(), log.space());
+            if now >= look_at {
+                log.look_at_disk()?;
+                look_at = now + LOOK_AT_DISK_EVERY;
+            }
+            let quiet_for = now.saturating_duration_since(self.lock().written_at);
+            if log.repeat_manifest_after().is_some_and(|idle| quiet_for >= idle) {
+                log.repeat_manifest()?;
+            }
+            // Tidying goes a step at a time, so that a flush never waits long behind it.
+            let has_more_to_tidy = log.tidy()?;
+            if log.space() != told {
+                self.node.tell(Event::Space(log.space()));
+            }
+
+            let mut state = self.lock();
+            state.log = Some(log);
+            state.is_watched = quiet_for < WATCH_FOR;
+            state.quick_writes.note_load(now, || self.first.awake().total());
+            if has_more_to_tidy {
+                (state.is_wanted, state.written_at) = (true, now);
+            }
+            patience = if state.is_watched { WATCH_EVERY } else { LOOK_AT_DISK_EVERY };
+        }
+    }
+
+    /// Also returns the flushes that wait, and whether they are the last.
+    fn wait_for_the_log(&self, patience: Duration) -> (Box<Log>, Vec<(Address, Flush)>, bool) {
+        let wait = |state, longest, is_over: fn(&State) -> bool| {
+            let waited = self.changed.wait_timeout_while(state, longest, |it| !is_over(it));
+            waited.expect("a panic ends the process").0
         };
-        let (mut changes, mut last_ids) = (Vec::new(), BTreeMap::new());
-        for (machine, flush) in std::iter::once(first).chain(flushes.try_iter()) {
+        let mut state = wait(self.lock(), patience, |it| it.is_wanted);
+        state.is_wanted = true;
+        state = wait(state, STAND_IN_AFTER, |it| it.log.is_some());
+        loop {
+            if let Some(log) = state.log.take() {
+                state.is_wanted = false;
+                return (log, std::mem::take(&mut state.flushes), state.is_closed);
+            }
+            drop(state);
+            self.first.run_until(self.returned.notified());
+            state = self.lock();
+        }
+    }
+
+    /// On the first shard thread, whose tasks any thread can run meanwhile.
+    fn borrow_and_write(&self) -> Result<(), LogError> {
+        let mut state = self.lock();
+        if !state.may_lend() {
+            self.wake(state);
+            return Ok(());
+        }
+        let mut log = state.log.take().expect("it may be lent");
+        let flushes = std::mem::take(&mut state.flushes);
+        drop(state);
+        self.write(&mut log, flushes)?;
+        let mut state = self.lock();
+        state.log = Some(log);
+        if state.is_wanted {
+            self.changed.notify_one();
+            self.returned.notify_one();
+        }
+        Ok(())
+    }
+
+    fn write(&self, log: &mut Log, flushes: Vec<(Address, Flush)>) -> Result<(), LogError> {
+        if flushes.is_empty() {
+            return Ok(());
+        }
+        let (began, mut changes, mut last_ids) = (Instant::now(), Vec::new(), BTreeMap::new());
+        for (machine, flush) in flushes {
             last_ids.insert(machine, flush.id);
             changes.extend(flush.changes);
         }
+        let sleeps = weir_process::sleeps_of_this_thread();
         log.write(&changes)?;
-        told = log.space();
+        let (ended, node) = (Instant::now(), &self.node);
         // First, or the node could count these writes as neither unwritten nor written. It need not
         // wake for this, since it shares the space out only when a shard asks.
-        node.inbox().post_quietly(Input::Event(Event::Space(told)));
+        node.inbox().post_quietly(Input::Event(Event::Space(log.space())));
         last_ids.into_iter().for_each(|(machine, id)| node.post(machine.flushed(id)));
+        let has_slept = || sleeps.is_none() || sleeps != weir_process::sleeps_of_this_thread();
+        let mut state = self.lock();
+        state.written_at = ended;
+        state.quick_writes.note_write(began, ended, has_slept);
+        Ok(())
     }
+
+    fn wake(&self, mut state: MutexGuard<'_, State>) {
+        let is_news = !std::mem::replace(&mut state.is_wanted, true);
+        drop(state);
+        if is_news {
+            self.changed.notify_one();
+        }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("a panic ends the process")
+    }
+}
+
+impl State {
+    fn may_lend(&self) -> bool {
+        let is_free = self.log.is_some() && !self.is_wanted;
+        is_free && self.is_watched && self.quick_writes.are_allowed(Instant::now())
+    }
+}
+
+/// After a failed fsync nobody knows what the disk holds, so nothing more may be said.
+fn or_exit<T>(outcome: Result<T, LogError>) -> T {
+    outcome.unwrap_or_else(|error| {
+        tracing::error!("{error}");
+        std::process::exit(1)
+    })
 }

@@ -7,18 +7,13 @@
 //!
 //! Invariant: where a task runs changes only how fast it is.
 
-use std::future::poll_fn;
 use std::io;
-use std::pin::Pin;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use tokio::runtime::Handle;
-
-use crate::awake_time::AwakeTime;
-use crate::threads;
+use crate::run_queue::{RunQueue, Task};
+use crate::threads::MachineThread;
 
 /// One task may move this often.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -32,19 +27,11 @@ const WORTH_A_MOVE: f64 = 0.05;
 const AVERAGED_OVER: f64 = 3.0;
 
 pub(crate) struct ShardThreads {
-    threads: Vec<(Handle, Arc<AwakeTime>)>,
-    tasks: Mutex<Vec<(Arc<Task>, Load)>>,
+    threads: Vec<MachineThread>,
+    queues: Arc<[RunQueue]>,
+    /// Those that may move, with their names.
+    tasks: Mutex<Vec<(String, Arc<Task>, Load)>>,
 }
-
-/// What a task shares with the balancer.
-struct Task {
-    name: String,
-    /// It goes there when it next wakes.
-    thread: AtomicUsize,
-    busy_nanos: AtomicU64,
-}
-
-type Work = Pin<Box<dyn Future<Output = ()> + Send>>;
 
 /// The share of the time that a thread or a task has lately been busy.
 #[derive(Clone, Copy, Default)]
@@ -60,44 +47,34 @@ struct PlacedTask {
 }
 
 impl ShardThreads {
-    pub fn start(count: usize) -> io::Result<Self> {
+    /// Whoever has made the `first` also starts it.
+    pub fn start(first: MachineThread, count: usize) -> io::Result<Self> {
         let start = |number| {
-            let awake = Arc::<AwakeTime>::default();
-            Ok((threads::for_machines(format!("shards-{number}"), awake.clone())?, awake))
+            let thread = MachineThread::new(number)?;
+            let its = thread.clone();
+            thread.spawn(move || its.run_until(std::future::pending())).map(|()| thread)
         };
-        let threads = (0..count).map(start).collect::<io::Result<_>>()?;
-        Ok(Self { threads, tasks: Mutex::default() })
+        let threads = [Ok(first)].into_iter().chain((1..count).map(start));
+        let threads = threads.collect::<io::Result<Vec<_>>>()?;
+        let queues = Arc::<[_]>::from_iter(threads.iter().map(|_| RunQueue::default()));
+        for (number, thread) in threads.iter().enumerate() {
+            let queues = queues.clone();
+            thread.handle().spawn(async move { queues[number].run().await });
+        }
+        Ok(Self { threads, queues, tasks: Mutex::default() })
     }
 
-    /// For what never moves.
-    pub fn first(&self) -> &Handle {
-        &self.threads[0].0
+    /// For what never moves, and never ends.
+    pub fn spawn_on_the_first(&self, work: impl Future<Output = ()> + Send + 'static) {
+        // It is dropped once nothing can wake it, and the other threads count on it to outlive them.
+        std::mem::forget(Task::spawn(self.queues.clone(), work));
     }
 
     /// Runs `work` on the first thread, until it is better off on another.
-    pub fn spawn(self: &Arc<Self>, name: String, work: impl Future<Output = ()> + Send + 'static) {
-        let task = Arc::new(Task { name, thread: 0.into(), busy_nanos: 0.into() });
+    pub fn spawn(&self, name: String, work: impl Future<Output = ()> + Send + 'static) {
         let mut tasks = lock(&self.tasks);
-        tasks.retain(|(task, _)| Arc::strong_count(task) > 1);
-        tasks.push((task.clone(), Load::default()));
-        self.clone().run_on(0, task, Box::pin(work));
-    }
-
-    fn run_on(self: Arc<Self>, thread: usize, task: Arc<Task>, mut work: Work) {
-        self.threads[thread].0.clone().spawn(async move {
-            let next_thread = poll_fn(|cx| match task.thread.load(Relaxed) {
-                other if other != thread => Poll::Ready(Some(other)),
-                _ => {
-                    let began = Instant::now();
-                    let polled = work.as_mut().poll(cx);
-                    task.busy_nanos.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
-                    polled.map(|()| None)
-                }
-            });
-            if let Some(next_thread) = next_thread.await {
-                self.run_on(next_thread, task, work);
-            }
-        });
+        tasks.retain(|(_, task, _)| !task.has_ended());
+        tasks.push((name, Task::spawn(self.queues.clone(), work), Load::default()));
     }
 
     /// Moves tasks between the threads for as long as the process runs.
@@ -108,18 +85,18 @@ impl ShardThreads {
             tokio::time::sleep(LOOK_EVERY).await;
             let now = Instant::now();
             let elapsed = now - std::mem::replace(&mut looked_at, now);
-            for (load, (_, awake)) in threads.iter_mut().zip(&self.threads) {
-                load.update(awake.total(), elapsed);
+            for (load, thread) in threads.iter_mut().zip(&self.threads) {
+                load.update(thread.awake().total(), elapsed);
             }
             let mut tasks = lock(&self.tasks);
-            let place = |(task, load): &mut (Arc<Task>, Load)| {
-                load.update(Duration::from_nanos(task.busy_nanos.load(Relaxed)), elapsed);
+            let place = |(_, task, load): &mut (String, Arc<Task>, Load)| {
+                load.update(task.busy_for(), elapsed);
                 PlacedTask { thread: task.thread.load(Relaxed), share: load.share }
             };
             let placed = Vec::from_iter(tasks.iter_mut().map(place));
             if let Some((moving, to)) = next_move(&threads, &placed) {
-                let ((task, load), from) = (&tasks[moving], placed[moving].thread);
-                tracing::debug!(task = task.name, from, to, "moves to another thread");
+                let ((name, task, load), from) = (&tasks[moving], placed[moving].thread);
+                tracing::debug!(task = name, from, to, "moves to another thread");
                 // The averages would take several looks to show it, and more would move meanwhile.
                 threads[from].share -= load.share;
                 threads[to].share += load.share;

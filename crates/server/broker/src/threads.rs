@@ -29,17 +29,44 @@ pub(crate) fn dedicated<F: Future<Output = ()>>(
     std::thread::Builder::new().name(name).spawn(run).map(drop)
 }
 
-/// A thread for the node, shards and peers' sockets. It runs the tasks that are spawned on the handle.
-pub(crate) fn for_machines(name: String, awake: Arc<AwakeTime>) -> io::Result<Handle> {
-    let (mut builder, parking) = (Builder::new_current_thread(), awake.clone());
-    builder.on_thread_park(move || parking.falls_asleep()).on_thread_unpark(move || awake.wakes());
-    let runtime = builder.enable_all().build()?;
-    let handle = runtime.handle().clone();
-    std::thread::Builder::new().name(name).spawn(move || {
-        weir_process::ask_for_short_turns();
-        runtime.block_on(std::future::pending::<()>());
-    })?;
-    Ok(handle)
+/// A thread for the node, shards and peers' sockets, and the tasks that are its to run.
+#[derive(Clone)]
+pub(crate) struct MachineThread {
+    number: usize,
+    /// It ends with the process.
+    runtime: &'static Runtime,
+    awake: Arc<AwakeTime>,
+}
+
+impl MachineThread {
+    pub fn new(number: usize) -> io::Result<Self> {
+        let (mut builder, awake) = (Builder::new_current_thread(), Arc::<AwakeTime>::default());
+        let (parking, waking) = (awake.clone(), awake.clone());
+        builder.on_thread_park(move || parking.falls_asleep());
+        builder.on_thread_unpark(move || waking.wakes());
+        Ok(Self { number, runtime: Box::leak(Box::new(builder.enable_all().build()?)), awake })
+    }
+
+    /// Starts the thread. Its tasks run only while `main`, or another thread, is in [`Self::run_until`].
+    pub fn spawn(&self, main: impl FnOnce() + Send + 'static) -> io::Result<()> {
+        let run = move || {
+            weir_process::ask_for_short_turns();
+            main();
+        };
+        std::thread::Builder::new().name(format!("shards-{}", self.number)).spawn(run).map(drop)
+    }
+
+    pub fn run_until(&self, end: impl Future<Output = ()>) {
+        self.runtime.block_on(end);
+    }
+
+    pub fn handle(&self) -> &Handle {
+        self.runtime.handle()
+    }
+
+    pub fn awake(&self) -> &AwakeTime {
+        &self.awake
+    }
 }
 
 /// Threads that yield the processor to the acknowledgement path (I10), the more the `nicer`.

@@ -51,6 +51,22 @@ pub fn ask_for_short_turns() {
 #[cfg(not(target_os = "linux"))]
 pub fn ask_for_short_turns() {}
 
+/// How often this thread has gone to sleep, as opposed to having its processor taken away. Only Linux says.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "neither std nor rustix wraps getrusage")]
+pub fn sleeps_of_this_thread() -> Option<u64> {
+    // SAFETY: `rusage` is plain numbers, for which zero is a value, and the call writes only to it.
+    unsafe {
+        let mut usage = std::mem::zeroed::<libc::rusage>();
+        (libc::getrusage(libc::RUSAGE_THREAD, &raw mut usage) == 0).then_some(usage.ru_nvcsw as u64)
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn sleeps_of_this_thread() -> Option<u64> {
+    None
+}
+
 /// Makes this thread's nice value so much higher than the main thread's, whatever the process was started
 /// with. Only Linux gives each thread a priority of its own.
 pub fn lower_thread_priority(nicer: i32) {

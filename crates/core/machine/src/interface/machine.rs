@@ -60,8 +60,7 @@ pub type AnyMachine<E> = Box<dyn Machine<Event = E> + Send>;
 /// Deadlines that need no precision have no timers of their own, and are checked every 50 ms. All the
 /// machines do that at the same moments, so that they share the wake-up.
 pub fn next_housekeeping(now: Moment) -> Moment {
-    let elapsed = (now - Moment::START).as_millis() as u64;
-    Moment::START + Duration::from_millis((elapsed + 1).next_multiple_of(50))
+    now.next_tick(Duration::from_millis(50))
 }
 
 /// One of a broker's machines.

@@ -165,9 +165,13 @@ impl RaftCore {
         }
     }
 
-    /// Whether its effects so far hand entries to the disk.
-    pub fn is_appending(&self) -> bool {
-        self.effects.iter().any(|effect| matches!(effect, Effect::Write(_, Change::Append(_))))
+    /// Whether its effects so far hand entries to the disk, or acknowledge some.
+    pub fn has_urgent_effects(&self) -> bool {
+        self.effects.iter().any(|effect| match effect {
+            Effect::Write(_, change) => matches!(change, Change::Append(_)),
+            Effect::Send(_, message) => matches!(message.body, Rpc::AppendAccepted { .. }),
+            _ => false,
+        })
     }
 
     pub fn take_effects(&mut self, out: &mut Vec<Effect>) {

@@ -3,6 +3,7 @@
 //! Its methods are the crate's interface. What happens to it is in `events`, what the node wants of
 //! it in `requests`, and what the node can ask in `status`.
 
+mod apply_pace;
 mod damage;
 mod events;
 mod remains;
@@ -12,6 +13,8 @@ mod superseding;
 #[cfg(test)]
 mod tests;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use weir_log::{Checkpoint, Recovered, Standing, Vote};
 use weir_types::{LogIndex, Moment, Position, Term};
@@ -19,6 +22,7 @@ use weir_types::{LogIndex, Moment, Position, Term};
 pub use self::damage::DamageNews;
 pub use self::remains::Remains;
 
+use self::apply_pace::ApplyPace;
 use self::damage::DamageCount;
 use crate::election::{Election, OusterStep};
 use crate::follower_reads::FollowerReads;
@@ -53,7 +57,7 @@ pub struct Replica {
     is_stirred: bool,
     wake: Moment,
     overslept: bool,
-    has_put_off_applying: bool,
+    apply_pace: ApplyPace,
 }
 
 enum Role {
@@ -134,7 +138,7 @@ impl Replica {
             is_stirred: true,
             wake: raft.now,
             overslept: false,
-            has_put_off_applying: false,
+            apply_pace: ApplyPace::default(),
             raft,
         }
     }
@@ -154,11 +158,10 @@ impl Replica {
         self.go_mute_if_another_was_promoted();
         self.run_ouster();
         wake = wake.min(self.run_election());
-        // The leader waits for a follower's write, and nobody for its applying. So that comes one poll later.
-        self.has_put_off_applying = matches!(self.role, Role::Follower)
-            && self.raft.is_appending()
-            && !self.has_put_off_applying;
-        if !self.has_put_off_applying {
+        if matches!(self.role, Role::Follower) {
+            wake = wake
+                .min(self.apply_pace.run(&mut self.raft, self.follower_reads.awaits_applying()));
+        } else {
             self.raft.apply_committed();
         }
         wake = wake.min(self.run_leader()).min(self.raft.hint_if_due());
@@ -167,7 +170,7 @@ impl Replica {
         let replicated = self.as_leader().and_then(|it| it.replicated_everywhere(&self.raft));
         self.raft.shrink_cache(replicated.unwrap_or(self.raft.store().last.index));
         self.wake = wake.min(self.raft.now + self.raft.config.timing.heartbeat);
-        self.is_stirred = self.raft.has_more_to_apply || self.has_put_off_applying;
+        self.is_stirred = self.raft.has_more_to_apply;
         self.raft.take_effects(out);
     }
 
@@ -175,6 +178,11 @@ impl Replica {
     pub fn set_restoring(&mut self, now: Moment, is_restoring: bool) {
         self.stir(now);
         self.raft.is_restoring = is_restoring;
+    }
+
+    /// While it follows, small entries may wait so long to be applied together.
+    pub fn set_apply_period(&mut self, period: Duration) {
+        self.apply_pace.period = period;
     }
 
     pub fn next_wake(&self) -> Moment {

@@ -114,7 +114,7 @@ impl ShardReplica {
             // A producer that waits for each acknowledgement has nobody to share an entry with.
             let is_shared = slots.len() > 1;
             self.next_entry_at =
-                if is_shared { turn.now + turn.config.entry_pace } else { turn.now };
+                if is_shared { turn.now.next_tick(turn.config.entry_pace) } else { turn.now };
 
             let proposed = Proposed { since, at: turn.now };
             match self.raft.propose(data) {

@@ -241,7 +241,7 @@ pub struct Tuning {
     /// A busy client thread waits this long between looks at its sockets, unless it has answers to send.
     #[serde(with = "duration")]
     pub client_nap: Duration,
-    /// A busy shard proposes an entry at most this often.
+    /// A broker's busy shards propose their entries together, this often.
     #[serde(with = "duration")]
     pub entry_pace: Duration,
     /// How often each of a few dozen busy consumers is answered. Fewer are answered sooner, and one
@@ -310,7 +310,7 @@ impl Default for Tuning {
             client_threads: (cores() / 4).clamp(1, 8) as u8,
             shard_threads: (cores() / 2).clamp(1, 8) as u8,
             client_nap: Duration::from_micros(500),
-            entry_pace: Duration::from_micros(900),
+            entry_pace: Duration::from_millis(1),
             fetch_pace: Duration::from_millis(8),
             tolerated_delay: Duration::from_millis(25),
             max_producers: None,

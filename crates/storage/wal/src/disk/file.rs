@@ -152,7 +152,7 @@ impl FileDisk {
     }
 
     fn opened(&self, file: File) -> Arc<dyn DiskFile> {
-        Arc::new(QueuedFile { file, queue: self.reads.clone() })
+        Arc::new(QueuedFile { file, queue: self.reads.clone(), inode: OnceLock::new() })
     }
 
     /// Waits for the foreseen file, if there is one.

@@ -9,7 +9,7 @@
 #![expect(clippy::disallowed_methods, reason = "this is the real disk")]
 
 use std::io;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
 use super::read_limit::ReadLimit;
@@ -118,6 +118,8 @@ impl ReadQueue {
 pub struct QueuedFile<F> {
     pub file: F,
     pub queue: Arc<ReadQueue>,
+    /// That of an open file never changes.
+    pub inode: OnceLock<super::Inode>,
 }
 
 impl<F: DiskFile> DiskFile for QueuedFile<F> {
@@ -126,7 +128,10 @@ impl<F: DiskFile> DiskFile for QueuedFile<F> {
     }
 
     fn inode(&self) -> io::Result<super::Inode> {
-        self.file.inode()
+        match self.inode.get() {
+            Some(inode) => Ok(*inode),
+            None => self.file.inode().map(|inode| *self.inode.get_or_init(|| inode)),
+        }
     }
 
     fn size(&self) -> io::Result<u64> {

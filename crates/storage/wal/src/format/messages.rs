@@ -53,28 +53,8 @@ impl Format for Manifest {
     type Proto = proto::Manifest;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self {
-            cluster_version,
-            provenance,
-            boot_id,
-            previous,
-            in_use,
-            spare,
-            replicas,
-            lacked: _,
-        } = self;
-        proto::Manifest {
-            cluster_version: cluster_version.to_proto(),
-            provenance: unless_default(provenance),
-            boot_id: boot_id.to_proto(),
-            previous: Some(previous.to_proto()),
-            segments_in_use: in_use.clone(),
-            next_segment: spare.map(|spare| spare.0.to_proto()),
-            replicas: replicas
-                .iter()
-                .map(|(log, metadata)| metadata_to_proto(log, metadata))
-                .collect(),
-        }
+        let replicas = self.replicas.iter().map(|(log, metadata)| metadata_to_proto(log, metadata));
+        proto::Manifest { replicas: replicas.collect(), ..manifest_without_replicas(self) }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
@@ -95,7 +75,29 @@ impl Format for Manifest {
     }
 }
 
-fn metadata_to_proto(log: &LogId, metadata: &ReplicaMetadata) -> proto::ReplicaMetadata {
+pub(super) fn manifest_without_replicas(manifest: &Manifest) -> proto::Manifest {
+    let Manifest {
+        cluster_version,
+        provenance,
+        boot_id,
+        previous,
+        in_use,
+        spare,
+        replicas: _,
+        lacked: _,
+    } = manifest;
+    proto::Manifest {
+        cluster_version: cluster_version.to_proto(),
+        provenance: unless_default(provenance),
+        boot_id: boot_id.to_proto(),
+        previous: Some(previous.to_proto()),
+        segments_in_use: in_use.clone(),
+        next_segment: spare.map(|spare| spare.0.to_proto()),
+        replicas: Vec::new(),
+    }
+}
+
+pub(super) fn metadata_to_proto(log: &LogId, metadata: &ReplicaMetadata) -> proto::ReplicaMetadata {
     let ReplicaMetadata {
         vote,
         commit,

@@ -9,6 +9,7 @@ pub mod frame;
 pub mod identity;
 pub mod live_range;
 pub mod manifest;
+pub mod manifest_encoder;
 pub mod mark;
 mod messages;
 pub mod outline;

@@ -292,23 +292,18 @@ impl Log {
         self.put_entry(&mut growing, entry)?;
         self.growing.insert(log, growing);
         let GrowingStream { stream, end, .. } = growing;
-        if self.writer.metadata(log).outline.grows_with(entry) {
+        if self.writer.replicas()[&log].outline.grows_with(entry) {
             let is_kept_whole = entry.kind == EntryKind::Membership;
             self.writer.prepare_for(if is_kept_whole { entry.data.len() } else { 0 })?;
             self.writer.metadata(log).outline.push(entry);
         }
-        let metadata = self.writer.metadata(log);
-        match metadata.live_ranges.last_mut() {
+        let live_ranges = self.writer.live_ranges(log);
+        match live_ranges.last_mut() {
             Some(live_range) if live_range.stream == stream => {
                 live_range.offsets.end = end;
                 live_range.last = index;
             }
-            _ => metadata.live_ranges.push(LiveRange {
-                stream,
-                offsets: 0..end,
-                first: index,
-                last: index,
-            }),
+            _ => live_ranges.push(LiveRange { stream, offsets: 0..end, first: index, last: index }),
         }
         Ok(())
     }

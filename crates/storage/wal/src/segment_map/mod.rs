@@ -3,14 +3,16 @@
 //!
 //! Invariant (I5): there is no row for each entry, nor for each frame once there are many.
 
+mod segment_set;
 mod unreadable;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
 use weir_types::{LogId, LogIndex};
 
+use self::segment_set::SegmentSet;
 use self::unreadable::Unreadable;
 use crate::DiskFile;
 use crate::disk::{LARGEST_READ, SMALL_READ};
@@ -32,7 +34,7 @@ pub struct SegmentMap {
     pub replicas: BTreeMap<LogId, ReplicaMetadata>,
     segments: Vec<Segment>,
     /// The segments with nothing live. The one being written may be among them.
-    empty: BTreeSet<SegmentId>,
+    empty: SegmentSet,
     streams: BTreeMap<StreamId, Stream>,
     fragment_count: usize,
     unreadable: Unreadable,
@@ -131,7 +133,7 @@ impl SegmentMap {
         (0..=u16::MAX).map(SegmentId).zip(&self.segments)
     }
 
-    pub fn empty(&self) -> &BTreeSet<SegmentId> {
+    pub fn empty(&self) -> &SegmentSet {
         &self.empty
     }
 
@@ -146,7 +148,7 @@ impl SegmentMap {
 
     pub fn drop_last_segment(&mut self) {
         assert!(self.segments.pop().is_some_and(|it| it.live == 0), "live bytes are not given up");
-        self.empty.pop_last();
+        self.empty.remove(SegmentId(self.segments.len() as u16));
     }
 
     pub fn reuse(&mut self, id: SegmentId) {
@@ -197,7 +199,7 @@ impl SegmentMap {
             fragments.insert(start, fragment);
             self.fragment_count += 1;
         }
-        self.empty.remove(&segment);
+        self.empty.remove(segment);
         let segment = &mut self.segments[segment.place()];
         segment.live += u64::from(fragment.len);
         let cover = segment.contents.entry(frame.stream).or_insert(start..end);

@@ -74,7 +74,7 @@ impl SegmentMap {
     pub fn note_what_was_not_found(&mut self, is_in_use: impl Fn(SegmentId) -> bool) {
         self.unreadable.held.retain(|&id| is_in_use(id));
         if !self.unreadable.held.is_empty() {
-            self.empty.retain(|id| !self.unreadable.held.contains(id));
+            self.unreadable.held.iter().for_each(|&id| self.empty.remove(id));
             self.unreadable.not_found =
                 self.streams.iter().map(|(&id, stream)| (id, stream.live.clone())).collect();
             self.release_what_is_made_good();
@@ -88,7 +88,8 @@ impl SegmentMap {
         self.unreadable.not_found = gaps.collect();
         if self.unreadable.not_found.is_empty() {
             let held = std::mem::take(&mut self.unreadable.held);
-            self.empty.extend(held.into_iter().filter(|id| self.segments[id.place()].live == 0));
+            let free = held.into_iter().filter(|id| self.segments[id.place()].live == 0);
+            free.for_each(|id| self.empty.insert(id));
         }
     }
 

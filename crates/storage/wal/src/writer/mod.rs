@@ -20,6 +20,7 @@ use crate::error::is_out_of_space;
 use crate::format::frame::{CHECKSUM, SegmentId, StreamId, WriteNumber};
 use crate::format::live_range::LiveRange;
 use crate::format::manifest::{Manifest, ReplicaMetadata, WriteName};
+use crate::format::manifest_encoder::ManifestEncoder;
 use crate::mark;
 use crate::volume::Volume;
 use crate::{Disk, LogError};
@@ -44,6 +45,9 @@ pub struct SegmentWriter {
     disk: Arc<dyn Disk>,
     pub volume: Volume,
     manifest: Manifest,
+    encoder: ManifestEncoder,
+    /// The replicas whose metadata the segment map has yet to be given, and how that has changed.
+    unpublished: Vec<(LogId, Touched)>,
     /// The room at the end of the draft that is kept for the manifest. It is never too little, also
     /// when the change that is under way has ended.
     manifest_room: usize,
@@ -80,6 +84,12 @@ pub struct SegmentWriter {
     stop: Option<CleanStop>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Touched {
+    LiveRanges,
+    Anything,
+}
+
 impl SegmentWriter {
     pub fn new(
         disk: Arc<dyn Disk>,
@@ -95,7 +105,9 @@ impl SegmentWriter {
             disk_free: disk.free_bytes(),
             disk,
             volume,
+            unpublished: manifest.replicas.keys().map(|&log| (log, Touched::Anything)).collect(),
             manifest,
+            encoder: ManifestEncoder::default(),
             manifest_room: 0,
             is_measured: false,
             manifest_bytes: 0,
@@ -151,12 +163,31 @@ impl SegmentWriter {
     /// For a change, which `prepare` must come before. Makes the metadata if there is none.
     pub fn metadata(&mut self, log: LogId) -> &mut ReplicaMetadata {
         self.changed = true;
+        self.touch(log, Touched::Anything);
         self.manifest.replicas.entry(log).or_default()
+    }
+
+    /// Likewise, for the change that nearly every write makes. It is much cheaper.
+    pub fn live_ranges(&mut self, log: LogId) -> &mut Vec<LiveRange> {
+        self.changed = true;
+        self.touch(log, Touched::LiveRanges);
+        &mut self.manifest.replicas.get_mut(&log).expect("only a log has entries").live_ranges
     }
 
     /// A change through this goes to disk with the next write, but does not cause one.
     pub fn metadata_for_hint(&mut self, log: LogId) -> Option<&mut ReplicaMetadata> {
+        self.touch(log, Touched::Anything);
         self.manifest.replicas.get_mut(&log)
+    }
+
+    fn touch(&mut self, log: LogId, touched: Touched) {
+        match touched {
+            Touched::LiveRanges => self.encoder.forget_live_ranges(log),
+            Touched::Anything => self.encoder.forget(log),
+        }
+        if self.unpublished.last() != Some(&(log, touched)) {
+            self.unpublished.push((log, touched));
+        }
     }
 
     /// Returns the logs that it proved. This mark and every later one name the proof for them instead.
@@ -179,6 +210,7 @@ impl SegmentWriter {
 
     pub fn remove_metadata(&mut self, log: LogId) {
         self.changed = true;
+        self.touch(log, Touched::Anything);
         self.manifest.lacked.remove(&log);
         let metadata = self.manifest.replicas.remove(&log).unwrap_or_default();
         metadata.all_live_ranges().for_each(|live_range| self.discard(live_range));
@@ -245,7 +277,7 @@ impl SegmentWriter {
         let broker = self.volume.identity.broker;
         self.describe_segments(active);
         let framing = self.volume.framing(active);
-        let manifest = self.manifest.encode();
+        let manifest = self.encoder.encode(&self.manifest);
         assert!(manifest.len() <= self.manifest_room, "the manifest has outgrown its room");
         self.manifest_bytes = self.manifest_bytes.max(manifest.len());
         let (blocks, checksum) = self.draft.close(framing, self.at, self.number, &manifest);
@@ -292,7 +324,15 @@ impl SegmentWriter {
         self.draft.drain().for_each(|frame| segment_map.place(active, &frame));
         self.trims.drain(..).for_each(|(stream, kept)| segment_map.keep_only(stream, kept));
         segment_map.release_what_is_made_good();
-        segment_map.replicas.clone_from(&self.manifest.replicas);
+        for (log, touched) in self.unpublished.drain(..) {
+            match (self.manifest.replicas.get(&log), segment_map.replicas.get_mut(&log)) {
+                (Some(now), Some(before)) if touched == Touched::LiveRanges => {
+                    before.live_ranges.clone_from(&now.live_ranges);
+                }
+                (Some(now), _) => drop(segment_map.replicas.insert(log, now.clone())),
+                (None, _) => drop(segment_map.replicas.remove(&log)),
+            }
+        }
         Ok(())
     }
 

@@ -101,13 +101,7 @@ impl SegmentWriter {
         self.manifest.spare.take_if(|spare| spare.place() >= self.segments_kept);
         self.choose_spare();
         let segment_map = self.volume.segment_map();
-        let mut in_use = vec![0; segment_map.segment_count().div_ceil(8)];
-        for (id, _) in segment_map
-            .segments()
-            .filter(|(id, _)| !segment_map.empty().contains(id) || *id == active)
-        {
-            in_use[id.place() / 8] |= 1 << (id.0 % 8);
-        }
+        let in_use = segment_map.empty().bitmap_of_the_others(segment_map.segment_count(), active);
         self.manifest.in_use = in_use.into();
     }
 
@@ -115,11 +109,8 @@ impl SegmentWriter {
     fn choose_spare(&mut self) {
         let segment_map = self.volume.segment_map();
         let free = |id: &SegmentId| Some(*id) != self.active && segment_map.empty().contains(id);
-        self.manifest.spare = self
-            .manifest
-            .spare
-            .filter(free)
-            .or_else(|| segment_map.empty().iter().copied().find(free));
+        self.manifest.spare =
+            self.manifest.spare.filter(free).or_else(|| segment_map.empty().iter().find(free));
     }
 
     pub(super) fn file(&self, id: SegmentId) -> Result<Arc<dyn DiskFile>, LogError> {
