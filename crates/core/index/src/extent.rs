@@ -29,6 +29,16 @@ pub struct Extent {
     pub bytes: u64,
     pub object: ObjectKey,
     pub place: Place,
+    pub aborts: Option<Aborts>,
+}
+
+/// What an extent or a pointer says of the aborts under it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Aborts {
+    /// The lowest offset that any of them takes back.
+    pub from: Offset,
+    /// Of the list, in the extent's own object. A pointer has none, and says zeros.
+    pub place: Place,
 }
 
 impl Extent {

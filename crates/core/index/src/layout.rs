@@ -14,11 +14,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use weir_types::{
-    ArrivalTime, BatchView, ClusterVersion, Medium, Offset, PartitionId, Timestamp, TopicId,
+    Aborted, ArrivalTime, BatchView, ClusterVersion, Medium, Offset, PartitionId, Timestamp,
+    TopicId,
 };
 
+use crate::aborts::AbortList;
 use crate::packed_extent::{Guess, pack};
-use crate::{Draft, Extent};
+use crate::{Aborts, Draft, Extent};
 
 /// An extent is read and checked whole, so this bounds what a reader fetches in vain.
 const EXTENT_BYTES: usize = 1 << 20;
@@ -51,6 +53,8 @@ pub struct FinishedRun {
     pub partition: PartitionId,
     pub retention_class: RetentionClass,
     pub chunks: Vec<Chunk>,
+    /// The transactions whose abort markers are among them.
+    pub aborted: Vec<Aborted>,
 }
 
 /// A topic's limits. Unlike ones are kept apart, so that no topic keeps another's records alive.
@@ -120,6 +124,8 @@ pub struct ExtentDraft {
     batch_bytes: usize,
     /// What will be stored: the tail's own buffers, until it is packed.
     pieces: Vec<Bytes>,
+    /// The whole run's, if this is its last extent.
+    aborted: Vec<Aborted>,
 }
 
 impl Layout {
@@ -165,6 +171,7 @@ impl ExtentDraft {
             arrival: chunks.iter().filter_map(|chunk| chunk.arrival).max(),
             batch_bytes: chunks.iter().map(|chunk| chunk.bytes.len()).sum(),
             pieces: chunks.into_iter().map(|chunk| chunk.bytes).collect(),
+            aborted: Vec::new(),
         }
     }
 
@@ -179,6 +186,10 @@ impl ExtentDraft {
             bytes: self.batch_bytes as u64,
             object: object.key,
             place: object.push(self.pieces),
+            aborts: self.aborted.iter().map(|it| it.first).min().map(|from| Aborts {
+                from,
+                place: object.push([AbortList(self.aborted).encode()]),
+            }),
         };
         // So an older build refuses the object by name, and does not call it damaged.
         if extent.is_packed() {
@@ -234,9 +245,13 @@ fn largest<K: Ord>(
 
 fn split_into_extents(run: FinishedRun) -> impl Iterator<Item = ExtentDraft> {
     let chunks = run.chunks.into_iter().filter(|chunk| !chunk.bytes.is_empty());
-    group(chunks, EXTENT_BYTES, |chunk| chunk.bytes.len(), |a, b| a.end == b.base)
-        .into_iter()
-        .map(move |chunks| ExtentDraft::new(run.partition, chunks))
+    let groups = group(chunks, EXTENT_BYTES, |chunk| chunk.bytes.len(), |a, b| a.end == b.base);
+    let mut extents =
+        Vec::from_iter(groups.into_iter().map(|it| ExtentDraft::new(run.partition, it)));
+    if let Some(last) = extents.last_mut() {
+        last.aborted = run.aborted;
+    }
+    extents.into_iter()
 }
 
 fn size(run: &FinishedRun) -> usize {
@@ -289,6 +304,7 @@ mod tests {
                 max_timestamp: Timestamp(0),
                 arrival: None,
             }],
+            aborted: Vec::new(),
         };
         Layout::new((0..topics).map(run).collect(), Some(filling))
     }

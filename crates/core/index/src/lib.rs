@@ -16,6 +16,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod aborts;
 mod error;
 mod extent;
 mod fold;
@@ -31,7 +32,7 @@ mod seal;
 mod table;
 
 pub use error::{BucketError, ReadFailure};
-pub use extent::Extent;
+pub use extent::{Aborts, Extent};
 pub use fold::{FANOUT, fold_roots, next_fold, unfold};
 pub use format::columns::{pack_partitions, rows_in, unpack_partitions};
 pub use history::{Fold, History, HistoryRejection, Holding, Root, RootName, Swept};

@@ -3,7 +3,7 @@
 //! An index object has a page for each partition, which lists that partition's extents in the
 //! roots that it was made from. The level above it holds one pointer to each page.
 //!
-//! Invariant: a pointer's offsets, timestamps and size sum up its page.
+//! Invariant: a pointer's offsets, timestamps, size and aborts sum up its page.
 
 use std::sync::Arc;
 
@@ -13,7 +13,7 @@ use weir_types::format::decode_versioned;
 
 use crate::object::{Parts, decode_part};
 use crate::table::Table;
-use crate::{Child, Extent, History, ObjectKey, Place, ReadFailure};
+use crate::{Aborts, Child, Extent, History, ObjectKey, Place, ReadFailure};
 
 /// One partition's extents under a pointer, in the order of their offsets.
 pub type Page = Arc<[Extent]>;
@@ -46,6 +46,11 @@ pub(crate) fn point_at(page: &[Extent], object: ObjectKey, place: Place) -> Exte
         bytes: page.iter().map(|extent| extent.bytes).fold(0, u64::saturating_add),
         object,
         place,
+        aborts: page
+            .iter()
+            .filter_map(|extent| Some(extent.aborts?.from))
+            .min()
+            .map(|from| Aborts { from, place: Place::default() }),
     }
 }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use weir_types::crc32c;
 
 /// Where a part lies in its object, and the CRC32C of what must be there.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Place {
     pub position: u32,
     pub length: u32,

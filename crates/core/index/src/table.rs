@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use weir_types::{ArrivalTime, Offset, PartitionId, Timestamp};
 
-use crate::{Extent, ObjectKey, ObjectRef, Place};
+use crate::{Aborts, Extent, ObjectKey, ObjectRef, Place};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Table {
@@ -28,6 +28,8 @@ pub struct Row {
     /// A position in the table's objects.
     pub object: u32,
     pub place: Place,
+    /// Few have any.
+    pub aborts: Option<Box<Aborts>>,
 }
 
 impl Row {
@@ -42,6 +44,7 @@ impl Row {
             bytes,
             object: _,
             place,
+            aborts,
         } = *extent;
         let records = end.0.saturating_sub(base.0);
         Self {
@@ -54,6 +57,7 @@ impl Row {
             bytes,
             object,
             place,
+            aborts: aborts.map(Box::new),
         }
     }
 
@@ -80,6 +84,7 @@ impl Row {
             bytes,
             object,
             place,
+            aborts: self.aborts.as_deref().copied(),
         }
     }
 

@@ -217,7 +217,7 @@ impl ShardRevival {
             }
             // The history is another log's. None of this one may follow it, and only records are a loss.
             Step::Upload(rest, range) if rest.has_diverged || rest.from < recorded => {
-                if range.contents.runs(|topic| turn.catalog.retention_class(topic)).is_empty() {
+                if range.runs(|topic| turn.catalog.retention_class(topic)).is_empty() {
                     Step::Read(Rest { has_diverged: true, ..rest.after(&range) })
                 } else {
                     self.fail(turn.now, &DOES_NOT_CONTINUE);
@@ -238,7 +238,7 @@ impl ShardRevival {
                     ..LogSpan::default()
                 };
                 let contents = UploadContents {
-                    runs: range.contents.runs(|topic| turn.catalog.retention_class(topic)),
+                    runs: range.runs(|topic| turn.catalog.retention_class(topic)),
                     checkpoint: range.after.clone(),
                     ..UploadContents::default()
                 };

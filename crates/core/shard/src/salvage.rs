@@ -8,9 +8,13 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use weir_catalog::UnarchivedTopics;
+use weir_index::{FinishedRun, RetentionClass};
 use weir_log::Entry;
+use weir_transaction::AbortedByPartition;
 use weir_types::format::Undecodable;
-use weir_types::{CatalogVersion, LogDigest, LogIndex, Position, Term, UNSEALED_OFFSET_LIMIT};
+use weir_types::{
+    Aborted, CatalogVersion, LogDigest, LogIndex, Position, Term, TopicId, UNSEALED_OFFSET_LIMIT,
+};
 
 use crate::{AppendOutcome, Appended, Applied, Contents, Shard};
 
@@ -38,7 +42,8 @@ pub struct Salvaged {
     /// Of the whole log through `to`.
     pub log_digest: Option<LogDigest>,
     pub end: RangeEnd,
-    pub contents: Contents,
+    contents: Contents,
+    aborted: AbortedByPartition,
     /// The checkpoint at `to`.
     pub after: Bytes,
     /// As of the last assignment up to there.
@@ -55,6 +60,12 @@ pub enum RangeEnd {
     Limit,
     /// The next entry cannot be read.
     Damage,
+}
+
+impl Salvaged {
+    pub fn runs(&self, retention_class: impl Fn(TopicId) -> RetentionClass) -> Vec<FinishedRun> {
+        self.contents.runs(&self.aborted, retention_class)
+    }
 }
 
 impl Salvage {
@@ -91,13 +102,23 @@ impl Salvage {
         if shard.last_cut() < last.index {
             shard.cut_at(last);
         }
+        let mut aborted = AbortedByPartition::new();
+        for (id, all) in shard.unsealed().iter().flat_map(|range| range.aborted.iter()) {
+            let place = |offset| match self.certainty {
+                Certainty::Uncertain(_) if offset >= firsts[id] => offset + UNSEALED_OFFSET_LIMIT,
+                _ => offset,
+            };
+            let placed =
+                |it: &Aborted| Aborted { marker: place(it.marker), first: place(it.first), ..*it };
+            aborted.entry(*id).or_default().extend(all.iter().map(placed));
+        }
         if self.certainty != Certainty::Committed {
             shard.skip_a_hole(firsts.into_iter());
         }
         let (after, unarchived) = (shard.copy_ledger().encode(), shard.unarchived_topics().clone());
         let (adopted, log_digest, contents) =
             (shard.adopted(), shard.log_digest(), contents.finish());
-        Ok(Salvaged { to: last, log_digest, end, contents, after, unarchived, adopted })
+        Ok(Salvaged { to: last, log_digest, end, contents, aborted, after, unarchived, adopted })
     }
 }
 

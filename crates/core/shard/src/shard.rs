@@ -4,7 +4,7 @@
 //! Invariant (I6): a range is given up only once the catalog, or an assignment, says that it is
 //! sealed.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,10 +13,11 @@ use rustc_hash::FxHashMap;
 use weir_catalog::{PlacementEpoch, ShardAssignment, UnarchivedTopics};
 use weir_group::{GroupOutcome, Groups};
 use weir_log::{Entry, EntryKind, footprint};
+use weir_transaction::AbortedByPartition;
 use weir_types::format::Undecodable;
 use weir_types::{
-    Aborted, CatalogVersion, Header, LogDigest, LogIndex, Offset, PartitionId, Position,
-    ProducerId, Stripped, format,
+    CatalogVersion, Header, LogDigest, LogIndex, Offset, PartitionId, Position, ProducerId,
+    Stripped, format,
 };
 
 use crate::command::{self, Decoded};
@@ -56,8 +57,8 @@ pub struct Range {
     /// How long it took to fill. Only the sealer's own cuts say.
     pub age: Option<Duration>,
     pub(crate) spans: FxHashMap<PartitionId, Span>,
-    /// Those whose markers it holds, in order.
-    pub aborted: Arc<BTreeMap<PartitionId, Vec<Aborted>>>,
+    /// Those whose markers it holds.
+    pub aborted: Arc<AbortedByPartition>,
 }
 
 /// Every write to a replica's disk lists its log's terms and memberships, so an idle shard must not

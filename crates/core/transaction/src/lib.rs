@@ -34,6 +34,6 @@ pub use gate::{Gate, Leaving, Ledger};
 pub use ids::TransactionalIds;
 pub use note::{Marker, Note, Notes, QuestionId, TransactionKey};
 pub use outbox::{Outbox, Route, Routes};
-pub use parts::{MovedParts, Part, Parts};
+pub use parts::{AbortedByPartition, MovedParts, Part, Parts};
 pub use request::*;
 pub use state::{Partitions, Transactions};

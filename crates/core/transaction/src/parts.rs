@@ -15,6 +15,9 @@ use weir_types::{
 
 use crate::{Participant, TransactionKey, limits};
 
+/// In the order of their markers.
+pub type AbortedByPartition = BTreeMap<PartitionId, Vec<Aborted>>;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Parts {
     parts: BTreeMap<(Participant, ProducerId), Part>,
@@ -22,8 +25,8 @@ pub struct Parts {
     firsts: BTreeSet<(PartitionId, Offset)>,
     /// What each user's pending offsets weigh.
     pending: Shares,
-    /// Those whose markers are in the open range, in order. No checkpoint has any.
-    aborted: BTreeMap<PartitionId, Vec<Aborted>>,
+    /// Those whose markers are in the open range. No checkpoint has any.
+    aborted: AbortedByPartition,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -169,7 +172,7 @@ impl Parts {
     }
 
     /// The open range ends, and takes its aborts along.
-    pub fn cut(&mut self) -> BTreeMap<PartitionId, Vec<Aborted>> {
+    pub fn cut(&mut self) -> AbortedByPartition {
         std::mem::take(&mut self.aborted)
     }
 

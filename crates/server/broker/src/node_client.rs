@@ -20,7 +20,9 @@ use tokio::time::Instant;
 use weir_cold::{ColdReader, ConsumerId, UserId};
 use weir_kafka::{Backend, ConnectionId, Probed, Received};
 use weir_node::{Answers, Appended, Refusal, Reply, Request, RequestKey, Router, View};
-use weir_types::{Batch, BrokerId, CatalogVersion, Offset, PartitionId, RecordTime, Timestamp};
+use weir_types::{
+    Aborted, Batch, BrokerId, CatalogVersion, Offset, PartitionId, RecordTime, Timestamp,
+};
 
 use crate::mailbox::Mailbox;
 use crate::node_handle::NodeHandle;
@@ -191,6 +193,18 @@ impl Backend for NodeClient {
         let history = self.view().history_of(partition);
         let read = history.map(|it| self.cold.read(it, consumer, partition, offset, max_bytes));
         async { read?.await.ok() }
+    }
+
+    fn aborted_cold(
+        &self,
+        user: &str,
+        partition: PartitionId,
+        offsets: Range<Offset>,
+        sealed_end: Offset,
+    ) -> impl Future<Output = Option<Vec<Aborted>>> + 'static {
+        let (history, user) = (self.view().history_of(partition), UserId::of(user));
+        let search = history.map(|it| self.cold.aborted(it, user, partition, offsets, sealed_end));
+        async { search?.await.ok() }
     }
 
     fn find_time_cold(

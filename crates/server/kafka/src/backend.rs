@@ -102,13 +102,11 @@ pub trait Backend: 'static {
     /// The aborted transactions that touch `offsets`, and whose markers lie below `sealed_end`.
     fn aborted_cold(
         &self,
-        _user: &str,
-        _partition: PartitionId,
-        _offsets: Range<Offset>,
-        _sealed_end: Offset,
-    ) -> impl Future<Output = Option<Vec<Aborted>>> + 'static {
-        std::future::ready(None)
-    }
+        user: &str,
+        partition: PartitionId,
+        offsets: Range<Offset>,
+        sealed_end: Offset,
+    ) -> impl Future<Output = Option<Vec<Aborted>>> + 'static;
 
     /// The first record among `offsets` whose timestamp is at least `time`.
     fn find_time_cold(

@@ -25,6 +25,7 @@ fn full_range() -> Vec<FinishedRun> {
         partition: PartitionId::new(TopicId(1), index),
         retention_class: Default::default(),
         chunks: (0..3).map(chunk).collect(),
+        aborted: Vec::new(),
     };
     (0..400).map(run).collect()
 }

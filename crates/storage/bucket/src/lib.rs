@@ -40,7 +40,9 @@ pub use client::{
 pub use fold::fold;
 pub use front::{DownloadedFront, Front, Keep, find_front};
 pub use listing::Listing;
-pub use lookup::{Backward, SizedStart, find_newest, find_time, locate, start_for_size};
+pub use lookup::{
+    Backward, SizedStart, find_aborts, find_newest, find_time, locate, start_for_size,
+};
 pub use orphan::{Judge, ObjectStatus};
 pub use pages::{IndexSource, Uncached, read_index};
 pub use read::{download_checkpoint, read_extent, read_once};

@@ -89,6 +89,30 @@ pub async fn find_newest(
     }
 }
 
+/// The extents whose lists may have an abort that touches `offsets`.
+pub async fn find_aborts(
+    history: &History,
+    index: &dyn IndexSource,
+    partition: PartitionId,
+    offsets: &Range<Offset>,
+) -> Result<Vec<Extent>, ReadFailure> {
+    // Its records may have been read just before they were released.
+    if offsets.start < swept(history, partition) {
+        return Err(ReadFailure::Released(partition, offsets.start));
+    }
+    let matters = |extent: &Extent| extent.may_abort(offsets);
+    let (mut frontier, mut found) =
+        (Vec::from_iter(top_extents(history, partition).filter(matters)), Vec::new());
+    while let Some(extent) = frontier.pop() {
+        if extent.is_pointer() {
+            frontier.extend(index.page(&extent).await?.iter().copied().filter(matters));
+        } else {
+            found.push(extent);
+        }
+    }
+    Ok(found)
+}
+
 /// The latest start of an extent that leaves at least `keep_bytes` of sealed records.
 pub async fn start_for_size(
     history: &History,

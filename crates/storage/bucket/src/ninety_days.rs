@@ -59,6 +59,7 @@ fn next_seal(history: &History, shard: ShardId, partitions: u32, ranges: u64) ->
             object: key(Kind::Data(row / 18)),
             place,
             arrival: None,
+            aborts: None,
         }
     });
     let objects = (0..45).map(|number| object(Kind::Data(number))).collect();

@@ -14,6 +14,8 @@ use tokio::sync::Notify;
 use weir_bucket::{Backoff, IndexSource};
 use weir_index::{Extent, ObjectKey, Page, ReadFailure, open_page};
 
+use weir_types::Aborted;
+
 use crate::UserId;
 use crate::retry::TRIES;
 use crate::stats::Counter;
@@ -40,6 +42,8 @@ pub(crate) struct Pages {
 #[derive(Default)]
 struct Shelf {
     pages: FxHashMap<Extent, Page>,
+    /// These share the room. Each goes by its extent, with its own place.
+    abort_lists: FxHashMap<Extent, Arc<[Aborted]>>,
     order: VecDeque<Extent>,
     bytes: u64,
     waiting: WaitingList<Result<Page, ReadFailure>>,
@@ -96,6 +100,20 @@ impl Pages {
         self.bytes.set(shelf.bytes);
     }
 
+    pub fn abort_list(&self, key: &Extent) -> Option<Arc<[Aborted]>> {
+        self.shelf().abort_lists.get(key).cloned()
+    }
+
+    pub fn keep_abort_list(&self, key: &Extent, list: Arc<[Aborted]>) -> Arc<[Aborted]> {
+        let mut shelf = self.shelf();
+        if !shelf.abort_lists.contains_key(key) {
+            shelf.make_room_for(key, self.limit);
+            shelf.abort_lists.insert(*key, list.clone());
+            self.bytes.set(shelf.bytes);
+        }
+        list
+    }
+
     pub fn forget_the_gone(&self) {
         self.shelf().waiting.forget_the_gone();
     }
@@ -106,18 +124,23 @@ impl Pages {
 }
 
 impl Shelf {
-    /// Older pages make room.
     fn add(&mut self, pointer: &Extent, page: Page, limit: u64) {
+        self.make_room_for(pointer, limit);
+        let earlier = self.pages.insert(*pointer, page);
+        assert!(earlier.is_none(), "a page that is cached is not read again");
+    }
+
+    /// Older ones go.
+    fn make_room_for(&mut self, pointer: &Extent, limit: u64) {
         self.bytes += weight(pointer);
         while self.bytes > limit
             && let Some(oldest) = self.order.pop_front()
         {
             self.pages.remove(&oldest);
+            self.abort_lists.remove(&oldest);
             self.bytes -= weight(&oldest);
         }
         self.order.push_back(*pointer);
-        let earlier = self.pages.insert(*pointer, page);
-        assert!(earlier.is_none(), "a page that is cached is not read again");
     }
 }
 

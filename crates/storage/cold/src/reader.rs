@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 use weir_bucket::Bucket;
 use weir_index::{History, ReadFailure};
-use weir_types::{Offset, PartitionId, RecordTime};
+use weir_types::{Offset, PartitionId};
 
 use crate::pages::CachedOnly;
 use crate::schedule::{Read, Served};
@@ -108,10 +108,10 @@ impl ColdReader {
     }
 
     /// A search inflates batches, so it does not run on its caller's thread. It ends with its future.
-    pub(crate) async fn run_search(
+    pub(crate) async fn run_search<T: Send + 'static>(
         self,
-        search: impl Future<Output = Result<Option<RecordTime>, ColdError>> + Send + 'static,
-    ) -> Result<Option<RecordTime>, ColdError> {
+        search: impl Future<Output = Result<T, ColdError>> + Send + 'static,
+    ) -> Result<T, ColdError> {
         let mut task = JoinSet::new();
         task.spawn_on(search, &self.searches);
         let found = match task.join_next().await {

@@ -225,6 +225,7 @@ mod tests {
                 partition,
                 retention_class: Default::default(),
                 chunks: vec![chunk],
+                aborted: Vec::new(),
             }],
             filling: None,
             since_cut: None,

@@ -114,6 +114,7 @@ impl FakeBroker {
                 partition: SCANS,
                 retention_class: Default::default(),
                 chunks: vec![chunk],
+                aborted: Vec::new(),
             }];
             let (generation, incarnation) = Default::default();
             let range = RangeName {

@@ -4,12 +4,12 @@
 //! Invariant: a table is refused unless all its columns are equally long.
 
 use weir_proto::tier as proto;
-use weir_types::format::Decoded;
 use weir_types::format::Undecodable::Malformed;
+use weir_types::format::{Decoded, Format, required};
 use weir_types::{ArrivalTime, Offset, PartitionId, Timestamp, TopicId};
 
-use crate::Place;
 use crate::table::Row;
+use crate::{Aborts, Place};
 
 pub(super) fn pack_rows(rows: &[Row]) -> proto::Extents {
     let is_data = rows.iter().all(|row| row.bytes == u64::from(row.place.length));
@@ -25,6 +25,10 @@ pub(super) fn pack_rows(rows: &[Row]) -> proto::Extents {
         batch_bytes: if is_data { Vec::new() } else { rows.iter().map(|row| row.bytes).collect() },
         object: rows.iter().map(|row| row.object).collect(),
         places: Some(pack_places(rows.iter().map(|row| row.place))),
+        aborts: (0..)
+            .zip(rows)
+            .filter_map(|(row, it)| Some(pack_aborts(row, it.aborts.as_deref()?)))
+            .collect(),
     }
 }
 
@@ -63,9 +67,22 @@ pub(super) fn unpack_rows(table: Option<proto::Extents>) -> Decoded<Vec<Row>> {
         bytes: bytes[at],
         object: object[at],
         place: places[at],
+        aborts: None,
     };
-    let rows: Vec<_> = rows.map(row).collect();
+    let mut rows: Vec<_> = rows.map(row).collect();
+    for it in table.aborts {
+        let aborts = Aborts { from: Offset(it.lowest_offset), place: required(it.place)? };
+        rows.get_mut(it.row as usize).ok_or(Malformed)?.aborts = Some(Box::new(aborts));
+    }
     rows.iter().all(Row::has_offsets).then_some(rows).ok_or(Malformed)
+}
+
+fn pack_aborts(row: u32, aborts: &Aborts) -> proto::extents::Aborts {
+    proto::extents::Aborts {
+        row,
+        lowest_offset: aborts.from.0,
+        place: Some(aborts.place.to_proto()),
+    }
 }
 
 pub(super) fn pack_places(places: impl Iterator<Item = Place> + Clone) -> proto::Places {
@@ -103,13 +120,13 @@ pub fn rows_in(lengths: &[usize]) -> Decoded<std::ops::Range<usize>> {
     lengths.iter().all(|&length| length == lengths[0]).then_some(0..lengths[0]).ok_or(Malformed)
 }
 
-fn deltas(values: impl Iterator<Item = i64>) -> Vec<i64> {
+pub(super) fn deltas(values: impl Iterator<Item = i64>) -> Vec<i64> {
     let mut before = 0;
     values.map(|value| value.wrapping_sub(std::mem::replace(&mut before, value))).collect()
 }
 
 /// Undoes [`deltas`].
-fn sums(mut column: Vec<i64>) -> Vec<i64> {
+pub(super) fn sums(mut column: Vec<i64>) -> Vec<i64> {
     for at in 1..column.len() {
         column[at] = column[at].wrapping_add(column[at - 1]);
     }

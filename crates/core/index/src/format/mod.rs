@@ -17,9 +17,10 @@ use weir_proto::records::Unit;
 use weir_proto::tier as proto;
 use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
-use weir_types::format_as_inner;
+use weir_types::{Aborted, Offset, ProducerId, format_as_inner};
 
-use self::columns::{pack_places, pack_rows, unpack_places, unpack_rows};
+use self::columns::{deltas, pack_places, pack_rows, rows_in, sums, unpack_places, unpack_rows};
+use crate::aborts::AbortList;
 use crate::object::{Child, Contents, IndexContents, Parts};
 use crate::page::StoredPage;
 use crate::table::Row;
@@ -191,6 +192,32 @@ impl Format for StoredPage {
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         extents_in(&live::<Vec<_>>(proto.objects)?, proto.extents).map(Self)
+    }
+}
+
+impl Format for AbortList {
+    type Proto = proto::AbortList;
+
+    fn to_proto(&self) -> Self::Proto {
+        proto::AbortList {
+            marker_offset_delta: deltas(self.0.iter().map(|it| it.marker.0.cast_signed())),
+            span: self.0.iter().map(|it| it.marker.0 - it.first.0).collect(),
+            producer_id: self.0.iter().map(|it| it.producer.0).collect(),
+        }
+    }
+
+    fn from_proto(proto: Self::Proto) -> Decoded<Self> {
+        let (markers, spans, producers) =
+            (sums(proto.marker_offset_delta), proto.span, proto.producer_id);
+        let row = |at: usize| {
+            let marker = markers[at].cast_unsigned();
+            let first = Offset(marker.checked_sub(spans[at]).ok_or(Malformed)?);
+            Ok(Aborted { marker: Offset(marker), first, producer: ProducerId(producers[at]) })
+        };
+        rows_in(&[markers.len(), spans.len(), producers.len()])?
+            .map(row)
+            .collect::<Decoded<_>>()
+            .map(Self)
     }
 }
 

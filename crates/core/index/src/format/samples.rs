@@ -44,6 +44,7 @@ fn extent(topic: u32, kind: Kind) -> Extent {
         bytes: if kind.level() == 0 { PLACE.length.into() } else { 1 << 40 },
         object: object(kind).key,
         place: Place { position: topic * 80, ..PLACE },
+        aborts: None,
     }
 }
 
@@ -126,6 +127,19 @@ fn what_an_object_holds_keeps_its_encoding() {
     let arrival = weir_types::ArrivalTime::from_seconds(1_800_000_020);
     let extents = vec![Extent { arrival, ..extent(1, DATA[1]) }, extent(2, DATA[1])];
     check_sample("tier/data-contents-with-arrival", &contents(DATA[1], Parts::Data(extents)));
+
+    let aborts = Some(Aborts { from: Offset(7_990), place: PLACE });
+    let extents = vec![extent(1, DATA[1]), Extent { aborts, ..extent(2, DATA[1]) }];
+    check_sample("tier/data-contents-with-aborts", &contents(DATA[1], Parts::Data(extents)));
+    let abort = |first, marker| Aborted {
+        first: Offset(first),
+        marker: Offset(marker),
+        producer: ProducerId(1 << 62),
+    };
+    check_sample(
+        "tier/abort-list",
+        &crate::aborts::AbortList(vec![abort(7_990, 8_020), abort(8_021, 8_022)]),
+    );
 
     let child = |kind| Child { object: object(kind), witness: extent(1, kind) };
     let index = IndexContents { children: DATA.map(child).to_vec(), pages: vec![PLACE] };

@@ -282,7 +282,7 @@ impl Sealer {
             let contents = tail.contents_to_upload(to);
             contents.assert_is(range);
             Uploading {
-                runs: contents.runs(retention_class),
+                runs: contents.runs(&range.aborted, retention_class),
                 checkpoint: checkpoint.clone(),
                 bytes: contents.memory(),
                 retry_at: now,

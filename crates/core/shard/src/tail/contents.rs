@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use weir_index::{FinishedRun, RetentionClass};
+use weir_transaction::AbortedByPartition;
 use weir_types::{Offset, PartitionId, Stripped, Term, TopicId};
 
 use super::run::Run;
@@ -74,11 +75,16 @@ impl Contents {
     }
 
     /// A finished range, as the tier uploads it. The records are shared, not copied.
-    pub fn runs(&self, retention_class: impl Fn(TopicId) -> RetentionClass) -> Vec<FinishedRun> {
+    pub fn runs(
+        &self,
+        aborted: &AbortedByPartition,
+        retention_class: impl Fn(TopicId) -> RetentionClass,
+    ) -> Vec<FinishedRun> {
         let run = |(&partition, run): (&PartitionId, &Run)| FinishedRun {
             partition,
             retention_class: retention_class(partition.topic),
             chunks: run.chunks().to_vec(),
+            aborted: aborted.get(&partition).cloned().unwrap_or_default(),
         };
         let mut runs: Vec<_> = self.runs.iter().map(run).collect();
         runs.sort_by_key(|run| run.partition);

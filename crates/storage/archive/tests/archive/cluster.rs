@@ -218,6 +218,7 @@ impl Cluster {
                 partition: partition.id,
                 retention_class: catalog.retention_class(partition.id.topic),
                 chunks: (0..self.batches_per_run).map(|n| chunk(base + n)).collect(),
+                aborted: Vec::new(),
             });
         }
         let (from, incarnation) = (catalog.recorded_end(shard), assignment.incarnation);

@@ -26,6 +26,7 @@ pub(super) async fn check_data(
         // One at a time, since a packed extent is inflated.
         let mut described = BTreeSet::new();
         for extent in contents {
+            extent.aborts_in(bytes, 0)?;
             if describes(&extent, &extent.batches_in(bytes, 0)?) {
                 described.insert(extent);
             }

@@ -130,6 +130,7 @@ async fn an_upload_outlasts_errors_and_lost_replies() {
         partition: partition(topic),
         retention_class: weir_index::RetentionClass { time: None, bytes: Some(topic.into()) },
         chunks: vec![chunk(topic)],
+        aborted: Vec::new(),
     };
     let (range, runs) = (World::new(0).next_range(SHARD), Vec::from_iter((0..60).map(run)));
     let seal =

@@ -75,6 +75,7 @@ async fn an_audit_does_not_take_the_writers_word() {
         partition: partition(1),
         retention_class: Default::default(),
         chunks: vec![lie],
+        aborted: Vec::new(),
     };
     let seal = upload(
         &world.bucket,

@@ -48,8 +48,12 @@ async fn fill(world: &mut World, rng: &mut StdRng, disorder: i64) -> Vec<Sent> {
 
 /// Seals one range, and folds the index as far as it will go.
 async fn seal(world: &mut World, chunks: Vec<Chunk>) {
-    let runs =
-        vec![FinishedRun { partition: partition(1), retention_class: Default::default(), chunks }];
+    let runs = vec![FinishedRun {
+        partition: partition(1),
+        retention_class: Default::default(),
+        chunks,
+        aborted: Vec::new(),
+    }];
     let (range, attempt) = (world.next_range(SHARD), world.attempt());
     let seal = upload(&world.bucket, range, attempt, Layout::new(runs, None), Bytes::new()).await;
     world.record(seal.unwrap()).unwrap();
@@ -107,8 +111,12 @@ async fn a_record_with_no_timestamp_is_kept_for_as_long_as_one_of_the_time_that_
     let (bytes, max_timestamp) = (batch.bytes().clone(), batch.view().max_timestamp());
     let chunks =
         vec![Chunk { bytes, base: Offset(0), end: Offset(1), max_timestamp, arrival: None }];
-    let runs =
-        vec![FinishedRun { partition: partition(1), retention_class: Default::default(), chunks }];
+    let runs = vec![FinishedRun {
+        partition: partition(1),
+        retention_class: Default::default(),
+        chunks,
+        aborted: Vec::new(),
+    }];
     let seal = upload(
         &world.bucket,
         world.next_range(SHARD),

@@ -25,6 +25,7 @@ fn large_run(topic: u32, chunks: u64) -> FinishedRun {
         partition: partition(topic),
         retention_class: Default::default(),
         chunks: (0..chunks).map(chunk).collect(),
+        aborted: Vec::new(),
     }
 }
 
@@ -73,6 +74,7 @@ fn small_run(topic: u32, index: u32) -> FinishedRun {
         partition,
         retention_class: weir_index::RetentionClass { time: None, bytes: Some((topic % 2).into()) },
         chunks,
+        aborted: Vec::new(),
     }
 }
 
@@ -134,6 +136,7 @@ async fn offsets_are_dense_but_for_a_declared_hole() {
         partition: scans,
         retention_class: Default::default(),
         chunks: vec![chunk(scans, resumed, 0)],
+        aborted: Vec::new(),
     };
     let range = world.next_range(SHARD);
     let seal = upload(&world.bucket, range, Attempt(9), Layout::new(vec![run], None), Bytes::new())

@@ -60,6 +60,7 @@ async fn seal(bucket: &dyn Bucket, window: &UploadWindow, shard: u16, number: u6
             partition,
             retention_class: Default::default(),
             chunks: vec![chunk(partition, Offset(0), 0)],
+            aborted: Vec::new(),
         }
     };
     let range = World::new(0).next_range(ShardId(shard));

@@ -96,6 +96,7 @@ impl World {
                 bytes: Some((topic % 2).into()),
             },
             chunks: vec![chunk(partition(topic), self.end(partition(topic)), time)],
+            aborted: Vec::new(),
         };
         let runs: Vec<FinishedRun> = records.iter().map(run).collect();
         loop {

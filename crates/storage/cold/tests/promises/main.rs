@@ -1,5 +1,6 @@
 //! What cold reads promise, on a paused clock: times here are the bucket's, not this machine's.
 
+mod aborts;
 mod answers;
 mod packed;
 mod replays;

@@ -16,13 +16,15 @@ pub struct Sealed {
     pub history: Arc<History>,
     /// Whether the next range's extents are packed, as they are since cluster version 2.
     pub packs: bool,
+    /// Those of the next run.
+    pub aborted: Vec<Aborted>,
     bucket: Arc<dyn Bucket>,
     fanout: usize,
 }
 
 impl Sealed {
     pub fn new(bucket: Arc<dyn Bucket>, fanout: usize) -> Self {
-        Self { history: Arc::default(), packs: false, bucket, fanout }
+        Self { history: Arc::default(), packs: false, aborted: Vec::new(), bucket, fanout }
     }
 
     /// Seals one range with about so many bytes of each partition, after a hole of `skip` offsets.
@@ -33,7 +35,12 @@ impl Sealed {
             let bases: Vec<_> =
                 (0..bytes.div_ceil(BATCH_BYTES)).map(|n| first + n * RECORDS_A_BATCH).collect();
             let chunks = bases.chunks(BATCHES_A_CHUNK).map(|bases| chunk(partition, bases));
-            FinishedRun { partition, retention_class: Default::default(), chunks: chunks.collect() }
+            FinishedRun {
+                partition,
+                retention_class: Default::default(),
+                chunks: chunks.collect(),
+                aborted: std::mem::take(&mut self.aborted),
+            }
         });
         let from = history.recorded_end(shard);
         let (generation, incarnation, attempt) = (Generation(0), Incarnation(0), Attempt(from.0));

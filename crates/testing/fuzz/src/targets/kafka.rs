@@ -104,6 +104,16 @@ impl Backend for Broker {
         ready(None)
     }
 
+    fn aborted_cold(
+        &self,
+        _: &str,
+        _: PartitionId,
+        _: Range<Offset>,
+        _: Offset,
+    ) -> impl Future<Output = Option<Vec<weir_types::Aborted>>> + 'static {
+        ready(None)
+    }
+
     fn find_time_cold(
         &self,
         _: &str,

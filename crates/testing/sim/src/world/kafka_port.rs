@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use weir_cold::{ColdReader, ConsumerId, UserId};
 use weir_kafka::{Backend, ConnectionId, Crowd, Wire, WireConfig};
 use weir_node::{Reply, Request, View};
-use weir_types::{Moment, Offset, PartitionId, RecordTime, Timestamp};
+use weir_types::{Aborted, Moment, Offset, PartitionId, RecordTime, Timestamp};
 
 use super::node_client::NodeClient;
 use super::{Machine, World, wall};
@@ -92,6 +92,18 @@ impl Backend for KafkaPort {
         let history = self.view().history_of(partition);
         let read = history.map(|it| self.cold.read(it, consumer, partition, offset, max_bytes));
         async { read?.await.ok() }
+    }
+
+    fn aborted_cold(
+        &self,
+        user: &str,
+        partition: PartitionId,
+        offsets: Range<Offset>,
+        sealed_end: Offset,
+    ) -> impl Future<Output = Option<Vec<Aborted>>> + 'static {
+        let (history, user) = (self.view().history_of(partition), UserId::of(user));
+        let search = history.map(|it| self.cold.aborted(it, user, partition, offsets, sealed_end));
+        async { search?.await.ok() }
     }
 
     fn find_time_cold(
