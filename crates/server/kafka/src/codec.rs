@@ -11,7 +11,6 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use kafka_protocol::protocol::Decodable;
 use kafka_protocol::protocol::buf::{ByteBuf, NotEnoughBytesError};
-use uuid::Uuid;
 
 /// Enough to name every partition of a very large cluster at once.
 pub const MAX_ELEMENTS: usize = 1 << 16;
@@ -61,11 +60,6 @@ impl<'a> Reader<'a> {
     }
 
     #[inline]
-    pub fn uuid(&mut self) -> Result<Uuid, Malformed> {
-        self.fixed().map(Uuid::from_bytes)
-    }
-
-    #[inline]
     pub fn string(&mut self) -> Result<Option<Range<usize>>, Malformed> {
         let length = if self.flexible { self.length()? } else { self.i16()?.try_into().ok() };
         match length {
@@ -79,6 +73,11 @@ impl<'a> Reader<'a> {
     pub fn topic_name(&mut self) -> Result<&'a [u8], Malformed> {
         let name = self.string()?.filter(|name| name.len() <= LONGEST_TOPIC_NAME);
         Ok(&self.frame[name.ok_or(Malformed)?])
+    }
+
+    #[inline]
+    pub fn raw(&mut self, length: usize) -> Result<&'a [u8], Malformed> {
+        Ok(&self.frame[self.skip(length)?])
     }
 
     #[inline]

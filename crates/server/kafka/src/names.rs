@@ -1,7 +1,9 @@
 //! Turns a client's names for topics and partitions into ours, and back.
 
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
+use rustc_hash::FxBuildHasher;
 use uuid::Uuid;
 use weir_catalog::Topic;
 use weir_node::View;
@@ -24,6 +26,19 @@ impl TopicKey {
         }
     }
 
+    /// The name, or the id's bytes.
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        match self {
+            Self::Name(name) => name.as_bytes(),
+            Self::Id(id) => id.as_bytes(),
+        }
+    }
+
+    pub fn digest(&self) -> u32 {
+        digest(self.as_bytes())
+    }
+
     /// What it takes on the wire or in memory, beyond a fixed amount.
     pub fn bytes(&self) -> usize {
         match self {
@@ -31,6 +46,12 @@ impl TopicKey {
             Self::Id(_) => 0,
         }
     }
+}
+
+/// Tells most topics apart. A client can choose names that have the same.
+#[inline]
+pub fn digest(name_or_id: &[u8]) -> u32 {
+    FxBuildHasher.hash_one(name_or_id) as u32
 }
 
 /// A topic that a request names, or the code for a client that may not use it. That comes first,
@@ -78,11 +99,12 @@ pub fn locate_at(
     index: i32,
     believed: i32,
 ) -> Result<PartitionId, Code> {
-    let (partition, _) = locate(topic, index).ok_or(Code::UnknownTopicOrPartition)?;
+    let (partition, shard) = locate(topic, index).ok_or(Code::UnknownTopicOrPartition)?;
     if believed < 0 {
         return Ok(partition);
     }
-    match believed.cmp(&epoch(view.epoch(partition).unwrap_or_default())) {
+    let shift = topic.expect("it has the partition").placement_epochs[index as usize].shift;
+    match believed.cmp(&epoch(shift.epoch(view.term(shard)))) {
         std::cmp::Ordering::Less => Err(Code::FencedLeaderEpoch),
         std::cmp::Ordering::Equal => Ok(partition),
         std::cmp::Ordering::Greater => Err(Code::UnknownLeaderEpoch),

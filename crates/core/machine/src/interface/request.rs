@@ -106,6 +106,18 @@ impl Fetched {
     pub fn stable(&self) -> Offset {
         self.isolation.as_ref().map_or(self.end, |it| it.stable)
     }
+
+    #[inline]
+    pub fn tail_bytes(&self) -> usize {
+        let Records::Tail(slices) = &self.records else { return 0 };
+        slices.iter().map(Bytes::len).sum()
+    }
+
+    /// Where a reader must stop.
+    #[inline]
+    pub fn readable_end(&self, committed_only: bool) -> Offset {
+        if committed_only { self.stable() } else { self.end }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

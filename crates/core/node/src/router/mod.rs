@@ -347,13 +347,17 @@ impl Part {
 
 /// A partition that the catalog does not know is in no part. A shard looks at a part in one step, so
 /// one with thousands of the partitions gets several parts, and takes produces between them.
-fn split(catalog: &Catalog, partitions: impl Iterator<Item = PartitionId>) -> Vec<Part> {
-    let mut parts = Vec::<Part>::new();
+fn split(catalog: &Catalog, partitions: impl ExactSizeIterator<Item = PartitionId>) -> Vec<Part> {
+    let (mut parts, count) = (Vec::<Part>::new(), partitions.len());
     for (place, partition) in partitions.enumerate() {
         let Some(shard) = catalog.shard_of(partition) else { continue };
         match parts.iter_mut().rfind(|part| part.shard == shard) {
             Some(part) if part.places.len() < WORK_IN_A_TURN => part.places.push(place),
-            _ => parts.push(Part { shard, places: vec![place] }),
+            _ => {
+                let mut places = Vec::with_capacity((count - place).min(64));
+                places.push(place);
+                parts.push(Part { shard, places });
+            }
         }
     }
     parts

@@ -90,10 +90,5 @@ impl SplitFetch {
 }
 
 fn size(result: &Result<Fetched, Refusal>) -> usize {
-    match result {
-        Ok(Fetched { records: Records::Tail(slices), .. }) => {
-            slices.iter().map(|it| it.len()).sum()
-        }
-        _ => 0,
-    }
+    result.as_ref().map_or(0, Fetched::tail_bytes)
 }

@@ -3,7 +3,7 @@
 //!
 //! Each round asks the node for every partition that is not waiting for the bucket, from where its
 //! records end so far. The node holds that question until it has the bytes that are missing. So a
-//! consumer at the tail takes one round.
+//! consumer at the tail takes one round. In a session, only the partitions that have news then get a part.
 //!
 //! Invariants: a cold partition never holds up a warm one. Records that wait for another round are
 //! copies, and count against their user, so they pin neither the cold reader's memory nor the tail's.
@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use tokio::time::{Instant, sleep, sleep_until};
-use weir_node::{Fetch, FetchPace, FetchPartition, Fetched, Records, Refusal};
+use weir_node::{Fetch, FetchPartition, Fetched, Records, Refusal};
 use weir_types::Offset;
 
 use super::memory::{ASK_AGAIN_AFTER, Kept, keep_within_the_room};
@@ -24,58 +24,43 @@ use super::{Limits, Part, Served, racks, record_bytes, served};
 use crate::Backend;
 use crate::call::Call;
 use crate::codes::{self, Code};
-use crate::fetcher::end_of;
+use crate::fetcher::{Positions, end_of};
 
 /// The cold reader has made its own retries by the time that a read fails.
 const READ_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 pub(super) async fn gather<B: Backend>(
     call: &Call<'_, B>,
-    parts: &mut [Part],
+    positions: Positions<'_>,
     limits: Limits,
-    pace: FetchPace,
-) {
-    let (awaited, backlog) =
-        (&call.client.member.awaited_coordinators, &call.client.fetcher.backlog);
-    let has_news = parts.iter().any(Part::needs_action) || backlog.borrow().has_records_for(parts);
-    let mut round = if has_news { limits.without_waiting() } else { limits };
-    let mut fetch = Gathering { call, parts, limits, cold_reads: Vec::new(), has_bounds: false };
-    let (mut held, mut progress) = (None, Progress::default());
+) -> Vec<Part> {
+    let (round, answers) = first_round(call, &positions, limits).await;
+    let mut fetch = Gathering { call, parts: Vec::new(), limits, cold_reads: Vec::new() };
+    fetch.take_first(positions, answers);
+    let (awaited, mut round) = (&call.client.member.awaited_coordinators, round);
+    let (mut held, mut progress, mut can_go_on) = (None, Progress::default(), true);
     loop {
-        if awaited.any() {
-            round = round.without_waiting();
-        }
-        let asked = fetch.question(round, pace);
-        let may_wait = !asked.max_wait.is_zero();
-        let mut can_go_on = true;
-        tokio::select! {
-            biased;
-            answers = ask(call, asked) => can_go_on = fetch.take_from_node(answers),
-            () = poll_fn(|cx| fetch.take_from_bucket(cx)) => {}
-            // Only the node can say where the partitions end, so it is asked again.
-            () = awaited.until_any(), if may_wait => if !fetch.has_bounds { continue },
-        }
         let before = std::mem::replace(&mut progress, fetch.progress());
-        match keep_within_the_room(call, fetch.parts, progress.bytes) {
+        match keep_within_the_room(call, &mut fetch.parts, progress.bytes) {
             Kept::All => {}
-            Kept::Some => return,
+            Kept::Some => break,
             Kept::Nothing => {
                 let until = limits.deadline.min(Instant::now() + ASK_AGAIN_AFTER);
-                return Box::pin(sleep_until(until)).await;
+                break Box::pin(sleep_until(until)).await;
             }
         }
         if awaited.any() {
-            return fetch.interrupt();
+            break fetch.interrupt();
         }
         let Some(next) =
             fetch.next_round(round, progress.bytes, progress == before).filter(|_| can_go_on)
         else {
-            return;
+            break;
         };
         if progress.bytes > 0 {
             let waiting = &call.wire.config.fairness.waiting_records;
             if !waiting.try_hold(&call.client.user(), &mut held, limits.min_bytes) {
-                return;
+                break;
             }
             fetch
                 .parts
@@ -84,6 +69,44 @@ pub(super) async fn gather<B: Backend>(
                 .for_each(Served::copy_records);
         }
         round = next;
+        let asked = fetch.question(round);
+        let may_wait = !asked.max_wait.is_zero();
+        tokio::select! {
+            biased;
+            answers = ask(call, asked) => can_go_on = fetch.take_more(answers),
+            () = poll_fn(|cx| fetch.take_from_bucket(cx)) => {}
+            () = awaited.until_any(), if may_wait => {}
+        }
+    }
+    fetch.parts
+}
+
+/// Returns the limits under which it asked, and an answer for each position that is to be asked.
+async fn first_round<B: Backend>(
+    call: &Call<'_, B>,
+    positions: &Positions<'_>,
+    mut round: Limits,
+) -> (Limits, Vec<Result<Fetched, Refusal>>) {
+    let (awaited, fetcher) = (&call.client.member.awaited_coordinators, &call.client.fetcher);
+    loop {
+        let mut partitions = Vec::with_capacity(positions.all.len());
+        partitions.extend(positions.in_turn().filter_map(|place| positions.all[place].to_ask()));
+        let has_news = partitions.len() < positions.all.len()
+            || fetcher.backlog.borrow().has_records_for(&partitions);
+        if has_news || awaited.any() {
+            round = round.without_waiting();
+        }
+        let keeps_up = round.min_bytes > 0
+            && fetcher.ends_told.get() == sum(partitions.iter().map(|it| it.offset));
+        let expects_records = fetcher.is_busy.get();
+        let asked = Fetch { keeps_up, expects_records, ..round.fetch(partitions) };
+        let may_wait = !asked.max_wait.is_zero();
+        tokio::select! {
+            biased;
+            answers = ask(call, asked) => return (round, answers),
+            // Only the node can say where the partitions end, so it is asked again.
+            () = awaited.until_any(), if may_wait => {}
+        }
     }
 }
 
@@ -101,12 +124,10 @@ async fn ask<B: Backend>(call: &Call<'_, B>, asked: Fetch) -> Vec<Result<Fetched
 
 struct Gathering<'a, B> {
     call: &'a Call<'a, B>,
-    parts: &'a mut [Part],
+    parts: Vec<Part>,
     limits: Limits,
     /// Each with the place of its part. A download outlives its read, and serves the next fetch.
     cold_reads: Vec<(usize, ColdRead<'a>)>,
-    /// The node has answered once.
-    has_bounds: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -119,7 +140,7 @@ type ColdRead<'a> = LocalBoxFuture<'a, Result<Vec<Bytes>, Code>>;
 
 impl<B: Backend> Gathering<'_, B> {
     fn progress(&self) -> Progress {
-        Progress { bytes: record_bytes(self.parts), cold_reads: self.cold_reads.len() }
+        Progress { bytes: record_bytes(&self.parts), cold_reads: self.cold_reads.len() }
     }
 
     /// What is still wanted after the `last` round.
@@ -134,7 +155,7 @@ impl<B: Backend> Gathering<'_, B> {
             now = now.max(last.deadline);
         }
         if taken == 0 {
-            let is_behind = served(self.parts).any(Served::is_behind);
+            let is_behind = served(&self.parts).any(Served::is_behind);
             return (is_behind && now < limits.held_until).then_some(Limits {
                 min_bytes: 1,
                 deadline: limits.held_until,
@@ -143,7 +164,7 @@ impl<B: Backend> Gathering<'_, B> {
         }
         let (min_bytes, max_bytes) = (limits.min_bytes - taken, limits.max_bytes - taken);
         // A cold batch that is read and then left out costs its consumer its cursor.
-        let has_room = served(self.parts).all(|it| it.largest_batch() <= it.room().min(max_bytes));
+        let has_room = served(&self.parts).all(|it| it.largest_batch() <= it.room().min(max_bytes));
         (has_room && now < limits.deadline).then_some(Limits { min_bytes, max_bytes, ..limits })
     }
 
@@ -151,7 +172,7 @@ impl<B: Backend> Gathering<'_, B> {
     fn interrupt(&mut self) {
         let (client, Limits { min_bytes, deadline, .. }) = (self.call.client, self.limits);
         if client.profile.get().keeps_asking_for_its_coordinator()
-            && (1..min_bytes).contains(&record_bytes(self.parts))
+            && (1..min_bytes).contains(&record_bytes(&self.parts))
             && Instant::now() < deadline
             && client.member.awaited_coordinators.withholds(deadline)
         {
@@ -159,68 +180,110 @@ impl<B: Backend> Gathering<'_, B> {
         }
     }
 
-    fn question(&self, round: Limits, pace: FetchPace) -> Fetch {
-        let mut partitions = Vec::with_capacity(self.parts.len());
-        let warm = served(self.parts).filter(|it| !it.is_cold);
-        match self.has_bounds {
-            true => partitions.extend(warm.map(|it| continuation(self.call, it))),
-            false => partitions.extend(warm.map(|it| it.asked)),
-        }
-        let fetcher = &self.call.client.fetcher;
-        let keeps_up = !self.has_bounds
-            && round.min_bytes > 0
-            && fetcher.ends_told.get() == sum(self.parts, |it| it.asked.offset);
-        Fetch { pace, keeps_up, expects_records: fetcher.is_busy.get(), ..round.fetch(partitions) }
+    fn question(&self, round: Limits) -> Fetch {
+        let warm = served(&self.parts).filter(|it| !it.is_cold);
+        round.fetch(warm.map(|it| continuation(self.call, it)).collect())
     }
 
-    /// Takes the answer to [`Self::question`]. False if a part that has records can get no more.
-    fn take_from_node(&mut self, mut answers: Vec<Result<Fetched, Refusal>>) -> bool {
-        let (call, is_first) = (self.call, !std::mem::replace(&mut self.has_bounds, true));
-        // The first answer keeps to the response's limits by itself. A later one may exceed them by a batch.
-        let mut portions = (!is_first).then(|| Portions::of(call, self.parts, self.limits));
-        let (mut answers, mut can_go_on, mut now_cold) = (answers.iter_mut(), true, Vec::new());
-        for (place, part) in self.parts.iter_mut().enumerate().filter(|(_, it)| !it.needs_action())
-        {
-            let Ok(served @ Served { is_cold: false, .. }) = &mut part.outcome else { continue };
-            let answer = answers.next().expect("one answer for each partition");
-            let records = answer.as_mut().map(|fetched| {
-                served.start = if is_first { fetched.start } else { served.start };
-                served.note_end(fetched, self.limits.committed_only);
-                &mut fetched.records
-            });
-            match records {
-                Ok(Records::Tail(records)) => match &mut portions {
-                    None => std::mem::swap(&mut served.records, records),
-                    Some(portions) => can_go_on &= portions.give(place, served, records.drain(..)),
-                },
-                Ok(Records::Cold) => {
-                    served.is_cold = true;
-                    now_cold.push(place);
-                }
-                // The client gets those records now, and the refusal with its next fetch.
-                Ok(Records::AtLeader) | Err(_) if !served.records.is_empty() => can_go_on = false,
-                Ok(Records::AtLeader) => {
-                    match racks::leader_elsewhere(call, served.asked.partition) {
-                        Some(leader) => part.preferred = Some(leader),
-                        None => part.outcome = Err(Code::NotLeaderOrFollower),
-                    }
-                }
-                Err(refusal) => part.outcome = Err(codes::read(*refusal)),
+    /// Makes the parts. The first answer keeps to the response's limits by itself.
+    fn take_first(&mut self, positions: Positions, mut answers: Vec<Result<Fetched, Refusal>>) {
+        let Limits { committed_only, min_bytes, .. } = self.limits;
+        let ends = answers.iter().flatten().map(|it| it.readable_end(committed_only));
+        self.call.client.fetcher.ends_told.set(sum(ends));
+        let bytes: usize = answers.iter().flatten().map(Fetched::tail_bytes).sum();
+        let asked = positions.in_turn().filter_map(|place| positions.all[place].to_ask());
+        let mut answered = asked.zip(&answers).filter_map(|(it, to)| Some((it, to.as_ref().ok()?)));
+        // Another round would wait for the quiet partitions too.
+        let is_last = bytes >= min_bytes.max(1)
+            || answered
+                .all(|(asked, fetched)| asked.offset >= fetched.readable_end(committed_only));
+        drop(answered);
+
+        self.parts.reserve_exact(positions.all.len());
+        let (mut answers, mut now_cold) = (answers.iter_mut(), Vec::new());
+        for place in positions.in_turn() {
+            let position = &mut positions.all[place];
+            let answer = position.to_ask().map(|_| answers.next().expect("one for each partition"));
+            let is_known = |it: &Fetched| position.knows(it, it.readable_end(committed_only));
+            if is_last && answer.as_ref().is_some_and(|it| it.as_ref().is_ok_and(is_known)) {
+                continue;
+            }
+            self.parts.push(Part::new(place, position));
+            if let Some(answer) = answer {
+                self.take(self.parts.len() - 1, answer, None, &mut now_cold);
             }
         }
         assert_eq!(answers.len(), 0, "one partition for each answer");
-        portions.iter_mut().for_each(|it| it.take_back_the_excess(self.parts));
-        call.client.fetcher.ends_told.set(sum(self.parts, |it| it.readable_end));
-        call.client.fetcher.backlog.borrow().give(call, self.parts, self.limits);
+        self.take_from_elsewhere(now_cold);
+    }
+
+    /// Takes the answer to [`Self::question`], which may exceed the response's limits by a batch. False if a part
+    /// that has records can get no more.
+    fn take_more(&mut self, mut answers: Vec<Result<Fetched, Refusal>>) -> bool {
+        let mut portions = Portions::of(self.call, &self.parts, self.limits);
+        let (mut answers, mut can_go_on, mut now_cold) = (answers.iter_mut(), true, Vec::new());
+        for place in 0..self.parts.len() {
+            let part = &self.parts[place];
+            if !part.needs_action() && part.outcome.as_ref().is_ok_and(|it| !it.is_cold) {
+                let answer = answers.next().expect("one answer for each partition");
+                can_go_on &= self.take(place, answer, Some(&mut portions), &mut now_cold);
+            }
+        }
+        assert_eq!(answers.len(), 0, "one partition for each answer");
+        portions.take_back_the_excess(&mut self.parts);
+        self.take_from_elsewhere(now_cold);
+        can_go_on
+    }
+
+    /// There are `portions` after the first round. False if the part has records, and can get no more.
+    #[inline]
+    fn take(
+        &mut self,
+        place: usize,
+        answer: &mut Result<Fetched, Refusal>,
+        portions: Option<&mut Portions>,
+        now_cold: &mut Vec<usize>,
+    ) -> bool {
+        let part = &mut self.parts[place];
+        let served = part.outcome.as_mut().expect("it was asked for");
+        let records = answer.as_mut().map(|fetched| {
+            served.start = if portions.is_none() { fetched.start } else { served.start };
+            served.note_end(fetched, self.limits.committed_only);
+            &mut fetched.records
+        });
+        match (records, portions) {
+            (Ok(Records::Tail(records)), None) => std::mem::swap(&mut served.records, records),
+            (Ok(Records::Tail(records)), Some(portions)) => {
+                return portions.give(place, served, records.drain(..));
+            }
+            (Ok(Records::Cold), _) => {
+                served.is_cold = true;
+                now_cold.push(place);
+            }
+            // The client gets those records now, and the refusal with its next fetch.
+            (Ok(Records::AtLeader) | Err(_), _) if !served.records.is_empty() => return false,
+            (Ok(Records::AtLeader), _) => {
+                match racks::leader_elsewhere(self.call, served.asked.partition) {
+                    Some(leader) => part.preferred = Some(leader),
+                    None => part.outcome = Err(Code::NotLeaderOrFollower),
+                }
+            }
+            (Err(refusal), _) => part.outcome = Err(codes::read(*refusal)),
+        }
+        true
+    }
+
+    /// For the parts that the node has left without records.
+    fn take_from_elsewhere(&mut self, now_cold: Vec<usize>) {
+        self.call.client.fetcher.backlog.borrow().give(self.call, &mut self.parts, self.limits);
         if !now_cold.is_empty() {
             self.begin_cold_reads(now_cold);
         }
-        can_go_on
     }
 
     /// Takes at once what is cached, so that each read is sized by what those before it have left.
     fn begin_cold_reads(&mut self, places: Vec<usize>) {
-        let mut portions = Portions::of(self.call, self.parts, self.limits);
+        let mut portions = Portions::of(self.call, &self.parts, self.limits);
         for place in places {
             if portions.left() == 0 && !portions.is_first_in_line(place) {
                 break;
@@ -234,7 +297,7 @@ impl<B: Backend> Gathering<'_, B> {
                 Poll::Pending => self.cold_reads.push((place, read)),
             }
         }
-        portions.take_back_the_excess(self.parts);
+        portions.take_back_the_excess(&mut self.parts);
     }
 
     /// Ready once any read has ended.
@@ -243,12 +306,12 @@ impl<B: Backend> Gathering<'_, B> {
         self.cold_reads.retain_mut(|(place, read)| {
             let Poll::Ready(records) = read.as_mut().poll(cx) else { return true };
             let portions =
-                portions.get_or_insert_with(|| Portions::of(self.call, self.parts, self.limits));
+                portions.get_or_insert_with(|| Portions::of(self.call, &self.parts, self.limits));
             take_cold(portions, *place, &mut self.parts[*place], records);
             false
         });
         portions.map_or(Poll::Pending, |mut portions| {
-            portions.take_back_the_excess(self.parts);
+            portions.take_back_the_excess(&mut self.parts);
             Poll::Ready(())
         })
     }
@@ -300,6 +363,6 @@ fn continuation<B: Backend>(call: &Call<B>, served: &Served) -> FetchPartition {
 }
 
 /// One number that stands for an offset in each partition.
-fn sum(parts: &[Part], offset: impl Fn(&Served) -> Offset) -> Option<u64> {
-    served(parts).map(|served| offset(served).0).reduce(u64::wrapping_add)
+fn sum(offsets: impl Iterator<Item = Offset>) -> Option<u64> {
+    offsets.map(|offset| offset.0).reduce(u64::wrapping_add)
 }

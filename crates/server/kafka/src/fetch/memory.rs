@@ -24,7 +24,9 @@ pub(super) enum Kept {
 }
 
 /// Charges its user for each partition, also for those that only its session names.
-pub(super) async fn decode<B: Backend>(call: &Call<'_, B>) -> Result<FetchRequest, Closed> {
+pub(super) async fn decode<'a, B: Backend>(
+    call: &'a Call<'_, B>,
+) -> Result<FetchRequest<'a>, Closed> {
     let decode = || FetchRequest::decode(&call.frame).map_err(|_| call.malformed());
     let mut request = decode()?;
     let followed = call.client.fetcher.session.borrow().as_ref().map_or(0, Session::partitions);

@@ -5,6 +5,7 @@
 
 mod committed;
 mod gather;
+mod locating;
 mod memory;
 mod passed_over;
 mod portions;
@@ -14,19 +15,15 @@ mod unready;
 
 use std::time::Duration;
 
-use rustc_hash::FxHashSet;
 use tokio::time::Instant;
-use weir_access::Operation;
-use weir_node::{Fetch, FetchPartition, View};
-use weir_types::{Offset, timing};
+use weir_node::{Fetch, FetchPace, FetchPartition};
+use weir_types::timing;
 
 pub use racks::{BytesByRack, ReaderRack};
 
 use self::unready::IfUnready;
 use crate::call::Call;
-use crate::codes::Code;
-use crate::fetcher::{Part, Served, Wanted};
-use crate::names::{TopicKey, locate_at, unless_in_doubt};
+use crate::fetcher::{Part, Positions, Served, Session};
 use crate::response::Response;
 use crate::{Backend, Closed};
 
@@ -36,38 +33,53 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let max_wait = if request.only_ends_a_session() { Duration::ZERO } else { request.max_wait };
     let room = call.account.for_response();
     let max_bytes = request.max_bytes.min(call.wire.config.fetch_bytes).min(room);
-    let (me, rack) = (call.wire.config.me, request.rack.take());
-    let reader_rack = ReaderRack::of(&call.view(), me, rack.as_deref());
+    let (me, rack, view) = (call.wire.config.me, request.rack.take(), call.view());
+    let reader_rack = ReaderRack::of(&view, me, rack.as_deref());
     let profile = call.client.profile.get();
     let stays_at_the_leader =
         profile.keeps_to_a_follower_that_refuses(call.version(), request.session_epoch);
     let if_unready = IfUnready::of(request.session_epoch, profile, call.version());
     let deadline = began + max_wait.min(timing::LONGEST_FETCH_WAIT);
-    let limits = Limits {
+    let mut limits = Limits {
         min_bytes: request.min_bytes.min(max_bytes),
         max_bytes,
         deadline,
         held_until: deadline + if_unready.hold(),
-        may_follow: reader_rack == ReaderRack::Same && call.view().may_serve_as_follower(me),
+        may_follow: reader_rack == ReaderRack::Same && view.may_serve_as_follower(me),
         committed_only: request.committed_only,
+        pace: FetchPace::default(),
     };
 
-    let (sessions, user) = (&call.wire.sessions, || call.client.user());
-    let wanted = match sessions.expand(&mut call.client.fetcher.session.borrow_mut(), request, user)
-    {
-        Ok(wanted) => wanted,
+    let (mut session, user) = (call.client.fetcher.session.take(), || call.client.user());
+    let continues = match call.wire.sessions.update(&mut session, &request, user) {
+        Ok(continues) => continues,
         Err(code) => return Ok(response::refuse(&call.frame, code)),
     };
-    let mut parts = resolve(call, &call.view(), wanted);
+    let mut named;
+    let positions = match session.as_mut().filter(|_| continues) {
+        Some(session) => {
+            let positions = session.positions(&view);
+            locating::locate(call, &view, positions.all);
+            positions
+        }
+        None => {
+            named = request.positions();
+            locating::locate(call, &view, &mut named);
+            locating::drop_repeats(&mut named);
+            Positions { all: &mut named, first: 0 }
+        }
+    };
+    drop((request, view));
     // Boxed, or every fetch would carry room for their state.
     if let Some(rack) = rack.as_deref().filter(|_| reader_rack != ReaderRack::Same)
         && !stays_at_the_leader
     {
-        Box::pin(racks::send_to_followers(call, &mut parts, rack)).await;
+        Box::pin(racks::send_to_followers(call, positions.all, rack)).await;
     }
     let (crowd, is_busy) = (&call.wire.config.crowd, &call.client.fetcher.is_busy);
-    let (pace, in_crowd) = crowd.join(call.client.user_key(), parts.len(), is_busy.get());
-    gather::gather(call, &mut parts, limits, pace).await;
+    let (pace, in_crowd) = crowd.join(call.client.user_key(), positions.all.len(), is_busy.get());
+    limits.pace = pace;
+    let mut parts = gather::gather(call, positions, limits).await;
     drop(in_crowd);
     if limits.committed_only && served(&parts).any(|it| it.cold_bytes > 0) {
         Box::pin(committed::complete(call, &mut parts)).await;
@@ -85,11 +97,9 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let usage = response::count(&parts, took, &mut call.wire.meters.tally());
     call.client.account().count(call.wire.thread, usage);
 
-    let mut session_id = 0;
-    if let Some(session) = &mut *call.client.fetcher.session.borrow_mut() {
-        session.omit_unchanged(&mut parts);
-        session_id = session.id();
-    }
+    session.iter_mut().for_each(|it| it.omit_unchanged(&mut parts, continues));
+    let session_id = session.as_ref().map_or(0, Session::id);
+    call.client.fetcher.session.replace(session);
     parts.retain(|part| !part.is_left_out);
     Ok(response::write(call, session_id, &parts))
 }
@@ -103,6 +113,7 @@ struct Limits {
     held_until: Instant,
     may_follow: bool,
     committed_only: bool,
+    pace: FetchPace,
 }
 
 impl Limits {
@@ -126,37 +137,10 @@ impl Limits {
             max_bytes: self.max_bytes,
             max_wait,
             may_follow: self.may_follow,
+            pace: self.pace,
             ..Fetch::default()
         }
     }
-}
-
-/// Turns the client's names into ids, and refuses what it may not read or this broker does not know.
-/// A partition that is named again is left out: the node's work grows with the square of repeats.
-fn resolve<B: Backend>(call: &Call<B>, view: &View, wanted: Vec<(TopicKey, Wanted)>) -> Vec<Part> {
-    let mut parts: Vec<Part> = Vec::with_capacity(wanted.len());
-    let mut named = FxHashSet::with_capacity_and_hasher(wanted.len(), Default::default());
-    let (mut last_topic, mut known) = (None, Ok(None));
-    for (topic, wanted) in wanted {
-        if last_topic.as_ref() != Some(&topic) {
-            known = call.topic_by_key(view, Operation::Read, &topic).topic;
-            last_topic = Some(topic.clone());
-        }
-        let outcome = known.and_then(|known| {
-            let partition = locate_at(view, known, wanted.index, wanted.epoch)?;
-            let offset = u64::try_from(wanted.offset).map_err(|_| Code::OffsetOutOfRange)?;
-            let offset = view.catalog.past_holes(partition, Offset(offset));
-            let asked = FetchPartition { partition, offset, max_bytes: wanted.max_bytes };
-            Ok(Served::new(asked))
-        });
-        let outcome = outcome.map_err(|code| unless_in_doubt(view, code));
-        let is_repeat = outcome.as_ref().is_ok_and(|served| !named.insert(served.asked.partition));
-        if !is_repeat {
-            parts.push(Part { topic, wanted, outcome, preferred: None, is_left_out: false });
-        }
-    }
-    parts.shrink_to_fit();
-    parts
 }
 
 /// The parts that have been neither refused nor sent elsewhere.

@@ -36,10 +36,10 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 impl Backlog {
     /// Whether there are records for this fetch, so that it need not wait for any.
-    pub(super) fn has_records_for(&self, parts: &[Part]) -> bool {
+    pub(super) fn has_records_for(&self, asked: &[FetchPartition]) -> bool {
         self.reads.iter().flatten().any(|read| match &*lock(read) {
             ReadAhead::Copied(copies, _) => {
-                served(parts).any(|it| copies.iter().any(|(from, _)| begins_at(it, from)))
+                asked.iter().any(|it| copies.iter().any(|(from, _)| begins_at(it, from)))
             }
             ReadAhead::UnderWay | ReadAhead::Over => false,
         })
@@ -61,7 +61,7 @@ impl Backlog {
         let (view, mut portions) = (call.view(), Portions::of(call, parts, limits));
         for (place, part) in parts.iter_mut().enumerate().filter(|(_, it)| !it.needs_action()) {
             let Ok(served) = &mut part.outcome else { continue };
-            let Some(at) = copies.iter().position(|(it, _)| begins_at(served, it)) else {
+            let Some(at) = copies.iter().position(|(it, _)| begins_at(&served.asked, it)) else {
                 continue;
             };
             let (from, records) = copies.swap_remove(at);
@@ -181,8 +181,8 @@ fn may_stay(read: &Weak<Mutex<ReadAhead>>) -> bool {
     may_stay
 }
 
-fn begins_at(served: &Served, from: &FetchPartition) -> bool {
-    (served.asked.partition, served.asked.offset) == (from.partition, from.offset)
+fn begins_at(asked: &FetchPartition, from: &FetchPartition) -> bool {
+    (asked.partition, asked.offset) == (from.partition, from.offset)
 }
 
 fn lock(read: &Mutex<ReadAhead>) -> MutexGuard<'_, ReadAhead> {

@@ -16,6 +16,7 @@ use super::Part;
 use crate::Backend;
 use crate::call::Call;
 use crate::codes::Code;
+use crate::fetcher::Position;
 use crate::leaders::listed_replicas;
 use crate::names::locate_at;
 
@@ -55,39 +56,37 @@ impl BytesByRack {
     }
 }
 
-/// Names a follower in `rack` for each part that this broker leads, if there is one.
+/// Names a follower in `rack` for each position that this broker leads, if there is one.
 ///
 /// Such an answer has no records, but it has bounds, so the leader is confirmed first (P6). An offset
 /// that is out of them stays here, since only a leader says so.
 pub(super) async fn send_to_followers<B: Backend>(
     call: &Call<'_, B>,
-    parts: &mut [Part],
+    positions: &mut [Position],
     rack: &str,
 ) {
     let (view, now) = (call.view(), Instant::now());
     let mut leaving = Vec::new();
-    for part in parts {
-        let Ok(served) = &mut part.outcome else { continue };
-        let (partition, offset) = (served.asked.partition, served.asked.offset);
+    for position in positions {
+        let Ok((partition, offset)) = position.located else { continue };
         if let Some(follower) = follower_for(call, &view, partition, rack)
             && !call.client.fetcher.redirects.borrow_mut().should_stay(now, partition, offset)
         {
-            leaving.push((served, &mut part.preferred, follower));
+            leaving.push((partition, offset, &mut position.redirect, follower));
         }
     }
     if leaving.is_empty() {
         return;
     }
-    let lookups = leaving.iter().map(|(served, ..)| (served.asked.partition, Lookup::Bounds));
+    let lookups = leaving.iter().map(|&(partition, ..)| (partition, Lookup::Bounds));
     let bounds = call.ask_lookup(lookups.collect()).await;
     let redirects = &mut *call.client.fetcher.redirects.borrow_mut();
     redirects.forget_old(now);
-    for ((served, preferred, follower), found) in leaving.into_iter().zip(bounds) {
+    for ((partition, offset, redirect, follower), found) in leaving.into_iter().zip(bounds) {
         let Ok(found) = found else { continue };
-        if (found.start..=found.end).contains(&served.asked.offset) {
-            (served.start, served.end, *preferred) = (found.start, found.end, Some(follower));
-            served.stable = found.stable();
-            redirects.note(now, served.asked.partition, served.asked.offset);
+        if (found.start..=found.end).contains(&offset) {
+            *redirect = Some(Box::new((follower, found)));
+            redirects.note(now, partition, offset);
         }
     }
 }

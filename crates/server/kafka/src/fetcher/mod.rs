@@ -4,6 +4,7 @@
 mod backlog;
 mod crowd;
 mod part;
+mod position;
 mod redirects;
 mod request;
 mod session;
@@ -11,6 +12,7 @@ mod session;
 pub use backlog::{Backlog, ReadAhead};
 pub use crowd::Crowd;
 pub use part::{Part, Served, end_of};
+pub use position::{Position, Positions, Wanted};
 pub use redirects::Redirects;
-pub use request::{FetchRequest, Wanted};
+pub use request::FetchRequest;
 pub use session::{Session, Sessions};

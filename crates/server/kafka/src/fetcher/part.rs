@@ -4,11 +4,13 @@ use bytes::Bytes;
 use weir_node::{FetchPartition, Fetched, Records, Slices};
 use weir_types::{Aborted, BrokerId, Offset, batches, empty_batch_before};
 
-use super::Wanted;
+use super::{Position, Wanted};
 use crate::codes::Code;
 use crate::names::TopicKey;
 
 pub struct Part {
+    /// Of its position, among those of its fetch.
+    pub place: usize,
     pub topic: TopicKey,
     pub wanted: Wanted,
     pub outcome: Result<Served, Code>,
@@ -40,6 +42,21 @@ pub struct Served {
 }
 
 impl Part {
+    #[inline]
+    pub fn new(place: usize, position: &mut Position) -> Self {
+        let outcome = position.located.map(|(partition, offset)| {
+            Served::new(FetchPartition { partition, offset, max_bytes: position.wanted.max_bytes })
+        });
+        let (topic, wanted) = (position.topic.clone(), position.wanted);
+        let mut part = Self { place, topic, wanted, outcome, preferred: None, is_left_out: false };
+        if let (Some(redirect), Ok(served)) = (position.redirect.take(), &mut part.outcome) {
+            let (follower, found) = *redirect;
+            (served.start, served.stable, served.end) = (found.start, found.stable(), found.end);
+            part.preferred = Some(follower);
+        }
+        part
+    }
+
     /// Gives a consumer that is in a hole an empty batch that ends where the hole does. With no
     /// record after the hole yet, it would stay there: 2³² behind by any tool's count.
     pub fn lead_out_of_a_hole(&mut self) {
@@ -51,14 +68,17 @@ impl Part {
         }
     }
 
+    #[inline]
     pub fn needs_action(&self) -> bool {
         self.outcome.is_err() || self.preferred.is_some()
     }
 
+    #[inline]
     pub fn records(&self) -> &[Bytes] {
         self.outcome.as_ref().map_or(&[], |served| &served.records)
     }
 
+    #[inline]
     pub fn record_bytes(&self) -> usize {
         self.outcome.as_ref().map_or(0, Served::record_bytes)
     }
@@ -70,7 +90,8 @@ pub fn end_of(records: &[Bytes]) -> Option<Offset> {
 }
 
 impl Served {
-    pub fn new(asked: FetchPartition) -> Self {
+    #[inline]
+    fn new(asked: FetchPartition) -> Self {
         let (start, end, records) = (asked.offset, asked.offset, Slices::new());
         Self {
             asked,
@@ -91,7 +112,7 @@ impl Served {
     #[inline]
     pub fn note_end(&mut self, fetched: &mut Fetched, committed_only: bool) {
         (self.end, self.stable) = (fetched.end, fetched.stable());
-        self.readable_end = if committed_only { self.stable } else { self.end };
+        self.readable_end = fetched.readable_end(committed_only);
         if let Some(isolation) = fetched.isolation.take().filter(|_| committed_only) {
             self.aborted.extend(isolation.aborted);
             if matches!(fetched.records, Records::Cold) {
@@ -101,11 +122,13 @@ impl Served {
     }
 
     /// Whether the partition has records at the offset that was asked for.
+    #[inline]
     pub fn is_behind(&self) -> bool {
         self.asked.offset < self.readable_end
     }
 
     /// What is left of the partition's limit.
+    #[inline]
     pub fn room(&self) -> usize {
         self.asked.max_bytes.saturating_sub(self.record_bytes())
     }
@@ -124,6 +147,7 @@ impl Served {
         self.copies = self.records.len();
     }
 
+    #[inline]
     pub fn record_bytes(&self) -> usize {
         self.records.iter().map(Bytes::len).sum()
     }

@@ -2,12 +2,18 @@
 
 use std::time::Duration;
 
+use uuid::Uuid;
+
+use super::position::{Position, Wanted};
 use crate::codec::millis;
 use crate::codec::{Malformed, Reader};
 use crate::frame::Frame;
 use crate::names::TopicKey;
 
-pub struct FetchRequest {
+/// A count is believed this far before its partitions have been read.
+const ROOM_AT_FIRST: usize = 256;
+
+pub struct FetchRequest<'a> {
     pub max_wait: Duration,
     pub min_bytes: usize,
     pub max_bytes: usize,
@@ -17,23 +23,15 @@ pub struct FetchRequest {
     /// -1 asks for no session and 0 for a new one. Each later request of a session counts up.
     pub session_epoch: i32,
     pub has_topic_ids: bool,
-    pub wanted: Vec<(TopicKey, Wanted)>,
-    pub forgotten: Vec<(TopicKey, i32)>,
+    /// Each with its topic's name, or the bytes of its id.
+    pub wanted: Vec<(&'a [u8], Wanted)>,
+    pub forgotten: Vec<(&'a [u8], i32)>,
     /// The consumer's `client.rack`.
     pub rack: Option<String>,
 }
 
-/// One partition, in the client's words.
-#[derive(Clone, Copy)]
-pub struct Wanted {
-    pub index: i32,
-    pub epoch: i32,
-    pub offset: i64,
-    pub max_bytes: usize,
-}
-
-impl FetchRequest {
-    pub fn decode(frame: &Frame) -> Result<Self, Malformed> {
+impl<'a> FetchRequest<'a> {
+    pub fn decode(frame: &'a Frame) -> Result<Self, Malformed> {
         let (body, version) = (&mut frame.body(), frame.version);
         let has_topic_ids = version >= 13;
         if version < 15 {
@@ -64,6 +62,27 @@ impl FetchRequest {
         })
     }
 
+    /// Of a topic in `wanted` or `forgotten`.
+    pub fn key(&self, topic: &[u8]) -> TopicKey {
+        match self.has_topic_ids {
+            true => TopicKey::Id(Uuid::from_slice(topic).expect("it was read as one")),
+            false => TopicKey::Name(match str::from_utf8(topic) {
+                Ok(name) => name.into(),
+                Err(_) => String::from_utf8_lossy(topic).into(),
+            }),
+        }
+    }
+
+    /// Those that it names, in its own order.
+    pub fn positions(&self) -> Vec<Position> {
+        let mut positions = Vec::with_capacity(self.wanted.len());
+        for of_topic in self.wanted.chunk_by(|a, b| std::ptr::eq(a.0, b.0)) {
+            let topics = std::iter::repeat_n(self.key(of_topic[0].0), of_topic.len());
+            positions.extend(topics.zip(of_topic).map(|(topic, it)| Position::new(topic, it.1)));
+        }
+        positions
+    }
+
     /// The Java consumer sends this as it closes, with its usual wait, and waits for the answer.
     pub fn only_ends_a_session(&self) -> bool {
         self.session_id != 0 && self.session_epoch < 0 && self.wanted.is_empty()
@@ -92,15 +111,15 @@ fn by_topic<'a, T>(
     body: &mut Reader<'a>,
     has_topic_ids: bool,
     partition: impl Fn(&mut Reader<'a>) -> Result<T, Malformed>,
-) -> Result<Vec<(TopicKey, T)>, Malformed> {
-    let mut all = Vec::new();
-    for _ in 0..body.count()? {
-        let topic = match has_topic_ids {
-            true => TopicKey::Id(body.uuid()?),
-            false => TopicKey::Name(String::from_utf8_lossy(body.topic_name()?).into()),
-        };
-        for _ in 0..body.count()? {
-            all.push((topic.clone(), partition(body)?));
+) -> Result<Vec<(&'a [u8], T)>, Malformed> {
+    let topics = body.count()?;
+    let mut all = Vec::with_capacity(topics.min(ROOM_AT_FIRST));
+    for _ in 0..topics {
+        let topic = if has_topic_ids { body.raw(size_of::<Uuid>())? } else { body.topic_name()? };
+        let partitions = body.count()?;
+        all.reserve(partitions.min(ROOM_AT_FIRST));
+        for _ in 0..partitions {
+            all.push((topic, partition(body)?));
         }
         body.end_struct()?;
     }

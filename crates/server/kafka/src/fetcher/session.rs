@@ -3,21 +3,26 @@
 //!
 //! A session lives and dies with its connection, so there is no cache to evict from. A client that
 //! reconnects is told that its session is gone, and opens another.
+//!
+//! Invariant: no position stays settled through a change of the catalog, or of a shard's term.
 
 use std::cell::Cell;
 use std::collections::{BTreeSet, HashMap};
+use std::hash::{Hash, Hasher};
 use std::sync::{Arc, Mutex};
 
-use weir_types::Offset;
+use rustc_hash::FxHasher;
+use weir_node::View;
+use weir_types::{CatalogVersion, Incarnation};
 
-use super::request::{FetchRequest, Wanted};
-use super::{Part, Served};
+use super::{FetchRequest, Part, Position, Positions, Served};
 use crate::codec::MAX_ELEMENTS;
 use crate::codes::Code;
-use crate::names::TopicKey;
+use crate::names::digest;
 
 /// What a session takes for a partition, besides its topic's name.
 const PARTITION_BYTES: usize = 128;
+const _: () = assert!(size_of::<Position>() <= PARTITION_BYTES);
 
 /// A user's sessions may take this many times what they leave, so one alone gets seven eighths.
 const SHARE: usize = 7;
@@ -39,7 +44,8 @@ pub struct Session {
     next_epoch: i32,
     has_topic_ids: bool,
     /// Sorted by key.
-    followed: Vec<Followed>,
+    followed: Vec<Position>,
+    located_by: Option<Basis>,
     /// Which of them is first in line.
     first: usize,
     bytes: usize,
@@ -47,11 +53,12 @@ pub struct Session {
     room: Arc<Mutex<Room>>,
 }
 
-struct Followed {
-    topic: TopicKey,
-    wanted: Wanted,
-    /// The start, the last stable offset and the end that the client last heard.
-    told: Option<[Offset; 3]>,
+/// All in a view that decides where a position is, and whether its client may read there.
+#[derive(PartialEq)]
+struct Basis {
+    catalog: (Incarnation, CatalogVersion),
+    /// A hash of them.
+    terms: u64,
 }
 
 impl Sessions {
@@ -60,20 +67,20 @@ impl Sessions {
         Self { room: Arc::new(Mutex::new(room)), last_id: Cell::new(0) }
     }
 
-    /// Opens, continues or ends the connection's session, and lists every partition to fetch.
-    pub fn expand(
+    /// Opens, continues or ends the connection's session. True if it continues, and so has the fetch's positions.
+    pub fn update(
         &self,
         current: &mut Option<Session>,
-        request: FetchRequest,
+        request: &FetchRequest,
         user: impl FnOnce() -> String,
-    ) -> Result<Vec<(TopicKey, Wanted)>, Code> {
+    ) -> Result<bool, Code> {
         let previous = current.take();
         if request.session_epoch <= 0 {
             drop(previous);
             if request.session_epoch == 0 {
-                *current = self.open(request.has_topic_ids, user()).updated(&request);
+                *current = self.open(request.has_topic_ids, user()).updated(request);
             }
-            return Ok(request.wanted);
+            return Ok(false);
         }
         let session = previous.filter(|session| session.id == request.session_id);
         let session = session.ok_or(Code::FetchSessionIdNotFound)?;
@@ -82,8 +89,8 @@ impl Sessions {
         } else if session.has_topic_ids != request.has_topic_ids {
             return Err(Code::FetchSessionTopicIdError);
         }
-        let session = session.updated(&request).ok_or(Code::FetchSessionIdNotFound)?;
-        Ok(current.insert(session).in_turn())
+        *current = Some(session.updated(request).ok_or(Code::FetchSessionIdNotFound)?);
+        Ok(true)
     }
 
     fn open(&self, has_topic_ids: bool, user: String) -> Session {
@@ -94,6 +101,7 @@ impl Sessions {
             next_epoch: 0,
             has_topic_ids,
             followed: Vec::new(),
+            located_by: None,
             first: 0,
             bytes: 0,
             user,
@@ -115,16 +123,16 @@ impl Session {
     fn updated(mut self, request: &FetchRequest) -> Option<Self> {
         self.next_epoch = following(self.next_epoch);
         let mut added = Vec::new();
-        // A busy consumer names most of its partitions in every fetch, and names are slow to compare.
-        for of_topic in request.wanted.chunk_by(|a, b| a.0 == b.0) {
-            let topic = &of_topic[0].0;
-            let start = self.followed.partition_point(|it| it.topic < *topic);
-            let count = self.followed[start..].partition_point(|it| it.topic == *topic);
-            let followed = &mut self.followed[start..start + count];
+        for of_topic in request.wanted.chunk_by(|a, b| std::ptr::eq(a.0, b.0)) {
+            let (topic, mut key) = (of_topic[0].0, None);
+            let digest = digest(topic);
             for &(_, wanted) in of_topic {
-                match followed.binary_search_by_key(&wanted.index, |it| it.wanted.index) {
-                    Ok(place) => followed[place].wanted = wanted,
-                    Err(_) => added.push(Followed { topic: topic.clone(), wanted, told: None }),
+                match self.find(digest, wanted.index, topic) {
+                    Some(place) => self.followed[place].move_to(wanted),
+                    None => {
+                        let key = key.get_or_insert_with(|| request.key(topic));
+                        added.push(Position::new(key.clone(), wanted));
+                    }
                 }
             }
         }
@@ -133,9 +141,9 @@ impl Session {
         }
 
         let forgotten: BTreeSet<_> =
-            request.forgotten.iter().map(|(topic, index)| (topic, *index)).collect();
+            request.forgotten.iter().map(|&(topic, index)| (request.key(topic), index)).collect();
         self.followed.append(&mut added);
-        self.followed.retain(|followed| !forgotten.contains(&followed.key()));
+        self.followed.retain(|it| !forgotten.contains(&(it.topic.clone(), it.wanted.index)));
         self.followed.sort_by(|a, b| a.key().cmp(&b.key()));
         self.followed.dedup_by(|a, b| a.key() == b.key());
         self.followed.shrink_to_fit();
@@ -160,31 +168,40 @@ impl Session {
         true
     }
 
-    fn find(&self, topic: &TopicKey, index: i32) -> Option<usize> {
-        self.followed.binary_search_by(|followed| followed.key().cmp(&(topic, index))).ok()
+    #[inline]
+    fn find(&self, digest: u32, index: i32, topic: &[u8]) -> Option<usize> {
+        let order = |it: &Position| {
+            let by_numbers = (it.digest, it.wanted.index).cmp(&(digest, index));
+            by_numbers.then_with(|| it.topic.as_bytes().cmp(topic))
+        };
+        self.followed.binary_search_by(order).ok()
     }
 
-    /// Every partition that it follows, beginning with the one that is first in line.
-    fn in_turn(&mut self) -> Vec<(TopicKey, Wanted)> {
+    /// Every partition that it follows. Those that are still settled hold in this view.
+    pub fn positions(&mut self, view: &View) -> Positions<'_> {
+        let basis = Some(Basis::of(view));
+        if self.located_by != basis {
+            self.followed.iter_mut().for_each(|it| it.is_settled = false);
+            self.located_by = basis;
+        }
         self.first %= self.followed.len().max(1);
-        let (last, first) = self.followed.split_at(self.first);
-        first.iter().chain(last).map(|followed| (followed.topic.clone(), followed.wanted)).collect()
+        Positions { all: &mut self.followed, first: self.first }
     }
 
     /// Leaves the parts that tell the client something, and decides who goes first next time.
-    pub fn omit_unchanged(&mut self, parts: &mut Vec<Part>) {
-        let mut in_turn = (self.first..self.followed.len()).chain(0..self.first);
+    /// Unless they are of its `own` positions, they are those of the fetch that opened it.
+    pub fn omit_unchanged(&mut self, parts: &mut Vec<Part>, own: bool) {
+        let place_of = |this: &Self, Part { place, topic, wanted, .. }: &Part| match own {
+            true => Some(*place),
+            false => this.find(topic.digest(), wanted.index, topic.as_bytes()),
+        };
         // The client cannot rotate a list that it does not send. So the first partition that was
         // crowded out leads the next round, where it is sure to get at least one batch.
-        self.first += first_crowded_out(parts).unwrap_or(0);
+        self.first =
+            first_crowded_out(parts).and_then(|it| place_of(self, it)).unwrap_or(self.first);
 
         parts.retain(|part| {
-            // Only the fetch that opens a session keeps the client's order, and needs a search.
-            let key = (&part.topic, part.wanted.index);
-            let place = in_turn.next().filter(|&place| self.followed[place].key() == key);
-            let Some(place) = place.or_else(|| self.find(&part.topic, part.wanted.index)) else {
-                return true;
-            };
+            let Some(place) = place_of(self, part) else { return true };
             if part.is_left_out {
                 return false;
             }
@@ -199,18 +216,23 @@ impl Session {
 }
 
 /// The first part that is behind and got no records, after one that did get some.
-fn first_crowded_out(parts: &[Part]) -> Option<usize> {
+fn first_crowded_out(parts: &[Part]) -> Option<&Part> {
     let first_served = parts.iter().position(|part| !part.records().is_empty())?;
-    let is_crowded_out = |part: &Part| {
+    let is_crowded_out = |part: &&Part| {
         let is_behind = part.outcome.as_ref().is_ok_and(Served::is_behind);
         is_behind && part.records().is_empty()
     };
-    Some(first_served + parts[first_served..].iter().position(is_crowded_out)?)
+    parts[first_served..].iter().find(is_crowded_out)
 }
 
-impl Followed {
-    fn key(&self) -> (&TopicKey, i32) {
-        (&self.topic, self.wanted.index)
+impl Basis {
+    fn of(view: &View) -> Self {
+        let mut terms = FxHasher::default();
+        view.logs.iter().for_each(|(log, report)| (log, report.term).hash(&mut terms));
+        Self {
+            catalog: (view.catalog.incarnation(), view.catalog.version()),
+            terms: terms.finish(),
+        }
     }
 }
 

@@ -170,6 +170,57 @@ async fn a_session_remembers_positions_and_tells_only_of_news() {
     assert_eq!(Client::of(&fake).call(&in_session(id, 3, &[]), 12).await.error_code, 70);
 }
 
+/// Each partition is read from 90, where it ends, and the client has been told so.
+async fn quiet_session(client: &mut Client, fake: &Fake, epoch: i32) -> i32 {
+    let mut request = in_session(0, 0, &[(0, 90), (1, 90)]);
+    request.topics[0].partitions.iter_mut().for_each(|it| it.current_leader_epoch = epoch);
+    client.send(&request, 12).await;
+    serve(fake, vec![tail(&[]); 2]).await;
+    let id = client.receive::<FetchResponse>().await.session_id;
+    client.send(&in_session(id, 1, &[]), 12).await;
+    serve(fake, vec![tail(&[]); 2]).await;
+    assert_eq!(said(&client.receive().await), []);
+    id
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_quiet_session_hears_of_a_new_leader_epoch_though_the_catalog_is_unchanged() {
+    let fake = Fake::by_hand();
+    fake.move_leaders(Some(BrokerId(0)), Term(8));
+    let mut client = Client::of(&fake);
+    let id = quiet_session(&mut client, &fake, 8).await;
+    fake.move_leaders(Some(BrokerId(0)), Term(9));
+    let fenced = [0, 1].map(|index| (index, 74, -1, Bytes::new()));
+    assert_eq!(said(&client.call(&in_session(id, 2, &[]), 12).await), fenced);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_quiet_session_hears_of_a_new_start_and_of_an_offset_that_cannot_be() {
+    let fake = Fake::by_hand();
+    let mut client = Client::of(&fake);
+    let id = quiet_session(&mut client, &fake, -1).await;
+    client.send(&in_session(id, 2, &[]), 12).await;
+    let trimmed = tail(&[]).map(|it| Fetched { start: Offset(70), ..it });
+    serve(&fake, vec![tail(&[]), trimmed]).await;
+    assert_eq!(said(&client.receive().await), [(1, 0, 90, Bytes::new())]);
+
+    client.send(&in_session(id, 3, &[(1, -5)]), 12).await;
+    assert_eq!(serve(&fake, vec![tail(&[])]).await, [(0, 90)]);
+    assert_eq!(said(&client.receive().await), [(1, 1, -1, Bytes::new())]);
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
+async fn a_session_that_waits_for_the_bucket_still_watches_its_quiet_partitions() {
+    let fake = Fake::by_hand();
+    fake.cold_read.replace((SLOW, Some(vec![batch(1)])));
+    let mut client = Client::of(&fake);
+    let id = quiet_session(&mut client, &fake, -1).await;
+    client.send(&in_session(id, 2, &[(0, 20)]), 12).await;
+    serve(&fake, vec![cold(), tail(&[])]).await;
+    assert_eq!(serve(&fake, vec![tail(&[batch(2)])]).await, [(1, 90)]);
+    assert_eq!(said(&client.receive().await), [(1, 0, 90, batch(2))]);
+}
+
 #[tokio::test(flavor = "local", start_paused = true)]
 async fn in_a_session_every_partition_gets_its_turn_when_only_one_fits() {
     let fake = Fake::new();
