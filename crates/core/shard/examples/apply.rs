@@ -1,6 +1,7 @@
 //! Times the ledger: `cargo run --release -p weir-shard --example apply`.
 //!
-//! Each round gives every pair of producer and partition one batch, in a scattered order.
+//! Each round gives every pair of producer and partition one batch, in a scattered order. On a broker,
+//! records pass through the processor's caches between two entries. So several shards take turns here.
 
 use std::time::{Duration, Instant};
 
@@ -10,34 +11,33 @@ use weir_log::{Entry, EntryKind};
 use weir_shard::{Admission, AppendOutcome, EntryFormat, ProposalQueue, Shard, ShardCommand};
 use weir_types::*;
 
-const PARTITIONS: u32 = 1300;
+const PARTITIONS: u32 = 444;
+const BATCHES_IN_AN_ENTRY: usize = 200;
 
 fn main() {
-    for producers in [10, 300, 1000] {
-        let mut shard = with_partitions();
+    for (producers, shards) in [(3, 10), (3, 300), (300, 8), (3000, 1)].into_iter().filter(|it| std::env::args().nth(1).is_none_or(|a| a == it.1.to_string())) {
+        let mut shards = Vec::from_iter((0..shards).map(|_| with_partitions()));
+        let batches = producers * PARTITIONS * shards.len() as u32;
         let mut rounds = (0..).map(|first| round(producers, first));
-        let mut per_batch = |shard: &mut Shard| {
+        let mut per_batch = |shards: &mut [Shard]| {
             let (entries, began) = (rounds.next().expect("they never end"), Instant::now());
-            entries.into_iter().for_each(|entry| apply(shard, entry));
-            began.elapsed() / (producers * PARTITIONS)
+            entries.iter().for_each(|entry| shards.iter_mut().for_each(|it| apply(it, entry)));
+            began.elapsed() / batches
         };
-        let steady = (0..30).map(|_| per_batch(&mut shard)).min().expect("there are 30");
-        let usual = checkpoint(&mut shard);
-        apply(&mut shard, Bytes::new());
-        let first = per_batch(&mut shard);
-        let later = (0..30).map(|_| per_batch(&mut shard)).min().expect("there are 30");
-        println!("{:6} pairs: {steady:?} a batch; {usual}", producers * PARTITIONS);
-        println!(
-            "        under a new leader {first:?}, then {later:?}; {}",
-            checkpoint(&mut shard)
-        );
+        let steady = (0..if std::env::args().len() > 1 { 400 } else { 10 }).map(|_| per_batch(&mut shards)).min().expect("there are 10");
+        let usual = checkpoint(&mut shards[0]);
+        shards.iter_mut().for_each(|it| apply(it, &Bytes::new()));
+        let first = per_batch(&mut shards);
+        let later = (0..5).map(|_| per_batch(&mut shards)).min().expect("there are 5");
+        println!("{} shards of {} pairs", shards.len(), producers * PARTITIONS);
+        println!("  {steady:?} a batch; under a new leader {first:?}, then {later:?}\n  {usual}");
     }
 }
 
 fn checkpoint(shard: &mut Shard) -> String {
     let (mut size, mut encoding, mut decoding) = (0, Duration::MAX, Duration::MAX);
-    for _ in 0..10 {
-        apply(shard, ShardCommand::Cut { age: Duration::ZERO }.encode());
+    for _ in 0..3 {
+        apply(shard, &ShardCommand::Cut { age: Duration::ZERO }.encode());
         let began = Instant::now();
         let bytes = shard.copy_ledger().encode();
         (size, encoding) = (bytes.len(), encoding.min(began.elapsed()));
@@ -60,7 +60,7 @@ fn with_partitions() -> Shard {
         ..ShardAssignment::default()
     };
     let mut shard = Shard::restore(LogIndex(0), Shard::first_checkpoint()).expect("it is valid");
-    apply(&mut shard, ShardCommand::Adopt(assignment).encode());
+    apply(&mut shard, &ShardCommand::Adopt(assignment).encode());
     shard
 }
 
@@ -69,35 +69,27 @@ fn partition(index: u32) -> PartitionId {
 }
 
 fn round(producers: u32, first: i32) -> Vec<Bytes> {
-    let (mut queue, pairs) = (ProposalQueue::default(), u64::from(producers * PARTITIONS));
-    for pair in (0..pairs).map(|n| n * 104_729 % pairs) {
-        let sequence =
-            Sequence { producer: ProducerId(pair / u64::from(PARTITIONS)), epoch: 0, first };
-        let batch = BatchBuilder::default().sequence(sequence).record(Timestamp(1), b"").build();
-        let to = partition(pair as u32 % PARTITIONS);
-        queue.push(Moment::START, to, batch, ()).expect("the proposal queue has room");
-    }
-    let shard = &with_partitions();
-    let mut admission = Admission::new(shard, usize::MAX, 0, Default::default());
-    std::iter::from_fn(|| {
-        Some(
-            queue
-                .pack(
-                    Moment::START,
-                    0.0,
-                    1 << 30,
-                    EntryFormat::PLAIN,
-                    Some(&mut admission),
-                    |_| Some(1 << 30),
-                )?
-                .data,
-        )
-    })
-    .collect()
+    let (shard, pairs) = (&with_partitions(), u64::from(producers * PARTITIONS));
+    let entry = |pairs: &[u64]| {
+        let mut queue = ProposalQueue::default();
+        for &pair in pairs {
+            let producer = ProducerId((1 << 40) + pair / u64::from(PARTITIONS));
+            let batch = BatchBuilder::default().sequence(Sequence { producer, epoch: 0, first });
+            let (to, batch) =
+                (partition(pair as u32 % PARTITIONS), batch.record(Timestamp(1), b"").build());
+            queue.push(Moment::START, to, batch, ()).expect("the proposal queue has room");
+        }
+        let mut admission = Admission::new(shard, usize::MAX, 0, Default::default());
+        let (format, room) = (EntryFormat::PLAIN, |_| Some(1 << 30));
+        let packed = queue.pack(Moment::START, 0.0, 1 << 30, format, Some(&mut admission), room);
+        packed.expect("there are batches").data
+    };
+    let scattered = Vec::from_iter((0..pairs).map(|n| n * 104_729 % pairs));
+    scattered.chunks(BATCHES_IN_AN_ENTRY).map(entry).collect()
 }
 
-fn apply(shard: &mut Shard, data: Bytes) {
-    let entry = Entry { position: Position::default(), kind: EntryKind::Command, data };
-    let check = |_, _: &Stripped, outcome| assert!(matches!(outcome, AppendOutcome::Appended(..)));
-    shard.apply(&entry, check).expect("the entry is well formed");
+fn apply(shard: &mut Shard, data: &Bytes) {
+    let entry = Entry { position: Position::default(), kind: EntryKind::Command, data: data.clone() };
+    let check = |_, _: &Header, outcome| assert!(matches!(outcome, AppendOutcome::Appended(..)));
+    shard.follow(&entry, check).expect("the entry is well formed");
 }
