@@ -31,7 +31,6 @@ mod format;
 mod kept_checkpoints;
 mod ledger;
 mod packing;
-mod prefetch;
 mod producers;
 mod proposal_queue;
 mod refused;

@@ -18,7 +18,7 @@ use weir_types::{Batch, Flow, Moment, PartitionId, Pipelining, ProducerId, asser
 use crate::compressing::Compressor;
 use crate::fair_queue::{FairQueue, Queued};
 use crate::packing::{EntryRecords, Packer};
-use crate::prefetch::prefetch;
+use weir_types::prefetch;
 use crate::refused::Refused;
 use crate::{Admission, Room, Shard};
 

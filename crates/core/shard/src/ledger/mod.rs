@@ -20,6 +20,7 @@ use rustc_hash::FxHashMap;
 use weir_catalog::{PlacementEpoch, ShardAssignment, UnarchivedTopics};
 use weir_group::Groups;
 use weir_transaction::Transactions;
+use weir_types::prefetch_whole;
 use weir_types::{
     CatalogVersion, Fingerprint, Header, LogDigest, LogIndex, Offset, PartitionId, Sequence,
     TopicId, UNSEALED_OFFSET_LIMIT, UserKey, format,
@@ -106,23 +107,25 @@ impl Ledger {
 
     /// Brings what these batches will need into the processor's cache, and changes nothing.
     ///
-    /// One append waits for memory four times in a row. In these short loops nothing depends on the
+    /// One append waits for memory five times in a row. In these short loops nothing depends on the
     /// step before, so the processor waits for many batches at once.
     pub fn warm_up(&self, batches: &[Row]) {
-        let mut partitions = [None; LOOKED_UP_TOGETHER];
-        for (partition, row) in partitions.iter_mut().zip(batches) {
-            *partition = self.partitions.get(&row.partition);
+        let mut found = [None; LOOKED_UP_TOGETHER];
+        for (row, found) in batches.iter().zip(&mut found) {
+            let partition = self.partitions.get(&row.partition).inspect(|it| prefetch_whole(*it));
+            let producer = row.header.sequence().map(|it| it.producer);
+            *found = partition.map(|it| &it.producers.table).zip(producer);
         }
+        let tables = || found[..batches.len()].iter().flatten();
+        tables().for_each(|(table, _)| table.prefetch_directory());
+        tables().for_each(|(table, _)| table.prefetch_list_of_pages());
         let mut pages = [None; LOOKED_UP_TOGETHER];
-        for ((partition, row), page) in partitions.iter().zip(batches).zip(&mut pages) {
-            if let (Some(partition), Some(Sequence { producer, .. })) =
-                (partition, row.header.sequence())
-            {
-                *page = partition.producers.table.page_of(producer).zip(Some(producer));
-                page.inspect(|(page, _)| page.prefetch());
-            }
+        for (&(table, producer), page) in tables().zip(&mut pages) {
+            *page = table.page_of(producer).inspect(|it| it.prefetch()).zip(Some(producer));
         }
-        pages.into_iter().flatten().for_each(|(page, producer)| page.prefetch_row(producer));
+        for (page, producer) in pages[..batches.len()].iter().flatten() {
+            page.prefetch_row(*producer);
+        }
     }
 
     #[inline]

@@ -6,14 +6,15 @@
 //!
 //! Invariant: the ids rise through the pages, and no page is empty.
 
-use std::sync::Arc;
-
+use smallvec::SmallVec;
+// The standard library's makes sure of being alone with a locked instruction, which waits for every earlier store.
+use triomphe::Arc;
 use weir_types::ProducerId;
 
 use super::Uptime;
 use super::census::Census;
 use super::row::Words;
-use crate::prefetch::prefetch;
+use weir_types::{prefetch, prefetch_whole};
 
 const ROWS_IN_A_PAGE: usize = 32;
 /// A page grows by so many words more than it needs, and not by doubling.
@@ -25,21 +26,22 @@ pub(crate) struct Table(Arc<Directory>);
 #[derive(Clone, Debug, Default)]
 struct Directory {
     /// For each page, the lowest id that belongs in it. The first page also takes all below that.
-    firsts: Vec<ProducerId>,
-    pages: Vec<Arc<Page>>,
+    pages: SmallVec<[(ProducerId, Arc<Page>); 1]>,
     rows: usize,
 }
 
+/// The fields are in this order so that a search of a few rows reads only its start.
 #[derive(Clone, Debug)]
+#[repr(C)]
 pub(crate) struct Page {
+    words: Vec<u64>,
+    /// No row was last changed before this.
+    oldest: Uptime,
+    len: u8,
     /// A byte of each row's id, so that a search reads only the row that it wants.
     tags: [u8; ROWS_IN_A_PAGE],
     /// Where each row begins, and where the last one ends.
     starts: [u16; ROWS_IN_A_PAGE + 1],
-    len: u8,
-    /// No row was last changed before this.
-    oldest: Uptime,
-    words: Vec<u64>,
 }
 
 impl Table {
@@ -49,7 +51,19 @@ impl Table {
 
     #[inline]
     pub fn page_of(&self, id: ProducerId) -> Option<&Page> {
-        self.0.pages.get(self.0.place_of(id)).map(Arc::as_ref)
+        self.0.pages.get(self.0.place_of(id)).map(|(_, page)| &**page)
+    }
+
+    #[inline]
+    pub fn prefetch_directory(&self) {
+        prefetch_whole(&*self.0);
+    }
+
+    #[inline]
+    pub fn prefetch_list_of_pages(&self) {
+        if self.0.pages.spilled() {
+            prefetch(&self.0.pages);
+        }
     }
 
     #[inline]
@@ -62,8 +76,8 @@ impl Table {
     #[inline]
     pub fn get_mut(&mut self, id: ProducerId) -> Option<&mut [u64]> {
         let place = self.0.place_of(id);
-        let at = self.0.pages.get(place)?.find(id)?;
-        let page = Arc::make_mut(&mut Arc::make_mut(&mut self.0).pages[place]);
+        let at = self.0.pages.get(place)?.1.find(id)?;
+        let page = Arc::make_mut(&mut Arc::make_mut(&mut self.0).pages[place].1);
         let span = page.span(at);
         Some(&mut page.words[span])
     }
@@ -78,7 +92,7 @@ impl Table {
         }
         let place = directory.place_of(id);
         let is_last = place + 1 == directory.pages.len();
-        let page = Arc::make_mut(&mut directory.pages[place]);
+        let page = Arc::make_mut(&mut directory.pages[place].1);
         if let Some(at) = page.find(id) {
             census.remove(page.row(at));
             directory.rows -= 1;
@@ -99,7 +113,7 @@ impl Table {
     /// Those with this id and higher ones.
     pub fn rows_from(&self, first: ProducerId) -> impl Iterator<Item = Words<'_>> {
         let pages = self.0.pages.iter().skip(self.0.place_of(first));
-        pages.flat_map(|page| page.rows()).skip_while(move |row| row.id() < first)
+        pages.flat_map(|(_, page)| page.rows()).skip_while(move |row| row.id() < first)
     }
 
     pub fn rows(&self) -> impl Iterator<Item = Words<'_>> {
@@ -115,40 +129,41 @@ impl Table {
         census: &mut Census,
     ) -> Option<ProducerId> {
         let place = self.0.place_of(from);
-        let next = self.0.firsts.get(place + 1).copied();
-        if self.0.pages.get(place)?.oldest >= horizon {
+        let next = self.0.pages.get(place + 1).map(|&(first, _)| first);
+        if self.0.pages.get(place)?.1.oldest >= horizon {
             return next;
         }
-        let Directory { firsts, pages, rows } = Arc::make_mut(&mut self.0);
+        let Directory { pages, rows } = Arc::make_mut(&mut self.0);
         let is_old = |row: &Words| row.changed() < horizon;
-        pages[place].rows().filter(is_old).for_each(|row| census.remove(row));
-        let left = Page::of(pages[place].rows().filter(|row| !is_old(row)));
-        *rows -= pages[place].len() - left.len();
-        if place > 0 && pages[place - 1].len() + left.len() <= ROWS_IN_A_PAGE * 3 / 4 {
-            pages[place - 1] = Arc::new(Page::of(pages[place - 1].rows().chain(left.rows())));
+        let page = &pages[place].1;
+        page.rows().filter(is_old).for_each(|row| census.remove(row));
+        let left = Page::of(page.rows().filter(|row| !is_old(row)));
+        *rows -= page.len() - left.len();
+        if let Some((_, before)) = pages[..place].last_mut()
+            && before.len() + left.len() <= ROWS_IN_A_PAGE * 3 / 4
+        {
+            *before = Arc::new(Page::of(before.rows().chain(left.rows())));
         } else if left.len() > 0 {
-            pages[place] = Arc::new(left);
+            pages[place].1 = Arc::new(left);
             return next;
         }
-        firsts.remove(place);
         pages.remove(place);
         next
     }
 }
 
 impl Directory {
-    #[inline]
+    #[inline(always)]
     fn place_of(&self, id: ProducerId) -> usize {
-        self.firsts.partition_point(|&first| first <= id).saturating_sub(1)
+        self.pages.get(1..).map_or(0, |rest| rest.partition_point(|&(first, _)| first <= id))
     }
 
     fn insert(&mut self, place: usize, page: Page) {
         // The first page may have taken ids below its own first, which may now be in the new one.
-        self.firsts.first_mut().into_iter().for_each(|first| *first = ProducerId(0));
-        self.firsts.insert(place, page.row(0).id());
-        self.pages.insert(place, Arc::new(page));
+        self.pages.first_mut().into_iter().for_each(|(first, _)| *first = ProducerId(0));
+        self.pages.insert(place, (page.row(0).id(), Arc::new(page)));
         debug_assert!(
-            self.firsts[place.saturating_sub(1)..].iter().take(3).is_sorted_by(|a, b| a < b),
+            self.pages[place.saturating_sub(1)..].iter().take(3).is_sorted_by(|a, b| a.0 < b.0),
             "the ids rise through the pages"
         );
     }
@@ -157,18 +172,13 @@ impl Directory {
 impl Page {
     #[inline]
     pub fn prefetch(&self) {
-        prefetch(&self.tags);
-        prefetch(&self.starts[ROWS_IN_A_PAGE / 2..]);
-        prefetch(std::slice::from_ref(&self.len));
-        prefetch(std::slice::from_ref(&self.words));
+        prefetch_whole(self);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn prefetch_row(&self, id: ProducerId) {
-        for at in self.tagged_like(id) {
-            let row = self.row(at).0;
-            prefetch(row);
-            prefetch(&row[row.len() - 1..]);
+        if let Some(at) = self.tagged_like(id).next() {
+            prefetch(self.row(at).0);
         }
     }
 
@@ -200,12 +210,17 @@ impl Page {
         (0..self.len()).map(|at| self.row(at))
     }
 
-    /// All the tags are compared at once, without a branch.
-    #[inline]
+    /// Eight tags are compared at a time, without a branch. It may name a few more rows than have the tag.
+    #[inline(always)]
     fn tagged_like(&self, id: ProducerId) -> impl Iterator<Item = usize> {
-        let wanted = tag(id);
-        let bit = |at: usize| u64::from(self.tags[at] == wanted) << at;
-        let mut like = (0..ROWS_IN_A_PAGE).fold(0, |all, at| all | bit(at)) & ((1 << self.len) - 1);
+        const ONES: u64 = u64::from_le_bytes([1; 8]);
+        let bits = |eight: [u8; 8]| {
+            let unlike = u64::from_le_bytes(eight) ^ (ONES * u64::from(tag(id)));
+            let zero_bytes = (unlike.wrapping_sub(ONES) & !unlike) >> 7 & ONES;
+            zero_bytes.wrapping_mul(0x0102_0408_1020_4080) >> 56
+        };
+        let all = self.tags.as_chunks().0.iter().rev().fold(0, |all, &it| all << 8 | bits(it));
+        let mut like = all & ((1 << self.len) - 1);
         std::iter::from_fn(move || {
             let at = (like != 0).then(|| like.trailing_zeros() as usize);
             like &= like.wrapping_sub(1);
@@ -213,7 +228,7 @@ impl Page {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     fn find(&self, id: ProducerId) -> Option<usize> {
         self.tagged_like(id).find(|&at| self.row(at).id() == id)
     }

@@ -14,7 +14,7 @@ use weir_types::{
 
 use super::stock::Stock;
 use crate::Slices;
-use crate::prefetch::prefetch;
+use weir_types::prefetch;
 
 /// Chunks start small, for the many quiet partitions, and grow with the run.
 const CHUNK_SIZES: RangeInclusive<usize> = (4 << 10)..=(128 << 10);
