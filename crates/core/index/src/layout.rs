@@ -146,7 +146,7 @@ impl Layout {
         for extent in self.objects.iter_mut().flatten() {
             let guess = guesses.entry(extent.partition.topic).or_default();
             if let Some(packed) = pack(&extent.pieces, extent.offsets.start, guess) {
-                extent.pieces = vec![packed.into()];
+                extent.pieces = packed.map(Bytes::from).into();
             }
         }
         self

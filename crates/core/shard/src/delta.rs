@@ -12,6 +12,9 @@ use weir_types::format::{Decoded, Format, decode, encode};
 use crate::Uptime;
 use crate::producers::format::{RowWriter, read_rows};
 
+/// A delta is given up if nearly all has changed in so small a part of the checkpoint.
+const SAMPLED: usize = 8;
+
 /// A checkpoint whose rows are still packed.
 pub(crate) struct Layer(pub proto::Ledger);
 
@@ -19,7 +22,12 @@ pub(crate) struct Layer(pub proto::Ledger);
 pub fn delta_of(whole: &[u8], since: Uptime) -> Option<Bytes> {
     let Layer(mut ledger) = decode(whole).ok()?;
     let tables = ledger.partitions.iter_mut().flat_map(|it| &mut it.producer_table);
+    let (mut read, mut kept) = (0, 0);
     for table in tables.filter(|it| it.rewritten_seconds < since.0) {
+        // Keyed producers change every row of every partition between two cuts.
+        if read > whole.len() / SAMPLED && kept > read / 8 * 7 {
+            return None;
+        }
         let mut changed = RowWriter::default();
         read_rows(&table.rows, |id, row| {
             if row.changed >= since {
@@ -27,7 +35,9 @@ pub fn delta_of(whole: &[u8], since: Uptime) -> Option<Bytes> {
             }
         })
         .ok()?;
+        read += table.rows.len();
         (table.rows, table.is_partial) = (changed.finish(), true);
+        kept += table.rows.len();
     }
     let deltas = vec![Some(encode(&Layer(ledger))).filter(|it| it.len() < whole.len() / 2)?];
     Some(encode(&Layer(proto::Ledger { deltas, ..proto::Ledger::default() })))

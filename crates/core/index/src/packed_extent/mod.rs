@@ -16,7 +16,7 @@ use bytes::Bytes;
 use weir_types::format::Decoded;
 use weir_types::format::Undecodable::{Malformed, OtherFormat};
 use weir_types::varint::{self, put_signed, take_signed};
-use weir_types::{BatchView, HEADER_BYTES, Header, LeaderEpoch, Offset, Timestamp, batches, codec};
+use weir_types::{BatchView, HEADER_BYTES, Header, LeaderEpoch, Offset, Timestamp, batches, codec, prefetch};
 
 const TAG: u8 = 1;
 const COLUMNS: usize = 9;
@@ -30,6 +30,8 @@ const SAMPLE_BYTES: usize = 8 << 10;
 const SAMPLE_REACH: usize = 64;
 /// Unless its records compress, an extent is copied only if its headers are one part in so many.
 const LEAST_HEADERS: usize = 32;
+/// How far beyond a batch the processor is asked to fetch.
+const READ_AHEAD: usize = 1 << 10;
 
 /// Whether one topic's records compress, going by the last sample of them.
 #[derive(Default)]
@@ -52,35 +54,43 @@ impl Guess {
 }
 
 /// `None` if the extent is better left as it is. The chunks hold whole batches from `base` on.
-pub(crate) fn pack(chunks: &[Bytes], base: Offset, guess: &mut Guess) -> Option<Vec<u8>> {
+/// It comes in two pieces, of which the second is the records.
+pub(crate) fn pack(chunks: &[Bytes], base: Offset, guess: &mut Guess) -> Option<[Vec<u8>; 2]> {
     let all = || chunks.iter().flat_map(|chunk| batches(chunk));
     let size: usize = chunks.iter().map(Bytes::len).sum();
     if size > LARGEST {
         return None;
     }
-    let (mut table, mut end) = (TableWriter::default(), base);
-    for batch in all() {
-        assert_eq!(batch.base_offset(), end, "an extent's offsets are dense");
-        table.push(&batch.strip().header, batch.leader_epoch());
-        end = batch.end_offset();
+    let compresses = guess.about(size, || records_of(all(), SAMPLE_BYTES));
+    let enough_batches = (size / LEAST_HEADERS).div_ceil(HEADER_BYTES);
+    if !compresses && all().take(enough_batches).count() < enough_batches {
+        return None;
+    }
+
+    // The chunks have long left the processor's caches, so they are read only once.
+    let (mut table, mut records, mut end) = (TableWriter::default(), Vec::with_capacity(size), base);
+    for (at, chunk) in chunks.iter().enumerate() {
+        chunks.get(at + 1).inspect(|next| prefetch(next));
+        let mut ahead = &chunk[..];
+        for batch in batches(chunk) {
+            assert_eq!(batch.base_offset(), end, "an extent's offsets are dense");
+            let stripped = batch.strip();
+            ahead = &ahead[batch.bytes().len()..];
+            ahead.get(READ_AHEAD..).inspect(|it| prefetch(it));
+            table.push(&stripped.header, batch.leader_epoch());
+            records.extend_from_slice(stripped.records);
+            end = batch.end_offset();
+        }
     }
     assert_eq!(table.batch_bytes, size, "a chunk holds whole batches");
 
-    let headers = table.count() * HEADER_BYTES;
-    let compresses = guess.about(size, || records_of(all(), SAMPLE_BYTES));
-    if !compresses && headers < size / LEAST_HEADERS {
-        return None;
-    }
-    let mut packed = table.finish();
-    if compresses {
-        put_block(&mut packed, &records_of(all(), size - headers));
-    } else {
-        varint::put(&mut packed, (size - headers) as u64);
-        packed.reserve_exact(size - headers);
-        all().for_each(|batch| packed.extend_from_slice(batch.strip().records));
-    }
-    debug_assert!(unpack(&packed, base, size) == Ok(chunks.concat()));
-    (packed.len() < size).then_some(packed)
+    let compressed = compresses.then(|| codec::compress(&records)).flatten();
+    let (mut head, mut records) = (table.finish(), compressed.unwrap_or(records));
+    varint::put(&mut head, records.len() as u64);
+    records.shrink_to_fit();
+    let packed = [head, records];
+    debug_assert!(unpack(&packed.concat(), base, size) == Ok(chunks.concat()));
+    (packed[0].len() + packed[1].len() < size).then_some(packed)
 }
 
 /// The batches of an extent that begins at `base` and holds `size` bytes of them.

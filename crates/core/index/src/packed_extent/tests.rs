@@ -30,7 +30,7 @@ fn chunks(batches: u64, value: impl Fn(u64) -> Vec<u8>) -> Vec<Bytes> {
 }
 
 fn pack(chunks: &[Bytes], base: Offset) -> Option<Vec<u8>> {
-    super::pack(chunks, base, &mut Guess::default())
+    super::pack(chunks, base, &mut Guess::default()).map(|pieces| pieces.concat())
 }
 
 fn scan(n: u64) -> Vec<u8> {

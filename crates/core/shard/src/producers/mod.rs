@@ -90,7 +90,7 @@ pub(crate) enum SequenceCheck {
 
 impl Producers {
     /// Judges a batch and, if it is new, remembers that it went to `base`.
-    #[inline]
+    #[inline(always)]
     pub fn admit(
         &mut self,
         (batch, content, user): (Sequence, Content, UserKey),
@@ -109,17 +109,19 @@ impl Producers {
         {
             return SequenceCheck::New;
         }
-        self.admit_rarer((batch, content, user), at, clock, census)
+        self.admit_rarer((batch, content, user), base, clock, census)
     }
 
+    #[cold]
     #[inline(never)]
     fn admit_rarer(
         &mut self,
         (batch, content, user): (Sequence, Content, UserKey),
-        at: Circumstances,
+        base: Offset,
         clock: Clock,
         census: &mut Census,
     ) -> SequenceCheck {
+        let at = self.circumstances(base, clock.now);
         let mut row = self.row(batch.producer, clock).unwrap_or(Row { user, ..Row::default() });
         let gap = row.gap;
         let check = row.judge(batch, content, at);

@@ -145,7 +145,7 @@ pub(super) struct Steady {
 
 /// Remembers a batch that continues five others, as nearly all do. Returns false, and changes nothing,
 /// if anything else is to be done.
-#[inline]
+#[inline(always)]
 pub(super) fn continue_in_place(
     words: &mut [u64],
     steady: Steady,

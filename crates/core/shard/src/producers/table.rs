@@ -73,7 +73,7 @@ impl Table {
     }
 
     /// For a change that keeps the row's id, its user and its length.
-    #[inline]
+    #[inline(always)]
     pub fn get_mut(&mut self, id: ProducerId) -> Option<&mut [u64]> {
         let place = self.0.place_of(id);
         let at = self.0.pages.get(place)?.1.find(id)?;
