@@ -15,7 +15,7 @@ const PARTITIONS: u32 = 444;
 const BATCHES_IN_AN_ENTRY: usize = 200;
 
 fn main() {
-    for (producers, shards) in [(3, 10), (3, 300), (300, 8), (3000, 1)].into_iter().filter(|it| std::env::args().nth(1).is_none_or(|a| a == it.1.to_string())) {
+    for (producers, shards) in [(3, 10), (3, 300), (300, 8), (3000, 1)] {
         let mut shards = Vec::from_iter((0..shards).map(|_| with_partitions()));
         let batches = producers * PARTITIONS * shards.len() as u32;
         let mut rounds = (0..).map(|first| round(producers, first));
@@ -24,7 +24,7 @@ fn main() {
             entries.iter().for_each(|entry| shards.iter_mut().for_each(|it| apply(it, entry)));
             began.elapsed() / batches
         };
-        let steady = (0..if std::env::args().len() > 1 { 400 } else { 10 }).map(|_| per_batch(&mut shards)).min().expect("there are 10");
+        let steady = (0..10).map(|_| per_batch(&mut shards)).min().expect("there are 10");
         let usual = checkpoint(&mut shards[0]);
         shards.iter_mut().for_each(|it| apply(it, &Bytes::new()));
         let first = per_batch(&mut shards);
@@ -89,7 +89,8 @@ fn round(producers: u32, first: i32) -> Vec<Bytes> {
 }
 
 fn apply(shard: &mut Shard, data: &Bytes) {
-    let entry = Entry { position: Position::default(), kind: EntryKind::Command, data: data.clone() };
+    let entry =
+        Entry { position: Position::default(), kind: EntryKind::Command, data: data.clone() };
     let check = |_, _: &Header, outcome| assert!(matches!(outcome, AppendOutcome::Appended(..)));
     shard.follow(&entry, check).expect("the entry is well formed");
 }

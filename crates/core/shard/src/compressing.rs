@@ -38,7 +38,7 @@ impl Compressor {
             self.rest_left -= 1;
             return None;
         }
-        let Some(compressed) = codec::compress(records) else {
+        let Some(compressed) = codec::compress_quickly(records) else {
             self.rest = (self.rest * 2).clamp(1, LONGEST_REST);
             self.rest_left = self.rest;
             return None;

@@ -51,7 +51,7 @@ pub use command::ShardCommand;
 pub use delta::delta_of;
 pub use kept_checkpoints::KeptCheckpoints;
 pub use ledger::outgoing_moves::{MoveStage, OutgoingMoves};
-pub use packing::{EntryRecords, LazyRecords};
+pub use packing::{EntryRecords, LazyRecords, Row as BatchRow};
 pub use producers::Uptime;
 pub use producers::ageing::Clock;
 pub use producers::census::Census;

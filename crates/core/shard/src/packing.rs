@@ -34,6 +34,8 @@ const HAS_UPTIME: u8 = 2;
 /// ranges in one log, each with a checkpoint in every replica's memory.
 pub(crate) const MOST_RATIO: usize = 16;
 const TABLE_SIZE_BYTES: usize = 4;
+/// An entry has left the cache by the time that it is applied, so its records are asked for this far ahead.
+const READ_AHEAD: usize = 2 << 10;
 
 pub(crate) struct Packer {
     entry: Vec<u8>,
@@ -168,7 +170,7 @@ impl<'a> Body<'a> {
 }
 
 /// What an entry's table says of one batch.
-pub(crate) struct Row {
+pub struct Row {
     pub partition: PartitionId,
     pub header: Header,
     /// `None` unless it is idempotent, and its entry is of cluster version 4 or later.
@@ -245,6 +247,8 @@ impl EntryRecords {
     pub fn next(&mut self, header: &Header) -> Stripped<'_> {
         let start = self.taken;
         self.taken += header.records_bytes as usize;
+        let ahead = self.records.get(start + READ_AHEAD..).unwrap_or_default();
+        weir_types::prefetch(&ahead[..ahead.len().min(self.taken - start)]);
         Stripped { header: *header, records: &self.records[start..self.taken] }
     }
 }

@@ -18,9 +18,9 @@ use weir_types::{Batch, Flow, Moment, PartitionId, Pipelining, ProducerId, asser
 use crate::compressing::Compressor;
 use crate::fair_queue::{FairQueue, Queued};
 use crate::packing::{EntryRecords, Packer};
-use weir_types::prefetch;
 use crate::refused::Refused;
 use crate::{Admission, Room, Shard};
+use weir_types::prefetch;
 
 const QUEUE_BYTES: usize = 128 << 20;
 /// The last of the queue is kept for light users.

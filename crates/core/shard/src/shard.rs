@@ -24,10 +24,10 @@ use crate::command::{self, Decoded};
 use crate::kept_checkpoints::KeptCheckpoints;
 use crate::ledger::partition::Span;
 use crate::ledger::{LOOKED_UP_TOGETHER, Ledger};
-use crate::packing::{EntryRecords, RowReader};
+use crate::packing::{EntryRecords, Row, RowReader};
 use crate::{
     AppendOutcome, Bounds, Census, Clock, Departure, LedgerCopy, MoveStage, OutgoingMoves,
-    ProducerCount, Rows, ShardCommand, Uptime,
+    ProducerCount, Refusal, Rows, ShardCommand, Uptime,
 };
 
 pub struct Shard {
@@ -159,6 +159,17 @@ impl Shard {
         entry: &Entry,
         mut judged: impl FnMut(PartitionId, &Header, AppendOutcome),
     ) -> Result<Applied, Undecodable> {
+        self.follow_in_groups(entry, &mut |rows, outcomes| {
+            rows.iter().zip(outcomes).for_each(|(row, &it)| judged(row.partition, &row.header, it))
+        })
+    }
+
+    /// Likewise, with a few dozen batches at a time, so that `judged` can wait for all their memory at once.
+    pub fn follow_in_groups(
+        &mut self,
+        entry: &Entry,
+        judged: &mut dyn FnMut(&[Row], &[AppendOutcome]),
+    ) -> Result<Applied, Undecodable> {
         self.open.footprint += footprint(entry.data.len());
         if entry.kind == EntryKind::Membership {
             self.open.count_term_or_membership();
@@ -172,7 +183,7 @@ impl Shard {
                 self.entry_bytes += footprint(entry.data.len());
                 body.uptime.into_iter().for_each(|now| self.ledger.clock.advance(now));
                 self.ledger.forget_attempts_if(body.forgot_refusals());
-                self.append_all(body.rows(), &mut judged)?;
+                self.append_all(body.rows(), judged)?;
                 Applied::Nothing
             }
             Decoded::NewLeader => self.leader_changed(entry.position),
@@ -223,23 +234,24 @@ impl Shard {
     fn append_all(
         &mut self,
         mut rows: RowReader,
-        judged: &mut impl FnMut(PartitionId, &Header, AppendOutcome),
+        judged: &mut dyn FnMut(&[Row], &[AppendOutcome]),
     ) -> Result<(), Undecodable> {
         let mut batches = Vec::with_capacity(LOOKED_UP_TOGETHER);
+        let mut outcomes = [AppendOutcome::Refused(Refusal::NotLeader); LOOKED_UP_TOGETHER];
         while !rows.is_done() {
             while batches.len() < LOOKED_UP_TOGETHER && !rows.is_done() {
                 batches.push(rows.next().ok_or(Undecodable::Malformed)?);
             }
             self.ledger.warm_up(&batches);
-            for row in &batches {
-                let outcome =
+            for (row, outcome) in batches.iter().zip(&mut outcomes) {
+                *outcome =
                     self.ledger.append(row.partition, &row.header, row.fingerprint, row.user);
                 if let AppendOutcome::Appended(..) = outcome {
                     self.open.record_bytes += row.header.size() as u64;
                     self.open.dirty = true;
                 }
-                judged(row.partition, &row.header, outcome);
             }
+            judged(&batches, &outcomes[..batches.len()]);
             batches.clear();
         }
         Ok(())

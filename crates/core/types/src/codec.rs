@@ -7,6 +7,7 @@
 use std::cell::RefCell;
 
 use zstd::bulk::{Compressor, Decompressor};
+use zstd::zstd_safe::CParameter;
 
 use crate::format::{Decoded, Undecodable};
 
@@ -19,13 +20,31 @@ const LEAST_SAVING: usize = 6;
 thread_local! {
     static COMPRESSOR: RefCell<Compressor<'static>> =
         RefCell::new(Compressor::new(ZSTD_LEVEL).expect("the level exists"));
+    static QUICK_COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new(quick_compressor());
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+/// Its table of earlier places takes 4 kB, so a thread that does other work between two entries soon has it back in its cache.
+fn quick_compressor() -> Compressor<'static> {
+    let mut context = Compressor::new(ZSTD_LEVEL).expect("the level exists");
+    for parameter in [CParameter::HashLog(10), CParameter::MinMatch(7)] {
+        context.set_parameter(parameter).expect("it is within its bounds");
+    }
+    context
 }
 
 /// `None` if that would save too little.
 pub fn compress(plain: &[u8]) -> Option<Vec<u8>> {
-    let compressed = COMPRESSOR.with_borrow_mut(|context| context.compress(plain));
-    let compressed = compressed.expect("it has room for the worst case");
+    COMPRESSOR.with_borrow_mut(|context| compress_with(context, plain))
+}
+
+/// Likewise, for bytes that are not kept for long. It finds fewer repeats in large records and in prose.
+pub fn compress_quickly(plain: &[u8]) -> Option<Vec<u8>> {
+    QUICK_COMPRESSOR.with_borrow_mut(|context| compress_with(context, plain))
+}
+
+fn compress_with(context: &mut Compressor, plain: &[u8]) -> Option<Vec<u8>> {
+    let compressed = context.compress(plain).expect("it has room for the worst case");
     (compressed.len() + plain.len() / LEAST_SAVING < plain.len()).then_some(compressed)
 }
 

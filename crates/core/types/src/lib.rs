@@ -48,7 +48,7 @@ pub use keyed_map::KeyedMap;
 pub use limit::Limit;
 pub use log_digest::LogDigest;
 pub use marker::MarkerTag;
-pub use prefetch::{prefetch, prefetch_whole};
+pub use prefetch::{prefetch, prefetch_after, prefetch_whole};
 pub use producer_id::Pipelining;
 pub use record::RecordTime;
 pub use stripped::{HEADER_BYTES, Header, Stripped};

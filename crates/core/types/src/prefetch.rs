@@ -15,6 +15,12 @@ pub fn prefetch<T>(memory: &[T]) {
     lines(memory.as_ptr().addr(), size_of_val(memory).min(MOST_BYTES));
 }
 
+/// Where so many more items would go, if they were appended to `filled`.
+#[inline]
+pub fn prefetch_after<T>(filled: &[T], items: usize) {
+    lines(filled.as_ptr_range().end.addr(), (items * size_of::<T>()).min(MOST_BYTES));
+}
+
 /// All of `value`, whose fields will be read in no order.
 #[inline]
 pub fn prefetch_whole<T: ?Sized>(value: &T) {

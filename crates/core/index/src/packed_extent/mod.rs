@@ -16,7 +16,9 @@ use bytes::Bytes;
 use weir_types::format::Decoded;
 use weir_types::format::Undecodable::{Malformed, OtherFormat};
 use weir_types::varint::{self, put_signed, take_signed};
-use weir_types::{BatchView, HEADER_BYTES, Header, LeaderEpoch, Offset, Timestamp, batches, codec, prefetch};
+use weir_types::{
+    BatchView, HEADER_BYTES, Header, LeaderEpoch, Offset, Timestamp, batches, codec, prefetch,
+};
 
 const TAG: u8 = 1;
 const COLUMNS: usize = 9;
@@ -68,7 +70,8 @@ pub(crate) fn pack(chunks: &[Bytes], base: Offset, guess: &mut Guess) -> Option<
     }
 
     // The chunks have long left the processor's caches, so they are read only once.
-    let (mut table, mut records, mut end) = (TableWriter::default(), Vec::with_capacity(size), base);
+    let (mut table, mut records, mut end) =
+        (TableWriter::default(), Vec::with_capacity(size), base);
     for (at, chunk) in chunks.iter().enumerate() {
         chunks.get(at + 1).inspect(|next| prefetch(next));
         let mut ahead = &chunk[..];

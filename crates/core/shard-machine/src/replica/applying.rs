@@ -7,7 +7,7 @@ use weir_log::{Entry, EntryKind};
 use weir_machine::Refusal;
 use weir_machine::interface::outbox::ReplySlot;
 use weir_machine::output::Committed;
-use weir_shard::{AppendOutcome, LazyRecords, Tail};
+use weir_shard::{AppendOutcome, BatchRow, LazyRecords, Tail};
 use weir_types::{PartitionId, Term};
 
 use super::ShardReplica;
@@ -58,26 +58,33 @@ impl ShardReplica {
         let is_own = slots.len() > 0;
 
         let topics = self.shard.topics().len();
-        let applied = self.shard.follow(entry, |partition, header, outcome| {
-            if let Some(leader) = &mut self.leader {
-                let batch = records.next(header).unwrap_or_else(|e| unreadable(e));
-                leader.tail.keep(partition, &batch, outcome, position.term);
-                leader.reads.wake_watchers(partition);
-            } else if let Some(follower) =
-                self.follower.as_mut().filter(|it| it.tail.is_read(partition))
-            {
-                let batch = records.next(header).unwrap_or_else(|e| unreadable(e));
-                follower.tail.keep(partition, &batch, outcome, position.term);
-                follower.reads.wake_watchers(partition);
-            } else {
-                records.skip(header);
-            }
+        let applied = self.shard.follow_in_groups(entry, &mut |rows, outcomes| {
+            let judged = || rows.iter().zip(outcomes.iter().copied());
+            // The tail's memory arrives while the producers are answered.
+            self.leader.iter().for_each(|leader| leader.tail.warm_up(rows));
             if keeps_recent {
-                self.recent.note(outcome);
+                self.recent.note(outcomes);
             }
-            if is_own {
+            for (row, outcome) in judged().filter(|_| is_own) {
                 let slot = slots.next().expect("an entry has one reply slot for each batch");
-                answer(turn, self.leader.as_mut(), slot, partition, outcome);
+                answer(turn, self.leader.as_mut(), slot, row.partition, outcome);
+            }
+            if let Some(leader) = &mut self.leader {
+                rows.iter().for_each(|row| leader.reads.wake_watchers(row.partition));
+                for (row, outcome) in judged() {
+                    let batch = records.next(&row.header).unwrap_or_else(|e| unreadable(e));
+                    leader.tail.keep(row.partition, &batch, outcome, position.term);
+                }
+            } else if let Some(follower) = &mut self.follower {
+                for (&BatchRow { partition, ref header, .. }, outcome) in judged() {
+                    if follower.tail.is_read(partition) {
+                        let batch = records.next(header).unwrap_or_else(|e| unreadable(e));
+                        follower.tail.keep(partition, &batch, outcome, position.term);
+                        follower.reads.wake_watchers(partition);
+                    } else {
+                        records.skip(header);
+                    }
+                }
             }
         });
         let applied = applied.unwrap_or_else(|e| unreadable(e));

@@ -180,10 +180,10 @@ impl Ledger {
             return AppendOutcome::Refused(refusal);
         }
         if let Some(sequence) = batch.sequence() {
-            let content = Content::new(count, fingerprint, batch.append_time());
+            let content = || Content::new(count, fingerprint, batch.append_time());
             let check = match &mut partition.version_4 {
-                Some(old) => old.admit(sequence, content, base, clock.now, rows),
-                None => partition.producers.admit((sequence, content, user), base, clock, census),
+                Some(old) => old.admit(sequence, content(), base, clock.now, rows),
+                None => partition.producers.admit((sequence, content(), user), base, clock, census),
             };
             match check {
                 SequenceCheck::New => {}

@@ -4,10 +4,12 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use weir_index::{FinishedRun, RetentionClass};
 use weir_transaction::AbortedByPartition;
-use weir_types::{Offset, PartitionId, Stripped, Term, TopicId};
+use weir_types::{Offset, PartitionId, Stripped, Term, TopicId, prefetch_whole};
 
 use super::run::Run;
 use super::stock::Stock;
+use crate::ledger::LOOKED_UP_TOGETHER;
+use crate::packing::Row;
 use crate::{AppendOutcome, Range};
 
 #[derive(Default)]
@@ -35,6 +37,16 @@ impl Contents {
             let run = self.runs.entry(id).or_default();
             self.memory += run.append(batch, appended.base, shift.epoch(term), &mut self.stock);
             self.bytes += batch.header.size() as u64;
+        }
+    }
+
+    pub(crate) fn warm_up(&self, batches: &[Row]) {
+        let mut runs = [None; LOOKED_UP_TOGETHER];
+        for (row, run) in batches.iter().zip(&mut runs) {
+            *run = self.runs.get(&row.partition).inspect(|it| prefetch_whole(*it));
+        }
+        for (row, run) in batches.iter().zip(runs) {
+            run.inspect(|it| it.prefetch_room(row.header.size()));
         }
     }
 

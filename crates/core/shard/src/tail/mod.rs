@@ -121,6 +121,11 @@ impl Tail {
         self.open.keep(partition, batch, outcome, term);
     }
 
+    /// Brings into the processor's cache what `keep` will need for these.
+    pub fn warm_up(&self, batches: &[crate::BatchRow]) {
+        self.open.warm_up(batches);
+    }
+
     pub fn cut(&mut self, now: Moment, to: LogIndex) {
         let mut contents = std::mem::take(&mut self.open).finish();
         self.open.stock = std::mem::take(&mut contents.stock);

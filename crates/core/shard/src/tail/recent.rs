@@ -31,8 +31,8 @@ pub struct RecentEntries {
 
 impl RecentEntries {
     #[inline]
-    pub fn note(&mut self, outcome: AppendOutcome) {
-        self.outcomes.push(outcome);
+    pub fn note(&mut self, outcomes: &[AppendOutcome]) {
+        self.outcomes.extend_from_slice(outcomes);
     }
 
     /// Call once the outcome of each of its batches has been noted. It keeps an eighth of a

@@ -14,7 +14,7 @@ use weir_types::{
 
 use super::stock::Stock;
 use crate::Slices;
-use weir_types::prefetch;
+use weir_types::prefetch_after;
 
 /// Chunks start small, for the many quiet partitions, and grow with the run.
 const CHUNK_SIZES: RangeInclusive<usize> = (4 << 10)..=(128 << 10);
@@ -63,12 +63,16 @@ impl Run {
         batch.write(&mut self.growing, base, epoch);
         self.offsets.end = base + batch.header.record_count.into();
         self.rows.push((self.offsets.end, at));
-        // For the next batch, which is likely to be of about this size.
-        let spare = self.growing.spare_capacity_mut();
-        prefetch(&spare[..spare.len().min(size + size / 2)]);
         self.newest = self.newest.max(Some(batch.header.max_timestamp));
         self.arrival = self.arrival.max(batch.header.arrival);
         taken as u64
+    }
+
+    /// Where the next batch and its row will go.
+    #[inline]
+    pub fn prefetch_room(&self, size: usize) {
+        prefetch_after(&self.growing, size);
+        prefetch_after(&self.rows, 1);
     }
 
     pub fn finish_chunk(&mut self) {

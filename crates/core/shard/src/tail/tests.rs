@@ -272,7 +272,7 @@ fn a_new_leader_serves_the_last_records_without_the_log_and_steps_over_no_hole()
     let before = [assignment(1, Offset(0)), record(), cut, assignment(2, Offset(100))];
     for (index, data) in (1..).zip(before.into_iter().chain([record(), record(), Bytes::new()])) {
         let entry = entry(index, data);
-        shard.apply(&entry, |_, _, outcome| recent.note(outcome)).unwrap();
+        shard.apply(&entry, |_, _, outcome| recent.note(&[outcome])).unwrap();
         recent.push(&entry, u64::MAX, BUDGET);
     }
 

@@ -18,6 +18,9 @@ use super::{Bucket, Listed};
 
 /// What an acknowledgement may find ahead of it: half a millisecond of a gigabit link.
 const PIECE_BYTES: usize = 64 << 10;
+/// Each turn costs a wake-up. A faster upload has a faster link, so it takes several pieces in a turn.
+const LEAST_TURN: Duration = Duration::from_millis(4);
+const MOST_PIECES_IN_A_TURN: u64 = 4;
 /// Timers ring late, and at a high rate several pieces fall due meanwhile.
 const TIMER_SLACK: Duration = Duration::from_millis(2);
 
@@ -35,6 +38,11 @@ struct Timetable {
 }
 
 impl Timetable {
+    fn bytes_in_a_turn(&self) -> u64 {
+        let at_this_rate = self.bytes_left as f64 * LEAST_TURN.div_duration_f64(self.time_left);
+        (at_this_rate as u64).clamp(PIECE_BYTES as u64, MOST_PIECES_IN_A_TURN * PIECE_BYTES as u64)
+    }
+
     /// When a piece of this size may go.
     fn book(&mut self, now: Instant, bytes: u64) -> Instant {
         let due = self.next.unwrap_or(now);
@@ -87,8 +95,10 @@ impl Pacer {
         let mut booked = 0;
         stream::iter(slices).then(move |slice| {
             let turn = (booked < slice.len()).then(|| {
-                booked += PIECE_BYTES;
-                self.timetable().book(Instant::now(), PIECE_BYTES as u64)
+                let mut timetable = self.timetable();
+                let bytes = timetable.bytes_in_a_turn();
+                booked += bytes as usize;
+                timetable.book(Instant::now(), bytes)
             });
             booked -= slice.len();
             async move {

@@ -52,7 +52,7 @@ impl Follower {
             if self.tail.is_read(id) {
                 self.tail.keep(id, batch, outcome, Term(1));
             }
-            self.recent.note(outcome);
+            self.recent.note(&[outcome]);
         };
         if let Applied::Cut(to) = self.shard.apply(&entry, keep).unwrap() {
             self.shard.checkpoint_encoded(to, &self.shard.copy_ledger().encode());
