@@ -193,7 +193,7 @@ impl RowReader<'_> {
     }
 
     /// `None` if there is no next row, or it is malformed.
-    #[inline]
+    #[inline(always)]
     pub fn next(&mut self) -> Option<Row> {
         let mut number = || u32::try_from(varint::take(&mut self.table)?).ok();
         let topic = TopicId(number()?);

@@ -31,9 +31,12 @@ pub fn prefetch_whole<T: ?Sized>(value: &T) {
 fn lines(start: usize, bytes: usize) {
     // A prefetch reads nothing, so any address will do as an index into nothing.
     const NOTHING: &[u8] = &[];
-    let mut line = start - start % CACHE_LINE;
-    while line < start + bytes {
-        prefetch_index(NOTHING, line.wrapping_sub(NOTHING.as_ptr().addr()));
-        line += CACHE_LINE;
+    let start = start.wrapping_sub(NOTHING.as_ptr().addr());
+    // The count of steps does not turn on the address, since the processor could not predict that.
+    for line in 0..bytes.div_ceil(CACHE_LINE) {
+        prefetch_index(NOTHING, start.wrapping_add(line * CACHE_LINE));
+    }
+    if bytes > 0 {
+        prefetch_index(NOTHING, start.wrapping_add(bytes - 1));
     }
 }

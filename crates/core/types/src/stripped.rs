@@ -60,7 +60,7 @@ impl Header {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn decode(near: Timestamp, bytes: &mut &[u8]) -> Option<Self> {
         let records_bytes = varint::take(bytes)?.try_into().ok()?;
         let checksum = bytes.split_off(..4)?.try_into().ok()?;

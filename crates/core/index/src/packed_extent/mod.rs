@@ -87,10 +87,12 @@ pub(crate) fn pack(chunks: &[Bytes], base: Offset, guess: &mut Guess) -> Option<
     }
     assert_eq!(table.batch_bytes, size, "a chunk holds whole batches");
 
-    let compressed = compresses.then(|| codec::compress(&records)).flatten();
-    let (mut head, mut records) = (table.finish(), compressed.unwrap_or(records));
+    if let Some(compressed) = compresses.then(|| codec::compress(&records)).flatten() {
+        records = compressed;
+        records.shrink_to_fit();
+    }
+    let mut head = table.finish();
     varint::put(&mut head, records.len() as u64);
-    records.shrink_to_fit();
     let packed = [head, records];
     debug_assert!(unpack(&packed.concat(), base, size) == Ok(chunks.concat()));
     (packed[0].len() + packed[1].len() < size).then_some(packed)

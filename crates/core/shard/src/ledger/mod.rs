@@ -110,9 +110,13 @@ impl Ledger {
     /// One append waits for memory five times in a row. In these short loops nothing depends on the
     /// step before, so the processor waits for many batches at once.
     pub fn warm_up(&self, batches: &[Row]) {
+        let mut partitions = [None; LOOKED_UP_TOGETHER];
+        for (row, partition) in batches.iter().zip(&mut partitions) {
+            *partition = self.partitions.get(&row.partition);
+        }
         let mut found = [None; LOOKED_UP_TOGETHER];
-        for (row, found) in batches.iter().zip(&mut found) {
-            let partition = self.partitions.get(&row.partition).inspect(|it| prefetch_whole(*it));
+        for ((row, partition), found) in batches.iter().zip(partitions).zip(&mut found) {
+            partition.inspect(|it| prefetch_whole(*it));
             let producer = row.header.sequence().map(|it| it.producer);
             *found = partition.map(|it| &it.producers.table).zip(producer);
         }
@@ -179,13 +183,10 @@ impl Ledger {
             }
             return AppendOutcome::Refused(refusal);
         }
-        if let Some(sequence) = batch.sequence() {
-            let content = || Content::new(count, fingerprint, batch.append_time());
-            let check = match &mut partition.version_4 {
-                Some(old) => old.admit(sequence, content(), base, clock.now, rows),
-                None => partition.producers.admit((sequence, content(), user), base, clock, census),
-            };
-            match check {
+        let content = Content::new(count, fingerprint, batch.append_time());
+        let continues = |it| partition.producers.continue_steadily(it, content, base, clock);
+        if !batch.sequence().is_none_or(continues) {
+            match partition.admit(batch, (fingerprint, user), clock, rows, census) {
                 SequenceCheck::New => {}
                 SequenceCheck::Duplicate(base, earlier_by) => {
                     return AppendOutcome::Duplicate(Appended { base, start, earlier_by });

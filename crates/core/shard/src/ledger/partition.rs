@@ -1,13 +1,14 @@
 //! What the ledger keeps of one partition.
 
 use weir_catalog::{MoveRole, PartitionAssignment, PlacementEpoch};
-use weir_types::{Offset, Timestamp, format};
+use weir_types::{Fingerprint, Header, Offset, Timestamp, UserKey, format};
 
 use crate::producers::ageing::Clock;
 use crate::producers::census::Census;
 use crate::producers::moving::Chunk;
-use crate::producers::{Producers, Uptime};
-use crate::version_4;
+use crate::producers::producer::Content;
+use crate::producers::{Producers, SequenceCheck, Uptime};
+use crate::{Rows, version_4};
 
 #[derive(Clone)]
 pub(crate) struct Partition {
@@ -51,6 +52,25 @@ impl Partition {
             partition.producers.take_in(last, clock, census);
         }
         partition
+    }
+
+    /// Judges an idempotent batch. It takes the header, so that the usual case need not lay its parts out in memory.
+    #[cold]
+    #[inline(never)]
+    pub fn admit(
+        &mut self,
+        batch: &Header,
+        (fingerprint, user): (Option<Fingerprint>, UserKey),
+        clock: Clock,
+        rows: &mut Rows,
+        census: &mut Census,
+    ) -> SequenceCheck {
+        let (sequence, base) = (batch.sequence().expect("it is idempotent"), self.open.end);
+        let content = Content::new(batch.record_count, fingerprint, batch.append_time());
+        match &mut self.version_4 {
+            Some(old) => old.admit(sequence, content, base, clock.now, rows),
+            None => self.producers.admit((sequence, content, user), base, clock, census),
+        }
     }
 
     pub fn leader_changed(&mut self, end: Offset, now: Uptime) {

@@ -89,8 +89,26 @@ pub(crate) enum SequenceCheck {
 }
 
 impl Producers {
-    /// Judges a batch and, if it is new, remembers that it went to `base`.
+    /// A short way for nearly all batches. If it returns false it has changed nothing, and `admit` must judge.
     #[inline(always)]
+    pub fn continue_steadily(
+        &mut self,
+        batch: Sequence,
+        content: Content,
+        base: Offset,
+        clock: Clock,
+    ) -> bool {
+        let at = self.circumstances(base, clock.now);
+        let steady = Steady {
+            base: self.known_from.max(at.leader_began.unwrap_or_default()),
+            changed: clock.horizon,
+            earlier: clock.earliest_retry(),
+        };
+        let Some(words) = self.table.get_mut(batch.producer) else { return false };
+        row::continue_in_place(words, steady, (batch, at.remembered(content)), base, at.now)
+    }
+
+    /// Judges a batch and, if it is new, remembers that it went to `base`.
     pub fn admit(
         &mut self,
         (batch, content, user): (Sequence, Content, UserKey),
@@ -98,29 +116,9 @@ impl Producers {
         clock: Clock,
         census: &mut Census,
     ) -> SequenceCheck {
-        let at = self.circumstances(base, clock.now);
-        let steady = Steady {
-            base: self.known_from.max(at.leader_began.unwrap_or_default()),
-            changed: clock.horizon,
-            earlier: clock.earliest_retry(),
-        };
-        if let Some(words) = self.table.get_mut(batch.producer)
-            && row::continue_in_place(words, steady, (batch, at.remembered(content)), base, at.now)
-        {
+        if self.continue_steadily(batch, content, base, clock) {
             return SequenceCheck::New;
         }
-        self.admit_rarer((batch, content, user), base, clock, census)
-    }
-
-    #[cold]
-    #[inline(never)]
-    fn admit_rarer(
-        &mut self,
-        (batch, content, user): (Sequence, Content, UserKey),
-        base: Offset,
-        clock: Clock,
-        census: &mut Census,
-    ) -> SequenceCheck {
         let at = self.circumstances(base, clock.now);
         let mut row = self.row(batch.producer, clock).unwrap_or(Row { user, ..Row::default() });
         let gap = row.gap;
