@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use weir_index::{HistoryRejection, Seal};
+use weir_index::{HistoryRejection, ObjectRef, Seal};
 use weir_types::{
     BootId, BrokerId, CatalogVersion, Incarnation, Offset, PartitionId, ShardId, Timestamp,
     TopicId, UNSEALED_OFFSET_LIMIT,
@@ -65,6 +65,11 @@ impl Catalog {
             self.restore_topic(id);
         }
         self.writes = Writes::AwaitResume { first_new: self.topics.next_id };
+    }
+
+    /// Whether a restore has come after this checkpoint. A single broker's growth begins a generation too, but is none.
+    pub fn is_restored_since(&self, checkpoint: &ObjectRef) -> bool {
+        checkpoint.key.range.generation + u32::from(self.roles.grown_at.is_some()) < self.generation
     }
 
     /// The times before [`Self::recorded_until`] after which a disaster may have cost the shard

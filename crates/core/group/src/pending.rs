@@ -49,22 +49,14 @@ impl Groups {
         self.make_room();
     }
 
-    /// Only for a restore: lowers the offset to what it `was`. False if it is no higher than that.
-    pub fn fall_back(
-        &mut self,
-        name: &str,
-        partition: PartitionId,
-        was: Option<Committed>,
-    ) -> bool {
-        let offset = self.committed(name, partition).map(|it| it.offset);
-        let is_higher = offset > was.as_ref().map(|it| it.offset);
-        if is_higher {
+    /// Only for a restore: lowers the offset to what it `was`, if it is higher than that.
+    pub fn fall_back(&mut self, name: &str, partition: PartitionId, was: Option<&Committed>) {
+        if self.committed(name, partition).map(|it| it.offset) > was.map(|it| it.offset) {
             let lower = |group: &mut Group, _| {
                 group.delete_offset(partition);
                 was.iter().for_each(|was| _ = group.commit(partition, was, usize::MAX));
             };
             self.grow_within(name, "", 0, lower).expect("the group was just found");
         }
-        is_higher
     }
 }

@@ -242,7 +242,8 @@ fn download(turn: &mut Turn, log: LogId, info: &ShardInfo) -> Step {
     let Some(checkpoint) = info.seed.checkpoint else {
         return Step::Downloaded(Shard::first_checkpoint());
     };
-    turn.out.transfer(BucketJob::DownloadSeed { log, checkpoint });
+    let is_restored = turn.catalog.is_restored_since(&checkpoint);
+    turn.out.transfer(BucketJob::DownloadSeed { log, checkpoint, is_restored });
     Step::Downloading
 }
 

@@ -121,11 +121,15 @@ impl Shard {
     }
 
     /// The first checkpoint of a log that continues from a sealed one. It takes no record before
-    /// its own first assignment, which says how many offsets to skip.
-    pub fn first_checkpoint_after(sealed: &[u8]) -> Result<Bytes, Undecodable> {
+    /// its own first assignment, which says how many offsets to skip. If the whole cluster `is_restored`,
+    /// the other shards have lost their ends too.
+    pub fn first_checkpoint_after(sealed: &[u8], is_restored: bool) -> Result<Bytes, Undecodable> {
         let mut ledger: Ledger = format::decode(sealed)?;
         (ledger.writable, ledger.log_digest) = (false, None);
         ledger.transactions.ids.lose_track();
+        if is_restored {
+            ledger.transactions.fall_back(&mut ledger.groups);
+        }
         Ok(format::encode(&ledger))
     }
 

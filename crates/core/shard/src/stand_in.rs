@@ -8,8 +8,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use weir_catalog::ShardAssignment;
 use weir_group::Groups;
+use weir_transaction::{MovedParts, Transactions};
 use weir_types::format::{self, Undecodable};
-use weir_types::{BatchView, CatalogVersion, LeaderEpoch, Offset, PartitionId};
+use weir_types::{BatchView, CatalogVersion, LeaderEpoch, Offset, PartitionId, ProducerEpoch};
 
 use crate::ledger::Ledger;
 use crate::ledger::partition::Partition;
@@ -50,6 +51,9 @@ impl StandIn {
         let (groups, topics) =
             (std::mem::take(&mut donor.groups), std::mem::take(&mut donor.topics));
         let mut ledger = Ledger { groups, topics, clock: donor.clock, ..Ledger::default() };
+        let Transactions { ids, parts: donated_parts, fallbacks } =
+            std::mem::take(&mut donor.transactions);
+        (ledger.transactions.ids, ledger.transactions.fallbacks) = (ids, fallbacks);
         for partition in &mut assignment.partitions {
             partition.floor = partition.floor.max(sealed_end(partition.id));
         }
@@ -79,6 +83,9 @@ impl StandIn {
                     }
                 }
                 (own.producers, own.version_4) = (donated.producers, donated.version_4);
+                let mut parts = donated_parts.depart(id);
+                parts.0.retain(|part| part.first.is_some_and(|first| first < end));
+                ledger.transactions.parts.arrive(id, parts);
                 known.insert(id, Known { end: donated.open.end, epoch: None });
             }
         }
@@ -98,7 +105,7 @@ impl StandIn {
     /// Learns from a batch that is restored. A partition's come in order, but some may be left out.
     pub fn recall(&mut self, id: PartitionId, batch: BatchView) {
         let known = self.known.get_mut(&id).expect("it is one of the shard's partitions");
-        let Ledger { partitions, census, clock, .. } = &mut self.ledger;
+        let Ledger { partitions, census, clock, transactions, .. } = &mut self.ledger;
         let partition = partitions.get_mut(&id).expect("likewise");
         let (base, epoch) = (batch.base_offset(), Some(batch.leader_epoch()));
         if base < known.end {
@@ -106,10 +113,16 @@ impl StandIn {
         } else if base > known.end {
             // Otherwise a producer that wrote in between would seem to have skipped a batch.
             partition.records_lost(base, clock.now);
+            // Their markers may lie in between, and an abort would then take back later transactions too.
+            transactions.parts.arrive(id, MovedParts::default());
         } else if epoch != known.epoch {
             partition.leader_changed(base, clock.now);
         }
         *known = Known { end: batch.end_offset(), epoch };
+        if let Some(sequence) = batch.sequence().filter(|_| batch.is_transactional()) {
+            let instance = ProducerEpoch { producer: sequence.producer, epoch: sequence.epoch };
+            transactions.parts.recall(id, instance, (!batch.is_marker()).then_some(base));
+        }
         let Some(sequence) = batch.sequence().filter(|_| !batch.is_marker()) else { return };
         // With no fingerprint, any records under its sequence would pass for its retry.
         let fingerprint @ Some(_) = batch.fingerprint() else { return };

@@ -247,6 +247,12 @@ impl Coordinator {
         }
     }
 
+    /// A shard has lost records, which may be theirs.
+    pub fn time_out_all(&mut self, now: Moment) {
+        self.open.values_mut().for_each(|(_, at)| *at = now);
+        self.sweep_at = now;
+    }
+
     /// How many transactions are open, and how many are ending.
     pub fn counts(&self) -> (usize, usize) {
         (self.open.len(), self.ending.values().map(Vec::len).sum())

@@ -6,7 +6,7 @@
 //!
 //! Invariant: every transaction that committed an offset below its fallback is wholly in the bucket.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,11 +26,24 @@ pub struct Fallbacks {
     /// What transactions replaced before the last [`Change::Settle`], and since.
     pub(crate) older: Offsets,
     pub(crate) newer: Offsets,
+    /// Likewise the ids that have committed a transaction here, for the report of a disaster.
+    pub(crate) older_ids: BTreeSet<Arc<str>>,
+    pub(crate) newer_ids: BTreeSet<Arc<str>>,
 }
 
 impl Fallbacks {
     pub fn is_empty(&self) -> bool {
-        self.older.is_empty() && self.newer.is_empty()
+        !self.has_older() && self.newer.is_empty() && self.newer_ids.is_empty()
+    }
+
+    fn has_older(&self) -> bool {
+        !(self.older.is_empty() && self.older_ids.is_empty())
+    }
+
+    pub fn note_commit(&mut self, id: &Arc<str>) {
+        if !self.newer_ids.contains(id) {
+            self.newer_ids.insert(id.clone());
+        }
     }
 
     /// A transaction is about to replace this offset.
@@ -41,6 +54,7 @@ impl Fallbacks {
 
     pub fn settle(&mut self) {
         self.older = std::mem::take(&mut self.newer);
+        self.older_ids = std::mem::take(&mut self.newer_ids);
     }
 
     /// Forgets those of offsets that have been deleted, so that these never outweigh the groups.
@@ -53,14 +67,15 @@ impl Fallbacks {
         }
     }
 
-    /// Takes them out. Where a partition comes twice, the second is the one that is safe.
-    pub fn take(
-        &mut self,
-    ) -> impl Iterator<Item = (Arc<str>, PartitionId, Option<Committed>)> + use<> {
-        let Self { older, newer } = std::mem::take(self);
-        newer.into_iter().chain(older).flat_map(|(group, offsets)| {
-            offsets.into_iter().map(move |(partition, was)| (group.clone(), partition, was))
-        })
+    /// What each offset was before the oldest transaction that may not be wholly sealed.
+    pub(crate) fn offsets(&self) -> BTreeMap<(&str, PartitionId), &Option<Committed>> {
+        let all = self.newer.iter().chain(&self.older);
+        let all = all.flat_map(|(group, offsets)| {
+            offsets.iter().map(move |(id, was)| ((&**group, *id), was))
+        });
+        let mut oldest = BTreeMap::new();
+        oldest.extend(all);
+        oldest
     }
 }
 
@@ -105,7 +120,7 @@ impl Settler {
         self.look_at = now + LOOK_EVERY;
         self.goals.retain(|&shard, (incarnation, _)| routes.sealed(shard, *incarnation).is_some());
         let mut is_settled = true;
-        for shard in routes.shards().into_iter().filter(|_| !fallbacks.older.is_empty()) {
+        for shard in routes.shards().into_iter().filter(|_| fallbacks.has_older()) {
             let goal = self.goals.get(&shard);
             is_settled &= goal.is_some_and(|&(of, goal)| routes.sealed(shard, of) >= Some(goal));
             out.notes.extend(goal.is_none().then_some((shard, Note::AskSealGoal(self.question))));

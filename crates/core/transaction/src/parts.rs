@@ -8,10 +8,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use weir_group::{Charge, Committed, GroupRefusal, Shares};
-use weir_types::{
-    Aborted, Decision, MarkerTag, Offset, PartitionId, ProducerEpoch, ProducerId,
-    TransactionRefusal,
-};
+use weir_types::{Aborted, Offset, PartitionId, ProducerEpoch, ProducerId, TransactionRefusal};
 
 use crate::{Participant, TransactionKey, limits};
 
@@ -94,15 +91,8 @@ impl Parts {
         }
     }
 
-    /// Ends the part that this marker is for. True if it had records, so that the marker must go to `end`.
-    pub fn mark(&mut self, id: PartitionId, by: ProducerId, tag: MarkerTag, end: Offset) -> bool {
-        let participant = Participant::Partition(id);
-        let part = self.end(&participant, by, |key| tag.is_for(key.number));
-        let Some(first) = part.and_then(|it| it.first) else { return false };
-        if tag.decision() == Decision::Abort {
-            self.aborted.entry(id).or_default().push(Aborted { marker: end, first, producer: by });
-        }
-        true
+    pub(crate) fn note_abort(&mut self, id: PartitionId, aborted: Aborted) {
+        self.aborted.entry(id).or_default().push(aborted);
     }
 
     /// Takes out the producer's part, if it is in the transaction that is meant.
@@ -187,6 +177,19 @@ impl Parts {
             self.end(&participant, old.key.instance.producer, |_| true);
         }
         parts.into_iter().for_each(|part| self.insert(participant.clone(), part));
+    }
+
+    /// For a restore that lacks the checkpoint: learns from a sealed batch that went to `base`, or without that
+    /// from a marker. No coordinator owns a part that is made up so, and it is aborted.
+    pub fn recall(&mut self, id: PartitionId, instance: ProducerEpoch, base: Option<Offset>) {
+        let participant = Participant::Partition(id);
+        let Some(base) = base else {
+            self.end(&participant, instance.producer, |_| true);
+            return;
+        };
+        let (unknown, number) = Default::default();
+        self.begin(&participant, &TransactionKey { id: unknown, number, instance });
+        self.wrote(id, instance.producer, base);
     }
 
     pub fn retain(&mut self, is_here: impl Fn(&Participant) -> bool) {

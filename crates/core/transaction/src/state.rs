@@ -1,11 +1,12 @@
 //! All that a shard's ledger holds of transactions, and how that bears on its groups.
 
-use std::sync::Arc;
-
 use weir_group::{Charge, Committed, GroupOutcome, Groups};
-use weir_types::{Decision, PartitionId, ProducerEpoch, Timestamp, TopicId};
+use weir_types::{
+    Aborted, Decision, MarkerTag, Offset, PartitionId, ProducerEpoch, ProducerId, Timestamp,
+    TopicId,
+};
 
-use crate::{Change, Fallbacks, Marker, Outcome, Participant, Parts, TransactionalIds};
+use crate::{Change, Fallbacks, Marker, Outcome, Part, Participant, Parts, TransactionalIds};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Transactions {
@@ -71,19 +72,40 @@ impl Transactions {
         self.ids.names().chain(self.parts.groups())
     }
 
-    /// For a restore. Returns the groups whose offsets it has lowered.
-    pub fn fall_back(&mut self, groups: &mut Groups) -> Vec<Arc<str>> {
-        let mut lowered = Vec::new();
-        for (group, partition, was) in self.fallbacks.take() {
-            if groups.fall_back(&group, partition, was) {
-                lowered.push(group);
+    /// Ends the part that this marker is for. True if it had records, so that the marker must go to `end`.
+    pub fn mark(&mut self, id: PartitionId, by: ProducerId, tag: MarkerTag, end: Offset) -> bool {
+        let part = self.parts.end(&Participant::Partition(id), by, |key| tag.is_for(key.number));
+        let Some(Part { key, first: Some(first), .. }) = part else { return false };
+        match tag.decision() {
+            Decision::Abort => {
+                self.parts.note_abort(id, Aborted { marker: end, first, producer: by })
             }
+            Decision::Commit => self.fallbacks.note_commit(&key.id),
         }
-        // Whether or not these were committed, their records may be lost.
-        self.parts.retain(|it| matches!(it, Participant::Partition(_)));
-        lowered.sort();
-        lowered.dedup();
-        lowered
+        true
+    }
+
+    /// Those with a transaction here of which another shard may not have sealed its share. Some come twice.
+    pub fn ids_in_doubt(&self) -> impl Iterator<Item = &str> {
+        let committed = self.fallbacks.older_ids.iter().chain(&self.fallbacks.newer_ids);
+        committed.chain(self.parts.all().map(|(_, part)| &part.key.id)).map(|id| &**id)
+    }
+
+    /// Each offset that such a transaction has raised, and what it was before.
+    pub fn safe_offsets(&self, groups: &Groups) -> Vec<(&str, PartitionId, Option<Offset>)> {
+        let all = self.fallbacks.offsets().into_iter();
+        let all = all.map(|((group, id), was)| (group, id, was.as_ref().map(|it| it.offset)));
+        all.filter(|&(group, id, was)| groups.committed(group, id).map(|it| it.offset) > was)
+            .collect()
+    }
+
+    /// For a restore: takes the groups back to their safe offsets.
+    pub fn fall_back(&mut self, groups: &mut Groups) {
+        for ((group, partition), was) in std::mem::take(&mut self.fallbacks).offsets() {
+            groups.fall_back(group, partition, was.as_ref());
+        }
+        // Even if these were committed, their records may be lost.
+        self.parts.retain(|it| it.partition().is_some());
     }
 
     fn mark_groups(&mut self, marker: &Marker, groups: &mut Groups, partitions: &dyn Partitions) {
@@ -97,6 +119,7 @@ impl Transactions {
             for &(partition, _) in &offsets {
                 self.fallbacks.note(group, partition, groups.committed(group, partition));
             }
+            self.fallbacks.note_commit(&marker.key.id);
             groups.publish(group, &part.user, &offsets);
             if offsets.iter().any(|(it, _)| partitions.is_deleted(it.topic)) {
                 groups.set_topics_aside(|topic| partitions.is_deleted(topic));

@@ -11,6 +11,7 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
+use weir_archive::TransactionsInDoubt;
 use weir_bucket::S3Bucket;
 use weir_catalog::{Catalog, Command, check_shard_count};
 use weir_log::Standing;
@@ -78,6 +79,7 @@ pub struct Upgrade {
 
 pub(crate) fn routes(node: NodeHandle, bucket: Arc<S3Bucket>, runtime: &Handle) -> Router {
     let orders = Orders { pauses: PauseWatch::start(runtime, node.clone()), node: node.clone() };
+    let (viewed, read) = (node.clone(), bucket.clone());
     let through_the_catalog = Router::new()
         .route("/v1/status", get(status))
         .route("/v1/topics/{topic}/shards", get(shards_of))
@@ -92,6 +94,7 @@ pub(crate) fn routes(node: NodeHandle, bucket: Arc<S3Bucket>, runtime: &Handle) 
         .route("/readyz", get(ready))
         .route("/v1/revive", post(revive))
         .route("/v1/vouch", post(vouch))
+        .route("/v1/transactions/in-doubt", get(move || transactions_in_doubt(viewed, read)))
         .with_state(node)
         .merge(through_the_catalog)
 }
@@ -235,6 +238,16 @@ async fn upgrade(
         return (StatusCode::CONFLICT, format!("the upgrade was not finished: {why}"));
     }
     orders.propose(|_| Ok(Command::Upgrade { to })).await
+}
+
+/// It reads every shard's last checkpoint from the bucket.
+async fn transactions_in_doubt(
+    node: NodeHandle,
+    bucket: Arc<S3Bucket>,
+) -> Result<Json<TransactionsInDoubt>, Answer> {
+    let catalog = node.view().catalog.clone();
+    let found = TransactionsInDoubt::find(&*bucket, &catalog).await;
+    found.map(Json).map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error.to_string()))
 }
 
 async fn add_shards(State(orders): State<Orders>, Json(add): Json<AddShards>) -> Answer {

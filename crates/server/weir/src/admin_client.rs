@@ -121,6 +121,10 @@ impl Admin {
         self.get(&format!("topics/{topic}/shards?current")).await
     }
 
+    pub async fn transactions_in_doubt(&self) -> Result<weir_archive::TransactionsInDoubt> {
+        self.get("transactions/in-doubt").await
+    }
+
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         let response = self.send(self.client.get(format!("{}/v1/{path}", self.url))).await?;
         response.json().await.with_context(|| self.advice())

@@ -4,7 +4,9 @@ use anstream::println;
 use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
 use serde_json::json;
-use weir_archive::{Arrived, ROLL_CALL_LASTS, Skipped, check_has_checkpoints, rehearse_restore};
+use weir_archive::{
+    Arrived, ROLL_CALL_LASTS, Skipped, TransactionsInDoubt, check_has_checkpoints, rehearse_restore,
+};
 use weir_broker::{Founded, IfRunning, Settings, still_running};
 use weir_bucket::S3Bucket;
 use weir_catalog::{ArchiveError, Catalog, Era, Founding};
@@ -13,6 +15,7 @@ use weir_types::{ClusterVersion, ShardId, Timestamp};
 use crate::config::ConfigArgs;
 use crate::progress::Progress;
 use crate::time::in_utc;
+use crate::torn;
 
 const GIVE_AN_ERA: &str = "give --era N, above every era that this cluster has ever had. Take that from \
                            your own records, since a copy may not show the last";
@@ -141,6 +144,8 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     let generation =
         if arrived.is_some() { era.map(Era::first_generation) } else { Some(catalog.generation()) };
     let skipped = Skipped::all(&catalog);
+    // The restore has been made by now, and must not seem to have failed.
+    let doubt = TransactionsInDoubt::find(&bucket, &catalog).await;
     if json {
         let shard = |(id, until): (ShardId, Option<Timestamp>)| {
             let earlier = Vec::from_iter(catalog.earlier_losses(id));
@@ -159,7 +164,7 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
             "segments_given_up": arrived.as_ref().map_or(0, |it| it.segments_given_up),
             "missing_objects": Vec::from_iter(missing.map(ToString::to_string)), "skipped": skipped,
             "lost_checkpoints": Vec::from_iter(arrived.iter().flat_map(|it| it.stand_ins.keys())),
-            "era": era.map(|it| it.0), "dry_run": dry_run,
+            "era": era.map(|it| it.0), "dry_run": dry_run, "transactions_in_doubt": doubt.ok(),
         });
         println!("{report}");
         return Ok(());
@@ -170,6 +175,12 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     print_shards(&catalog);
     arrived.iter().for_each(print_what_is_skipped);
     skipped.iter().for_each(|skipped| println!("  {skipped}"));
+    match &doubt {
+        Ok(doubt) => torn::print_for_restore(doubt),
+        Err(error) => {
+            println!("Any recent transaction may be torn. Which ones is not known: {error}")
+        }
+    }
     match old.unsealed_bytes.map(|bytes| bytes.map(|it| ByteSize(it).display().si())) {
         Some(Some(size)) => println!(
             "The old cluster still answers, and says that it has {size} which is not sealed."

@@ -33,6 +33,7 @@ mod standard_error;
 mod status;
 mod table;
 mod time;
+mod torn;
 mod upgrade;
 mod variables;
 mod verify;

@@ -18,6 +18,7 @@ use crate::progress::Progress;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A revival that no broker is working on, or that keeps failing, is waited for this long.
 const WAIT_FOR_PROGRESS: Duration = Duration::from_secs(60);
+const WAIT_FOR_TRANSACTIONS: Duration = Duration::from_secs(5);
 /// Longer than an election, or than brokers that have just met need to say what they hold.
 const SETTLES_WITHIN: Duration = Duration::from_secs(10);
 assert_ascending!(
@@ -73,6 +74,8 @@ pub async fn run(args: Args) -> Result<()> {
         args.dry_run || args.accept_data_loss,
         "nothing was changed; if no missing disk can be brought back, add --accept-data-loss"
     );
+    // Afterwards the shards soon forget them.
+    print_transactions(&admin, &targets).await;
     for plan in &args.plan {
         let target = Target(plan.shard);
         let refused = || format!("{target} was not revived; a new --dry-run says what is at stake");
@@ -97,6 +100,7 @@ async fn print_command(admin: &Admin, targets: &[Target], args: &Args) -> Result
         describe(&status, target, status.me)?;
         words.push(format!("--plan {}", target.stakes(&status)?.plan(status.me)));
     }
+    print_transactions(admin, targets).await;
     println!("If no missing disk can be brought back, run:");
     println!("  weir revive {} --accept-data-loss {}", words.join(" "), admin.flags()?);
     ensure!(
@@ -104,6 +108,19 @@ async fn print_command(admin: &Admin, targets: &[Target], args: &Args) -> Result
         "nothing was changed; a revival needs both --plan and --accept-data-loss, as printed"
     );
     Ok(())
+}
+
+/// A revival must not wait for a report that the bucket is slow to give.
+async fn print_transactions(admin: &Admin, targets: &[Target]) {
+    if targets.iter().all(|it| it.0.is_none()) {
+        return;
+    }
+    match tokio::time::timeout(WAIT_FOR_TRANSACTIONS, admin.transactions_in_doubt()).await {
+        Ok(Ok(doubt)) => crate::torn::print_for_revival(&doubt),
+        _ => println!(
+            "The bucket could not be asked which transactions may be torn, if any are used."
+        ),
+    }
 }
 
 /// A plan is made by what its survivor sees, since that broker will check it. Across a cut link,

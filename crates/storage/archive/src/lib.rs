@@ -29,6 +29,7 @@ mod samples;
 mod stand_ins;
 mod store;
 mod survivor;
+mod transactions;
 mod verify;
 
 pub use claims::look_for_a_claim;
@@ -45,4 +46,5 @@ pub use restore::{
 pub use roll_call::{ROLL_CALL_LASTS, RollCall};
 pub use stand_ins::check_has_checkpoints;
 pub use survivor::revive;
+pub use transactions::{SafeOffset, TransactionsInDoubt};
 pub use verify::{Plan, Report, Round, Skipped, Stage, Strays, Verification, verify};

@@ -132,7 +132,7 @@ async fn write_stand_in(
     Ok(())
 }
 
-fn unreadable(key: ObjectKey) -> impl Fn(Undecodable) -> ArchiveError {
+pub(crate) fn unreadable(key: ObjectKey) -> impl Fn(Undecodable) -> ArchiveError {
     move |why| archive_error(ReadFailure::Unreadable(key, why))
 }
 

@@ -129,12 +129,13 @@ impl AdmittedJob {
                 let claimed = claim_proof(bucket, &proofs, stop, boot_id).await;
                 Done(LogId::Catalog, Finished::CleanStopClaimed(claimed))
             }
-            BucketJob::DownloadSeed { log, checkpoint } => {
-                Done(log, Finished::SeedDownloaded(download_seed(bucket, &checkpoint).await))
-            }
-            BucketJob::DownloadCheckpoint { log, checkpoint, source } => {
+            BucketJob::DownloadSeed { log, checkpoint, is_restored } => Done(
+                log,
+                Finished::SeedDownloaded(download_seed(bucket, &checkpoint, is_restored).await),
+            ),
+            BucketJob::DownloadCheckpoint { log, checkpoint, source, is_restored } => {
                 let state = if source.is_seed {
-                    download_seed(bucket, &checkpoint).await
+                    download_seed(bucket, &checkpoint, is_restored).await
                 } else {
                     download_checkpoint(bucket, &checkpoint).await
                 };
@@ -183,9 +184,13 @@ fn log_of(upload: &Upload) -> LogId {
 }
 
 /// The state that an incarnation starts with, made from its predecessor's last checkpoint.
-async fn download_seed(bucket: &dyn Bucket, checkpoint: &ObjectRef) -> Result<Bytes, ReadFailure> {
+async fn download_seed(
+    bucket: &dyn Bucket,
+    checkpoint: &ObjectRef,
+    is_restored: bool,
+) -> Result<Bytes, ReadFailure> {
     let sealed = download_checkpoint(bucket, checkpoint).await?;
-    Shard::first_checkpoint_after(&sealed)
+    Shard::first_checkpoint_after(&sealed, is_restored)
         .map_err(|why| ReadFailure::Unreadable(checkpoint.key, why))
 }
 

@@ -127,10 +127,12 @@ pub enum BucketJob {
         log: LogId,
         checkpoint: ObjectRef,
         source: Source,
+        is_restored: bool,
     },
     DownloadSeed {
         log: LogId,
         checkpoint: ObjectRef,
+        is_restored: bool,
     },
 }
 

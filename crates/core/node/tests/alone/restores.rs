@@ -14,11 +14,11 @@ const TOPICS: u32 = 13;
 /// Deletions are given back one at a time, and this topic's comes last.
 const LAST: PartitionId = PartitionId::new(TopicId(TOPICS), 0);
 
-fn catalog_of(broker: &Broker) -> Catalog {
+pub fn catalog_of(broker: &Broker) -> Catalog {
     Catalog::clone(&broker.view.as_ref().unwrap().catalog)
 }
 
-fn on(disk: MemoryDisk, boot_id: BootId, bucket: &Arc<MemoryBucket>) -> Broker {
+pub fn on(disk: MemoryDisk, boot_id: BootId, bucket: &Arc<MemoryBucket>) -> Broker {
     let mut broker = Broker::new(disk, boot_id);
     (broker.bucket, broker.trusts_its_bucket) = (Some(bucket.clone()), true);
     broker

@@ -1,8 +1,11 @@
 //! Transactions across the shards of one broker.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use weir_catalog::Command;
+use weir_archive::TransactionsInDoubt;
+use weir_bucket::{Faults, MemoryBucket};
+use weir_catalog::{Body, Command};
 use weir_group::{Commit, Committed, GroupRefusal, GroupReply, GroupRequest};
 use weir_node::*;
 use weir_transaction::*;
@@ -12,6 +15,7 @@ use weir_types::TransactionRefusal::{Fenced, InvalidState};
 use weir_types::*;
 
 use crate::broker::*;
+use crate::restores::{catalog_of, on};
 
 const PARCELS: PartitionId = PartitionId::new(TopicId(1), 0);
 const GROUP: &str = "readers";
@@ -21,6 +25,7 @@ const LONG: Duration = Duration::from_secs(900);
 /// `SCANS` is on the first, and `PARCELS` on the second.
 async fn two_shards() -> Broker {
     let mut broker = Broker::found_with(8 * CAPACITY).await;
+    broker.bucket = Some(Arc::new(MemoryBucket::new(1)));
     broker.create("parcels", 1).await;
     broker.ask(Request::Catalog(Command::AddShards { total: 2, among: [ME].into() })).await;
     broker.run_and_archive().await;
@@ -347,4 +352,58 @@ async fn a_log_that_is_too_full_for_records_takes_markers() {
     }
     assert_eq!(producer.end(broker, Committing).await, Ok(()));
     assert_eq!(visible(broker, SCANS, 0).await[..2], [0, 1]);
+}
+
+/// From what its catalog has archived. Also returns the restore's report.
+async fn restore(lost: &Broker) -> (Broker, TransactionsInDoubt) {
+    let (mut catalog, bucket) = (catalog_of(lost), lost.bucket.clone().unwrap());
+    let claim = Body::Claim { brokers: 1, by: BootId(5), from_a_copy: false };
+    catalog.replay(catalog.next_segment(claim)).unwrap();
+    bucket.set_faults(Faults::default());
+    let doubt = TransactionsInDoubt::find(&*bucket, &catalog).await.unwrap();
+    let disk = weir_wal::MemoryDisk::new(2);
+    open(&disk, BootId(5)).0.write(&first_changes(ME, &catalog)).unwrap();
+    let mut broker = on(disk, BootId(6), &bucket);
+    broker.has_a_clock = true;
+    broker.run().await;
+    broker.run_and_archive().await;
+    broker.ask(Request::Catalog(Command::Resume)).await;
+    broker.run_and_archive().await;
+    (broker, doubt)
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_restore_no_transaction_stays_open_and_no_group_skips_input_whose_output_is_lost() {
+    let lost = &mut two_shards().await;
+    let of_group = shard_of(lost, GROUP);
+    let output = if of_group == SHARD { PARCELS } else { SCANS };
+    for _ in 0..2 {
+        lost.produce().await.unwrap();
+    }
+    let mut settled = Producer::start(lost, "settled", EpochForEach).await;
+    settled.write(lost, output).await;
+    settled.commit_offset(lost, 1).await;
+    assert_eq!(settled.end(lost, Committing).await, Ok(()));
+    let mut open = Producer::start(lost, "open", EpochForEach).await;
+    let first = open.write(lost, output).await;
+    let mut torn = Producer::start(lost, "torn", EpochForEach).await;
+    lost.run_and_archive().await;
+
+    (lost.held_uploads, lost.spared) = (Some(Default::default()), Some(Address::Shard(of_group)));
+    torn.write(lost, output).await;
+    torn.commit_offset(lost, 2).await;
+    assert_eq!(torn.end(lost, Committing).await, Ok(()));
+    lost.run_and_archive().await;
+    assert_eq!(group_offset(lost).await, (Some(2), false));
+
+    let (broker, doubt) = &mut restore(lost).await;
+    assert_eq!(Vec::from_iter(&doubt.ids), ["open", "torn"]);
+    assert_eq!(doubt.groups[GROUP][0].offset, Some(Offset(1)));
+    assert_eq!(group_offset(broker).await, (Some(1), false));
+    let fetched = fetch(broker, output, first).await;
+    assert_eq!(fetched.stable(), fetched.end);
+    assert_eq!(fetched.isolation.unwrap().sealed_end, fetched.end, "its abort is sealed");
+    for mut producer in [settled, open, torn] {
+        assert_eq!(producer.end(broker, Committing).await, Err(Fenced));
+    }
 }

@@ -34,6 +34,8 @@ const MARKERS_IN_AN_ENTRY: usize = 4096;
 
 pub(crate) struct TransactionLead {
     here: (ShardId, Incarnation),
+    /// The sum of all shards' incarnations. It rises when one is revived.
+    incarnations: u64,
     coordinator: Coordinator,
     gate: Gate<Write>,
     settler: Settler,
@@ -67,11 +69,23 @@ enum Confirmation {
 }
 
 impl TransactionLead {
-    pub fn new(now: Moment, here: (ShardId, Incarnation), term: Term, shard: &Shard) -> Self {
+    pub fn new(turn: &Turn, here: (ShardId, Incarnation), term: Term, shard: &Shard) -> Self {
         let (outbox, markers, unasked, confirming, proposed) = Default::default();
+        let (now, incarnations) = (turn.now, incarnations(turn.catalog));
         let coordinator = Coordinator::new(now, &shard.transactions().ids);
         let (gate, settler) = (Gate::new(now, term), Settler::new(now, term));
-        Self { here, coordinator, gate, settler, outbox, markers, unasked, confirming, proposed }
+        Self {
+            here,
+            incarnations,
+            coordinator,
+            gate,
+            settler,
+            outbox,
+            markers,
+            unasked,
+            confirming,
+            proposed,
+        }
     }
 
     pub fn request(&mut self, now: Moment, ticket: Ticket, request: TransactionRequest) {
@@ -156,6 +170,10 @@ impl TransactionLead {
         let time = turn.view.time.median.filter(|_| is_open).map(|(at, wall)| wall + (now - at));
         let mut log = Log { time, raft, last: None };
 
+        let incarnations = incarnations(turn.catalog);
+        if std::mem::replace(&mut self.incarnations, incarnations) < incarnations {
+            self.coordinator.time_out_all(now);
+        }
         let expiry = turn.view.time.for_expiry();
         self.coordinator.poll((now, expiry), &state.ids, routes, &mut self.outbox);
         let mut changes = self.coordinator.take_changes();
@@ -371,6 +389,10 @@ impl Log<'_> {
         self.last = position.map(|it| it.index).or(self.last);
         position.is_some()
     }
+}
+
+fn incarnations(catalog: &Catalog) -> u64 {
+    catalog.shards().values().map(|it| u64::from(it.incarnation.0)).sum()
 }
 
 fn mark_for_groups(marker: &Marker) -> Option<Change> {

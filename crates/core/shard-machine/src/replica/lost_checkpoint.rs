@@ -55,7 +55,8 @@ impl ShardReplica {
             return self.raft.replace_checkpoint(source.at, Shard::first_checkpoint());
         };
         self.download.due = Moment::NEVER;
-        turn.out.transfer(BucketJob::DownloadCheckpoint { log: self.log(), checkpoint, source });
+        let (log, is_restored) = (self.log(), turn.catalog.is_restored_since(&checkpoint));
+        turn.out.transfer(BucketJob::DownloadCheckpoint { log, checkpoint, source, is_restored });
     }
 
     /// The leader's word comes a heartbeat late. So the checkpoint waits for it, and not the download:

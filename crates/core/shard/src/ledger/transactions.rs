@@ -62,7 +62,7 @@ impl Ledger {
             return NO_PART;
         };
         let (start, base) = (partition.start, partition.open.end);
-        if batch.record_count != 1 || !self.transactions.parts.mark(id, producer, tag, base) {
+        if batch.record_count != 1 || !self.transactions.mark(id, producer, tag, base) {
             return NO_PART;
         }
         partition.open.end = base.next();

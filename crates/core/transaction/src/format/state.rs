@@ -1,6 +1,7 @@
 //! The format of what a checkpoint holds of transactions, and of what a move carries.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use weir_group::{pack_offsets, unpack_offsets};
 use weir_proto::transaction as proto;
@@ -16,7 +17,7 @@ impl Format for Transactions {
     type Proto = proto::State;
 
     fn to_proto(&self) -> Self::Proto {
-        let Self { ids, parts, fallbacks: Fallbacks { older, newer } } = self;
+        let Self { ids, parts, fallbacks: Fallbacks { older, newer, older_ids, newer_ids } } = self;
         let parts = parts.all().map(|(participant, part)| proto::PlacedPart {
             participant: Some(participant.to_proto()),
             part: Some(part.to_proto()),
@@ -26,13 +27,18 @@ impl Format for Transactions {
             parts: parts.collect(),
             older_fallbacks: pack_fallbacks(older),
             newer_fallbacks: pack_fallbacks(newer),
+            older_ids: older_ids.iter().map(ToString::to_string).collect(),
+            newer_ids: newer_ids.iter().map(ToString::to_string).collect(),
         }
     }
 
     fn from_proto(proto: Self::Proto) -> Decoded<Self> {
         let (older, newer) =
             (unpack_fallbacks(proto.older_fallbacks)?, unpack_fallbacks(proto.newer_fallbacks)?);
-        let mut state = Self { fallbacks: Fallbacks { older, newer }, ..Self::default() };
+        let [older_ids, newer_ids] =
+            [proto.older_ids, proto.newer_ids].map(|all| all.into_iter().map(Arc::from).collect());
+        let mut state =
+            Self { fallbacks: Fallbacks { older, newer, older_ids, newer_ids }, ..Self::default() };
         if !proto.ids.is_sorted_by(|a, b| a.id < b.id) {
             return Err(Malformed);
         }
@@ -157,7 +163,7 @@ impl Format for MovedParts {
 }
 
 fn pack_fallbacks(all: &Offsets) -> Vec<proto::Fallback> {
-    let pack = |(group, offsets): (&std::sync::Arc<str>, &BTreeMap<PartitionId, Option<_>>)| {
+    let pack = |(group, offsets): (&Arc<str>, &BTreeMap<PartitionId, Option<_>>)| {
         let set = Vec::from_iter(offsets.iter().filter_map(|(id, it)| Some((id, it.as_ref()?))));
         let unset = offsets.iter().filter(|(_, it)| it.is_none()).map(|(id, _)| id.to_proto());
         let offsets = Some(pack_offsets(set.len(), set));

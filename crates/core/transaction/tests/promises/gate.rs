@@ -1,0 +1,110 @@
+//! No part is proposed after its transaction's marker.
+
+use std::time::Duration;
+
+use weir_transaction::*;
+use weir_types::TransactionRefusal::Unavailable;
+use weir_types::*;
+
+const SCANS: Participant = Participant::Partition(PartitionId::new(TopicId(1), 0));
+const TERM: Term = Term(4);
+
+#[derive(Default)]
+struct Shard {
+    parts: Parts,
+    moves: u32,
+}
+
+impl Ledger for Shard {
+    fn parts(&self) -> &Parts {
+        &self.parts
+    }
+
+    fn stay(&self, _: &Participant) -> Option<u32> {
+        Some(self.moves)
+    }
+}
+
+impl Routes for Shard {
+    fn participant(&self, _: &Participant) -> Route {
+        Route::Shard(ShardId(0))
+    }
+
+    fn coordinator(&self, _: &str) -> Option<ShardId> {
+        Some(ShardId(1))
+    }
+
+    fn shards(&self) -> Vec<ShardId> {
+        Vec::new()
+    }
+
+    fn sealed(&self, _: ShardId, _: Incarnation) -> Option<LogIndex> {
+        None
+    }
+}
+
+fn key(number: u64) -> TransactionKey {
+    let instance = ProducerEpoch { producer: ProducerId(7), epoch: number as i16 };
+    TransactionKey { id: "biller".into(), number: TransactionNumber(number), instance }
+}
+
+fn poll(gate: &mut Gate<char>, shard: &Shard, millis: u64) -> Leaving<char> {
+    gate.poll(Moment::START + Duration::from_millis(millis), shard, shard, &mut Outbox::default())
+}
+
+/// A write in the second transaction has come, and the gate has asked about it.
+fn asking(shard: &Shard) -> (Gate<char>, QuestionId) {
+    let (mut gate, mut out) = (Gate::new(Moment::START, TERM), Outbox::default());
+    let TransactionKey { id, instance, .. } = key(2);
+    let from = Transactor { id, instance, protocol: TransactionProtocol::EpochForEach };
+    assert_eq!(gate.arrive(Moment::START, shard, (from, vec![SCANS]), 'a'), None);
+    gate.poll(Moment::START, shard, shard, &mut out);
+    let [(_, Note::Enlist(question, ..))] = out.notes[..] else { panic!("{:?}", out.notes) };
+    (gate, question)
+}
+
+#[test]
+fn an_answer_that_its_own_marker_has_overtaken_opens_no_part() {
+    let shard = &Shard::default();
+    let (mut gate, question) = asking(shard);
+    gate.marker_came(&key(2));
+    gate.enlisted(question, Ok(key(2).number));
+    let leaving = poll(&mut gate, shard, 1);
+    assert_eq!((leaving.changes, leaving.refused), (vec![], vec![('a', Unavailable)]));
+}
+
+#[test]
+fn an_answer_opens_no_part_in_a_partition_that_has_been_away() {
+    let shard = &mut Shard::default();
+    let (mut gate, question) = asking(shard);
+    shard.moves += 2;
+    gate.enlisted(question, Ok(key(2).number));
+    assert_eq!(poll(&mut gate, shard, 1).changes, []);
+}
+
+#[test]
+fn an_answer_to_an_earlier_leader_opens_no_part() {
+    let shard = &Shard::default();
+    let (mut gate, question) = asking(shard);
+    gate.enlisted(QuestionId { term: Term(3), ..question }, Ok(key(2).number));
+    assert_eq!(poll(&mut gate, shard, 1).changes, []);
+    assert_eq!(poll(&mut gate, shard, 3000).refused, [('a', Unavailable)]);
+}
+
+#[test]
+fn a_write_waits_for_the_marker_of_the_transaction_before() {
+    let shard = &mut Shard::default();
+    shard.parts.begin(&SCANS, &key(1));
+    let (mut gate, question) = asking(shard);
+    gate.marker_came(&key(1));
+    gate.enlisted(question, Ok(key(2).number));
+    assert!(poll(&mut gate, shard, 1).passed.is_empty());
+
+    shard.parts.end(&SCANS, ProducerId(7), |_| true);
+    gate.marker_applied(&key(1));
+    let leaving = poll(&mut gate, shard, 2);
+    assert_eq!(
+        (leaving.changes, leaving.passed),
+        (vec![Change::Begin(key(2), vec![SCANS])], vec!['a'])
+    );
+}
