@@ -87,6 +87,12 @@ So applying a batch costs about what it did, and the table is no gain there.
 Decoding stopped the shard's thread for those 0.3 s, at a start or when a peer sent a checkpoint. A job now decodes any that is over 256 kB, while Raft goes on without applying.
 Decoding each partition at its first use was rejected: the count of each user's rows needs them all, and one partition can have most of them.
 
+## The whole fleet of vans
+
+`test_retries_of_400000_vans_that_take_a_new_id_every_five_minutes_are_stored_once` was run once at b9892d38 in real time, widened from one shard's share to nine brokers with default settings:
+4,000 partitions, and 80,000 new pairs of producer and partition a second for 15 minutes, which is 72 million. A leader was killed in minute 7, and a partition was moved in minute 10.
+No batch was refused, and every sampled retry, after 2 and after 9 minutes, got its first offset. A broker's peak memory, table and all, was 1,924 to 2,046 MiB, and it rose by under 110 MiB in the last two minutes.
+
 ## What went wrong
 
 - **Twenty producers with five times as many pairs as the table had rows stopped for good,** under a window of 2 s. A forgotten producer must attempt its batch twice, and
