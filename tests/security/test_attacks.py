@@ -18,6 +18,7 @@ import raw_kafka as kafka
 from attacks import ATTACKS, HOARDING, Target, attacking
 from cluster import wait_until
 from secured import Secured, connect
+from storm import storm
 
 # Unsealed records are the ones that the node searches.
 SETTINGS = {"log.capacity": "512MiB", "seal.interval": "10m"}
@@ -188,6 +189,15 @@ def test_unauthenticated_clients_put_out_only_each_other_and_a_login_the_idlest(
         assert is_served(log_in())
         assert [bool(is_served(client)) for client in clients] == [False] + [True] * 119
         assert broker.open_files() < 256
+
+
+def test_more_vans_than_the_files_kept_for_logins_all_log_in_at_once_over_slow_links(tmp_path):
+    with Secured(tmp_path, brokers=1, **SETTINGS) as cluster:
+        van = cluster.start().add_user()
+        with with_120_connection_slots(cluster) as log_in:
+            assert is_served(log_in())
+            admitted, _, _ = storm(cluster.bootstrap, van, vans=100, round_trip=0.6, seconds=60)
+            assert len(admitted) == 100
 
 
 def test_a_user_who_opens_connections_without_end_puts_out_only_its_own(tmp_path):

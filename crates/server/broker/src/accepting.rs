@@ -4,7 +4,7 @@
 //! refused tries another broker at once, where one that was told "no such topic" might believe it.
 //!
 //! Invariant: a client that has yet to log in never reaches a thread that acknowledges. Such clients
-//! have slots of their own, so they can put out only each other.
+//! use the files that the others leave, and some that are kept for them, so they put out only each other.
 
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
@@ -17,6 +17,7 @@ use anyhow::{Context, Result};
 use futures::FutureExt;
 use futures::future::try_join_all;
 use tokio::net::{TcpSocket, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::coop::{consume_budget, unconstrained};
 use tokio::time::{Instant, sleep, timeout};
 use weir_catalog::BrokerInfo;
@@ -25,7 +26,7 @@ use weir_node::{AccessRules, Event};
 
 use crate::client_threads::{Dealer, LoggedIn, report};
 use crate::connection_counts::{ConnectionCounts, Counted};
-use crate::connection_slots::ConnectionSlots;
+use crate::connection_slots::{ConnectionSlots, LastHeard};
 use crate::node_handle::NodeHandle;
 use crate::security::ClientTls;
 use crate::socket::{Socket, Tcp};
@@ -35,9 +36,9 @@ use crate::{descriptors, silent_peers};
 const BACKLOG: u32 = 4096;
 /// Each may hold 64 KiB of a TLS handshake.
 const MOST_UNAUTHENTICATED: usize = 4096;
-/// A full house turns over about a thousand such clients a second. If it were faster, a storm of
-/// honest logins would put each other out. If it were slower, silent sockets would keep them waiting.
-const GRACE_PER_SLOT: Duration = Duration::from_millis(1);
+/// A login is put out only if it has not advanced for this long, times the number of logins. So a full
+/// house turns over about a thousand silent sockets a second, and lets logins over slow links finish.
+const GRACE_PER_LOGIN: Duration = Duration::from_millis(1);
 const LEAST_GRACE: Duration = Duration::from_millis(100);
 /// A user that has deleted itself hears so, and a burst of changes costs one look at the connections.
 const LAST_ANSWER_WITHIN: Duration = Duration::from_secs(1);
@@ -60,6 +61,8 @@ pub(crate) struct Acceptor {
     node: NodeHandle,
     accepted: AtomicU64,
     security: Option<Arc<Security>>,
+    /// Every connection holds one, from its first byte to its last.
+    files: Arc<Semaphore>,
     unauthenticated: ConnectionSlots,
     clients: ConnectionSlots,
     counts: ConnectionCounts,
@@ -74,15 +77,16 @@ impl Acceptor {
         threads: Arc<Dealer>,
         files: usize,
     ) -> Self {
-        let unauthenticated = (files / 16).clamp(1, MOST_UNAUTHENTICATED);
-        let grace = (GRACE_PER_SLOT * unauthenticated as u32).max(LEAST_GRACE);
-        let clients = ConnectionSlots::new(files - unauthenticated, Duration::ZERO);
+        let kept_for_logins = (files / 16).clamp(1, MOST_UNAUTHENTICATED);
+        let grace = |logins| (GRACE_PER_LOGIN * logins as u32).max(LEAST_GRACE);
+        let clients = ConnectionSlots::new(files - kept_for_logins, |_| Duration::ZERO);
         counts.set_limit(clients.limit);
         Self {
             node,
             accepted: AtomicU64::new(0),
             security,
-            unauthenticated: ConnectionSlots::new(unauthenticated, grace),
+            files: Arc::new(Semaphore::new(files)),
+            unauthenticated: ConnectionSlots::new(MOST_UNAUTHENTICATED, grace),
             clients,
             counts,
             threads,
@@ -133,14 +137,17 @@ impl Acceptor {
                 continue;
             }
             let id = ConnectionId(self.accepted.fetch_add(1, Relaxed));
-            let mut slot = self.unauthenticated.take(id, from.ip().to_string(), None).await;
+            let file = self.unauthenticated.make_room_in(&self.files).await;
+            let mut slot = self.unauthenticated.take(id, from.ip().to_string(), None, file).await;
             let (acceptor, listener, tls) = (self.clone(), listener.clone(), tls.clone());
             let counted = self.counts.accepted();
             tokio::spawn(async move {
-                match slot.during(acceptor.log_in(stream, id, from, listener, tls)).await {
+                let advanced = slot.last_heard.clone();
+                match slot.during(acceptor.log_in(stream, id, from, listener, tls, advanced)).await
+                {
                     Ok(mut arrival) => {
                         arrival.note_connected_after(was_empty_at);
-                        acceptor.admit(arrival, id, from, counted).await
+                        acceptor.admit(arrival, id, from, counted, slot.leave()).await
                     }
                     Err(why) => report(from, counted, why),
                 }
@@ -163,6 +170,7 @@ impl Acceptor {
         from: SocketAddr,
         listener: Listener,
         tls: Option<ClientTls>,
+        advanced: LastHeard,
     ) -> Result<Arrival<Socket>, Closed> {
         stream.set_nodelay(true)?;
         // A van that drives into a tunnel never says goodbye.
@@ -176,12 +184,16 @@ impl Acceptor {
             Some(tls) => tls.accept(tcp).await.map_err(Closed::of_tls)?,
             None => Socket::Plain(tcp),
         };
+        // Whole steps count and bytes do not, since those could be trickled.
+        let has_advanced = || advanced.is_now();
+        has_advanced();
         if self.security.is_some() {
             timeout(WAITS_FOR_RULES, self.wait_for_rules()).await.map_err(|_| Closed::Behind)?;
         }
         let view = || self.node.view();
         let mut arrival =
-            log_in(self.security.as_deref(), view, socket, id, from, listener).await?;
+            log_in(self.security.as_deref(), view, &has_advanced, socket, id, from, listener)
+                .await?;
         arrival.consult(kernel);
         Ok(arrival)
     }
@@ -205,8 +217,9 @@ impl Acceptor {
         id: ConnectionId,
         from: SocketAddr,
         counted: Counted,
+        file: OwnedSemaphorePermit,
     ) {
-        let slot = self.clients.take(id, arrival.user(), arrival.identity()).await;
+        let slot = self.clients.take(id, arrival.user(), arrival.identity(), file).await;
         arrival.stream.tcp().last_heard = Some(slot.last_heard.clone());
         arrival.stream.tcp().must_reset = Some(slot.must_reset.clone());
         self.threads.deal(LoggedIn { arrival, from, slot, counted: counted.logged_in() }).await;

@@ -1,7 +1,7 @@
 //! A limit on connections, at which a newcomer takes the place of the one that has been idle longest.
 //!
 //! Stock clients open several connections for each that they use. If newcomers were turned away, the
-//! idle ones would keep out those with records to send. But a user who has over half of the slots
+//! idle ones would keep out those with records to send. But a user who has over half of the connections
 //! gives up its own first. Otherwise it could keep them all busy, and so put everybody else out.
 //!
 //! Invariant: a connection's own thread takes no lock here. It only notes when it last heard anything.
@@ -19,8 +19,8 @@ use weir_kafka::{Closed, ConnectionId};
 
 pub(crate) struct ConnectionSlots {
     pub limit: usize,
-    /// Nobody is put out who has been idle for less. The newcomer waits instead.
-    grace: Duration,
+    /// Among so many, nobody is put out who has been idle for less. The newcomer waits instead.
+    grace: fn(usize) -> Duration,
     free: Arc<Semaphore>,
     occupants: Mutex<Occupants>,
     evictions: AtomicU64,
@@ -31,7 +31,7 @@ struct Occupants {
     /// By when each was last heard, as far as anybody has looked. Some have ended.
     by_idleness: BTreeMap<(Duration, ConnectionId), Occupant>,
     users: HashMap<String, Weak<User>>,
-    /// The last to have had over half of the slots.
+    /// The last to have had over half of the slots in use.
     largest_user: Weak<User>,
 }
 
@@ -55,6 +55,7 @@ pub(crate) struct ConnectionSlot {
     evicted: oneshot::Receiver<Closed>,
     _user: Arc<User>,
     _permit: OwnedSemaphorePermit,
+    file: OwnedSemaphorePermit,
 }
 
 /// In microseconds of [`uptime`].
@@ -62,7 +63,7 @@ pub(crate) struct ConnectionSlot {
 pub(crate) struct LastHeard(Arc<AtomicU64>);
 
 impl ConnectionSlots {
-    pub fn new(limit: usize, grace: Duration) -> Self {
+    pub fn new(limit: usize, grace: fn(usize) -> Duration) -> Self {
         let free = Arc::new(Semaphore::new(limit));
         Self { limit, grace, free, occupants: Mutex::default(), evictions: AtomicU64::new(0) }
     }
@@ -76,13 +77,14 @@ impl ConnectionSlots {
         id: ConnectionId,
         user: String,
         identity: Option<Principal>,
+        file: OwnedSemaphorePermit,
     ) -> ConnectionSlot {
-        let permit = self.permit().await;
+        let permit = self.make_room_in(&self.free).await;
         let ((stay, evicted), last_heard) = (oneshot::channel(), LastHeard::default());
         last_heard.is_now();
         let mut occupants = self.occupants.lock().expect("nothing panics while it is locked");
         let Occupants { by_idleness, users, largest_user } = &mut *occupants;
-        if by_idleness.len().max(users.len()) > 2 * (self.limit - self.free.available_permits()) {
+        if by_idleness.len().max(users.len()) > 2 * self.in_use() {
             by_idleness.retain(|_, occupant| !occupant.stay.is_closed());
             users.retain(|_, user| user.strong_count() > 0);
         }
@@ -101,7 +103,7 @@ impl ConnectionSlots {
             must_reset: must_reset.clone(),
         };
         by_idleness.insert((last_heard.get(), id), occupant);
-        ConnectionSlot { last_heard, must_reset, evicted, _user: user, _permit: permit }
+        ConnectionSlot { last_heard, must_reset, evicted, _user: user, _permit: permit, file }
     }
 
     /// Resets every connection.
@@ -121,14 +123,19 @@ impl ConnectionSlots {
     }
 
     fn is_over_half(&self, user: &Weak<User>) -> bool {
-        user.strong_count() > self.limit / 2
+        user.strong_count() > self.in_use() / 2
     }
 
-    async fn permit(&self) -> OwnedSemaphorePermit {
-        if let Ok(permit) = self.free.clone().try_acquire_owned() {
+    fn in_use(&self) -> usize {
+        self.limit - self.free.available_permits()
+    }
+
+    /// Takes one of what every occupant holds, and puts out the idlest if there is none.
+    pub async fn make_room_in(&self, free: &Arc<Semaphore>) -> OwnedSemaphorePermit {
+        if let Ok(permit) = free.clone().try_acquire_owned() {
             return permit;
         }
-        let mut freed = std::pin::pin!(self.free.clone().acquire_owned());
+        let mut freed = std::pin::pin!(free.clone().acquire_owned());
         loop {
             // A slot that is freed may go to another newcomer, so this never waits for good.
             let wait = self.evict_the_idlest().err().unwrap_or(Duration::from_secs(1));
@@ -145,6 +152,7 @@ impl ConnectionSlots {
         let only_of = Some(&*largest_user).filter(|user| self.is_over_half(user));
         let may_go = |occupant: &Occupant| only_of.is_none_or(|user| user.ptr_eq(&occupant.user));
         let (began, mut from) = (uptime(), (Duration::ZERO, ConnectionId(0)));
+        let grace = (self.grace)(self.in_use());
         while let Some((&next, _)) = by_idleness.range(from..).find(|(_, it)| may_go(it)) {
             let ((filed_at, id), occupant) = by_idleness.remove_entry(&next).expect("it was found");
             from = next;
@@ -156,9 +164,9 @@ impl ConnectionSlots {
             // Without the second condition, connections that are all busy could keep this going.
             if heard > filed_at && filed_at < began {
                 by_idleness.insert((heard, id), occupant);
-            } else if idle < self.grace {
+            } else if idle < grace {
                 by_idleness.insert((heard, id), occupant);
-                return Err(self.grace - idle);
+                return Err(grace - idle);
             } else {
                 self.evictions.fetch_add(1, Relaxed);
                 break;
@@ -169,6 +177,11 @@ impl ConnectionSlots {
 }
 
 impl ConnectionSlot {
+    /// The connection keeps its file.
+    pub fn leave(self) -> OwnedSemaphorePermit {
+        self.file
+    }
+
     /// Fails if the slot is taken away first. The connection must then be closed.
     pub async fn during<T>(
         &mut self,
@@ -205,12 +218,16 @@ mod tests {
 
     use super::*;
 
+    fn a_file() -> OwnedSemaphorePermit {
+        Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap()
+    }
+
     #[tokio::test]
     async fn a_newcomer_takes_the_slot_of_the_idlest_and_not_of_the_oldest() {
-        let slots = ConnectionSlots::new(3, Duration::ZERO);
+        let slots = ConnectionSlots::new(3, |_| Duration::ZERO);
         let mut connections = Vec::new();
         for id in 0..3 {
-            let mut slot = slots.take(ConnectionId(id), id.to_string(), None).await;
+            let mut slot = slots.take(ConnectionId(id), id.to_string(), None, a_file()).await;
             let last_heard = slot.last_heard.clone();
             connections.push((
                 last_heard,
@@ -219,16 +236,34 @@ mod tests {
         }
         sleep(Duration::from_millis(2)).await;
         connections[0].0.is_now();
-        let _newcomer = slots.take(ConnectionId(3), "new".into(), None).await;
+        let _newcomer = slots.take(ConnectionId(3), "new".into(), None, a_file()).await;
         let has_ended = connections.iter().map(|(_, task)| task.is_finished());
         assert!(has_ended.eq([false, true, false]));
     }
 
     #[tokio::test]
+    async fn a_stalled_login_loses_its_file_and_an_older_one_that_advances_keeps_its_own() {
+        let slots = ConnectionSlots::new(10, |_| Duration::from_millis(20));
+        let files = Arc::new(Semaphore::new(2));
+        let mut logins = Vec::new();
+        for id in 0..2 {
+            let file = slots.make_room_in(&files).await;
+            let mut slot = slots.take(ConnectionId(id), "van".into(), None, file).await;
+            let last_heard = slot.last_heard.clone();
+            let stalls = async move { slot.during(pending::<Result<(), _>>()).await };
+            logins.push((last_heard, tokio::spawn(stalls)));
+        }
+        sleep(Duration::from_millis(2)).await;
+        logins[0].0.is_now();
+        let _newcomers = slots.make_room_in(&files).await;
+        assert!(logins.iter().map(|(_, task)| task.is_finished()).eq([false, true]));
+    }
+
+    #[tokio::test]
     async fn connections_that_come_and_go_leave_nothing_behind() {
-        let slots = ConnectionSlots::new(1000, Duration::ZERO);
+        let slots = ConnectionSlots::new(1000, |_| Duration::ZERO);
         for id in 0..10_000 {
-            slots.take(ConnectionId(id), id.to_string(), None).await;
+            slots.take(ConnectionId(id), id.to_string(), None, a_file()).await;
         }
         let Occupants { by_idleness, users, .. } = &*slots.occupants.lock().unwrap();
         assert!(by_idleness.len() < 10 && users.len() < 10 && slots.evictions() == 0);

@@ -184,7 +184,7 @@ impl<B: Backend> Wire<B> {
         listener: Listener,
     ) -> Result<(), Closed> {
         let (security, view) = (self.config.security.as_deref(), || self.backend.view());
-        let arrival = log_in(security, view, stream, connection, peer, listener).await?;
+        let arrival = log_in(security, view, &|| (), stream, connection, peer, listener).await?;
         // It moves once if it comes to consume, as it would in a broker.
         let Some(consumer) = arrival.serve(self.clone(), &|role| role == Role::Producer).await?
         else {

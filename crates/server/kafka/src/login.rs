@@ -49,9 +49,11 @@ enum Method {
 }
 
 /// Needs nothing of a client thread, and should not run on one. `view` gives the latest.
+/// `has_advanced` is called for each whole request, of which a login has only a few.
 pub async fn log_in<S: AsyncRead + AsyncWrite + Unpin>(
     security: Option<&Security>,
     view: impl Fn() -> Arc<View>,
+    has_advanced: &(dyn Fn() + Sync),
     mut stream: S,
     connection: ConnectionId,
     peer: SocketAddr,
@@ -68,6 +70,7 @@ pub async fn log_in<S: AsyncRead + AsyncWrite + Unpin>(
             let (stream, profile, has_tls) = (&mut stream, &mut profile, listener.has_tls);
             let mut login = Login {
                 view,
+                has_advanced,
                 security,
                 stream,
                 profile,
@@ -86,6 +89,7 @@ pub async fn log_in<S: AsyncRead + AsyncWrite + Unpin>(
 
 struct Login<'a, V, S> {
     view: V,
+    has_advanced: &'a (dyn Fn() + Sync),
     security: &'a Security,
     stream: &'a mut S,
     profile: &'a mut ClientProfile,
@@ -200,6 +204,7 @@ impl<V: Fn() -> Arc<View>, S: AsyncRead + AsyncWrite + Unpin> Login<'_, V, S> {
         let mut frame = size.to_be_bytes().to_vec();
         frame.resize(4 + size as usize, 0);
         self.stream.read_exact(&mut frame[4..]).await?;
+        (self.has_advanced)();
         Ok(frame.into())
     }
 

@@ -19,8 +19,9 @@ fn client_of(threads: &[Fake; 2]) -> (Client, Rc<Cell<usize>>) {
     let wires = threads.clone().map(|fake| Wire::new(fake, config.clone()));
     let (fake, its_home) = (threads[0].clone(), home.clone());
     let client = Client::served_by(async move |stream, id, peer| {
-        let mut next =
-            Some(log_in(None, || fake.view(), stream, id, peer, Listener::default()).await?);
+        let mut next = Some(
+            log_in(None, || fake.view(), &|| (), stream, id, peer, Listener::default()).await?,
+        );
         while let Some(arrival) = next {
             let here = its_home.get();
             next = arrival.serve(wires[here].clone(), &|_| its_home.get() == here).await?;

@@ -34,7 +34,7 @@ async fn client_of(fake: &Fake) -> (Client, Rc<Cell<bool>>) {
     let mut client = Client::served_by(async move |stream, id, peer| {
         let wire = || Wire::new(fake.clone(), WireConfig::default());
         let mut arrival =
-            log_in(None, || fake.view(), stream, id, peer, Listener::default()).await?;
+            log_in(None, || fake.view(), &|| (), stream, id, peer, Listener::default()).await?;
         arrival.consult(NoClock);
         if let Some(moved) = arrival.serve(wire(), &|_| !is_due.get()).await? {
             fake.version_before_pause.set(None);
