@@ -122,6 +122,7 @@ If you read only five, read [the workload](job-and-target.md), [the first design
 - [Fair shares](fair-shares.md). Light users go first, and the heavy get a window that follows the time to commit.
 - [Files and memory held by unauthenticated clients and abandoned fetches](unauthenticated-clients-and-abandoned-fetches.md). Also a vouch for the wrong disk.
 - [Bounding the CPU and memory that one client can take](what-a-client-can-cost.md). Batches that inflate, long lists, and which thread pays for them.
+- [Admitting a storm of logins over slow links](a-storm-of-logins.md).
 - [Securing the peer port and the admin port, and the limit on open files](ports.md). A handshake that could be relayed, a login for a browser, and who leaves a full broker.
 - [Logins and ACLs, with one secret for the cluster](security.md). A login comes before the request loop.
 - [Changing the cluster's secret](changing-the-secret.md). Two rolling restarts, and passwords that are encrypted under both secrets meanwhile.
