@@ -99,7 +99,7 @@ def storm(address, login, vans, round_trip, seconds):
             try:
                 await asyncio.wait_for(attempt(), min(PATIENCE[0] * doubled, PATIENCE[1]))
                 return admitted.append(time.monotonic() - began + round_trip)
-            except (OSError, asyncio.TimeoutError) as error:
+            except OSError as error:
                 failed.append(error)
                 await asyncio.sleep(min(BACKOFF[0] * doubled, BACKOFF[1]) * random.uniform(0.8, 1.2) + round_trip)
 
