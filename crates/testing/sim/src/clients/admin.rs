@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use tokio::task::spawn_local;
-use weir_catalog::{Command, Outcome, Rejection, Topic};
+use weir_catalog::{Catalog, Command, Outcome, Rejection, Topic};
 use weir_node::{Lookup, Reply, Request};
 use weir_types::{ClusterVersion, Offset, PartitionId, TopicId};
 
@@ -14,11 +14,18 @@ use crate::oracle::Era;
 use crate::world::{Cluster, Process, World};
 
 const FIRST_TOPIC: &str = "kept";
+/// Only `kafka::transactions` writes and reads it, and it has an oracle of its own.
+pub const TRANSACTIONAL_TOPIC: &str = "payments";
 const MOST_TOPICS: usize = 4;
 
 /// The other topics come and go.
 pub fn is_kept(topic: &Topic) -> bool {
     topic.name.starts_with(FIRST_TOPIC)
+}
+
+/// The topics that any client may use.
+pub fn common_topics(catalog: &Catalog) -> impl Iterator<Item = &Topic> {
+    catalog.topics().filter(|topic| topic.name != TRANSACTIONAL_TOPIC)
 }
 
 pub async fn run(world: Rc<World>) {
@@ -34,7 +41,7 @@ pub async fn run(world: Rc<World>) {
             create(&world, FIRST_TOPIC.into(), world.plan.partitions, Vec::new()).await;
             continue;
         }
-        let topics = Vec::from_iter(catalog.topics());
+        let topics = Vec::from_iter(common_topics(&catalog));
         let topic = world.dice.pick(&topics);
         match world.dice.within(0..8) {
             0 | 1 if topics.len() < MOST_TOPICS => {

@@ -63,6 +63,7 @@ pub fn start(world: &Rc<World>) -> Vec<JoinHandle<()>> {
         .chain([outsider])
         .chain(consumers)
         .chain(kafka)
+        .chain(world.plan.has_transactions.then(|| kafka::transactions::start(world)))
         .collect()
 }
 
@@ -119,7 +120,9 @@ fn replica_of(world: &World, cluster: &Cluster, partition: PartitionId) -> Optio
 /// Between one and `most`, if there are any.
 fn some_partitions(world: &World, cluster: &Cluster, most: usize) -> Option<Vec<PartitionId>> {
     let view = any_broker(world, cluster)?.node_client.view();
-    let mut all = world.dice.shuffled(view.catalog.topics().flat_map(|topic| topic.partitions()));
+    let mut all = world
+        .dice
+        .shuffled(admin::common_topics(&view.catalog).flat_map(|topic| topic.partitions()));
     all.truncate(world.dice.within(1..=most));
     (!all.is_empty()).then_some(all)
 }

@@ -53,6 +53,31 @@ pub struct Counts {
     pub partitions_granted: u64,
     pub groups_on_added_shards: u64,
     pub kafka: KafkaCounts,
+    pub transactions: TransactionCounts,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TransactionCounts {
+    pub committed: u64,
+    pub aborted: u64,
+    pub fenced: u64,
+    pub late_requests: u64,
+    pub reads_with_aborts: u64,
+    /// Those whose last stable offset was below the high watermark.
+    pub reads_held_back: u64,
+    pub reads_at_any_replica: u64,
+}
+
+impl AddAssign for TransactionCounts {
+    fn add_assign(&mut self, more: Self) {
+        self.committed += more.committed;
+        self.aborted += more.aborted;
+        self.fenced += more.fenced;
+        self.late_requests += more.late_requests;
+        self.reads_with_aborts += more.reads_with_aborts;
+        self.reads_held_back += more.reads_held_back;
+        self.reads_at_any_replica += more.reads_at_any_replica;
+    }
 }
 
 /// Of the clients that speak Kafka's protocol, and of their connections.
@@ -115,5 +140,6 @@ impl AddAssign for Counts {
         self.partitions_granted += more.partitions_granted;
         self.groups_on_added_shards += more.groups_on_added_shards;
         self.kafka += more.kafka;
+        self.transactions += more.transactions;
     }
 }

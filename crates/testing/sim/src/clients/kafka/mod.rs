@@ -5,6 +5,7 @@ mod committer;
 mod connection;
 mod consumer;
 mod producer;
+pub mod transactions;
 
 use std::rc::Rc;
 
@@ -29,6 +30,7 @@ pub fn start(world: &Rc<World>) -> JoinHandle<()> {
 }
 
 /// A client of one cluster. It makes no request after a disaster, so that it is owed every promise.
+#[derive(Clone)]
 struct Client {
     world: Rc<World>,
     cluster: Rc<Cluster>,

@@ -1,0 +1,77 @@
+//! Transactional producers, and readers at `read_committed`, on a topic that no other client touches.
+
+mod producer;
+mod reader;
+
+use std::rc::Rc;
+
+use futures::future::join_all;
+use tokio::task::{JoinHandle, spawn_local};
+use weir_types::{PartitionId, TransactionProtocol};
+
+use self::producer::{Application, Instance};
+use self::reader::Reader;
+use crate::clients::admin::{TRANSACTIONAL_TOPIC, create};
+use crate::clients::next_turn;
+use crate::world::World;
+
+const APPLICATIONS: [Application; 3] = [
+    Application { name: "refunds", protocol: TransactionProtocol::Classic },
+    Application { name: "payouts", protocol: TransactionProtocol::EpochForEach },
+    Application { name: "invoices", protocol: TransactionProtocol::EpochForEach },
+];
+
+/// Ends once no producer will begin another transaction.
+pub fn start(world: &Rc<World>) -> JoinHandle<()> {
+    spawn_local(keep_the_topic(world.clone()));
+    spawn_local(producer::write_plainly(world.clone()));
+    spawn_local(reader::run_at_any_replica(world.clone()));
+    for _ in 0..2 {
+        spawn_local(reader::run(world.clone()));
+    }
+    // The first two have a second process each, which fences the first and is fenced in turn.
+    let processes = APPLICATIONS.iter().chain(&APPLICATIONS[..2]);
+    let running = join_all(processes.map(|&it| producer::run(world.clone(), it)));
+    spawn_local(async { drop(running.await) })
+}
+
+/// For a cluster at peace: no transaction hangs, none is lost, and more can be committed.
+pub async fn audit(world: &Rc<World>) {
+    let partitions =
+        world.eventually("the topic exists", async || find_or_create(world).await).await;
+    let read_everything = async || {
+        world.oracle.borrow_mut().transactions.forget_reads();
+        for &partition in &partitions {
+            let mut reader = Reader::new(world, partition);
+            let goal = format!("no transaction is open in {partition}, and it has been read");
+            world.eventually(&goal, async || reader.read_to_the_end().await).await;
+        }
+        world.oracle.borrow_mut().transactions.check_nothing_is_lost();
+    };
+    // First, while only timeouts can have ended what the producers left open.
+    read_everything().await;
+    for application in APPLICATIONS {
+        let commit = async || Instance::start(world, application).await?.commit_one().await;
+        world.eventually("a transaction is committed", commit).await;
+    }
+    read_everything().await;
+}
+
+async fn keep_the_topic(world: Rc<World>) {
+    while next_turn(&world).await {
+        find_or_create(&world).await;
+    }
+}
+
+async fn find_or_create(world: &Rc<World>) -> Option<Vec<PartitionId>> {
+    if partitions(world).is_none() {
+        let (count, forever) =
+            (world.plan.partitions.clamp(2, 4), ("retention.ms".into(), "-1".into()));
+        create(world, TRANSACTIONAL_TOPIC.into(), count, vec![forever]).await;
+    }
+    partitions(world)
+}
+
+fn partitions(world: &World) -> Option<Vec<PartitionId>> {
+    Some(world.cluster().catalog()?.topic(TRANSACTIONAL_TOPIC)?.partitions().collect())
+}

@@ -1,0 +1,276 @@
+//! A transaction is read wholly or not at all, once, and only if it was committed.
+//!
+//! The oracle first learns a transaction's *outcome* from whoever shows it first: the answer to EndTxn,
+//! a reader of any of its writes, or a fetch of its offset. All that is shown later must agree.
+//! A disaster may tear a transaction that began before it, but may show nothing that was not committed.
+
+use std::collections::BTreeMap;
+
+use weir_types::{
+    Batch, BatchBuilder, BatchView, Decision, Offset, PartitionId, ProducerId, Sequence, Timestamp,
+    batches,
+};
+
+use super::records::stretch;
+use super::{Era, Padding, STAMPED};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TransactionId(pub usize);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WriteId(usize);
+
+#[derive(Default)]
+pub struct Transactions {
+    era: Era,
+    transactions: Vec<Transaction>,
+    writes: Vec<Write>,
+    /// The highest last stable offset that has been shown in this era.
+    stable: BTreeMap<PartitionId, Offset>,
+    /// The committed transaction that took each group on from each position, in each era.
+    consumers: BTreeMap<(Era, &'static str, Offset), TransactionId>,
+    /// The highest offset that each group is known to have committed in this era.
+    positions: BTreeMap<&'static str, Offset>,
+}
+
+struct Transaction {
+    era: Era,
+    is_commit_asked: bool,
+    outcome: Option<Decision>,
+    consumes: Option<Consumption>,
+}
+
+/// A transaction's producer has read its group's input from one offset, and commits another.
+#[derive(Clone, Copy)]
+pub struct Consumption {
+    pub group: &'static str,
+    pub from: Offset,
+    pub to: Offset,
+}
+
+struct Write {
+    /// `None` for a plain producer's, among the transactions'.
+    of: Option<TransactionId>,
+    partition: PartitionId,
+    batch: Batch,
+    seen_at: Option<Offset>,
+    is_acknowledged: bool,
+    is_read: bool,
+}
+
+/// What a fetch at `read_committed` said of one partition.
+pub struct CommittedRead<'a> {
+    pub partition: PartitionId,
+    pub era: Era,
+    /// What [`Transactions::stable`] was when the fetch was sent.
+    pub stable_before: Offset,
+    pub offset: Offset,
+    pub stable: Offset,
+    pub end: Offset,
+    pub records: &'a [u8],
+    /// Each with its first offset, and sorted by that.
+    pub aborted: Vec<(Offset, ProducerId)>,
+}
+
+impl Transactions {
+    pub fn begin(&mut self, era: Era) -> TransactionId {
+        let transaction =
+            Transaction { era, is_commit_asked: false, outcome: None, consumes: None };
+        self.transactions.push(transaction);
+        TransactionId(self.transactions.len() - 1)
+    }
+
+    /// Makes a batch of one record.
+    pub fn compose(
+        &mut self,
+        of: Option<(TransactionId, Sequence)>,
+        partition: PartitionId,
+        time: Timestamp,
+        padding: Padding,
+    ) -> (WriteId, Batch) {
+        let id = self.writes.len();
+        let value = [&padding.of(id, 0)[..], &(id as u64).to_be_bytes()].concat();
+        let builder = match of {
+            Some((_, sequence)) => BatchBuilder::default().sequence(sequence).transactional(),
+            None => BatchBuilder::default(),
+        };
+        let (of, batch) = (of.map(|it| it.0), builder.record(time, &value).build());
+        let (seen_at, is_acknowledged, is_read) = (None, false, false);
+        let write =
+            Write { of, partition, batch: batch.clone(), seen_at, is_acknowledged, is_read };
+        self.writes.push(write);
+        (WriteId(id), batch)
+    }
+
+    pub fn acknowledged(&mut self, id: WriteId, base: Offset) {
+        self.see(id, base);
+        self.writes[id.0].is_acknowledged = true;
+    }
+
+    pub fn consumes(&mut self, id: TransactionId, consumption: Consumption) {
+        self.transactions[id.0].consumes = Some(consumption);
+    }
+
+    /// Its producer has had every write and offset acknowledged.
+    pub fn ask_to_commit(&mut self, id: TransactionId) {
+        self.transactions[id.0].is_commit_asked = true;
+    }
+
+    pub fn ended(&mut self, id: TransactionId, decision: Decision) {
+        self.learn(id, decision, "its producer was told");
+    }
+
+    /// The furthest that any acknowledged write reaches. No group's offset may exceed a partition's end.
+    pub fn reached(&self, partition: PartitionId) -> Offset {
+        let is_kept =
+            |it: &&Write| it.of.is_some_and(|of| self.is_current(of)) && it.is_acknowledged;
+        let last = self.writes.iter().rev().filter(is_kept).find(|it| it.partition == partition);
+        last.and_then(|it| it.seen_at).map_or(Offset(0), Offset::next)
+    }
+
+    pub fn stable(&self, partition: PartitionId) -> Offset {
+        self.stable.get(&partition).copied().unwrap_or_default()
+    }
+
+    pub fn position(&self, group: &str) -> Offset {
+        self.positions.get(group).copied().unwrap_or_default()
+    }
+
+    /// A fetch of stable offsets found what this transaction committed, if any. The group had been at
+    /// `least` when that was sent.
+    pub fn fetched_offset(&mut self, least: Offset, found: Option<(Offset, TransactionId)>) {
+        let offset = found.map_or(Offset(0), |it| it.0);
+        assert!(
+            offset >= least,
+            "lost offset: a transaction committed {least}, and it is {found:?}"
+        );
+        if let Some((_, id)) = found {
+            let sent = self.transactions[id.0].consumes.map(|it| it.to);
+            assert_eq!(sent, Some(offset), "{id:?} never committed that offset");
+            self.learn(id, Decision::Commit, "its offset was fetched");
+        }
+    }
+
+    /// Filters the batches as stock consumers do. Returns where the next read should begin.
+    pub fn read(&mut self, read: CommittedRead) -> Offset {
+        let CommittedRead { partition, era, stable_before, mut offset, stable, end, .. } = read;
+        if era != self.era {
+            return offset;
+        }
+        assert!(stable <= end, "{partition} is stable up to {stable}, and ends at {end}");
+        assert!(
+            stable >= stable_before,
+            "{partition} was stable up to {stable_before}, now {stable}"
+        );
+        assert!(
+            read.aborted.is_sorted_by_key(|it| it.0),
+            "aborts are unsorted: {:?}",
+            read.aborted
+        );
+        self.stable.insert(partition, stable.max(self.stable(partition)));
+        let (mut upcoming, mut aborting) = (read.aborted.into_iter().peekable(), Vec::new());
+        for batch in batches(read.records) {
+            let base = batch.base_offset();
+            let is_after_a_hole = base > offset && era != Era::default();
+            assert!(
+                base == offset || is_after_a_hole,
+                "a read of {partition} went from {offset} to {base}"
+            );
+            assert!(base < stable, "open read: {base} of {partition} is not below {stable}");
+            offset = base.next();
+            while let Some((_, producer)) = upcoming.next_if(|it| it.0 <= base) {
+                aborting.push(producer);
+            }
+            let producer = batch.sequence().map(|it| it.producer);
+            if batch.is_marker() {
+                if decision_of(batch) == Decision::Abort {
+                    aborting.retain(|&it| Some(it) != producer);
+                }
+            } else if batch.record_count() > 0 {
+                let is_aborted = producer.is_some_and(|it| aborting.contains(&it));
+                self.read_write(partition, batch, is_aborted);
+            }
+        }
+        offset
+    }
+
+    /// Call once every partition has been read from its start to its end.
+    pub fn check_nothing_is_lost(&mut self) {
+        for (id, write) in self.writes.iter().enumerate() {
+            let Some(of) = write.of.filter(|&of| self.is_current(of)) else { continue };
+            let is_owed = self.transactions[of.0].outcome == Some(Decision::Commit);
+            let (partition, at) = (write.partition, write.seen_at);
+            assert!(
+                write.is_read || !is_owed,
+                "lost write: {id} of {of:?}, at {at:?} of {partition}"
+            );
+        }
+    }
+
+    /// Before the last reads, so that what was read from memory must be read again.
+    pub fn forget_reads(&mut self) {
+        self.writes.iter_mut().for_each(|write| write.is_read = false);
+    }
+
+    pub(super) fn begin_era(&mut self, era: Era) {
+        (self.era, self.stable, self.positions) = (era, BTreeMap::new(), BTreeMap::new());
+    }
+
+    fn read_write(&mut self, partition: PartitionId, batch: BatchView, is_aborted: bool) {
+        let (bytes, base) = (batch.bytes(), batch.base_offset());
+        let id = super::BatchId::in_records(bytes).0;
+        let is_intact = self.writes.get(id).is_some_and(|write| {
+            write.partition == partition && write.batch.bytes()[STAMPED..] == bytes[STAMPED..]
+        });
+        assert!(is_intact, "P1: nobody sent the batch at {base} of {partition}");
+        self.see(WriteId(id), base);
+        self.writes[id].is_read = !is_aborted;
+        if let Some(of) = self.writes[id].of {
+            let outcome = if is_aborted { Decision::Abort } else { Decision::Commit };
+            self.learn(of, outcome, &format!("a reader found at {base} of {partition}"));
+        }
+    }
+
+    fn see(&mut self, id: WriteId, base: Offset) {
+        let write = &mut self.writes[id.0];
+        // A revival may move a record beyond its hole.
+        let before = write.seen_at.replace(base).filter(|&at| stretch(at) == stretch(base));
+        assert!(before.is_none_or(|at| at == base), "repeated: {id:?} is at {before:?} and {base}");
+    }
+
+    fn learn(&mut self, id: TransactionId, outcome: Decision, source: &str) {
+        let transaction = &mut self.transactions[id.0];
+        let is_allowed = outcome == Decision::Abort || transaction.is_commit_asked;
+        assert!(is_allowed, "aborted read: nobody committed {id:?}, and {source} that it was");
+        if transaction.era != self.era {
+            return;
+        }
+        let before = transaction.outcome.replace(outcome);
+        assert!(
+            before.is_none_or(|it| it == outcome),
+            "torn: {id:?} had {before:?}, and {source} {outcome:?}"
+        );
+        if let (Decision::Commit, Some(Consumption { group, from, to })) =
+            (outcome, transaction.consumes)
+        {
+            let first = *self.consumers.entry((self.era, group, from)).or_insert(id);
+            assert_eq!(first, id, "repeated: two transactions took {group} on from {from}");
+            self.positions.insert(group, to.max(self.position(group)));
+        }
+    }
+
+    fn is_current(&self, id: TransactionId) -> bool {
+        self.transactions[id.0].era == self.era
+    }
+}
+
+/// A marker's one record has a key of four bytes, whose last is 1 for a commit. Its value takes seven
+/// bytes with its length, and it has no headers.
+fn decision_of(marker: BatchView) -> Decision {
+    assert!(marker.checksum_holds() && marker.is_transactional() && marker.record_count() == 1);
+    match marker.bytes()[marker.bytes().len() - 12..][..4] {
+        [0, 0, 0, 0] => Decision::Abort,
+        [0, 0, 0, 1] => Decision::Commit,
+        _ => panic!("no client could read the marker {:?}", marker.bytes()),
+    }
+}
