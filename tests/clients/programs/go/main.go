@@ -15,6 +15,7 @@ import (
 var job struct {
 	Mode, Bootstrap, Topic, Codec, Acks, Group, Assignor, Instance, Rack, Pattern string
 	Partitions, Partition                                                         int32
+	ID, Output                                                                    string
 	Idempotent                                                                    bool
 	Timestamp                                                                     int64
 	Count                                                                         int

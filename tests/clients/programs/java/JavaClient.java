@@ -51,6 +51,8 @@ public class JavaClient {
                     while (true) consumer.poll(Duration.ofMillis(100));
                 }
             }
+            case "transactions" -> transactions();
+            case "copy" -> copy();
             case "produce" -> produce();
             case "consume" -> consume();
             case "replay" -> replay();
@@ -104,6 +106,49 @@ public class JavaClient {
         }
     }
 
+    static void transactions() throws IOException {
+        settings.put("transactional.id", job.get("id").asText());
+        var input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+        try (var producer = producer()) {
+            producer.initTransactions();
+            for (String line; (line = input.readLine()) != null; emit(Map.of("event", "done"))) {
+                var step = JSON.readTree(line);
+                switch (step.path("end").asText()) {
+                    case "commit" -> producer.commitTransaction();
+                    case "abort" -> producer.abortTransaction();
+                    default -> {
+                        producer.beginTransaction();
+                        for (var given : step.get("begin")) {
+                            producer.send(new ProducerRecord<>(topic, given.get("key").asText(), given.get("value").asText()));
+                        }
+                        producer.flush();
+                    }
+                }
+            }
+        }
+    }
+
+    static void copy() {
+        settings.putAll(Map.of("transactional.id", job.get("id").asText(), "transaction.timeout.ms", 10_000));
+        settings.putAll(Map.of("group.id", job.get("group").asText(), "auto.offset.reset", "earliest"));
+        settings.putAll(Map.of("isolation.level", "read_committed", "enable.auto.commit", false, "max.poll.records", 50));
+        if (job.has("assignor")) settings.put("group.protocol", "consumer");
+        else settings.putAll(Map.of("session.timeout.ms", 6000, "heartbeat.interval.ms", 1000));
+        var input = watchInput();
+        try (var producer = producer(); var consumer = consumer()) {
+            producer.initTransactions();
+            consumer.subscribe(List.of(topic));
+            while (!input.isDone()) {
+                var records = consumer.poll(Duration.ofMillis(100));
+                if (records.isEmpty()) continue;
+                producer.beginTransaction();
+                records.forEach(it -> producer.send(new ProducerRecord<>(job.get("output").asText(), it.key(), it.value())));
+                producer.sendOffsetsToTransaction(records.nextOffsets(), consumer.groupMetadata());
+                producer.commitTransaction();
+            }
+        }
+    }
+
     static void consume() {
         settings.put("group.id", job.get("group").asText());
         settings.put("auto.offset.reset", "earliest");
@@ -153,11 +198,16 @@ public class JavaClient {
         }
     }
 
-    static void readUntilInputEnds(Consumer<String, String> consumer) {
+    static FutureTask<?> watchInput() {
         var input = new FutureTask<>(System.in::readAllBytes);
         var watcher = new Thread(input);
         watcher.setDaemon(true);
         watcher.start();
+        return input;
+    }
+
+    static void readUntilInputEnds(Consumer<String, String> consumer) {
+        var input = watchInput();
         while (!input.isDone()) {
             for (var record : consumer.poll(Duration.ofMillis(100))) {
                 emit(Map.of("event", "record", "partition", record.partition(), "offset", record.offset(),

@@ -128,6 +128,46 @@ function retry(consumer) {
   return run(consumer, { eachBatch });
 }
 
+const transactional = () =>
+  kafka.producer({ createPartitioner, transactionalId: job.id, idempotent: true, maxInFlightRequests: 1, transactionTimeout: 30000 });
+
+async function transactions(producer) {
+  let transaction;
+  for await (const line of readline.createInterface({ input: process.stdin })) {
+    const step = JSON.parse(line);
+    if (step.begin) {
+      transaction = await producer.transaction();
+      await transaction.send({ topic, messages: step.begin.map(({ key, value }) => ({ key, value })) });
+    } else {
+      await transaction[step.end]();
+    }
+    emit("done");
+  }
+}
+
+// Only its transactional id can fence it, and it asks for no stable offsets. So it reads those only once,
+// when the id's earlier transactions have ended.
+async function copy(producer) {
+  await (await producer.transaction()).abort();
+  const consumer = kafka.consumer({ groupId: job.group, sessionTimeout: 6000, heartbeatInterval: 1000, maxWaitTimeInMs: 100 });
+  let joins = 0;
+  consumer.on(consumer.events.GROUP_JOIN, () => joins++ && fail("it has joined its group again"));
+  consumer.on(consumer.events.CRASH, ({ payload }) => fail(payload.error));
+  await consumer.connect();
+  await consumer.subscribe({ topic, fromBeginning: true });
+  async function copyBatch({ partition, messages }, offset) {
+    const transaction = await producer.transaction();
+    await transaction.send({ topic: job.output, messages: messages.map(({ key, value }) => ({ key, value })) });
+    await transaction.sendOffsets({ consumerGroupId: job.group, topics: [{ topic, partitions: [{ partition, offset }] }] });
+    await transaction.commit();
+  }
+  // It has a fetcher for each broker, and they must not share a transaction.
+  let last = Promise.resolve();
+  const eachBatch = ({ batch }) => (last = last.then(() => copyBatch(batch, String(Number(batch.lastOffset()) + 1))).catch(fail));
+  await consumer.run({ autoCommit: false, eachBatch });
+  await inputEnds();
+}
+
 function fail(error) {
   console.error(error);
   process.exit(1);
@@ -137,6 +177,8 @@ const modes = {
   create: () => using(kafka.admin(), (admin) => admin.createTopics({ topics: [{ topic, numPartitions: job.partitions }] })),
   delete: () => using(kafka.admin(), (admin) => admin.deleteTopics({ topics: [topic] })),
   transact: () => using(kafka.producer({ transactionalId: topic }), (producer) => producer.transaction()),
+  transactions: () => using(transactional(), transactions),
+  copy: () => using(transactional(), copy),
   reassign: () =>
     using(kafka.admin(), (admin) =>
       admin.alterPartitionReassignments({ topics: [{ topic, partitionAssignment: [{ partition: 0, replicas: [0, 1, 2] }] }] }),

@@ -1,5 +1,6 @@
 """confluent-kafka, which is the newest librdkafka."""
 
+import json
 import sys
 
 from confluent_kafka import Consumer, ElectionType, KafkaException, Producer, ShareConsumer, TopicPartition
@@ -25,6 +26,41 @@ def delete():
 
 def transact():
     Producer(settings | {"transactional.id": job.topic}).init_transactions()
+
+
+def transactions():
+    producer = Producer(settings | {"transactional.id": job.id})
+    producer.init_transactions()
+    for step in map(json.loads, sys.stdin):
+        if "begin" in step:
+            producer.begin_transaction()
+            for record in step["begin"]:
+                producer.produce(job.topic, record["value"], record["key"])
+            producer.flush()
+        elif step["end"] == "commit":
+            producer.commit_transaction()
+        else:
+            producer.abort_transaction()
+        emit("done")
+
+
+def copy():
+    producer = Producer(settings | {"transactional.id": job.id, "transaction.timeout.ms": 10_000})
+    producer.init_transactions()
+    group = {"group.id": job.group, "auto.offset.reset": "earliest", "enable.auto.commit": False}
+    consumer = Consumer(settings | group | {"session.timeout.ms": 6000, "heartbeat.interval.ms": 1000})
+    consumer.subscribe([job.topic])
+    input_open = watch_input()
+    while input_open():
+        # One at a time, since a rebalance within a longer poll would leave it with others' records.
+        if (record := consumer.poll(0.1)) is None or record.error():
+            continue
+        producer.begin_transaction()
+        producer.produce(job.output, record.value(), record.key())
+        position = TopicPartition(job.topic, record.partition(), record.offset() + 1)
+        producer.send_offsets_to_transaction([position], consumer.consumer_group_metadata())
+        producer.commit_transaction()
+    consumer.close()
 
 
 def elect():

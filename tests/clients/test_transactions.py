@@ -1,0 +1,340 @@
+"""Transactions: what each client commits is read once, and nothing else is, even while brokers fail."""
+
+import contextlib
+import copy
+import itertools
+import shutil
+import subprocess
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, Producer, TopicPartition
+
+import raw_kafka
+from cluster import ROOT, SMALL_LOG, Cluster, wait_until
+from kits import any_request as wire
+from kits.single_links import relays_between
+from stock import CLIENTS, LIBRDKAFKA
+from topic import PARTITIONS, Topic
+
+# Much of what is read then comes from the bucket.
+SETTINGS = SMALL_LOG | {"producers.transactions": "true", "seal.interval": "1s"}
+# Their groups fence a member's transactions (KIP-447), so several may share the input.
+FENCED_BY_GROUPS = ["java", "confluent-kafka", "franz-go"]
+TRANSACTIONAL = [client for client in CLIENTS if client.name in [*FENCED_BY_GROUPS, "sarama", "kafkajs"]]
+each_client = pytest.mark.parametrize("client", TRANSACTIONAL, ids=lambda client: client.name)
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("weir"), settings=SETTINGS) as cluster:
+        cluster.start().wait_in_sync()
+        yield cluster
+    shutil.rmtree(cluster.dir)
+
+
+def keys_in(topic, isolation="read_committed"):
+    settings = {"bootstrap.servers": topic.bootstrap, "group.id": "none", "enable.auto.commit": False}
+    reader = Consumer(settings | {"isolation.level": isolation, "enable.partition.eof": True})
+    with contextlib.closing(reader):
+        reader.assign([TopicPartition(topic.name, index, OFFSET_BEGINNING) for index in range(PARTITIONS)])
+        keys, unfinished = [], set(range(PARTITIONS))
+        while unfinished:
+            record = reader.poll(120)
+            if not record.error():
+                keys.append(record.key().decode())
+            elif record.error().code() == KafkaError._PARTITION_EOF:
+                unfinished.discard(record.partition())
+    return sorted(keys)
+
+
+def wait_for_exactly(keys, topic):
+    read = wait_until(lambda: set(keys) <= set(found := keys_in(topic)) and found, "the committed records")
+    assert read == sorted(keys)
+
+
+def step(producer, **line):
+    before = len(producer.events("done"))
+    producer.tell(line)
+    wait_until(lambda: len(producer.events("done")) > before, f"{producer.name} to do its step", every=0.01)
+
+
+def begin(topic, producer):
+    """Returns the keys that the new transaction has written."""
+    records = topic.new_records(40)
+    step(producer, begin=records)
+    return [record["key"] for record in records]
+
+
+def transact(topic, producer, end):
+    keys = begin(topic, producer)
+    step(producer, end=end)
+    return keys
+
+
+@each_client
+def test_a_client_reads_and_copies_just_what_it_has_committed(topic, client):
+    producer, committed = topic.start(client, "transactions", id=topic.name), []
+    for _ in range(3):
+        committed += transact(topic, producer, "commit")
+        transact(topic, producer, "abort")
+    held = begin(topic, producer)
+    wait_for_exactly(committed, topic)
+    assert keys_in(topic, "read_uncommitted") == sorted(topic.given)
+
+    with Topic(topic.bootstrap).create() as output:
+        topic.start(client, "copy", id=output.name, output=output.name)
+        wait_until(lambda: set(committed) <= set(keys_in(output)), "the copies")
+        step(producer, end="commit")
+        wait_for_exactly(committed + held, output)
+
+
+@each_client
+def test_a_new_producer_fences_the_old_one_and_aborts_its_transaction(topic, client):
+    zombie = topic.start(client, "transactions", id=topic.name)
+    begin(topic, zombie)
+    committed = transact(topic, topic.start(client, "transactions", id=topic.name), "commit")
+    zombie.tell({"end": "commit"})
+    assert zombie.exit_code() != 0
+    wait_for_exactly(committed, topic)
+
+
+def test_a_transaction_that_is_left_open_times_out_and_lets_readers_through(topic):
+    settings = {"bootstrap.servers": topic.bootstrap, "transactional.id": "slow-" + topic.name}
+    slow = Producer(settings | {"transaction.timeout.ms": 2000})
+    slow.init_transactions()
+    slow.begin_transaction()
+    for index in range(PARTITIONS):
+        slow.produce(topic.name, "never", "slow", partition=index)
+    assert slow.flush(60) == 0
+    wait_for_exactly(transact(topic, topic.start(LIBRDKAFKA, "transactions", id=topic.name), "commit"), topic)
+
+
+def test_kafkas_tool_lists_and_describes_an_open_transaction(topic):
+    def tool(*words):
+        line = [ROOT / "scripts/kafka", "tool", "transactions", "--bootstrap-server", topic.bootstrap, *words]
+        return [row.split() for row in subprocess.check_output(line, text=True).splitlines()]
+
+    begin(topic, topic.start(LIBRDKAFKA, "transactions", id=topic.name))
+    ((_, _, producer, state),) = [row for row in tool("list") if row[0] == topic.name]
+    assert state == "Ongoing"
+    described = dict(zip(*tool("describe", "--transactional-id", topic.name), strict=True))
+    assert set(described["TopicPartitions"].split(",")) == {f"{topic.name}-{index}" for index in range(PARTITIONS)}
+    described = dict(zip(*tool("describe-producers", "--topic", topic.name, "--partition", "0"), strict=True))
+    assert (described["ProducerId"], described["CurrentTransactionStartOffset"]) == (producer, "0")
+
+
+# --- Single requests, whose answers are Kafka's
+
+TRANSACTIONAL_BATCH = 0x10
+# Not now: the coordinator or the leader is not ready, or the last transaction is still ending.
+AGAIN = wire.RETRIABLE | {6, 19, 51}
+
+
+class RawProducer:
+    """Each call returns the first code that is not one of AGAIN. Under KIP-890 its versions are the newest."""
+
+    def __init__(self, topic, kip_890=False):
+        self.topic, self.kip_890, self.identity = topic, kip_890, {"ProducerId": -1, "ProducerEpoch": -1}
+
+    def ask(self, address, api, version, part=lambda answer: answer, code="ErrorCode", **fields):
+        def answered():
+            self.answer = part(wire.ask(address(), api, version, **fields))
+            return self.answer[code] not in AGAIN
+
+        wait_until(answered, f"an answer to {api}", every=0.02)
+        return self.answer[code]
+
+    def coordinator(self, kind=1):
+        def found():
+            it = wire.ask(self.topic.bootstrap.split(",")[0], "FindCoordinator", 2, Key=self.topic.name, KeyType=kind)
+            return it["ErrorCode"] == 0 and f"{it['Host']}:{it['Port']}"
+
+        return wait_until(found, "a coordinator")
+
+    def leader(self):
+        leader = self.topic.observer.leaders(self.topic.name)[0]
+        return f"{leader.host}:{leader.port}"
+
+    def own(self):
+        return {"TransactionalId": self.topic.name, **self.identity}
+
+    def take_identity(self, code):
+        if code == 0 and self.answer.get("ProducerId", -1) >= 0:
+            self.identity = {field: self.answer[field] for field in self.identity}
+        return code
+
+    def copy(self):
+        return copy.copy(self)
+
+    def init(self, timeout=60_000):
+        return self.take_identity(self.ask(self.coordinator, "InitProducerId", 5, TransactionTimeoutMs=timeout, **self.own()))
+
+    def add(self):
+        def first(answer):
+            return answer["ResultsByTopicV3AndBelow"][0]["ResultsByPartition"][0]
+
+        fields = self.own() | {"Topics": [{"Name": self.topic.name, "Partitions": [0]}]}
+        fields = {"V3AndBelow" + name: value for name, value in fields.items()}
+        return self.ask(self.coordinator, "AddPartitionsToTxn", 3, first, "PartitionErrorCode", **fields)
+
+    def write(self, sequence=0):
+        batch = raw_kafka.batch(raw_kafka.record(b"x"), codec=TRANSACTIONAL_BATCH, sequence=(*self.identity.values(), sequence))
+        data = [{"Name": self.topic.name, "PartitionData": [{"Records": batch}]}]
+        fields = {"TransactionalId": self.topic.name, "Acks": -1, "TimeoutMs": 10_000, "TopicData": data}
+        version = 12 if self.kip_890 else 11
+        return self.ask(self.leader, "Produce", version, lambda it: it["Responses"][0]["PartitionResponses"][0], **fields)
+
+    def commit_offset(self, offset, **member):
+        topics = [{"Name": self.topic.name, "Partitions": [{"CommittedOffset": offset}]}]
+        fields = self.own() | {"GroupId": self.topic.name, "Topics": topics} | member
+        return self.ask(lambda: self.coordinator(0), "TxnOffsetCommit", 5 if self.kip_890 else 3, first_partition, **fields)
+
+    def offset(self, stable):
+        topics = [{"Name": self.topic.name, "PartitionIndexes": [0]}]
+        fields = {"GroupId": self.topic.name, "Topics": topics, "RequireStable": stable}
+        return self.ask(lambda: self.coordinator(0), "OffsetFetch", 7, first_partition, **fields), self.answer["CommittedOffset"]
+
+    def end(self, commit):
+        return self.take_identity(self.ask(self.coordinator, "EndTxn", 5 if self.kip_890 else 3, Committed=commit, **self.own()))
+
+    def ends(self):
+        """The last stable offset, and the high watermark."""
+
+        def latest(level):
+            topics = [{"Name": self.topic.name, "Partitions": [{"Timestamp": -1}]}]
+            self.ask(self.leader, "ListOffsets", 7, first_partition, ReplicaId=-1, IsolationLevel=level, Topics=topics)
+            return self.answer["Offset"]
+
+        return latest(1), latest(0)
+
+
+def first_partition(answer):
+    return answer["Topics"][0]["Partitions"][0]
+
+
+def started(topic, **options):
+    producer = RawProducer(topic, **options)
+    assert producer.init() == 0
+    return producer
+
+
+def test_a_classic_transaction_takes_only_what_was_added_and_ends_once(topic):
+    producer = started(topic)
+    assert (producer.end(commit=True), producer.end(commit=False)) == (48, 48)
+    assert producer.write() in (48, 120)
+    assert (producer.add(), producer.write(), producer.write(), producer.ends()) == (0, 0, 0, (0, 1))
+    assert (producer.end(commit=True), producer.end(commit=True), producer.end(commit=False)) == (0, 0, 48)
+    wait_until(lambda: producer.ends() == (2, 2), "the marker to take an offset")
+    assert producer.write(sequence=1) in (48, 120)
+
+
+def test_under_kip_890_a_late_request_cannot_join_the_next_transaction(topic):
+    producer = started(topic, kip_890=True)
+    late = producer.copy()
+    assert (producer.write(), producer.end(commit=True)) == (0, 0)
+    assert producer.identity == late.identity | {"ProducerEpoch": late.identity["ProducerEpoch"] + 1}
+    repeat = late.copy()
+    assert (repeat.end(commit=True), repeat.identity) == (0, producer.identity)
+    assert late.end(commit=False) == 48
+    assert (producer.write(), late.write(sequence=1), late.commit_offset(1), late.end(commit=True)) == (0, 47, 47, 90)
+    assert (producer.ends(), producer.end(commit=False)) == ((2, 3), 0)
+    # With nothing open, it may only abort.
+    assert (producer.end(commit=True), producer.end(commit=False)) == (48, 0)
+
+
+@pytest.mark.parametrize("kip_890", [False, True], ids=["classic", "kip_890"])
+def test_every_request_of_a_fenced_producer_is_refused(topic, kip_890):
+    zombie = started(topic, kip_890=kip_890)
+    assert (kip_890 or zombie.add() == 0) and zombie.write() == 0
+    assert started(topic, kip_890=kip_890).identity["ProducerId"] == zombie.identity["ProducerId"]
+    assert zombie.ends() == (2, 2)
+    answers = zombie.add(), zombie.write(sequence=1), zombie.commit_offset(1), zombie.end(True), zombie.end(False), zombie.init()
+    assert answers == (90, 47, 47, 90, 90, 90)
+    zombie.identity = zombie.identity | {"ProducerId": zombie.identity["ProducerId"] + 1}
+    assert zombie.end(commit=False) == 49
+
+
+def test_a_transactions_offset_is_unstable_until_it_ends_and_counts_only_if_it_commits(topic):
+    producer = started(topic, kip_890=True)
+    for commit, outcome in [(False, -1), (True, 1)]:
+        assert (producer.write(), producer.commit_offset(1)) == (0, 0)
+        assert (producer.offset(stable=True), producer.offset(stable=False)) == ((88, -1), (0, -1))
+        assert producer.end(commit) == 0
+        assert wait_until(lambda: (found := producer.offset(stable=True))[0] == 0 and found, "the marker") == (0, outcome)
+    assert producer.commit_offset(2, GenerationIdOrMemberEpoch=3, MemberId="gone") == 25
+
+
+def test_a_timeout_beyond_the_limits_is_refused(topic):
+    assert [RawProducer(topic).init(timeout) for timeout in [-1, 0, 900_001, 900_000]] == [50, 50, 50, 0]
+
+
+# --- While brokers fail
+
+
+def keep_running(start, stop):
+    """As a supervisor would. The programs exit at any error."""
+    while not stop.is_set():
+        program = start()
+        while program.process.poll() is None and not stop.wait(0.1):
+            pass
+
+
+def keep_writing(topic, stop):
+    producer = Producer({"bootstrap.servers": topic.bootstrap, "enable.idempotence": True})
+    while not stop.wait(0.02):
+        for record in topic.new_records(5):
+            producer.produce(topic.name, record["value"], record["key"])
+    assert producer.flush(120) == 0
+
+
+@contextlib.contextmanager
+def killed(broker):
+    broker.kill()
+    yield
+    broker.restart()
+
+
+@contextlib.contextmanager
+def paused(broker):
+    broker.pause()
+    yield
+    broker.resume()
+
+
+@pytest.mark.weir_only
+@each_client
+def test_a_copy_stays_exact_while_brokers_are_killed_paused_and_cut_off(start_cluster, ports, client):
+    cluster, stop_writing, stop = start_cluster(settings=SETTINGS), threading.Event(), threading.Event()
+    with contextlib.ExitStack() as stack:
+        network = stack.enter_context(relays_between(cluster, ports))
+        topic, output = (stack.enter_context(Topic(cluster.bootstrap)).create() for _ in range(2))
+        threads = stack.enter_context(ThreadPoolExecutor())
+        stack.callback(lambda: (stop_writing.set(), stop.set()))
+        writing = threads.submit(keep_writing, topic, stop_writing)
+        for name in ["one", "two"][: 2 if client.name in FENCED_BY_GROUPS else 1]:
+            threads.submit(keep_running, lambda name=name: topic.start(client, "copy", id=name, output=output.name), stop)
+
+        def wait_for_progress():
+            before = len(keys_in(output))
+            wait_until(lambda: len(keys_in(output)) > before, "more copies")
+
+        def cut_off(broker):
+            others = [it.id for it in cluster.brokers if it is not broker]
+            return network.cut(link for other in others for link in [(broker.id, other), (other, broker.id)])
+
+        wait_for_progress()
+        # Each fault at each broker is sure to hit every coordinator and every partition.
+        for fault, broker in itertools.product([killed, paused, cut_off], cluster.brokers):
+            with fault(broker):
+                time.sleep(2)
+            cluster.wait_in_sync()
+            wait_for_progress()
+        # Its transaction stays open, perhaps with offsets pending.
+        topic.programs[-1].kill()
+        wait_for_progress()
+        stop_writing.set()
+        writing.result()
+        wait_for_exactly(list(topic.given), output)
