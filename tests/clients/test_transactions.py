@@ -3,6 +3,7 @@
 import contextlib
 import copy
 import itertools
+import json
 import shutil
 import subprocess
 import threading
@@ -13,7 +14,7 @@ import pytest
 from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, Producer, TopicPartition
 
 import raw_kafka
-from cluster import ROOT, SMALL_LOG, Cluster, wait_until
+from cluster import ROOT, SMALL_LOG, Cluster, wait_until, weir
 from kits import any_request as wire
 from kits.single_links import relays_between
 from stock import CLIENTS, LIBRDKAFKA
@@ -124,6 +125,34 @@ def test_kafkas_tool_lists_and_describes_an_open_transaction(topic):
     assert set(described["TopicPartitions"].split(",")) == {f"{topic.name}-{index}" for index in range(PARTITIONS)}
     described = dict(zip(*tool("describe-producers", "--topic", topic.name, "--partition", "0"), strict=True))
     assert (described["ProducerId"], described["CurrentTransactionStartOffset"]) == (producer, "0")
+
+
+def test_the_operator_finds_the_transaction_that_holds_readers_back_and_aborts_it(topic):
+    def command(*words):
+        return weir(*words, "--json", f"--bootstrap={topic.bootstrap}")
+
+    def consumed(*flags):
+        return sorted(json.loads(line)["key"] for line in command("consume", topic.name, *flags).splitlines())
+
+    stuck = topic.start(LIBRDKAFKA, "transactions", id=topic.name)
+    begin(topic, stuck)
+    committed = transact(topic, topic.start(LIBRDKAFKA, "transactions", id="next-" + topic.name), "commit")
+    assert (consumed(), consumed("--uncommitted")) == ([], sorted(topic.given))
+    assert topic.name in [it["id"] for it in json.loads(command("transaction", "list", "--open"))]
+    described = json.loads(command("transaction", "describe", topic.name))
+    assert (described["state"], len(described["partitions"])) == ("Ongoing", PARTITIONS)
+
+    command("transaction", "abort", topic.name)
+    wait_until(lambda: consumed() == sorted(committed), "readers to get past it")
+    stuck.tell({"end": "commit"})
+    assert stuck.exit_code() != 0
+
+
+def test_the_benchmark_reads_just_what_it_has_committed(topic):
+    shape = [f"--set={it}" for it in ["producers=4", "partitions=8", "aborted_share=0.3"]]
+    run = weir("bench", "transactions", *shape, "--warmup=0s", "--duration=2s", "--json", f"--bootstrap={topic.bootstrap}")
+    assert json.loads(run)["is_exact"]
+    assert json.loads(run)["records"] > 0
 
 
 # --- Single requests, whose answers are Kafka's

@@ -1,7 +1,8 @@
 // Counts scans by hub, in windows of an hour, with Kafka Streams on its defaults.
-// usage: ScanCounts BOOTSTRAP STATE_DIR
+// usage: ScanCounts BOOTSTRAP STATE_DIR [KEY=VALUE]...
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.KafkaStreams;
@@ -20,12 +21,13 @@ public class ScanCounts {
             .toStream()
             .map((window, count) -> KeyValue.pair(window.key(), count.toString()))
             .to("counts");
-        var settings = Map.of(
+        var settings = new HashMap<String, Object>(Map.of(
             "application.id", "scan-counts",
             "bootstrap.servers", arguments[0],
             "state.dir", arguments[1],
             "default.key.serde", Serdes.StringSerde.class,
-            "default.value.serde", Serdes.StringSerde.class);
+            "default.value.serde", Serdes.StringSerde.class));
+        for (int at = 2; at < arguments.length; at++) settings.put(arguments[at].split("=")[0], arguments[at].split("=")[1]);
         var streams = new KafkaStreams(topology.build(), new StreamsConfig(settings));
         Runtime.getRuntime().addShutdownHook(new Thread(streams::close));
         streams.start();

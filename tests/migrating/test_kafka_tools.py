@@ -26,7 +26,7 @@ def java(*arguments):
     """Stops the program as an operator would, so that it saves what it has."""
     program = subprocess.Popen(["java", *SMALL_JVM, "-cp", JARS, *arguments])
     try:
-        yield
+        yield program
         program.terminate()
         program.wait(PATIENCE_S)
     finally:
@@ -224,3 +224,96 @@ def test_a_spring_listener_seeks_back_reads_it_all_again_and_goes_on(start_clust
         wait_until_seen(dict.fromkeys(range(1000), 2) | dict.fromkeys(range(1000, 1100), 1))
     asked = weir.admin.list_consumer_group_offsets([ConsumerGroupTopicPartitions("spring")])
     assert sum(it.offset for it in asked["spring"].result().topic_partitions) == 1100
+
+
+# --- Exactly once
+
+WITH_TRANSACTIONS = SMALL_LOG | {"producers.transactions": "true", "seal.interval": "1s"}
+
+
+def strike_each_broker(cluster, feed):
+    """`feed` gives the application more input, which it works on while a broker is away."""
+    for broker in cluster.brokers:
+        for strike, mend in [(broker.kill, broker.restart), (broker.pause, broker.resume)]:
+            feed()
+            strike()
+            time.sleep(2)
+            mend()
+            cluster.wait_in_sync()
+
+
+def test_streams_counts_exactly_once_while_it_and_the_brokers_are_killed(start_cluster, tmp_path):
+    cluster = start_cluster(settings=WITH_TRANSACTIONS)
+    weir, now, rounds = Broker(cluster.bootstrap), int(time.time() * 1000), []
+    weir.create("scans")
+    weir.create("counts")
+
+    def feed():
+        weir.write("scans", ((f"parcel {n}", f"hub {n % 10}") for n in range(500)), timestamp=now)
+        rounds.append(50)
+
+    def wait_for_counts():
+        def counts():
+            """With no cache, each hub's are 1, 2, 3 and so on."""
+            found = sorted((hub, int(count)) for records in weir.read("counts").values() for hub, count, _ in records)
+            return len(found) >= 10 * sum(rounds) and found
+
+        expected = [(f"hub {n}".encode(), count + 1) for n in range(10) for count in range(sum(rounds))]
+        assert wait_until(counts, "the counts", PATIENCE_S) == expected
+
+    def streams(run):
+        settings = ["processing.guarantee=exactly_once_v2", "statestore.cache.max.bytes=0", "session.timeout.ms=6000"]
+        return java(Path(__file__).with_name("ScanCounts.java"), weir.bootstrap, tmp_path / f"state-{run}", *settings)
+
+    with streams(1) as program:
+        feed()
+        wait_for_counts()
+        strike_each_broker(cluster, feed)
+        wait_for_counts()
+        feed()
+        program.kill()
+    with streams(2):
+        feed()
+        wait_for_counts()
+
+
+def test_a_connect_source_writes_each_line_once_while_it_and_the_brokers_are_killed(start_cluster, tmp_path, ports):
+    cluster = start_cluster(settings=WITH_TRANSACTIONS)
+    weir, source, lines, url = Broker(cluster.bootstrap), tmp_path / "in", [], f"http://127.0.0.1:{next(ports)}"
+    weir.create("lines")
+
+    def feed():
+        with source.open("a") as file:
+            for _ in range(500):
+                lines.append(f"scan {len(lines)}".encode())
+                print(lines[-1].decode(), file=file)
+
+    def wait_for_lines():
+        def written():
+            found = [value for records in weir.read("lines").values() for _, value, _ in records]
+            return set(found) == set(lines) and found
+
+        assert sorted(wait_until(written, "every line", PATIENCE_S)) == sorted(lines)
+
+    def add_connector():
+        settings = {"connector.class": "FileStreamSource", "file": str(source), "topic": "lines"}
+        settings |= {"exactly.once.support": "required", "transaction.boundary": "poll", "batch.size": "20"}
+        with contextlib.suppress(OSError):
+            return http(f"{url}/connectors/in/config", "PUT", settings)
+
+    worker = {"bootstrap.servers": weir.bootstrap, "group.id": "connect", "listeners": url}
+    worker |= {"exactly.once.source.support": "enabled", "session.timeout.ms": 6000, "scheduled.rebalance.max.delay.ms": 0}
+    worker |= {f"{kind}.storage.topic": f"connect-{kind}" for kind in ["config", "offset", "status"]}
+    worker |= {f"{part}.converter": "org.apache.kafka.connect.storage.StringConverter" for part in ["key", "value"]}
+    connect = ["org.apache.kafka.connect.cli.ConnectDistributed", properties(tmp_path / "worker.properties", worker)]
+    feed()
+    with java(*connect) as program:
+        wait_until(add_connector, "Connect", PATIENCE_S)
+        wait_for_lines()
+        strike_each_broker(cluster, feed)
+        wait_for_lines()
+        feed()
+        program.kill()
+    with java(*connect):
+        feed()
+        wait_for_lines()

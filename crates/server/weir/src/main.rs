@@ -3,7 +3,7 @@
 //! | subcommands | where they live |
 //! |---|---|
 //! | `dev`, `grow`, `revive`, `status`, `upgrade`, `verify` | the modules of those names |
-//! | `topic`, `group`, `user`, `acl`, `produce`, `consume` | `kafka` |
+//! | `topic`, `group`, `transaction`, `user`, `acl`, `produce`, `consume` | `kafka` |
 //! | `found`, `restore` | `begin` |
 //! | `drain`, `add-shards`, `move` | `reshape` |
 //! | `resume`, `vouch` | `recover` |
@@ -69,6 +69,9 @@ enum Command {
     /// List consumer groups, show their lag, and advance or delete them
     #[command(after_help = "Example:\n  weir group describe billing")]
     Group(kafka::group::Args),
+    /// List, describe and abort transactions
+    #[command(after_help = "Example:\n  weir transaction list --open")]
+    Transaction(kafka::transaction::Args),
     /// Create, list and delete users, and change their passwords
     #[command(after_help = "Example:\n  weir user create van-17")]
     User(kafka::user::Args),
@@ -170,6 +173,7 @@ fn run(command: Command) -> Result<()> {
         Command::Consume(args) => block_on(kafka::consume::run(args)),
         Command::Topic(args) => block_on(kafka::topic::run(args)),
         Command::Group(args) => block_on(kafka::group::run(args)),
+        Command::Transaction(args) => block_on(kafka::transaction::run(args)),
         Command::User(args) => block_on(kafka::user::run(args)),
         Command::Acl(args) => block_on(kafka::acl::run(args)),
         Command::Broker(args) => {

@@ -16,6 +16,11 @@ pub fn run(args: Args) -> Result<()> {
         ensure!(args.security.tls_ca.is_none(), "neighbours needs a cluster where nobody logs in");
         return crate::neighbours::run(&args);
     }
+    if args.workload == "transactions" {
+        crate::client::set_client_id(args.client_id.clone());
+        args.security.install()?;
+        return crate::transactions::run(&args);
+    }
     let outcome = if args.workload == "merge" {
         merge(&args.files)?
     } else {

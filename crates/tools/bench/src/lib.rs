@@ -11,7 +11,7 @@
 //! | subject | modules |
 //! |---|---|
 //! | what to run | `args`, `workload`, `layout`, `part` |
-//! | running it | `command`, `neighbours`, `run`, `bench`, `produce`, `consume`, `admin`, `client`, `clock` |
+//! | running it | `command`, `neighbours`, `transactions`, `run`, `bench`, `produce`, `consume`, `admin`, `client`, `clock` |
 //! | the bytes | `data`, `record`, `event`, `batch` |
 //! | what came of it | `check`, `tally`, `observe`, `outcome`, `report` |
 //! | the floor to measure against | [`null_broker`] |
@@ -38,6 +38,7 @@ mod record;
 mod report;
 mod run;
 mod tally;
+mod transactions;
 mod workload;
 
 use weir_client::{compression, primitives};

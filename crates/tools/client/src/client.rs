@@ -26,6 +26,8 @@ pub(crate) const BACK_OFF: Duration = Duration::from_millis(100);
 pub struct Client {
     dialer: Dialer,
     pub(crate) patience: Duration,
+    /// Kafka's number for it, in fetches and in questions about offsets.
+    pub(crate) isolation: i8,
     pub(crate) known: RefCell<Known>,
 }
 
@@ -35,6 +37,8 @@ pub(crate) struct Known {
     pub candidates: Vec<Address>,
     pub brokers: BTreeMap<BrokerId, Address>,
     pub leaders: BTreeMap<Partition, BrokerId>,
+    /// By transactional id.
+    pub coordinators: BTreeMap<String, Address>,
     /// Only within [`Client::decide`].
     pub decision: Option<Decision>,
     responsive: Option<Address>,
@@ -53,9 +57,14 @@ impl Client {
     pub async fn connect(dialer: Dialer, bootstrap: &str, patience: Duration) -> Result<Self> {
         let candidates = Address::of_bootstrap(bootstrap)?;
         let known = RefCell::new(Known { candidates, ..Known::default() });
-        let client = Self { dialer, patience, known };
+        let client = Self { dialer, patience, isolation: 0, known };
         client.learn_brokers().await?;
         Ok(client)
+    }
+
+    /// A partition then ends where its oldest open transaction begins, and has no aborted records.
+    pub fn reading_committed(self, only_committed: bool) -> Self {
+        Self { isolation: only_committed.into(), ..self }
     }
 
     /// Repeats `attempt`, which is told whether an earlier one may have taken effect.
@@ -80,6 +89,7 @@ impl Client {
         let asked = known.candidates.iter().position(|it| Some(it) == asked.as_ref());
         known.candidates.rotate_left(asked.map_or(0, |at| at + 1));
         known.leaders.clear();
+        known.coordinators.clear();
     }
 
     pub(crate) async fn call_any<R: Request>(&self, request: &R) -> Result<R::Response> {

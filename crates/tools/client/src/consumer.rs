@@ -14,7 +14,7 @@ use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
 use crate::partition::by_topic;
-use crate::record::{Batch, decode};
+use crate::record::{Batch, decode, drop_aborted};
 use crate::refusal::{Final, check};
 use crate::{Client, Offsets, Partition, Position, Record, Topic};
 
@@ -32,13 +32,28 @@ pub struct Consumer<'a> {
     /// Offsets that were deleted before they could be read.
     pub missed: i64,
     is_caught_up: bool,
+    always_waits: bool,
     /// Since when no position has moved, though some are short of their ends.
     stalled_since: Option<Instant>,
 }
 
 impl<'a> Consumer<'a> {
     pub fn new(client: &'a Client, topic: &'a Topic, positions: Offsets, ends: Offsets) -> Self {
-        Self { client, topic, positions, ends, missed: 0, is_caught_up: false, stalled_since: None }
+        Self {
+            client,
+            topic,
+            positions,
+            ends,
+            missed: 0,
+            is_caught_up: false,
+            always_waits: false,
+            stalled_since: None,
+        }
+    }
+
+    /// For partitions that have one leader, so that no broker's wait holds up another's backlog.
+    pub fn always_waiting(self) -> Self {
+        Self { always_waits: true, ..self }
     }
 
     /// The next records with their offsets, which may be none. `None` once all ends are reached.
@@ -109,8 +124,9 @@ impl<'a> Consumer<'a> {
             });
             let request = FetchRequest::default()
                 // A broker with nothing new must not hold up one that has a backlog.
-                .with_max_wait_ms(if self.is_caught_up { WAIT_MS } else { 0 })
+                .with_max_wait_ms(if self.is_caught_up || self.always_waits { WAIT_MS } else { 0 })
                 .with_min_bytes(1)
+                .with_isolation_level(self.client.isolation)
                 .with_max_bytes(BYTES_OF_A_BROKER)
                 .with_topics(topics.collect());
             self.client.call_at(&leader, &request, Some(FETCH_BY_TOPIC_ID)).await
@@ -130,7 +146,14 @@ impl<'a> Consumer<'a> {
                         outcome => {
                             outcome.with_context(|| format!("cannot read {partition}"))?;
                             let batches = decode(&it.records.unwrap_or_default());
-                            Some(batches.with_context(|| format!("{partition} came damaged"))?)
+                            let mut batches =
+                                batches.with_context(|| format!("{partition} came damaged"))?;
+                            let aborted = it.aborted_transactions.iter().flatten();
+                            drop_aborted(
+                                &mut batches,
+                                aborted.map(|it| (it.first_offset, it.producer_id.0)).collect(),
+                            );
+                            Some(batches)
                         }
                     };
                     fetched.insert(partition, batches);

@@ -12,6 +12,7 @@ use crate::connection::Socket;
 use crate::{Address, Connection, Login};
 
 /// How a process connects to its cluster's brokers.
+#[derive(Clone)]
 pub struct Dialer {
     pub client_id: &'static str,
     pub tls: Option<Arc<ClientConfig>>,

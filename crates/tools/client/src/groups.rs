@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use futures::future::try_join_all;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::{
     ApiVersionsRequest, ConsumerGroupDescribeRequest, DeleteGroupsRequest, DeleteGroupsResponse,
-    DescribeGroupsRequest, FindCoordinatorRequest, GroupId, ListGroupsRequest, ListGroupsResponse,
+    DescribeGroupsRequest, FindCoordinatorRequest, GroupId, ListGroupsRequest,
 };
 use kafka_protocol::protocol::Request;
 use serde::Serialize;
@@ -17,7 +18,7 @@ use crate::refusal::{check, check_explained};
 use crate::{Address, Client, Partition};
 
 /// Weir's own field: how many shards there are, and then which of them a broker has listed.
-const LISTED_SHARDS_TAG: i32 = 119;
+pub(crate) const LISTED_SHARDS_TAG: i32 = 119;
 
 #[derive(Serialize)]
 pub struct GroupListing {
@@ -56,7 +57,7 @@ impl Client {
                 try_join_all(brokers.values().map(|it| self.call(it, &request))).await?;
             responses.iter().try_for_each(|response| check(response.error_code))?;
             ensure!(
-                is_whole(&responses),
+                is_whole(responses.iter().map(|it| &it.unknown_tagged_fields)),
                 "some groups have no coordinator that answers; see `weir status`"
             );
             for response in responses {
@@ -118,11 +119,15 @@ impl Client {
     }
 
     pub(crate) async fn coordinator(&self, group: &str) -> Result<Address> {
-        let request = FindCoordinatorRequest::default().with_key(group.to_owned().into());
-        let found = self.call_any(&request).await?;
+        self.coordinator_of(0, group).await
+    }
+
+    pub(crate) async fn coordinator_of(&self, kind: i8, key: &str) -> Result<Address> {
+        let request = FindCoordinatorRequest::default().with_key(key.to_owned().into());
+        let found = self.call_any(&request.with_key_type(kind)).await?;
         check(found.error_code)?;
         let address = Address::look_up(&found.host, found.port as u16).await;
-        address.with_context(|| format!("cannot find {}, the group's coordinator", found.host))
+        address.with_context(|| format!("cannot find {}, the coordinator", found.host))
     }
 
     async fn consumer_group(&self, coordinator: &Address, name: &str) -> Result<Option<Group>> {
@@ -176,10 +181,10 @@ impl Client {
 }
 
 /// Whether some broker has listed each shard. Kafka and older builds do not say, and are believed.
-fn is_whole(responses: &[ListGroupsResponse]) -> bool {
+pub(crate) fn is_whole<'a>(responses: impl Iterator<Item = &'a BTreeMap<i32, Bytes>>) -> bool {
     let (mut total, mut listed) = (0, BTreeSet::new());
-    for response in responses {
-        let Some(field) = response.unknown_tagged_fields.get(&LISTED_SHARDS_TAG) else {
+    for tagged_fields in responses {
+        let Some(field) = tagged_fields.get(&LISTED_SHARDS_TAG) else {
             return true;
         };
         let mut numbers = field.as_chunks().0.iter().map(|&it| u16::from_be_bytes(it));

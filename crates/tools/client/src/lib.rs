@@ -7,7 +7,7 @@
 //! |---|---|
 //! | reaching one broker | `address`, `dialer`, `tls`, `login`, `connection` |
 //! | finding the right broker, and trying again | `client`, `changes`, `metadata`, `partition`, `refusal` |
-//! | what an operator asks of a [`Client`] | `topics`, `offsets`, `groups`, `commits`, `undelete`, `users`, `acls` |
+//! | what an operator asks of a [`Client`] | `topics`, `offsets`, `groups`, `commits`, `transactions`, `undelete`, `users`, `acls` |
 //! | records | `producer`, `consumer`, `record` |
 //! | the bytes | [`primitives`], [`compression`] |
 
@@ -31,6 +31,7 @@ mod record;
 mod refusal;
 mod tls;
 mod topics;
+mod transactions;
 mod undelete;
 mod users;
 
@@ -49,5 +50,6 @@ pub use producer::{Producer, partition_of_key};
 pub use record::Record;
 pub use tls::trusting;
 pub use topics::Setting;
+pub use transactions::{Transaction, TransactionListing};
 pub use undelete::{DeletedGroup, DeletedTopic, Deletion};
 pub use users::User;

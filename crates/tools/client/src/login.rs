@@ -23,6 +23,7 @@ pub enum Mechanism {
     Plain,
 }
 
+#[derive(Clone)]
 pub struct Login {
     pub user: String,
     pub password: String,

@@ -125,6 +125,7 @@ impl Client {
                 .map(|(name, it)| ListOffsetsTopic::default().with_name(name).with_partitions(it));
             let request = ListOffsetsRequest::default()
                 .with_replica_id(BrokerId(-1))
+                .with_isolation_level(self.isolation)
                 .with_unknown_tagged_field(HOLES_TAG, Default::default())
                 .with_topics(topics.collect());
             self.call(&leader, &request).await

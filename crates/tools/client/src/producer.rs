@@ -1,27 +1,30 @@
-//! An idempotent producer that has one batch under way for each partition.
+//! An idempotent producer that has one batch under way for each partition. It may be transactional.
 //!
 //! Invariant: a batch is encoded once, and a retry sends the same bytes. So no record is stored
 //! twice or out of order, whichever broker fails. Only one that is refused as too large is made anew.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::future::join_all;
 use kafka_protocol::ResponseError;
 use kafka_protocol::messages::produce_request::{PartitionProduceData, TopicProduceData};
-use kafka_protocol::messages::{InitProducerIdRequest, ProduceRequest};
+use kafka_protocol::messages::{EndTxnRequest, InitProducerIdRequest, ProduceRequest};
 
 use crate::client::WORK_WITHIN_MS;
 use crate::compression::Compression;
 use crate::partition::by_topic;
 use crate::record::{Sequence, encode};
 use crate::refusal::{check, check_explained};
+use crate::transactions::key;
 use crate::{Client, Partition, Record};
 
 pub struct Producer<'a> {
     client: &'a Client,
     compression: Compression,
+    transactional_id: Option<String>,
     first: Sequence,
     sequences: BTreeMap<Partition, Sequence>,
     /// Found by trying: a user who may write a topic need not be allowed to read its limit.
@@ -46,13 +49,46 @@ impl<'a> Producer<'a> {
             check(granted.error_code)?;
             Ok(Sequence { producer: granted.producer_id.0, epoch: granted.producer_epoch, next: 0 })
         });
+        Ok(Self::starting_at(first.await?, client, compression))
+    }
+
+    /// It follows KIP-890, so its first `send` begins a transaction.
+    pub async fn transactional(
+        client: &'a Client,
+        compression: Compression,
+        id: &str,
+        timeout: Duration,
+    ) -> Result<Self> {
+        let first = client.init_transactions(id, timeout.as_millis().try_into()?, None).await?;
+        let has_kip_890 =
+            client.serves::<EndTxnRequest>(&client.responsive().await?, Some(5)).await?;
+        ensure!(has_kip_890, "the broker lacks KIP-890's transactions, which Kafka has since 4.0");
         Ok(Self {
-            client,
-            compression,
-            first: first.await?,
-            sequences: BTreeMap::new(),
-            batch_size: usize::MAX,
+            transactional_id: Some(id.into()),
+            ..Self::starting_at(first, client, compression)
         })
+    }
+
+    fn starting_at(first: Sequence, client: &'a Client, compression: Compression) -> Self {
+        let (sequences, batch_size) = (BTreeMap::new(), usize::MAX);
+        Self { client, compression, transactional_id: None, first, sequences, batch_size }
+    }
+
+    pub async fn end_transaction(&mut self, commit: bool) -> Result<()> {
+        let id = self.transactional_id.as_deref().context("the producer is not transactional")?;
+        let request = EndTxnRequest::default()
+            .with_transactional_id(key(id))
+            .with_producer_id(self.first.producer.into())
+            .with_producer_epoch(self.first.epoch)
+            .with_committed(commit);
+        let next = self.client.persist(async |_| {
+            let ended = self.client.call_coordinator(id, &request).await?;
+            check(ended.error_code)?;
+            Ok(Sequence { producer: ended.producer_id.0, epoch: ended.producer_epoch, next: 0 })
+        });
+        self.first = next.await?;
+        self.sequences.clear();
+        Ok(())
     }
 
     /// Returns each record's offset, once all are acknowledged. After an error some may be stored,
@@ -101,7 +137,8 @@ impl<'a> Producer<'a> {
             taken.push(record);
         }
         let sequence = *self.sequences.get(partition).unwrap_or(&self.first);
-        let bytes = encode(&taken, sequence, self.compression)?.into();
+        let bytes =
+            encode(&taken, sequence, self.compression, self.transactional_id.is_some())?.into();
         Ok(Batch { bytes, count: taken.len(), size })
     }
 
@@ -120,6 +157,7 @@ impl<'a> Producer<'a> {
                 TopicProduceData::default().with_name(name).with_partition_data(it)
             });
             let request = ProduceRequest::default()
+                .with_transactional_id(self.transactional_id.as_deref().map(key))
                 .with_acks(-1)
                 .with_timeout_ms(WORK_WITHIN_MS)
                 .with_topic_data(topics.collect());

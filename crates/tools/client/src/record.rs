@@ -3,6 +3,7 @@
 //! `kafka-protocol` has a codec for these, but it keeps one header of each name, ignores the
 //! broker's time, and hides where an empty batch ends.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use crate::compression::Compression;
@@ -11,6 +12,7 @@ use crate::primitives::{Input, put_frame, put_varint};
 const MAGIC: u8 = 2;
 const CODEC: i16 = 0b111;
 const LOG_APPEND_TIME: i16 = 1 << 3;
+const TRANSACTIONAL: i16 = 1 << 4;
 const CONTROL: i16 = 1 << 5;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -35,6 +37,8 @@ pub(crate) struct Batch {
     pub records: Vec<(i64, Record)>,
     /// Where to go on. That may be far beyond the last record, as at a hole.
     pub end: i64,
+    producer: i64,
+    is_marker: bool,
 }
 
 impl Record {
@@ -50,6 +54,7 @@ pub(crate) fn encode(
     records: &[&Record],
     sequence: Sequence,
     compression: Compression,
+    is_transactional: bool,
 ) -> io::Result<Vec<u8>> {
     let first = records[0].timestamp;
     let newest = records.iter().map(|record| record.timestamp).fold(first, i64::max);
@@ -70,7 +75,7 @@ pub(crate) fn encode(
     }
     let count = records.len() as i32;
     let mut summed = [
-        &(compression as i16).to_be_bytes()[..],
+        &(compression as i16 | if is_transactional { TRANSACTIONAL } else { 0 }).to_be_bytes()[..],
         &(count - 1).to_be_bytes(),
         &first.to_be_bytes(),
         &newest.to_be_bytes(),
@@ -100,7 +105,7 @@ fn decode_batch(base: i64, mut input: Input) -> Option<Batch> {
     (magic == [MAGIC] && crc == crc_fast::crc32_iscsi(input.0)).then_some(())?;
     let (attributes, last) = (input.i16()?, input.i32()?);
     let (first, newest) = (input.i64()?, input.i64()?);
-    let (_sequence, count) = (input.bytes(8 + 2 + 4)?, input.i32()?);
+    let (producer, _sequence, count) = (input.i64()?, input.bytes(2 + 4)?, input.i32()?);
     let (compression, mut scratch) = (Compression::ALL.get((attributes & CODEC) as usize)?, vec![]);
     let mut plain = Input(compression.unpack(input.0, &mut scratch).ok()?);
     let mut next = || {
@@ -113,9 +118,27 @@ fn decode_batch(base: i64, mut input: Input) -> Option<Batch> {
         let headers = (0..count).map(header).collect::<Option<_>>()?;
         Some((base.checked_add(index)?, Record { timestamp, key, value, headers }))
     };
-    let count = if attributes & CONTROL == 0 { count } else { 0 };
+    let is_marker = attributes & CONTROL != 0;
+    let count = if is_marker { 0 } else { count };
     let records = (0..count).map(|_| next()).collect::<Option<_>>()?;
-    Some(Batch { records, end: base.checked_add(i64::from(last) + 1)? })
+    Some(Batch { records, end: base.checked_add(i64::from(last) + 1)?, producer, is_marker })
+}
+
+/// Empties the batches of aborted transactions. Each of those is given by its first offset and its
+/// producer, and lasts until that producer's next marker.
+pub(crate) fn drop_aborted(batches: &mut [Batch], mut aborted: Vec<(i64, i64)>) {
+    aborted.sort_unstable();
+    let (mut upcoming, mut aborting) = (aborted.into_iter().peekable(), BTreeSet::new());
+    for batch in batches {
+        while let Some((_, producer)) = upcoming.next_if(|it| it.0 < batch.end) {
+            aborting.insert(producer);
+        }
+        if batch.is_marker {
+            aborting.remove(&batch.producer);
+        } else if aborting.contains(&batch.producer) {
+            batch.records.clear();
+        }
+    }
 }
 
 fn put_signed(out: &mut Vec<u8>, value: i64) {
@@ -147,7 +170,8 @@ mod tests {
             Record { timestamp: 2, value: Some(vec![0xff; 300]), ..Record::default() },
         ];
         for compression in Compression::ALL {
-            let mut bytes = encode(&records.each_ref(), Sequence::default(), compression).unwrap();
+            let mut bytes =
+                encode(&records.each_ref(), Sequence::default(), compression, false).unwrap();
             let and_a_part = [&bytes[..], &bytes[..40]].concat();
             let [batch] = &decode(&and_a_part).unwrap()[..] else { panic!("not one batch") };
             assert_eq!(batch.records, Vec::from_iter((0..).zip(records.clone())));

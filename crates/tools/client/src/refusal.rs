@@ -32,13 +32,18 @@ pub(crate) fn is_final(error: &anyhow::Error) -> bool {
         |error: &std::io::Error| error.get_ref().is_some_and(|it| it.is::<rustls::Error>());
     error.is::<Final>()
         || error.downcast_ref().is_some_and(is_tls)
-        || error.downcast_ref().is_some_and(|refusal: &Refusal| !refusal.code.is_retriable())
+        || error.downcast_ref().is_some_and(|refusal: &Refusal| !passes(refusal.code))
+}
+
+fn passes(code: Code) -> bool {
+    code.is_retriable() || code == Code::ConcurrentTransactions
 }
 
 fn advice(code: Code) -> &'static str {
     match code {
         Code::TopicAuthorizationFailed
         | Code::GroupAuthorizationFailed
+        | Code::TransactionalIdAuthorizationFailed
         | Code::ClusterAuthorizationFailed => "no ACL allows this user that; see `weir acl list`",
         Code::GroupIdNotFound => "there is no such group; see `weir group list`",
         Code::NonEmptyGroup | Code::UnknownMemberId | Code::GroupSubscribedToTopic => {
@@ -47,12 +52,15 @@ fn advice(code: Code) -> &'static str {
         Code::GroupMaxSizeReached | Code::InvalidCommitOffsetSize => {
             "the groups are at their size limit; delete some"
         }
+        Code::ProducerFenced => {
+            "the transactional id has a later epoch by now; look, and ask again"
+        }
         Code::ResourceNotFound => "it is not there any more; look, and ask again",
         Code::InvalidUpdateVersion => "it has changed meanwhile; look, and ask again",
         Code::PolicyViolation => "a committed offset never moves backward",
         Code::OffsetOutOfRange => "the partition has no such offset; see `weir topic describe`",
         Code::MessageTooLarge => "a record is larger than the topic's max.message.bytes",
-        code if code.is_retriable() => "the cluster cannot answer just now; see `weir status`",
+        code if passes(code) => "the cluster cannot answer just now; see `weir status`",
         _ => "the broker refused",
     }
 }

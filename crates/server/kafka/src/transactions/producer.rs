@@ -15,7 +15,7 @@ use weir_types::{
     Decision, PartitionId, Pipelining, ProducerEpoch, ProducerId, TransactionProtocol, Transactor,
 };
 
-use super::{ask, authorize, instance, transactor};
+use super::{ask, authorize, transactor};
 use crate::Backend;
 use crate::call::{Call, mismatched};
 use crate::codes::{self, Code};
@@ -28,9 +28,11 @@ pub async fn init<B: Backend>(
     authorize(call.wire, call.client, &call.view(), Operation::Write, id)?;
     let was = match (request.producer_id.0, request.producer_epoch) {
         (-1, -1) => None,
-        (producer, epoch) => {
-            Some(instance(call.client, producer, epoch).ok_or(Code::InvalidRequest)?)
+        // As it is given: whoever may write with the id may fence another user's producer of it.
+        (producer @ 0.., epoch @ 0..) => {
+            Some(ProducerEpoch { producer: ProducerId(producer as u64), epoch })
         }
+        _ => return Err(Code::InvalidRequest),
     };
     let timeout = request.transaction_timeout_ms.try_into().map(Duration::from_millis);
     let timeout = timeout.map_err(|_| Code::InvalidTransactionTimeout)?;

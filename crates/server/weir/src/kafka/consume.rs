@@ -37,6 +37,9 @@ pub struct Args {
     /// Go on from this group's offsets where it has any, and commit. It must have no members
     #[arg(long, short)]
     group: Option<String>,
+    /// Also print the records of transactions that are open, or were aborted
+    #[arg(long)]
+    uncommitted: bool,
     /// Print each key, and this between it and its value
     #[arg(long, value_name = "TEXT")]
     key_separator: Option<String>,
@@ -48,7 +51,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let client = args.client.connect().await?;
+    let client = args.client.connect().await?.reading_committed(!args.uncommitted);
     let topic = client.topic(&args.topic).await?;
     let mut consumer = args.consumer(&client, &topic).await?;
     let mut left = args.count.unwrap_or(usize::MAX);

@@ -7,6 +7,7 @@ pub mod group;
 mod json_record;
 pub mod produce;
 pub mod topic;
+pub mod transaction;
 mod undelete;
 pub mod user;
 

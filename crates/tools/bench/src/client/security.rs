@@ -62,6 +62,10 @@ pub async fn connect(address: &Address) -> Result<Connection> {
     Security::get().map_or(&open(), |security| &security.dialer).connect(address).await
 }
 
+pub fn dialer() -> Dialer {
+    Security::get().map_or_else(open, |security| security.dialer.clone())
+}
+
 fn open() -> Dialer {
     Dialer { client_id: client_id(), tls: None, login: None }
 }
