@@ -4,10 +4,12 @@ import contextlib
 import copy
 import itertools
 import json
+import re
 import shutil
 import subprocess
 import threading
 import time
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -146,6 +148,18 @@ def test_the_operator_finds_the_transaction_that_holds_readers_back_and_aborts_i
     wait_until(lambda: consumed() == sorted(committed), "readers to get past it")
     stuck.tell({"end": "commit"})
     assert stuck.exit_code() != 0
+
+
+@pytest.mark.weir_only
+def test_the_metrics_show_a_transaction_that_stays_open(topic, shared_cluster):
+    begin(topic, topic.start(LIBRDKAFKA, "transactions", id=topic.name))
+
+    def highest(name):
+        pages = "".join(urllib.request.urlopen(f"{it.admin}/metrics").read().decode() for it in shared_cluster.brokers)
+        return max(map(float, re.findall(rf"^{name}{{.*}} (.*)$", pages, re.MULTILINE)), default=0)
+
+    names = ["transactional_ids", "open_transactions", "oldest_transaction_seconds"]
+    wait_until(lambda: all(highest(f"weir_shard_{name}") > 0 for name in names), "the metrics")
 
 
 def test_the_benchmark_reads_just_what_it_has_committed(topic):

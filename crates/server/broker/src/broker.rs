@@ -175,6 +175,9 @@ impl<'a> Broker<'a> {
         pools
             .background
             .spawn(crate::waiting_users::report(node.clone(), threads.wire.waiting_users.clone()));
+        if settings.producers.transactions {
+            pools.background.spawn(crate::open_transactions::report(node.clone()));
+        }
         pools.background.spawn(crate::accounting::run(self.accounts.clone()));
         let threads = threads.spawn(threads_within_limit(settings.tuning.client_threads))?;
         pools.background.spawn(threads.clone().follow_the_load());

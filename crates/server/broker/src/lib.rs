@@ -42,6 +42,7 @@ mod maintenance;
 mod node_client;
 mod node_handle;
 mod observe;
+mod open_transactions;
 mod orders;
 mod pauses;
 mod peers;

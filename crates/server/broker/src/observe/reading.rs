@@ -29,6 +29,9 @@ pub(super) struct Reading {
     /// Of each shard that it leads.
     #[serde(default)]
     pub producers: Vec<(ShardId, weir_node::ProducerTableSize)>,
+    /// Of those that have any. Their ids are not for whoever may read the metrics.
+    #[serde(skip)]
+    pub transactions: Vec<(ShardId, weir_node::TransactionReport)>,
     pub ends: Offsets,
     /// The committed offsets of each group that it coordinates.
     pub groups: Arc<Vec<(String, Offsets)>>,
@@ -111,6 +114,10 @@ impl Reading {
             totals: Totals::of(parts, started, metrics),
             full_in: full_in.collect(),
             producers: led.iter().map(|shard| (shard.id, shard.producers)).collect(),
+            transactions: led
+                .iter()
+                .filter_map(|it| Some((it.id, it.transactions.clone()?)))
+                .collect(),
             disk_free: space.disk_free,
             log_attainable: space.short_at.unwrap_or(parts.log_capacity),
             log_used: parts.log.used_bytes(),
