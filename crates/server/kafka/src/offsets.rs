@@ -18,6 +18,7 @@ use kafka_protocol::messages::{
 };
 use tokio::time::{Instant, timeout_at};
 use weir_access::Operation;
+use weir_catalog::Catalog;
 use weir_node::{Found, Lookup};
 use weir_types::timing::clients;
 use weir_types::{LeaderEpoch, Offset, PartitionId, RecordTime, Timestamp, assert_ascending};
@@ -228,12 +229,8 @@ async fn search(
     lookup: Lookup,
     found: Answer,
 ) -> Option<Option<RecordTime>> {
-    // A hole counts as sealed, but the history ends before it until a later record is.
-    let catalog = backend.view().catalog.clone();
-    let recorded = catalog.history().sealed_end(partition);
-    let ends_in_a_hole = catalog.past_holes(partition, recorded) >= found.sealed_end;
-    let end = if ends_in_a_hole { recorded.min(found.sealed_end) } else { found.sealed_end };
-    let sealed = found.start..end;
+    let sealed =
+        found.start..end_in_the_bucket(&backend.view().catalog, partition, found.sealed_end);
     Some(match lookup {
         Lookup::Bounds => None,
         _ if sealed.is_empty() => found.record,
@@ -246,6 +243,13 @@ async fn search(
             found.record.into_iter().chain(cold).max_by_key(|record| record.timestamp)
         }
     })
+}
+
+/// To a shard a hole counts as sealed, but the history ends before it until a later record is.
+pub fn end_in_the_bucket(catalog: &Catalog, partition: PartitionId, sealed_end: Offset) -> Offset {
+    let recorded = catalog.history().sealed_end(partition);
+    let ends_in_a_hole = catalog.past_holes(partition, recorded) >= sealed_end;
+    if ends_in_a_hole { recorded.min(sealed_end) } else { sealed_end }
 }
 
 fn listed(

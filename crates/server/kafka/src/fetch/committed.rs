@@ -16,6 +16,7 @@ use weir_types::{Aborted, Offset, batches, batches_below};
 use super::{Part, Served};
 use crate::call::Call;
 use crate::fetcher::end_of;
+use crate::offsets::end_in_the_bucket;
 use crate::{Backend, codes};
 
 /// The index is mostly cached, since the records were found by it. The client asks again after this.
@@ -38,7 +39,8 @@ async fn complete_one<B: Backend>(call: &Call<'_, B>, served: &mut Served) -> Op
         return Some(());
     }
     // The shard has named the unsealed aborts of no later record.
-    let sealed_end = served.sealed_end?;
+    let sealed_end =
+        end_in_the_bucket(&call.view().catalog, served.asked.partition, served.sealed_end?);
     cut(served, sealed_end);
     let (user, offsets) = (call.client.user(), served.asked.offset..end_of(&served.records)?);
     let lookup = call.wire.backend.aborted_cold(&user, served.asked.partition, offsets, sealed_end);
