@@ -171,7 +171,8 @@ impl Transactions {
         let (mut upcoming, mut aborting) = (read.aborted.into_iter().peekable(), Vec::new());
         for batch in batches(read.records) {
             let base = batch.base_offset();
-            let is_after_a_hole = base > offset && era != Era::default();
+            let is_after_a_hole =
+                stretch(base) > stretch(offset) || (base > offset && era != Era::default());
             assert!(
                 base == offset || is_after_a_hole,
                 "a read of {partition} went from {offset} to {base}"
