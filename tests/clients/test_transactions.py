@@ -38,11 +38,15 @@ def shared_cluster(tmp_path_factory):
     shutil.rmtree(cluster.dir)
 
 
-def keys_in(topic, isolation="read_committed"):
+def reader_of(topic, isolation="read_committed"):
     settings = {"bootstrap.servers": topic.bootstrap, "group.id": "none", "enable.auto.commit": False}
     reader = Consumer(settings | {"isolation.level": isolation, "enable.partition.eof": True})
-    with contextlib.closing(reader):
-        reader.assign([TopicPartition(topic.name, index, OFFSET_BEGINNING) for index in range(PARTITIONS)])
+    reader.assign([TopicPartition(topic.name, index, OFFSET_BEGINNING) for index in range(PARTITIONS)])
+    return contextlib.closing(reader)
+
+
+def keys_in(topic, isolation="read_committed"):
+    with reader_of(topic, isolation) as reader:
         keys, unfinished = [], set(range(PARTITIONS))
         while unfinished:
             record = reader.poll(120)
@@ -327,8 +331,8 @@ def keep_running(start, stop):
 
 def keep_writing(topic, stop):
     producer = Producer({"bootstrap.servers": topic.bootstrap, "enable.idempotence": True})
-    while not stop.wait(0.02):
-        for record in topic.new_records(5):
+    while not stop.wait(0.1):
+        for record in topic.new_records(3):
             producer.produce(topic.name, record["value"], record["key"])
     assert producer.flush(120) == 0
 
@@ -360,9 +364,16 @@ def test_a_copy_stays_exact_while_brokers_are_killed_paused_and_cut_off(start_cl
         for name in ["one", "two"][: 2 if client.name in FENCED_BY_GROUPS else 1]:
             threads.submit(keep_running, lambda name=name: topic.start(client, "copy", id=name, output=output.name), stop)
 
+        follower, followed = stack.enter_context(reader_of(output)), []
+
         def wait_for_progress():
-            before = len(keys_in(output))
-            wait_until(lambda: len(keys_in(output)) > before, "more copies")
+            so_far = set(topic.given.copy()) | {"k0"}
+
+            def are_copied():
+                followed.extend(it.key().decode() for it in follower.consume(10_000, 0.1) if not it.error())
+                return so_far <= set(followed)
+
+            wait_until(are_copied, "the copies")
 
         def cut_off(broker):
             others = [it.id for it in cluster.brokers if it is not broker]
@@ -380,4 +391,5 @@ def test_a_copy_stays_exact_while_brokers_are_killed_paused_and_cut_off(start_cl
         wait_for_progress()
         stop_writing.set()
         writing.result()
-        wait_for_exactly(list(topic.given), output)
+        wait_for_progress()
+        assert sorted(followed) == sorted(topic.given) == keys_in(output)
