@@ -223,10 +223,10 @@ mod tests {
     fn a_list_is_whole_only_if_every_shard_that_any_broker_knows_was_listed() {
         let says = |numbers: &[u16]| {
             let field = numbers.iter().flat_map(|it| it.to_be_bytes()).collect();
-            ListGroupsResponse::default().with_unknown_tagged_field(LISTED_SHARDS_TAG, field)
+            BTreeMap::from([(LISTED_SHARDS_TAG, field)])
         };
-        assert!(is_whole(&[says(&[3, 0, 2]), says(&[3, 1]), says(&[3])]));
-        assert!(!is_whole(&[says(&[3, 0, 2]), says(&[3, 2]), says(&[3])]));
-        assert!(!is_whole(&[says(&[2, 0]), says(&[3, 1])]));
+        assert!(is_whole([says(&[3, 0, 2]), says(&[3, 1]), says(&[3])].iter()));
+        assert!(!is_whole([says(&[3, 0, 2]), says(&[3, 2]), says(&[3])].iter()));
+        assert!(!is_whole([says(&[2, 0]), says(&[3, 1])].iter()));
     }
 }
