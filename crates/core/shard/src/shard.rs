@@ -38,7 +38,7 @@ pub struct Shard {
     pub checkpoints: KeptCheckpoints,
     /// The room that entries of batches have taken in the log. It only rises, from no particular start.
     entry_bytes: u64,
-    /// Each partition's last abort marker, in the ranges that have been cut since this was restored.
+    /// No later abort marker of the partition is in a range that has been cut since this was restored.
     pub(crate) last_aborts: FxHashMap<PartitionId, Offset>,
 }
 
@@ -263,6 +263,11 @@ impl Shard {
 
     fn adopt(&mut self, assignment: ShardAssignment) -> Applied {
         let sealed = assignment.sealed;
+        // A tail may still have its records from an earlier stay, and another shard their markers.
+        for told in assignment.move_roles.keys().filter_map(|&id| assignment.partition(id)) {
+            let last = self.last_aborts.entry(told.id).or_default();
+            *last = told.placement_epoch.from.max(*last);
+        }
         self.ledger.adopt(assignment);
         self.release(sealed)
     }
