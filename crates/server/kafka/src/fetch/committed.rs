@@ -38,10 +38,10 @@ async fn complete_one<B: Backend>(call: &Call<'_, B>, served: &mut Served) -> Op
     if !served.records.iter().flat_map(|it| batches(it)).any(|it| it.is_transactional()) {
         return Some(());
     }
-    // The shard has named the unsealed aborts of no later record.
-    let sealed_end =
-        end_in_the_bucket(&call.view().catalog, served.asked.partition, served.sealed_end?);
-    cut(served, sealed_end);
+    // The shard has named the unsealed aborts of no later record. One that was open then may be stable by now.
+    let (stable, sealed_end) = served.went_cold_at?;
+    let sealed_end = end_in_the_bucket(&call.view().catalog, served.asked.partition, sealed_end);
+    cut(served, stable.min(sealed_end));
     let (user, offsets) = (call.client.user(), served.asked.offset..end_of(&served.records)?);
     let lookup = call.wire.backend.aborted_cold(&user, served.asked.partition, offsets, sealed_end);
     served.aborted.extend(timeout(LONGEST_LOOKUP, lookup).await.ok()??);

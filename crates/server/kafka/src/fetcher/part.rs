@@ -28,8 +28,8 @@ pub struct Served {
     pub stable: Offset,
     /// Where this reader must stop: one of those two.
     pub readable_end: Offset,
-    /// At `read_committed`: where the bucket's aborts ended when the part first went there.
-    pub sealed_end: Option<Offset>,
+    /// At `read_committed`: the last stable offset and the sealed end, when the part first went to the bucket.
+    pub went_cold_at: Option<(Offset, Offset)>,
     /// Likewise: some may be repeated, or lie beyond the records.
     pub aborted: Vec<Aborted>,
     pub records: Slices,
@@ -99,7 +99,7 @@ impl Served {
             end,
             stable: end,
             readable_end: end,
-            sealed_end: None,
+            went_cold_at: None,
             aborted: Vec::new(),
             records,
             is_cold: false,
@@ -116,7 +116,7 @@ impl Served {
         if let Some(isolation) = fetched.isolation.take().filter(|_| committed_only) {
             self.aborted.extend(isolation.aborted);
             if matches!(fetched.records, Records::Cold) {
-                self.sealed_end.get_or_insert(isolation.sealed_end);
+                self.went_cold_at.get_or_insert((isolation.stable, isolation.sealed_end));
             }
         }
     }

@@ -258,6 +258,19 @@ async fn a_committed_read_of_the_bucket_stops_where_the_aborts_are_known_and_nam
 }
 
 #[tokio::test(flavor = "local", start_paused = true)]
+async fn a_sealed_record_whose_transaction_ends_during_the_fetch_is_left_for_the_next() {
+    let fake = Fake::by_hand();
+    let mut client = client(&fake);
+    fake.cold_read.borrow_mut().1 = Some(vec![[record(3, 47), record(4, 48)].concat().into()]);
+    *fake.cold_aborts.borrow_mut() = Some(Vec::new());
+    client.send(&fetch(&[(0, 47)]).with_isolation_level(1).with_min_bytes(3000), 12).await;
+    fake.answer(fetched(Records::Cold, 48, Vec::new())).await;
+    // The second round is from offset 49, so it names no abort of 48.
+    fake.answer(fetched(Records::Tail(Default::default()), 49, Vec::new())).await;
+    assert_eq!(read(&client.receive().await), (49, vec![47], vec![]));
+}
+
+#[tokio::test(flavor = "local", start_paused = true)]
 async fn the_latest_offset_of_a_committed_reader_is_the_last_stable_one() {
     let fake = Fake::by_hand();
     let mut client = client(&fake);
