@@ -24,6 +24,10 @@ const CLEARLY_SLOWER: u32 = 3;
 /// though it takes less than three times as long.
 const STEADILY: u32 = 20;
 
+/// A broker with idle processors is this late for its ticks. Beyond that, it has waited for one.
+const TIMER_STEP: Duration = Duration::from_millis(1);
+const WAKE_UPS_IN_A_COMMIT: u32 = 6;
+
 pub struct Detector {
     /// No shorter delay is ever late.
     tolerated: Duration,
@@ -43,6 +47,8 @@ struct WatchedPeer {
     /// For how many ticks even its small probes have been slow.
     slow_for: u32,
     peak: Peak,
+    /// Of its writes alone.
+    write: Peak,
     breakdown: Breakdown,
     harm: Harm,
     /// As of the last tick in which it was late.
@@ -109,6 +115,22 @@ impl Detector {
         suspects.map(|(&id, peer)| (id, peer.symptom)).collect()
     }
 
+    /// How much longer this broker's batches or writes have waited than they would at a typical peer,
+    /// for that one's disk and processors.
+    pub fn queueing(&self, activity: Activity) -> Duration {
+        let wait_at = |peer: &WatchedPeer| {
+            peer.write.get() + peer.vitals.pause.saturating_sub(TIMER_STEP) * WAKE_UPS_IN_A_COMMIT
+        };
+        let mut waits = Vec::from_iter(self.peers.values().map(wait_at));
+        waits.sort_unstable();
+        let typical = waits.get(waits.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        activity.longest_ack.max(activity.longest_write).saturating_sub(typical)
+    }
+
+    pub fn vitals(&self) -> Vitals {
+        self.gauge.vitals()
+    }
+
     fn judge(&mut self) {
         let standards = Vec::from_iter(self.peers.keys().map(|&id| self.standard_for(id)));
         for (peer, Standard { limit, steady_limit, is_overloaded }) in
@@ -157,6 +179,7 @@ impl WatchedPeer {
     fn measure(&mut self, now: Moment, own: &VitalsGauge) {
         let (small, large) = (self.small.take_delay(now), self.large.take_delay(now));
         self.peak.note(small.max(large) + self.vitals.write);
+        self.write.note(self.vitals.write);
         self.round_trip = if own.is_matched_by(self.vitals) { small } else { small.max(large) };
         self.breakdown.note(small, large, self.vitals);
     }

@@ -11,6 +11,7 @@ use weir_machine::output::Output;
 use weir_types::{BrokerId, LogId, Moment};
 
 use crate::Health;
+use crate::gathering::Pressure;
 use crate::peer_table::PeerTable;
 use crate::planner::will_relieve;
 use crate::{NodeConfig, PlanRules};
@@ -21,6 +22,7 @@ const HANG_UP_AFTER: [Duration; 2] = [Duration::from_millis(250), Duration::from
 
 pub(crate) struct HealthMonitor {
     pub detector: Detector,
+    pub pressure: Pressure,
     /// Its suspects have changed, and the other brokers should hear of that at once.
     pub has_news: bool,
     me: BrokerId,
@@ -35,6 +37,7 @@ impl HealthMonitor {
     pub fn new(now: Moment, config: &NodeConfig) -> Self {
         Self {
             detector: Detector::new(config.tolerated_delay),
+            pressure: Pressure::default(),
             has_news: false,
             me: config.me,
             plan: config.plan,
@@ -60,9 +63,11 @@ impl HealthMonitor {
         let watched = watched.filter(can_answer).collect();
 
         let before = self.detector.suspects();
-        for (peer, probe) in self.detector.tick(now, out.take_activity(now), &watched) {
+        let activity = out.take_activity(now);
+        for (peer, probe) in self.detector.tick(now, activity, &watched) {
             out.send(peer, Body::Probe(probe));
         }
+        self.pressure.tick(self.detector.queueing(activity), self.detector.vitals().surge > 0);
         self.has_news |= !before.keys().eq(self.detector.suspects().keys());
     }
 
@@ -171,6 +176,7 @@ mod tests {
     fn monitor() -> HealthMonitor {
         HealthMonitor {
             detector: Detector::new(Duration::ZERO),
+            pressure: Pressure::default(),
             has_news: false,
             me: BrokerId(0),
             plan: PlanRules::default(),

@@ -17,6 +17,7 @@
 //! | `health` | who limps, and who is fit to lead |
 //! | `clocks` | the time of day, by every broker's clock |
 //! | `planner` | where the catalog's leader wants everything to be |
+//! | `gathering` | whether this broker offers to lead more than its share |
 //! | `bucket_check` | whether this broker's bucket is the cluster's |
 //! | `lockstep` | all the machines on one thread, for tests |
 
@@ -27,6 +28,7 @@ mod bucket_check;
 mod catalog_copy;
 mod clean_stop;
 mod clocks;
+mod gathering;
 mod health;
 mod lockstep;
 mod node;

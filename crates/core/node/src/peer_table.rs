@@ -52,6 +52,7 @@ impl PeerTable {
         self.has_news |= known.is_none_or(|known| {
             (known.ready, &known.suspects) != (heartbeat.broker.ready, &heartbeat.broker.suspects)
         });
+        self.has_news |= known.is_some_and(|it| it.gathers != heartbeat.broker.gathers);
         self.has_news |=
             known.is_some_and(|it| !it.reviving.keys().eq(heartbeat.broker.reviving.keys()));
         if heartbeat.broker.catalog_version > self.open_incarnations.0 {

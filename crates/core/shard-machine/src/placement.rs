@@ -101,9 +101,14 @@ impl Placement {
 
     fn start_granted(&mut self, turn: &mut Turn, log: LogId, info: &ShardInfo) {
         let Some(seed) = self.seeds.take_granted(log, turn) else { return };
+        // The host's offer may still be on its way.
+        let first = match turn.view.own.has_hosts {
+            true => turn.view.host(self.id),
+            false => info.replicas.first().copied(),
+        };
         let replica =
             self.start(turn, info.incarnation, |c| Replica::open(c, Some(seed), turn.now));
-        if info.replicas.first() == Some(&turn.config.me) {
+        if first == Some(turn.config.me) {
             replica.raft.campaign();
         }
     }
@@ -113,11 +118,14 @@ impl Placement {
         let replica =
             self.replica.as_ref().filter(|_| turn.view.own.fitness.disk.has_caught_up())?;
         turn.catalog.shards().get(&self.id).filter(|it| it.incarnation == replica.incarnation)?;
-        replica.leading_since().filter(|&since| turn.now - since >= LEAD_AT_LEAST)?;
+        let is_urgent = turn.view.own.spreading.contains(&self.id);
+        replica.leading_since().filter(|&since| is_urgent || turn.now - since >= LEAD_AT_LEAST)?;
         // It would leave a replica without entries, and might have to hand the lead on again.
         let (links, replicas) = (Links(&turn.view.brokers), turn.view.replicas(self.id));
-        ready_preferred_leader(turn, replica)
-            .filter(|&preferred| !links.is_better_connected(turn.config.me, preferred, replicas))
+        let me = turn.config.me;
+        turn.view.preferred_leaders(self.id).take_while(|&it| it != me).find(|&it| {
+            would_keep_the_lead(turn, replica, it) && !links.is_better_connected(me, it, replicas)
+        })
     }
 
     pub fn transfer_to_preferred(&mut self, turn: &Turn) {
@@ -319,28 +327,32 @@ fn transfer_to_better_connected(turn: &Turn, raft: &mut Replica) {
     }
 }
 
-/// The broker that the catalog wants to lead the shard, if that is another, and it could do so now.
+/// Another broker that should lead the shard, and could do so now.
 fn ready_preferred_leader(turn: &Turn, replica: &ShardReplica) -> Option<BrokerId> {
-    let preferred = *turn.view.replicas(replica.id).first()?;
-    would_keep_the_lead(turn, replica, preferred).then_some(preferred)
+    turn.view.preferred_leaders(replica.id).find(|&it| would_keep_the_lead(turn, replica, it))
 }
 
 /// Another voter that could lead now, and has no reason to give that up again.
 fn would_keep_the_lead(turn: &Turn, replica: &ShardReplica, voter: BrokerId) -> bool {
     let (me, view) = (turn.config.me, turn.view);
     let is_as_informed = view.catalog_version(voter) >= turn.catalog.version();
+    // Behind a host's full link one follower is always some way behind, until the transfer relieves it.
+    let is_near_enough =
+        view.own.spreading.contains(&replica.id) && replica.raft.in_sync(turn.now).contains(&voter);
     voter != me
         && view.is_ready(voter)
         && view.health.is_fit_to_lead(voter)
         && (view.reaches_catalog(voter) || (!view.reaches_catalog(me) && is_as_informed))
         && view.bucket_standing(voter) != BucketStanding::Checking
-        && replica.raft.is_fit_to_lead(voter, turn.now)
+        && (is_near_enough || replica.raft.is_fit_to_lead(voter, turn.now))
         && !replica.raft.has_a_shorter_disk(voter)
 }
 
 /// The preferred leaders of the shards that this broker leads, but for this shard's.
 fn stood_in_for(turn: &Turn, this: &ShardInfo) -> BTreeSet<BrokerId> {
-    let is_led_here = |id| turn.view.leader(id).is_some_and(|it| it.broker == turn.config.me);
+    let me = Some(turn.config.me);
+    let is_led_here =
+        |id| turn.view.leader(id).map(|it| it.broker) == me && turn.view.host(id) != me;
     let led = turn.catalog.shards().iter().filter(|&(&id, _)| is_led_here(id));
     let preferred = led.filter_map(|(_, info)| info.replicas.first());
     preferred.filter(|&it| Some(it) != this.replicas.first()).copied().collect()

@@ -110,6 +110,11 @@ impl ClusterVersion {
         self >= Self::FIFTH
     }
 
+    /// Whether a heartbeat may offer to lead shards in place of their first replicas.
+    pub fn gathers_leads(self) -> bool {
+        self >= Self::FIFTH
+    }
+
     /// `NONE` passes, since it belongs to no cluster yet.
     pub fn check_runs(self) -> Result<(), TooOld> {
         if (Self::FIRST..Self::OLDEST).contains(&self) { Err(TooOld(self)) } else { Ok(()) }

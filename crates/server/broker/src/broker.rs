@@ -181,6 +181,14 @@ impl<'a> Broker<'a> {
         pools.background.spawn(crate::accounting::run(self.accounts.clone()));
         let threads = threads.spawn(threads_within_limit(settings.tuning.client_threads))?;
         pools.background.spawn(threads.clone().follow_the_load());
+        let gauges = crate::saturation::Gauges {
+            node: node.clone(),
+            threads: threads.clone(),
+            cold: self.cold.clone(),
+            cold_config: cold_config(settings),
+            connections: self.connections.clone(),
+        };
+        pools.background.spawn(gauges.report());
         Ok(Acceptor::new(node.clone(), security.clone(), self.connections.clone(), threads, files))
     }
 

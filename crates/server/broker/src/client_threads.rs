@@ -126,6 +126,12 @@ impl Dealer {
         tokio::join!(self.producers.in_use.adjust(), self.consumers.in_use.adjust());
     }
 
+    /// The longest that any of the role's threads has now gone without sleep.
+    pub fn longest_awake(&self, role: Role) -> Duration {
+        let threads = self.threads_for(role).in_use.awake.iter();
+        threads.map(|it| it.since_last_sleep()).max().unwrap_or_default()
+    }
+
     fn threads_for(&self, role: Role) -> &Threads {
         match role {
             Role::Producer => &self.producers,

@@ -51,6 +51,7 @@ mod pools;
 mod quick_writes;
 mod read_through;
 mod run_queue;
+mod saturation;
 mod security;
 mod settings;
 mod shard_threads;

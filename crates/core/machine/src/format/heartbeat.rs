@@ -212,6 +212,7 @@ impl Format for BrokerReport {
             suspects,
             hears,
             reaches,
+            gathers,
         } = self;
         let holdings =
             holdings.iter().map(|(log, Holding { remains, unsealed_bytes, former_voters })| {
@@ -241,6 +242,7 @@ impl Format for BrokerReport {
             hears: hears.to_proto(),
             reaches: reaches.to_proto(),
             admin_address: admin.clone(),
+            gathered_shards: gathers.to_proto(),
         }
     }
 
@@ -260,6 +262,7 @@ impl Format for BrokerReport {
             hears: live(proto.hears)?,
             reaches: live(proto.reaches)?,
             admin: proto.admin_address,
+            gathers: live(proto.gathered_shards)?,
         })
     }
 }

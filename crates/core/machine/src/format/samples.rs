@@ -77,6 +77,7 @@ fn heartbeat(standing: BucketStanding) -> BrokerHeartbeat {
         hears: [BrokerId(0), BrokerId(1), BrokerId(2)].into(),
         reaches: [BrokerId(0), BrokerId(1)].into(),
         admin: Some("b:9142".into()),
+        gathers: [weir_types::ShardId(3)].into(),
     };
     let report = LogReport {
         leader: Some(BrokerId(1)),

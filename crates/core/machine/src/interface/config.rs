@@ -55,7 +55,8 @@ pub struct PlanRules {
     /// How long a broker is gone, or limps, before its replicas are rebuilt elsewhere.
     pub repair_after: Duration,
     pub moves_partitions: bool,
-    /// How long a broker carries too much before partitions are moved.
+    pub gathers_leads: bool,
+    /// How long a broker carries too much before partitions are moved, and has room before it gathers leads.
     pub balance_after: Duration,
     /// In bytes a second. A broker that leads no more than this never carries too much.
     pub balance_above: u64,
@@ -66,6 +67,7 @@ impl Default for PlanRules {
         Self {
             repair_after: Duration::from_secs(5 * 60),
             moves_partitions: true,
+            gathers_leads: true,
             balance_after: Duration::from_secs(5 * 60),
             balance_above: 5_000_000,
         }

@@ -26,6 +26,8 @@ pub enum Event {
     Done(Done),
     /// Something outside the node, named by the first field, has gone wrong or come right.
     Alarm(&'static str, Option<String>),
+    /// What a leader needs and this broker has nearly used up, outside the machines.
+    Saturated(Option<&'static str>),
     /// Whether some peer hears another process under this broker's id, and so turns this one away.
     Duplicate(bool),
     /// A broker of a later generation of this cluster has been turned away.

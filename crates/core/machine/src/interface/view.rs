@@ -77,6 +77,10 @@ pub struct OwnState {
     pub given_up: GivenUp,
     /// The brokers that it has long not reached, though a peer does.
     pub cut_from: BTreeSet<BrokerId>,
+    /// The cluster is large enough to gather its leads on hosts.
+    pub has_hosts: bool,
+    /// The shards that it had gathered until they were too much. They go back without the usual waits.
+    pub spreading: BTreeSet<ShardId>,
 }
 
 /// The shards' logs that this broker knows a revival to have given up.
@@ -188,6 +192,8 @@ pub struct BrokerReport {
     pub hears: BTreeSet<BrokerId>,
     /// Those of them that hear its own, but for any to which its link seems to lose large packets.
     pub reaches: BTreeSet<BrokerId>,
+    /// The shards that it offers to lead, as their host.
+    pub gathers: BTreeSet<ShardId>,
 }
 
 impl LogReport {
@@ -261,6 +267,18 @@ impl View {
 
     pub fn replicas(&self, shard: ShardId) -> &[BrokerId] {
         self.catalog.shards().get(&shard).map_or(&[], |info| &info.replicas)
+    }
+
+    /// The replica that offers to lead the shard, so that the cluster has fewer leaders.
+    pub fn host(&self, shard: ShardId) -> Option<BrokerId> {
+        let offers =
+            |it: &BrokerId| self.brokers.get(it).is_some_and(|it| it.gathers.contains(&shard));
+        self.replicas(shard).iter().copied().find(offers)
+    }
+
+    /// Who should lead the shard, best first: its host if it has one, and then its first replica.
+    pub fn preferred_leaders(&self, shard: ShardId) -> impl Iterator<Item = BrokerId> {
+        self.host(shard).into_iter().chain(self.replicas(shard).first().copied())
     }
 
     pub fn in_sync(&self, shard: ShardId) -> &[BrokerId] {

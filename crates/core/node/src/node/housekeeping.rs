@@ -14,6 +14,7 @@ use weir_types::{BrokerId, Incarnation, LogId, Moment};
 
 use super::Node;
 use crate::BucketStanding;
+use crate::gathering::Situation;
 
 const REGISTER_EVERY: Duration = Duration::from_millis(500);
 const FREE_NAMES_EVERY: Duration = Duration::from_millis(100);
@@ -49,6 +50,7 @@ impl Node {
         self.mind_revivals(now);
         self.ask_for_room();
         self.plan(now);
+        self.gather(now);
         self.bucket_check.poll(now, &self.copy.catalog, &self.peer_table, &mut self.out);
         let failed_put = self.shard_replicas().filter_map(|it| it.failed_put).max();
         let (catalog, peers) = (&self.copy.catalog, &self.peer_table);
@@ -179,6 +181,20 @@ impl Node {
                 tracing::info!(?step, "planned");
                 self.copy.proposals.propose(now, step, Purpose::Plan);
             }
+        }
+    }
+
+    fn gather(&mut self, now: Moment) {
+        let situation = Situation {
+            catalog: &self.copy.catalog,
+            logs: &self.peer_table.logs,
+            version: self.out.version,
+            may_host: self.stopping == Stopping::No
+                && self.peer_table.health.is_fit_to_lead(self.config.me),
+            too_much: self.health.pressure.too_much(),
+        };
+        if self.gatherer.poll(now, &situation) {
+            self.announce_at = now;
         }
     }
 

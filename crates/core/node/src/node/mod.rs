@@ -33,6 +33,7 @@ use crate::catalog_copy::producer_ids::ProducerIds;
 use crate::catalog_copy::revival::CatalogRevival;
 use crate::catalog_copy::{CatalogCopy, Settled};
 use crate::clocks::Clocks;
+use crate::gathering::Gatherer;
 use crate::health::HealthMonitor;
 use crate::peer_table::PeerTable;
 use crate::planner::Planner;
@@ -56,6 +57,7 @@ pub struct Node {
     bucket_check: BucketCheck,
     producer_ids: ProducerIds,
     planner: Planner,
+    gatherer: Gatherer,
     revival: CatalogRevival,
     scrubber: Scrubber,
     out: Output,
@@ -102,6 +104,7 @@ impl Node {
             scrubber: Scrubber::new(now, config.scrub_rate),
             producer_ids: ProducerIds::default(),
             planner: Planner::new(config.me, config.plan),
+            gatherer: Gatherer::new(now, config.me, config.plan),
             revival: CatalogRevival::new(config.boot_id),
             out: Output::new(config.me, Address::Node, version),
             peers: BTreeSet::new(),
@@ -189,6 +192,7 @@ impl Machine for Node {
             Event::Alarm(source, None) => {
                 self.alarms.remove(source);
             }
+            Event::Saturated(what) => self.health.pressure.saturated = what,
             Event::Duplicate(duplicate) => {
                 self.weigh(now, Evidence::Duplicate(duplicate));
                 self.announce_at = now;

@@ -104,6 +104,7 @@ impl Node {
                 suspects: self.health.detector.suspects(),
                 hears,
                 reaches,
+                gathers: self.gatherer.offered.clone(),
             },
             incarnation: self.copy.durable_incarnation(),
             leading: self.reports(now),

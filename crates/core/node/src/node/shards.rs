@@ -68,7 +68,8 @@ impl Node {
                 }
                 let would_transfer =
                     status.replica.as_ref().is_some_and(|it| it.would_transfer_to_preferred);
-                if would_transfer && now >= self.next_leadership_transfer {
+                let is_urgent = self.gatherer.spreading.contains(&id);
+                if would_transfer && (is_urgent || now >= self.next_leadership_transfer) {
                     self.next_leadership_transfer = now + BETWEEN_LEADERSHIP_TRANSFERS;
                     self.out.tell_shard(id, ShardEvent::TransferToPreferred);
                 }
@@ -153,6 +154,8 @@ impl Node {
             awaited_in: self.peer_table.logs_that_await(self.config.me),
             given_up: self.given_up(),
             cut_from: self.peer_table.cuts.lasting(now),
+            has_hosts: self.gatherer.has_hosts,
+            spreading: self.gatherer.spreading.clone(),
         }
     }
 }

@@ -14,7 +14,15 @@ use crate::View;
 /// real ones, so each would undo what the other has done.
 pub(super) fn has_a_stand_in(view: &View) -> bool {
     let mut shards = view.catalog.shards().iter();
-    shards.any(|(&id, info)| view.leader(id).is_some_and(|it| it.broker != info.replicas[0]))
+    shards.any(|(&id, info)| leader_if_spread(view, id).is_some_and(|it| it != info.replicas[0]))
+}
+
+/// Who leads the shard, or would if its host gave it back. It is these leads that are kept even, since
+/// a host gives its shards back just when that matters.
+pub(super) fn leader_if_spread(view: &View, shard: ShardId) -> Option<BrokerId> {
+    let (leader, first) = (view.leader(shard)?.broker, view.replicas(shard)[0]);
+    let would_take_it = view.is_ready(first) && view.health.is_fit_to_lead(first);
+    Some(if view.host(shard) == Some(leader) && would_take_it { first } else { leader })
 }
 
 /// One chain, if any that is allowed makes the counts more even.

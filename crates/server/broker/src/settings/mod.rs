@@ -152,7 +152,9 @@ pub struct RepairSettings {
 pub struct Balance {
     /// Move partitions between shards to even out the brokers' load.
     pub partitions: bool,
-    /// How long a broker carries too much before any are moved.
+    /// From six brokers on, let about a third of them lead every shard for as long as they keep up.
+    pub gather: bool,
+    /// How long a broker carries too much before partitions are moved, and has room before it gathers leads.
     #[serde(with = "duration")]
     pub after: Duration,
     /// A broker that is sent no more than this in a second never carries too much.
@@ -293,8 +295,14 @@ impl Default for RepairSettings {
 
 impl Default for Balance {
     fn default() -> Self {
-        let PlanRules { moves_partitions, balance_after, balance_above, .. } = PlanRules::default();
-        Self { partitions: moves_partitions, after: balance_after, above: ByteSize(balance_above) }
+        let PlanRules { moves_partitions, gathers_leads, balance_after, balance_above, .. } =
+            PlanRules::default();
+        Self {
+            partitions: moves_partitions,
+            gather: gathers_leads,
+            after: balance_after,
+            above: ByteSize(balance_above),
+        }
     }
 }
 
@@ -424,6 +432,7 @@ impl Settings {
             plan: PlanRules {
                 repair_after: self.repair.after,
                 moves_partitions: self.balance.partitions,
+                gathers_leads: self.balance.gather,
                 balance_after: self.balance.after,
                 balance_above: self.balance.above.0,
             },

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use weir_machine::interface::traffic::Strain;
 use weir_types::{BrokerId, PartitionId, ShardId};
 
+use crate::planner::leaders::leader_if_spread;
 use crate::{Traffic, View};
 
 /// In hundredths of the mean. Evening out starts a little below the 130 that is promised, and goes
@@ -49,7 +50,7 @@ impl<'a> Loads<'a> {
         let mut brokers: BTreeMap<_, _> = fit.iter().map(|&it| (it, Load::default())).collect();
         let (mut owed, mut lost) = (BTreeSet::new(), BTreeSet::new());
         for (&shard, info) in view.catalog.shards() {
-            let Some(leader) = view.leader(shard).map(|it| it.broker) else { continue };
+            let Some(leader) = leader_if_spread(view, shard) else { continue };
             let traffic = view.shard(shard)?.traffic.as_ref()?;
             let load = brokers.entry(leader).or_default();
             load.rate += traffic.rate;

@@ -11,6 +11,7 @@ use weir_machine::moves::check_reported;
 use weir_types::{BrokerId, PartitionId, ShardId};
 
 use super::loads::{Loads, START_ABOVE};
+use crate::planner::leaders::leader_if_spread;
 use crate::{Traffic, View};
 
 /// A partition with less than this part of the source's load is not worth a pause.
@@ -35,8 +36,8 @@ pub(super) fn relieve(view: &View, loads: &Loads, source: BrokerId) -> Vec<Comma
 
 /// Gives a shard more of its leader's load, so that a lost broker's falls on several survivors.
 pub(super) fn fill(view: &View, loads: &Loads, shard: ShardId) -> Vec<Command> {
-    let leader = view.leader(shard).expect("only a shard that has a leader is measured");
-    let load = &loads.brokers[&leader.broker];
+    let leader = leader_if_spread(view, shard).expect("only a shard that has a leader is measured");
+    let load = &loads.brokers[&leader];
     let &(_, own) = load.shards.iter().find(|(it, _)| *it == shard).expect("it leads the shard");
     let &busiest = load.shards.iter().max_by_key(|(_, it)| it.rate).expect("it leads the shard");
     let target = Target { shard, rate: own.rate, partitions: Vec::new() };

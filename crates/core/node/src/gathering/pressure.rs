@@ -1,0 +1,43 @@
+//! Tells a broker that has too much to do from one that has met a hiccup.
+//!
+//! As in CoDel (Nichols and Jacobson, 2012), the sign is a queue that does not go away. A full link, a
+//! full thread and a full disk all make one, so none of their capacities needs to be known.
+
+use std::time::Duration;
+
+/// A tick in which some batch or write waited this much longer than it would at a peer is late.
+const QUEUE: Duration = Duration::from_millis(15);
+/// A late tick adds its wait in units of `QUEUE`, but no more than this.
+const MOST_IN_A_TICK: u32 = 4;
+/// What a tick adds in which something outside the machines is saturated.
+const SATURATED: u32 = 2;
+/// Both count so many times if the load has risen. Under one that it has coped with, a queue is more
+/// likely a hiccup.
+const IN_A_SURGE: u32 = 3;
+/// What any other tick takes away.
+const EASES_BY: u32 = 6;
+/// In a surge, that is 0.3 s of a long queue, or 1.2 s of a short one.
+const TOO_MUCH: u32 = 72;
+
+#[derive(Default)]
+pub(crate) struct Pressure {
+    level: u32,
+    /// What the broker's threads say is nearly used up.
+    pub saturated: Option<&'static str>,
+}
+
+impl Pressure {
+    /// Call once in each tick, with the longest wait that a peer would have been spared.
+    pub fn tick(&mut self, queueing: Duration, is_surge: bool) {
+        let late = MOST_IN_A_TICK.min(queueing.div_duration_f32(QUEUE) as u32);
+        self.level = match late.max(self.saturated.map_or(0, |_| SATURATED)) {
+            0 => self.level.saturating_sub(EASES_BY),
+            rise => TOO_MUCH.min(self.level + rise * if is_surge { IN_A_SURGE } else { 1 }),
+        };
+    }
+
+    /// Its cause, if the broker has too much to do.
+    pub fn too_much(&self) -> Option<&'static str> {
+        (self.level == TOO_MUCH).then(|| self.saturated.unwrap_or("producers wait in a queue"))
+    }
+}

@@ -1,0 +1,85 @@
+"""A third of the brokers lead every shard, and give the leads back when they have too much to do."""
+
+import contextlib
+import signal
+from collections import Counter
+
+import pytest
+
+from cluster import Cluster, wait_until
+from raw_kafka import Connection
+from traffic import Topic
+
+SMALL = {"log.capacity": "64MiB"}
+
+
+def leads(cluster):
+    return Counter(shard["leader"] for shard in cluster.status()["shards"])
+
+
+def wait_gathered(cluster):
+    def hosts():
+        now = leads(cluster)
+        return None not in now and sorted(now.values()) == [3, 3, 3] and sorted(now)
+
+    return wait_until(hosts, "three brokers to lead three shards each")
+
+
+def test_nine_brokers_have_one_leader_in_each_rack_unless_told_otherwise(start_cluster):
+    cluster = start_cluster("--racks=3", brokers=9, settings=SMALL | {"balance.after": "1s"})
+    assert {host % 3 for host in wait_gathered(cluster)} == {0, 1, 2}
+    cluster.stop()
+    cluster.start("--set=balance.gather=false")
+    wait_until(lambda: set(leads(cluster)) == set(range(9)), "every broker to lead a shard")
+
+
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGTERM], ids=["killed", "stopped"])
+def test_a_lost_hosts_shards_go_to_both_followers_and_come_back(start_cluster, how):
+    cluster = start_cluster(brokers=9, settings=SMALL | {"balance.after": "1s"})
+    topic = Topic(cluster, partitions=9, record_size=100)
+    with topic.writing(per_second=500):
+        host = cluster.brokers[wait_gathered(cluster)[-1]]
+        followers = {host.id + 1, host.id + 2}
+        host.kill(how)
+        wait_until(lambda: followers <= set(leads(cluster)), "both followers to lead")
+        topic.wait_for_progress()
+        host.restart()
+        assert host.id in wait_gathered(cluster)
+    topic.check()
+
+
+def test_a_crowded_host_spreads_its_leads_and_no_group_rebalances(tmp_path):
+    settings = SMALL | {"balance.after": "1s"}
+    with Cluster(tmp_path, brokers=9, settings=settings) as cluster, contextlib.ExitStack() as stack:
+        cluster.wrapper = ["prlimit", "--nofile=512"]
+        cluster.start()
+        topic, assignments = Topic(cluster, partitions=9, record_size=100), []
+        # Whichever shards coordinate them, some of these groups change coordinators.
+        members = [
+            stack.enter_context(topic.consumer(f"group-{n}", **{"auto.offset.reset": "earliest"}))
+            for n in range(6)
+        ]
+        for member in members:
+            member.subscribe([topic.name], on_assign=lambda *_: assignments.append(1))
+        read = Counter()
+
+        def poll():
+            for number, member in enumerate(members):
+                records = member.consume(1000, 0.01)
+                assert not any(it.error() for it in records)
+                read[number] += len(records)
+            return True
+
+        with topic.writing(per_second=300):
+            wait_until(lambda: poll() and len(assignments) == len(members), "the groups to form")
+            with contextlib.ExitStack() as crowd:
+                for host in wait_gathered(cluster):
+                    for _ in range(130):
+                        connection = crowd.enter_context(Connection(cluster.brokers[host].kafka))
+                        connection.send_body(18, 0, b"")
+                        connection.receive_body()
+                wait_until(lambda: poll() and set(leads(cluster)) == set(range(9)), "nine leaders")
+            wait_until(lambda: poll() and len(leads(cluster)) == 3, "three leaders again")
+        wait_until(lambda: poll() and min(read.values()) >= topic.sent, "every group to read it all")
+        assert set(read.values()) == {topic.sent} and len(assignments) == len(members)
+        topic.check()
