@@ -35,10 +35,7 @@ class Observer:
         """Each member's partitions, or nothing unless the group is stable."""
         with contextlib.suppress(KafkaException):
             if (described := self.describe_group(group)).state == ConsumerGroupState.STABLE:
-                return {
-                    member.member_id: {each.partition for each in member.assignment.topic_partitions}
-                    for member in described.members
-                }
+                return {member.member_id: {each.partition for each in member.assignment.topic_partitions} for member in described.members}
         return {}
 
     def committed(self, group, topic, partitions):

@@ -126,7 +126,6 @@ def test_the_older_way_to_alter_settings_replaces_them_all(absent_topic):
 LEFT_OUT = {
     "transact": ("transaction", "java confluent-kafka kafka-python aiokafka franz-go sarama kafka-go kafkajs"),
     "share": ("share.?group", "java confluent-kafka franz-go"),
-    "quota": ("quotas", "java sarama kafka-go"),
     "reassign": ("reassign", "java kafka-python sarama kafka-go kafkajs"),
     "elect": ("elect", "java confluent-kafka kafka-python sarama kafka-go"),
     "old_format": ("message.?format", "kcat kafka-python franz-go sarama"),

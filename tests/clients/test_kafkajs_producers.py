@@ -88,16 +88,12 @@ def start_scene(start_cluster):
     def start(brokers=1, partitions=1, first_retry_ms=300, retries=100):
         cluster = start_cluster(brokers=brokers, shards=brokers, settings=SMALL_LOG | {"seal.interval": "1s"})
         proxies = put_proxies_before(cluster)
-        cluster.wait_for_all(
-            lambda status: all(it["leader"] == it["replicas"][0] for it in status["shards"]), "the preferred leaders"
-        )
+        cluster.wait_for_all(lambda status: all(it["leader"] == it["replicas"][0] for it in status["shards"]), "the preferred leaders")
         wire.create_topic(cluster.bootstrap, TOPIC, partitions)
         program = ROOT / "tests/clients/programs/node/overlapping_sends.js"
         command = ["node", program, ",".join(it.address for it in proxies.values()), TOPIC, str(first_retry_ms), str(retries)]
         environment = os.environ | {"NODE_PATH": str(MODULES), "KAFKAJS_NO_PARTITIONER_WARNING": "1"}
-        producer = stack.enter_context(
-            subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=environment)
-        )
+        producer = stack.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=environment))
         stack.callback(producer.kill)
         scene = Scene(cluster, proxies, producer)
         scene.send(TICK)

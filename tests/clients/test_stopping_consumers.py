@@ -76,10 +76,10 @@ def stop_after(fault, command):
 
 @pytest.mark.weir_only
 @pytest.mark.xfail(
-        strict=False,
-        raises=pytest.RaisesExc(AssertionError, match="has not stopped"),
-        reason="the client loops, and asks no broker anything",
-    )
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="has not stopped"),
+    reason="the client loops, and asks no broker anything",
+)
 def test_aiokafka_stops_just_after_its_coordinator_has_died(cluster):
     def replace_the_coordinator():
         old = cluster.leader()
@@ -91,10 +91,10 @@ def test_aiokafka_stops_just_after_its_coordinator_has_died(cluster):
 
 @pytest.mark.weir_only
 @pytest.mark.xfail(
-        strict=False,
-        raises=pytest.RaisesExc(AssertionError, match="has not stopped"),
-        reason="the client loops, and asks no broker anything",
-    )
+    strict=False,
+    raises=pytest.RaisesExc(AssertionError, match="has not stopped"),
+    reason="the client loops, and asks no broker anything",
+)
 def test_kafkajs_disconnects_just_as_it_learns_that_a_broker_has_left(cluster):
     leader = cluster.leader()
     follower = next(it for it in cluster.brokers if it is not leader)
@@ -104,6 +104,7 @@ def test_kafkajs_disconnects_just_as_it_learns_that_a_broker_has_left(cluster):
 @pytest.mark.weir_only
 def test_a_kafkajs_consumer_exits_just_after_a_broker_has_come_back(start_cluster):
     """KafkaJS replaces its fetchers when a broker comes back, and must not be disconnected just then."""
+
     def all_are_back(status):
         return all(shard["leader"] == shard["replicas"][0] for shard in status["shards"])
 

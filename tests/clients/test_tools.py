@@ -1,33 +1,13 @@
 """Apache Kafka's own command-line tools work unchanged."""
 
 import json
-import os
 import re
-import shlex
-import subprocess
 
 import pytest
 
-from cluster import ROOT, wait_until
-from stock import LIBRDKAFKA, SMALL_JVM
-from topic import PARTITIONS, check_read_once
-
-
-def tool(topic, line, stdin="", succeeds=True):
-    """Runs a tool with TOPIC and GROUP filled in, and returns all that it printed."""
-    name, *flags = shlex.split(line.replace("TOPIC", topic.name).replace("GROUP", topic.group))
-    done = subprocess.run(
-        [ROOT / "scripts/kafka", "tool", name, "--bootstrap-server", topic.bootstrap, *flags],
-        input=stdin,
-        stdout=subprocess.PIPE,
-        stderr=subprocess.STDOUT,
-        text=True,
-        env=os.environ | {"JAVA_TOOL_OPTIONS": SMALL_JVM},
-        timeout=300,
-    )
-    print(f"$ {line}\n{done.stdout}")
-    assert succeeds is None or (done.returncode == 0) == succeeds
-    return done.stdout
+from cluster import wait_until
+from stock import LIBRDKAFKA
+from topic import PARTITIONS, check_read_once, tool
 
 
 def get_offsets(topic, time):

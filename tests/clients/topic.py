@@ -1,16 +1,19 @@
 """A topic under test: it starts clients on it, remembers what they were given, and checks it all."""
 
 import itertools
+import os
 import random
+import shlex
+import subprocess
 import time
 import uuid
 from collections import Counter
 
 from confluent_kafka.admin import NewTopic
 
-from cluster import wait_until
+from cluster import ROOT, wait_until
 from observer import Observer, Record
-from stock import Program
+from stock import SMALL_JVM, Program
 
 PARTITIONS = 4
 
@@ -140,3 +143,20 @@ def check_read_once(expected, *consumers):
     for consumer in consumers:
         read = records_of(consumer)
         assert sorted(read, key=lambda record: record.partition) == sorted(read), "read out of order"
+
+
+def tool(topic: Topic, line: str, stdin: str = "", succeeds: bool | None = True) -> str:
+    """Runs a tool with TOPIC and GROUP filled in, and returns all that it printed."""
+    name, *flags = shlex.split(line.replace("TOPIC", topic.name).replace("GROUP", topic.group))
+    done = subprocess.run(
+        [ROOT / "scripts/kafka", "tool", name, "--bootstrap-server", topic.bootstrap, *flags],
+        input=stdin,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+        env=os.environ | {"JAVA_TOOL_OPTIONS": SMALL_JVM},
+        timeout=300,
+    )
+    print(f"$ {line}\n{done.stdout}")
+    assert succeeds is None or (done.returncode == 0) == succeeds
+    return done.stdout

@@ -166,6 +166,7 @@ impl Catalog {
             }
             Command::Fold(fold) => self.record_fold(fold),
             Command::Access(change) => self.change_access(change, version),
+            Command::AlterQuotas { entity, changes } => self.alter_quotas(entity, &changes),
             Command::Swept(swept) => Ok(self.record_sweep(&swept)),
             Command::SearchedForOrphans { position } => {
                 self.orphan_search = position;

@@ -66,6 +66,7 @@ pub struct Catalog {
     pub(crate) archive: ArchiveEnd,
     pub(crate) backlog: Arc<Backlog>,
     pub(crate) access: Arc<Access>,
+    pub(crate) client_quotas: Arc<crate::ClientQuotas>,
     pub(crate) recent_changes: Arc<RecentChanges>,
     /// Apart, so that no flood of other changes, and no name chosen for its hash, outdates a revocation.
     pub(crate) recent_access_changes: Arc<RecentChanges>,
@@ -139,6 +140,7 @@ impl Catalog {
             archive: ArchiveEnd::default(),
             backlog: Arc::default(),
             access: Arc::default(),
+            client_quotas: Arc::default(),
             recent_changes: Arc::default(),
             recent_access_changes: Arc::default(),
             revocations: Revocations::default(),

@@ -1,6 +1,6 @@
 //! What the catalog can be asked to do, and what it answers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use weir_access::Acl;
@@ -12,7 +12,8 @@ use weir_types::{
 
 use crate::backlog::{Reveals, Urgency};
 use crate::{
-    ArchiveSegmentNumber, BrokerInfo, HandOver, MoveId, Retention, TopicDeletion, TopicOutline,
+    ArchiveSegmentNumber, BrokerInfo, HandOver, MoveId, QuotaEntity, QuotaKind, Retention,
+    TopicDeletion, TopicOutline,
 };
 
 /// The archive keeps these for good, so what one does may change only with the cluster version.
@@ -148,6 +149,12 @@ pub enum Command {
         id: MoveId,
     },
     Access(weir_access::AccessChange),
+    /// Since cluster version 5.
+    AlterQuotas {
+        entity: QuotaEntity,
+        /// `None` removes a quota.
+        changes: BTreeMap<QuotaKind, Option<f64>>,
+    },
     /// Never takes a later topic of the same name. One that is gone already is passed over.
     DeleteTopicById(TopicId),
     /// For a client that sends a deletion again by itself. It is rejected while the last such
@@ -221,7 +228,7 @@ impl Command {
         matches!(self.urgency(), Urgency::Ordinary) && !is_upkeep
     }
 
-    /// Whether it changes topics, users or ACLs for a client. An operator's command to reshape or mend
+    /// Whether it changes topics, users, ACLs or quotas for a client. An operator's command to reshape or mend
     /// the cluster does not.
     pub fn is_client_write(&self) -> bool {
         matches!(
@@ -235,6 +242,7 @@ impl Command {
                 | Self::UndeleteTopic { .. }
                 | Self::PurgeTopic(_)
                 | Self::Access(_)
+                | Self::AlterQuotas { .. }
         ) || matches!((self, self.bare()), (Self::Requested { .. }, Self::RaiseStart(_)))
     }
 

@@ -14,6 +14,7 @@
 //! | partitions that move | `moves` | `move_commands` |
 //! | commands that come late | `recent_changes` | `requested` |
 //! | users and ACLs | those of `weir-access`, `revocations` | `access_commands` |
+//! | client quotas | `client_quotas` | `quota_commands` |
 //! | what is sealed | those of `weir-index` | `history_commands` |
 //! | the way to the bucket | `backlog`, `segment_number` | `archive` |
 //! | the way back | `unarchived`, `era` | `disaster`, `revival` |
@@ -33,6 +34,7 @@ mod backlog;
 mod broker;
 mod broker_commands;
 mod catalog;
+mod client_quotas;
 mod command;
 mod deleted_names;
 mod disaster;
@@ -47,6 +49,7 @@ mod move_commands;
 mod moves;
 mod numbering;
 mod placement;
+mod quota_commands;
 mod recent_changes;
 mod rejection;
 mod requested;
@@ -69,6 +72,9 @@ pub use archive::{ArchiveError, ArchiveSegment, Body, Claim, check_is_known};
 pub use assignment::{Amendment, MoveRole, PartitionAssignment, ShardAssignment};
 pub use broker::{Address, BrokerInfo};
 pub use catalog::{ArchiveEnd, Catalog, Founding};
+pub use client_quotas::{
+    ClientQuotas, EntityName, QuotaEntity, QuotaKey, QuotaKind, is_quota_rate,
+};
 pub use command::{Command, FinalSeals, Outcome};
 pub use disaster::{ANSWER_ROLL_CALL_EVERY, HEARTBEAT_EVERY};
 pub use era::Era;

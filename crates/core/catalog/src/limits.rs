@@ -30,3 +30,6 @@ pub fn check_shard_count(shards: u16, brokers: usize) -> Result<(), String> {
 
 /// The places for unanswered deletions. One user gets half, and so may delete every topic at once.
 pub const MAX_UNANSWERED: usize = 2 * MAX_TOPICS;
+
+/// Users, client ids and pairs of them that have a quota of their own.
+pub const MAX_QUOTA_ENTITIES: usize = 10_000;

@@ -60,6 +60,10 @@ impl Subject {
         Self::of(9, &[])
     }
 
+    pub(crate) fn quotas(entity: &crate::QuotaEntity) -> Self {
+        Self::of(10, &weir_types::format::encode(entity))
+    }
+
     /// The hash is stored, so it is part of the format.
     fn of(kind: u64, name: &[u8]) -> Self {
         Self(XxHash64::oneshot(kind, name))

@@ -4,7 +4,9 @@ use weir_access::BadChange;
 use weir_index::HistoryRejection;
 use weir_types::{BrokerId, ClusterVersion, Generation, Incarnation, Offset, PartitionId, ShardId};
 
-use crate::limits::{MAX_MOVES, MAX_PARTITIONS, MAX_PARTITIONS_PER_TOPIC, MAX_SHARDS, MAX_TOPICS};
+use crate::limits::{
+    MAX_MOVES, MAX_PARTITIONS, MAX_PARTITIONS_PER_TOPIC, MAX_QUOTA_ENTITIES, MAX_SHARDS, MAX_TOPICS,
+};
 use crate::{ArchiveSegmentNumber, BadSetting};
 
 /// A rejected command has changed nothing.
@@ -109,6 +111,10 @@ pub enum Rejection {
     NotLeaving(PartitionId),
     #[error(transparent)]
     Access(#[from] BadChange),
+    #[error(
+        "at most {MAX_QUOTA_ENTITIES} users and client ids have quotas; use a default for the rest"
+    )]
+    TooManyQuotas,
 
     #[error(
         "a shard has yet to log that the last topic named {0} was deleted; use another name, or \

@@ -64,6 +64,7 @@ impl Catalog {
                 let mut by_topic = starts.chunk_by(|(a, _), (b, _)| a.topic == b.topic);
                 by_topic.all(|starts| may_delete(starts[0].0.topic))
             }
+            Command::AlterQuotas { .. } => may(Operation::AlterConfigs, Resource::Cluster),
             Command::FreeNames { through: CatalogVersion(0) } => true, // The barrier.
             _ => may(Operation::Alter, Resource::Cluster),
         }
@@ -126,6 +127,7 @@ impl Catalog {
                 names.chain(self.changes(command)).collect()
             }
             Command::Access(AccessChange::Passwords { .. })
+            | Command::AlterQuotas { .. }
             | Command::Drain(_)
             | Command::Undrain(_) => self.changes(command),
             Command::Retire(broker) => vec![Subject::role(*broker)],
@@ -150,6 +152,7 @@ impl Catalog {
             Command::Access(AccessChange::RemoveAcls(filter)) => {
                 filter.user.iter().map(|user| Subject::acls_removed(user)).collect()
             }
+            Command::AlterQuotas { entity, .. } => vec![Subject::quotas(entity)],
             Command::Drain(broker) | Command::Undrain(broker) => vec![Subject::role(*broker)],
             Command::Move { partitions, .. } => {
                 partitions.iter().copied().map(Subject::placement).collect()

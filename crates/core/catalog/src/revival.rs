@@ -67,6 +67,7 @@ impl Catalog {
         for applied in old.backlog.iter().filter(|applied| applied.version > archived) {
             if let Ok(
                 command @ (Command::Access(_)
+                | Command::AlterQuotas { .. }
                 | Command::Register { .. }
                 | Command::Drain(_)
                 | Command::Undrain(_)

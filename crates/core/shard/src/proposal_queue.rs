@@ -58,9 +58,9 @@ const MOST_HELD_BYTES: usize = QUEUE_BYTES / 8;
 pub struct ProposalQueue<T> {
     queue: FairQueue<Waiting<T>>,
     bytes: usize,
-    /// Of the queue's batches, those that give way.
-    giving_way: Load,
-    /// The weight of those that the next entry may take.
+    /// Of those bytes.
+    giving_way: usize,
+    /// The weight of batches that give way which the next entry may take.
     window: usize,
     /// The flow in which a producer that reuses sequences may still have a batch waiting, and since when.
     reusers: BTreeMap<ProducerId, (Flow, Moment)>,
@@ -71,12 +71,6 @@ pub struct ProposalQueue<T> {
     heavy: Pacing,
     refused: Refused,
     compressor: Compressor,
-}
-
-#[derive(Default)]
-struct Load {
-    bytes: usize,
-    weight: usize,
 }
 
 /// How light users, or heavy ones, are held to the room that the log has for them.
@@ -210,7 +204,7 @@ impl<T> Default for ProposalQueue<T> {
         Self {
             queue: FairQueue::default(),
             bytes: 0,
-            giving_way: Load::default(),
+            giving_way: 0,
             window: usize::MAX,
             reusers: BTreeMap::new(),
             held: Held::none(),
@@ -265,19 +259,13 @@ impl<T> ProposalQueue<T> {
     #[inline]
     fn count_in(&mut self, waiting: &Waiting<T>) {
         self.bytes += waiting.size();
-        if waiting.flow().gives_way() {
-            self.giving_way.bytes += waiting.size();
-            self.giving_way.weight += waiting.weight();
-        }
+        self.giving_way += if waiting.flow().gives_way() { waiting.size() } else { 0 };
     }
 
     #[inline]
     fn count_out(&mut self, waiting: &Waiting<T>) {
         self.bytes -= waiting.size();
-        if waiting.flow().gives_way() {
-            self.giving_way.bytes -= waiting.size();
-            self.giving_way.weight -= waiting.weight();
-        }
+        self.giving_way -= if waiting.flow().gives_way() { waiting.size() } else { 0 };
     }
 
     /// Says how much [`Window::room`](crate::Window::room) there is for the next entry.
@@ -316,10 +304,8 @@ impl<T> ProposalQueue<T> {
 
     /// Waiting longer would not make the next entry any larger.
     pub fn fills_an_entry(&self, now: Moment) -> bool {
-        let Load { bytes, weight } = self.giving_way;
-        let is_slowed = now < self.heavy.slowed_until;
-        self.bytes - bytes >= ENTRY_BYTES
-            || (self.window > 0 && !is_slowed && (weight >= self.window || bytes >= ENTRY_BYTES))
+        let window = if now < self.heavy.slowed_until { 0 } else { self.window };
+        self.bytes - self.giving_way.saturating_sub(window) >= ENTRY_BYTES
     }
 
     /// Of the batch whose turn it is.
@@ -372,7 +358,7 @@ impl<T> ProposalQueue<T> {
         };
         // The first batch goes whatever its weight.
         let window = if is_light { self.window } else { self.window.max(first.weight()) };
-        let held_back = self.giving_way.bytes.saturating_sub(window);
+        let held_back = self.giving_way.saturating_sub(window);
         let expected = most.min(self.bytes - held_back);
         self.refused.expire(now);
         let mut packer = Packer::with_fingerprints(expected, self.refused.has_forgotten);

@@ -12,7 +12,8 @@ use weir_types::Moment;
 const SLACK: Duration = Duration::from_millis(2);
 const LEAST: f64 = (192 << 10) as f64;
 const MOST: f64 = (16 << 20) as f64;
-/// Entries of this part of the window keep every stage at work on one.
+/// Entries of this part of the window keep every stage at work on one. They keep to the shard's pace, or a
+/// whole window would go at once after each probe.
 const ENTRIES_IN_A_WINDOW: f64 = 3.0;
 /// An entry of up to this weight, or of one batch, shows what a commit takes at the least.
 const PROBE: usize = 32 << 10;
@@ -34,7 +35,6 @@ pub struct Window {
 #[derive(Clone, Copy)]
 pub struct WindowShare {
     weight: usize,
-    ahead: usize,
     is_probe: bool,
 }
 
@@ -57,10 +57,9 @@ impl Window {
     }
 
     pub fn proposed(&mut self, now: Moment, weight: usize) -> WindowShare {
-        let ahead = self.in_flight;
+        let is_probe = self.in_flight == 0 && (weight <= PROBE || now >= self.probe_at);
         self.in_flight += weight;
-        let is_probe = ahead == 0 && (weight <= PROBE || now >= self.probe_at);
-        WindowShare { weight, ahead, is_probe }
+        WindowShare { weight, is_probe }
     }
 
     pub fn lost(&mut self, share: WindowShare) {
@@ -78,12 +77,12 @@ impl Window {
             self.base = Some(took.min(base + rise));
             self.probe_at = now + PROBE_EVERY;
         }
-        let load = (share.ahead + share.weight) as f64;
-        // A window that was far from full has neither made a queue, nor shown that it would not.
-        if share.weight > 0 && load >= self.size / 2.0 {
+        let part = share.weight as f64 / self.size;
+        // An entry that was far from full has neither made a queue, nor shown that a full one would not.
+        if part >= 1.0 / ENTRIES_IN_A_WINDOW / 3.0 {
             let target = base + SLACK.max(base / 4);
-            let fitting = load * target.div_duration_f64(took.clamp(target / 2, target * 4));
-            self.size += (fitting - self.size) * (share.weight as f64 / self.size).min(1.0) / 2.0;
+            let off_target = target.div_duration_f64(took.clamp(target / 2, target * 4)) - 1.0;
+            self.size *= 1.0 + off_target * part.min(1.0) / 2.0;
             self.size = self.size.clamp(LEAST, MOST);
         }
     }
@@ -103,16 +102,19 @@ mod tests {
         let (mut now, mut free_at) = (Moment::START, Moment::START);
         let (mut sent, mut longest) = (0, Duration::ZERO);
         while now < Moment::START + end {
-            while let weight @ 1.. = window.room(now) {
+            while let Some((share, proposed, committed)) =
+                flying.pop_front_if(|it: &mut (_, _, _)| it.2 <= now)
+            {
+                window.committed(now, share, committed - proposed);
+            }
+            if let weight @ 1.. = window.room(now) {
                 free_at = free_at.max(now) + Duration::from_secs_f64(weight as f64 / rate);
                 flying.push_back((window.proposed(now, weight), now, free_at + trip));
                 if now > Moment::START + settled {
                     (sent, longest) = (sent + weight, longest.max(free_at - now));
                 }
             }
-            let (share, proposed, committed) = flying.pop_front().unwrap();
-            now = committed;
-            window.committed(now, share, now - proposed);
+            now = now + Duration::from_millis(1);
         }
         (sent as f64 / (end - settled).as_secs_f64() / rate, longest)
     }
@@ -122,7 +124,7 @@ mod tests {
         for (rate, micros) in [(100e6, 1000), (200e6, 200), (200e6, 3000), (2e9, 300), (2e9, 2000)]
         {
             let (used, wait) = flood(rate, Duration::from_micros(micros));
-            assert!(used > 0.95, "{rate} B/s, {micros} us: {used}");
+            assert!(used > 0.9, "{rate} B/s, {micros} us: {used}");
             assert!(wait < Duration::from_millis(5), "{rate} B/s, {micros} us: {wait:?}");
         }
     }

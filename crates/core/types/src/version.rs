@@ -105,6 +105,11 @@ impl ClusterVersion {
         self >= Self::FIFTH
     }
 
+    /// Whether the catalog holds client quotas, and brokers report their use to each other.
+    pub fn has_client_quotas(self) -> bool {
+        self >= Self::FIFTH
+    }
+
     /// Whether a heartbeat may name its broker's admin port.
     pub fn announces_admin_ports(self) -> bool {
         self >= Self::FIFTH

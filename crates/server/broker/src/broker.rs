@@ -32,7 +32,7 @@ use crate::security::{ClientTls, Expiries, hold_readiness, keep_passwords_open};
 use crate::settings::KafkaListener;
 use crate::shard_threads::ShardThreads;
 use crate::status::troubles;
-use crate::{Settings, admin, founding, maintenance, observe, stopping, threads};
+use crate::{Settings, accounting, admin, founding, maintenance, observe, stopping, threads};
 
 /// Huge pages add some 25 MB to a replay, whatever its size: the allocator has part-used pages for
 /// each size of block and each thread. A smaller `cold.memory` than this has no room for that.
@@ -178,7 +178,6 @@ impl<'a> Broker<'a> {
         if settings.producers.transactions {
             pools.background.spawn(crate::open_transactions::report(node.clone()));
         }
-        pools.background.spawn(crate::accounting::run(self.accounts.clone()));
         let threads = threads.spawn(threads_within_limit(settings.tuning.client_threads))?;
         pools.background.spawn(threads.clone().follow_the_load());
         let gauges = crate::saturation::Gauges {
@@ -276,7 +275,11 @@ impl<'a> Broker<'a> {
     }
 
     fn start_peers(&self, outlets: &Outlets, listener: std::net::TcpListener) -> Result<()> {
+        let (accounts, links) = (self.accounts.clone(), outlets.links.clone());
+        let (quota_reports, reports) = tokio::sync::mpsc::channel(accounting::MOST_WAITING_REPORTS);
+        self.pools.background.spawn(accounting::run(accounts, self.node.clone(), links, reports));
         let config = PeersConfig {
+            quota_reports,
             address: self.config.info.peer.clone(),
             build: self.config.info.build.clone(),
             boot_id: self.config.boot_id,

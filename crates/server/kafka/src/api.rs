@@ -91,15 +91,15 @@ apis! {
     DescribeProducers:       0..=0,   0,  64 * KIB;
     DescribeTransactions:    0..=0,   0,   MIB;
     ListTransactions:        0..=1,   0,  64 * KIB;
+    DescribeClientQuotas:    0..=1,   1,  64 * KIB;
+    AlterClientQuotas:       0..=1,   1,  MIB;
     // Only ever refused: see `unsupported`.
     ElectLeaders:            0..=2,   2,   MIB;
     AlterPartitionReassignments: 0..=1, 0, MIB;
-    AlterClientQuotas:       0..=1,   1,  64 * KIB;
     ShareGroupHeartbeat:     1..=1,   0,   MIB;
     // From here on, advertised only where clients log in.
     SaslHandshake:           0..=1,   i16::MAX, 64 * KIB;
     SaslAuthenticate:        0..=2,   2,  64 * KIB;
-    DescribeClientQuotas:    0..=1,   1,  64 * KIB;
     DescribeUserScramCredentials: 0..=0, 0, MIB;
     AlterUserScramCredentials:    0..=0, 0, MIB;
 }

@@ -173,8 +173,19 @@ impl Client {
 
     /// Never keep it across an `await`.
     #[inline]
-    pub fn account(&self) -> Ref<'_, Account> {
-        Ref::map(self.account.borrow(), |it| it.as_deref().expect("a request has chosen it"))
+    pub fn account(&self) -> Ref<'_, Arc<Account>> {
+        Ref::map(self.account.borrow(), |it| it.as_ref().expect("a request has chosen it"))
+    }
+
+    /// Whose share of the cold reader it takes.
+    pub fn sharer(&self) -> String {
+        self.account().name.sharer().into()
+    }
+
+    /// Charges its account, if it has one yet, for the time that this thread has worked since `began`.
+    #[inline]
+    pub fn charge_time(&self, began: std::time::Instant) {
+        self.account.borrow().iter().for_each(|account| account.charge_time(began));
     }
 
     /// The user who has logged in. Empty where nobody does.

@@ -367,7 +367,7 @@ pub fn catalog(rejection: &Rejection) -> Code {
         Rejection::Access(BadChange::BadName) => Code::InvalidRequest,
         Rejection::Access(BadChange::ReservedName) => Code::UnacceptableCredential,
         Rejection::Access(BadChange::NoSuchPassword) => Code::ResourceNotFound,
-        Rejection::Access(BadChange::Full) => Code::PolicyViolation,
+        Rejection::Access(BadChange::Full) | Rejection::TooManyQuotas => Code::PolicyViolation,
         // No command that a Kafka client can cause is rejected so.
         Rejection::UnknownShard(_)
         | Rejection::UnknownBroker(_)

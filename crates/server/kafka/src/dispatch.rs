@@ -5,7 +5,7 @@ use futures::future::LocalBoxFuture;
 use kafka_protocol::messages::ApiKey;
 use kafka_protocol::protocol::{Decodable, Encodable};
 
-use crate::admin::{acls, cluster, configs, quorum, records, topics, users};
+use crate::admin::{acls, cluster, configs, quorum, quotas, records, topics, users};
 use crate::api::Api;
 use crate::api_versions::api_versions;
 use crate::call::Call;
@@ -74,6 +74,8 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         Api::DescribeConfigs => run(call, configs::describe),
         Api::AlterConfigs => run(call, configs::replace),
         Api::IncrementalAlterConfigs => run(call, configs::alter),
+        Api::DescribeClientQuotas => run(call, quotas::describe),
+        Api::AlterClientQuotas => run(call, quotas::alter),
         Api::DescribeCluster => run(call, cluster::describe),
         Api::DescribeQuorum => run(call, quorum::describe),
         Api::ListConfigResources => run(call, configs::list_resources),
@@ -82,7 +84,6 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
 
         Api::ElectLeaders => run(call, unsupported::elect_leaders),
         Api::AlterPartitionReassignments => run(call, unsupported::reassign),
-        Api::AlterClientQuotas => run(call, unsupported::alter_quotas),
         Api::ShareGroupHeartbeat => run(call, unsupported::share_group),
 
         Api::SaslHandshake => run(call, security::late_handshake),
@@ -90,7 +91,6 @@ pub fn start<'a, B: Backend>(call: &'a Call<'a, B>) -> Running<'a> {
         Api::DescribeAcls => run(call, acls::describe),
         Api::CreateAcls => run(call, acls::create),
         Api::DeleteAcls => run(call, acls::delete),
-        Api::DescribeClientQuotas => run(call, users::describe_quotas),
         Api::DescribeUserScramCredentials => run(call, users::describe),
         Api::AlterUserScramCredentials => run(call, users::alter),
     }

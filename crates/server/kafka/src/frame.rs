@@ -13,7 +13,7 @@ use crate::codec::{self, Malformed, Reader, Writer};
 use crate::received::Received;
 use crate::response::{Response, finish};
 
-const LONGEST_CLIENT_ID: usize = 255;
+pub const LONGEST_CLIENT_ID: usize = 255;
 /// A tagged field of both headers, which only the `weir` command sends. A response's has the version
 /// of the catalog that it is from. A request's is empty, or has the one that its change was decided on.
 const CATALOG_VERSION_TAG: u8 = 119;

@@ -63,6 +63,10 @@ pub fn route<B: Backend>(call: Call<'_, B>) -> Running<'_> {
 
 async fn answer<B: Backend>(call: Call<'_, B>) -> Result<Response, Closed> {
     let (routes, api) = (&call.wire.config.routes, call.frame.api);
+    let throttled = call.client.account().throttle(call.wire.thread, api, 0);
+    if let Some(throttled) = throttled {
+        throttled.await;
+    }
     let route = if api.is_a_consumers() {
         routes.consumers.as_ref()
     } else if !is_trivial(&call) {
@@ -144,6 +148,13 @@ impl Forwarded {
                     in_turn(&call).await
                 }
             };
+            let mut answering = std::pin::pin!(answering);
+            let answering = std::future::poll_fn(|cx| {
+                let began = client.account().has_quotas().then(std::time::Instant::now);
+                let polled = answering.as_mut().poll(cx);
+                began.inspect(|&began| client.charge_time(began));
+                polled
+            });
             tokio::select! {
                 biased;
                 () = reply.closed() => return,

@@ -5,15 +5,13 @@
 //! in silence. So these few are advertised. A client that is set to an old release of Kafka does not
 //! look at all, so the versions that carry old message formats are answered too.
 
-use kafka_protocol::messages::alter_client_quotas_response::{EntityData, EntryData};
 use kafka_protocol::messages::alter_partition_reassignments_response::{
     ReassignablePartitionResponse, ReassignableTopicResponse,
 };
 use kafka_protocol::messages::elect_leaders_response::{PartitionResult, ReplicaElectionResult};
 use kafka_protocol::messages::{
-    AlterClientQuotasRequest, AlterClientQuotasResponse, AlterPartitionReassignmentsRequest,
-    AlterPartitionReassignmentsResponse, ElectLeadersRequest, ElectLeadersResponse,
-    ShareGroupHeartbeatRequest, ShareGroupHeartbeatResponse,
+    AlterPartitionReassignmentsRequest, AlterPartitionReassignmentsResponse, ElectLeadersRequest,
+    ElectLeadersResponse, ShareGroupHeartbeatRequest, ShareGroupHeartbeatResponse,
 };
 
 use crate::api::Api;
@@ -32,22 +30,6 @@ pub async fn share_group<B: Backend>(
     ShareGroupHeartbeatResponse::default()
         .with_error_code(LEFT_OUT.code())
         .with_error_message(Some(message.into()))
-}
-
-pub async fn alter_quotas<B: Backend>(
-    _: &Call<'_, B>,
-    request: AlterClientQuotasRequest,
-) -> AlterClientQuotasResponse {
-    let entries = request.entries.into_iter().map(|entry| {
-        let entity = entry.entity.into_iter().map(|it| {
-            EntityData::default().with_entity_type(it.entity_type).with_entity_name(it.entity_name)
-        });
-        EntryData::default()
-            .with_entity(entity.collect())
-            .with_error_code(LEFT_OUT.code())
-            .with_error_message(Some("Weir does not support quotas".into()))
-    });
-    AlterClientQuotasResponse::default().with_entries(entries.collect())
 }
 
 pub async fn reassign<B: Backend>(

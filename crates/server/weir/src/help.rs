@@ -8,7 +8,10 @@ use clap_complete::Shell;
 
 const GROUPS: &[(&str, &[&str])] = &[
     ("Try it", &["dev"]),
-    ("Records, topics and clients", &["produce", "consume", "topic", "group", "user", "acl"]),
+    (
+        "Records, topics and clients",
+        &["produce", "consume", "topic", "group", "user", "acl", "quota"],
+    ),
     ("Run a cluster", &["found", "broker", "status", "settings", "upgrade"]),
     ("Change its shape", &["grow", "drain", "add-shards", "move"]),
     ("Check and recover", &["verify", "vouch", "revive", "restore", "resume"]),

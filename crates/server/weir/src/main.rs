@@ -78,6 +78,11 @@ enum Command {
     /// Say what each user may do
     #[command(after_help = "Example:\n  weir acl create van-17 --operation write --topic scans")]
     Acl(kafka::acl::Args),
+    /// Hold users and client ids to rates
+    #[command(
+        after_help = "Example:\n  weir quota set --for-user backfill producer_byte_rate=50MB"
+    )]
+    Quota(kafka::quota::Args),
     /// Run one broker
     #[command(after_help = "Example:\n  weir broker --config /etc/weir/broker.toml")]
     Broker(config::ConfigArgs),
@@ -176,6 +181,7 @@ fn run(command: Command) -> Result<()> {
         Command::Transaction(args) => block_on(kafka::transaction::run(args)),
         Command::User(args) => block_on(kafka::user::run(args)),
         Command::Acl(args) => block_on(kafka::acl::run(args)),
+        Command::Quota(args) => block_on(kafka::quota::run(args)),
         Command::Broker(args) => {
             let settings = args.settings()?;
             logging::never_block()?;

@@ -30,11 +30,6 @@ var kafkaGoModes = modes{
 		request := kafka.AlterPartitionReassignmentsRequest{Topic: job.Topic, Assignments: replicas}
 		check(must(kafkaGoClient().AlterPartitionReassignments(background, &request)).Error)
 	},
-	"quota": func() {
-		van := []kafka.AlterClientQuotaEntity{{EntityType: "client-id", EntityName: "van"}}
-		request := kafka.AlterClientQuotasRequest{Entries: []kafka.AlterClientQuotaEntry{{Entities: van}}}
-		check(must(kafkaGoClient().AlterClientQuotas(background, &request)).Entries[0].Error)
-	},
 	"produce": kafkaGoProduce,
 	"consume": func() {
 		kafkaGoRead(kafka.NewReader(kafka.ReaderConfig{Brokers: brokers(), Topic: job.Topic, GroupID: job.Group}))

@@ -43,10 +43,7 @@ async def produce():
     options = {"compression_type": job.codec, "enable_idempotence": job.idempotent}
     async with AIOKafkaProducer(**settings, **options) as producer:
         while line := await asyncio.to_thread(sys.stdin.readline):
-            sent = {
-                key: await producer.send(job.topic, timestamp_ms=timestamp, **fields)
-                for key, timestamp, fields in parse_records(line)
-            }
+            sent = {key: await producer.send(job.topic, timestamp_ms=timestamp, **fields) for key, timestamp, fields in parse_records(line)}
             for key, future in sent.items():
                 try:
                     at = await future

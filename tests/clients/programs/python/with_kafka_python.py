@@ -38,10 +38,7 @@ def old_format():
 def produce():
     producer = KafkaProducer(**settings, compression_type=job.codec)
     for line in sys.stdin:
-        sent = {
-            key: producer.send(job.topic, timestamp_ms=timestamp, **fields)
-            for key, timestamp, fields in parse_records(line)
-        }
+        sent = {key: producer.send(job.topic, timestamp_ms=timestamp, **fields) for key, timestamp, fields in parse_records(line)}
         for key, future in sent.items():
             try:
                 at = future.get()

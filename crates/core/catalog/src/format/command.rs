@@ -11,6 +11,7 @@ use weir_types::format::Undecodable::Malformed;
 use weir_types::format::{Decoded, Format, live, required};
 
 use super::assignment::{pack_unarchived_topic, unpack_unarchived_topic};
+use super::client_quotas::{pack_quotas, unpack_quotas};
 use super::{require, rows};
 use crate::{Command, FinalSeals, HandOver, Retention};
 
@@ -95,6 +96,9 @@ impl Format for Command {
             }),
             Self::FreeNames { through } => {
                 Kind::FreeNames(FreeNames { through_version: through.to_proto() })
+            }
+            Self::AlterQuotas { entity, changes } => {
+                Kind::AlterQuotas(pack_quotas(entity, changes))
             }
             Self::Access(change) => Kind::Access(change.to_proto()),
 
@@ -252,6 +256,10 @@ impl Format for Command {
                 Self::DateDeletions { through: live(it.through_version)?, at: live(it.at_ms)? }
             }
             Kind::FreeNames(it) => Self::FreeNames { through: live(it.through_version)? },
+            Kind::AlterQuotas(it) => {
+                let (entity, changes) = unpack_quotas(it)?;
+                Self::AlterQuotas { entity, changes }
+            }
             Kind::Access(it) => Self::Access(live(it)?),
 
             Kind::Register(it) => {

@@ -7,6 +7,7 @@
 mod archive;
 mod assignment;
 mod catalog;
+mod client_quotas;
 mod command;
 #[cfg(test)]
 mod samples;

@@ -211,6 +211,7 @@ fn catalog() -> Catalog {
         },
         backlog: Arc::new(backlog),
         access: Arc::default(),
+        client_quotas: Arc::default(),
         recent_changes: Arc::default(),
         recent_access_changes: Arc::default(),
         revocations: Default::default(),
@@ -387,6 +388,19 @@ fn deleted_topics_keep_their_encoding() {
     ] {
         check_sample(&format!("catalog/commands/{name}"), &command);
     }
+}
+
+#[test]
+fn client_quotas_keep_their_encoding() {
+    use crate::{EntityName, QuotaEntity, QuotaKind};
+    let (user, client_id) = (Some(EntityName::Named("ops".into())), Some(EntityName::Default));
+    let changes =
+        QuotaKind::ALL.into_iter().zip([Some(1e6), None, Some(12.5), Some(3.0)]).collect();
+    let command = Command::AlterQuotas { entity: QuotaEntity { user, client_id }, changes };
+    check_sample("catalog/commands/alter-quotas", &command);
+    let mut catalog = Catalog::found(FOUNDING);
+    catalog.apply(command).unwrap();
+    check_sample("catalog/catalog-with-quotas", &catalog);
 }
 
 #[test]

@@ -69,6 +69,7 @@ impl PeerMessage {
             Some(Kind::Relayed(relayed)) => relayed_from_proto(relayed)?,
             Some(Kind::BoundsResponse(response)) => Body::Ends(live(response)?),
             Some(Kind::Transactions(notes)) => Body::Transactions(live(notes)?),
+            Some(Kind::QuotaUse(it)) => quota_use(it)?,
             Some(Kind::Probe(it)) => Body::Probe(probe::probe_from_proto(it)),
             Some(Kind::ProbeAnswer(it)) => Body::ProbeAnswer(probe::answer_from_proto(it)),
             None => Body::Unread,
@@ -80,6 +81,13 @@ impl PeerMessage {
 fn ask_ends(proto::BoundsRequest { log, id, partitions }: proto::BoundsRequest) -> Decoded<Body> {
     let request = EndsRequest { id: required(id)?, partitions: live(partitions)?, via: None };
     Ok(Body::AskEnds(required(log)?, request))
+}
+
+fn quota_use(proto::QuotaUse { key, amount }: proto::QuotaUse) -> Decoded<Body> {
+    if key.len() != amount.len() || !amount.iter().all(|&it| weir_catalog::is_quota_rate(it)) {
+        return Err(Malformed);
+    }
+    Ok(Body::QuotaUse(live::<Vec<_>>(key)?.into_iter().zip(amount).collect()))
 }
 
 fn relayed_from_proto(proto::Relayed { from, to, body }: proto::Relayed) -> Decoded<Body> {
@@ -121,6 +129,10 @@ fn head_of(body: &Body) -> Kind {
         }
         Body::Ends(response) => Kind::BoundsResponse(response.to_proto()),
         Body::Transactions(notes) => Kind::Transactions(notes.to_proto()),
+        Body::QuotaUse(used) => {
+            let (key, amount) = used.iter().map(|(key, amount)| (key.to_proto(), amount)).unzip();
+            Kind::QuotaUse(proto::QuotaUse { key, amount })
+        }
         Body::Probe(it) => Kind::Probe(probe::probe_to_proto(*it)),
         Body::ProbeAnswer(it) => Kind::ProbeAnswer(probe::answer_to_proto(*it)),
         Body::Relayed(relayed) => Kind::Relayed(relayed_to_proto(relayed)),

@@ -183,6 +183,13 @@ fn every_message_encodes_as_its_sample_does() {
     check_frame("broker-heartbeat", Body::Heartbeat(heartbeat(BucketStanding::Confirmed).into()));
 }
 
+#[test]
+fn a_report_on_quotas_keeps_its_encoding() {
+    let (kind, name) = (weir_catalog::QuotaKind::ConsumerByteRate, |it: &str| Some(it.to_owned()));
+    let key = weir_catalog::QuotaKey { kind, user: name("ops"), client_id: name("van") };
+    check_frame("quota-use", Body::QuotaUse(vec![(key, 1e6)]));
+}
+
 /// A frame whose head has a field that this build does not know, after whatever it does know.
 fn from_a_later_build(head: proto::PeerMessage) -> Body {
     let mut head = head.encode_to_vec();

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use weir_catalog::Command;
+use weir_catalog::{Command, QuotaKey};
 use weir_health::{Probe, ProbeAnswer, ProbeSize};
 use weir_raft::{Lane, Message};
 use weir_transaction::Notes;
@@ -36,6 +36,9 @@ pub enum Body {
     Probe(Probe),
     ProbeAnswer(ProbeAnswer),
     Relayed(Relayed),
+    /// What its sender's clients have used of their quotas since the last. It is for the Kafka layer, and
+    /// no machine reads it. Since cluster version 5.
+    QuotaUse(Vec<(QuotaKey, f64)>),
     /// It is of a version or a kind that this build does not know.
     Unread,
 }
@@ -52,7 +55,7 @@ impl PeerMessage {
     pub fn lane(&self) -> Lane {
         match &self.body {
             Body::Replica(_, _, message) => message.lane(),
-            Body::Heartbeat(_) | Body::Unread => Lane::Control,
+            Body::Heartbeat(_) | Body::QuotaUse(_) | Body::Unread => Lane::Control,
             Body::AskEnds(..) | Body::Ends(_) | Body::Transactions(_) => Lane::Data,
             Body::Propose(_) | Body::Relayed(_) => Lane::Data,
             Body::Probe(probe) | Body::ProbeAnswer(ProbeAnswer { probe, .. }) => match probe.size {

@@ -301,6 +301,7 @@ impl Node {
             }
             Body::Propose(forwarded) => self.copy.take(forwarded),
             Body::Relayed(relayed) => self.relay(from, relayed),
+            Body::QuotaUse(_) => {}
             Body::Probe(probe) => {
                 self.out.send(from, Body::ProbeAnswer(self.health.detector.answer(probe)));
             }

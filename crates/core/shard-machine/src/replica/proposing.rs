@@ -112,7 +112,7 @@ impl ShardReplica {
             // If everything was sealed until now, the other brokers must hear that it is not.
             self.has_news |= self.unsealed_bytes() == 0;
             // A producer that waits for each acknowledgement has nobody to share an entry with.
-            let is_shared = slots.len() > 1;
+            let is_shared = slots.len() > 1 || (weight > 0 && !self.proposal_queue.is_empty());
             self.next_entry_at =
                 if is_shared { turn.now.next_tick(turn.config.entry_pace) } else { turn.now };
 

@@ -31,12 +31,12 @@ use std::time::{Duration, Instant};
 
 use tokio::io::BufReader;
 use tokio::net::TcpListener;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 use weir_bucket::S3Bucket;
 use weir_log::Lineage;
-use weir_node::{Envelope, Event, PeerMessage, View};
+use weir_node::{Body, Envelope, Event, PeerMessage, View};
 use weir_types::{BootId, BrokerId, CatalogVersion};
 
 pub(crate) use self::link::Links;
@@ -52,6 +52,7 @@ use crate::node_handle::NodeHandle;
 use crate::shard_threads::ShardThreads;
 use crate::socket::{self, Tcp};
 
+pub(crate) type QuotaReport = Vec<(weir_catalog::QuotaKey, f64)>;
 type Socket = socket::Socket<BufReader<Tcp>>;
 
 const ASK_AROUND_EVERY: Duration = Duration::from_millis(200);
@@ -78,6 +79,7 @@ struct Shared {
     links: Links,
     trust: Trust,
     node: NodeHandle,
+    quota_reports: mpsc::Sender<QuotaReport>,
     threads: Arc<ShardThreads>,
 }
 
@@ -101,14 +103,25 @@ pub(crate) struct PeersConfig {
     pub bucket: Arc<S3Bucket>,
     pub links: Links,
     pub node: NodeHandle,
+    pub quota_reports: mpsc::Sender<QuotaReport>,
     pub threads: Arc<ShardThreads>,
 }
 
 impl Peers {
     /// Dials every broker that it hears of, and answers those that dial. It never returns.
     pub async fn run(config: PeersConfig, listener: TcpListener) {
-        let PeersConfig { address, build, boot_id, join, trust, bucket, links, node, threads } =
-            config;
+        let PeersConfig {
+            address,
+            build,
+            boot_id,
+            join,
+            trust,
+            bucket,
+            links,
+            node,
+            quota_reports,
+            threads,
+        } = config;
         let mut views = node.views.clone();
         let shared = Shared {
             address,
@@ -123,6 +136,7 @@ impl Peers {
             links,
             trust,
             node,
+            quota_reports,
             threads,
         };
         let peers = Self { shared: Rc::new(shared) };
@@ -280,9 +294,9 @@ impl Peers {
         let calling = self.shared.known.borrow()[&from].callers.clone();
         // It is evidently back, so there is no need to wait before dialling it.
         self.shared.links.hurry(from);
-        let node = self.shared.node.clone();
+        let (node, reports) = (self.shared.node.clone(), self.shared.quota_reports.clone());
         let receiving = self.carry(from, async move {
-            let Err(why) = receive(from, stream, node).await;
+            let Err(why) = receive(from, stream, node, reports).await;
             why
         });
         spawn_local(async move {
@@ -311,12 +325,22 @@ impl Peers {
     }
 }
 
-async fn receive(from: BrokerId, mut stream: Socket, node: NodeHandle) -> io::Result<Infallible> {
+async fn receive(
+    from: BrokerId,
+    mut stream: Socket,
+    node: NodeHandle,
+    quota_reports: mpsc::Sender<QuotaReport>,
+) -> io::Result<Infallible> {
     let mut frames = FrameReader::new();
     loop {
         let message = PeerMessage::decode(frames.next(&mut stream).await?);
         let message = message.inspect_err(|why| tracing::warn!(%from, "a message is {why}"));
-        node.post(Envelope::message(from, message.map_err(io::Error::other)?));
+        match message.map_err(io::Error::other)? {
+            PeerMessage { body: Body::QuotaUse(report), .. } => {
+                drop(quota_reports.try_send(report))
+            }
+            message => node.post(Envelope::message(from, message)),
+        }
     }
 }
 

@@ -2,13 +2,17 @@
 //!
 //! Invariant: counting takes no lock, and threads seldom share a cache line for it.
 
+use std::collections::HashMap;
 use std::sync::atomic::Ordering::{AcqRel, Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
+use std::sync::{Arc, RwLock};
 
 use serde::{Deserialize, Serialize};
+use weir_catalog::QuotaKind;
 use weir_types::UserKey;
 
 use super::Usage;
+use super::quota::{Quota, Quotas};
 
 const STRIPES: usize = 8;
 
@@ -25,6 +29,9 @@ pub struct Account {
     /// Of [`Name::sharer`].
     pub key: UserKey,
     standing: [AtomicU8; 2],
+    /// A bit for each kind that it has.
+    quota_kinds: AtomicU8,
+    quotas: RwLock<Quotas>,
     /// Since the counts were last taken.
     is_used: AtomicBool,
     stripes: [Stripe; STRIPES],
@@ -58,14 +65,39 @@ impl Name {
 
 impl Account {
     pub(super) fn new(name: Name) -> Self {
-        let (standing, is_used, stripes) = Default::default();
-        Self { key: UserKey::of(name.sharer().as_bytes()), name, standing, is_used, stripes }
+        let (standing, quota_kinds, quotas, is_used, stripes) = Default::default();
+        let key = UserKey::of(name.sharer().as_bytes());
+        Self { name, key, standing, quota_kinds, quotas, is_used, stripes }
     }
 
     #[inline]
     pub fn standing(&self, direction: Direction) -> Standing {
         [Standing::Light, Standing::Heavy, Standing::HeavyBesideLight]
             [usize::from(self.standing[direction as usize].load(Relaxed))]
+    }
+
+    #[inline]
+    pub fn has_quotas(&self) -> bool {
+        self.quota_kinds.load(Relaxed) != 0
+    }
+
+    #[inline]
+    pub(super) fn quota(&self, kind: QuotaKind) -> Option<Arc<Quota>> {
+        if self.quota_kinds.load(Relaxed) & (1 << kind as u8) == 0 {
+            return None;
+        }
+        self.quotas.read().expect("nothing panics while it is locked")[kind as usize].clone()
+    }
+
+    pub(super) fn set_quotas(&self, quotas: Quotas) {
+        let kinds = quotas.iter().zip(0..).map(|(it, bit)| u8::from(it.is_some()) << bit).sum();
+        let mut own = self.quotas.write().expect("nothing panics while it is locked");
+        for (own, new) in own.iter_mut().zip(quotas) {
+            let stays = |it: &Arc<Quota>| new.as_ref().is_some_and(|new| Arc::ptr_eq(it, new));
+            own.iter().filter(|it| !stays(it)).for_each(|it| it.forgive());
+            *own = new;
+        }
+        self.quota_kinds.store(kinds, Relaxed);
     }
 
     /// `thread` is from [`Accounts::next_thread`](super::Accounts::next_thread).
@@ -84,6 +116,7 @@ impl Account {
         add(&counts.batches, more.batches);
         add(&counts.fetches, more.fetches);
         add(&counts.throttled_micros, more.throttled_micros);
+        add(&counts.throttled_responses, more.throttled_responses);
         // A store each time would pull its cache line from thread to thread.
         if !self.is_used.load(SeqCst) {
             self.is_used.store(true, SeqCst);
@@ -98,7 +131,8 @@ impl Account {
         taken.fold(Usage::default(), |sum, more| sum.zip(more, |a, b| a + b))
     }
 
-    pub(super) fn set_standing(&self, standing: [Standing; 2]) {
+    pub(super) fn set_standing(&self, heavy: &HashMap<String, [Standing; 2]>) {
+        let standing = heavy.get(self.name.sharer()).copied().unwrap_or_default();
         self.standing.iter().zip(standing).for_each(|(it, new)| it.store(new as u8, Relaxed));
     }
 }

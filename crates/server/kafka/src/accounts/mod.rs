@@ -1,12 +1,15 @@
-//! One account for each client id of each user: what it has used, and whether its user is heavy.
+//! One account for each client id of each user: what it has used, whether its user is heavy, and its quotas.
 //!
 //! Shares go by user, or by client id where nobody logs in. A request only adds to counts and reads flags.
 //! [`Accounts::settle`] turns the counts into rates, ten times a second, and sets the flags.
 //!
-//! Invariant (I5): there are at most [`MOST_ACCOUNTS`], and one more for each user.
+//! Invariant: a client thread never waits for work that grows with the number of accounts.
 
 mod account;
+mod directory;
 mod level;
+mod quota;
+mod throttle;
 mod usage;
 
 use std::collections::HashMap;
@@ -16,14 +19,16 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use tokio::time::Instant;
+use weir_catalog::{ClientQuotas, QuotaKey, QuotaKind};
 
 pub use account::Name;
 pub(crate) use account::{Account, Direction, Standing};
+use directory::{Directory, HeavyUsers};
+pub(crate) use throttle::{Throttled, mutations};
 pub use usage::Usage;
 
-/// Client ids that come after so many are counted together.
-const MOST_ACCOUNTS: usize = 100_000;
-const OTHER_CLIENTS: &str = "(others)";
+/// In one report. The rest go in a later one.
+const MOST_REPORTED: usize = 2000;
 /// Rates are means over about this long.
 const MEMORY: Duration = Duration::from_secs(2);
 /// A light user is protected for so long after its last request, and an account is kept as long.
@@ -35,15 +40,16 @@ pub struct Accounts(Arc<Shared>);
 
 #[derive(Debug, Default)]
 struct Shared {
+    /// Never locked for more than one account.
+    directory: Mutex<Directory>,
+    /// No client thread locks it.
     books: Mutex<Books>,
     threads: AtomicUsize,
 }
 
 #[derive(Debug, Default)]
 struct Books {
-    entries: HashMap<Name, Entry>,
-    /// By the name that shares go by, those who are not light both ways.
-    heavy: HashMap<String, [Standing; 2]>,
+    entries: Vec<Entry>,
     settled_at: Option<Instant>,
 }
 
@@ -60,34 +66,51 @@ struct Entry {
 impl Accounts {
     pub const SETTLE_EVERY: Duration = Duration::from_millis(100);
 
-    pub fn settle(&self) {
-        let (books, now) = (&mut *self.books(), Instant::now());
-        let passed = books.settled_at.replace(now).map_or(Self::SETTLE_EVERY, |then| now - then);
+    /// Also applies the catalog's `limits`. Returns what has been charged to quotas here since the last
+    /// call, which the other brokers must [`hear`](Self::hear).
+    pub fn settle(&self, limits: &Arc<ClientQuotas>) -> Vec<(QuotaKey, f64)> {
+        let (Books { entries, settled_at }, now) = (&mut *lock(&self.0.books), Instant::now());
+        let earlier_limits = std::mem::replace(&mut self.directory().limits, limits.clone());
+        self.enter_the_new(entries, now);
+        if !Arc::ptr_eq(&earlier_limits, limits) {
+            entries.iter().for_each(|entry| self.directory().apply_limits(&entry.account));
+        }
+        let passed = settled_at.replace(now).map_or(Self::SETTLE_EVERY, |then| now - then);
         let kept = (-passed.div_duration_f64(MEMORY)).exp();
-        books.entries.retain(|_, entry| {
+        entries.retain_mut(|entry| {
             entry.settle(now, kept, passed);
-            now - entry.used_at < IDLE_AFTER || Arc::strong_count(&entry.account) > 1
+            let is_idle =
+                now - entry.used_at >= IDLE_AFTER && Arc::strong_count(&entry.account) == 2;
+            !(is_idle && self.directory().close(&entry.account))
         });
-        books.rank(now);
+        let heavy = Arc::new(heavy_users(entries));
+        let earlier = std::mem::replace(&mut self.directory().heavy, heavy.clone());
+        if earlier != heavy {
+            self.enter_the_new(entries, now);
+            entries.iter().for_each(|entry| entry.account.set_standing(&heavy));
+        }
+        let quotas =
+            entries.iter().flat_map(|it| QuotaKind::ALL.map(|kind| it.account.quota(kind)));
+        quotas.filter_map(|quota| quota?.take_report()).take(MOST_REPORTED).collect()
+    }
+
+    pub fn hear(&self, report: &[(QuotaKey, f64)]) {
+        for (key, amount) in report {
+            let quota = self.directory().quota(key);
+            quota.inspect(|quota| quota.charge_for_a_peer(*amount));
+        }
     }
 
     /// Each account with what it has used since it was opened, and what it uses in a second.
     pub fn for_each(&self, mut visit: impl FnMut(&Name, Usage<u64>, Usage<f64>)) {
-        self.books().entries.iter().for_each(|(name, it)| visit(name, it.total, it.rate));
+        lock(&self.0.books)
+            .entries
+            .iter()
+            .for_each(|it| visit(&it.account.name, it.total, it.rate));
     }
 
-    pub(crate) fn open(&self, mut name: Name) -> Arc<Account> {
-        let Books { entries, heavy, .. } = &mut *self.books();
-        if entries.len() >= MOST_ACCOUNTS && !entries.contains_key(&name) {
-            name.client_id = OTHER_CLIENTS.into();
-        }
-        let entry = entries.entry(name).or_insert_with_key(|name| {
-            let account = Arc::new(Account::new(name.clone()));
-            account.set_standing(heavy.get(name.sharer()).copied().unwrap_or_default());
-            let (total, rate, active_at) = Default::default();
-            Entry { account, total, rate, active_at, used_at: Instant::now() }
-        });
-        entry.account.clone()
+    pub(crate) fn open(&self, name: Name) -> Arc<Account> {
+        self.directory().open(name)
     }
 
     /// For a thread to count under.
@@ -95,8 +118,16 @@ impl Accounts {
         self.0.threads.fetch_add(1, Relaxed)
     }
 
-    fn books(&self) -> MutexGuard<'_, Books> {
-        self.0.books.lock().expect("nothing panics while it is locked")
+    fn enter_the_new(&self, entries: &mut Vec<Entry>, now: Instant) {
+        let opened = std::mem::take(&mut self.directory().opened);
+        entries.extend(opened.into_iter().map(|account| {
+            let (total, rate, active_at) = Default::default();
+            Entry { account, total, rate, active_at, used_at: now }
+        }));
+    }
+
+    fn directory(&self) -> MutexGuard<'_, Directory> {
+        lock(&self.0.directory)
     }
 }
 
@@ -115,28 +146,23 @@ impl Entry {
     }
 }
 
-impl Books {
-    fn rank(&mut self, now: Instant) {
-        let mut heavy = HashMap::<String, [Standing; 2]>::new();
-        for direction in [Direction::Writing, Direction::Reading] {
-            let mut rates = HashMap::<&str, f64>::new();
-            for (name, entry) in &self.entries {
-                if entry.active_at[direction as usize].is_some_and(|at| now - at < IDLE_AFTER) {
-                    *rates.entry(name.sharer()).or_default() += entry.rate.weight(direction);
-                }
-            }
-            let level = level::of(rates.values().copied());
-            let has_light = rates.values().any(|&rate| rate <= level);
-            for (name, _) in rates.into_iter().filter(|&(_, rate)| rate > level) {
-                heavy.entry(name.into()).or_default()[direction as usize] =
-                    if has_light { Standing::HeavyBesideLight } else { Standing::Heavy };
-            }
+fn heavy_users(entries: &[Entry]) -> HeavyUsers {
+    let mut heavy = HeavyUsers::new();
+    for direction in [Direction::Writing, Direction::Reading] {
+        let mut rates = HashMap::<&str, f64>::new();
+        for entry in entries.iter().filter(|it| it.active_at[direction as usize].is_some()) {
+            *rates.entry(entry.account.name.sharer()).or_default() += entry.rate.weight(direction);
         }
-        if heavy != self.heavy {
-            for (name, entry) in &self.entries {
-                entry.account.set_standing(heavy.get(name.sharer()).copied().unwrap_or_default());
-            }
-            self.heavy = heavy;
+        let level = level::of(rates.values().copied());
+        let has_light = rates.values().any(|&rate| rate <= level);
+        for (name, _) in rates.into_iter().filter(|&(_, rate)| rate > level) {
+            heavy.entry(name.into()).or_default()[direction as usize] =
+                if has_light { Standing::HeavyBesideLight } else { Standing::Heavy };
         }
     }
+    heavy
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics while it is locked")
 }

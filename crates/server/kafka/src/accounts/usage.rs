@@ -18,7 +18,10 @@ pub struct Usage<T: Default> {
     pub requests: T,
     pub batches: T,
     pub fetches: T,
+    /// For which a quota held its requests here.
     pub throttled_micros: T,
+    /// They told it to wait. A client that does so is seldom held.
+    pub throttled_responses: T,
 }
 
 impl<T: Default> Usage<T> {
@@ -35,6 +38,7 @@ impl<T: Default> Usage<T> {
             batches: both(self.batches, other.batches),
             fetches: both(self.fetches, other.fetches),
             throttled_micros: both(self.throttled_micros, other.throttled_micros),
+            throttled_responses: both(self.throttled_responses, other.throttled_responses),
         }
     }
 
@@ -47,6 +51,7 @@ impl<T: Default> Usage<T> {
             batches: each(&self.batches),
             fetches: each(&self.fetches),
             throttled_micros: each(&self.throttled_micros),
+            throttled_responses: each(&self.throttled_responses),
         }
     }
 }

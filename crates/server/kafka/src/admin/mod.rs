@@ -7,6 +7,7 @@ mod broker_settings;
 pub mod cluster;
 pub mod configs;
 pub mod quorum;
+pub mod quotas;
 pub mod records;
 pub mod repeated_deletions;
 pub mod submit;
@@ -104,7 +105,10 @@ async fn each<T>(items: impl Iterator<Item = impl Future<Output = T>>) -> Vec<T>
 /// Returns once every broker that follows the catalog has the topics that this one has. A client's
 /// next request may go to any of them, and some clients take "unknown topic" as final.
 pub(crate) async fn wait_until_topics_have_spread<B: Backend>(call: &Call<'_, B>) {
-    let version = call.view().catalog.assignments_version();
+    wait_until_spread(call, call.view().catalog.assignments_version()).await;
+}
+
+async fn wait_until_spread<B: Backend>(call: &Call<'_, B>, version: weir_types::CatalogVersion) {
     let lags = |broker: &BrokerReport| broker.reaches_catalog && broker.catalog_version < version;
     let deadline = Instant::now() + SPREADS_WITHIN;
     while call.view().brokers.values().any(lags) && Instant::now() < deadline {

@@ -49,7 +49,9 @@ pub async fn create<B: Backend>(
             .with_error_code(code)
             .with_error_message(message)
     });
-    CreateTopicsResponse::default().with_topics(each_and_spread(call, results).await)
+    CreateTopicsResponse::default()
+        .with_topics(each_and_spread(call, results).await)
+        .with_throttle_time_ms(call.throttle_millis())
 }
 
 /// It waits once for the whole request, or one slow broker would use up a long request's time.
@@ -178,7 +180,9 @@ pub async fn grow<B: Backend>(
             .with_error_code(code)
             .with_error_message(message)
     });
-    CreatePartitionsResponse::default().with_results(each_and_spread(call, results).await)
+    CreatePartitionsResponse::default()
+        .with_results(each_and_spread(call, results).await)
+        .with_throttle_time_ms(call.throttle_millis())
 }
 
 pub async fn delete<B: Backend>(
@@ -223,7 +227,9 @@ pub async fn delete<B: Backend>(
             .with_error_code(code)
             .with_error_message(message)
     });
-    DeleteTopicsResponse::default().with_responses(responses.collect())
+    DeleteTopicsResponse::default()
+        .with_responses(responses.collect())
+        .with_throttle_time_ms(call.throttle_millis())
 }
 
 fn deletion<B: Backend>(

@@ -9,8 +9,7 @@ use kafka_protocol::messages::describe_user_scram_credentials_response::{
 };
 use kafka_protocol::messages::{
     AlterUserScramCredentialsRequest, AlterUserScramCredentialsResponse,
-    DescribeClientQuotasRequest, DescribeClientQuotasResponse, DescribeUserScramCredentialsRequest,
-    DescribeUserScramCredentialsResponse,
+    DescribeUserScramCredentialsRequest, DescribeUserScramCredentialsResponse,
 };
 use tokio::time::Instant;
 use weir_access::{AccessChange, Mechanism, Operation, User, Verifier};
@@ -114,16 +113,4 @@ fn described(name: &str, user: Option<&User>) -> DescribeUserScramCredentialsRes
         .with_error_code(code)
         .with_error_message(message)
         .with_credential_infos(credentials.collect())
-}
-
-/// Weir has no quotas, but Kafka's `configs` tool asks for them before it describes a user.
-pub async fn describe_quotas<B: Backend>(
-    call: &Call<'_, B>,
-    _: DescribeClientQuotasRequest,
-) -> DescribeClientQuotasResponse {
-    let (code, message) = code_and_message(&secured(call, Operation::DescribeConfigs));
-    DescribeClientQuotasResponse::default()
-        .with_error_code(code)
-        .with_error_message(message)
-        .with_entries(Some(Vec::new()))
 }

@@ -58,6 +58,7 @@ impl Api {
                 | CreateAcls
                 | DeleteAcls
                 | AlterUserScramCredentials
+                | AlterClientQuotas
                 | DeleteGroups
                 | OffsetDelete
         )

@@ -32,7 +32,7 @@ pub use arrival::{Arrival, Role};
 pub use heavy_turns::HeavyTurns;
 pub use inbox::ReadBuffer;
 
-use crate::accounts::{Direction, Standing, Usage};
+use crate::accounts::{Direction, Standing, Throttled, Usage};
 use crate::api::Api;
 use crate::budget::{Share, Tables};
 use crate::call::Call;
@@ -73,6 +73,8 @@ struct Connection<'a, B: Backend, S> {
     /// A produce that takes more than one turn to validate, or waits to change its flow. Nothing
     /// overtakes it.
     checking: Option<Box<Checking>>,
+    /// That produce waits for this, and so do all requests behind it.
+    throttled: Option<Throttled>,
     flow: FlowChoice,
     /// At its last fetch, and beside light ones.
     is_heavy_reader: bool,
@@ -120,6 +122,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             tables: Tables::new(tables, wire.config.patience),
             inbox,
             checking: None,
+            throttled: None,
             flow: FlowChoice::default(),
             is_heavy_reader: false,
             machine: ConnectionMachine::new(wire.config.connection_bytes, role),
@@ -147,6 +150,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                     return Poll::Ready(Ok(Pause::GivesWay));
                 }
                 let pause = self.poll(cx);
+                self.client.charge_time(self.turn_began);
                 if gives_way {
                     heavy_turns.spend(self.turn_began.elapsed());
                 }
@@ -281,7 +285,9 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         turn_is_over: &impl Fn() -> bool,
     ) -> Result<bool, Closed> {
         let mut busy = false;
-        if !self.flow.waits(self.machine.unanswered_bytes())
+        self.throttled.take_if(|it| it.poll_unpin(cx).is_ready());
+        if self.throttled.is_none()
+            && !self.flow.waits(self.machine.unanswered_bytes())
             && let Some(checking) = self.checking.take_if(|it| it.poll_ready(cx).is_ready())
         {
             self.check(*checking, turn_is_over);
@@ -314,6 +320,8 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         self.last_read_at = self.turn_began;
         self.client.choose_account(&self.wire.config.accounts, &frame);
         if frame.api == Api::Produce && Api::Produce.serves(frame.version) {
+            self.throttled =
+                self.client.account().throttle(self.wire.thread, frame.api, frame.bytes.len());
             let malformed = |_| Closed::Malformed { api: ApiKey::Produce };
             self.check(
                 Checking::decode(frame, &self.wire.spare_lists).map_err(malformed)?,
@@ -348,7 +356,8 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
     /// Sends the produce to the node, or keeps it in `checking` if it cannot go yet.
     fn check(&mut self, mut checking: Checking, turn_is_over: &impl Fn() -> bool) {
         let (account, unanswered) = (self.client.account(), self.machine.unanswered_bytes());
-        if checking.advance(self.wire, self.client, turn_is_over)
+        if self.throttled.is_none()
+            && checking.advance(self.wire, self.client, turn_is_over)
             && let Some(flow) = self.flow.choose(self.turn_began, &account, unanswered)
         {
             account.count(self.wire.thread, checking.usage());

@@ -42,7 +42,7 @@ async fn complete_one<B: Backend>(call: &Call<'_, B>, served: &mut Served) -> Op
     let (stable, sealed_end) = served.went_cold_at?;
     let sealed_end = end_in_the_bucket(&call.view().catalog, served.asked.partition, sealed_end);
     cut(served, stable.min(sealed_end));
-    let (user, offsets) = (call.client.user(), served.asked.offset..end_of(&served.records)?);
+    let (user, offsets) = (call.client.sharer(), served.asked.offset..end_of(&served.records)?);
     let lookup = call.wire.backend.aborted_cold(&user, served.asked.partition, offsets, sealed_end);
     served.aborted.extend(timeout(LONGEST_LOOKUP, lookup).await.ok()??);
     Some(())

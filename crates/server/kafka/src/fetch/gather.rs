@@ -341,7 +341,7 @@ async fn read_cold<B: Backend>(
     call: &Call<'_, B>,
     FetchPartition { partition, offset, max_bytes }: FetchPartition,
 ) -> Result<Vec<Bytes>, Code> {
-    let (user, connection) = (call.client.user(), call.client.connection);
+    let (user, connection) = (call.client.sharer(), call.client.connection);
     loop {
         let read = call.wire.backend.read_cold(&user, connection, partition, offset, max_bytes);
         if let Some(records) = read.await.filter(|records| !records.is_empty()) {

@@ -16,6 +16,7 @@ mod unready;
 use std::time::Duration;
 
 use tokio::time::Instant;
+use weir_catalog::QuotaKind;
 use weir_node::{Fetch, FetchPace, FetchPartition};
 use weir_types::timing;
 
@@ -31,7 +32,7 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     let began = Instant::now();
     let mut request = memory::decode(call).await?;
     let max_wait = if request.only_ends_a_session() { Duration::ZERO } else { request.max_wait };
-    let room = call.account.for_response();
+    let room = call.account.for_response().min(call.client.account().largest_fetch());
     let max_bytes = request.max_bytes.min(call.wire.config.fetch_bytes).min(room);
     let (me, rack, view) = (call.wire.config.me, request.rack.take(), call.view());
     let reader_rack = ReaderRack::of(&view, me, rack.as_deref());
@@ -77,7 +78,8 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
         Box::pin(racks::send_to_followers(call, positions.all, rack)).await;
     }
     let (crowd, is_busy) = (&call.wire.config.crowd, &call.client.fetcher.is_busy);
-    let (pace, in_crowd) = crowd.join(call.client.user_key(), positions.all.len(), is_busy.get());
+    let (pace, in_crowd) =
+        crowd.join(call.client.account().key, positions.all.len(), is_busy.get());
     limits.pace = pace;
     let mut parts = gather::gather(call, positions, limits).await;
     drop(in_crowd);
@@ -96,6 +98,7 @@ pub async fn fetch<B: Backend>(call: &Call<'_, B>) -> Result<Response, Closed> {
     call.wire.config.bytes_by_rack.add(reader_rack, taken);
     let usage = response::count(&parts, took, &mut call.wire.meters.tally());
     call.client.account().count(call.wire.thread, usage);
+    call.client.account().charge(QuotaKind::ConsumerByteRate, || taken as f64);
 
     session.iter_mut().for_each(|it| it.omit_unchanged(&mut parts, continues));
     let session_id = session.as_ref().map_or(0, Session::id);

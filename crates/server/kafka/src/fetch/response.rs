@@ -34,7 +34,7 @@ pub(super) fn write<B: Backend>(call: &Call<B>, session: i32, parts: &[Part]) ->
     let mut large = Vec::new();
     let mut hints = Hints::new(&call.client.listener);
 
-    let mut writer = begin(&call.frame, &mut out, 0, session);
+    let mut writer = begin(&call.frame, &mut out, call.throttle_millis(), 0, session);
     writer.count(by_topic(parts).count());
     for parts in by_topic(parts) {
         match &parts[0].topic {
@@ -107,15 +107,21 @@ fn room_for(parts: &[Part]) -> usize {
 /// Refuses the fetch as a whole, which only happens for the sake of its session.
 pub fn refuse(frame: &Frame, code: Code) -> Response {
     let mut out = Vec::new();
-    let mut writer = begin(frame, &mut out, code.code(), 0);
+    let mut writer = begin(frame, &mut out, 0, code.code(), 0);
     writer.count(0);
     writer.end_struct();
     finish(out)
 }
 
-fn begin<'a>(frame: &Frame, out: &'a mut Vec<u8>, code: i16, session: i32) -> Writer<'a> {
+fn begin<'a>(
+    frame: &Frame,
+    out: &'a mut Vec<u8>,
+    throttle_millis: i32,
+    code: i16,
+    session: i32,
+) -> Writer<'a> {
     let mut writer = frame.begin_response(out);
-    writer.i32(0); // Throttle time.
+    writer.i32(throttle_millis);
     if frame.version >= 7 {
         writer.i16(code);
         writer.i32(session);

@@ -71,7 +71,7 @@ impl Produce {
             }
             writer.end_struct();
         }
-        writer.i32(0); // Throttle time.
+        writer.i32(client.account().throttle_millis(wire.thread, Api::Produce));
         hints.end_response(&mut writer);
         let size = out.len() - start;
         put_size(&mut out[start..], size);

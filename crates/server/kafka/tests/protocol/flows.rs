@@ -41,7 +41,7 @@ impl Broker {
 
     async fn pass(&self, time: Duration) {
         sleep(time).await;
-        self.config.accounts.settle();
+        self.config.accounts.settle(&Default::default());
     }
 
     /// Those of the produces that the node has not answered.

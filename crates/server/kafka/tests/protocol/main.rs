@@ -18,6 +18,7 @@ mod moving;
 mod offsets;
 mod pauses;
 mod produce;
+mod quotas;
 mod racks;
 mod reused_sequences;
 mod security;

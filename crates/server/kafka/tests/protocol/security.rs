@@ -74,7 +74,6 @@ pub async fn every_request() -> Vec<(ApiKey, Vec<u8>)> {
     let mut frames = Tour::take().await.frames;
     let deletion = alter_user_scram_credentials_request::ScramCredentialDeletion::default();
     frames.extend([
-        frame(&DescribeClientQuotasRequest::default(), 1, 0),
         frame(
             &DescribeUserScramCredentialsRequest::default().with_users(Some(vec![
                 describe_user_scram_credentials_request::UserName::default().with_name(name("x")),
@@ -123,13 +122,13 @@ fn needs(api: ApiKey) -> Vec<(ResourceKind, Operation)> {
         Api::CreateAcls | Api::DeleteAcls | Api::AlterUserScramCredentials => {
             vec![(Cluster, Alter)]
         }
+        Api::AlterClientQuotas => vec![(Cluster, AlterConfigs)],
         Api::DescribeClientQuotas | Api::ListConfigResources => vec![(Cluster, DescribeConfigs)],
         Api::ConsumerGroupHeartbeat => vec![(Group, Read), (Topic, Describe)],
         Api::ConsumerGroupDescribe => vec![(Group, Describe)],
         Api::DescribeCluster
         | Api::ElectLeaders
         | Api::AlterPartitionReassignments
-        | Api::AlterClientQuotas
         | Api::ShareGroupHeartbeat => Vec::new(),
         other => panic!("say what {other:?} needs"),
     }

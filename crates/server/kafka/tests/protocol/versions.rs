@@ -25,6 +25,7 @@ impl Tour {
         tour.groups().await;
         tour.admin().await;
         tour.consoles().await;
+        tour.quotas().await;
         tour.refusals().await;
         tour
     }
@@ -155,6 +156,19 @@ impl Tour {
         .await;
     }
 
+    async fn quotas(&mut self) {
+        use alter_client_quotas_request::{EntityData, EntryData, OpData};
+        let user = EntityData::default().with_entity_type("user".into());
+        let rate = OpData::default().with_key("producer_byte_rate".into()).with_value(1e9);
+        let entry = EntryData::default().with_entity(vec![user]).with_ops(vec![rate]);
+        let request = AlterClientQuotasRequest::default().with_entries(vec![entry]);
+        self.visit(0..=1, request, |r| r.entries[0].error_code == 0).await;
+        self.visit(0..=1, DescribeClientQuotasRequest::default(), |r| {
+            r.entries.unwrap()[0].values[0].value == 1e9
+        })
+        .await;
+    }
+
     async fn refusals(&mut self) {
         let topic = elect_leaders_request::TopicPartitions::default().with_partitions(vec![0]);
         let election = ElectLeadersRequest::default().with_topic_partitions(Some(vec![topic]));
@@ -164,8 +178,6 @@ impl Tour {
         .await;
         self.visit(0..=1, AlterPartitionReassignmentsRequest::default(), |r| r.error_code == 35)
             .await;
-        let quotas = AlterClientQuotasRequest::default().with_entries(vec![Default::default()]);
-        self.visit(0..=1, quotas, |r| r.entries[0].error_code == 35).await;
         self.visit([1], ShareGroupHeartbeatRequest::default(), |r| r.error_code == 35).await;
     }
 

@@ -6,6 +6,7 @@ pub mod consume;
 pub mod group;
 mod json_record;
 pub mod produce;
+pub mod quota;
 pub mod topic;
 pub mod transaction;
 mod undelete;

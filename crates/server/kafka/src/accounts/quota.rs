@@ -1,0 +1,123 @@
+//! One of Kafka's quotas, as one broker counts it for the whole cluster.
+//!
+//! Every broker pays the quota out at its full rate, and charges it both with what its own clients use
+//! and with what the other brokers report. So all see about the same debt, and the cluster's rate is the
+//! quota's wherever the leaders are. A request waits until all that was charged before it is paid.
+//!
+//! Invariant: nothing is refused, and requests pass in the order in which they came.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use weir_catalog::{QuotaKey, QuotaKind};
+
+/// What goes unused may be made up for over this long, which covers the delay of the reports.
+const CREDIT: Duration = Duration::from_millis(500);
+/// Less than this much of a second's rate is not yet worth a report, so small users cost the peers little.
+const WORTH_REPORTING: f64 = 0.02;
+/// A request that waits looks this often whether its quota has been raised.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// As many milliseconds as a response can name.
+const LONGEST_TOLD: Duration = Duration::from_millis(i32::MAX as u64);
+
+#[derive(Debug)]
+pub struct Quota {
+    key: QuotaKey,
+    balance: Mutex<Balance>,
+}
+
+/// Amounts are in bytes, partitions, or hundredths of a thread's second.
+#[derive(Debug)]
+struct Balance {
+    rate: f64,
+    charged: f64,
+    paid: f64,
+    paid_at: Instant,
+    unreported: f64,
+}
+
+/// A request's place in the line.
+pub struct Ticket {
+    quota: Arc<Quota>,
+    ahead: f64,
+}
+
+/// The quotas of one account, by kind.
+pub type Quotas = [Option<Arc<Quota>>; QuotaKind::ALL.len()];
+
+impl Quota {
+    pub(super) fn new(key: QuotaKey, rate: f64) -> Self {
+        let paid_at = Instant::now();
+        let balance = Balance { rate, charged: 0.0, paid: 0.0, paid_at, unreported: 0.0 };
+        Self { key, balance: balance.into() }
+    }
+
+    pub fn rate(&self) -> f64 {
+        self.balance().rate
+    }
+
+    pub(super) fn set_rate(&self, rate: f64) {
+        self.balance().rate = rate;
+    }
+
+    /// It has been removed, so those who wait for it may go.
+    pub(super) fn forgive(&self) {
+        let balance = &mut *self.balance();
+        balance.paid = balance.paid.max(balance.charged);
+    }
+
+    /// Gives a ticket if anything from before this charge is unpaid.
+    pub fn charge(self: Arc<Self>, amount: f64) -> Option<Ticket> {
+        let mut balance = self.balance();
+        let (ahead, is_owed) = (balance.charged, balance.charged > balance.paid);
+        balance.charged += amount;
+        balance.unreported += amount;
+        drop(balance);
+        is_owed.then_some(Ticket { quota: self, ahead })
+    }
+
+    pub(super) fn charge_for_a_peer(&self, amount: f64) {
+        self.balance().charged += amount;
+    }
+
+    pub(super) fn take_report(&self) -> Option<(QuotaKey, f64)> {
+        let balance = &mut *self.balance();
+        let is_due = balance.unreported > balance.rate * WORTH_REPORTING;
+        is_due.then(|| (self.key.clone(), std::mem::take(&mut balance.unreported)))
+    }
+
+    /// How long a request would wait if it came now.
+    pub fn delay(&self) -> Duration {
+        let balance = self.balance();
+        balance.time_to_pay(balance.charged)
+    }
+
+    fn balance(&self) -> MutexGuard<'_, Balance> {
+        let (mut it, now) =
+            (self.balance.lock().expect("nothing panics while it is locked"), Instant::now());
+        let passed = now - std::mem::replace(&mut it.paid_at, now);
+        let most = it.charged + it.rate * CREDIT.as_secs_f64();
+        it.paid = (it.paid + it.rate * passed.as_secs_f64()).min(most);
+        it
+    }
+}
+
+impl Balance {
+    fn time_to_pay(&self, amount: f64) -> Duration {
+        Duration::from_secs_f64(
+            ((amount - self.paid) / self.rate).clamp(0.0, LONGEST_TOLD.as_secs_f64()),
+        )
+    }
+}
+
+impl Ticket {
+    pub async fn wait(self) {
+        let left = || self.quota.balance().time_to_pay(self.ahead);
+        while let time = left()
+            && !time.is_zero()
+        {
+            sleep(time.min(LOOK_EVERY)).await;
+        }
+    }
+}

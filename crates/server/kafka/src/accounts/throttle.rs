@@ -1,0 +1,105 @@
+//! Holds requests to their account's quotas, and says what to tell their clients.
+//!
+//! Invariant: an account without quotas pays one load for all of this.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use tokio::time::Instant;
+use weir_catalog::{Catalog, Command, QuotaKind};
+
+use super::{Account, Usage};
+use crate::api::Api;
+
+/// A response to a fetch takes at most this much of a second's quota, so that its client waits little.
+const SHARE_OF_A_FETCH: f64 = 0.1;
+
+pub type Throttled = LocalBoxFuture<'static, ()>;
+
+impl Api {
+    fn quotas(self) -> &'static [QuotaKind] {
+        use QuotaKind::*;
+        match self {
+            Api::Produce => &[ProducerByteRate, RequestPercentage],
+            Api::Fetch => &[ConsumerByteRate, RequestPercentage],
+            Api::CreateTopics | Api::CreatePartitions | Api::DeleteTopics => {
+                &[ControllerMutationRate, RequestPercentage]
+            }
+            // So that a quota which is far too low can be taken back.
+            Api::AlterClientQuotas | Api::DescribeClientQuotas => &[],
+            _ => &[RequestPercentage],
+        }
+    }
+}
+
+impl Account {
+    /// Charges for a request's `bytes` if it is a produce. The request must wait for the result.
+    #[inline]
+    pub fn throttle(self: &Arc<Self>, thread: usize, api: Api, bytes: usize) -> Option<Throttled> {
+        if !self.has_quotas() {
+            return None;
+        }
+        let account = self.clone();
+        let tickets = Vec::from_iter(api.quotas().iter().filter_map(|&kind| {
+            let amount = if kind == QuotaKind::ProducerByteRate { bytes as f64 } else { 0.0 };
+            account.quota(kind)?.charge(amount)
+        }));
+        (!tickets.is_empty()).then(|| {
+            let began = Instant::now();
+            let waited = futures::future::join_all(tickets.into_iter().map(|it| it.wait()));
+            waited.map(move |_| account.count_throttled(thread, began.elapsed())).boxed_local()
+        })
+    }
+
+    /// For `throttle_time_ms`: how long the client should wait before its next such request.
+    #[inline]
+    pub fn throttle_millis(&self, thread: usize, api: Api) -> i32 {
+        if !self.has_quotas() {
+            return 0;
+        }
+        let delays = api.quotas().iter().filter_map(|&kind| Some(self.quota(kind)?.delay()));
+        let delay = delays.max().unwrap_or_default();
+        self.count(
+            thread,
+            Usage { throttled_responses: u64::from(!delay.is_zero()), ..Usage::default() },
+        );
+        delay.as_millis() as i32
+    }
+
+    #[inline]
+    pub fn charge(&self, kind: QuotaKind, amount: impl FnOnce() -> f64) {
+        if let Some(quota) = self.quota(kind) {
+            quota.charge(amount());
+        }
+    }
+
+    /// For the time that a thread has worked for it since `began`.
+    #[inline]
+    pub fn charge_time(&self, began: std::time::Instant) {
+        self.charge(QuotaKind::RequestPercentage, || began.elapsed().as_secs_f64() * 100.0);
+    }
+
+    pub fn largest_fetch(&self) -> usize {
+        let quota = self.quota(QuotaKind::ConsumerByteRate);
+        quota.map_or(usize::MAX, |it| ((it.rate() * SHARE_OF_A_FETCH) as usize).max(1))
+    }
+
+    fn count_throttled(&self, thread: usize, time: Duration) {
+        self.count(thread, Usage { throttled_micros: time.as_micros() as u64, ..Usage::default() });
+    }
+}
+
+/// How many partitions the command creates or deletes, if it is applied to `catalog`.
+pub fn mutations(catalog: &Catalog, command: &Command) -> u32 {
+    let has = |name| catalog.topic(name).map_or(0, |topic| topic.shards.len() as u32);
+    match command {
+        Command::CreateTopic { name, partitions, validate_only: false, .. }
+        | Command::GrowTopic { name, partitions, validate_only: false } => {
+            partitions.saturating_sub(has(name))
+        }
+        Command::DeleteTopic { name } | Command::DeleteTopicOnce { name, .. } => has(name),
+        _ => 0,
+    }
+}

@@ -1,0 +1,92 @@
+"""Kafka's quotas, set with Kafka's tools and with `weir quota`, hold stock clients and lose nothing."""
+
+import json
+import time
+
+import pytest
+
+from cluster import weir
+from kits.restores import lose_every_disk_and_restore
+from stock import CLIENTS, NEW_PROTOCOL_CLIENTS
+from topic import Topic, check_read_once, tool
+
+pytestmark = pytest.mark.weir_only
+
+RATE = 1_000_000
+# A request that finds no debt goes at once, and half a second that went unused is made up for.
+HEAD_START = 1_000_000 + RATE // 2
+
+
+@pytest.fixture
+def topic(start_cluster):
+    """On a cluster of its own, since a quota may be for every client."""
+    with Topic(start_cluster(shards=1).bootstrap) as topic:
+        yield topic.create()
+
+
+def quota(topic, line, **options):
+    return weir("quota", *line.split(), "--bootstrap", topic.bootstrap, **options)
+
+
+def listed(topic):
+    return json.loads(quota(topic, "list --json"))
+
+
+@pytest.mark.parametrize("client", NEW_PROTOCOL_CLIENTS, ids=lambda it: it.name)
+def test_a_client_is_held_to_its_quotas_and_loses_repeats_and_reorders_nothing(topic, client):
+    records = topic.new_records(6000)
+    least = (sum(len(record["value"]) for record in records) - HEAD_START) / RATE
+    quota(topic, f"set --for-each-user producer_byte_rate={RATE}")
+    producer = topic.start(client, "produce", codec="none", idempotent=True)
+    began = time.monotonic()
+    assert not topic.send(producer, records)
+    assert time.monotonic() - began > least
+    stored = topic.check_stored(client)
+
+    quota(topic, f"set --for-each-user consumer_byte_rate={RATE}")
+    began = time.monotonic()
+    check_read_once(stored, topic.start(client, "consume"))
+    assert time.monotonic() - began > least
+
+
+def test_kafkas_tool_and_weir_quota_set_list_and_delete_the_same_quotas(topic):
+    tool(topic, "configs --alter --user ops --client-defaults --add-config request_percentage=12.5")
+    quota(topic, "set --for-client van producer_byte_rate=5MB controller_mutation_rate=10")
+    vans = {"producer_byte_rate": 5e6, "controller_mutation_rate": 10}
+    assert listed(topic) == [
+        {"entity": {"client-id": "van"}, "rates": vans},
+        {"entity": {"user": "ops", "client-id": None}, "rates": {"request_percentage": 12.5}},
+    ]
+    described = tool(topic, "configs --describe --entity-type clients")
+    assert "'van'" in described and "producer_byte_rate=5000000" in described and "12.5" not in described
+
+    for bad in ["producer_byte_rate=0", "producer_byte_rate=NaN", "connection_creation_rate=5"]:
+        assert bad.split("=")[0] in quota(topic, f"set --for-client van {bad}", succeeds=False)
+    tool(topic, "configs --alter --client van --delete-config producer_byte_rate")
+    quota(topic, "delete --for-user ops --for-each-client")
+    assert listed(topic) == [{"entity": {"client-id": "van"}, "rates": {"controller_mutation_rate": 10}}]
+
+
+@pytest.mark.parametrize("name", ["java", "sarama"])
+def test_an_admin_client_sets_a_quota(topic, name):
+    assert topic.start(next(it for it in CLIENTS if it.name == name), "quota").exit_code() == 0
+    assert listed(topic) == [{"entity": {"client-id": "van"}, "rates": {"producer_byte_rate": 1e6}}]
+
+
+def test_a_quota_on_mutations_delays_the_next_topic_and_refuses_none(topic):
+    quota(topic, "set --for-each-user controller_mutation_rate=10")
+    began = time.monotonic()
+    for name, partitions in [("wide", 40), ("narrow", 1)]:
+        weir("topic", "create", name, "--partitions", str(partitions), "--bootstrap", topic.bootstrap)
+    assert time.monotonic() - began > 3
+
+
+def test_quotas_survive_a_restore(start_cluster):
+    cluster = start_cluster()
+    quota(cluster, "set --for-user backfill producer_byte_rate=1MB")
+    with Topic(cluster.bootstrap) as topic:
+        # Whatever came before a seal is archived with it.
+        topic.create().produce(NEW_PROTOCOL_CLIENTS[1])
+    cluster.wait_sealed()
+    lose_every_disk_and_restore(cluster)
+    assert listed(cluster) == [{"entity": {"user": "backfill"}, "rates": {"producer_byte_rate": 1e6}}]
