@@ -115,8 +115,9 @@ impl From<Event> for Envelope {
 
 impl ShardEvent {
     /// A batch waits for the next entry, and so does a read, which that entry's commit confirms.
+    /// A group's change shares that entry's write.
     pub fn waits_for_the_pace(&self) -> bool {
-        matches!(self, Self::Produce(_) | Self::Read(..))
+        matches!(self, Self::Produce(_) | Self::Read(..) | Self::Group(..))
     }
 
     pub fn to(self, shard: ShardId) -> Envelope {

@@ -35,6 +35,8 @@ pub(crate) struct Coordination {
     /// The unanswered requests to delete a group or its offsets.
     deletions: BTreeSet<Ticket>,
     keep_house_at: Moment,
+    /// On a busy shard, changes wait for the next entry of batches, and share its write and its messages.
+    pub paced_until: Moment,
 }
 
 impl Coordination {
@@ -50,6 +52,7 @@ impl Coordination {
             proposed: VecDeque::new(),
             deletions: BTreeSet::new(),
             keep_house_at: turn.now,
+            paced_until: turn.now,
         }
     }
 
@@ -176,7 +179,7 @@ impl Coordination {
                 }
             }
         }
-        while let Some((id, Some(entry))) = self.unproposed.pop_front_if(|(_, it)| it.is_some()) {
+        while turn.now >= self.paced_until && let Some((id, Some(entry))) = self.unproposed.pop_front_if(|(_, it)| it.is_some()) {
             let room = Room::Groups.bytes_left(replica.fullness(), replica.smallest_quota());
             if is_assigned && footprint(entry.len()) <= room && replica.propose(entry).is_ok() {
                 self.proposed.push_back(id);
@@ -188,11 +191,8 @@ impl Coordination {
 
     pub fn next_wake(&self) -> Moment {
         let can_propose = matches!(self.unproposed.front(), Some((_, Some(_))));
-        if self.effects.is_empty() && !can_propose {
-            self.coordinator.next_wake()
-        } else {
-            Moment::START
-        }
+        let propose_at = if can_propose { self.paced_until } else { Moment::NEVER };
+        if self.effects.is_empty() { self.coordinator.next_wake().min(propose_at) } else { Moment::START }
     }
 
     pub fn room(&self, shard: &Shard) -> GroupRoom {
