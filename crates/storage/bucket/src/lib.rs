@@ -35,13 +35,14 @@ pub use audit::{Audit, Checked, Counts, Findings, Problem, Scope, audit};
 pub use client::{
     Answer, Backoff, Bucket, BucketConfig, BucketCounts, BucketLatencies, Faults, KEYS_PER_DELETE,
     LISTING_PAGE, Listed, ListingPage, MemoryBucket, ODD_ANSWERS, Pacer, Receipt, S3Bucket,
-    UploadWindow, probe, retry,
+    SMALL_GET_BYTES, UploadWindow, probe, retry,
 };
 pub use fold::fold;
 pub use front::{DownloadedFront, Front, Keep, find_front};
 pub use listing::Listing;
 pub use lookup::{
-    Backward, SizedStart, find_aborts, find_newest, find_time, locate, start_for_size,
+    Backward, SizedStart, find_aborts, find_newest, find_time, locate, pointers_ahead,
+    start_for_size,
 };
 pub use orphan::{Judge, ObjectStatus};
 pub use pages::{IndexSource, Uncached, read_index};

@@ -38,6 +38,23 @@ pub async fn locate(
     search(history, index, partition, |extent| extent.end > offset).await
 }
 
+/// The pointers that follow what [`locate`] gives, in order, until they and it cover so many bytes.
+pub async fn pointers_ahead(
+    history: &History,
+    index: &dyn IndexSource,
+    partition: PartitionId,
+    offset: Offset,
+    mut bytes: u64,
+) -> Result<Vec<Extent>, ReadFailure> {
+    let frontier = descend(history, index, partition, |extent| extent.end > offset).await?;
+    let is_needed = |extent: &Extent| {
+        let before = bytes;
+        bytes = bytes.saturating_sub(extent.bytes);
+        before > 0
+    };
+    Ok(frontier.into_iter().take_while(is_needed).filter(Extent::is_pointer).collect())
+}
+
 /// The first extent that ends after `from` and has a timestamp of `time` or later. If it
 /// begins before `from` and has no such record from there on, ask again from its end.
 pub async fn find_time(
@@ -175,20 +192,26 @@ async fn search(
     partition: PartitionId,
     matches: impl Fn(&Extent) -> bool,
 ) -> Result<Vec<Extent>, ReadFailure> {
+    let mut frontier = descend(history, index, partition, matches).await?;
+    frontier.truncate(frontier.iter().position(Extent::is_pointer).unwrap_or(usize::MAX));
+    Ok(frontier)
+}
+
+/// All that matches, in order, with pointers opened until the first is none.
+async fn descend(
+    history: &History,
+    index: &dyn IndexSource,
+    partition: PartitionId,
+    matches: impl Fn(&Extent) -> bool,
+) -> Result<Vec<Extent>, ReadFailure> {
     let mut frontier: Vec<Extent> = top_extents(history, partition).filter(&matches).collect();
     loop {
         frontier.sort_by_key(|extent| extent.base);
-        match frontier.iter().position(Extent::is_pointer) {
-            Some(0) => {
-                let page = index.page(&frontier.remove(0)).await?;
-                frontier.extend(page.iter().copied().filter(&matches));
-            }
-            Some(pointer) => {
-                frontier.truncate(pointer);
-                return Ok(frontier);
-            }
-            None => return Ok(frontier),
+        if !frontier.first().is_some_and(Extent::is_pointer) {
+            return Ok(frontier);
         }
+        let page = index.page(&frontier.remove(0)).await?;
+        frontier.extend(page.iter().copied().filter(&matches));
     }
 }
 

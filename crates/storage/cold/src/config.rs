@@ -9,16 +9,21 @@ pub struct ColdConfig {
     pub bytes_per_s: Option<u64>,
     /// How many blocks are fetched at once. An eighth of it while sealing is behind.
     pub downloads: usize,
+    /// How many small ones may be fetched beside those, while nothing calls for restraint. A quiet
+    /// partition has a small extent in each range, and each costs a GET.
+    pub small_downloads: usize,
 }
 
 impl Default for ColdConfig {
     fn default() -> Self {
-        Self { memory: 1 << 30, bytes_per_s: None, downloads: 128 }
+        Self { memory: 1 << 30, bytes_per_s: None, downloads: 128, small_downloads: 384 }
     }
 }
 
 /// The HTTP library lets a connection's read buffer grow to 408 KiB, and keeps it while idle.
 const CONNECTION_BYTES: u64 = 512 << 10;
+/// Of one that carries only small GETs.
+const SMALL_CONNECTION_BYTES: u64 = 64 << 10;
 
 impl ColdConfig {
     /// For a broker, whose whole process should grow by no more than `memory`. The HTTP connections
@@ -27,8 +32,11 @@ impl ColdConfig {
     pub fn for_process_within(memory: u64) -> Self {
         let usual = Self::default();
         let downloads = (memory / 4 / CONNECTION_BYTES).clamp(1, usual.downloads as u64);
-        let memory = memory.saturating_sub(downloads * CONNECTION_BYTES) / 5 * 3;
-        Self { memory, downloads: downloads as usize, ..usual }
+        let spare = (memory / 4).saturating_sub(usual.downloads as u64 * CONNECTION_BYTES);
+        let small = (spare / SMALL_CONNECTION_BYTES).min(usual.small_downloads as u64);
+        let connections = downloads * CONNECTION_BYTES + small * SMALL_CONNECTION_BYTES;
+        let memory = memory.saturating_sub(connections) / 5 * 3;
+        Self { memory, downloads: downloads as usize, small_downloads: small as usize, ..usual }
     }
 
     /// Pages of the index have a part of their own, so that records never push them out.
@@ -77,7 +85,7 @@ mod tests {
 
     #[test]
     fn connections_and_the_allocator_are_paid_for_out_of_the_memory_that_was_given() {
-        for (given_mib, downloads, left_mib) in [(24, 12, 10), (96, 48, 43), (1024, 128, 576)] {
+        for (given_mib, downloads, left_mib) in [(24, 12, 10), (96, 48, 43), (1024, 128, 561)] {
             let config = ColdConfig::for_process_within(given_mib << 20);
             assert_eq!((config.downloads, config.memory >> 20), (downloads, left_mib));
         }

@@ -22,7 +22,9 @@ pub(crate) const SHORTEST_PLAN: usize = 4;
 /// Far enough that a slow cursor knows the extents beside those that its neighbours are fetching.
 pub(crate) const USUAL_PLAN: usize = 16;
 /// For a fast cursor over small extents.
-pub(crate) const LONGEST_PLAN: usize = 256;
+pub(crate) const LONG_PLAN: usize = 256;
+/// For a few of those, over a quiet partition: over a second's worth of GETs.
+pub(crate) const LONGEST_PLAN: usize = 8192;
 /// The memory that a cursor takes besides its plan.
 const CURSOR_OVERHEAD: usize = 512;
 /// When memory is short, a consumer that takes longer than this may have to download it again.
@@ -34,6 +36,7 @@ pub(crate) struct Cursor {
     standpoint: Standpoint,
     plan: VecDeque<Extent>,
     claims: VecDeque<Claim>,
+    planned_bytes: u64,
     claimed_bytes: u64,
     /// Where in the first extent the next batch is, once that is known.
     position: Option<usize>,
@@ -82,6 +85,7 @@ impl Cursor {
             standpoint,
             plan: VecDeque::new(),
             claims: VecDeque::new(),
+            planned_bytes: 0,
             claimed_bytes: 0,
             position: None,
             planned_end: offset,
@@ -211,17 +215,20 @@ impl Cursor {
         if self.lookup != LookupState::Idle || self.plan.len() >= longest / 2 {
             return false;
         }
-        self.plan.len() < shortest / 2 || self.planned_bytes() < 2 * self.read_ahead.window()
+        self.plan.len() < shortest / 2 || self.planned_bytes < 2 * self.read_ahead.window()
     }
 
-    /// `extents` are those from `planned_end` on. It takes enough for three windows.
+    pub fn bytes_to_plan(&self) -> u64 {
+        3 * self.read_ahead.window()
+    }
+
+    /// `extents` are those from `planned_end` on.
     pub fn extend_plan(&mut self, extents: &[Extent], longest: usize) {
-        let mut bytes = self.planned_bytes();
         for extent in extents.iter().take(longest.saturating_sub(self.plan.len())) {
-            if self.plan.len() >= USUAL_PLAN && bytes >= 3 * self.read_ahead.window() {
+            if self.plan.len() >= USUAL_PLAN && self.planned_bytes >= self.bytes_to_plan() {
                 break;
             }
-            bytes += extent.bytes;
+            self.planned_bytes += extent.bytes;
             self.planned_end = extent.end;
             self.plan.push_back(*extent);
         }
@@ -230,7 +237,11 @@ impl Cursor {
 
     /// Roughly its own size in memory.
     pub fn weight(&self) -> u64 {
-        (CURSOR_OVERHEAD + self.plan.capacity() * (size_of::<Extent>() + size_of::<Claim>())) as u64
+        Self::weight_with(self.plan.capacity())
+    }
+
+    pub fn weight_with(planned: usize) -> u64 {
+        (CURSOR_OVERHEAD + planned * (size_of::<Extent>() + size_of::<Claim>())) as u64
     }
 
     pub fn close(self, cache: &mut Cache) {
@@ -246,16 +257,13 @@ impl Cursor {
         if let Some(extent) = self.plan.pop_front()
             && let Some(claim) = self.claims.pop_front()
         {
+            self.planned_bytes -= extent.bytes;
             self.claimed_bytes -= extent.bytes;
             cache.idle.cursors.remove(&self.standpoint);
             self.standpoint.offset = extent.end;
             cache.idle.cursors.insert(self.standpoint);
             cache.unclaim(claim);
         }
-    }
-
-    fn planned_bytes(&self) -> u64 {
-        self.plan.iter().map(|extent| extent.bytes).sum()
     }
 }
 

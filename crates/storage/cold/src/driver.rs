@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
-use weir_bucket::locate;
+use weir_bucket::{IndexSource, SMALL_GET_BYTES, locate, pointers_ahead};
 
 use crate::UserId;
 use crate::cache::stored_bytes;
@@ -21,13 +22,17 @@ const TIDY_INTERVAL: Duration = Duration::from_secs(1);
 /// More lookups than this wait in the schedule.
 const CONCURRENT_LOOKUPS: usize = 1024;
 const CONCURRENT_PAGE_GETS: usize = 32;
+/// For one cursor. They lead to about as many extents as are fetched while a slow page is.
+const PAGES_AHEAD: usize = 32;
 
 pub(crate) async fn drive(shared: Arc<Shared>) {
     let (mut downloads, mut lookups, mut pages) = (JoinSet::new(), JoinSet::new(), JoinSet::new());
+    let mut small_downloads = JoinSet::new();
     let mut next_tidy = Instant::now();
     loop {
         // A task counts as running until it has been joined.
         while downloads.try_join_next().is_some() {}
+        while small_downloads.try_join_next().is_some() {}
         while lookups.try_join_next().is_some() {}
         while pages.try_join_next().is_some() {}
         let now = Instant::now();
@@ -53,8 +58,10 @@ pub(crate) async fn drive(shared: Arc<Shared>) {
                 shared.pages.download(&pointers, |object, range| shared.read(object, range)).await
             });
         }
-        while let Some(grant) = next_grant(&shared, downloads.len(), now) {
-            downloads.spawn(run_download(shared.clone(), grant));
+        while let Some(grant) = next_grant(&shared, downloads.len(), small_downloads.len(), now) {
+            let is_small = stored_bytes(&grant.extents) <= SMALL_GET_BYTES;
+            let tasks = if is_small { &mut small_downloads } else { &mut downloads };
+            tasks.spawn(run_download(shared.clone(), grant));
         }
 
         let cursor_bytes = shared.schedule().weight();
@@ -65,6 +72,7 @@ pub(crate) async fn drive(shared: Arc<Shared>) {
             biased;
             () = shared.work.notified() => {}
             Some(_) = downloads.join_next() => {}
+            Some(_) = small_downloads.join_next() => {}
             Some(_) = lookups.join_next() => {}
             Some(_) = pages.join_next() => {}
             () = sleep_until(opens_at), if opens_at > now => {}
@@ -74,10 +82,13 @@ pub(crate) async fn drive(shared: Arc<Shared>) {
     }
 }
 
-fn next_grant(shared: &Shared, running: usize, now: Instant) -> Option<Grant> {
+fn next_grant(shared: &Shared, large: usize, small: usize, now: Instant) -> Option<Grant> {
     let downloads = shared.config.downloads;
     let most = if shared.is_sealing_behind() { downloads / 8 } else { downloads }.max(1);
     let most = most.min(shared.throttle().window());
+    let earned = if most == downloads { shared.throttle().earned_beside_the_window() } else { 0 };
+    let beside = earned.min(shared.config.small_downloads);
+    let running = large + small.saturating_sub(beside);
     if running >= most || shared.throttle().opens_at() > now {
         return None;
     }
@@ -95,6 +106,15 @@ async fn run_download(shared: Arc<Shared>, grant: Grant) {
 
 async fn run_lookup(shared: Arc<Shared>, lookup: Lookup) {
     let pages = PagesFor(&shared.pages, UserId::CURSORS);
-    let found = locate(&lookup.history, &pages, lookup.partition, lookup.from).await;
+    let Lookup { ref history, partition, from, bytes_ahead, .. } = lookup;
+    let found = locate(history, &pages, partition, from).await;
+    let looks_ahead =
+        found.is_ok() && bytes_ahead > 0 && shared.throttle().earned_beside_the_window() > 0;
     shared.schedule().finish_lookup(&lookup, found);
+    // The cursor finds these in the cache. One that fails here is read again when it is needed.
+    if looks_ahead
+        && let Ok(ahead) = pointers_ahead(history, &pages, partition, from, bytes_ahead).await
+    {
+        join_all(ahead.iter().take(PAGES_AHEAD).map(|pointer| pages.page(pointer))).await;
+    }
 }

@@ -26,6 +26,9 @@ const FEWEST_ALLOWED: f64 = 2.0;
 /// and each such step makes a refused GET rest longer.
 const REST_FOR_A_STEP: Duration = Duration::from_millis(500);
 
+/// So many successes in a row. A bucket with a low limit on requests refuses one sooner.
+const PROVEN_BY: usize = 512;
+
 pub(crate) struct Throttle {
     bytes_per_s: Option<u64>,
     /// When the GETs made so far will have been paid for.
@@ -38,6 +41,8 @@ pub(crate) struct Throttle {
     widest_window: usize,
     /// How many GETs the bucket takes at once. `None` until it says SlowDown, and once that is past.
     allowed: Option<f64>,
+    /// How many GETs in a row have succeeded.
+    successes: usize,
 }
 
 impl Throttle {
@@ -50,11 +55,18 @@ impl Throttle {
             window: config.downloads,
             widest_window: config.downloads,
             allowed: None,
+            successes: 0,
         }
     }
 
     pub fn window(&self) -> usize {
         self.window.min(self.allowed())
+    }
+
+    /// How many small GETs may run beside a window that is wide open. Once the bucket has proved itself, each
+    /// success earns one, as in TCP's slow start.
+    pub fn earned_beside_the_window(&self) -> usize {
+        self.successes.saturating_sub(PROVEN_BY)
     }
 
     pub fn allowed(&self) -> usize {
@@ -64,6 +76,7 @@ impl Throttle {
     /// A refused GET keeps its place in the window while it pauses, so a narrower window asks less often.
     /// Gives the time that the GET must add to that pause.
     pub fn note_outcome(&mut self, failure: Option<&ReadFailure>) -> Duration {
+        self.successes = if failure.is_none() { self.successes + 1 } else { 0 };
         let widest = self.widest_window as f64;
         self.allowed = match failure {
             None => self.allowed.map(|it| it + WIDENS_BY).filter(|&it| it < widest),

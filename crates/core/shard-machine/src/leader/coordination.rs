@@ -179,7 +179,9 @@ impl Coordination {
                 }
             }
         }
-        while turn.now >= self.paced_until && let Some((id, Some(entry))) = self.unproposed.pop_front_if(|(_, it)| it.is_some()) {
+        while turn.now >= self.paced_until
+            && let Some((id, Some(entry))) = self.unproposed.pop_front_if(|(_, it)| it.is_some())
+        {
             let room = Room::Groups.bytes_left(replica.fullness(), replica.smallest_quota());
             if is_assigned && footprint(entry.len()) <= room && replica.propose(entry).is_ok() {
                 self.proposed.push_back(id);
@@ -192,7 +194,11 @@ impl Coordination {
     pub fn next_wake(&self) -> Moment {
         let can_propose = matches!(self.unproposed.front(), Some((_, Some(_))));
         let propose_at = if can_propose { self.paced_until } else { Moment::NEVER };
-        if self.effects.is_empty() { self.coordinator.next_wake().min(propose_at) } else { Moment::START }
+        if self.effects.is_empty() {
+            self.coordinator.next_wake().min(propose_at)
+        } else {
+            Moment::START
+        }
     }
 
     pub fn room(&self, shard: &Shard) -> GroupRoom {

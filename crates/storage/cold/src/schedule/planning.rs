@@ -9,7 +9,7 @@ use weir_types::{Offset, PartitionId};
 
 use super::{Read, Schedule};
 use crate::ConsumerId;
-use crate::cursor::{Cursor, LONGEST_PLAN, LookupState, SHORTEST_PLAN, USUAL_PLAN};
+use crate::cursor::{Cursor, LONG_PLAN, LONGEST_PLAN, LookupState, SHORTEST_PLAN, USUAL_PLAN};
 use crate::pages::CachedOnly;
 
 /// The finding of a cursor's next extents, when that takes pages from the bucket.
@@ -18,27 +18,39 @@ pub(crate) struct Lookup {
     pub consumer: ConsumerId,
     pub partition: PartitionId,
     pub from: Offset,
+    /// The pages that lead to so many bytes of records from there on will soon be wanted.
+    pub bytes_ahead: u64,
 }
 
 impl Schedule {
     /// Tops up a plan that runs short: at once if the index's pages are cached, or by a lookup.
     pub(super) fn plan(&mut self, read: &Read, cursor: &mut Cursor, pages: &CachedOnly) {
-        let (partition, from) = (read.partition, cursor.planned_end);
-        let longest = self.longest_plan();
-        if !cursor.plan_runs_short(USUAL_PLAN, longest)
-            || from >= read.history.sealed_end(partition)
+        let (partition, longest) = (read.partition, self.longest_plan());
+        while cursor.plan_runs_short(USUAL_PLAN, longest)
+            && cursor.planned_end < read.history.sealed_end(partition)
         {
-            return;
-        }
-        match locate(&read.history, pages, partition, from).now_or_never() {
-            Some(Ok(extents)) => cursor.extend_plan(&extents, longest),
-            Some(Err(failure)) => cursor.lookup = LookupState::Failed(failure),
-            // A page of the index is not worth a GET until the cursor itself is about to need it.
-            None if !cursor.plan_runs_short(SHORTEST_PLAN, longest) => {}
-            None => {
-                cursor.lookup = LookupState::Running;
-                let (history, consumer) = (read.history.clone(), read.consumer);
-                self.lookups.push_back(Lookup { history, consumer, partition, from });
+            let from = cursor.planned_end;
+            match locate(&read.history, pages, partition, from).now_or_never() {
+                Some(Ok(extents)) => cursor.extend_plan(&extents, longest),
+                Some(Err(failure)) => cursor.lookup = LookupState::Failed(failure),
+                // A page of the index is not worth a GET until the cursor itself is about to need it.
+                None if !cursor.plan_runs_short(SHORTEST_PLAN, longest) => {}
+                None => {
+                    cursor.lookup = LookupState::Running;
+                    let (history, consumer) = (read.history.clone(), read.consumer);
+                    let bytes_ahead =
+                        if longest == LONGEST_PLAN { cursor.bytes_to_plan() } else { 0 };
+                    self.lookups.push_back(Lookup {
+                        history,
+                        consumer,
+                        partition,
+                        from,
+                        bytes_ahead,
+                    });
+                }
+            }
+            if cursor.planned_end == from || longest < LONGEST_PLAN {
+                break;
             }
         }
     }
@@ -68,6 +80,13 @@ impl Schedule {
 
     /// Long plans give way before new cursors are refused.
     fn longest_plan(&self) -> usize {
-        if self.is_half_full() { SHORTEST_PLAN } else { LONGEST_PLAN }
+        if self.is_half_full() {
+            SHORTEST_PLAN
+        } else if self.weight() + Cursor::weight_with(LONGEST_PLAN) > self.config.cursor_bytes() / 8
+        {
+            LONG_PLAN
+        } else {
+            LONGEST_PLAN
+        }
     }
 }

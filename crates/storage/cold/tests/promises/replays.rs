@@ -7,6 +7,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
 use weir_bucket::Faults;
+use weir_cold::ColdConfig;
 use weir_index::FANOUT;
 use weir_types::PartitionId;
 
@@ -78,6 +79,22 @@ impl<'a> Group<'a> {
                 sleep(Duration::from_millis(100)).await;
             }
         }
+    }
+}
+
+/// Each range has one batch of it, or a dozen, and so costs a GET of its own. The time is simulated.
+#[tokio::test(start_paused = true)]
+async fn a_quiet_partition_is_replayed_at_thousands_of_ranges_a_second() {
+    for bytes in [1, 4000] {
+        let ranges = 12_000;
+        let stage =
+            Stage::folded_by(FANOUT, ranges, &[(SCANS, bytes)], ColdConfig::default()).await;
+        let began = Instant::now();
+        stage.replay(0, SCANS, MIB).await;
+        let per_second = ranges as f64 / began.elapsed().as_secs_f64();
+        let stats = stage.cold.stats();
+        assert!(per_second > 2000.0, "{per_second:.0} ranges a second");
+        assert!(stats.gets < 13_000 && stats.page_reads < 200, "{stats:?}");
     }
 }
 

@@ -3,6 +3,7 @@
 //! Invariant: the answer is to the request that was sent. No redirect is followed, since a PUT
 //! would go on as a GET of some page, and that page's 200 would be taken for the PUT's.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use super::config::{BucketConfig, Variables, misconfigured};
 use super::credentials::{Credentials, root_cause};
 use super::request::{Request, Target};
 use super::resolver::Resolver;
+use crate::client::SMALL_GET_BYTES;
 use crate::client::answer::Answer;
 use crate::client::silence::{LONGEST_SILENCE, no_answer};
 
@@ -30,6 +32,8 @@ pub(super) struct Http {
     pub target: Target,
     pub credentials: Credentials,
     pooled: Client,
+    /// A connection keeps a buffer as large as its largest answer, so small GETs have their own.
+    pooled_for_small_gets: Client,
     unpooled: Client,
 }
 
@@ -60,6 +64,7 @@ impl Http {
         };
         Ok(Self {
             pooled: client(usize::MAX)?,
+            pooled_for_small_gets: client(usize::MAX)?,
             unpooled: client(0)?,
             credentials: Credentials::new(config, &variables, &target.region, resolver)?,
             target,
@@ -84,7 +89,12 @@ impl Http {
             .with_request_payer(self.target.requester_pays)
             .try_authorize(&mut signed, None)
             .map_err(|error| misconfigured(format!("cannot sign: {}", root_cause(&error))))?;
+        let is_small =
+            |range: &Range<u64>| range.end.saturating_sub(range.start) <= SMALL_GET_BYTES;
         let client = match connection {
+            Connection::Any if request.range.as_ref().is_some_and(is_small) => {
+                &self.pooled_for_small_gets
+            }
             Connection::Any => &self.pooled,
             Connection::New => &self.unpooled,
         };
