@@ -23,6 +23,8 @@ const KEPT_BYTES: usize = 1 << 10;
 
 /// The most pieces in one vectored write.
 const PIECES: usize = 256;
+/// And the most bytes. A socket takes megabytes, and no other connection is served while they are copied.
+const BYTES_IN_A_WRITE: usize = 256 << 10;
 
 /// A piece may be a slice of something far larger, such as a slab of the tail, so that a megabyte of
 /// response can keep a whole range in memory. Pieces that wait this long are copied.
@@ -132,7 +134,11 @@ impl ResponseQueue {
             return stream.poll_write(cx, &self.open);
         }
         self.close_open();
-        let pieces = self.pieces.iter().take(PIECES).map(|piece| IoSlice::new(piece));
+        let pieces = self.pieces.iter().take(PIECES).scan(BYTES_IN_A_WRITE, |left, piece| {
+            let size = piece.len().min(*left);
+            *left -= size;
+            (size > 0).then(|| IoSlice::new(&piece[..size]))
+        });
         stream.poll_write_vectored(cx, &pieces.collect::<SmallVec<[_; 16]>>())
     }
 
