@@ -20,6 +20,9 @@ use crate::{
 };
 use crate::{BlockingJob, BucketJob, Flush, FlushId, NodeMetrics, Outbox, PeerMessage, Reply};
 
+/// Room is made for so many at once, since a busy shard answers that many batches of a router in a turn.
+const USUAL_ANSWERS: usize = 256;
+
 pub struct Output {
     me: BrokerId,
     owner: Address,
@@ -90,7 +93,11 @@ impl Output {
         if let Err(why) = result {
             self.metrics.refused(why);
         }
-        self.answers_for(ticket).batches.push((ticket, result));
+        let batches = &mut self.answers_for(ticket).batches;
+        if batches.capacity() == 0 {
+            batches.reserve(USUAL_ANSWERS);
+        }
+        batches.push((ticket, result));
     }
 
     pub fn refuse(&mut self, slots: impl IntoIterator<Item = ReplySlot>, why: Refusal) {

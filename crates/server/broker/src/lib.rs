@@ -17,7 +17,7 @@
 //! | where their outboxes go | `peers`, `log_thread`, `quick_writes`, `maintenance` |
 //! | the admin port | `admin_port`, `admin`, `status`, `observe` |
 //! | who gets in, and how many | `security`, `descriptors`, `connection_slots` |
-//! | what threads are made of | `threads`, `socket`, `mailbox`, `poll_coalescing`, `awake_time`, `clock` |
+//! | what threads are made of | `threads`, `socket`, `read_ahead`, `mailbox`, `poll_coalescing`, `awake_time`, `clock` |
 //!
 //! Nothing here decides anything that a promise depends on. It only carries events to the node and
 //! does what the node's outbox says.
@@ -49,6 +49,7 @@ mod peers;
 mod poll_coalescing;
 mod pools;
 mod quick_writes;
+mod read_ahead;
 mod read_through;
 mod run_queue;
 mod saturation;

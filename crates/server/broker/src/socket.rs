@@ -13,13 +13,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::{self, Handle};
 use tokio_rustls::TlsStream;
 use weir_process::sockets;
 
 use crate::connection_slots::LastHeard;
+use crate::read_ahead::ReadAhead;
 use crate::versions::LastRead;
 
 /// A link with a wrong MTU loses only what is larger: QUIC relies on the same (RFC 9000 §14).
@@ -43,6 +44,24 @@ pub(crate) struct Tcp {
     pub last_heard: Option<LastHeard>,
     pub must_reset: Option<Arc<AtomicBool>>,
     pub last_read: Option<LastRead>,
+    ahead: ReadAhead,
+}
+
+pub(crate) trait UnderTls: AsyncRead + AsyncWrite + Unpin {
+    /// `None` if it has a buffer of its own.
+    fn read_ahead(&mut self) -> Option<&mut ReadAhead>;
+}
+
+impl UnderTls for Tcp {
+    fn read_ahead(&mut self) -> Option<&mut ReadAhead> {
+        Some(&mut self.ahead)
+    }
+}
+
+impl UnderTls for BufReader<Tcp> {
+    fn read_ahead(&mut self) -> Option<&mut ReadAhead> {
+        None
+    }
 }
 
 impl Socket {
@@ -57,7 +76,8 @@ impl Socket {
 impl Tcp {
     pub fn new(stream: TcpStream) -> Self {
         let watcher = Handle::current().id();
-        Self { stream: Some(stream), watcher, last_heard: None, must_reset: None, last_read: None }
+        let (last_heard, must_reset, last_read, ahead) = Default::default();
+        Self { stream: Some(stream), watcher, last_heard, must_reset, last_read, ahead }
     }
 
     /// As a stream that the caller's runtime watches.
@@ -69,6 +89,17 @@ impl Tcp {
             self.stream = moved.transpose()?;
         }
         self.stream.as_mut().map(Pin::new).ok_or_else(|| io::ErrorKind::NotConnected.into())
+    }
+
+    fn poll_socket(&mut self, cx: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let read = match self.last_read.is_some() {
+            true => self.poll_dated_read(cx, into),
+            false => self.stream()?.poll_read(cx, into),
+        };
+        if let (Poll::Ready(_), Some(last_heard)) = (&read, &self.last_heard) {
+            last_heard.is_now();
+        }
+        read
     }
 
     fn poll_dated_read(&mut self, cx: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
@@ -125,26 +156,31 @@ impl AsyncRead for Tcp {
         cx: &mut Context,
         into: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        let read = match self.last_read.is_some() {
-            true => self.poll_dated_read(cx, into),
-            false => self.stream()?.poll_read(cx, into),
-        };
-        if let (Poll::Ready(_), Some(last_heard)) = (&read, &self.last_heard) {
-            last_heard.is_now();
-        }
+        let mut ahead = std::mem::take(&mut self.ahead);
+        let read = ahead.poll_read(into, |into| self.poll_socket(cx, into));
+        self.ahead = ahead;
         read
     }
 }
 
-impl<T: AsyncRead + AsyncWrite + Unpin> AsyncRead for Socket<T> {
+impl<T: UnderTls> AsyncRead for Socket<T> {
     fn poll_read(
         self: Pin<&mut Self>,
         cx: &mut Context,
         into: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         match self.get_mut() {
-            Self::Plain(tcp) => Pin::new(tcp).poll_read(cx, into),
-            Self::Encrypted(tls) => Pin::new(tls).poll_read(cx, into),
+            Self::Plain(tcp) => tcp.poll_socket(cx, into),
+            Self::Encrypted(tls) => {
+                if let Some(ahead) = tls.get_mut().0.read_ahead() {
+                    ahead.begin(into.remaining());
+                }
+                let read = Pin::new(&mut *tls).poll_read(cx, into);
+                if let Some(ahead) = tls.get_mut().0.read_ahead() {
+                    ahead.end();
+                }
+                read
+            }
         }
     }
 }
