@@ -130,6 +130,10 @@ impl<T> Held<T> {
         mut waiting: Waiting<T>,
         patience: Duration,
     ) -> Option<Waiting<T>> {
+        if waiting.held_since.is_none() {
+            // It would otherwise keep a whole block of others' batches alive.
+            waiting.batch = waiting.batch.copied();
+        }
         if now - *waiting.held_since.get_or_insert(now) >= patience
             || self.batches.len() >= MOST_HELD
             || self.bytes + waiting.size() > MOST_HELD_BYTES

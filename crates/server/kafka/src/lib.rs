@@ -91,8 +91,8 @@ use connection::{HeavyTurns, ReadBuffer};
 use fetcher::Sessions;
 use groups::pattern::RecentPatterns;
 use meters::ThreadMeters;
-use produce::SpareLists;
 pub use produce::WaitingUsers;
+use produce::{RecentTopics, SpareLists};
 use quirks::gaps::Gaps;
 
 #[derive(Clone, Debug)]
@@ -166,6 +166,7 @@ pub struct Wire<B> {
     tables: Budget,
     read_buffer: ReadBuffer,
     spare_lists: SpareLists,
+    recent_topics: RecentTopics,
     sessions: Sessions,
     patterns: RecentPatterns,
     meters: ThreadMeters,
@@ -200,6 +201,7 @@ impl<B: Backend> Wire<B> {
             tables: Budget::new(config.table_bytes),
             read_buffer: ReadBuffer::default(),
             spare_lists: SpareLists::default(),
+            recent_topics: RecentTopics::default(),
             sessions: Sessions::new(config.session_bytes),
             patterns: RecentPatterns::default(),
             meters: config.meters.for_a_thread(),

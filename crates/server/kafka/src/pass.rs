@@ -7,7 +7,7 @@ use std::net::IpAddr;
 
 use rustc_hash::FxHashMap;
 use weir_access::{Operation, Operations, Principal, Requester, Resource};
-use weir_catalog::Catalog;
+use weir_catalog::{Catalog, Topic};
 use weir_types::{Incarnation, TopicId};
 
 use crate::Closed;
@@ -69,7 +69,18 @@ impl Pass {
     }
 
     pub fn allows(&self, catalog: &Catalog, operation: Operation, on: Resource) -> bool {
-        self.operations(catalog, on).contains(operation)
+        let topic = || match on {
+            Resource::Topic(name) => catalog.topic(name).map(|it| it.id),
+            _ => None,
+        };
+        self.operations(catalog, on, topic).contains(operation)
+    }
+
+    /// Spares a look for the topic's name.
+    #[inline]
+    pub fn may_write(&self, catalog: &Catalog, topic: &Topic) -> bool {
+        let on = Resource::Topic(&topic.name);
+        self.operations(catalog, on, || Some(topic.id)).contains(Operation::Write)
     }
 
     /// Kafka's rule for who may have a producer id.
@@ -78,19 +89,23 @@ impl Pass {
             || catalog.access().writes_somewhere(&self.identity.user, self.host)
     }
 
-    fn operations(&self, catalog: &Catalog, resource: Resource) -> Operations {
+    fn operations(
+        &self,
+        catalog: &Catalog,
+        resource: Resource,
+        topic: impl FnOnce() -> Option<TopicId>,
+    ) -> Operations {
         if self.check_user(catalog).is_err() {
             return Operations::NONE;
         } else if self.identity.is_super {
             return Operations::ALL;
         }
         let work_out = || catalog.access().operations(&self.identity.user, self.host, resource);
-        let Resource::Topic(name) = resource else { return work_out() };
-        let Some(topic) = catalog.topic(name) else { return work_out() };
+        let Some(topic) = topic() else { return work_out() };
         let mut topics = self.topics.borrow_mut();
         if topics.len() > TOPICS_REMEMBERED {
             topics.clear();
         }
-        *topics.entry(topic.id).or_insert_with(work_out)
+        *topics.entry(topic).or_insert_with(work_out)
     }
 }

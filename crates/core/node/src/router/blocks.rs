@@ -21,7 +21,8 @@ impl Blocks {
     #[inline]
     pub fn copy(&mut self, shard: ShardId, batch: Batch) -> Batch {
         let (place, size) = (usize::from(shard.0), batch.bytes().len());
-        if size > LARGEST_IN_A_BLOCK {
+        // One that gives way may wait far longer than its neighbours would.
+        if size > LARGEST_IN_A_BLOCK || batch.flow().gives_way() {
             return batch.copied();
         }
         if place >= self.0.len() {

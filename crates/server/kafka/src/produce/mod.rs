@@ -10,6 +10,7 @@
 
 mod inflating;
 mod lists;
+mod recent_topics;
 mod response;
 mod transactional;
 mod waiting_users;
@@ -31,6 +32,7 @@ use weir_types::{
 use self::inflating::{Refused, Validating, in_name_of, validate_elsewhere, validate_here};
 use self::lists::Lists;
 pub use self::lists::SpareLists;
+pub use self::recent_topics::RecentTopics;
 use self::transactional::InTransaction;
 pub use self::waiting_users::WaitingUsers;
 use crate::accounts::Usage;
@@ -254,11 +256,8 @@ impl Checking {
         let topic = match *last_topic {
             Some((given, topic)) if given == part.topic => topic,
             _ => {
-                let name = topic_name(part.topic.of(&lists.topics), frame.version, view);
-                let name = name.ok_or(Unfit::UnknownTopicId)?;
-                let allowed = wire.authorize(client, view, Operation::Write, Resource::Topic(name));
-                allowed.map_err(|_| Unfit::Forbidden)?;
-                let topic = view.catalog.topic(name).ok_or(Unfit::UnknownPartition)?;
+                let given = part.topic.of(&lists.topics);
+                let topic = writable_topic(given, frame.version, wire, client, view)?;
                 last_topic.insert((part.topic, topic)).1
             }
         };
@@ -390,11 +389,40 @@ impl From<Range<usize>> for Span {
     }
 }
 
-/// `None` for an id that the view does not know.
-fn topic_name<'a>(given: &'a [u8], version: i16, view: &'a View) -> Option<&'a str> {
-    if version < TOPIC_IDS_FROM {
-        // No topic has a name that is not UTF-8, nor this one.
-        return Some(str::from_utf8(given).unwrap_or("\u{fffd}"));
+/// `given` is a name or an id, as the request's version has it.
+#[inline]
+fn find_topic<'v, B>(
+    given: &[u8],
+    version: i16,
+    wire: &Wire<B>,
+    view: &'v View,
+) -> Option<&'v Topic> {
+    match version < TOPIC_IDS_FROM {
+        true => wire.recent_topics.find(&view.catalog, given),
+        false => topic_by_uuid(view, Uuid::from_slice(given).ok()?),
     }
-    Some(&topic_by_uuid(view, Uuid::from_slice(given).ok()?)?.name)
+}
+
+#[inline]
+fn writable_topic<'v>(
+    given: &[u8],
+    version: i16,
+    wire: &Wire<impl Backend>,
+    client: &Client,
+    view: &'v View,
+) -> Result<&'v Topic, Unfit> {
+    let found = find_topic(given, version, wire, view);
+    let name = match found {
+        Some(topic) if client.pass.as_ref().is_none_or(|it| it.may_write(&view.catalog, topic)) => {
+            return Ok(topic);
+        }
+        Some(topic) => &topic.name,
+        None if version >= TOPIC_IDS_FROM => return Err(Unfit::UnknownTopicId),
+        // No topic has a name that is not UTF-8, nor this one.
+        None => str::from_utf8(given).unwrap_or("\u{fffd}"),
+    };
+    // Whether a name is taken is not for everybody to know.
+    let allowed = wire.authorize(client, view, Operation::Write, Resource::Topic(name));
+    allowed.map_err(|_| Unfit::Forbidden)?;
+    found.ok_or(Unfit::UnknownPartition)
 }

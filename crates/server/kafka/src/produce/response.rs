@@ -4,7 +4,7 @@ use weir_catalog::TimestampType;
 use weir_node::{Appended, Refusal};
 use weir_types::{Offset, PartitionId, Timestamp};
 
-use super::{Part, Produce, TOPIC_IDS_FROM, topic_name};
+use super::{Part, Produce, TOPIC_IDS_FROM, find_topic};
 use crate::api::Api;
 use crate::client::Client;
 use crate::codec::{Writer, put_size};
@@ -61,8 +61,7 @@ impl Produce {
                 let hint = match outcome.code {
                     Some(code) if version >= 10 => {
                         let view = wire.backend.view();
-                        let name = topic_name(topic, version, &view);
-                        let topic = name.and_then(|name| view.catalog.topic(name));
+                        let topic = find_topic(topic, version, wire, &view);
                         hints.give(&view, wire.config.me, code, topic, part.index)
                     }
                     _ => None,
