@@ -82,7 +82,7 @@ With 4.8 million rows on each shard and 400,000 records a second, nothing was re
 | decoding it | 257 ms | 302 ms |
 
 The later ones were slow because only the two ends of a long row were prefetched. With all of it, two quiet runs gave 243 and 283 ns, and 248 and 264 ns before the change of leader.
-So applying a batch costs about what it did, and the table is no gain there.
+So applying a batch costs about what it did, and the table was no gain there. It has [since become cheaper](the-cost-of-applying.md).
 
 Decoding stopped the shard's thread for those 0.3 s, at a start or when a peer sent a checkpoint. A job now decodes any that is over 256 kB, while Raft goes on without applying.
 Decoding each partition at its first use was rejected: the count of each user's rows needs them all, and one partition can have most of them.
