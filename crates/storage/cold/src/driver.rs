@@ -8,7 +8,6 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 use weir_bucket::{IndexSource, SMALL_GET_BYTES, locate, pointers_ahead};
 
-use crate::UserId;
 use crate::cache::stored_bytes;
 use crate::download::download;
 use crate::pages::PagesFor;
@@ -20,7 +19,7 @@ const GATHER: Duration = Duration::from_millis(1);
 /// How often abandoned cursors and unused blocks are looked for.
 const TIDY_INTERVAL: Duration = Duration::from_secs(1);
 /// More lookups than this wait in the schedule.
-const CONCURRENT_LOOKUPS: usize = 1024;
+const CONCURRENT_LOOKUPS: usize = 2048;
 const CONCURRENT_PAGE_GETS: usize = 32;
 /// For one cursor. They lead to about as many extents as are fetched while a slow page is.
 const PAGES_AHEAD: usize = 32;
@@ -44,9 +43,7 @@ pub(crate) async fn drive(shared: Arc<Shared>) {
             shared.pages.forget_the_gone();
             shared.schedule().cache.age();
         }
-        while lookups.len() < CONCURRENT_LOOKUPS
-            && let Some(lookup) = shared.next_lookup()
-        {
+        while let Some(lookup) = shared.next_lookup(CONCURRENT_LOOKUPS - lookups.len()) {
             lookups.spawn(run_lookup(shared.clone(), lookup));
         }
         let most_pages = CONCURRENT_PAGE_GETS.min(shared.throttle().allowed());
@@ -105,7 +102,7 @@ async fn run_download(shared: Arc<Shared>, grant: Grant) {
 }
 
 async fn run_lookup(shared: Arc<Shared>, lookup: Lookup) {
-    let pages = PagesFor(&shared.pages, UserId::CURSORS);
+    let pages = PagesFor(&shared.pages, lookup.consumer.user.for_cursors());
     let Lookup { ref history, partition, from, bytes_ahead, .. } = lookup;
     let found = locate(history, &pages, partition, from).await;
     let looks_ahead =

@@ -123,7 +123,7 @@ impl Shared {
         self.schedule().cache.reserve(bytes)
     }
 
-    pub fn next_lookup(&self) -> Option<Lookup> {
-        self.schedule().next_lookup()
+    pub fn next_lookup(&self, free_places: usize) -> Option<Lookup> {
+        self.schedule().next_lookup(free_places)
     }
 }

@@ -20,8 +20,10 @@ use weir_index::{Extent, ObjectKey};
 pub struct UserId(u64);
 
 impl UserId {
-    /// Where the pages of the index are concerned, all cursors together count as one user.
-    pub(crate) const CURSORS: Self = Self(u64::MAX);
+    /// A user's cursors wait for the pages of the index in a line of their own, and not behind its searches.
+    pub(crate) fn for_cursors(self) -> Self {
+        Self(!self.0)
+    }
 
     pub fn of(name: &str) -> Self {
         // The quicker hash can be run backward, to find a name that shares another user's turns.

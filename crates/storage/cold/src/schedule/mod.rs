@@ -14,7 +14,7 @@ mod planning;
 mod searching;
 mod serving;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -28,6 +28,7 @@ use crate::cache::Cache;
 use crate::consumer::Consumer;
 use crate::{ColdConfig, ConsumerId, UserId};
 use line::{Line, Place};
+use planning::Lookups;
 
 /// A cursor that nobody has asked for in this long is closed, and its claims with it.
 const ABANDONED: Duration = Duration::from_secs(10);
@@ -46,7 +47,7 @@ pub(crate) struct Schedule {
     /// The weight of all cursors.
     weight: u64,
     /// For the driver to run. They count toward `weight`, since they can outlive their cursors.
-    lookups: VecDeque<Lookup>,
+    lookups: Lookups,
 }
 
 impl Schedule {
@@ -61,7 +62,7 @@ impl Schedule {
             by_cursors: BTreeSet::new(),
             turns: 0,
             weight: 0,
-            lookups: VecDeque::new(),
+            lookups: Lookups::default(),
         }
     }
 

@@ -219,3 +219,21 @@ async fn a_user_who_sips_on_many_connections_keeps_no_other_user_waiting() {
         () = another => {}
     }
 }
+
+/// Every partition here needs pages of its own, two levels deep. The time is simulated.
+#[tokio::test(start_paused = true)]
+async fn a_users_replay_does_not_wait_for_the_index_behind_another_users_thousands() {
+    let sizes = topics(6000, 1, 1);
+    let stage = Stage::new(9, &sizes, ColdConfig::default()).await;
+    let (others, own) = sizes.split_at(sizes.len() - 1);
+    let crowd = others.iter().step_by(2).zip(0..).map(|(it, n)| stage.read(n / 15, it.0, 0, MIB));
+    let lone = async {
+        sleep(Duration::from_millis(20)).await;
+        let consumer = ConsumerId { connection: u64::MAX, user: UserId::of("another") };
+        let began = Instant::now();
+        stage.cold.read(stage.history.clone(), consumer, own[0].0, Offset(0), MIB).await.unwrap();
+        began.elapsed()
+    };
+    let (_, took) = join(join_all(crowd), lone).await;
+    assert!(took < Duration::from_secs(1), "{took:?}");
+}
