@@ -10,7 +10,8 @@ from cluster import Cluster, wait_until
 from raw_kafka import Connection
 from traffic import Topic
 
-SMALL = {"log.capacity": "64MiB"}
+# Then even the longest wait after a busy machine's false alarms is under a minute.
+QUICK = {"log.capacity": "64MiB", "balance.after": "250ms"}
 
 
 def leads(cluster):
@@ -26,8 +27,15 @@ def wait_gathered(cluster):
 
 
 def test_nine_brokers_have_one_leader_in_each_rack_unless_told_otherwise(start_cluster):
-    cluster = start_cluster("--racks=3", brokers=9, settings=SMALL | {"balance.after": "1s"})
+    cluster = start_cluster("--racks=3", brokers=9, settings=QUICK)
     assert {host % 3 for host in wait_gathered(cluster)} == {0, 1, 2}
+    admin = Topic(cluster, partitions=9).admin()
+
+    def firsts():
+        partitions = admin.list_topics("scans", timeout=30).topics["scans"].partitions
+        return {it.replicas[0] for it in partitions.values()}
+
+    wait_until(lambda: len(firsts()) == 3, "Metadata to name the hosts as preferred leaders")
     cluster.stop()
     cluster.start("--set=balance.gather=false")
     wait_until(lambda: set(leads(cluster)) == set(range(9)), "every broker to lead a shard")
@@ -35,7 +43,7 @@ def test_nine_brokers_have_one_leader_in_each_rack_unless_told_otherwise(start_c
 
 @pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGTERM], ids=["killed", "stopped"])
 def test_a_lost_hosts_shards_go_to_both_followers_and_come_back(start_cluster, how):
-    cluster = start_cluster(brokers=9, settings=SMALL | {"balance.after": "1s"})
+    cluster = start_cluster(brokers=9, settings=QUICK)
     topic = Topic(cluster, partitions=9, record_size=100)
     with topic.writing(per_second=500):
         host = cluster.brokers[wait_gathered(cluster)[-1]]
@@ -49,8 +57,7 @@ def test_a_lost_hosts_shards_go_to_both_followers_and_come_back(start_cluster, h
 
 
 def test_a_crowded_host_spreads_its_leads_and_no_group_rebalances(tmp_path):
-    settings = SMALL | {"balance.after": "1s"}
-    with Cluster(tmp_path, brokers=9, settings=settings) as cluster, contextlib.ExitStack() as stack:
+    with Cluster(tmp_path, brokers=9, settings=QUICK) as cluster, contextlib.ExitStack() as stack:
         cluster.wrapper = ["prlimit", "--nofile=512"]
         cluster.start()
         topic, assignments = Topic(cluster, partitions=9, record_size=100), []

@@ -127,10 +127,6 @@ impl Detector {
         activity.longest_ack.max(activity.longest_write).saturating_sub(typical)
     }
 
-    pub fn vitals(&self) -> Vitals {
-        self.gauge.vitals()
-    }
-
     fn judge(&mut self) {
         let standards = Vec::from_iter(self.peers.keys().map(|&id| self.standard_for(id)));
         for (peer, Standard { limit, steady_limit, is_overloaded }) in

@@ -67,7 +67,7 @@ impl HealthMonitor {
         for (peer, probe) in self.detector.tick(now, activity, &watched) {
             out.send(peer, Body::Probe(probe));
         }
-        self.pressure.tick(self.detector.queueing(activity), self.detector.vitals().surge > 0);
+        self.pressure.tick(self.detector.queueing(activity));
         self.has_news |= !before.keys().eq(self.detector.suspects().keys());
     }
 

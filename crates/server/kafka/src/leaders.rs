@@ -32,6 +32,9 @@ pub fn listed_replicas(view: &View, shard: ShardId, at_most: Option<u8>) -> Vec<
     let leader = leader_to_name(view, shard);
     // While a shard moves, those who hold it may not yet be those who should.
     let all = view.replicas(shard).iter().chain(view.in_sync(shard)).chain(&leader);
+    // Kafka's tools take the first for the preferred leader, and report any other that leads.
+    let host = view.host(shard);
+    let all = host.iter().chain(all);
     let mut replicas = distinct(all.copied().collect(), |&id| id);
     if let Some(count) = at_most {
         // Such a topic has all its copies too, and should not look short of them for one that is down.

@@ -63,7 +63,7 @@ pub(crate) struct Situation<'a> {
     pub catalog: &'a Catalog,
     pub logs: &'a BTreeMap<LogId, LogReport>,
     pub version: ClusterVersion,
-    /// It is neither stopping nor in quarantine.
+    /// It is not about to stop.
     pub may_host: bool,
     pub too_much: Option<&'static str>,
 }

@@ -11,13 +11,10 @@ const QUEUE: Duration = Duration::from_millis(15);
 const MOST_IN_A_TICK: u32 = 4;
 /// What a tick adds in which something outside the machines is saturated.
 const SATURATED: u32 = 2;
-/// Both count so many times if the load has risen. Under one that it has coped with, a queue is more
-/// likely a hiccup.
-const IN_A_SURGE: u32 = 3;
 /// What any other tick takes away.
-const EASES_BY: u32 = 6;
-/// In a surge, that is 0.3 s of a long queue, or 1.2 s of a short one.
-const TOO_MUCH: u32 = 72;
+const EASES_BY: u32 = 2;
+/// That is 0.35 s of a long queue, or 1.4 s of a short one. A false alarm costs only what gathering gains.
+const TOO_MUCH: u32 = 28;
 
 #[derive(Default)]
 pub(crate) struct Pressure {
@@ -28,11 +25,11 @@ pub(crate) struct Pressure {
 
 impl Pressure {
     /// Call once in each tick, with the longest wait that a peer would have been spared.
-    pub fn tick(&mut self, queueing: Duration, is_surge: bool) {
+    pub fn tick(&mut self, queueing: Duration) {
         let late = MOST_IN_A_TICK.min(queueing.div_duration_f32(QUEUE) as u32);
         self.level = match late.max(self.saturated.map_or(0, |_| SATURATED)) {
             0 => self.level.saturating_sub(EASES_BY),
-            rise => TOO_MUCH.min(self.level + rise * if is_surge { IN_A_SURGE } else { 1 }),
+            rise => TOO_MUCH.min(self.level + rise),
         };
     }
 

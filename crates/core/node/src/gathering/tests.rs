@@ -142,7 +142,7 @@ fn a_host_under_pressure_spreads_at_once_and_gathers_when_the_load_has_fallen() 
 }
 
 #[test]
-fn a_host_that_is_unfit_withdraws_without_hurry() {
+fn a_host_that_is_stopping_withdraws_without_hurry() {
     let mut host = Host::of_a_new_cluster();
     host.may_host = false;
     assert!(!host.run(2 * WAIT, 50) && host.gatherer.spreading.is_empty());
@@ -175,20 +175,19 @@ fn leads_come_to_rest_under_a_heavy_load_and_under_bursts() {
 
 #[test]
 fn only_a_lasting_queue_is_pressure() {
-    let too_much_after_ms = |waits_ms: &[u64], saturated, is_surge| {
+    let too_much_after_ms = |waits_ms: &[u64], saturated| {
         let mut pressure = Pressure::default();
         pressure.saturated = saturated;
         let ticks = waits_ms.iter().cycle().take(1000).position(|&ms| {
-            pressure.tick(Duration::from_millis(ms), is_surge);
+            pressure.tick(Duration::from_millis(ms));
             pressure.too_much().is_some()
         });
         ticks.map(|it| (it as u128 + 1) * TICK.as_millis())
     };
-    assert_eq!(too_much_after_ms(&[100], None, true), Some(300));
-    assert_eq!(too_much_after_ms(&[100], None, false), Some(900));
-    assert_eq!(too_much_after_ms(&[20], None, true), Some(1200));
-    assert_eq!(too_much_after_ms(&[1], Some("threads"), true), Some(600));
-    assert_eq!(too_much_after_ms(&[12], None, true), None);
-    let half_a_second_in_each = [[200; 10], [3; 10]].concat();
-    assert_eq!(too_much_after_ms(&half_a_second_in_each, None, false), None);
+    assert_eq!(too_much_after_ms(&[100], None), Some(350));
+    assert_eq!(too_much_after_ms(&[20], None), Some(1400));
+    assert_eq!(too_much_after_ms(&[1], Some("threads")), Some(700));
+    assert_eq!(too_much_after_ms(&[12], None), None);
+    let a_stall_in_each_second = [&[50, 100, 150, 200, 250][..], &[3; 15]].concat();
+    assert_eq!(too_much_after_ms(&a_stall_in_each_second, None), None);
 }

@@ -185,13 +185,14 @@ impl Node {
     }
 
     fn gather(&mut self, now: Moment) {
+        // Its peers may have noticed a queue before it did.
+        let has_limped = !self.peer_table.health.is_fit_to_lead(self.config.me);
         let situation = Situation {
             catalog: &self.copy.catalog,
             logs: &self.peer_table.logs,
             version: self.out.version,
-            may_host: self.stopping == Stopping::No
-                && self.peer_table.health.is_fit_to_lead(self.config.me),
-            too_much: self.health.pressure.too_much(),
+            may_host: self.stopping == Stopping::No,
+            too_much: self.health.pressure.too_much().or(has_limped.then_some("it limps")),
         };
         if self.gatherer.poll(now, &situation) {
             self.announce_at = now;
