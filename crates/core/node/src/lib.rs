@@ -56,4 +56,6 @@ pub use weir_machine::{
     Stakes, Traffic, TransactionReport, Transfer, TrialReport, View, job, moves,
 };
 pub use weir_raft::{Lane, Timing, TransferReason};
-pub use weir_shard::{Appended, RETRY_WINDOW, Records, Refusal, SealRules, Slices};
+pub use weir_shard::{
+    Appended, Excuses, RETRY_WINDOW, Records, Refusal, RefusedBatch, SealRules, Slices,
+};

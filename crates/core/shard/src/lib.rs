@@ -8,8 +8,9 @@
 //!
 //! | subject | modules |
 //! |---|---|
-//! | making an entry | `proposal_queue`, `admission`, `refused`, `packing`, `compressing`, `command`, `room` |
+//! | making an entry | `proposal_queue`, `admission`, `packing`, `compressing`, `command`, `room` |
 //! | applying it, on every replica | `shard`, `ledger`, `producers`, `checkpoint` |
+//! | a batch whose predecessor is missing | `gaps` |
 //! | commands and checkpoints as bytes | `format`, `delta` |
 //! | what a client is told | `answer` |
 //! | the leader's records in memory, and a follower's for its readers | `tail` |
@@ -28,12 +29,12 @@ mod compressing;
 mod delta;
 mod fair_queue;
 mod format;
+mod gaps;
 mod kept_checkpoints;
 mod ledger;
 mod packing;
 mod producers;
 mod proposal_queue;
-mod refused;
 mod room;
 mod salvage;
 mod sealer;
@@ -49,6 +50,7 @@ pub use answer::{AppendOutcome, Appended, Bounds, Records, Refusal, Slices};
 pub use checkpoint::LedgerCopy;
 pub use command::ShardCommand;
 pub use delta::delta_of;
+pub use gaps::excuses::{Excuses, RefusedBatch};
 pub use kept_checkpoints::KeptCheckpoints;
 pub use ledger::outgoing_moves::{MoveStage, OutgoingMoves};
 pub use packing::{EntryRecords, LazyRecords, Row as BatchRow};

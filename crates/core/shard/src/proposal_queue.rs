@@ -17,8 +17,8 @@ use weir_types::{Batch, Flow, Moment, PartitionId, Pipelining, ProducerId, asser
 
 use crate::compressing::Compressor;
 use crate::fair_queue::{FairQueue, Queued};
+use crate::gaps::refused::Refused;
 use crate::packing::{EntryRecords, Packer};
-use crate::refused::Refused;
 use crate::{Admission, Room, Shard};
 use weir_types::prefetch;
 

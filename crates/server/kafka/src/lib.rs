@@ -63,7 +63,7 @@ mod unsupported;
 
 use std::net::SocketAddr;
 use std::rc::Rc;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -120,8 +120,7 @@ pub struct WireConfig {
     pub hang_ups: HangUps,
     pub rewinds: RecentRewinds,
     pub accounts: Accounts,
-    /// One for all threads, since a connection may move between a refusal and the batch behind it.
-    pub gaps: Arc<Mutex<Gaps>>,
+    pub gaps: Arc<Gaps>,
     pub fairness: Arc<Fairness>,
     pub crowd: Arc<Crowd>,
     pub routes: Routes,
@@ -146,7 +145,7 @@ impl Default for WireConfig {
             security: None,
             hang_ups: HangUps::default(),
             rewinds: RecentRewinds::default(),
-            gaps: Arc::new(Gaps::new().into()),
+            gaps: Arc::new(Gaps::new()),
             accounts: Accounts::default(),
             fairness: Fairness::new(None),
             crowd: Arc::new(Crowd::new(Duration::from_millis(8))),

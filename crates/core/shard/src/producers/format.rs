@@ -9,8 +9,8 @@ use weir_types::format::{Decoded, Format};
 use weir_types::varint::{put, put_signed, take, take_signed};
 use weir_types::{Fingerprint, Offset, ProducerId, UserKey};
 
+use crate::gaps::attempts::Gap;
 use crate::producers::census::Census;
-use crate::producers::gaps::Gap;
 use crate::producers::moving::Chunk;
 use crate::producers::producer::{Content, Producer, REMEMBERED};
 use crate::producers::row::{MOST_LEADERS, Row, flag};

@@ -3,6 +3,7 @@
 use weir_types::{Fingerprint, Offset, Pipelining, Reuse, Sequence, Timestamp};
 
 use super::Uptime;
+use crate::gaps::{precedes, wrapped};
 
 /// As many batches as a Kafka producer may have in flight on one connection.
 pub(crate) const REMEMBERED: usize = 5;
@@ -245,15 +246,4 @@ impl Producer {
             Written { first, content, base }
         })
     }
-}
-
-/// Sequence numbers wrap from 2³¹ - 1 to zero.
-#[inline]
-pub(super) fn wrapped(sequence: i32) -> i32 {
-    sequence & i32::MAX
-}
-
-/// Whether one sequence number comes before another, by the shorter way round.
-pub(crate) fn precedes(one: i32, other: i32) -> bool {
-    wrapped(one.wrapping_sub(other)) > i32::MAX / 2
 }

@@ -16,8 +16,9 @@ use smallvec::SmallVec;
 use weir_types::{Fingerprint, Offset, ProducerId, Sequence, UserKey};
 
 use super::Uptime;
-use super::gaps::Gap;
-use super::producer::{Content, Producer, REMEMBERED, wrapped};
+use super::producer::{Content, Producer, REMEMBERED};
+use crate::gaps::attempts::Gap;
+use crate::gaps::wrapped;
 
 /// A row keeps the batches of no more earlier leaders than this.
 pub(crate) const MOST_LEADERS: usize = 32;

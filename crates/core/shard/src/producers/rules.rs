@@ -8,11 +8,12 @@
 
 use weir_types::{Fingerprint, Offset, Pipelining, Reuse, Sequence};
 
-use super::gaps::Gap;
-use super::producer::{Content, FirstCopy, Producer, precedes};
+use super::producer::{Content, FirstCopy, Producer};
 use super::row::Row;
 use super::{SequenceCheck, Uptime};
 use crate::Refusal;
+use crate::gaps::attempts::Gap;
+use crate::gaps::precedes;
 
 /// A batch that is sent again is its producer's oldest.
 pub(crate) const ATTEMPTS: u8 = 2;

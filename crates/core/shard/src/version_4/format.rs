@@ -17,9 +17,9 @@ use super::evicted::Evicted;
 use super::eviction::{NO_LIMIT, Rows};
 use super::gaps::Gaps;
 use super::{Producers, Table};
+use crate::gaps::attempts::Gap;
 use crate::producers::Uptime;
 use crate::producers::format::{signed, unsigned};
-use crate::producers::gaps::Gap;
 use crate::producers::producer::{Content, Producer, REMEMBERED};
 
 const LEAST_ROW_BYTES: usize = 7;

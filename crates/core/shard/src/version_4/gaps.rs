@@ -5,8 +5,8 @@ use std::sync::Arc;
 use weir_types::{Offset, ProducerId, Sequence};
 
 use super::{Age, Table, retain};
+use crate::gaps::attempts::Gap;
 use crate::producers::Uptime;
-use crate::producers::gaps::Gap;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Gaps(pub Table<Gap>);

@@ -11,7 +11,8 @@ use super::gaps::Gaps;
 use super::reuse::remembered;
 use super::{Age, Table, newest_to_evict, retain};
 use crate::Refusal;
-use crate::producers::producer::{Content, FirstCopy, Producer, precedes};
+use crate::gaps::precedes;
+use crate::producers::producer::{Content, FirstCopy, Producer};
 use crate::producers::rules::{ATTEMPTS, ATTEMPTS_AT_A_NEW_LEADER};
 use crate::producers::{PRODUCER_LIFETIME, SequenceCheck, Uptime};
 

@@ -1,7 +1,7 @@
 //! Writes the response to a Produce, and counts it.
 
 use weir_catalog::TimestampType;
-use weir_node::{Appended, Refusal};
+use weir_node::{Appended, Refusal, RefusedBatch};
 use weir_types::{Offset, PartitionId, Timestamp};
 
 use super::{Part, Produce, TOPIC_IDS_FROM, find_topic};
@@ -49,9 +49,7 @@ impl Produce {
                 let mut outcome = self.outcome(part, &mut results);
                 if let Some(code) = &mut outcome.code {
                     *code = unless_in_doubt(&wire.backend.view(), *code);
-                    let gaps =
-                        &mut wire.config.gaps.lock().expect("nothing panics while it is locked");
-                    self.account_for_gaps(gaps, client, part, &mut outcome);
+                    self.account_for_gaps(&wire.config.gaps, client, part, &mut outcome);
                 }
                 let blamed;
                 (blamed, bad_records) =
@@ -114,23 +112,17 @@ impl Produce {
 
     /// Excuses a gap that an earlier refusal made, and notes the gap that this one makes.
     #[cold]
-    fn account_for_gaps(
-        &self,
-        gaps: &mut Gaps,
-        client: &Client,
-        part: &Part,
-        outcome: &mut Outcome,
-    ) {
-        let Some(batch) = part.sequence else { return };
+    fn account_for_gaps(&self, gaps: &Gaps, client: &Client, part: &Part, outcome: &mut Outcome) {
+        let Some(sequence) = part.sequence else { return };
         let topic = part.topic.of(&self.lists.topics);
         let pipeline = Pipeline { connection: client.connection, topic, index: part.index };
-        if outcome.skips && gaps.excuse(pipeline, batch) {
+        let is_retriable = outcome.code.is_some_and(|code| code.is_retriable());
+        let batch =
+            RefusedBatch { sequence, records: part.records, skips: outcome.skips, is_retriable };
+        if gaps.excuses(pipeline, batch) {
             let (code, message) = codes::BEHIND_A_REFUSAL;
             *outcome =
                 Outcome { code: Some(code), message: Some(message.into()), ..Outcome::default() };
-        }
-        if outcome.code.is_some_and(|code| code.is_retriable()) {
-            gaps.open(pipeline, batch, part.records);
         }
     }
 

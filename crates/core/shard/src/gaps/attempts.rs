@@ -9,8 +9,8 @@
 
 use weir_types::{Offset, Sequence};
 
-use super::Uptime;
-use super::producer::precedes;
+use super::precedes;
+use crate::Uptime;
 
 /// A producer has given its lowest batch up once it has gone back so often, and not as far as that.
 /// Each connection that it has abandoned may still deliver copies of later batches.

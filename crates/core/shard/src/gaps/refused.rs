@@ -14,7 +14,7 @@ use std::time::Duration;
 use weir_types::timing::clients;
 use weir_types::{Batch, Moment, PartitionId, Pipelining, ProducerId, Sequence, assert_ascending};
 
-use crate::producers::precedes;
+use super::precedes;
 
 /// A producer has given a batch up once it has gone back so often, and not as far as that one. Once
 /// would not do: a connection that it has abandoned may still deliver a copy of a later batch.
