@@ -224,3 +224,16 @@ fn a_very_wide_fetch_reaches_no_shard_in_one_piece_and_is_answered_in_order() {
     let Some((_, Reply::Fetched(results))) = stage.router.take_replies().next() else { panic!() };
     assert!(results.into_iter().map(|it| it.unwrap().end.0).eq(0..10_000));
 }
+
+#[test]
+fn only_a_large_produce_keeps_the_memory_that_it_came_in() {
+    let mut stage = Stage::new();
+    for (size, count, is_copied) in [(100, 1000, true), (50_000, 4, true), (50_000, 6, false)] {
+        let sent = BatchBuilder::default().record(Timestamp(0), &vec![7; size]).build();
+        let mut batches = vec![(stage.partitions[0], sent.clone()); count];
+        stage.router.produce(&stage.catalog, &mut batches, Vec::new(), "a produce");
+        let [ShardEvent::Produce(produce)] = &stage.mail()[..] else { panic!("one message") };
+        assert!(produce.batches.iter().map(|it| &it.1).eq(vec![&sent; count]));
+        assert_eq!(sent.bytes().is_unique(), is_copied, "{count} batches of {size} bytes");
+    }
+}

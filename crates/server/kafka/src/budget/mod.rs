@@ -27,7 +27,7 @@ use std::task::Poll;
 use futures::task::AtomicWaker;
 
 pub use loan::Loan;
-pub use share::Share;
+pub use share::{Claim, Grant, Share, Wish};
 pub use tables::{Charge, Tables, hash_table_bytes};
 
 use crate::ConnectionId;

@@ -1,8 +1,8 @@
-//! One connection's part of a budget: what it may read, and when it has sat on memory for too long.
+//! One connection's part of a budget: it books what the connection's machine claims, and keeps it waiting.
 
 use std::pin::Pin;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use tokio::time::{Instant, Sleep, sleep};
@@ -13,49 +13,47 @@ use super::{ALLOWANCE, Account, Tab};
 pub struct Share {
     pub account: Account,
     patience: Duration,
-    held: usize,
-    in_flight: usize,
-    last_read: usize,
-    overdraft: Overdraft,
+    booked: Claim,
     /// Of the frame that has had to wait for room.
     ticket: Option<Ticket>,
     /// Runs while the client sits on memory.
     timer: Option<Pin<Box<Sleep>>>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum Overdraft {
-    None,
-    Reading,
-    /// The frame is whole. The next connection may overdraw when it has been answered.
-    Answering,
+/// What a connection holds, with its allowance.
+#[derive(Clone, Copy, Default)]
+pub struct Claim {
+    pub held: usize,
+    pub overdraws: bool,
+}
+
+/// What a connection could do, if its user has no room for it to read on.
+#[derive(Clone, Copy)]
+pub struct Wish {
+    pub has_allowance_left: bool,
+    pub may_overdraw: bool,
+}
+
+pub enum Grant {
+    Plenty,
+    Allowance,
+    Overdraft,
 }
 
 impl Share {
     pub fn new(account: Account, patience: Duration) -> Self {
-        Self {
-            account,
-            patience,
-            held: 0,
-            in_flight: 0,
-            last_read: 0,
-            overdraft: Overdraft::None,
-            ticket: None,
-            timer: None,
-        }
+        Self { account, patience, booked: Claim::default(), ticket: None, timer: None }
     }
 
-    /// Reports the bytes of requests that have not yet begun, and of those that have.
     #[inline]
-    pub fn hold(&mut self, unread: usize, in_flight: usize) {
-        let (tab, held) = (&*self.account.tab, unread + in_flight);
-        let (before, after) = (self.held.saturating_sub(ALLOWANCE), held.saturating_sub(ALLOWANCE));
-        (self.held, self.in_flight) = (held, in_flight);
+    pub fn book(&mut self, claim: Claim) {
+        let (tab, booked) = (&*self.account.tab, std::mem::replace(&mut self.booked, claim));
+        let before = booked.held.saturating_sub(ALLOWANCE);
+        let after = claim.held.saturating_sub(ALLOWANCE);
         if before != after {
             tab.ledger().change(&tab.user, before, after);
         }
-        if self.overdraft == Overdraft::Answering && in_flight == 0 {
-            self.overdraft = Overdraft::None;
+        if booked.overdraws && !claim.overdraws {
             tab.ledger().withdraw(&tab.user, tab.connection, Need::Frame);
         }
     }
@@ -67,9 +65,6 @@ impl Share {
 
     pub fn frame_is_whole(&mut self) {
         self.ticket = None;
-        if self.overdraft == Overdraft::Reading {
-            self.overdraft = Overdraft::Answering;
-        }
     }
 
     /// The client has finished a frame, or has read enough to be given another response.
@@ -77,30 +72,20 @@ impl Share {
         self.timer = None;
     }
 
-    pub fn has_read(&mut self, bytes: usize) {
-        self.last_read = bytes;
-    }
-
-    /// How much may be read now. `missing` is what has yet to come of the frame that has begun.
-    pub fn poll_room(&mut self, cx: &mut Context, missing: usize) -> Poll<usize> {
-        // A client whose requests fit well into its allowance needs no look at the budget.
-        if self.held + missing.max(self.last_read) < ALLOWANCE / 4 * 3 {
-            return Poll::Ready(ALLOWANCE - self.held);
-        }
+    /// `None` if the connection must wait, and will be woken.
+    pub fn ask(&mut self, waker: &Waker, wish: Wish) -> Option<Grant> {
         let Tab { user, connection, .. } = &*self.account.tab;
         let mut ledger = self.account.tab.ledger();
-        // An answer of its own may be about to make room.
-        let may_overdraw = self.overdraft == Overdraft::Reading || self.in_flight == 0;
         if ledger.has_room(user) {
-            Poll::Ready(usize::MAX)
-        } else if self.held < ALLOWANCE {
-            Poll::Ready(ALLOWANCE - self.held)
-        } else if may_overdraw && ledger.overdraw(*connection, Need::Frame) {
-            self.overdraft = Overdraft::Reading;
-            Poll::Ready(missing.max(1))
+            Some(Grant::Plenty)
+        } else if wish.has_allowance_left {
+            Some(Grant::Allowance)
+        } else if wish.may_overdraw && ledger.overdraw(*connection, Need::Frame) {
+            self.booked.overdraws = true;
+            Some(Grant::Overdraft)
         } else {
-            ledger.wait(user, (*connection, Need::Frame), &mut self.ticket, cx.waker());
-            Poll::Pending
+            ledger.wait(user, (*connection, Need::Frame), &mut self.ticket, waker);
+            None
         }
     }
 
@@ -114,9 +99,7 @@ impl Share {
             tab.waker.register(cx.waker());
         }
         let holds_little = || {
-            self.held <= ALLOWANCE
-                && self.overdraft == Overdraft::None
-                && tab.work.load(Relaxed) == 0
+            self.booked.held <= ALLOWANCE && !self.booked.overdraws && tab.work.load(Relaxed) == 0
         };
         if !is_sitting || holds_little() {
             self.timer = None;
@@ -127,7 +110,7 @@ impl Share {
             ready!(timer.as_mut().poll(cx));
             // Not if its frame is padded, or much else waits behind it.
             let was_let_wait =
-                tab.was_let_wait.load(Relaxed) && self.held <= tab.work.load(Relaxed);
+                tab.was_let_wait.load(Relaxed) && self.booked.held <= tab.work.load(Relaxed);
             if tab.ledger().must_give_back(&tab.user, tab.connection, was_let_wait) {
                 return Poll::Ready(());
             }
@@ -138,7 +121,7 @@ impl Share {
 
 impl Drop for Share {
     fn drop(&mut self) {
-        self.hold(0, 0);
+        self.book(Claim::default());
         let tab = &*self.account.tab;
         tab.ledger().withdraw(&tab.user, tab.connection, Need::Frame);
     }

@@ -1,4 +1,4 @@
-//! Chooses the flow in which a connection's batches wait at their shards.
+//! Chooses the flow in which a connection's batches wait at their shards. It is a part of its machine.
 //!
 //! A connection is heavy if its user is, or if it has had a backlog within the last second. The latter
 //! catches a flood before any rate shows it, and tells it from a light producer of the same user.
@@ -8,9 +8,9 @@
 
 use std::time::{Duration, Instant};
 
-use weir_types::Flow;
+use weir_types::{Flow, UserKey};
 
-use crate::accounts::{Account, Direction, Standing};
+use crate::accounts::Standing;
 
 const BACKLOG_BYTES: usize = 256 << 10;
 const BACKLOG_COUNTS_FOR: Duration = Duration::from_secs(1);
@@ -26,14 +26,20 @@ impl FlowChoice {
     /// For a produce behind `unanswered` bytes. If there is none yet, ask again once it no longer
     /// [`waits`](Self::waits).
     #[inline]
-    pub fn choose(&mut self, now: Instant, account: &Account, unanswered: usize) -> Option<Flow> {
+    pub fn choose(
+        &mut self,
+        now: Instant,
+        user: UserKey,
+        standing: Standing,
+        unanswered: usize,
+    ) -> Option<Flow> {
         if unanswered > BACKLOG_BYTES {
             self.had_backlog_at = Some(now);
         }
         self.had_backlog_at.take_if(|at| now - *at > BACKLOG_COUNTS_FOR);
         let has_backlog = self.had_backlog_at.is_some();
-        let heavy = Flow::heavy(account.key, has_backlog);
-        let wanted = match account.standing(Direction::Writing) {
+        let heavy = Flow::heavy(user, has_backlog);
+        let wanted = match standing {
             Standing::Light if !has_backlog => Flow::LIGHT,
             Standing::Heavy => heavy,
             Standing::Light | Standing::HeavyBesideLight => heavy.giving_way(),

@@ -178,3 +178,52 @@ impl Inbox {
 fn is_served_in_place(api: Api, frame: &[u8]) -> bool {
     api == Api::Produce && api.serves(i16::from_be_bytes([frame[6], frame[7]]))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    /// Of a Produce or a Metadata, with an empty client id.
+    fn frame(dice: &mut StdRng) -> Vec<u8> {
+        let (key, most) = if dice.random() { (0, 600_000) } else { (3, 3000) };
+        let most = [300, most][dice.random_range(0..2)];
+        let size = dice.random_range(10..most);
+        let mut frame =
+            [&(size as u32).to_be_bytes()[..], &[0, key, 0, 3, 0, 0, 0, 7, 0, 0]].concat();
+        frame.resize(4 + size, dice.random());
+        frame
+    }
+
+    #[test]
+    fn frames_come_out_whole_however_they_are_read_and_the_threads_buffer_is_used_again() {
+        let mut dice = StdRng::seed_from_u64(1);
+        let sent = Vec::from_iter((0..400).map(|_| frame(&mut dice)));
+        let all = sent.concat();
+        let (mut inbox, buffer, mut stream) = (Inbox::default(), ReadBuffer::default(), &all[..]);
+        let (mut expected, mut kept, mut addresses) = (sent.iter(), Vec::new(), Vec::new());
+        while expected.len() > 0 {
+            let limit = [1, 11, 700, 20_000, usize::MAX][dice.random_range(0..5)];
+            let cx = &mut Context::from_waker(Waker::noop());
+            assert!(inbox.receive(cx, Pin::new(&mut stream), &buffer, limit).is_ready());
+            while dice.random_ratio(9, 10)
+                && let Some(frame) = inbox.next().unwrap()
+            {
+                assert!(frame.bytes == expected.next().unwrap());
+                assert!(!frame.is_borrowed || frame.api == Api::Produce);
+                kept.extend((!frame.is_borrowed).then_some(frame));
+            }
+            inbox.keep();
+            let whole = buffer.0.take();
+            assert!(whole.is_unique(), "something still refers to the thread's buffer");
+            addresses.push(whole.as_ptr());
+            buffer.0.set(whole);
+        }
+        assert!(kept.len() < sent.len() && addresses.iter().all(|&it| it == addresses[0]));
+        assert_eq!(inbox.bytes(), 0);
+    }
+}

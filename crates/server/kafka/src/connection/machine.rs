@@ -1,15 +1,22 @@
 //! What one connection may do next: read, begin a request, build a response, move or close.
 //!
 //! It has no socket, clock or waker. Its driver tells it what has happened, and asks it before each step.
+//! Two of its parts have files of their own: `memory` for the budget, and `flow` for heavy users.
 //!
 //! Invariant: requests are answered in the order in which they were begun, and `in_flight` counts every
 //! byte that the connection holds between its inbox and its socket.
 
 use std::collections::VecDeque;
+use std::time::Instant;
+
+use weir_types::{Flow, UserKey};
 
 use super::Role;
+use super::flow::FlowChoice;
+use super::memory::Memory;
+use crate::accounts::Standing;
 use crate::api::Api;
-use crate::budget::ALLOWANCE;
+use crate::budget::{ALLOWANCE, Claim, Grant, Wish};
 
 /// What a request costs in flight, here and in the node, besides its own bytes.
 const REQUEST_OVERHEAD: usize = 512;
@@ -35,6 +42,10 @@ pub struct ConnectionMachine<R> {
     is_producing: bool,
     role: Option<Role>,
     ending: Option<Ending>,
+    memory: Memory,
+    flow: FlowChoice,
+    /// At its last request, and beside light ones.
+    is_heavy_reader: bool,
 }
 
 struct Begun<R> {
@@ -79,6 +90,9 @@ impl<R> ConnectionMachine<R> {
             is_producing: false,
             role,
             ending: None,
+            memory: Memory::default(),
+            flow: FlowChoice::default(),
+            is_heavy_reader: false,
         }
     }
 
@@ -87,11 +101,12 @@ impl<R> ConnectionMachine<R> {
         self.role
     }
 
-    pub fn unanswered_bytes(&self) -> usize {
-        self.queued_bytes
+    /// What to book with the budget, while its inbox holds `unread` bytes.
+    pub fn claim(&mut self, unread: usize) -> Claim {
+        self.memory.hold(unread, self.in_flight())
     }
 
-    pub fn in_flight(&self) -> usize {
+    fn in_flight(&self) -> usize {
         self.held.unwrap_or(0) + self.queued_bytes + self.unsent_bytes
     }
 
@@ -103,12 +118,28 @@ impl<R> ConnectionMachine<R> {
             && self.ending != Some(Ending::Close)
     }
 
-    /// The most to read at once, while `missing` bytes of the `next` request have yet to come.
-    pub fn most_to_read(&self, next: impl FnOnce() -> Option<Api>, missing: usize) -> usize {
-        match self.is_producing || next() == Some(Api::Produce) {
-            true => usize::MAX,
-            false => missing.max(READ_AHEAD_OF_OTHERS),
-        }
+    /// The most to read at once, while `missing` bytes of the `next` request have yet to come. `None` if
+    /// it must not read. It may have to `ask` the budget, with which its latest claim must be booked.
+    pub fn most_to_read(
+        &mut self,
+        next: impl FnOnce() -> Option<Api>,
+        missing: usize,
+        ask: impl FnOnce(Wish) -> Option<Grant>,
+    ) -> Option<usize> {
+        debug_assert!(self.takes_more());
+        let room = self.memory.room(missing, ask)?;
+        Some(match self.is_producing || next() == Some(Api::Produce) {
+            true => room,
+            false => room.min(missing.max(READ_AHEAD_OF_OTHERS)),
+        })
+    }
+
+    pub fn has_read(&mut self, bytes: usize) {
+        self.memory.has_read(bytes);
+    }
+
+    pub fn frame_is_whole(&mut self) {
+        self.memory.frame_is_whole();
     }
 
     /// A request has begun to arrive. Says whether this thread is to serve it.
@@ -123,6 +154,26 @@ impl<R> ConnectionMachine<R> {
     /// A produce cannot begin yet.
     pub fn hold(&mut self, bytes: usize) {
         self.held = Some(bytes);
+    }
+
+    /// For the next produce, by how its user stands among the writers. If there is none yet, the produce
+    /// must be held for as long as it [`waits_for_a_flow`](Self::waits_for_a_flow).
+    pub fn choose_flow(&mut self, now: Instant, user: UserKey, standing: Standing) -> Option<Flow> {
+        self.flow.choose(now, user, standing, self.queued_bytes)
+    }
+
+    pub fn waits_for_a_flow(&self) -> bool {
+        self.flow.waits(self.queued_bytes)
+    }
+
+    /// A request other than a produce has come, from a user who stands so among the readers.
+    pub fn note_standing(&mut self, api: Api, standing: Standing) {
+        self.is_heavy_reader = api == Api::Fetch && standing == Standing::HeavyBesideLight;
+    }
+
+    /// Whether it shares its turns with the thread's other heavy connections.
+    pub fn gives_way(&self) -> bool {
+        self.flow.gives_way() || self.is_heavy_reader
     }
 
     /// While a produce is held, this must be that produce.
@@ -189,10 +240,12 @@ impl<R> ConnectionMachine<R> {
         self.queue.iter().any(|it| it.kind.api().changes_something())
     }
 
-    /// Whether it holds memory for as long as its client likes: an unread response, or a fetch or a join
-    /// that waits. Only a produce at the node is sure to end soon.
-    pub fn waits_on_its_client(&self) -> bool {
-        self.unsent_bytes > 0 || self.queue.front().is_some_and(|it| it.kind != Kind::Produce)
+    /// Whether it holds memory for as long as its client likes: half a frame, an unread response, or a
+    /// fetch or a join that waits. Only a produce at the node is sure to end soon.
+    pub fn waits_on_its_client(&self, has_half_a_frame: bool) -> bool {
+        (has_half_a_frame && self.in_flight() == 0)
+            || self.unsent_bytes > 0
+            || self.queue.front().is_some_and(|it| it.kind != Kind::Produce)
     }
 }
 

@@ -13,6 +13,7 @@ mod flow;
 mod heavy_turns;
 mod inbox;
 mod machine;
+mod memory;
 mod old_rules;
 mod response_queue;
 
@@ -32,7 +33,7 @@ pub use arrival::{Arrival, Role};
 pub use heavy_turns::HeavyTurns;
 pub use inbox::ReadBuffer;
 
-use crate::accounts::{Direction, Standing, Throttled, Usage};
+use crate::accounts::{Direction, Throttled, Usage};
 use crate::api::Api;
 use crate::budget::{Share, Tables};
 use crate::call::Call;
@@ -44,7 +45,6 @@ use crate::produce::{Checking, Producing};
 use crate::quirks::stranded::{Stranded, should_leave};
 use crate::routing::route;
 use crate::{Backend, Closed, Wire};
-use flow::FlowChoice;
 use inbox::Inbox;
 use machine::{ConnectionMachine, Ending, Kind, READ_AHEAD_OF_OTHERS};
 use old_rules::OldRules;
@@ -75,9 +75,6 @@ struct Connection<'a, B: Backend, S> {
     checking: Option<Box<Checking>>,
     /// That produce waits for this, and so do all requests behind it.
     throttled: Option<Throttled>,
-    flow: FlowChoice,
-    /// At its last fetch, and beside light ones.
-    is_heavy_reader: bool,
     /// It keeps each request with when that was read.
     machine: ConnectionMachine<(Queued<'a, B>, Instant)>,
     response_queue: ResponseQueue,
@@ -123,8 +120,6 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             inbox,
             checking: None,
             throttled: None,
-            flow: FlowChoice::default(),
-            is_heavy_reader: false,
             machine: ConnectionMachine::new(wire.config.connection_bytes, role),
             response_queue: ResponseQueue::default(),
             belongs_here,
@@ -145,7 +140,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         loop {
             let pause = poll_fn(|cx| {
                 self.warm_up();
-                let (gives_way, has_waited) = (self.gives_way(), has_waited.take());
+                let (gives_way, has_waited) = (self.machine.gives_way(), has_waited.take());
                 if gives_way && has_waited.is_none() && heavy_turns.must_wait(turn) {
                     return Poll::Ready(Ok(Pause::GivesWay));
                 }
@@ -180,10 +175,6 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
     /// What another thread needs.
     fn leave(self) -> (S, Inbox, Option<Role>) {
         (self.stream, self.inbox, self.machine.role())
-    }
-
-    fn gives_way(&self) -> bool {
-        self.flow.gives_way() || self.is_heavy_reader
     }
 
     /// A socket that is closed with bytes unread sends a reset, and acknowledges none that come later.
@@ -264,16 +255,14 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             if round >= ROUNDS_OF_ONE_REQUEST && turn_is_over() {
                 self.note_unread();
                 self.inbox.keep();
-                self.share.hold(self.inbox.bytes(), self.machine.in_flight());
+                self.book_memory();
                 return Poll::Ready(Ok(Pause::TurnIsOver));
             }
         }
         self.inbox.keep();
-        let in_flight = self.machine.in_flight();
-        self.share.hold(self.inbox.bytes(), in_flight);
+        self.book_memory();
         // A request that is full of bombs holds its memory for minutes, which is its client's doing too.
-        let is_sitting = self.machine.waits_on_its_client()
-            || (self.inbox.is_partial() && in_flight == 0)
+        let is_sitting = self.machine.waits_on_its_client(self.inbox.is_partial())
             || self.checking.as_ref().is_some_and(|checking| checking.waits());
         self.share.poll_patience(cx, is_sitting).map(|()| Err(Closed::Stalled))
     }
@@ -287,7 +276,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
         let mut busy = false;
         self.throttled.take_if(|it| it.poll_unpin(cx).is_ready());
         if self.throttled.is_none()
-            && !self.flow.waits(self.machine.unanswered_bytes())
+            && !self.machine.waits_for_a_flow()
             && let Some(checking) = self.checking.take_if(|it| it.poll_ready(cx).is_ready())
         {
             self.check(*checking, turn_is_over);
@@ -299,6 +288,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 break;
             }
             let Some(frame) = self.inbox.next()? else { break };
+            self.machine.frame_is_whole();
             self.share.frame_is_whole();
             self.note_progress();
             self.admit(frame, turn_is_over)?;
@@ -331,8 +321,7 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
             let (api, bytes) = (frame.api, frame.bytes.len());
             let account = self.client.account();
             account.count(self.wire.thread, Usage { requests: 1, ..Usage::default() });
-            self.is_heavy_reader = api == Api::Fetch
-                && account.standing(Direction::Reading) == Standing::HeavyBesideLight;
+            self.machine.note_standing(api, account.standing(Direction::Reading));
             self.client.member.awaited_coordinators.note_queued(api);
             self.has_new_change |= api.changes_something();
             self.has_had_change |= api.changes_something();
@@ -355,10 +344,11 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
 
     /// Sends the produce to the node, or keeps it in `checking` if it cannot go yet.
     fn check(&mut self, mut checking: Checking, turn_is_over: &impl Fn() -> bool) {
-        let (account, unanswered) = (self.client.account(), self.machine.unanswered_bytes());
+        let account = self.client.account();
+        let standing = account.standing(Direction::Writing);
         if self.throttled.is_none()
             && checking.advance(self.wire, self.client, turn_is_over)
-            && let Some(flow) = self.flow.choose(self.turn_began, &account, unanswered)
+            && let Some(flow) = self.machine.choose_flow(self.turn_began, account.key, standing)
         {
             account.count(self.wire.thread, checking.usage());
             let bytes = checking.bytes();
@@ -426,13 +416,17 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
                 self.client.dating.note_answered(&self.wire.backend);
             }
             if api != Api::Produce {
-                self.share.hold(self.inbox.bytes(), self.machine.in_flight());
+                self.book_memory();
                 self.share.end_work();
             }
             self.note_progress();
             busy = true;
         }
         Ok(busy)
+    }
+
+    fn book_memory(&mut self) {
+        self.share.book(self.machine.claim(self.inbox.bytes()));
     }
 
     /// Short waits in a row hold what is queued behind them as long as one long wait does.
@@ -460,17 +454,19 @@ impl<'a, B: Backend, S: AsyncRead + AsyncWrite + Unpin> Connection<'a, B, S> {
 
     /// `None` if it has no room.
     fn read(&mut self, cx: &mut Context) -> Result<Option<Poll<usize>>, Closed> {
-        self.share.hold(self.inbox.bytes(), self.machine.in_flight());
+        self.book_memory();
         if !self.machine.takes_more() || self.inbox.has_frame()? {
             return Ok(None);
         }
         let missing = self.inbox.missing();
-        let Poll::Ready(room) = self.share.poll_room(cx, missing) else { return Ok(None) };
-        let limit = room.min(self.machine.most_to_read(|| self.inbox.api(), missing));
+        let ask = |wish| self.share.ask(cx.waker(), wish);
+        let Some(limit) = self.machine.most_to_read(|| self.inbox.api(), missing, ask) else {
+            return Ok(None);
+        };
         let stream = Pin::new(&mut self.stream);
         let read = self.inbox.receive(cx, stream, &self.wire.read_buffer, limit)?;
         if let Poll::Ready(count) = read {
-            self.share.has_read(count);
+            self.machine.has_read(count);
         }
         Ok(Some(read))
     }
