@@ -9,7 +9,7 @@
 //! | subject | modules |
 //! |---|---|
 //! | making an entry | `proposal_queue`, `admission`, `packing`, `compressing`, `command`, `room` |
-//! | applying it, on every replica | `shard`, `ledger`, `producers`, `checkpoint` |
+//! | applying it, on every replica | `shard`, `ledger`, `producers`, `uptime`, `checkpoint` |
 //! | a batch whose predecessor is missing | `gaps` |
 //! | commands and checkpoints as bytes | `format`, `delta` |
 //! | what a client is told | `answer` |
@@ -42,6 +42,7 @@ mod shard;
 mod stand_in;
 mod tail;
 mod transactions;
+mod uptime;
 mod version_4;
 mod window;
 
@@ -54,7 +55,6 @@ pub use gaps::excuses::{Excuses, RefusedBatch};
 pub use kept_checkpoints::KeptCheckpoints;
 pub use ledger::outgoing_moves::{MoveStage, OutgoingMoves};
 pub use packing::{EntryRecords, LazyRecords, Row as BatchRow};
-pub use producers::Uptime;
 pub use producers::ageing::Clock;
 pub use producers::census::Census;
 pub use producers::moving::{Departure, ProducerCount};
@@ -72,5 +72,6 @@ pub use tail::reading::{Loading, ReadTail};
 pub use tail::recent::RecentEntries;
 pub use tail::stock::{Slab, SlabOrder};
 pub use transactions::pack_markers;
+pub use uptime::Uptime;
 pub use version_4::eviction::Rows;
 pub use window::{Window, WindowShare};

@@ -40,16 +40,12 @@ use self::row::{Row, Steady, Words};
 use self::rules::Circumstances;
 use self::table::Table;
 use crate::Refusal;
+pub(crate) use crate::uptime::Uptime;
 
 /// A day, as in Kafka.
 pub(crate) const PRODUCER_LIFETIME: u32 = 24 * 60 * 60;
 /// How long a client may go on retrying a batch: twice librdkafka's default, and five times Java's.
 pub(crate) const RETRIES_LAST: u32 = 10 * 60;
-
-/// The seconds for which a shard has been able to take writes, as its leaders have logged them. Unlike a
-/// wall clock it cannot jump, and so cannot make a shard forget a producer that is still retrying.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Uptime(pub u32);
 
 impl Uptime {
     #[inline]
